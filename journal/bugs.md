@@ -5,35 +5,23 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
-- [A follower whose disk hangs is shown as standing by](bug-a-hung-follower-stands-by.md)
-- [With a bound, a stage of two aborts every step while one trainer is always late](bug-a-late-trainer-stops-a-bounded-pair.md)
-- [A liar that is a step's only member can have an average of NaN committed](bug-a-lone-liar-stores-nans.md)
-- [The archive can let a backup's state go while the backup is being written](bug-a-slow-backup-misses-its-state.md)
-- [A trial of a backup that can reach the live run passes for a real restore](bug-a-trial-passes-for-a-restore.md)
-- [A hostile owner can have honest members dropped as disputers](bug-an-owner-frames-a-disputer.md)
-- [Weights that a trainer brings along can win a tie](bug-brought-weights-win-a-tie.md)
-- [The coder is slightly biased beside a spike](bug-coder-is-biased-beside-a-spike.md)
-- [A stage that has lost its peers waits for a peer of a stage that is far behind](bug-empty-stage-waits-for-a-laggard.md)
-- [With `init --weights`, all but the weights of the first state rests on one seat's word](bug-first-optimizer-state-is-believed.md)
-- [A heavy newcomer's first bits stay in the average](bug-heavy-newcomer-adds-noise.md)
-- [A run can end with its last step's state missing from the archive](bug-last-step-needs-two.md)
-- [A member that claims great speed can swallow a step's microbatches](bug-liar-swallows-microbatches.md)
+- [An owner whose downlink is a little too slow can still hold a round past its deadline](bug-a-slow-owner-is-kept-past-the-deadline.md)
+- [With large states, one faulty replica can stall four sound ones](bug-a-tie-strands-the-copies.md)
+- [A tie can have a pipeline offered a rollback past a whole model that the archive has](bug-a-tie-takes-a-pipeline-too-far-back.md)
+- [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
+- [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
 - [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
 - [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
 - [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
-- [Cuts or throttles that are found one by one hold a round past its deadline](bug-pairs-cut-past-deadline.md)
-- [A key that sits out its probation can spoil one step in three of a pipeline](bug-probation-is-sat-out.md)
-- [A tie can stand although two disks have the true state](bug-restart-takes-a-true-vote.md)
-- [A very slow step loses microbatches, though nothing has failed](bug-slow-step-is-cut-short.md)
 - [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
-- [Every step aborts if the only peers that can aggregate have lost their trainers](bug-the-only-owner-has-no-trainer.md)
+- [Sound replicas can be refused after a long time without an agreed state](bug-sound-replicas-are-refused.md)
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
-- [After an outage, a ledger that differs can be copied without a vote](bug-unvouched-copy-after-an-outage.md)
 
 ## Fixed: lost data
 
+- [The archive could let a backup's state go while the backup was being written](bug-a-slow-backup-misses-its-state.md)
 - [Aborts pushed out the receipts that led from the archive's state](bug-aborts-outlive-receipts.md)
 - [The archive copied nothing of a stage behind NAT](bug-archive-cannot-copy-from-nat.md)
 - [With a target, the archive copied no result](bug-archive-copies-no-results-with-a-target.md)
@@ -50,7 +38,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A stage that lagged was given no newcomers, and lost its weights with its last peer](bug-lagging-stage-is-starved-and-loses-its-weights.md)
 - [With a large state, the last disk that had it was useless](bug-large-state-needs-two-disks.md)
 - [With no archive, a stage's last holder left at once and without a word](bug-last-holder-leaves.md)
-- [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
 - [A database could lose its last transactions unnoticed](bug-lost-last-transaction.md)
 - [A result that read wrong at the start was removed](bug-misread-result-is-removed.md)
 - [After a restore no state was old enough to go on from](bug-no-state-for-a-restore.md)
@@ -82,8 +69,11 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Fixed: wrong answers
 
+- [A joiner that rounded differently gave up checking a lone replica](bug-a-drift-ends-a-recomputation.md)
 - [A tie was recomputed from one side's own state](bug-a-mishap-ties-for-ever.md)
+- [A key that never trained still gave joiners and the archive its own weights](bug-a-stranger-is-first-with-a-state.md)
 - [Under autocast, a stage computed with random weights after a load](bug-autocast-keeps-weights-from-before-load.md)
+- [Weights that a trainer brought along could win a tie](bug-brought-weights-win-a-tie.md)
 - [The imaginary part of a complex parameter was never trained](bug-complex-parameters.md)
 - [A copy of the faulty weights won a tie](bug-copy-wins-a-tie.md)
 - [`Average.counted` was true for values that are not in the average](bug-counted-is-untrue.md)
@@ -95,13 +85,16 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [`export` gave a lost step's model as the run's](bug-export-of-lost-history.md)
 - [Any buffer switched off the check that the first weights are complete](bug-first-weights-half-taken.md)
 - [With local steps, the momentum of refused weights reached the run](bug-inner-moments-outlive-refused-weights.md)
+- [An interim seat could differ from what the ledger said](bug-interim-seats-are-not-the-ledgers.md)
 - [A returning peer's diverged state was vouched for because another peer had been alone](bug-lone-vouch-for-another-peer.md)
 - [After a restore or a forced start, a trainer that named no history went on with lost weights](bug-lost-weights-go-on.md)
 - [A diverged state passed for vouched once its sketch's file was missing or unreadable](bug-missing-sketch-vouches.md)
+- [Trainers without sketches could switch off the comparison of those with them](bug-mixed-clients-void-sketches.md)
 - [A lone coordinator on an old disk dealt the same samples again](bug-old-disk-deals-again.md)
 - [A ledger that was known to be old was still listed, and backed up, as if it were current](bug-old-ledger-still-lists.md)
 - [With an older torch, a loaded NAdam or ASGD state was rounded](bug-older-torch-rounds-loaded-state.md)
 - [With overlap, a gradient on refused weights still counted](bug-overlap-counts-foreign-gradient.md)
+- [A vote was lost if its peer restarted at once](bug-overtaken-vote-is-lost.md)
 - [A restart made a fetched state a second key's word](bug-restart-makes-a-copy-a-witness.md)
 - [After a load, a fused optimizer paired its state with the wrong weights](bug-restart-scrambles-fused-state.md)
 - [A result that was damaged after the reply was applied](bug-result-damaged-while-read.md)
@@ -111,23 +104,33 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A skipped update looked like rounding, and the seal missed values that change places](bug-skipped-update-looks-like-rounding.md)
 - [A tiny first hand-in put its sound partner out for good](bug-tiny-first-hand-in.md)
 - [In a tie, the sound replica was given the faulty one's state](bug-two-lone-words-in-a-tie.md)
+- [After an outage, a ledger that differs could be copied without a vote](bug-unvouched-copy-after-an-outage.md)
 - [A sound replica's vote was ignored during a pause](bug-vote-ignored-in-a-pause.md)
 - [A sound replica's vote was lost with its leader](bug-vote-lost-with-leader.md)
 
 ## Fixed: security
 
+- [One key could hold a pipeline's step for hours](bug-a-dripping-liar-holds-a-step.md)
+- [A liar that was a step's only member could stop its stage with an average of NaN](bug-a-lone-liar-stores-nans.md)
 - [A small activation made a trainer allocate any amount of memory](bug-activation-bomb.md)
+- [One key's hand-in before any microbatch had the conductor replaced](bug-an-early-hand-in-ends-terms.md)
+- [A hostile owner could have honest members dropped as disputers](bug-an-owner-frames-a-disputer.md)
+- [A peer's budgets for others added up to more than its memory](bug-budgets-add-up.md)
 - [One key that kept leaving and coming back made a plan each time](bug-comings-make-plans.md)
+- [A witness that died or lied left a pipeline's step to its slowest peer](bug-debts-starve-an-honest-peer.md)
 - [One key, even a revoked one, took gigabytes of a coordinator's memory](bug-decode-bomb.md)
 - [One key could abort every step of a pipeline with a false sketch](bug-false-sketch-aborts-every-step.md)
 - [The first key could claim a stage's recipe for good](bug-first-key-claims-recipe.md)
+- [With `init --weights`, all but the weights of the first state rested on one seat's word](bug-first-optimizer-state-is-believed.md)
 - [With `init --weights`, the first seat could start a run from any weights](bug-first-weights-are-not-the-organisers.md)
 - [Any key could replace a stage's first weights, and fix them for good](bug-first-weights-hijack.md)
+- [Interim seats could swell the plans, and make a group of any size](bug-interim-seats-have-no-bound.md)
 - [An average of NaN could be committed and given to trainers](bug-max-norm-lone-member.md)
 - [A norm that was NaN or negative reached the schedules](bug-nan-norm-in-schedules.md)
 - [One member could make the coordinators store 1 MB with each call](bug-offers-fill-the-ledger.md)
 - [One key's sketches could stop a stage, even after it was revoked](bug-one-sketch-stops-a-stage.md)
 - [One key's vote could split the sound replicas into two camps](bug-one-vote-splits-a-camp.md)
+- [A key that sits out its probation can spoil one step in three of a pipeline](bug-probation-is-sat-out.md)
 - [A restore forgot revocations, and revived withdrawn invites](bug-restore-forgets-bans.md)
 - [After a restore, a running peer could miss a revocation](bug-revocation-missed-after-restore.md)
 - [A revoked key went on reading the organiser's weights, and kept its stage from beginning](bug-revoked-reads-weights.md)
@@ -155,7 +158,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 ## Fixed: hangs
 
 - [With a bound, one slow link or full disk stopped a stage of two](bug-a-bound-stops-a-stage-of-two.md)
+- [A crowd that joined after the first plan was never placed, and stopped every leader](bug-a-crowd-is-never-placed.md)
+- [A follower whose disk hung was shown as standing by](bug-a-hung-follower-stands-by.md)
+- [With a bound, a stage of two aborts every step while one trainer is always late](bug-a-late-trainer-stops-a-bounded-pair.md)
+- [A trial of a backup that can reach the live run passed for a real restore](bug-a-trial-passes-for-a-restore.md)
+- [A late peer that disputed a lone member's result aborted every step](bug-a-witness-disputes-every-result.md)
+- [A copy that its trainer had left behind tied two sound replicas for good](bug-an-abandoned-copy-ties-for-ever.md)
 - [A trainer that asked again promptly never got its result](bug-ask-again-never-dials.md)
+- [The backup of a coordinator that had stopped just after copying the ledger never ended](bug-backup-of-a-fresh-copy-hangs.md)
 - [With clipping, sound replicas were refused or tied](bug-clipping-splits-cpu-from-gpu.md)
 - [TF32 reached into updates and sketches](bug-coarse-products-reach-an-update.md)
 - [A database that was ahead of its log passed for damage](bug-database-ahead-of-its-log.md)
@@ -163,6 +173,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [With a few hundred trainers, nobody was dealt samples](bug-deals-collapse.md)
 - [A peer gave the path of a state that had been deleted](bug-deleted-state-is-named.md)
 - [A pipeline waited for ever for a stage without peers, though it had a peer for it](bug-empty-stage-beside-an-idle-trainer.md)
+- [A stage that has lost its peers waits for a peer of a stage that is far behind](bug-empty-stage-waits-for-a-laggard.md)
 - [A trainer that was out of memory stayed, and lost every microbatch](bug-full-stage-loses-every-microbatch.md)
 - [A guest could keep a round with a bound on norms open for ever](bug-guest-norms-hang.md)
 - [One key's hellos stalled the conductor](bug-hello-paths-stall.md)
@@ -171,7 +182,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A pipeline waited for ever on hung trainers, and said that it was healthy](bug-hung-trainer-stalls-pipeline.md)
 - [A trainer that hung in a task held the pipeline for an hour, or for ever](bug-hung-trainer-stretches-patience.md)
 - [Placement left a stage empty because it had idled the spare peers](bug-idling-leaves-a-stage-empty.md)
-- [After a change of leader, one party to a tie was not told to recompute](bug-inherited-party-is-not-told.md)
 - [Trainers that were slow to hand in after their microbatches lost their deadline](bug-late-hand-ins-lose-their-deadline.md)
 - [A leader whose records differed put both sound followers in quarantine](bug-leader-outvotes-sound-copies.md)
 - [A round had no clock until a member handed in](bug-left-out-hand-in-waits.md)
@@ -182,12 +192,12 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [After an old disk that lost no step, running peers ignored the conductor for ever](bug-older-epoch-is-ignored.md)
 - [One peer that disputed results aborted every round](bug-one-peer-disputes-every-result.md)
 - [One member's report ended every step's microbatches before they began](bug-one-report-ends-every-step.md)
-- [First weights that had given way hid a stage's loss](bug-other-first-weights-hide-a-loss.md)
 - [Every step aborted while all the owners were in one stage, and none had a trainer](bug-owners-off-work-share-a-stage.md)
 - [A padded message cut joiners and the archive off, and eight ended every term](bug-padded-messages.md)
 - [A pause of a pipeline's peer left it and its trainer waiting for each other](bug-paused-peer-deadlocks-stage.md)
 - [Pruning deleted the plan of a stage that had not begun](bug-pruned-plan-strands-a-stage.md)
 - [A peer that was refused kept its stage from getting others](bug-refused-peer-holds-its-stage.md)
+- [A tie could stand although two disks had the true state](bug-restart-takes-a-true-vote.md)
 - [Two honest replicas tied for good by rounding](bug-rounding-ties-for-good.md)
 - [Files that were set aside stopped a volunteer without a word](bug-set-aside-fills-the-limit.md)
 - [After a long cut, the coordinators waited for TCP](bug-slow-to-heal.md)
@@ -195,35 +205,53 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A stage whose trainers were gone stopped the pipeline for ever](bug-stage-without-trainers-stops-the-pipeline.md)
 - [In a stopped run the rollback never came, and nobody saved](bug-stopped-run-never-rolls-back.md)
 - [A trainer that was behind when the run stopped was never told](bug-stopped-run-never-tells.md)
+- [Every step aborts if the only peers that can aggregate have lost their trainers](bug-the-only-owner-has-no-trainer.md)
+- [A tie went back to a state that one party had deleted](bug-tie-goes-back-to-a-deleted-state.md)
 - [A leader whose first port was cut kept the lead, and stopped the run](bug-unreachable-leader-keeps-the-lead.md)
 
 ## Fixed: other promises
 
 - [A cut dropped a sound peer as well as those that were cut off](bug-a-cut-costs-more-than-the-fewest.md)
 - [A stage aborted for want of an owner that was moving into it](bug-a-moved-owner-owns-nowhere.md)
+- [A leader's pause counted against a stage that had yet to hand in](bug-a-pause-counts-before-the-first-hand-in.md)
+- [A peer with too slow an uplink is told a speed, but no deadline](bug-a-slow-uplink-is-told-no-deadline.md)
+- [A leader that is short of processor time stops its rounds' clocks](bug-a-starved-leader-stops-its-clock.md)
+- [The benchmarks' script failed in a fresh clone](bug-benchmarks-need-a-tag.md)
+- [The coder was slightly biased beside a spike](bug-coder-is-biased-beside-a-spike.md)
 - [A receipt's excerpt was cut by the next plan's groups](bug-excerpt-by-the-next-plan.md)
 - [A peer that was excused went on getting microbatches](bug-excused-peer-keeps-getting-microbatches.md)
 - [`export` found no model on a read-only disk](bug-export-read-only.md)
 - [A killed trainer's forked workers kept its peer in the run](bug-forked-workers-keep-peer.md)
 - [Each stage that a peer served got the whole budget for chunks](bug-guest-memory-budget.md)
+- [A heavy newcomer's first bits stayed in the average](bug-heavy-newcomer-adds-noise.md)
+- [After a change of leader, one party to a tie was not told to recompute](bug-inherited-party-is-not-told.md)
+- [After an update, a script's general switch for TF32 no longer reached its products](bug-inherited-precision-stays-set.md)
+- [A run could end with its last step's state missing from the archive](bug-last-step-needs-two.md)
+- [A late dissent had two sound replicas refused at once](bug-late-dissent-refuses-the-sound.md)
 - [An overtaken order let the last peers go before the archive had the last step](bug-late-order-lets-a-peer-go.md)
+- [A member that claims great speed can swallow a step's microbatches](bug-liar-swallows-microbatches.md)
 - [A wave of newcomers had most of a pipeline idled](bug-most-peers-are-idled.md)
 - [A new leader committed a remnant of a stage](bug-new-leader-commits-a-remnant.md)
+- [After a change of leader, the replica that had drifted outvoted three others](bug-odd-sketch-stands-for-its-camp.md)
 - [Peers that returned to one slow replica each fetched everything from it](bug-one-slow-replica.md)
+- [First weights that had given way hid a stage's loss](bug-other-first-weights-hide-a-loss.md)
+- [Cuts or throttles that are found one by one hold a round past its deadline](bug-pairs-cut-past-deadline.md)
 - [A key got a fresh allowance each time that it dialled](bug-redial-resets-limits.md)
+- [A refused dissenter reloaded one tied step late](bug-refused-dissenter-reloads-late.md)
 - [Behind a slow relay nearly every microbatch was lost](bug-slow-relay-loses-every-microbatch.md)
+- [A very slow step loses microbatches, though nothing has failed](bug-slow-step-is-cut-short.md)
+- [A faulty replay could dispute a word that had long been borne out](bug-stale-dissent-ties.md)
 - [Two fuzz targets failed on stale assertions, and one knew too little of the protocol](bug-stale-fuzzers.md)
 - [An optimizer whose step made an unsavable state failed after the recipe was fixed](bug-state-that-cannot-be-saved.md)
 - [One straggler held a round well past its deadline](bug-straggler-past-deadline.md)
+- [The simulator's tests starved the real swarms beside them](bug-test-script-starves.md)
 - [Peers that started at once shared a folder](bug-two-peers-one-folder.md)
 - [A peer of unknown speed was dealt a whole step](bug-untimed-newcomer-takes-the-whole-step.md)
 
 ## Fixed: tests and scripts
 
-- [The benchmarks' script failed in a fresh clone](bug-benchmarks-need-a-tag.md)
 - [No judge limited a round's wait for the other stages](bug-judges-excuse-the-wait-for-other-stages.md)
-- [A late dissent had two sound replicas refused at once](bug-late-dissent-refuses-the-sound.md)
-- [The simulator's tests starved the real swarms beside them](bug-test-script-starves.md)
+- [The simulator had no key that lies about states, and its judge still gave way](bug-judges-miss-a-forger-and-give-way.md)
 
 ## Refuted, or with no possible fix
 
