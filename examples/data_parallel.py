@@ -96,7 +96,11 @@ def run(steps: int, faults: bool = False, target: str | None = None, seed: int =
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--steps", type=int, default=120)
+    # Off by default, to show a plain run first. Turn it on to see training outlast faults. There is no gain to measure
+    # (journal/20-the-python-client.md).
     parser.add_argument("--faults", action="store_true", help="kill two volunteers and a coordinator; one joins late")
+    # Off by default, as a run's target is: it makes averages inexact. Set it to try coded rounds. On these links its
+    # gain was not measured; on slow ones it is in journal/77-judging-targets.md.
     parser.add_argument("--target", help="a time for a round, such as 1s, in which peers send as finely as they can")
     parser.add_argument("--seed", type=int, default=0)
     flags = parser.parse_args()

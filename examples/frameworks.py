@@ -255,7 +255,11 @@ def run(framework: str, way: Way) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("frameworks", nargs="*", default=FRAMEWORKS, help=f"of {', '.join(FRAMEWORKS)} (default: all)")
+    # Off by default, as its rounding can hide a bug. Turn it on to try mixed precision. Its gain in speed was not
+    # measured (journal/65-frameworks.md).
     parser.add_argument("--mixed", action="store_true", help="compute in bfloat16")
+    # These two are off by default, as in swarmweave.transformers.Trainer, which says what they gain. Set one to compare
+    # it with one process (journal/96-looking-ahead.md).
     parser.add_argument("--global-batch", type=int, help="in samples")
     parser.add_argument("--local-steps", type=int, help="and compare with a plain DiLoCo")
     flags = parser.parse_args()

@@ -165,6 +165,8 @@ if __name__ == "__main__":
     parser.add_argument("model", choices=MODELS)
     parser.add_argument("--peers", type=int, default=3, help="in a stage")
     parser.add_argument("--stages", type=int, default=1, help="each of which is as large as the model")
+    # Off by default, as a run's target is: it makes averages inexact. Set it to try coded rounds. On these links its
+    # gain was not measured; on slow ones it is in journal/77-judging-targets.md.
     parser.add_argument("--target", help="for a round, such as 5s")
     parser.add_argument("--steps", type=int, default=16)
     parser.add_argument("--samples", type=int, default=32, help=f"in a batch, of {lm.CONTEXT} tokens each")

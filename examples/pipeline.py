@@ -111,6 +111,8 @@ def run(steps: int, faults: bool = False, placement: str = "random") -> dict[int
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--steps", type=int, default=60)
+    # Off by default, to show a plain run first. Turn it on to see training outlast a death. There is no gain to measure
+    # (journal/20-the-python-client.md).
     parser.add_argument("--faults", action="store_true", help="kill a replica of the second stage halfway")
     parser.add_argument(
         "--placement", choices=["random", "planned"], default="random", help="planned moves peers as it times them"

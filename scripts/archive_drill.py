@@ -129,6 +129,8 @@ def restart(folder):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--steps", type=int, default=60)
+    # Off by default, as the plain drill loses no step. Turn it on to drill a rollback too. There is no gain to measure
+    # (journal/43-the-archive.md).
     parser.add_argument("--ahead", action="store_true", help="stop the archive three steps before the volunteers")
     flags = parser.parse_args()
     with swarmweave.LocalSwarm(**SETTINGS) as swarm, Volunteers(swarm) as volunteers:

@@ -22,7 +22,9 @@ type archiveFlags struct {
 type archiveCommand struct {
 	Token string `arg:"" env:"SWARMWEAVE_JOIN" help:"The run's secret token, from 'invite --coordinator'. It is not stored."`
 	archiveFlags
-	Port          int     `default:"7500" help:"The TCP port at which volunteers fetch from it, which must be open; 0 picks a free one."`
+	Port int `default:"7500" help:"The TCP port at which volunteers fetch from it, which must be open; 0 picks a free one."`
+	// The two limits are off by default, as an archive that lags protects less. Set them to keep a part of a shared line free.
+	// Their gain was not measured, and the archive's entry does not discuss them (journal/43-the-archive.md).
 	UpLimitMbit   float32 `help:"Never upload faster than this."`
 	DownLimitMbit float32 `help:"Never download faster than this."`
 }
@@ -46,8 +48,12 @@ func (c archiveCommand) Run(ctx context.Context, log *slog.Logger) error {
 type exportCommand struct {
 	To string `arg:"" type:"path" help:"The folder in which to create model.safetensors and optimizer.safetensors."`
 	archiveFlags
-	Latest bool     `help:"Take each stage's newest state, though their steps differ. Not for a pipeline."`
-	Trust  []string `placeholder:"ID" help:"Take this volunteer's word for a state that no second replica has borne out, also if it has been revoked."`
+	// Off by default, as the model is then of no one step. Turn it on when stages have ended apart, to have all that each has
+	// learnt. The gain was not measured (journal/bug-last-step-needs-two.md).
+	Latest bool `help:"Take each stage's newest state, though their steps differ. Not for a pipeline."`
+	// Off by default, as a lone replica that is wrong looks just like one that is right. It gains the last steps of a run whose
+	// other replica died. Give it when you trust that machine. The gain was not measured (journal/bug-last-step-needs-two.md).
+	Trust []string `placeholder:"ID" help:"Take this volunteer's word for a state that no second replica has borne out, also if it has been revoked."`
 }
 
 func (c exportCommand) Run(ctx context.Context) error {

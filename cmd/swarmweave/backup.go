@@ -122,7 +122,10 @@ type restoreCommand struct {
 	Dir          string `required:"" type:"path" help:"A new folder for the run's first coordinator."`
 	Address      string `required:"" placeholder:"HOST:PORT" help:"Where others reach it. Keep an old address, and old invites still work."`
 	Coordinators uint32 `default:"1" help:"How many the run will have. It serves once most have joined. With 1, no other can ever join."`
-	Trial        bool   `help:"Only try the backup out, under a new key, so that the live run is not affected. Without this, the live ledger is given up."`
+	// Off by default, as the run's peers and archive cannot follow a ledger under a new key. Turn it on to try a backup while
+	// the run is live, which a real restore could stop. The gain was not measured
+	// (journal/bug-a-trial-passes-for-a-restore.md).
+	Trial bool `help:"Only try the backup out, under a new key, so that the live run is not affected. Without this, the live ledger is given up."`
 }
 
 func (c *restoreCommand) Run() error {

@@ -20,9 +20,14 @@ type coordinatorCommand struct {
 	Dir     string `required:"" type:"path" help:"The coordinator's folder: one made by init, or an empty one to join with."`
 	Address string `placeholder:"HOST:PORT" help:"Where others reach this coordinator, when it joins. It uses PORT to PORT+2."`
 	Join    string `placeholder:"TOKEN" help:"Join a run, with the token from 'invite --coordinator'. Ignored once it has joined."`
-	Force   bool   `help:"After an outage, start from a bare majority's disks without waiting for the rest, and give up whatever the peers have seen that they lack. May lose receipts."`
-	Page    string `placeholder:"HOST:PORT" help:"Where to serve the read-only page, /metrics, /healthz and /readyz, or 'off'. The default is PORT+2, on 127.0.0.1."`
-	Worker  bool   `hidden:"" env:"-" help:"Do the work in this process. The coordinator starts its child so."`
+	// Off by default, as it can lose confirmed receipts. It ends a wait for disks that will not return, which has no other end,
+	// so there is no figure for its gain. Give it once, and only when they are gone for good (journal/06-the-ledger.md,
+	// journal/bug-lone-old-disk-carries-on.md).
+	Force bool   `help:"After an outage, start from a bare majority's disks without waiting for the rest, and give up whatever the peers have seen that they lack. May lose receipts."`
+	Page  string `placeholder:"HOST:PORT" help:"Where to serve the read-only page, /metrics, /healthz and /readyz, or 'off'. The default is PORT+2, on 127.0.0.1."`
+	// Off, as only the supervisor may turn it on, for its child. A crash of etcd then ends the child alone. The gain was not
+	// measured (journal/40-a-ledger-that-rots.md).
+	Worker bool `hidden:"" env:"-" help:"Do the work in this process. The coordinator starts its child so."`
 }
 
 func (c coordinatorCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Context) error {

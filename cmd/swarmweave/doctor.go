@@ -16,6 +16,7 @@ import (
 type doctorCommand struct {
 	Invite string `arg:"" optional:"" env:"SWARMWEAVE_INVITE" help:"The run's invite. With it the doctor enrols the peer in --dir, and checks the network too."`
 	volunteerFlags
+	// Off by default, as people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
 	JSON bool `help:"Print JSON."`
 }
 

@@ -28,16 +28,33 @@ type initCommand struct {
 	GroupMin     uint32         `default:"16" help:"The fewest peers for which a stage forms another group."`
 	GroupMax     uint32         `default:"64" help:"The most peers in a group."`
 	Deadline     *time.Duration `help:"How long a round waits for a straggler, from its first hand-in. The default is: 2m, or twice the target if that is longer."`
-	Target       time.Duration  `help:"How long a round should take. Each peer then sends as finely as its link allows, from 1 bit a value up. The default is: lose nothing."`
-	Slices       string         `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
+	// Off by default, as it makes averages inexact. Turn it on when the slowest uplinks make a round too long. With 3m, 5 GB
+	// among 64 peers took 180 s, where the floor without loss is 4,000 s (journal/77-judging-targets.md). A model of 10M
+	// parameters ended with 0.12% more loss; none larger was compared (journal/74-training-at-mixed-precisions.md).
+	Target time.Duration `help:"How long a round should take. Each peer then sends as finely as its link allows, from 1 bit a value up. The default is: lose nothing."`
+	// Equal slices are off by default, as they only give the baseline: weighted ones took 0.54 of their time on volunteers-16.
+	// Choose them to compare (journal/15-the-baseline.md).
+	Slices string `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
 
+	// Off by default, as nobody knows a good value before the run. It keeps one member from outweighing the rest. Set it once
+	// you know your largest batch. Its gain was not measured (journal/44-safe-defaults.md).
 	MaxWeight float64 `group:"Bounds" help:"The largest weight that a member may give its vector. The default leaves out only what is absurd beside the stage's."`
-	MaxNorm   float64 `group:"Bounds" help:"The largest Euclidean norm that a member's vector, and so an average, may have. The default leaves out only what is absurd beside the stage's."`
+	// Off by default, as nobody knows a good value before the run (journal/44-safe-defaults.md), and it cost about 4% of a
+	// short round. It bounds even a member that lies about its norm; what that gains in training was not measured. Set it when
+	// you do not trust every volunteer, and know your gradients' norms (journal/24-hostile-members.md).
+	MaxNorm float64 `group:"Bounds" help:"The largest Euclidean norm that a member's vector, and so an average, may have. The default leaves out only what is absurd beside the stage's."`
 
+	// Off by default, as it needs trainers that cut the model into stages. Turn it on when the model is too large for one
+	// volunteer. Its gain over a run that only averages was not measured (journal/13-the-pipeline.md).
 	Microbatches    uint32 `group:"Pipeline" help:"How many go through all stages in each step. With 0 the run only averages."`
 	ActivationBytes uint32 `group:"Pipeline" help:"The most that one microbatch sends from one stage to the next, and gets back."`
-	Sharing         string `group:"Pipeline" default:"weighted" enum:"weighted,equal" help:"Whether a peer's microbatches follow its capacity (weighted) or not (equal)."`
-	Placement       string `group:"Pipeline" default:"planned" enum:"planned,random" help:"Whether peers get their stages by the cost model (planned) or by chance (random)."`
+	// Equal shares are off by default, as they only give a baseline: weighted ones made pipeline-640 2.25 times as fast, with
+	// peers placed by chance. Choose them to compare (journal/14-measuring-the-pipeline.md).
+	Sharing string `group:"Pipeline" default:"weighted" enum:"weighted,equal" help:"Whether a peer's microbatches follow its capacity (weighted) or not (equal)."`
+	// Chance is off by default, as its steps took 1.13 times as long on average (0.92 to 1.44, over twenty swarms). Choose it
+	// to compare (journal/94-tenure-nat-and-the-crowd.md), or with equal shares, where planning did harm
+	// (journal/14-measuring-the-pipeline.md).
+	Placement string `group:"Pipeline" default:"planned" enum:"planned,random" help:"Whether peers get their stages by the cost model (planned) or by chance (random)."`
 
 	inviteLimits
 }

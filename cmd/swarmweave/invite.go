@@ -10,8 +10,10 @@ import (
 )
 
 type inviteCommand struct {
-	Dir         string `required:"" type:"path" help:"A coordinator's folder."`
-	Coordinator bool   `help:"Print instead the secret token with which another coordinator joins. It has no limits."`
+	Dir string `required:"" type:"path" help:"A coordinator's folder."`
+	// Off by default, as the token is the run's secret and no volunteer may have it. Turn it on to add a coordinator or an
+	// archive. There is no gain to measure (journal/29-operating.md).
+	Coordinator bool `help:"Print instead the secret token with which another coordinator joins. It has no limits."`
 	inviteLimits
 }
 

@@ -13,8 +13,12 @@ type labExecCommand struct {
 	File    string   `arg:"" help:"The scenario. Its rounds and faults are not played."`
 	Command []string `arg:"" help:"After --: the command. It gets RANK, WORLD_SIZE, MASTER_ADDR, MASTER_PORT, LAB_NAME, LAB_ADDRESS, LAB_WEIGHT, LAB_COMPUTE, LAB_UP_MBIT, LAB_PEER_DIR and LAB_OUT."`
 	Out     string   `required:"" type:"path" placeholder:"DIR" help:"Where to write the logs. The command may write there too."`
-	Swarm   bool     `help:"Start the scenario's coordinators and peers first, so that the command can be their trainer."`
-	NoNAT   bool     `name:"no-nat" help:"Make every peer reachable, for a command that cannot run otherwise."`
+	// Off by default, as a rival needs the links alone. Turn it on when the command is a trainer of ours. There is no gain to
+	// measure (journal/21-against-gloo.md).
+	Swarm bool `help:"Start the scenario's coordinators and peers first, so that the command can be their trainer."`
+	// Off by default, as it makes the scenario kinder than it is. Turn it on for a rival that cannot pass NAT. Its gain was not
+	// measured (journal/21-against-gloo.md).
+	NoNAT bool `name:"no-nat" help:"Make every peer reachable, for a command that cannot run otherwise."`
 }
 
 func (c labExecCommand) Run(ctx context.Context) error {

@@ -13,15 +13,17 @@ import (
 )
 
 type planCommand struct {
-	File     string        `arg:"" optional:"" help:"The scenario whose starting peers to place. Without one, give --links and --values."`
-	Links    []string      `placeholder:"4x10/100" help:"Kinds of peer, as COUNTxUP/DOWN or COUNTxBOTH in Mbit/s."`
-	Values   float64       `help:"The length of a stage's vector, such as 125e6, instead of the scenario's."`
-	Stages   *int          `help:"The number of stages, instead of the scenario's."`
-	Target   time.Duration `help:"Say how finely each peer could send in this time, and which least link speed would lose nothing. The default is: the scenario's."`
-	JSON     bool          `help:"Print the plan as JSON."`
-	Previous string        `placeholder:"PLAN.json" help:"Replan from this plan, moving as few peers as pays."`
-	Without  []string      `placeholder:"PEER" help:"Peers that have left."`
-	Seed     *uint64       `help:"Seed of the search, instead of the scenario's."`
+	File   string        `arg:"" optional:"" help:"The scenario whose starting peers to place. Without one, give --links and --values."`
+	Links  []string      `placeholder:"4x10/100" help:"Kinds of peer, as COUNTxUP/DOWN or COUNTxBOTH in Mbit/s."`
+	Values float64       `help:"The length of a stage's vector, such as 125e6, instead of the scenario's."`
+	Stages *int          `help:"The number of stages, instead of the scenario's."`
+	Target time.Duration `help:"Say how finely each peer could send in this time, and which least link speed would lose nothing. The default is: the scenario's."`
+	// Off by default, as people read text. Turn it on for a script, or for --previous. There is no gain to measure, and no
+	// journal entry.
+	JSON     bool     `help:"Print the plan as JSON."`
+	Previous string   `placeholder:"PLAN.json" help:"Replan from this plan, moving as few peers as pays."`
+	Without  []string `placeholder:"PEER" help:"Peers that have left."`
+	Seed     *uint64  `help:"Seed of the search, instead of the scenario's."`
 }
 
 func (c *planCommand) Run() error {

@@ -12,10 +12,13 @@ import (
 )
 
 type labRunCommand struct {
-	File   string `arg:"" help:"The scenario."`
-	Out    string `required:"" placeholder:"DIR" help:"Where to write the history, the logs and the report. The processes' disks go under TMPDIR."`
+	File string `arg:"" help:"The scenario."`
+	Out  string `required:"" placeholder:"DIR" help:"Where to write the history, the logs and the report. The processes' disks go under TMPDIR."`
+	// Equal slices are off by default, and only for comparison: see init's flag, and journal/15-the-baseline.md.
 	Slices string `enum:"weighted,equal" default:"weighted" help:"weighted, or equal for the unweighted butterfly."`
 
+	// Chance and equal shares are off by default, and only for comparison: see init's flags, and
+	// journal/14-measuring-the-pipeline.md.
 	Placement    string `group:"For comparison" enum:"planned,random" default:"planned" help:"planned, or random to place the peers by chance."`
 	Microbatches string `group:"For comparison" enum:"weighted,equal" default:"weighted" help:"weighted, or equal to give all peers of a stage as many."`
 
@@ -24,8 +27,9 @@ type labRunCommand struct {
 	LossPercent *float64 `group:"Instead of the scenario's" help:"The loss on every path, each way."`
 	TargetS     *float64 `group:"Instead of the scenario's" name:"target-s" help:"How long a round should take, in seconds. 0: lose nothing."`
 	Churn       *float64 `group:"Instead of the scenario's" placeholder:"PERCENT" help:"How many peers in a hundred die each minute."`
-	NoBarrier   *bool    `group:"Instead of the scenario's" help:"Each trainer hands in pause_s after its own result, without waiting for the others."`
-	Rounds      *int     `group:"Instead of the scenario's" help:"The number of rounds. Later faults and joins are left out."`
+	// Off unless the scenario says otherwise: see NoBarrier there, and journal/45-judging-the-hard-end.md.
+	NoBarrier *bool `group:"Instead of the scenario's" help:"Each trainer hands in pause_s after its own result, without waiting for the others."`
+	Rounds    *int  `group:"Instead of the scenario's" help:"The number of rounds. Later faults and joins are left out."`
 
 	Hosts     []string `group:"On several machines" help:"The machines. Start the same command on each; the first writes the report."`
 	HostIndex int      `group:"On several machines" help:"This machine's place in --hosts, from 0."`

@@ -15,10 +15,18 @@ type labSimCommand struct {
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
 	Story    []sim.Story `enum:"averaging,training,long,rough,dips,archive,disks,lies,beginning,ties,ring,idling,overlap,hangs,exodus,lagging,hitches,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, the same for a hundred steps, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, the same with a key that lies about states, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, 40% that leave in mid-step, a stage that falls far behind, pauses and hung disks, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
-	Target   bool        `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
-	Large    bool        `help:"Treat stages of five peers as large ones, whose peers get excerpts of schedules and receipts, and work out their own rates."`
-	Heavy    bool        `help:"Treat every state as one of 256 MiB or more, of which peers keep fewer, with fewer results."`
-	Verbose  bool        `short:"v" help:"Print what happens, one seed after another."`
+	// Off by default, as a run's target is. Turn it on after a change to codings, which no other story uses. Its gain was not
+	// measured (journal/77-judging-targets.md).
+	Target bool `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
+	// Off by default, as real stages of five are not large. Turn it on after a change to excerpts or levels, to reach them with
+	// few peers. Its gain was not measured (journal/80-large-stages.md).
+	Large bool `help:"Treat stages of five peers as large ones, whose peers get excerpts of schedules and receipts, and work out their own rates."`
+	// Off by default, as the stories' states are small. Turn it on after a change to what is kept or deleted, to take the real
+	// job's path. Its gain was not measured (journal/bug-large-state-needs-two-disks.md).
+	Heavy bool `help:"Treat every state as one of 256 MiB or more, of which peers keep fewer, with fewer results."`
+	// Off by default, as seeds then run one at a time. Turn it on to read a seed that fails. There is no gain to measure
+	// (journal/07-the-simulator.md).
+	Verbose bool `short:"v" help:"Print what happens, one seed after another."`
 }
 
 func (c labSimCommand) Run(ctx context.Context) error {

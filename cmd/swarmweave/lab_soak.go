@@ -10,14 +10,18 @@ import (
 )
 
 type labSoakCommand struct {
-	Minutes   float64 `default:"30" help:"How long to go on."`
-	Peers     int     `default:"64" help:"How many peers to start with."`
-	Seed      uint64  `default:"1" help:"Fixes the faults."`
-	StateMB   float64 `default:"6" name:"state-mb" help:"The size of the state that a peer must have to contribute. 0: none."`
-	Stages    int     `default:"1" help:"With more than one, every round is a whole step of a pipeline."`
-	Rough     bool    `help:"Give the peers rough lines, and add competing flows and reroutes to the faults."`
-	Attrition bool    `help:"Instead of every kind of fault, have 5 to 30% of the peers die in each of longer rounds. Six seeds in a row cover its kinds of swarm."`
-	Out       string  `default:"out/soak" placeholder:"DIR" help:"Where to write the scenario, the history, the logs and the report."`
+	Minutes float64 `default:"30" help:"How long to go on."`
+	Peers   int     `default:"64" help:"How many peers to start with."`
+	Seed    uint64  `default:"1" help:"Fixes the faults."`
+	StateMB float64 `default:"6" name:"state-mb" help:"The size of the state that a peer must have to contribute. 0: none."`
+	Stages  int     `default:"1" help:"With more than one, every round is a whole step of a pipeline."`
+	// Off by default, so that a peer that is left out is the faults' doing and not its line's. Turn it on after a change to
+	// pacing or drops. Its gain was not measured (journal/50-rough-lines.md).
+	Rough bool `help:"Give the peers rough lines, and add competing flows and reroutes to the faults."`
+	// Off by default, as it has deaths alone. Turn it on after a change to repair. Its gain was not measured
+	// (journal/45-judging-the-hard-end.md).
+	Attrition bool   `help:"Instead of every kind of fault, have 5 to 30% of the peers die in each of longer rounds. Six seeds in a row cover its kinds of swarm."`
+	Out       string `default:"out/soak" placeholder:"DIR" help:"Where to write the scenario, the history, the logs and the report."`
 }
 
 func (c labSoakCommand) Run(ctx context.Context) error {

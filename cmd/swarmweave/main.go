@@ -17,8 +17,10 @@ import (
 
 type commands struct {
 	logFlags
-	Config   string `placeholder:"FILE" help:"A YAML file of settings, such as 'port: 7400'. A flag beats a variable, and a variable beats the file."`
-	Tethered bool   `help:"Stop, as on SIGTERM, when standard input ends: for a program that starts this one and may be killed."`
+	Config string `placeholder:"FILE" help:"A YAML file of settings, such as 'port: 7400'. A flag beats a variable, and a variable beats the file."`
+	// Off by default, as a service has no standard input and would stop at once. Turn it on when another program starts this
+	// one, so that no orphan holds a round for a whole deadline. The gain was not measured (journal/20-the-python-client.md).
+	Tethered bool `help:"Stop, as on SIGTERM, when standard input ends: for a program that starts this one and may be killed."`
 
 	Demo          demoCommand          `cmd:"" help:"Watch a three-continent swarm average, with equal slices and with weighted ones."`
 	Volunteer     volunteerCommand     `cmd:"" help:"Volunteer this machine: join a run, and keep its training script running."`

@@ -15,9 +15,12 @@ import (
 )
 
 type revokeCommand struct {
-	Peer         string `arg:"" help:"The peer's ID, or its name if no other has it."`
-	Dir          string `required:"" type:"path" help:"A coordinator's folder, which holds the run's key."`
-	AndItsInvite bool   `help:"Also enrol nobody else with the invite that this peer used. Those who already have stay."`
+	Peer string `arg:"" help:"The peer's ID, or its name if no other has it."`
+	Dir  string `required:"" type:"path" help:"A coordinator's folder, which holds the run's key."`
+	// Off by default, as honest newcomers may hold the same invite. Turn it on for a hostile peer, so that it cannot return
+	// with a new key. The gain was not measured, and it has no entry of its own in the journal; revoking is in
+	// journal/24-hostile-members.md.
+	AndItsInvite bool `help:"Also enrol nobody else with the invite that this peer used. Those who already have stay."`
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {

@@ -21,8 +21,9 @@ import (
 const askPatience = 30 * time.Second
 
 type statusCommand struct {
-	Dir  string `default:"swarmweave-peer" type:"path" help:"A coordinator's folder, for the whole run; or a peer's, for that peer."`
-	JSON bool   `help:"Print JSON."`
+	Dir string `default:"swarmweave-peer" type:"path" help:"A coordinator's folder, for the whole run; or a peer's, for that peer."`
+	// Off by default, as people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	JSON bool `help:"Print JSON."`
 }
 
 func (c statusCommand) Run(ctx context.Context) error {
@@ -44,9 +45,12 @@ func (c statusCommand) Run(ctx context.Context) error {
 }
 
 type peersCommand struct {
-	Dir  string `required:"" type:"path" help:"A coordinator's folder."`
-	All  bool   `help:"List those that have departed, too."`
-	JSON bool   `help:"Print JSON."`
+	Dir string `required:"" type:"path" help:"A coordinator's folder."`
+	// Off by default, as the departed can number 50,000. Turn it on to find one to revoke. There is no gain to measure
+	// (journal/29-operating.md).
+	All bool `help:"List those that have departed, too."`
+	// Off by default, as people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	JSON bool `help:"Print JSON."`
 }
 
 func (c peersCommand) Run(ctx context.Context) error {
@@ -58,8 +62,9 @@ func (c peersCommand) Run(ctx context.Context) error {
 }
 
 type contributionsCommand struct {
-	Dir  string `required:"" type:"path" help:"A coordinator's folder."`
-	JSON bool   `help:"Print JSON."`
+	Dir string `required:"" type:"path" help:"A coordinator's folder."`
+	// Off by default, as people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	JSON bool `help:"Print JSON."`
 }
 
 func (c contributionsCommand) Run(ctx context.Context) error {
@@ -74,7 +79,8 @@ type receiptsCommand struct {
 	Dir   string `required:"" type:"path" help:"A coordinator's folder."`
 	Last  uint64 `default:"10" help:"How many steps of each stage. 0: all that the ledger keeps."`
 	Stage *int   `help:"Only this stage."`
-	JSON  bool   `help:"Print the whole receipts, as JSON."`
+	// Off by default, as people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
+	JSON bool `help:"Print the whole receipts, as JSON."`
 }
 
 func (c receiptsCommand) Run(ctx context.Context) error {

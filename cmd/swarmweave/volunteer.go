@@ -19,9 +19,11 @@ import (
 )
 
 type volunteerCommand struct {
-	Script []string        `arg:"" passthrough:"partial" help:"The trainer's command, such as: python train.py. It finds the peer's folder in SWARMWEAVE_PEER_DIR."`
-	Invite string          `required:"" help:"The run's invite, from its organiser. Other users of this machine can read a flag, but not the variable."`
-	Hours  volunteer.Hours `placeholder:"FROM-TO" help:"Work only then, by this machine's clock: 22:00-07:00, or several with commas. The default is: always."`
+	Script []string `arg:"" passthrough:"partial" help:"The trainer's command, such as: python train.py. It finds the peer's folder in SWARMWEAVE_PEER_DIR."`
+	Invite string   `required:"" help:"The run's invite, from its organiser. Other users of this machine can read a flag, but not the variable."`
+	// Off by default, as the run loses the machine outside them. Set them when its owner needs it at other times. The gain was
+	// not measured (journal/68-the-organisers-controls.md).
+	Hours volunteer.Hours `placeholder:"FROM-TO" help:"Work only then, by this machine's clock: 22:00-07:00, or several with commas. The default is: always."`
 	peerFlags
 }
 

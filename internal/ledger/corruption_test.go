@@ -28,7 +28,9 @@ import (
 
 var (
 	corruptions = flag.Int("corruptions", 6, "how often TestRandomCorruption damages a coordinator's files")
-	live        = flag.Bool("live", false, "whether it does so while all run")
+	// Off by default, as it rests on the scrub's timing. It tests damage to a running coordinator: turn it on after a change to
+	// the ledger's files or to etcd. Its gain was not measured (journal/40-a-ledger-that-rots.md).
+	live = flag.Bool("live", false, "whether it does so while all run")
 )
 
 const (

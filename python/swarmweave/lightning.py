@@ -25,8 +25,15 @@ class Callback(lightning.Callback):
         self,
         peer: Peer,
         *,
+        # Off by default, as its size is the researcher's to choose. Set it when trainers differ in speed: in a plain
+        # loop, 65% of the compute counted in place of 18% (journal/67-a-global-batch.md).
         global_batch: float | None = None,
+        # Off by default, as gradients are then taken at a guess of the weights. Turn it on when averaging is much of a
+        # step: a plain loop reached a loss about a sixth sooner (journal/96-looking-ahead.md).
         overlap: bool = False,
+        # Off by default, as it is another algorithm, with settings of its own. It averages once in so many steps: set
+        # it when a round takes far longer than a batch. Its gain was not measured
+        # (journal/66-overlap-and-local-steps.md).
         local_steps: int | None = None,
         outer: Outer = nesterov,
     ) -> None:

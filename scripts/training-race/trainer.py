@@ -120,6 +120,8 @@ def train(model, system, flags, record):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("system", choices=["swarmweave", "hivemind"])
+    # Off by default, as in both systems. Turn it on to race with it: ours then reached a loss about a sixth sooner
+    # (journal/96-looking-ahead.md).
     parser.add_argument("--overlap", action="store_true")
     parser.add_argument("--global-batch", type=int, default=GLOBAL_BATCH)
     parser.add_argument("--seed", type=int, default=0)

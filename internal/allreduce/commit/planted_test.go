@@ -11,6 +11,8 @@ import (
 	"testing"
 )
 
+// Off by default, as it is slow. It shows that the search finds each planted bug: turn it on after a change to the commit core.
+// There is no other gain to measure (journal/46-the-search.md).
 var plant = flag.Bool("plant", false, "search once with each planted bug, which takes some minutes")
 
 // Each bug replaces a piece of a file, in a copy that the compiler is given instead. The search must say what it breaks.

@@ -13,6 +13,8 @@ import (
 	"testing"
 )
 
+// Off by default, as it is slow and large. It reaches states that the small scopes lack: turn it on after a change to the
+// commit core. The scopes and their sizes are in journal/46-the-search.md.
 var full = flag.Bool("full", false, "search the large scopes too, which takes minutes and some gigabytes")
 
 // A scope bounds a search.

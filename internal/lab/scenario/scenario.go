@@ -89,6 +89,9 @@ type Work struct {
 	TargetS float64   `yaml:"target_s,omitempty"`
 	Kind    ValueKind `yaml:"values"`
 	// NoBarrier has each trainer hand in PauseS after its own result, and not after everybody's.
+	// It is off by default, so that each round starts together and can be held to its floor. Turn it on to see what a slow
+	// downloader costs the next step, which the barrier hides. There is no gain to measure
+	// (journal/45-judging-the-hard-end.md).
 	NoBarrier bool `yaml:"no_barrier,omitempty"`
 }
 

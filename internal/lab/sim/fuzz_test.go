@@ -16,6 +16,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
+// Off by default, as it prints much. Turn it on to read an input that fails. There is no gain to measure
+// (journal/bug-stale-fuzzers.md).
 var tellLies = flag.Bool("tell", false, "print the stories of FuzzLies")
 
 // A garbler is one machine that damages its reports and frames. It keeps up each kind of damage for a while.

@@ -13,6 +13,8 @@ import (
 	"testing"
 )
 
+// Off by default, as it is slow. It shows that the judge catches each planted bug: turn it on after a change to a pure core or
+// to the judge. There is no other gain to measure (journal/07-the-simulator.md).
 var plant = flag.Bool("plant", false, "build the simulator once with each planted bug, which takes ten minutes or more: give -timeout too")
 
 // An edit replaces a piece of a file, whose path starts from internal/allreduce. It is made in a copy, which the compiler is given instead.

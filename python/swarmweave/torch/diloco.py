@@ -48,7 +48,12 @@ class DiLoCo(Wrapper):
         *,
         local_steps: int,
         weight: float = 1.0,
+        # Off by default, as it is in torch: it changes the updates. Set it if you would clip on one machine, against
+        # spikes. Its gain was not measured (journal/66-overlap-and-local-steps.md).
         max_grad_norm: float | None = None,
+        # Off by default, as it learns less in a step: a loss of 2.62 against 2.53, in one run each. Set it when
+        # averaging takes about as long as the local steps. The time that it gains was not measured
+        # (journal/66-overlap-and-local-steps.md).
         overlap_until: int = 0,
     ) -> None:
         super().__init__(inner, scheduler, weight)

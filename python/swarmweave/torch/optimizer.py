@@ -36,8 +36,16 @@ class Optimizer(Wrapper):
         scheduler: torch.optim.lr_scheduler.LRScheduler | None = None,
         *,
         weight: float = 1.0,
+        # Off by default, as it is in torch: it changes the updates. Set it if you would clip on one machine, against
+        # spikes. Its gain was not measured (journal/65-frameworks.md).
         max_grad_norm: float | None = None,
+        # Off by default, as its size is the researcher's to choose, and a step only comes near it. Set it when trainers
+        # differ in speed. Among eight that differ tenfold, whose batches were sleeps, 65% of the compute counted in
+        # place of 18% (journal/67-a-global-batch.md).
         global_batch: float | None = None,
+        # Off by default, as gradients are then taken at a guess of the weights, and it needs the run's last step. Set
+        # it when averaging is much of a step. Eight peers reached a loss in 124 to 131 s in place of 150 to 155 s, on
+        # one small model; hundreds were not measured (journal/96-looking-ahead.md).
         overlap_until: int = 0,
         settings: Mapping[str, object] | None = None,
     ) -> None:
