@@ -11,7 +11,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/observe/page"
 	"github.com/commonweal/swarmweave/internal/observe/view"
-	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -53,7 +52,7 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 // unlessOld lists nothing from a ledger that is known to lack something, or may yet be.
 func (c *Coordinator) unlessOld(serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if c.awaitRollCall(r.Context(), identity.Coordinator) != nil {
+		if c.awaitRollCall(r.Context(), false) != nil {
 			return // the reader has gone
 		}
 		if why := c.outOfDate(); why != "" {

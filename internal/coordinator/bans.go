@@ -16,7 +16,7 @@ import (
 // TradeBans lets the peers remember what a restore or a forced start makes the ledger forget. No ban is ever lifted, so
 // a list that a coordinator has sealed is true whoever brings it, and however old it is.
 func (c *Coordinator) TradeBans(ctx context.Context, kept *pb.Bans) (*pb.Bans, error) {
-	if _, err := c.client(ctx, identity.Peer, identity.Coordinator); err != nil {
+	if _, err := c.clientOrExport(ctx, identity.Peer, identity.Coordinator); err != nil {
 		return nil, err
 	}
 	if !hmac.Equal(kept.Seal, c.sealOfBans(kept)) {

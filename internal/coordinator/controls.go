@@ -9,7 +9,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // ControlsPath takes a controls.Change by POST, on the socket of any coordinator. It answers with the step from which
@@ -30,7 +29,7 @@ func (c *Coordinator) serveControls(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *Coordinator) changeControls(ctx context.Context, change controls.Change) (fromStep uint64, err error) {
-	if err := c.awaitRollCall(ctx, identity.Coordinator); err != nil {
+	if err := c.awaitRollCall(ctx, false); err != nil {
 		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)

@@ -26,8 +26,9 @@ func (d dawdling) look(passed, deadline time.Duration, glance *pb.Glance) (overd
 		round := d[i]
 		if round.step != stage.Step || stage.ElapsedMs == nil || stage.PipingMs != nil || stage.Early || stage.Decided {
 			round = openRound{step: stage.Step}
+		} else {
+			round.lasted += passed
 		}
-		round.lasted += passed
 		d[i], overdue = round, overdue || round.lasted > 3*deadline+10*time.Second
 	}
 	return overdue

@@ -15,7 +15,7 @@ import (
 
 // Outcome reads a step's receipt for the stage in which the step's plan put the caller.
 func (c *Coordinator) Outcome(ctx context.Context, request *pb.OutcomeRequest) (*pb.Receipt, error) {
-	who, err := c.client(ctx, identity.Peer)
+	who, err := c.clientOrExport(ctx, identity.Peer)
 	if err != nil {
 		return nil, err
 	}

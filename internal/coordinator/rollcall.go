@@ -134,10 +134,10 @@ func (c *Coordinator) answerRoll(ctx context.Context, s *session, report *pb.Rep
 	}
 }
 
-// awaitRollCall returns when a caller in this role may be answered.
-func (c *Coordinator) awaitRollCall(ctx context.Context, role identity.Role) error {
+// awaitRollCall returns when a caller may be answered.
+func (c *Coordinator) awaitRollCall(ctx context.Context, isPeer bool) error {
 	until := c.rollCall.overdue
-	if role == identity.Peer {
+	if isPeer {
 		until = c.rollCall.over
 	}
 	select {

@@ -42,9 +42,18 @@ func (c *Coordinator) ledgerIsOld() bool { return c.credence.record.Load().GetLa
 
 // client is caller, for a call that an old ledger must not answer.
 func (c *Coordinator) client(ctx context.Context, roles ...identity.Role) (identity.Party, error) {
+	return c.patientClient(ctx, true, roles)
+}
+
+// clientOrExport is client, for a call that an export makes too. That has a peer's key, but answers no roll.
+func (c *Coordinator) clientOrExport(ctx context.Context, roles ...identity.Role) (identity.Party, error) {
+	return c.patientClient(ctx, false, roles)
+}
+
+func (c *Coordinator) patientClient(ctx context.Context, peersWait bool, roles []identity.Role) (identity.Party, error) {
 	who, err := c.caller(ctx, roles...)
 	if err == nil {
-		err = c.awaitRollCall(ctx, who.Role)
+		err = c.awaitRollCall(ctx, peersWait && who.Role == identity.Peer)
 	}
 	if err == nil && c.ledgerIsOld() {
 		err = errOldLedger

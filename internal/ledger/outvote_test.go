@@ -258,10 +258,33 @@ func TestAStoppedMemberMissesItsLastTransaction(t *testing.T) {
 }
 
 func (n *node) noteSnapshotAtEnd() {
-	log := n.appliedLog()
+	log, voters := n.appliedLog(), &raftpb.ConfState{}
+	for _, member := range testkit.Must(reportStopped(n.dataDir(), n.config.Address)).Voters {
+		voters.Voters = append(voters.Voters, uint64(member))
+	}
 	file := testkit.Must(wal.Open(zap.NewNop(), datadir.ToWALDir(n.dataDir()), log.Snapshot))
 	_, _, _, err := file.ReadAll()
 	testkit.Check(n.t, errors.Join(err,
-		file.SaveSnapshot(&walpb.Snapshot{Index: &log.End.Index, Term: &log.End.Term, ConfState: log.Snapshot.ConfState}),
+		file.SaveSnapshot(&walpb.Snapshot{Index: &log.End.Index, Term: &log.End.Term, ConfState: voters}),
 		file.Save(&raftpb.HardState{Term: log.State.Term, Commit: &log.End.Index}, nil), file.Close()))
+}
+
+// Nobody can bear out the newest records, and the old disk's revision has been compacted away. That is no contradiction.
+func TestTheOnlyCopyOfTheNewestRecordsIsTakenAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	best, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	wantSteps(t, 3, nodes...)
+	others[1].kill()
+	commit(t, term, 3, 5)
+	testkit.Check(t, settle(t, func(ctx context.Context) error { return best.prune(ctx, defaultRetention) }))
+	commit(t, term, 5, 6)
+	wantSteps(t, 6, best)
+	best.kill()
+	others[0].kill()
+	best.noteSnapshotAtEnd()
+	others[0].config.Dir = t.TempDir()
+	open(nodes...)
+	wantSteps(t, 6, nodes...)
 }

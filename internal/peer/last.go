@@ -45,7 +45,7 @@ func judgeAt(ctx context.Context, address string, credentials *identity.Credenti
 		return v, err
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // One that has just started first waits 10 s for its peers.
 	defer cancel()
 	client := pb.NewCoordinatorClient(conn)
 	bans, err := client.TradeBans(ctx, &pb.Bans{})

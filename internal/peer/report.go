@@ -26,7 +26,7 @@ const (
 	// A parting peer gives up when nobody has asked for its files in this long, and no archive has been busy with another's.
 	// A second replica may first have to save.
 	partingPatience = time.Minute
-	// It also does when no conductor has spoken for longer than a takeover takes.
+	// It also does when no coordinator has spoken for longer than a takeover takes. One that calls the roll will soon conduct.
 	partingSilence = 10 * time.Second
 )
 
@@ -180,7 +180,11 @@ func (p *Peer) part() {
 		if bytes := p.state.ArchivedBytes(); bytes != archived {
 			archived, p.wantedAt = bytes, time.Now()
 		}
-		if time.Since(p.wantedAt) > partingPatience || time.Since(p.lines.LastOrderAt()) > partingSilence {
+		heardAt := p.lines.LastHeardAt()
+		if p.lines.News().LedgerIsOld {
+			heardAt = p.lines.LastOrderAt()
+		}
+		if time.Since(p.wantedAt) > partingPatience || time.Since(heardAt) > partingSilence {
 			p.log.Warn("the archive has not taken this peer's newest state. Keep this folder until the organiser has exported the model")
 			return
 		}

@@ -300,6 +300,18 @@ func (l *Lines) LastOrderAt() time.Time {
 	return l.orderedAt
 }
 
+// LastHeardAt is when any coordinator was, on a line that is still kept.
+func (l *Lines) LastHeardAt() (at time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, line := range l.all {
+		if line.heardAt.After(at) {
+			at = line.heardAt
+		}
+	}
+	return at
+}
+
 // RoundTripsUs has the shortest round trip to each coordinator.
 func (l *Lines) RoundTripsUs() map[string]uint32 {
 	l.mu.Lock()
