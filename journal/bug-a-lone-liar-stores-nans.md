@@ -16,3 +16,5 @@
 
 **Cost.** That step is an update with a zero gradient. Its receipt still has the digest of the liar's bytes, and only the peers' logs and trainers tell the organiser.
 A liar that serves no bytes at all holds its stage up until it is revoked, as any only holder does.
+
+**Attacked** by somebody else: only a notice, meant for people, told a program that its zeros were no average. The reply now says so too.

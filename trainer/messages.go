@@ -92,6 +92,8 @@ type Reply struct {
 	Result string `json:"result,omitempty"`
 	// ResultSum shows damage that comes after the peer has checked the file: see Holds.
 	ResultSum string `json:"result_sum,omitempty"`
+	// Zeros says that Result has zeros in place of what the receipt names, which is not finite or is over the run's bound.
+	Zeros bool `json:"zeros,omitempty"`
 
 	// Dealt is the place after the last of those that the trainer asked for.
 	Dealt uint64 `json:"dealt,omitempty"`

@@ -32,6 +32,7 @@ type call struct {
 	first   *pb.FirstWeightsReply // the answer to that
 	notice  string                // what it has told the trainer, if anything
 	sum     uint64                // of the result that it has delivered
+	zeros   bool                  // that stands in for one that no trainer may have
 	given   string                // the name of its input, once that has been read
 }
 
@@ -73,7 +74,7 @@ func (c *call) conclude(reply trainer.Reply, err error) {
 		c.awaitFiled() // so that the peer can testify to whatever a trainer has been told
 	}
 	if reply.Result != "" {
-		reply.ResultSum = fmt.Sprintf("%016x", c.sum)
+		reply.ResultSum, reply.Zeros = fmt.Sprintf("%016x", c.sum), c.zeros
 	}
 	c.emit(reply)
 }

@@ -216,7 +216,7 @@ func (c *call) deliverZeros(receipt *pb.Receipt, squares float64) (string, error
 		"Its members were broken or hostile: the organiser should revoke them", receipt.Step, math.Sqrt(squares))
 	c.log.Warn(notice)
 	c.emit(trainer.Reply{Event: trainer.EventNotice, Notice: notice})
-	c.sum = 0
+	c.sum, c.zeros = 0, true
 	return c.keepDecoded(file, receipt.Step, layout), nil
 }
 

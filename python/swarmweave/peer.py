@@ -34,11 +34,15 @@ Result = TypeVar("Result")
 
 @dataclass(frozen=True)
 class Average(Generic[Tensors]):
-    """A step's committed average. It is the same on every peer, whether or not this call's values were `counted`."""
+    """A step's committed average. It is the same on every peer, whether or not this call's values were `counted`.
+
+    `zeros` says that it stands in for one that hostile members made not finite, or larger than the run's bound.
+    """
 
     tensors: Tensors
     receipt: Receipt
     counted: bool
+    zeros: bool = False
 
 
 class Peer:
@@ -221,7 +225,7 @@ class Peer:
                 reply, counted = self._decide(hand_in)
             self._read(reply, into)
             self._next_step, self._unanswered = self._next_step + 1, {}
-            return Average(result, Receipt.parse(reply["receipt"]), counted)
+            return Average(result, Receipt.parse(reply["receipt"]), counted, reply.get("zeros", False))
 
         return finish
 

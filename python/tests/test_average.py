@@ -76,3 +76,11 @@ def test_with_a_target_a_small_tensor_does_not_drown_in_its_neighbours(swarm_of,
     for name, tensor in tensors.items():
         assert first.tensors[name].equal(second.tensors[name])
         assert 0 < (first.tensors[name] - tensor).square().sum() < 0.5 * tensor.square().sum()
+
+
+def test_an_average_says_if_it_is_zeros_in_place_of_a_hostile_one(swarm_of, monkeypatch):
+    _, ada = swarm_of(3, "ada")
+    assert not ada.average(np.zeros(3)).zeros
+    call = ada.client.call
+    monkeypatch.setattr(ada.client, "call", lambda *args, **request: call(*args, **request) | {"zeros": True})
+    assert ada.average(np.zeros(3)).zeros

@@ -48,8 +48,8 @@ func (c *Conductor) takeCensus(now time.Time) {
 		}
 		v.pursuit.placed = stage
 		peers = append(peers, checkpoint.Peer{
-			ID: v.id, Name: v.name, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now), Standing: v.last.Standing,
-			SeatedIn: v.past.seatedIn, CountedIn: v.past.countedIn, Revoked: v.revoked,
+			ID: v.id, Name: v.name, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now),
+			Standing: c.standingToCount(now, v), SeatedIn: v.past.seatedIn, CountedIn: v.past.countedIn, Revoked: v.revoked,
 			HasOnlySeat: v.seat != nil && len(v.seat.stage.seats) == 1 && v.seat.stage.index == stage,
 		})
 	}

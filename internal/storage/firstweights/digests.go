@@ -241,7 +241,7 @@ func Verify(state io.ReaderAt, sizeBytes int64, expected []*pb.Tensor) error {
 	if len(expected) == 0 {
 		return nil
 	}
-	file, err := safetensors.Read(state, sizeBytes)
+	file, err := safetensors.ReadUntrusted(state, sizeBytes, len(expected))
 	if err != nil {
 		return fmt.Errorf("%w: they are no safetensors file", ErrFalse)
 	}

@@ -33,9 +33,9 @@ type kind struct {
 }
 
 // Sketch projects each kind of float tensor, and hashes the names, types and shapes of all, and the bytes of the others.
-// It is empty if the file is no safetensors file, cannot be read, or has a value that is not finite.
+// It is empty if the file is no safetensors file, has a huge header, cannot be read, or has a value that is not finite.
 func Sketch(state io.ReaderAt, sizeBytes int64, seed uint64) *pb.Sketch {
-	file, err := safetensors.Read(state, sizeBytes)
+	file, err := safetensors.ReadUntrusted(state, sizeBytes, 0)
 	if err != nil {
 		return &pb.Sketch{}
 	}

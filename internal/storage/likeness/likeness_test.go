@@ -6,10 +6,13 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/storage/likeness"
 	"github.com/commonweal/swarmweave/internal/storage/safetensors"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -66,5 +69,24 @@ func TestStatesAreAlikeOnlyIfTheyDifferByRoundingOrStatistics(t *testing.T) {
 func TestBytesThatAreNoTensorsHaveNoSketch(t *testing.T) {
 	if s := likeness.Sketch(bytes.NewReader([]byte("opaque weights")), 14, 1); len(s.Parts) > 0 {
 		t.Errorf("it is %v", s)
+	}
+}
+
+// A key may give any bytes as a state.
+func TestAHugeHeaderTakesLittleMemory(t *testing.T) {
+	header := `{"w":{"dtype":"F32","data_offsets":[0,0],"shape":[` + strings.Repeat("0,", 5e6) + `0]}}`
+	state := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header...)
+	for name, read := range map[string]func(io.ReaderAt, int64){
+		"comparing it": func(file io.ReaderAt, sizeBytes int64) { likeness.Sketch(file, sizeBytes, 1) },
+		"checking it": func(file io.ReaderAt, sizeBytes int64) {
+			_ = firstweights.Verify(file, sizeBytes, []*pb.Tensor{{Name: "w"}})
+		},
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		read(bytes.NewReader(state), int64(len(state)))
+		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > uint64(len(state)) {
+			t.Errorf("%s takes %d MB", name, (after.TotalAlloc-before.TotalAlloc)/1e6)
+		}
 	}
 }

@@ -51,7 +51,17 @@ func (e *entry) parse(text []byte) error {
 }
 
 // Read parses a header, and returns the tensors by name. They are good for as long as the source is.
-func Read(source io.ReaderAt, sizeBytes int64) (file File, err error) {
+func Read(source io.ReaderAt, sizeBytes int64) (File, error) {
+	return read(source, sizeBytes, mostHeaderBytes)
+}
+
+// ReadUntrusted is Read for a volunteer's file, which is known to have so many tensors. A header takes some twenty times
+// its size in memory, so it must be small beside the file.
+func ReadUntrusted(source io.ReaderAt, sizeBytes int64, tensors int) (File, error) {
+	return read(source, sizeBytes, min(mostHeaderBytes, 2e6+sizeBytes/1000+1000*int64(tensors)))
+}
+
+func read(source io.ReaderAt, sizeBytes, mostHeaderBytes int64) (file File, err error) {
 	var length uint64
 	whole := io.NewSectionReader(source, 0, sizeBytes)
 	if binary.Read(whole, binary.LittleEndian, &length) != nil || length > uint64(min(mostHeaderBytes, sizeBytes-lengthBytes)) {

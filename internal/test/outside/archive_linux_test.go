@@ -9,7 +9,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/safetensors"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/trainer"
@@ -261,4 +263,21 @@ func TestTheLastStepOfAKilledRunIsExportedOnlyOnTheOrganisersWord(t *testing.T) 
 		tries++
 		return strings.Contains(s.say("export", "--dir=archive", "--trust="+id[:16], fmt.Sprint("model-", tries)), fmt.Sprintf("state after step %d to", s.step))
 	})
+}
+
+// An archive that cannot write is waited for neither by small stages nor by peers that part.
+func TestNoClaimMakesAnArchiveDoubtItsDisk(t *testing.T) {
+	t.Parallel()
+	s := newQuietSiege(t)
+	ada, archive := s.join("ada", 1), s.startArchive("0")
+	s.wantCommit(ada)
+	empty := madeUp(1)
+	empty.Step, empty.SizeBytes, empty.Sketch = s.step, 0, &pb.Sketch{}
+	s.seat("mallory", empty)
+	time.Sleep(3 * time.Second) // for the stage to come to rest
+	s.saveState(ada)
+	s.awaitStatus("export would be of step 1.")
+	if strings.Contains(archive.logged(), "cannot write") {
+		t.Error("the archive says that it cannot write")
+	}
 }

@@ -99,9 +99,14 @@ func TestAStageGetsPastTheResultOfALiarThatWasAloneInIt(t *testing.T) {
 				client.OnEvent = func(event trainer.Reply) { notice += event.Notice }
 				reply, err := client.Result(s.ctx, 1)
 				testkit.Check(t, err)
-				if got := testkit.Must(os.ReadFile(reply.Result)); !bytes.Equal(got, filled(0, values)) || !reply.Holds(got) || !strings.Contains(notice, "revoke") {
+				if got := testkit.Must(os.ReadFile(reply.Result)); !bytes.Equal(got, filled(0, values)) || !reply.Holds(got) || !reply.Zeros || !strings.Contains(notice, "revoke") {
 					t.Errorf("%s is given other than zeros, or is told %q", v.name, notice)
 				}
+			}
+			replayer := s.ben.Client
+			replayer.State = &trainer.State{}
+			if reply := testkit.Must(replayer.CatchUp(s.ctx)); !reply.Zeros || !bytes.Equal(testkit.Must(os.ReadFile(reply.Result)), filled(0, values)) {
+				t.Errorf("a trainer that catches up is told %+v", reply)
 			}
 			s.say("revoke", "--dir=run", "mallory")
 			s.admit(s.ada, s.ben)
@@ -134,7 +139,7 @@ func TestNoTrainerIsGivenTheNaNsOfALiarThatIsTheOnlyMember(t *testing.T) {
 			client, told := s.ada.Client, ""
 			client.OnEvent = func(event trainer.Reply) { told += event.Notice }
 			reply, err := client.Result(s.ctx, s.step+1)
-			if told += fmt.Sprint(err); !strings.Contains(told, want) || (err == nil && !bytes.Equal(testkit.Must(os.ReadFile(reply.Result)), filled(0, values))) {
+			if told += fmt.Sprint(err); !strings.Contains(told, want) || (err == nil && !reply.Zeros) || (err == nil && !bytes.Equal(testkit.Must(os.ReadFile(reply.Result)), filled(0, values))) {
 				t.Errorf("an honest trainer is told %s", told)
 			}
 		})

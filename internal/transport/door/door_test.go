@@ -82,9 +82,10 @@ func TestWhatBreaksARuleEndsAtTheDoor(t *testing.T) {
 	judged := &pb.Report{HandIn: &pb.HandIn{Weight: -1, Norm: nan}, Progress: &pb.Progress{Norms: &pb.Norms{PartSquares: []float64{math.NaN()}}}}
 	sealed := &pb.Report{Hello: &pb.Hello{Schedule: padded(&pb.Schedule{Seats: []*pb.Seat{padded(&pb.Seat{Norm: nan})}})}}
 	for name, c := range map[string]struct{ sent, want *pb.Report }{
-		"padding":          {padded(saved(padded(&pb.Snapshot{Digest: digest, Sketch: padded(sketch(-1))}))), saved(&pb.Snapshot{Digest: digest, Sketch: sketch(-1)})},
-		"a long digest":    {saved(&pb.Snapshot{Digest: make([]byte, 33)}, &pb.Snapshot{}), saved()},
-		"a large sketch":   {saved(&pb.Snapshot{Digest: digest, Sketch: sketch(make([]float32, 257)...)}), saved(&pb.Snapshot{Digest: digest})},
+		"padding":          {padded(saved(padded(&pb.Snapshot{SizeBytes: 1, Digest: digest, Sketch: padded(sketch(-1))}))), saved(&pb.Snapshot{SizeBytes: 1, Digest: digest, Sketch: sketch(-1)})},
+		"a long digest":    {saved(&pb.Snapshot{SizeBytes: 1, Digest: make([]byte, 33)}, &pb.Snapshot{}), saved()},
+		"no file's size":   {saved(&pb.Snapshot{Digest: digest}, &pb.Snapshot{SizeBytes: 1<<40 + 1, Digest: digest}), saved()},
+		"a large sketch":   {saved(&pb.Snapshot{SizeBytes: 1, Digest: digest, Sketch: sketch(make([]float32, 257)...)}), saved(&pb.Snapshot{SizeBytes: 1, Digest: digest})},
 		"a long list":      {&pb.Report{Sought: make([]uint64, 1000)}, &pb.Report{Sought: make([]uint64, 64)}},
 		"a long text":      {&pb.Report{Refusal: strings.Repeat("€", 2000)}, &pb.Report{Refusal: strings.Repeat("€", 4096/3)}},
 		"a loss of NaN":    {&pb.Report{HandIn: &pb.HandIn{Loss: &nan}}, &pb.Report{HandIn: &pb.HandIn{}}},
@@ -99,7 +100,7 @@ func TestWhatBreaksARuleEndsAtTheDoor(t *testing.T) {
 }
 
 func TestAListCannotGrowByComingInPieces(t *testing.T) {
-	piece := testkit.Must(proto.Marshal(&pb.Report{Sought: make([]uint64, 60), Standing: &pb.Standing{Saved: []*pb.Snapshot{{Digest: make([]byte, 32)}}}}))
+	piece := testkit.Must(proto.Marshal(&pb.Report{Sought: make([]uint64, 60), Standing: &pb.Standing{Saved: []*pb.Snapshot{{SizeBytes: 1, Digest: make([]byte, 32)}}}}))
 	got := &pb.Report{}
 	testkit.Check(t, testkit.Must(door.Rebuild(got, bytes.Repeat(piece, 100))).Decode(got))
 	if len(got.Sought) > 64 || len(got.Standing.Saved) > 64 {

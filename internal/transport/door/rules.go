@@ -27,6 +27,8 @@ const (
 	mostStages  = 1024
 	longestText = mostSeats / 8 // which is also a set of seats
 	unbounded   = MostCostBytes
+	// No store makes a larger file, or an empty one.
+	mostStateBytes = 1 << 40
 )
 
 // rules are by the field's name within the package. The work that the short lists make grows faster than they do.
@@ -66,8 +68,10 @@ var rules = map[protoreflect.FullName]rule{
 
 // checks are for whole messages, wherever they come. Other peers are sent these, and repeat them in their own reports.
 var checks = map[protoreflect.FullName]func(encoded []byte) bool{
-	"Sketch":   check(func(s *pb.Sketch) bool { return len(s.Parts) == 0 || drift.Check(s) == nil }),
-	"Snapshot": check(func(s *pb.Snapshot) bool { return len(s.Digest) == sha256.Size }),
+	"Sketch": check(func(s *pb.Sketch) bool { return len(s.Parts) == 0 || drift.Check(s) == nil }),
+	"Snapshot": check(func(s *pb.Snapshot) bool {
+		return len(s.Digest) == sha256.Size && s.SizeBytes > 0 && s.SizeBytes <= mostStateBytes
+	}),
 }
 
 func check[T any, M interface {
