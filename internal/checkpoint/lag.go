@@ -14,6 +14,9 @@ const benefitOfDoubt = 1.25
 // A peer that is back from a cut has been able for this long by the time that its connections are.
 const noticeTakes = 3 * time.Second
 
+// One wait in vain may be the last of some trouble that is over.
+const missesToRuleOut = 2
+
 // A move costs a peer a step or two, so it gets this many before the next.
 const stepsBetweenMoves = 100
 
@@ -82,7 +85,7 @@ func (l Lag) uploadS() float64 {
 func (l Lag) DeadlineNeeded(deadline time.Duration) time.Duration {
 	fetchS := benefitOfDoubt * float64(l.ResultBytes) / l.pace() // that benefit is worth one wait, but not the several that a state takes
 	isHopeless := l.Bytes > l.ResultBytes && !l.gaining && fetchS+benefitOfDoubt*l.uploadS() > deadline.Seconds()
-	if !isHopeless && (l.lost < deadline/2 || deadline > l.missedDeadline) {
+	if !isHopeless && (l.misses < missesToRuleOut || l.lost < deadline/2 || deadline > l.missedDeadline) {
 		return 0
 	}
 	// Its uplink may never have been tried, and a member's upload may take the whole deadline.
@@ -132,7 +135,8 @@ type Attempts struct {
 	// fetch is how far into the open step it has lacked something, and missedFetch the same for the last that it missed.
 	fetch, missedFetch time.Duration
 	// lost adds up those of all that it missed. So a peer that fetches quickly, and is late for other reasons, is not ruled out here.
-	lost time.Duration
+	lost   time.Duration
+	misses int
 	// missedDeadline is the last that it missed. The organiser may have set a longer one since.
 	missedDeadline time.Duration
 }
@@ -145,7 +149,7 @@ func (a *Attempts) Observe(lagBytes uint64, into time.Duration) {
 	if lagBytes > 0 {
 		a.fetch = into
 	} else if a.fetch < a.missedFetch/2 {
-		a.lost, a.missedFetch = 0, 0 // its link has become faster
+		a.lost, a.misses, a.missedFetch = 0, 0, 0 // its link has become faster
 	}
 }
 
@@ -154,7 +158,7 @@ func (a *Attempts) Observe(lagBytes uint64, into time.Duration) {
 func (a *Attempts) EndStep(lag Lag, waited bool, deadline time.Duration) (gained bool) {
 	gained = lag.Bytes+lag.ResultBytes/2 < a.lagBytes
 	if waited && !gained && lag.Bytes == 0 {
-		a.lost, a.missedFetch, a.missedDeadline = a.lost+a.fetch, a.fetch, deadline
+		a.lost, a.misses, a.missedFetch, a.missedDeadline = a.lost+a.fetch, a.misses+1, a.fetch, deadline
 	}
 	a.lagBytes, a.gaining, a.fetch = lag.Bytes, gained && waited, 0
 	return gained

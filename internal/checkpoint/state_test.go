@@ -178,6 +178,17 @@ func TestAPeerThatHasMissedIsExpectedAgainWithAFasterLinkOrALongerDeadline(t *te
 	}
 }
 
+func TestOneWaitInVainRulesNoPeerOut(t *testing.T) {
+	const deadline = 4 * time.Second
+	lag := checkpoint.Lag{ResultBytes: resultBytes, Up: math.Inf(1), Down: math.Inf(1)}
+	for _, isExpected := range []bool{true, false} {
+		lag.Observe(resultBytes, deadline+time.Second/2)
+		if lag.EndStep(lag, true, deadline); lag.Expected(deadline) != isExpected {
+			t.Errorf("expected is %v", !isExpected)
+		}
+	}
+}
+
 func TestTheStepAfterARollbackWaitsForThoseWhoReload(t *testing.T) {
 	last := &pb.Receipt{Step: 9, Aborted: "rolled back", Rollbacks: []*pb.Rollback{{ToStep: 6, AtStep: 9}}}
 	standing := &pb.Standing{Trainer: &pb.Position{Step: 8}}
