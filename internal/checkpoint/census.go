@@ -85,6 +85,7 @@ type stock struct {
 
 	members      map[uint64]bool // by the last receipt
 	awaitsMember bool            // some member may yet come to the stage's state
+	mayRecompute bool            // the stuck survivor of a tie has a later state to try
 }
 
 // Take counts the snapshots of peers that can be heard. Last has each stage's last receipt, or nil.

@@ -31,15 +31,12 @@ func startOf(last *pb.Receipt, standing *pb.Standing, peers ...checkpoint.Peer) 
 
 func TestATieIsRecomputedFromTheLastStateThatBothSidesHad(t *testing.T) {
 	lone := snapshot(0, 9, "lone")
-	revoked := holder(2, agreed(3))
-	revoked.Revoked, revoked.Silent = true, true
 	for name, c := range map[string]struct {
 		other checkpoint.Peer
 		from  uint64
 	}{
 		"has recomputed": {holder(2, agreed(3)), 3},
 		"has copied":     {holder(2, agreed(3), lone), 9},
-		"is revoked":     {revoked, 9},
 	} {
 		alone := holder(1, lone)
 		if way := startOf(tiedAt11(), alone.Standing, alone, c.other); way.Step != c.from {
@@ -334,5 +331,50 @@ func TestAStrangersStateIsTheLastResortOfAStageWhoseMembersHaveLostTheirSeats(t 
 		if digests := offered(last, stuck.Standing, member, stuck, holder(3, agreed(10))); (digests == nil) != isSeated {
 			t.Errorf("that the member has a seat is %v, and a stuck peer is offered %v", isSeated, digests)
 		}
+	}
+}
+
+func revoked(id uint64) checkpoint.Peer {
+	return checkpoint.Peer{ID: id, Stage: -1, Silent: true, Revoked: true, Standing: &pb.Standing{}}
+}
+
+// The other side may have been revoked only because it is gone, and the survivor's mishap may be of any step.
+func TestTheSurvivorOfATieRecomputesFromTheOldestStateThatLeadsOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		standing *pb.Standing
+		from     uint64
+	}{
+		"at first":                     {&pb.Standing{}, 3},
+		"stuck after the agreed one":   {&pb.Standing{Trainer: &pb.Position{Step: 3}, Stuck: true, LacksStep: 4}, 6},
+		"on its way from the next":     {&pb.Standing{Trainer: &pb.Position{Step: 7}, LacksStep: 4}, 7},
+		"stuck again":                  {&pb.Standing{Trainer: &pb.Position{Step: 7}, Stuck: true, LacksStep: 8}, 9},
+		"stuck after its last but one": {&pb.Standing{Trainer: &pb.Position{Step: 9}, Stuck: true, LacksStep: 10}, 10},
+	} {
+		archived, own := snapshot(0, 6, "archived"), snapshot(0, 9, "own")
+		archived.GivenBy, own.WordStep = 5, 6
+		archive := checkpoint.Peer{ID: 9, Address: "somewhere", Stage: -1, Archive: true, Standing: &pb.Standing{Saved: []*pb.Snapshot{archived}}}
+		survivor := holder(1)
+		survivor.Standing, c.standing.Saved = c.standing, []*pb.Snapshot{agreed(3), own, unvouched("last", 1)}
+		peers := []checkpoint.Peer{survivor, revoked(2), archive}
+		way := startOf(tiedAt11(), c.standing, peers...)
+		if dispute, _ := checkpoint.Take(peers, []*pb.Receipt{tiedAt11()}).Dispute(tiedAt11()); (name != "at first" && way.Step != c.from) || dispute.Voids(own) != (c.from < 9) || dispute.Voids(archived) != (c.from < 6) {
+			t.Errorf("%s, it starts from step %d, and the dispute is %v", name, way.Step, dispute)
+		}
+	}
+}
+
+// All have copied one replica, at various steps, and the results since are gone. One key has tied them.
+func TestATieOfAReplicaAndItsCopiesEndsOnceItsOpponentIsRevoked(t *testing.T) {
+	last, peers := tiedAt11(), []checkpoint.Peer{revoked(4)}
+	last.Tie, last.Dispute.Side = append(last.Tie, &pb.Volunteer{Id: 3}, &pb.Volunteer{Id: 4}), []uint64{1, 2, 3}
+	for id, step := range []uint64{9, 8, 10} {
+		own := snapshot(0, step, "own")
+		own.WordStep = uint64(4 + id)
+		p := holder(uint64(1+id), own)
+		p.Standing.Stuck, p.CountedIn = true, &pb.Position{Step: 10}
+		peers = append(peers, p)
+	}
+	if digests := offered(last, peers[1].Standing, peers...); digests == nil {
+		t.Error("nothing is offered")
 	}
 }

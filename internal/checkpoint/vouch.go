@@ -79,21 +79,39 @@ func (s *stock) holdings(peers []Peer) (held []holding) {
 	return held
 }
 
-// narrow returns the dispute of a tie that stands. It spares one replica's word only as far as every party's own
-// state rests on that. A party that has no snapshot may have come from the first weights, unless it is stuck.
-// If two have each taken their own word, nothing shows that the later went on from the earlier, so neither is spared.
+// narrow returns the dispute of a tie that stands.
 func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 	if len(last.GetTie()) == 0 || last.Dispute == nil {
 		return last.GetDispute()
 	}
-	after := last.Dispute.BeforeStep
-	var own *pb.Snapshot
+	var parties []Peer // that are not revoked
 	for _, party := range last.Tie {
 		i := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == party.Id })
 		if i < 0 || (peers[i].Silent && !peers[i].Revoked && len(peers[i].Standing.Saved) == 0) {
 			return last.Dispute
 		}
-		if root := s.newestVouched(peers[i].Standing, nil); !peers[i].Revoked && (root != nil || !peers[i].Standing.Stuck) {
+		if !peers[i].Revoked {
+			parties = append(parties, peers[i])
+		}
+	}
+	after := s.sharedWord(parties, last.Dispute)
+	isOneSide := len(parties) == 1 || !slices.ContainsFunc(parties, func(p Peer) bool { return !slices.Contains(last.Dispute.Side, p.ID) })
+	if len(parties) > 0 && len(parties) < len(last.Tie) && isOneSide {
+		after = s.oldestWayOn(parties, peers, last.Dispute)
+	}
+	narrowed := last.NextDispute(max(after, last.AgreedStep), last.Dispute.BeforeStep)
+	narrowed.Side = last.Dispute.Side
+	return narrowed
+}
+
+// sharedWord is how far every party's own state rests on one replica's word, which the tie then spares.
+// A party that has no snapshot may have come from the first weights, unless it is stuck.
+// If two have each taken their own word, nothing shows that the later went on from the earlier, so neither is spared.
+func (s *stock) sharedWord(parties []Peer, dispute *pb.Dispute) uint64 {
+	after := dispute.BeforeStep
+	var own *pb.Snapshot
+	for _, p := range parties {
+		if root := s.newestVouched(p.Standing, nil); root != nil || !p.Standing.Stuck {
 			if after = min(after, loneStep(root)); loneStep(root) == 0 || root.Copied {
 				continue
 			}
@@ -103,8 +121,46 @@ func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 			own = root
 		}
 	}
-	return last.NextDispute(max(after, last.AgreedStep), last.Dispute.BeforeStep)
+	return after
 }
+
+// oldestWayOn is the step of the oldest state from which the survivors of a tie have not yet failed to recompute.
+// The others may have been revoked only because they are gone, so no more of the survivors' word is taken than must be.
+func (s *stock) oldestWayOn(survivors, peers []Peer, dispute *pb.Dispute) uint64 {
+	from, rests := s.changedAt-min(s.changedAt, RecomputedSteps), uint64(0)
+	var states []*pb.Snapshot
+	for _, p := range survivors {
+		if from = max(from, p.Standing.LacksStep); p.Standing.Stuck {
+			from = max(from, p.Standing.Trainer.GetStep()+1)
+		}
+		rests = max(rests, s.newestVouched(p.Standing, nil).GetWordStep())
+		if !p.Silent {
+			states = append(states, slices.DeleteFunc(slices.Clone(p.Standing.Saved), isLeftAside)...)
+		}
+	}
+	if from == 0 {
+		return dispute.AfterStep
+	}
+	for _, archive := range peers {
+		for _, saved := range archive.Standing.Saved {
+			isTheirs := saved.Step <= rests || slices.ContainsFunc(survivors, func(p Peer) bool { return p.ID == saved.GivenBy })
+			if archive.Archive && !IsDisowned(saved) && (isTheirs || IsAgreed(saved)) {
+				states = append(states, saved)
+			}
+		}
+	}
+	oldest, earlier := dispute.BeforeStep, &pb.Dispute{Earlier: dispute.Earlier}
+	for _, at := range states {
+		if int(at.Stage) == s.stage && at.Step >= from && IsVouched(at) && !earlier.Voids(at) && !s.rollbacks.Undid(at.Step) {
+			oldest = min(oldest, at.Step)
+		}
+	}
+	s.mayRecompute = oldest < dispute.BeforeStep
+	return max(oldest, dispute.AfterStep)
+}
+
+// isLeftAside is true of a copy of one replica's word whose holder's trainer has come another way.
+func isLeftAside(s *pb.Snapshot) bool { return s.Copied && !s.Traced && !IsAgreed(s) }
 
 // areInLine reports whether something shows that two states which each rest on one word are of the same line.
 func areInLine(a, b *pb.Snapshot) bool {
@@ -114,10 +170,7 @@ func areInLine(a, b *pb.Snapshot) bool {
 // newestVouched returns the last snapshot of the stage that a peer's own disk vouches for, or nil.
 func (s *stock) newestVouched(standing *pb.Standing, dispute *pb.Dispute) (newest *pb.Snapshot) {
 	for _, saved := range standing.GetSaved() {
-		if saved.Copied && !saved.Traced && !IsAgreed(saved) {
-			continue // its trainer has come another way
-		}
-		if int(saved.Stage) == s.stage && IsVouched(saved) && !dispute.Voids(saved) && !s.rollbacks.Undid(saved.Step) && saved.Step >= newest.GetStep() {
+		if int(saved.Stage) == s.stage && IsVouched(saved) && !isLeftAside(saved) && !dispute.Voids(saved) && !s.rollbacks.Undid(saved.Step) && saved.Step >= newest.GetStep() {
 			newest = saved
 		}
 	}
@@ -277,7 +330,7 @@ func (s *stock) isBelieved(h holding, peers []Peer, last *pb.Receipt) bool {
 	id, tie := h.holder.ID, drift.Tie(last.GetTie())
 	switch {
 	case len(tie) > 0: // outlasting the other side does not win it, and it is better for the survivor to recompute
-		return h.holder.Standing.Stuck && isSurvivor(id, last.Tie, peers)
+		return h.holder.Standing.Stuck && !s.mayRecompute && isSurvivor(id, last.Tie, peers)
 	case h.Contradicted || h.Step <= s.disputed:
 		return false
 	case h.holder.Standing.Stuck && len(last.GetMembers()) > 1 && isSurvivor(id, last.Members, peers):
@@ -377,6 +430,8 @@ func (s *stock) anyMemberMayGoOn(peers []Peer, last *pb.Receipt) bool {
 	for _, p := range peers {
 		if isGivenUp := isNeedy && p.Silent && p.Stage != s.stage; s.hasCounted(p) {
 			mayGoOn[p.ID] = !p.Revoked && !isOutvoted(last, p.ID) && !isGivenUp && (p.Silent || !p.Standing.Stuck)
+		} else if p.Silent && !p.Revoked && p.Stage == s.stage && s.changedAt > 0 && p.furthest(s.stage, s.rollbacks) >= s.changedAt {
+			mayGoOn[p.ID] = true // it may have the members' state, though it has not trained yet
 		}
 	}
 	isUnbegun := len(mayGoOn) == 0 && (s.changedAt == 0 || len(s.rollbacks) > 0)

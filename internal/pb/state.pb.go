@@ -197,7 +197,9 @@ type Dispute struct {
 	AfterStep  uint64                 `protobuf:"varint,1,opt,name=after_step,json=afterStep,proto3" json:"after_step,omitempty"`
 	BeforeStep uint64                 `protobuf:"varint,2,opt,name=before_step,json=beforeStep,proto3" json:"before_step,omitempty"`
 	// The steps of the last few disputes before it. A disk may still have a state of those.
-	Earlier       []*Span `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*Span `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// While the tie stands: the largest camp of the step in which it began, if that had several.
+	Side          []uint64 `protobuf:"fixed64,4,rep,packed,name=side,proto3" json:"side,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *Dispute) GetBeforeStep() uint64 {
 func (x *Dispute) GetEarlier() []*Span {
 	if x != nil {
 		return x.Earlier
+	}
+	return nil
+}
+
+func (x *Dispute) GetSide() []uint64 {
+	if x != nil {
+		return x.Side
 	}
 	return nil
 }
@@ -701,6 +710,8 @@ type Standing struct {
 	Forgers []uint64 `protobuf:"fixed64,84,rep,packed,name=forgers,proto3" json:"forgers,omitempty"`
 	// Its trainer has had the stage's very state for many steps in a row, so it rounds as any other does that has.
 	Exact bool `protobuf:"varint,85,opt,name=exact,proto3" json:"exact,omitempty"`
+	// The last step whose result it has sought in vain, during the tie that stands.
+	LacksStep uint64 `protobuf:"varint,86,opt,name=lacks_step,json=lacksStep,proto3" json:"lacks_step,omitempty"`
 	// An archive always reports these, and a peer while its Advice says that the run is stalled.
 	Spans []*Span `protobuf:"bytes,75,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The results that it has, at the same times. Those that it has not checked against a receipt may be other ones.
@@ -886,6 +897,13 @@ func (x *Standing) GetExact() bool {
 		return x.Exact
 	}
 	return false
+}
+
+func (x *Standing) GetLacksStep() uint64 {
+	if x != nil {
+		return x.LacksStep
+	}
+	return 0
 }
 
 func (x *Standing) GetSpans() []*Span {
@@ -1279,13 +1297,14 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
 	"\bRollback\x12\x17\n" +
 	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
-	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"x\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\x8c\x01\n" +
 	"\aDispute\x12\x1d\n" +
 	"\n" +
 	"after_step\x18\x01 \x01(\x04R\tafterStep\x12\x1f\n" +
 	"\vbefore_step\x18\x02 \x01(\x04R\n" +
 	"beforeStep\x12-\n" +
-	"\aearlier\x18\x03 \x03(\v2\x13.swarmweave.v1.SpanR\aearlier\"x\n" +
+	"\aearlier\x18\x03 \x03(\v2\x13.swarmweave.v1.SpanR\aearlier\x12\x12\n" +
+	"\x04side\x18\x04 \x03(\x06R\x04side\"x\n" +
 	"\x06Waiver\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
 	"\ato_step\x18\x02 \x01(\x04R\x06toStep\x12\x1b\n" +
@@ -1321,7 +1340,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
 	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12\x16\n" +
-	"\x06forged\x18\x05 \x01(\bR\x06forged\"\xe0\x06\n" +
+	"\x06forged\x18\x05 \x01(\bR\x06forged\"\xff\x06\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1344,7 +1363,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x05probe\x18R \x01(\v2\x14.swarmweave.v1.ProbeR\x05probe\x12.\n" +
 	"\aanswers\x18S \x03(\v2\x14.swarmweave.v1.ProbeR\aanswers\x12\x18\n" +
 	"\aforgers\x18T \x03(\x06R\aforgers\x12\x14\n" +
-	"\x05exact\x18U \x01(\bR\x05exact\x12)\n" +
+	"\x05exact\x18U \x01(\bR\x05exact\x12\x1d\n" +
+	"\n" +
+	"lacks_step\x18V \x01(\x04R\tlacksStep\x12)\n" +
 	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x121\n" +
 	"\aresults\x18E \x03(\v2\x17.swarmweave.v1.PositionR\aresults\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +

@@ -333,3 +333,19 @@ func TestARecomputingReplicaThatDriftsDoesNotSkipAheadOnOneReplicasWord(t *testi
 		}
 	}
 }
+
+func TestAPartyToATieRemembersWhichResultItLacks(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 11}, Tied: true}})
+	h.Loaded(nil)
+	h.NoteTrainer(&pb.Position{Step: 3})
+	_ = h.Miss(4)
+	h.Standing(now)
+	if h.NoteTrainer(&pb.Position{Step: 6}); h.Standing(now).LacksStep != 4 {
+		t.Errorf("it reports %v", h.Standing(now))
+	}
+	if h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 12}}}); h.Standing(now).LacksStep != 0 {
+		t.Errorf("after the tie, it reports %v", h.Standing(now))
+	}
+}

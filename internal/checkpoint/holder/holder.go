@@ -56,6 +56,7 @@ type Holder struct {
 	detour     detour
 	idleSince  *pb.Position // the first state on which the trainer could have trained, since it last handed in
 	stuck      bool
+	lacksStep  uint64 // see pb.Standing
 	reading    bool
 	movedAfter uint64
 	stay       bool // as the conductor last said
@@ -167,6 +168,12 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 	if h.isOutdated(h.trainer, h.trainerStart) && h.originOf(h.trainer.Stage).GetFirst() != nil {
 		standing.Trainer = nil
 	}
+	if !h.advice.GetTied() {
+		h.lacksStep = 0
+	} else if standing.Stuck {
+		h.lacksStep = max(h.lacksStep, standing.Trainer.GetStep()+1)
+	}
+	standing.LacksStep = h.lacksStep
 	if r, at := &h.replica, standing.Trainer.GetStep(); r.traced && at <= cmp.Or(r.boundAt, at) {
 		standing.ReplayedSteps = at - min(at, r.loadedAt)
 	}

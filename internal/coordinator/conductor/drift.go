@@ -161,12 +161,36 @@ func (s *stage) countVotes() {
 	b.camps = drift.Camps(votes)
 	b.winner, b.settled = drift.Elect(votes, toCome)
 	if toCome == 0 {
+		s.breakEvenCount()
 		b.setSlippedApart()
 	}
 	b.words = s.wordsOf(b.winner)
 	if b.isAlone(s.last) && s.isOpposed() {
 		b.winner = nil
 	}
+}
+
+// breakEvenCount elects the only one of the largest camps that is more than a replica and its copies.
+func (s *stage) breakEvenCount() {
+	b := &s.ballot
+	if b.winner != nil {
+		return
+	}
+	isApart := func(camp drift.Camp) bool { return len(camp) == len(b.camps[0]) && s.wordsOf(camp).Count(s.last) > 1 }
+	if i := slices.IndexFunc(b.camps, isApart); i >= 0 && !slices.ContainsFunc(b.camps[i+1:], isApart) {
+		b.camps[0], b.camps[i] = b.camps[i], b.camps[0]
+		b.winner = b.camps[0]
+	}
+}
+
+// side lists the voters of the largest camp, if it has several.
+func (b *ballot) side() (ids []uint64) {
+	if len(b.camps) > 0 && len(b.camps[0]) > 1 {
+		for _, vote := range b.camps[0] {
+			ids = append(ids, b.voters[vote].id)
+		}
+	}
+	return ids
 }
 
 // setSlippedApart takes those out of the winning camp whose difference is no rounding.

@@ -95,6 +95,7 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	case len(tie) > 0:
 		if receipt.DisputedStep = s.step; len(last.GetTie()) == 0 {
 			receipt.Dispute = last.NextDispute(receipt.AgreedStep, s.step)
+			receipt.Dispute.Side = b.side()
 		}
 	}
 	if last != nil && !receipt.IsAgreed() {
@@ -102,6 +103,9 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	}
 	if s.noteConducts(receipt); receipt.Aborted != "" {
 		receipt.Tie = tie
+	}
+	if d := receipt.Dispute; len(receipt.Tie) == 0 && len(d.GetSide()) > 0 {
+		receipt.Dispute = &pb.Dispute{AfterStep: d.AfterStep, BeforeStep: d.BeforeStep, Earlier: d.Earlier}
 	}
 }
 

@@ -170,3 +170,15 @@ func TestAmongReplicasThatWereExactTheSmallestMishapIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoThatHaveRecomputedOutvoteALoneReplicaAndItsCopy(t *testing.T) {
+	if r := afterACopy(t, 21, 2, 2, 1, 1); len(r.GetMembers()) != 2 || r.Members[0].Id != 3 || !r.Dispute.Voids(&pb.Snapshot{Step: 19}) {
+		t.Errorf("the outcome is %v", r)
+	}
+}
+
+func TestATieNamesThoseWhoWereOnOneSide(t *testing.T) {
+	if r := afterACopy(t, 21, 2, 2, 1); !slices.Equal(r.Dispute.GetSide(), []uint64{1, 2}) {
+		t.Errorf("the outcome is %v", r)
+	}
+}
