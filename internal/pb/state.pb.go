@@ -697,7 +697,7 @@ type Standing struct {
 	Dissents bool `protobuf:"varint,74,opt,name=dissents,proto3" json:"dissents,omitempty"`
 	// That replica, if it is known.
 	DissentsFrom uint64 `protobuf:"fixed64,78,opt,name=dissents_from,json=dissentsFrom,proto3" json:"dissents_from,omitempty"`
-	// How many steps its trainer has replayed since it was given a state, until it has trained one.
+	// How many steps its trainer has computed since it was given a state, or was last close to another replica.
 	ReplayedSteps uint64 `protobuf:"varint,79,opt,name=replayed_steps,json=replayedSteps,proto3" json:"replayed_steps,omitempty"`
 	// That of the trainer's state: see Snapshot.
 	WordStep uint64 `protobuf:"varint,80,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`

@@ -28,8 +28,8 @@ type replica struct {
 	// source is what was known of that state then, and loads is how many this peer has given.
 	source *pb.Snapshot
 	loads  int
-	// boundAt is the first step on whose state it has handed in since, or 0.
-	boundAt uint64
+	// sharedAt is the last step at which it was close to another replica's state.
+	sharedAt uint64
 	// refusedIn is the last step that refused it.
 	refusedIn uint64
 	// dissentsIn is the next step that may refuse it for a dissent, though it shows no sketch there, or 0.
@@ -283,6 +283,9 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 		fallthrough
 	default:
 		r.sameAt, r.slipped = r.sketchedAt.Step, false
+	}
+	if !gap.Drifted() && (receipt.IsAgreed() || receipt.Totals().Members > 1) {
+		r.sharedAt = r.sketchedAt.Step
 	}
 	r.diverged = r.hasDiverged(gap, r.sketchedAt.Step) || drift.WasRefused(receipt, id)
 	r.drifted = gap.Drifted() || r.slipped || r.sketchedAt.Step >= max(r.loadedAt, r.sameAt)+drift.ReplaceAfter

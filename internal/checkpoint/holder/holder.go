@@ -174,8 +174,8 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 		h.lacksStep = max(h.lacksStep, standing.Trainer.GetStep()+1)
 	}
 	standing.LacksStep = h.lacksStep
-	if r, at := &h.replica, standing.Trainer.GetStep(); r.traced && at <= cmp.Or(r.boundAt, at) {
-		standing.ReplayedSteps = at - min(at, r.loadedAt)
+	if at, since := standing.Trainer.GetStep(), max(h.replica.loadedAt, h.replica.sharedAt+1); at > since {
+		standing.ReplayedSteps = at - since
 	}
 	if standing.Trainer != nil {
 		standing.WordStep, standing.Exact = h.wordStep(standing.Trainer.Stage), h.replica.isExact()
@@ -323,7 +323,7 @@ func (h *Holder) Bind(at *pb.Position, sketch *pb.Sketch) bool {
 	h.NoteTrainer(at)
 	h.review()
 	h.replica.sketch, h.replica.sketchedAt = sketch, at
-	h.replica.boundAt, h.idleSince = cmp.Or(h.replica.boundAt, at.Step), nil
+	h.idleSince = nil
 	step := at.Step + 1
 	if s := h.member.Schedule(); s.Step == step && (s.Stage != at.Stage || !h.mayVote()) {
 		return false

@@ -225,14 +225,16 @@ func (s *stage) wordsOf(camp drift.Camp) (words checkpoint.Words) {
 }
 
 // isOpposed reports whether one voice is heard against that of the winners. Against several that share it, that takes
-// a replica which has come from an agreed state, and has not been among them since they were given theirs.
+// a replica which has come from an agreed state, and has neither given them theirs nor been among them since.
 func (s *stage) isOpposed() bool {
 	b := &s.ballot
 	if len(b.winner) == 1 {
 		return s.isContradicted(b.loneVoter())
 	}
 	isApart := func(v *volunteer) bool {
-		return v.last.GetStanding().GetWordStep() <= s.last.GetAgreedStep() && v.past.countedIn.GetStep() <= b.words.Shared() && v.id != s.last.GetLoneVoter()
+		standing, shared := v.last.GetStanding(), b.words.Shared()
+		return standing.GetWordStep() <= s.last.GetAgreedStep() && v.past.countedIn.GetStep() <= shared && v.id != s.last.GetLoneVoter() &&
+			s.census.Root(uint32(s.index), standing) < shared
 	}
 	return slices.ContainsFunc(slices.Concat(b.camps[1:]...), func(vote int) bool { return isApart(b.voters[vote]) }) ||
 		slices.ContainsFunc(b.dissenters, func(seat *seat) bool { return isApart(seat.volunteer) })
@@ -294,7 +296,7 @@ func (s *stage) slack() float32 {
 	const reloadingSteps = checkpoint.SaveEvery / 2
 	slack := s.slackForReplays()
 	for _, voter := range s.ballot.voters {
-		if p := voter.past; voter.last.GetStanding().GetDrifted() && s.step <= p.slackIn+reloadingSteps {
+		if p := voter.past; voter.last.GetStanding().GetReplayedSteps() > 0 && s.step <= p.slackIn+reloadingSteps {
 			slack = max(slack, p.slack)
 		}
 	}

@@ -42,6 +42,7 @@ func (w *world) firstModel(stage uint32) model {
 func (t *trainer) initialise(leg holder.Leg) {
 	p, w := t.peer, t.peer.w
 	p.w.judge.gaveUp(p)
+	delete(w.judge.copiedAt, p.id)
 	p.holder.Loaded(nil)
 	if !leg.Save {
 		t.model = w.firstModel(leg.At.Stage)

@@ -101,7 +101,8 @@ func (j *judge) checkRefusals(r *pb.Receipt) {
 		}
 	}
 	tied := len(refusedSound) == 1 && (r.Aborted != "" || bothRefused) && j.votedAstray(r, func(uint64) bool { return true })
-	tied = tied || (voices <= 1 && len(r.Tie) > 0 && j.votedAstray(r, isApart))
+	// A copy has a voice of its own once nobody can recompute what it was given.
+	tied = tied || (voices <= 1 && len(r.Tie) > 0 && r.Step <= r.AgreedStep+checkpoint.RecomputedSteps+1 && j.votedAstray(r, isApart))
 	if len(refusedSound) > 0 && !tied {
 		j.violate(rightState, "step %d refuses %v, whose weights are the stage's", r.Step, refusedSound)
 	}

@@ -155,7 +155,10 @@ func (j *judge) checkModel(name string, m model) {
 func (j *judge) loaded(p *peer, was model, f *file) {
 	m, data := p.trainer.model, f.data
 	j.w.say(p.name, "loads the state of stage %d after step %d", m.at.Stage, m.at.Step)
-	if f.fetched && !f.snapshot.Agreed {
+	switch {
+	case f.snapshot.Agreed || m.at.Step == 0:
+		delete(j.copiedAt, p.id)
+	case f.fetched || m.at.Step < j.copiedAt[p.id]:
 		j.copiedAt[p.id] = m.at.Step
 	}
 	if j.w.isForged(data) {
