@@ -85,23 +85,39 @@ func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 		return last.GetDispute()
 	}
 	var parties []Peer // that are not revoked
+	isAnyUnheard := false
 	for _, party := range last.Tie {
 		i := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == party.Id })
 		if i < 0 || (peers[i].Silent && !peers[i].Revoked && len(peers[i].Standing.Saved) == 0) {
-			return last.Dispute
-		}
-		if !peers[i].Revoked {
+			isAnyUnheard = true
+		} else if !peers[i].Revoked {
 			parties = append(parties, peers[i])
 		}
 	}
-	after := s.sharedWord(parties, last.Dispute)
+	after := last.Dispute.SharedStep // the disks may no longer show it
 	isOneSide := len(parties) == 1 || !slices.ContainsFunc(parties, func(p Peer) bool { return !slices.Contains(last.Dispute.Side, p.ID) })
-	if len(parties) > 0 && len(parties) < len(last.Tie) && isOneSide {
+	switch {
+	case isAnyUnheard:
+		after = max(after, last.Dispute.AfterStep)
+	case len(parties) > 0 && len(parties) < len(last.Tie) && isOneSide:
 		after = s.oldestWayOn(parties, peers, last.Dispute)
+	default:
+		after = max(after, s.sharedWord(parties, last.Dispute))
 	}
 	narrowed := last.NextDispute(max(after, last.AgreedStep), last.Dispute.BeforeStep)
-	narrowed.Side = last.Dispute.Side
+	narrowed.Side, narrowed.SharedStep = last.Dispute.Side, last.Dispute.SharedStep
 	return narrowed
+}
+
+// lacks is the last step whose result a peer has sought in vain on its way to the tied stage's state, or 0.
+func (s *stock) lacks(p Peer) uint64 {
+	switch {
+	case p.headsFor() != s.stage:
+		return 0
+	case p.Standing.Stuck:
+		return max(p.Standing.LacksStep, p.Standing.Trainer.GetStep()+1)
+	}
+	return p.Standing.LacksStep
 }
 
 // sharedWord is how far every party's own state rests on one replica's word, which the tie then spares.
@@ -130,10 +146,7 @@ func (s *stock) oldestWayOn(survivors, peers []Peer, dispute *pb.Dispute) uint64
 	from, rests := s.changedAt-min(s.changedAt, RecomputedSteps), uint64(0)
 	var states []*pb.Snapshot
 	for _, p := range survivors {
-		if from = max(from, p.Standing.LacksStep); p.Standing.Stuck {
-			from = max(from, p.Standing.Trainer.GetStep()+1)
-		}
-		rests = max(rests, s.newestVouched(p.Standing, nil).GetWordStep())
+		from, rests = max(from, s.lacks(p)), max(rests, s.newestVouched(p.Standing, nil).GetWordStep())
 		if !p.Silent {
 			states = append(states, slices.DeleteFunc(slices.Clone(p.Standing.Saved), isLeftAside)...)
 		}

@@ -199,7 +199,9 @@ type Dispute struct {
 	// The steps of the last few disputes before it. A disk may still have a state of those.
 	Earlier []*Span `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// While the tie stands: the largest camp of the step in which it began, if that had several.
-	Side          []uint64 `protobuf:"fixed64,4,rep,packed,name=side,proto3" json:"side,omitempty"`
+	Side []uint64 `protobuf:"fixed64,4,rep,packed,name=side,proto3" json:"side,omitempty"`
+	// While the tie stands: the last step whose state all its votes have come from, on one replica's word, or 0.
+	SharedStep    uint64 `protobuf:"varint,5,opt,name=shared_step,json=sharedStep,proto3" json:"shared_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +262,13 @@ func (x *Dispute) GetSide() []uint64 {
 		return x.Side
 	}
 	return nil
+}
+
+func (x *Dispute) GetSharedStep() uint64 {
+	if x != nil {
+		return x.SharedStep
+	}
+	return 0
 }
 
 // A Waiver gives up a stage's steps after to_step, up to last_step.
@@ -1297,14 +1306,16 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
 	"\bRollback\x12\x17\n" +
 	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
-	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\x8c\x01\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xad\x01\n" +
 	"\aDispute\x12\x1d\n" +
 	"\n" +
 	"after_step\x18\x01 \x01(\x04R\tafterStep\x12\x1f\n" +
 	"\vbefore_step\x18\x02 \x01(\x04R\n" +
 	"beforeStep\x12-\n" +
 	"\aearlier\x18\x03 \x03(\v2\x13.swarmweave.v1.SpanR\aearlier\x12\x12\n" +
-	"\x04side\x18\x04 \x03(\x06R\x04side\"x\n" +
+	"\x04side\x18\x04 \x03(\x06R\x04side\x12\x1f\n" +
+	"\vshared_step\x18\x05 \x01(\x04R\n" +
+	"sharedStep\"x\n" +
 	"\x06Waiver\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
 	"\ato_step\x18\x02 \x01(\x04R\x06toStep\x12\x1b\n" +

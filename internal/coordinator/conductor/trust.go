@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -95,7 +97,10 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	case len(tie) > 0:
 		if receipt.DisputedStep = s.step; len(last.GetTie()) == 0 {
 			receipt.Dispute = last.NextDispute(receipt.AgreedStep, s.step)
-			receipt.Dispute.Side = b.side()
+			receipt.Dispute.Side, receipt.Dispute.SharedStep = b.side(), s.sharedStep()
+		} else if len(b.camps) > 1 && receipt.Dispute != nil {
+			receipt.Dispute = proto.CloneOf(receipt.Dispute)
+			receipt.Dispute.SharedStep = min(receipt.Dispute.SharedStep, s.sharedStep())
 		}
 	}
 	if last != nil && !receipt.IsAgreed() {
@@ -104,9 +109,30 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	if s.noteConducts(receipt); receipt.Aborted != "" {
 		receipt.Tie = tie
 	}
-	if d := receipt.Dispute; len(receipt.Tie) == 0 && len(d.GetSide()) > 0 {
+	if d := receipt.Dispute; len(receipt.Tie) == 0 && (len(d.GetSide()) > 0 || d.GetSharedStep() > 0) {
 		receipt.Dispute = &pb.Dispute{AfterStep: d.AfterStep, BeforeStep: d.BeforeStep, Earlier: d.Earlier}
 	}
+}
+
+// sharedStep is the last step whose state all sides of a new tie have come from, or 0. All but one have copied it,
+// or a later one, and that one has given its word for as much.
+func (s *stage) sharedStep() uint64 {
+	sides := slices.Clone(s.ballot.voters)
+	for _, seat := range s.ballot.dissenters {
+		sides = append(sides, seat.volunteer)
+	}
+	var words checkpoint.Words
+	shared := s.step
+	for i, v := range sides {
+		if standing := v.last.GetStanding(); !slices.Contains(sides[:i], v) {
+			words = append(words, standing.GetWordStep())
+			shared = min(shared, max(standing.GetWordStep(), s.census.Root(uint32(s.index), standing)))
+		}
+	}
+	if len(words) < 2 {
+		return 0
+	}
+	return min(shared, words.Shared())
 }
 
 // winnersRoot is the step up to which all who have outvoted a lone replica have taken its word.
