@@ -378,3 +378,13 @@ func TestATieOfAReplicaAndItsCopiesEndsOnceItsOpponentIsRevoked(t *testing.T) {
 		t.Error("nothing is offered")
 	}
 }
+
+func TestATieSparesWhatBothSidesHaveComeFromThoughNoDiskShowsIt(t *testing.T) {
+	last, lone := tiedAt11(), snapshot(0, 6, "lone")
+	last.Dispute.SharedStep = 6
+	for name, other := range map[string][]checkpoint.Peer{"has lost its disk": {holder(2)}, "is away": nil} {
+		if digests := offered(last, &pb.Standing{}, append(other, trained(holder(1, lone, snapshot(0, 9, "disputed"))))...); !slices.Equal(digests, []string{"lone"}) {
+			t.Errorf("the copier %s, and the offer is %v", name, digests)
+		}
+	}
+}

@@ -349,3 +349,17 @@ func TestAPartyToATieRemembersWhichResultItLacks(t *testing.T) {
 		t.Errorf("after the tie, it reports %v", h.Standing(now))
 	}
 }
+
+func TestRoundingAddsUpUntilASecondReplicaIsClose(t *testing.T) {
+	for loneVoter, steps := range map[uint64]uint64{1: 49, 0: 0} {
+		now := time.Unix(1e9, 0)
+		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+		h.Loaded(save(h, 2, nil))
+		h.NoteTrainer(&pb.Position{Step: 50})
+		h.replica.sketch, h.replica.sketchedAt = sketchOf(1), h.trainer
+		h.Learn(&pb.Receipt{Step: 51, Sketch: sketchOf(1), LoneVoter: loneVoter})
+		if h.NoteTrainer(&pb.Position{Step: 51}); h.Standing(now).ReplayedSteps != steps {
+			t.Errorf("with the lone voter %d, it reports %v", loneVoter, h.Standing(now))
+		}
+	}
+}

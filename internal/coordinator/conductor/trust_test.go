@@ -182,3 +182,39 @@ func TestATieNamesThoseWhoWereOnOneSide(t *testing.T) {
 		t.Errorf("the outcome is %v", r)
 	}
 }
+
+func TestATieNamesTheLastStateThatAllItsSidesHaveComeFrom(t *testing.T) {
+	for name, c := range map[string]struct {
+		words  []uint64
+		gave   uint64 // the first replica's last state on its own word
+		shared uint64
+	}{
+		"a copy":                       {[]uint64{0, 17}, 19, 17},
+		"two copies":                   {[]uint64{19, 17}, 0, 17},
+		"the other has recomputed":     {[]uint64{0, 0}, 19, 0},
+		"a copy of a third one's word": {[]uint64{0, 17}, 0, 0},
+	} {
+		s := newScript(t, fastLink, fastLink)
+		s.last, s.step = &pb.Receipt{Step: 20, Sketch: sketchOf(1), LoneVoter: 1, AgreedStep: 12}, 21
+		for i, p := range s.peers {
+			p.sketch, p.standing = sketchOf(float32(1+i)), &pb.Standing{Trainer: &pb.Position{Step: 20}, WordStep: c.words[i]}
+		}
+		s.peers[0].standing.Saved = []*pb.Snapshot{{Step: c.gave}}
+		if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetTie()) != 2 || s.outcome.Dispute.SharedStep != c.shared {
+			t.Errorf("%s: the outcome is %v", name, s.outcome)
+		}
+	}
+}
+
+// Once the copies have trained without it, the receipt no longer names the giver.
+func TestCopiesOutvoteTheirGiverThoughItHasBeenAwaySince(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.last, s.step = &pb.Receipt{Step: 24, Sketch: sketchOf(1), LoneVoter: 2, AgreedStep: 12, WordStep: 19}, 25
+	for _, p := range s.peers {
+		p.sketch, p.standing = sketchOf(1), &pb.Standing{Trainer: &pb.Position{Step: 24}, WordStep: 19}
+	}
+	s.peers[0].sketch, s.peers[0].standing = sketchOf(2), &pb.Standing{Trainer: &pb.Position{Step: 24}, Saved: []*pb.Snapshot{{Step: 19}}}
+	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 2 || s.hasMember(0) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}

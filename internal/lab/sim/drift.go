@@ -226,11 +226,17 @@ func (j *judge) isVote(save *astraySave, r *pb.Receipt) bool {
 
 // votedAstray reports whether one of some peers computed the receipt's step on weights that had missed a step, or
 // saved such weights for it and is refused for that.
-// Rounding amounts to as much in the end, in a story whose trainers save nothing to reload.
+// Rounding amounts to as much in the end, in a story whose trainers save nothing to reload. So it does for a forger
+// that never trains: it votes for unrounded weights, however far the stage's have come from those.
 func (j *judge) votedAstray(r *pb.Receipt, among func(id uint64) bool) bool {
+	f := j.w.forger
+	isIdleForger := f != nil && !f.trains && among(f.id) && drift.WasRefused(r, f.id)
 	for key, c := range j.origins {
-		astray := c.model.astray || (c.model.rounded >= roundingSteps && j.w.saveless.share == 1)
-		if key.step == r.Step && astray && c.model.at.Stage == r.Stage && among(key.id) {
+		if key.step != r.Step || c.model.at.GetStage() != r.Stage {
+			continue
+		}
+		isRounded := c.model.rounded >= roundingSteps
+		if (among(key.id) && (c.model.astray || (isRounded && j.w.saveless.share == 1))) || (isRounded && isIdleForger) {
 			return true
 		}
 	}

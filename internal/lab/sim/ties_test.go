@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -128,7 +127,6 @@ func TestADissentTiesNobodyWhoHasNotCopiedThatWord(t *testing.T) {
 
 func TestNoSoundReplicaIsRefusedAfterALongTimeWithoutAnAgreedState(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "sound-replicas-are-refused", "whose weights are the stage's")
 	for _, told := range []struct {
 		story Story
 		seed  uint64
@@ -141,7 +139,6 @@ func TestNoSoundReplicaIsRefusedAfterALongTimeWithoutAnAgreedState(t *testing.T)
 
 func TestAPipelineWithATieIsOfferedTheLastStepThatAllStagesCanReach(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-tie-takes-a-pipeline-too-far-back", "though every stage can reach")
 	if v := Run(91500102, nil, Disks.AsHeavy()).Violation; v != nil {
 		t.Error(v)
 	}
@@ -149,7 +146,6 @@ func TestAPipelineWithATieIsOfferedTheLastStepThatAllStagesCanReach(t *testing.T
 
 func TestOneFaultyReplicaStallsNoStageOfFourSoundOnes(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-tie-strands-the-copies", "rounds in a row have answered every peer")
 	if v := Run(91660007, nil, Ties.WithTarget().AsHeavy()).Violation; v != nil {
 		t.Error(v)
 	}
