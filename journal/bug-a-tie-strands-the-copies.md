@@ -1,13 +1,19 @@
-# With large states, one faulty replica can stall four sound ones
+# With large states, one faulty replica could stall four sound ones
 
-**Open.** HANG
+**Fixed.** HANG
 
-**How it shows.** `lab sim --story ties --target --heavy --seed 91660007`. Four replicas have copied one's state of step 6, and commit steps 7 to 13 together. That one, faulty since, then ties with them.
-All load step 6 again, and are still stuck 90 s after the last fault. The true states of step 13 stay on their disks.
+**Found by** the simulator's sweep. It came with [the rule that copies are one voice](bug-lone-replica-is-believed.md).
 
-**Likely cause.** Copies of one replica's word [count as one voice](bug-lone-replica-is-believed.md), so they do not outvote it, and the tie takes their later states back. With large states the results since step 6 are gone.
+**How it showed.** `lab sim --story ties --target --heavy --seed 91660007`. Four replicas had copied one's state of step 6, and committed steps 7 to 13 together. That one, faulty since, then tied with them.
+All loaded step 6 again, and were stuck, as the results since were gone.
 
-**Not tried.** It was found too late. Replicas that have each computed on from a state that the other side shares are several voices about the steps since.
-Whether revoking the faulty one ends the stall was not tried either.
+**Cause.** Only the last receipt said whom the copies had come from. Once that replica had been away, it passed for one that had recomputed the state apart.
+Nor would `revoke` have ended the tie: only a single survivor was believed.
 
-**Test.** `TestOneFaultyReplicaStallsNoStageOfFourSoundOnes`.
+**Fix.** A replica whose own disk rests on the shared word is no voice against it, so the copies outvote it. Two that have recomputed outvote a replica and its copy.
+A tie names those who were on one side. Once all others are revoked, that side goes on from the oldest of its states that still leads to the present.
+
+**Tests.** `TestCopiesOutvoteTheirGiverThoughItHasBeenAwaySince`, `TestOneFaultyReplicaStallsNoStageOfFourSoundOnes`, `TestTwoThatHaveRecomputedOutvoteALoneReplicaAndItsCopy`,
+`TestATieNamesThoseWhoWereOnOneSide`, `TestATieOfAReplicaAndItsCopiesEndsOnceItsOpponentIsRevoked`.
+
+**Cost.** Protocol: `side` and `lacks_step`.

@@ -1,12 +1,20 @@
-# A tie can have a pipeline offered a rollback past a whole model that the archive has
+# A tie could have a pipeline offered a rollback past a whole model that the archive had
 
-**Open.** LOSS
+**Fixed.** LOSS
 
-**How it shows.** `lab sim --story disks --heavy --seed 91500102`. Stage 0 has lost the steps after 4, and stage 1 is tied. The archive has every stage's true state of step 4,
-but `rollback` offers the first weights. It takes the organiser's word, and what is given up is set aside.
+**Found by** the simulator's sweep.
 
-**Likely cause.** Stage 1 had one replica from step 2 on, so the tie takes its state of step 4 back. With large states the results since its agreed step 1 are gone, and the other stages no longer have step 1.
+**How it showed.** `lab sim --story disks --heavy --seed 91500102`. Stage 0 had lost the steps after 4, and stage 1 was tied. The archive had every stage's true state of step 4,
+but `rollback` offered the first weights.
 
-**Not tried.** It was found too late. A state that a tie has taken back could be offered, as one replica's word, where the only other way is further back.
+**Cause.** Both sides of the tie had come from one replica's state of step 6, so nothing up to there was in dispute. But only a mark in the copier's memory said so, and that was lost when it read its disk again.
+The tie then took back every state since step 1, and the results from there were gone.
 
-**Test.** `TestAPipelineWithATieIsOfferedTheLastStepThatAllStagesCanReach`.
+**Fix.** The receipt in which a tie begins names the last state that all its votes have come from. The tie spares the states up to there, whatever becomes of the parties.
+A later vote that has come another way lowers that step. In the same story the tie now ends at once.
+
+**Tests.** `TestATieNamesTheLastStateThatAllItsSidesHaveComeFrom`, `TestATieSparesWhatBothSidesHaveComeFromThoughNoDiskShowsIt`, `TestAPipelineWithATieIsOfferedTheLastStepThatAllStagesCanReach`.
+
+**Cost.** Protocol: `shared_step`.
+
+**What stays.** If the sides did come apart, a state between is one side's word against the other's, and `rollback` does not offer it. `status` says to revoke the faulty side first, which gives it back.

@@ -12,6 +12,8 @@
 - Returners and joiners recompute for as long as peers keep results: 96 steps, not 32 and 16. The last agreed state is kept for as long. Where trainers make the first weights, a joiner begins there
   (`TestOneReplicasWordIsRecomputedWhereThatCanBeDone`, `TestANewcomerThatCanMakeTheFirstWeightsCopiesNoWord`).
 - A follower saves every step of a member that is alone, and the step waits for that vote (`TestAMemberThatIsAloneWaitsForTheVoteOfAFollower`). The audit's excuse of 26 steps is gone.
+- The survivor of a tie was believed at once if its agreed state led nowhere. It now recomputes from the oldest state that leads on, its own or the archive's, which undoes any later mishap
+  (`TestTheSurvivorOfATieRecomputesFromTheOldestStateThatLeadsOn`, `TestAPartyToATieRemembersWhichResultItLacks`).
 - [A vote was lost in a restart](bug-overtaken-vote-is-lost.md).
 
 **Cost.** A joiner of a stage of one downloads up to 96 results, and so gets in later. A faulty returner ties with a replica and its copies, where it was outvoted. A lone member's step waits for a follower's save. Protocol and format: `word_step`, `follows`, and a `.word` record.
@@ -23,9 +25,10 @@
   with a state of 256 MiB or more, peers keep only as many as weigh one state. The last of a stage to leave is such a case (`--story archive --seed 3302948 --heavy`).
 - *The survivor of a tie* that cannot recompute, once the organiser has revoked the other side (`--story ties --seed 3300201 --target`, and 3302416 without). Swap which of the two is faulty,
   and the messages are the same. To refuse it would lose the true state in one run of the two. It is marked.
+- *A revoked key's state*, where nothing else leads to the present. The organiser also revokes those who have only gone for good, so the same two runs cannot be told apart.
+  Any state of another key, or any way by results, comes first, and `export` passes such a state over.
 
-**What could still be done.** A survivor whose agreed state leads nowhere is believed at once. It could first recompute from the oldest lone state that still leads on, which would undo a later mishap
-(`--story archive --seed 90980053 --target` at `b2212824`). And a state of 256 MiB could keep more results where the disk has room.
+**What could still be done.** A state of 256 MiB could keep more results where the disk has room. That moves the limit, and does not remove it.
 
 **Tried.** Electing no lone vote while another peer is placed in the stage: 38 of 200 `ties` stories then refused a sound replica.
 Letting any replica without the mark tie with the copies: the one that they came from then did so by a mishap (`TestCopiesOutvoteTheReplicaThatTheyCameFromAndEachOther`).

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the simulator's sweep.
+
 **How it showed.** In the simulator (`ties`, seed 90490005, with `--target --heavy`, on `d38b5e66`) a storm had put a peer behind, and it missed the next step by half a second.
 The step after that did not wait for it, though the faults were over, and named a longer deadline.
 
