@@ -155,7 +155,7 @@ func ExcerptReceipt(whole *pb.Receipt, group int, isInGroup func(id uint64) bool
 	r := pb.ShallowCopy(whole)
 	r.Whole = whole.Totals()
 	r.Members = without(r.Members, func(m *pb.Receipt_Member) bool { return !m.OnDisk && !isInGroup(m.Id) })
-	r.Dropped = without(r.Dropped, func(d *pb.Drop) bool { return !isInGroup(d.Id) })
+	r.Dropped = without(r.Dropped, func(d *pb.Drop) bool { return !d.OnDisk && !isInGroup(d.Id) })
 	elsewhere := func(slice *pb.Slice) bool { return int(slice.Group) != group }
 	r.Slices, r.FirstSlices = without(r.Slices, elsewhere), without(r.FirstSlices, elsewhere)
 	return r

@@ -53,18 +53,19 @@ func (s *seat) finalDrop() *pb.Drop {
 func (s *stage) callAttendants(now time.Time) {
 	members := s.count((*seat).isMember)
 	ownerless := members > 0 && !slices.ContainsFunc(s.peers, func(seat *seat) bool { return !seat.attends() && s.mayOwn(seat) })
-	attending, changed := 0, false
+	attending, inGroup, changed := 0, make([]int, s.groups), false
 	for _, seat := range s.seats {
 		role := noRole
 		switch {
 		case !s.mayAttend(now, seat):
 		case (seat.role == reserve || (ownerless && attending < mostCandidates)) && seat.isFitToOwn() && seat.drop.Reason != pb.Drop_REASON_TOO_SLOW:
 			role = reserve
-		case members == 1 && attending < mostWitnesses && s.mayWitness(seat):
+		case members == 1 && inGroup[seat.group] < mostWitnesses && s.mayWitness(seat): // only the member's own group is sent the result
 			role = witness
 		}
 		if role != noRole {
 			attending, seat.keeper = attending+1, seat.keeper || members == 1
+			inGroup[seat.group]++
 		} else if !seat.isMember() {
 			seat.gone = nil // a cut may have severed it
 		}
@@ -76,7 +77,8 @@ func (s *stage) callAttendants(now time.Time) {
 	}
 }
 
-// mayAttend reports whether a seat is out for no fault of its peer, but for a slow uplink.
+// mayAttend reports whether a seat is out for no fault of its peer, but for a slow uplink. One that a new conductor has yet
+// to hear attends until it counts as gone.
 func (s *stage) mayAttend(now time.Time, seat *seat) bool {
 	switch seat.drop.GetReason() {
 	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_DIVERGED:
@@ -91,7 +93,7 @@ func (s *stage) mayAttend(now time.Time, seat *seat) bool {
 	default:
 		return false
 	}
-	return seat.isHome() && seat.hello != nil && seat.cutOff == nil && seat.absence(now) == nil
+	return seat.isHome() && seat.cutOff == nil && seat.absence(now) == nil
 }
 
 // mayWitness leaves out a peer that needs its link to catch up, or to which the result could not get in time.
