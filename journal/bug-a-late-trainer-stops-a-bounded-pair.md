@@ -15,3 +15,5 @@ If the result does not reach it, or the two are cut apart, one step aborts and t
 With a bound, a liar that keeps its result from that peer is stopped for one step only: see [what is left](bug-a-lone-liar-stores-nans.md).
 
 **Tests.** `TestAStageOfTwoGoesOnThoughOneTrainerIsAlwaysLate`, and `TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork` for a result that does not arrive.
+
+**Attacked** by somebody else, with changes of leader and several groups: [attendants were missed](bug-attendants-are-missed.md).

@@ -18,3 +18,5 @@
 A liar that serves no bytes at all holds its stage up until it is revoked, as any only holder does.
 
 **Attacked** by somebody else: only a notice, meant for people, told a program that its zeros were no average. The reply now says so too.
+
+**Attacked** by somebody else, with changes of leader and several groups: [attendants were missed](bug-attendants-are-missed.md).

@@ -14,3 +14,5 @@ The first fix wrote a schedule that peers refuse if an attendant fell silent wit
 **Cost.** A new field, `Seat.attends`, which earlier builds misread. A receipt's slice can have an owner that it lists as dropped. To revoke a seat that is already dropped now costs the round a retry.
 
 **Tests.** `TestAPeerWithoutATrainerStillOwnsForItsStage`, `TestWhatARevokedPeerHasReducedWithoutBeingAMemberIsReducedAgain`, and with real bytes `TestThePeerOfAFailedTrainerAggregatesIfNoOtherCan`.
+
+**Attacked** by somebody else, with changes of leader and several groups: [attendants were missed](bug-attendants-are-missed.md).

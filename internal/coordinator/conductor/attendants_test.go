@@ -74,3 +74,15 @@ func TestEveryExcerptOfAReceiptNamesAnAttendantsCopy(t *testing.T) {
 		t.Errorf("the excerpt has %v", dropped)
 	}
 }
+
+// A schedule does not say who has refused an input.
+func TestANewLeaderCallsNoPeerWhoseHandInTheLastHasRejected(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.play(time.Second, waiting)
+	s.reject(s.now, s.seats[2], "its results kept differing")
+	s.play(2*time.Second, waiting)
+	s.takeOver()
+	if s.play(time.Second, waiting); s.seats[2].isMember() || s.mayAttend(s.now, s.seats[2]) {
+		t.Errorf("it may work again, under the schedule %v", s.schedule)
+	}
+}

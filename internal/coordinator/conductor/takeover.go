@@ -174,7 +174,8 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
 		// The last conductor may only have presumed it gone.
 		seat.presumed, seat.presumedAt = was.Drop.GetReason() == pb.Drop_REASON_SILENT, s.bornAt
-		if was.Drop.GetReason() == pb.Drop_REASON_DIVERGED { // the sketches that showed it may not be heard again
+		// The sketches, norms or digests that showed it may not be heard again. A peer's own refusal comes before the hand-in's name.
+		if reason := was.Drop.GetReason(); reason == pb.Drop_REASON_DIVERGED || (reason == pb.Drop_REASON_BAD_INPUT && was.HandIn != 0) {
 			seat.rejected = was.Drop
 		}
 		handover.Seats = append(handover.Seats, commit.Inherited{

@@ -125,12 +125,13 @@ func (j *judge) violate(promise Promise, format string, args ...any) {
 // announced checks a conductor's new schedule.
 func (j *judge) announced(t *term, s *pb.Schedule) {
 	j.w.say(t.name, "announces %s", j.w.describeSchedule(s))
+	j.checkReserves(j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}], s)
 	j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}] = s
 	j.finestResult[stepKey{s.Stage, s.Step}] = max(s.ResultBits, j.finestResult[stepKey{s.Stage, s.Step}])
 	j.checkRecordIsKept(s)
 	groups, guests := map[uint64]uint32{}, []uint64(nil)
 	for _, seat := range s.Seats {
-		if (seat.Drop == nil && seat.Guest) || (seat.Attends && mayOwnThoughDropped(seat.Drop)) {
+		if (seat.Drop == nil && seat.Guest) || mayOwnThoughDropped(seat) {
 			guests = append(guests, seat.Id)
 		} else if seat.Drop == nil {
 			groups[seat.Id] = seat.Group
@@ -164,13 +165,33 @@ func (j *judge) checkRecordIsKept(s *pb.Schedule) {
 	}
 }
 
-// mayOwnThoughDropped reports whether a seat is out only for what its trainer has or has not done.
-func mayOwnThoughDropped(drop *pb.Drop) bool {
-	switch drop.GetReason() {
-	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_CATCHING_UP, pb.Drop_REASON_DIVERGED, pb.Drop_REASON_BAD_INPUT:
-		return true
+// mayOwnThoughDropped reports whether a seat attends, and is out only for what its trainer has or has not done.
+func mayOwnThoughDropped(seat *pb.Seat) bool {
+	switch seat.Drop.GetReason() {
+	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_CATCHING_UP, pb.Drop_REASON_DIVERGED:
+		return seat.Attends
+	case pb.Drop_REASON_BAD_INPUT:
+		return seat.Attends && seat.HandIn == 0 // or it was not its own peer that refused it
 	default:
 		return false
+	}
+}
+
+// checkReserves sees that a dropped seat begins to own only if no member that faults have spared could.
+func (j *judge) checkReserves(last, s *pb.Schedule) {
+	if j.w.climate == stormy || last.GetStep() != s.Step {
+		return
+	}
+	isAble := func(seat *pb.Seat) bool {
+		m := j.w.byID[seat.Id]
+		return seat.Drop == nil && !seat.Guest && seat.Address != "" && m.mayOwn() && !m.struck
+	}
+	for i, seat := range s.Seats {
+		owns := slices.ContainsFunc(s.Slices, func(slice *pb.Slice) bool { return slice.Owner == seat.Id })
+		isNew := last.Plan != s.Plan || i >= len(last.Seats) || !last.Seats[i].Attends
+		if able := slices.IndexFunc(s.Seats, isAble); owns && seat.Drop != nil && isNew && able >= 0 {
+			j.violate(slicesCover, "%s is dropped and owns, though %s could", j.w.nameOf(seat.Id), j.w.nameOf(s.Seats[able].Id))
+		}
 	}
 }
 
@@ -281,9 +302,9 @@ func (j *judge) decided(r *pb.Receipt) {
 	for _, guest := range r.Guests {
 		guests, w.tally.Guests = append(guests, guest.Id), w.tally.Guests+1
 	}
-	for _, drop := range r.Dropped {
-		if mayOwnThoughDropped(drop) {
-			guests = append(guests, drop.Id)
+	for _, seat := range j.schedules[[2]uint64{r.Epoch, uint64(r.Stage)}].GetSeats() {
+		if mayOwnThoughDropped(seat) {
+			guests = append(guests, seat.Id)
 		}
 	}
 	j.checkSlices(r.Stage, r.Slices, j.checkMembers(r), guests)

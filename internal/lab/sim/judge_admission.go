@@ -55,7 +55,8 @@ func (a absurdity) spoil(w *world, data []byte, weight float64) (float64, absurd
 type offer struct {
 	allreduce.Contribution
 	absurdity
-	at time.Duration
+	at    time.Duration
+	stage uint32 // in which its peer was seated then
 }
 
 // admissions is what the judge keeps for these rules.
@@ -68,7 +69,7 @@ type admissions struct {
 
 func (j *judge) offered(p *peer, step uint64, named allreduce.Contribution, a absurdity, at time.Duration) {
 	key := [2]uint64{p.id, step}
-	j.offers[key] = append(j.offers[key], offer{named, a, at})
+	j.offers[key] = append(j.offers[key], offer{named, a, at, p.member.Schedule().GetStage()})
 }
 
 func (j *judge) offersOf(id uint64, r *pb.Receipt) []offer { return j.offers[[2]uint64{id, r.Step}] }
@@ -178,6 +179,11 @@ func (j *judge) checkShortfall(r *pb.Receipt) {
 			}
 		case most > 0:
 			missing, missingWeight = missing+1, missingWeight+most
+		}
+	}
+	for id := range j.w.byID { // a plan may since have moved the peer that began the round
+		if offers := j.offersOf(id, r); len(offers) > 0 && offers[0].stage == r.Stage {
+			firstAt = min(firstAt, offers[0].at)
 		}
 	}
 	if members >= missing || weight > missingWeight || j.w.now-firstAt < j.w.deadline() {
