@@ -6,7 +6,7 @@
 
 **Cause.** A plan begins at one step in all stages, beyond the foremost. So placement refused to send anybody to a stage that would keep them waiting so long.
 
-**Fix.** A lagging stage that is *short*, with under three peers or under half of the mean, is given newcomers. They have interim seats from its next step on.
+**Fix.** A lagging stage that is *short*, with under three peers or under half of the mean, is given newcomers. Their plan begins there at its next step.
 The first fix had the stage abort its steps up to their plan, which was [a bug of its own](bug-lagging-stage-skips-steps.md).
 
 **Tests.** `TestALaggingStageGetsNewcomersBeforeItsLastPeerLeaves`, `TestALaggingStageWithUnderHalfOfTheMeanIsGivenNewcomers` and `TestNobodyIsSentToAStageThatIsOutOfStepUnlessItIsShortOfPeers`.

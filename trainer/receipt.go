@@ -95,16 +95,6 @@ type Plan struct {
 	Stages    [][][]string `json:"stages"`
 	// Idled get no microbatches, as steps are faster without their uploads.
 	Idled []string `json:"idled,omitempty"`
-	// Interim seats are those of newcomers to a stage that is far behind FirstStep. They add to the plan in force there.
-	Interim []Interim `json:"interim,omitempty"`
-}
-
-// An Interim seat lasts for the steps [FromStep, ToStep). A later plan may end it sooner.
-// Its group is taken modulo the number of groups that the stage has at a step.
-type Interim struct {
-	ID       string `json:"id"`
-	Stage    int    `json:"stage"`
-	Group    int    `json:"group"`
-	FromStep uint64 `json:"from_step"`
-	ToStep   uint64 `json:"to_step"`
+	// StageFirstSteps are there if the plan's seats begin before FirstStep in a stage that is far behind.
+	StageFirstSteps []uint64 `json:"stage_first_steps,omitempty"`
 }

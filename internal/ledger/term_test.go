@@ -326,24 +326,39 @@ func TestReceiptsThatGoTogetherAreAllStoredOrNone(t *testing.T) {
 	wantError(t, err, records.ErrUndecided)
 }
 
-func TestAnInterimSeatIsKnownBeforeItsStepAndAfterThePlansHaveDroppedIt(t *testing.T) {
+func TestAPlanThatBeginsSoonerInAStageIsTheOnlyOneInForceThere(t *testing.T) {
 	t.Parallel()
-	const newcomer, lagging = 7, 3
+	const newcomer, lagging = 7, 1
 	l, _, term := lead(newRun(t, 1))
-	want := func(step uint64, wantSeated bool) {
-		t.Helper()
-		if stage, seated, err := l.StageOf(within(t, longWait), newcomer, step); err != nil || seated != wantSeated || (seated && stage != lagging) {
-			t.Errorf("at step %d: stage %d, seated %v (%v)", step, stage, seated, err)
-		}
+	ctx := within(t, longWait)
+	sooner := func(version, step uint64) *pb.Plan {
+		stages := []*pb.Plan_Stage{{}, {Groups: []*pb.Plan_Group{{Peers: []uint64{newcomer}}}}}
+		return &pb.Plan{Version: version, FirstStep: 50, StageFirstSteps: []uint64{50, step}, Stages: stages}
 	}
 	wantError(t, storePlan(t, term, &pb.Plan{Version: 1, FirstStep: 1}), nil)
-	wantError(t, storePlan(t, term, &pb.Plan{Version: 2, FirstStep: 50, Interim: []*pb.Plan_Interim{{Peer: newcomer, Stage: lagging, FromStep: 2, ToStep: 50}}}), nil)
-	want(1, false)
-	want(2, true)
-	outcome := receipt(lagging, 2, 1)
-	outcome.Dropped = []*pb.Drop{{Id: newcomer}}
-	wantError(t, storeReceipt(t, term, outcome), nil)
-	wantError(t, storePlan(t, term, &pb.Plan{Version: 3, FirstStep: 50}), nil)
-	want(2, true)
-	want(3, false)
+	wantError(t, storeReceipt(t, term, receipt(lagging, 1, 1)), nil)
+	wantError(t, storePlan(t, term, sooner(2, 1)), records.ErrConflict)
+	wantError(t, storePlan(t, term, sooner(2, 3)), nil)
+	for version := range uint64(3) { // these supersede it from step 50
+		wantError(t, storePlan(t, term, &pb.Plan{Version: 3 + version, FirstStep: 50}), nil)
+	}
+	wantError(t, storeReceipt(t, term, receipt(lagging, 2, 2)), records.ErrConflict)
+	wantError(t, storeReceipt(t, term, receipt(lagging, 2, 1)), nil)
+	wantError(t, storeReceipt(t, term, receipt(lagging, 3, 1)), records.ErrConflict)
+	wantError(t, l.Prune(ctx, records.Retention{ReceiptsPerStage: 10, ReceiptBytes: 1 << 20, NewestPlans: 1}), nil)
+
+	term = testkit.Must(l.Claim(ctx))
+	if plans, _, err := term.Inheritance(ctx); err != nil || len(plans) != 3 || plans[1].Version != 2 {
+		t.Fatalf("the next leader inherits %v (%v)", plans, err)
+	}
+	wantError(t, storeReceipt(t, term, receipt(lagging, 3, 1)), records.ErrConflict)
+	wantError(t, storeReceipt(t, term, receipt(lagging, 3, 5)), records.ErrConflict)
+	wantError(t, storeReceipt(t, term, receipt(lagging, 3, 2)), nil)
+	wantError(t, storeReceipt(t, term, receipt(0, 3, 2)), records.ErrConflict)
+	wantError(t, storeReceipt(t, term, receipt(0, 3, 1)), nil)
+	for step, wantSeated := range map[uint64]bool{2: false, 3: true, 49: true, 50: false} {
+		if stage, seated, err := l.StageOf(ctx, newcomer, step); err != nil || seated != wantSeated || (seated && stage != lagging) {
+			t.Errorf("at step %d the newcomer has stage %d, and is seated: %v (%v)", step, stage, seated, err)
+		}
+	}
 }

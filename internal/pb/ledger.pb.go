@@ -581,11 +581,12 @@ type Plan struct {
 	Stages    []*Plan_Stage          `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
 	// These peers get no microbatches, as their uploads would cost a step more than that work brings. In rising order.
 	Idled []uint64 `protobuf:"fixed64,4,rep,packed,name=idled,proto3" json:"idled,omitempty"`
-	// Each plan repeats those that are not over. None begins or ends at a step that its stage had opened when that was stored.
-	Interim       []*Plan_Interim `protobuf:"bytes,5,rep,name=interim,proto3" json:"interim,omitempty"`
-	Controls      *Controls       `protobuf:"bytes,100,opt,name=controls,proto3" json:"controls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By stage, if its seats begin sooner in any: one that is far behind need not get to first_step for its newcomers.
+	// The controls hold from first_step all the same.
+	StageFirstSteps []uint64  `protobuf:"varint,6,rep,packed,name=stage_first_steps,json=stageFirstSteps,proto3" json:"stage_first_steps,omitempty"`
+	Controls        *Controls `protobuf:"bytes,100,opt,name=controls,proto3" json:"controls,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -646,9 +647,9 @@ func (x *Plan) GetIdled() []uint64 {
 	return nil
 }
 
-func (x *Plan) GetInterim() []*Plan_Interim {
+func (x *Plan) GetStageFirstSteps() []uint64 {
 	if x != nil {
-		return x.Interim
+		return x.StageFirstSteps
 	}
 	return nil
 }
@@ -1820,83 +1821,6 @@ func (x *Plan_Stage) GetGroups() []*Plan_Group {
 	return nil
 }
 
-// An Interim seat is a newcomer's, in the steps [from_step, to_step) of a stage that is far behind the plan that places it.
-type Plan_Interim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Peer          uint64                 `protobuf:"fixed64,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	Stage         uint32                 `protobuf:"varint,2,opt,name=stage,proto3" json:"stage,omitempty"`
-	Group         uint32                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
-	FromStep      uint64                 `protobuf:"varint,4,opt,name=from_step,json=fromStep,proto3" json:"from_step,omitempty"`
-	ToStep        uint64                 `protobuf:"varint,5,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Plan_Interim) Reset() {
-	*x = Plan_Interim{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Plan_Interim) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Plan_Interim) ProtoMessage() {}
-
-func (x *Plan_Interim) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Plan_Interim.ProtoReflect.Descriptor instead.
-func (*Plan_Interim) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5, 2}
-}
-
-func (x *Plan_Interim) GetPeer() uint64 {
-	if x != nil {
-		return x.Peer
-	}
-	return 0
-}
-
-func (x *Plan_Interim) GetStage() uint32 {
-	if x != nil {
-		return x.Stage
-	}
-	return 0
-}
-
-func (x *Plan_Interim) GetGroup() uint32 {
-	if x != nil {
-		return x.Group
-	}
-	return 0
-}
-
-func (x *Plan_Interim) GetFromStep() uint64 {
-	if x != nil {
-		return x.FromStep
-	}
-	return 0
-}
-
-func (x *Plan_Interim) GetToStep() uint64 {
-	if x != nil {
-		return x.ToStep
-	}
-	return 0
-}
-
 type Receipt_Member struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1917,7 +1841,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +1853,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +1944,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +1956,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2008,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2020,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,25 +2117,19 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
-	"\rSTATE_STOPPED\x10\x02\"\xd0\x03\n" +
+	"\rSTATE_STOPPED\x10\x02\"\xca\x02\n" +
 	"\x04Plan\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x02 \x01(\x04R\tfirstStep\x121\n" +
 	"\x06stages\x18\x03 \x03(\v2\x19.swarmweave.v1.Plan.StageR\x06stages\x12\x14\n" +
-	"\x05idled\x18\x04 \x03(\x06R\x05idled\x125\n" +
-	"\ainterim\x18\x05 \x03(\v2\x1b.swarmweave.v1.Plan.InterimR\ainterim\x123\n" +
+	"\x05idled\x18\x04 \x03(\x06R\x05idled\x12*\n" +
+	"\x11stage_first_steps\x18\x06 \x03(\x04R\x0fstageFirstSteps\x123\n" +
 	"\bcontrols\x18d \x01(\v2\x17.swarmweave.v1.ControlsR\bcontrols\x1a\x1d\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05peers\x18\x01 \x03(\x06R\x05peers\x1a:\n" +
 	"\x05Stage\x121\n" +
-	"\x06groups\x18\x01 \x03(\v2\x19.swarmweave.v1.Plan.GroupR\x06groups\x1a\x7f\n" +
-	"\aInterim\x12\x12\n" +
-	"\x04peer\x18\x01 \x01(\x06R\x04peer\x12\x14\n" +
-	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\rR\x05group\x12\x1b\n" +
-	"\tfrom_step\x18\x04 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x05 \x01(\x04R\x06toStep\"W\n" +
+	"\x06groups\x18\x01 \x03(\v2\x19.swarmweave.v1.Plan.GroupR\x06groupsJ\x04\b\x05\x10\x06\"W\n" +
 	"\x05Slice\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
@@ -2360,7 +2278,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -2383,63 +2301,61 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Credence)(nil),       // 18: swarmweave.v1.Credence
 	(*Plan_Group)(nil),     // 19: swarmweave.v1.Plan.Group
 	(*Plan_Stage)(nil),     // 20: swarmweave.v1.Plan.Stage
-	(*Plan_Interim)(nil),   // 21: swarmweave.v1.Plan.Interim
-	(*Receipt_Member)(nil), // 22: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 23: swarmweave.v1.Receipt.Totals
-	(*Account_Line)(nil),   // 24: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 25: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 26: swarmweave.v1.Pipeline
-	(*Waiver)(nil),         // 27: swarmweave.v1.Waiver
-	(*Span)(nil),           // 28: swarmweave.v1.Span
-	(*Rollback)(nil),       // 29: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 30: swarmweave.v1.Sketch
-	(*Dispute)(nil),        // 31: swarmweave.v1.Dispute
-	(*Snapshot)(nil),       // 32: swarmweave.v1.Snapshot
-	(*Mark)(nil),           // 33: swarmweave.v1.Mark
+	(*Receipt_Member)(nil), // 21: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 22: swarmweave.v1.Receipt.Totals
+	(*Account_Line)(nil),   // 23: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 24: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 25: swarmweave.v1.Pipeline
+	(*Waiver)(nil),         // 26: swarmweave.v1.Waiver
+	(*Span)(nil),           // 27: swarmweave.v1.Span
+	(*Rollback)(nil),       // 28: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 29: swarmweave.v1.Sketch
+	(*Dispute)(nil),        // 30: swarmweave.v1.Dispute
+	(*Snapshot)(nil),       // 31: swarmweave.v1.Snapshot
+	(*Mark)(nil),           // 32: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	25, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	26, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	24, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	25, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	27, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	28, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	28, // 6: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	26, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	27, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	27, // 6: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
 	20, // 7: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	21, // 8: swarmweave.v1.Plan.interim:type_name -> swarmweave.v1.Plan.Interim
-	6,  // 9: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	1,  // 10: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	22, // 11: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	8,  // 12: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	8,  // 13: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	9,  // 14: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	22, // 15: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	23, // 16: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	29, // 17: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	30, // 18: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	30, // 19: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 20: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	31, // 21: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
-	32, // 22: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
-	10, // 23: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	12, // 24: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	24, // 25: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	16, // 26: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	16, // 27: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	33, // 28: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	16, // 29: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	16, // 30: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	16, // 31: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	33, // 32: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	16, // 33: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	16, // 34: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	19, // 35: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 36: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	6,  // 8: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	1,  // 9: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	21, // 10: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	8,  // 11: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	8,  // 12: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	9,  // 13: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	21, // 14: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	22, // 15: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	28, // 16: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	29, // 17: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	29, // 18: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 19: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	30, // 20: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
+	31, // 21: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
+	10, // 22: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	12, // 23: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	23, // 24: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	16, // 25: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	16, // 26: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	32, // 27: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	16, // 28: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	16, // 29: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	16, // 30: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	32, // 31: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	16, // 32: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	16, // 33: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	19, // 34: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 35: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2451,15 +2367,15 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -129,7 +129,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 
 // isOutOfStep reports whether a peer would take longer to come to a stage than a move has to pay in. A plan begins at one
 // step in all stages, beyond the foremost, so the peer waits for its new stage, or is waited for, until both have got there.
-// A joiner need not: it has an interim seat. It is sent to a lagging stage only if that is short of peers.
+// A joiner need not: its plan begins sooner in that stage. It is sent to a lagging stage only if that is short of peers.
 func (t tolled) isOutOfStep(i, stage int) bool {
 	steps, home := t.m.swarm.Steps, t.home[i]
 	if steps == nil {

@@ -5,60 +5,47 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
 // Without microbatches, a stage can fall far behind. A plan begins beyond the foremost, so it might never get to one that
-// gives it peers. Newcomers therefore get interim seats. Others cannot, as no peer goes back to an earlier step.
+// gives it peers. A plan with newcomers for it therefore begins sooner there. One with other peers cannot, as no peer goes
+// back to an earlier step.
 
-// unopened is the first step that the stage will not have opened by the time that a plan is stored: see awaitsPlan.
-func (s *stage) unopened() uint64 {
-	if s.decided {
-		return s.step + 2
-	}
-	return s.step + 1
-}
+// The ledger checks each stage in which a plan begins sooner, and takes only so many checks at once.
+const mostSooner = 100
 
-// awaitsPlan reports whether the plan that is being stored may change the seats of the open step, or of the next.
+// awaitsPlan reports whether the plan that is being stored may change the seats of the open step.
 func (s *stage) awaitsPlan() bool {
-	if s.proposal == nil {
-		return false
-	}
-	next := func(plan *pb.Plan) (ids []uint64) {
-		for _, seat := range plan.GetInterim() {
-			if int(seat.Stage) == s.index && seat.Covers(s.step+1) {
-				ids = append(ids, seat.Peer)
-			}
-		}
-		return ids
-	}
-	return s.step >= s.proposal.FirstStep || !slices.Equal(next(s.newestPlan()), next(s.proposal))
+	return s.proposal != nil && s.step >= s.proposal.FirstStepIn(s.index)
 }
 
 const severalStages = -1
 
-// pastStages says where the plans that any stage still needs put each of their peers.
-func (c *Conductor) pastStages() map[uint64]int {
-	stages := map[uint64]int{}
-	note := func(id uint64, stage int) {
-		if was, known := stages[id]; known && was != stage {
-			stage = severalStages
+// whereabouts say, by the index of a plan, in which stage it and all later ones put each of their peers.
+type whereabouts map[int]map[uint64]int
+
+// maySitIn reports whether a peer could have a seat from the stage's next step on: it is in no other at any step to come.
+func (s *stage) maySitIn(id uint64, known whereabouts) bool {
+	from := max(0, s.inForce(s.step))
+	if known[from] == nil {
+		known[from] = map[uint64]int{}
+		for _, plan := range s.plans[from:] {
+			for id, stage := range plan.StagesByPeer() {
+				if was, has := known[from][id]; has && was != stage {
+					stage = severalStages
+				}
+				known[from][id] = stage
+			}
 		}
-		stages[id] = stage
 	}
-	for _, plan := range c.plans[max(0, c.inForce(c.hindmost())):] {
-		for id, stage := range plan.StagesByPeer() {
-			note(id, stage)
-		}
+	if stage, has := known[from][id]; has {
+		return stage == s.index
 	}
-	for _, seat := range c.newestPlan().GetInterim() {
-		note(seat.Peer, int(seat.Stage))
-	}
-	return stages
+	v := s.volunteers[id]
+	return v != nil && v.last.GetStep() <= s.firstUnbegun()
 }
 
 func (c *Conductor) hindmost() uint64 {
@@ -69,73 +56,38 @@ func (c *Conductor) hindmost() uint64 {
 	return step
 }
 
-// maySitIn reports whether a volunteer could have an interim seat in the stage: it is in no other at any step to come.
-func (s *stage) maySitIn(v *volunteer, pastStages map[uint64]int) bool {
-	was, hasPast := pastStages[v.id]
-	return (!hasPast || was == s.index) && v.last.GetStep() <= s.unopened()
-}
-
-// interimSeats are a new plan's: those that are not over, and one for each newcomer that it would keep waiting.
-func (c *Conductor) interimSeats(plan *pb.Plan) (seats []*pb.Plan_Interim) {
-	placed := plan.StagesByPeer()
-	for _, seat := range c.newestPlan().GetInterim() {
-		s, kept := c.stages[seat.Stage], proto.CloneOf(seat)
-		if _, stays := placed[seat.Peer]; !stays {
-			kept.ToStep = min(kept.ToStep, s.unopened())
-		}
-		if s.step < kept.ToStep && seat.FromStep < seat.ToStep { // one plan says that a seat is taken back
-			seats = append(seats, kept)
-		}
-	}
-	isFar := func(s *stage) bool { return placement.IsFarBehind(s.step, plan.FirstStep) }
-	if !slices.ContainsFunc(c.stages, isFar) {
-		return seats
-	}
-	pastStages := c.pastStages()
+// stageFirstSteps are a new plan's, or nil if it would keep no newcomer waiting.
+func (c *Conductor) stageFirstSteps(plan *pb.Plan) []uint64 {
+	steps, sooner, known := slices.Repeat([]uint64{plan.FirstStep}, len(c.stages)), 0, whereabouts{}
 	for _, s := range c.stages {
-		sizes := s.groupSizes(seats)
-		for group, peers := range plan.Stages[s.index].Groups {
-			for _, id := range peers.Peers {
-				if _, wasPlaced := c.stageByID[id]; wasPlaced || !isFar(s) || c.volunteers[id] == nil || !s.maySitIn(c.volunteers[id], pastStages) {
-					continue
-				}
-				seat := &pb.Plan_Interim{Peer: id, Stage: uint32(s.index), Group: uint32(group), FromStep: s.unopened(), ToStep: plan.FirstStep}
-				for sizes[seat.Group] >= max(1, int(c.settings.GroupMax)) {
-					seat.Group++
-				}
-				sizes[seat.Group]++
-				seats = append(seats, seat)
-			}
+		if !placement.IsFarBehind(s.step, plan.FirstStep) || sooner == mostSooner {
+			continue
+		}
+		ids, seated := s.peersIn(plan), s.peersIn(s.planFor(s.firstUnbegun()))
+		isNew := func(id uint64) bool { return !slices.Contains(seated, id) }
+		if slices.ContainsFunc(ids, isNew) && !slices.ContainsFunc(ids, func(id uint64) bool { return !s.maySitIn(id, known) }) {
+			steps[s.index], sooner = s.firstUnbegun(), sooner+1
 		}
 	}
-	return seats
+	if sooner == 0 {
+		return nil
+	}
+	return steps
 }
 
-// groupSizes are those of the stage's plan in force, with its interim seats.
-func (s *stage) groupSizes(interim []*pb.Plan_Interim) map[uint32]int {
-	sizes := map[uint32]int{}
-	if i := s.inForce(s.step); i >= 0 {
-		for group, peers := range s.plans[i].Stages[s.index].Groups {
-			sizes[uint32(group)] = len(peers.Peers)
+func (s *stage) peersIn(plan *pb.Plan) (ids []uint64) {
+	if s.index < len(plan.GetStages()) {
+		for _, group := range plan.Stages[s.index].Groups {
+			ids = append(ids, group.Peers...)
 		}
 	}
-	for _, seat := range interim {
-		if int(seat.Stage) == s.index && seat.ToStep > s.unopened() {
-			sizes[seat.Group]++
-		}
-	}
-	return sizes
+	return ids
 }
 
 // isFarFromSeating reports whether a volunteer, which the newest plan has in the stage, would wait long for its seat there.
 func (s *stage) isFarFromSeating(v *volunteer) bool {
-	isOwn := func(seat *pb.Plan_Interim) bool { return seat.Peer == v.id && seat.ToStep > s.step }
-	if s.seatOf[v.id] != nil || slices.ContainsFunc(s.newestPlan().Interim, isOwn) {
-		return false
-	}
-	holds := func(group *pb.Plan_Group) bool { return slices.Contains(group.Peers, v.id) }
-	return !slices.ContainsFunc(s.plans[s.inForce(s.step)+1:], func(plan *pb.Plan) bool {
-		return !placement.IsFarBehind(s.step, plan.FirstStep) && slices.ContainsFunc(plan.Stages[s.index].Groups, holds)
+	return s.seatOf[v.id] == nil && !slices.ContainsFunc(s.plans, func(plan *pb.Plan) bool {
+		return plan.Version > s.plan.GetVersion() && !placement.IsFarBehind(s.step, plan.FirstStepIn(s.index)) && slices.Contains(s.peersIn(plan), v.id)
 	})
 }
 
@@ -162,7 +114,7 @@ func (c *Conductor) noteLags(now time.Time, survey *Survey, present []*volunteer
 	if !placement.IsFarBehind(c.hindmost(), slices.Max(survey.swarm.Steps)) {
 		return
 	}
-	pastStages := c.pastStages()
+	known := whereabouts{}
 	for i, v := range present {
 		peer := &survey.swarm.Peers[i]
 		peer.Dispensable = v.last.GetStanding() == nil || c.archives.CanTake(now)
@@ -171,7 +123,7 @@ func (c *Conductor) noteLags(now time.Time, survey *Survey, present []*volunteer
 			continue
 		}
 		for _, s := range c.stages {
-			if isPlaced || !s.maySitIn(v, pastStages) {
+			if isPlaced || !s.maySitIn(v.id, known) {
 				peer.Beyond = append(peer.Beyond, s.index)
 			}
 		}
@@ -185,16 +137,12 @@ func (c *Conductor) noteLags(now time.Time, survey *Survey, present []*volunteer
 // state with one peer only. It aborts its steps up to the plan that moves others there, while they can still get that state.
 func (s *stage) skipToPlan(now time.Time) {
 	next := s.newestPlan()
-	if s.plan == nil || s.step >= next.FirstStep || s.recovering || s.decided || s.started() || controls.Halts(next) {
+	s.skipsTo[s.index] = min(s.skipsTo[s.index], next.FirstStepIn(s.index))
+	if s.plan == nil || s.step >= next.FirstStepIn(s.index) || s.recovering || s.decided || s.started() || controls.Halts(next) {
 		return
 	}
 	if s.skipsTo[s.index] <= s.step && !s.isPipelined() && !s.isSilent(now) && s.needsSkip(now) {
-		s.skipsTo[s.index] = next.FirstStep
-		for _, seat := range next.Interim {
-			if int(seat.Stage) == s.index && seat.FromStep > s.step {
-				s.skipsTo[s.index] = min(s.skipsTo[s.index], seat.FromStep)
-			}
-		}
+		s.skipsTo[s.index] = next.FirstStepIn(s.index)
 	}
 	if s.step < s.skipsTo[s.index] {
 		s.abort(now, fmt.Sprintf("the stage lags and has at most one peer at work, so it skips to step %d, from which it has more", s.skipsTo[s.index]))
@@ -204,13 +152,11 @@ func (s *stage) skipToPlan(now time.Time) {
 func (s *stage) needsSkip(now time.Time) bool {
 	var coming []*volunteer
 	staying := 0
-	for _, group := range s.newestPlan().Stages[s.index].Groups {
-		for _, id := range group.Peers {
-			if v := s.volunteers[id]; s.seatOf[id] == nil && v != nil && v.silence(now) == nil {
-				coming = append(coming, v)
-			} else if s.seatOf[id] != nil {
-				staying++
-			}
+	for _, id := range s.peersIn(s.newestPlan()) {
+		if v := s.volunteers[id]; s.seatOf[id] == nil && v != nil && v.silence(now) == nil {
+			coming = append(coming, v)
+		} else if s.seatOf[id] != nil {
+			staying++
 		}
 	}
 	atWork := func(seat *seat) bool { return seat.absence(now) == nil && !seat.sitsOut.offWork }

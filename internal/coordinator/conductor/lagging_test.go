@@ -1,6 +1,7 @@
 package conductor_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -8,39 +9,47 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-func TestNoStepOpensWithAnInterimSeatThatAPlanIsTakingBack(t *testing.T) {
-	const newcomer = 7
-	p := newParade([]uint64{300, 10}, []uint64{1, 2, 3, 4}, []uint64{5})
-	p.join(newcomer)
-	if p.pass(t, 5*time.Second); len(p.plan.Interim) != 1 {
-		t.Fatalf("the plan is %v", p.plan)
-	}
-	p.reports[newcomer].Leaving, p.isSlow = true, true
-	for p.plan.Version == 2 {
-		p.pass(t, time.Second)
-	}
-	p.finishStep(t, 1)
-	p.PlanStored(p.now)
-	p.pass(t, time.Second)
-	stage := p.Glance(p.now).Stages[1]
-	if stage.Step != 12 || slices.ContainsFunc(stage.Seats, func(s *pb.Glance_Seat) bool { return s.Id == newcomer }) {
-		t.Errorf("step %d has the seats %v, and the ledger %v", stage.Step, stage.Seats, p.plan.Interim)
+func (p *parade) wantSeatsOfItsPlan(t *testing.T, stage int) {
+	t.Helper()
+	open, planned := p.Glance(p.now).Stages[stage], p.plan.StagesByPeer()
+	maps.DeleteFunc(planned, func(_ uint64, in int) bool { return in != stage })
+	isPlanned := func(s *pb.Glance_Seat) bool { _, is := planned[s.Id]; return is }
+	if open.Plan != p.plan.Version || p.plan.FirstStepIn(stage) > open.Step || len(slices.DeleteFunc(open.Seats, isPlanned)) > 0 || len(p.present(stage)) != len(planned) {
+		t.Errorf("step %d is under plan %d, and has %v; the newest plan is %v", open.Step, open.Plan, p.present(stage), p.plan)
 	}
 }
 
-// In the end no plan would fit into the ledger.
-func TestAKeyThatComesAndGoesDoesNotSwellThePlans(t *testing.T) {
-	const key = 7
+func TestANewcomerSitsInALaggingStageUnderThePlanThatPlacesIt(t *testing.T) {
 	p := newParade([]uint64{300, 10}, []uint64{1, 2, 3, 4}, []uint64{5})
-	p.join(key)
-	for range 10 {
-		p.pass(t, 5*time.Second)
-		p.reports[key].Leaving = true
-		p.pass(t, 35*time.Second)
-		p.reports[key].Leaving = false
+	p.join(7)
+	p.pass(t, 5*time.Second)
+	p.finishStep(t, 1)
+	if p.wantSeatsOfItsPlan(t, 1); p.steps[1] != 11 || len(p.present(1)) != 2 {
+		t.Errorf("after step %d it has %v", p.steps[1], p.present(1))
 	}
-	if p.plan.Version < 20 || len(p.plan.Interim) > 2 {
-		t.Errorf("plan %d has %d interim seats", p.plan.Version, len(p.plan.Interim))
+}
+
+func TestNoStepIsDecidedWhileAPlanThatBeginsSoonerThereIsStored(t *testing.T) {
+	p := newParade([]uint64{300, 10}, []uint64{1, 2, 3, 4}, []uint64{5})
+	p.pass(t, 2*time.Second)
+	p.isSlow = true
+	p.join(7)
+	p.pass(t, time.Second)
+	if p.finishStep(t, 1); p.plan.FirstStepIn(1) != 11 || p.steps[1] != 10 {
+		t.Fatalf("step %d is decided, while the ledger stores %v", p.steps[1], p.plan)
+	}
+	p.PlanStored(p.now)
+	p.pass(t, time.Second)
+	p.wantSeatsOfItsPlan(t, 1)
+}
+
+func TestTheControlsOfAPlanDoNotBeginSoonerInALaggingStage(t *testing.T) {
+	p := newParade([]uint64{300, 10}, []uint64{1, 2, 3, 4}, []uint64{5})
+	p.Control(&pb.Controls{Version: 1, State: pb.Controls_STATE_PAUSED})
+	p.join(7)
+	p.pass(t, 5*time.Second)
+	if p.finishStep(t, 1); p.steps[1] != 11 || len(p.present(1)) != 2 {
+		t.Errorf("the run is paused from step 301, and the lagging stage has %v after step %d", p.present(1), p.steps[1])
 	}
 }
 
@@ -50,14 +59,9 @@ func TestACrowdInALaggingStageIsDividedIntoGroups(t *testing.T) {
 	for id := range uint64(300) {
 		p.join(10 + id)
 	}
-	p.pass(t, time.Second)
-	sizes := []int{}
-	first := &pb.Plan{Stages: []*pb.Plan_Stage{{}, {Groups: []*pb.Plan_Group{{Peers: []uint64{5}}}}}}
-	for _, group := range first.With(p.plan.Interim, 12).Stages[1].Groups {
-		sizes = append(sizes, len(group.Peers))
-	}
-	if len(p.plan.Interim) < 100 || slices.Max(sizes) > 64 {
-		t.Errorf("%d newcomers make groups of %v", len(p.plan.Interim), sizes)
+	p.pass(t, 2*time.Second)
+	if p.wantSeatsOfItsPlan(t, 1); len(p.present(1)) < 100 || len(p.present(1)) > 64*len(p.plan.Stages[1].Groups) {
+		t.Errorf("%d peers are in %d groups", len(p.present(1)), len(p.plan.Stages[1].Groups))
 	}
 }
 

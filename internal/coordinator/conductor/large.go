@@ -46,7 +46,7 @@ func (s *stage) scheduleFor(seat *seat) *pb.Schedule {
 // receiptFor cuts a receipt by the groups of its own step. If those are not known, it gives the whole.
 func (s *stage) receiptFor(to *seat, receipt *pb.Receipt) *pb.Receipt {
 	seatOf := s.seatOf
-	if receipt.Plan != s.plan.GetVersion() || (receipt.Step != s.step && len(s.newestPlan().Interim) > 0) {
+	if receipt.Plan != s.plan.GetVersion() {
 		seatOf = s.lastSeatOf
 	}
 	seat := seatOf[to.id]

@@ -38,7 +38,7 @@ func (c *Conductor) inheritPipeline() {
 // runPipeline shows the dealer the swarm, and sends the courses that have changed.
 func (c *Conductor) runPipeline(now time.Time) {
 	step := c.pipelineStep()
-	plan := c.planFor(step)
+	plan := c.stages[0].planFor(step)
 	if !c.isPipelined() || plan == nil || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.recovering }) {
 		return
 	}

@@ -20,15 +20,23 @@ func (v *volunteer) mayBePlaced(now time.Time) bool {
 	return v.placingsPaidAt.Sub(now) <= (placingsAtFirst-1)*placingEvery
 }
 
-// planFor returns the plan in force for a step, with the step's interim seats, or nil.
-func (c *Conductor) planFor(step uint64) *pb.Plan {
-	if i := c.inForce(step); i >= 0 {
-		return c.plans[i].With(c.newestPlan().Interim, step)
+// planFor returns the plan in force for a step of the stage, or nil. One that has begun sooner here has the controls of
+// that step in the other stages.
+func (s *stage) planFor(step uint64) *pb.Plan {
+	for _, plan := range slices.Backward(s.plans) {
+		if plan.FirstStep <= step {
+			return plan
+		}
+		if plan.FirstStepIn(s.index) <= step {
+			plan = pb.ShallowCopy(plan)
+			plan.Controls = s.plans[max(0, s.inForce(step))].Controls
+			return plan
+		}
 	}
 	return nil
 }
 
-// inForce is the index of a step's plan, or -1.
+// inForce is the index of the newest plan that has begun in all stages by a step, or -1.
 func (c *Conductor) inForce(step uint64) int {
 	i := len(c.plans) - 1
 	for i >= 0 && c.plans[i].FirstStep > step {
@@ -82,12 +90,7 @@ func (c *Conductor) Propose(survey *Survey) *pb.Plan {
 	// A plan begins at a step that no stage has started, so no round in flight is lost to it.
 	plan := &pb.Plan{Version: c.newestPlan().GetVersion() + 1, FirstStep: c.newestPlan().GetFirstStep(), Controls: c.controls, Idled: survey.placed.Idled}
 	for _, s := range c.stages {
-		if plan.FirstStep = max(plan.FirstStep, s.step); controls.Halts(s.plan) && !s.decided {
-			continue // nothing has begun, though trainers have asked
-		}
-		if s.started() || s.decided || s.isPiping() {
-			plan.FirstStep = max(plan.FirstStep, s.step+1)
-		}
+		plan.FirstStep = max(plan.FirstStep, s.firstUnbegun())
 	}
 	for _, groups := range survey.placed.Stages {
 		stage := &pb.Plan_Stage{}
@@ -96,9 +99,19 @@ func (c *Conductor) Propose(survey *Survey) *pb.Plan {
 		}
 		plan.Stages = append(plan.Stages, stage)
 	}
-	plan.Interim = c.interimSeats(plan)
+	plan.StageFirstSteps = c.stageFirstSteps(plan)
 	c.proposal = plan
 	return plan
+}
+
+func (s *stage) firstUnbegun() uint64 {
+	if controls.Halts(s.plan) && !s.decided {
+		return s.step // nothing has begun, though trainers have asked
+	}
+	if s.started() || s.decided || s.isPiping() {
+		return s.step + 1
+	}
+	return s.step
 }
 
 // PlanStored says that the ledger holds the proposed plan. Only now is it announced.
@@ -109,8 +122,8 @@ func (c *Conductor) PlanStored(now time.Time) {
 	oldest := plan.FirstStep
 	var begun []*stage // while the plan was being stored
 	for _, s := range c.stages {
-		if oldest = min(oldest, s.step); s.step >= plan.FirstStep {
-			if s.started() && !controls.Halts(plan) {
+		if oldest = min(oldest, s.step); s.step >= plan.FirstStepIn(s.index) {
+			if s.started() && !controls.Halts(s.planFor(s.step)) {
 				begun = append(begun, s)
 			}
 			s.endRehearsal()

@@ -175,9 +175,9 @@ var planted = map[string]struct {
 		newer.Placement = &trainer.Plan{Version: 2, FirstStep: 2, Stages: newer.Placement.Stages}
 		r.add(newer)
 	}},
-	"an interim seat that the step did not have": {check.MixedPlans, func(r *record, _ *trainer.Receipt) {
+	"a plan that a newer one has cut short in its stage": {check.MixedPlans, func(r *record, _ *trainer.Receipt) {
 		newer := *r.event(history.LedgerPlan, "coordinator-0", 0)
-		newer.Placement = &trainer.Plan{Version: 2, FirstStep: 50, Stages: [][][]string{{{"new"}}}, Interim: []trainer.Interim{{ID: "new", FromStep: 2, ToStep: 50}}}
+		newer.Placement = &trainer.Plan{Version: 2, FirstStep: 50, Stages: newer.Placement.Stages, StageFirstSteps: []uint64{2}}
 		r.add(newer)
 	}},
 	"a group from another plan": {check.MixedPlans, func(r *record, c *trainer.Receipt) {

@@ -88,7 +88,7 @@ func (r *run) roundOf(name string, step uint64, previous *round) (_ *round, seen
 	}
 	// One that must fetch a new stage's state hands in nothing meanwhile, so only the plan shows its move.
 	if p := previous.parts[name]; r.Work.StateMB > 0 && p != nil && len(p.handIns) > 0 {
-		if seat, placed := r.planInForce(step).seats[p.handIns[len(p.handIns)-1].ID]; placed && seat.stage != previous.stage {
+		if seat, placed := r.seatIn(step, p.handIns[len(p.handIns)-1].ID); placed && seat.stage != previous.stage {
 			return r.round(step, seat.stage), true
 		}
 	}
@@ -185,7 +185,7 @@ func firstEndS(faults []*fault) float64 {
 func (r *round) cutsOff(f *fault, name string) bool {
 	side := f.side(name)
 	needed, memberSurplus, coordinators := false, 0, 0
-	for id, seat := range r.planInForce(r.step).seats {
+	for id, seat := range r.planIn(r.stage, r.step).seats {
 		needed = needed || seat.stage == r.stage && f.side(r.nameOf[id]) == -side
 	}
 	for _, p := range r.parts {

@@ -17,7 +17,7 @@ import (
 type plan struct {
 	version, firstStep uint64
 	seats              map[string]seat // by ID
-	interim            []trainer.Interim
+	stageFirstSteps    []uint64
 }
 
 type seat struct {
@@ -29,7 +29,7 @@ func (r *run) addPlan(e history.Event) error {
 	if e.Placement == nil {
 		return errors.New("it has no placement")
 	}
-	p := &plan{version: e.Placement.Version, firstStep: e.Placement.FirstStep, seats: map[string]seat{}, interim: e.Placement.Interim}
+	p := &plan{version: e.Placement.Version, firstStep: e.Placement.FirstStep, seats: map[string]seat{}, stageFirstSteps: e.Placement.StageFirstSteps}
 	for stage, groups := range e.Placement.Stages {
 		for group, ids := range groups {
 			for _, id := range ids {
@@ -43,7 +43,7 @@ func (r *run) addPlan(e history.Event) error {
 	i, known := slices.BinarySearchFunc(r.plans, p, func(a, b *plan) int { return cmp.Compare(a.version, b.version) })
 	if !known {
 		r.plans = slices.Insert(r.plans, i, p)
-	} else if first := r.plans[i]; first.firstStep != p.firstStep || !maps.Equal(first.seats, p.seats) || !slices.Equal(first.interim, p.interim) {
+	} else if first := r.plans[i]; first.firstStep != p.firstStep || !maps.Equal(first.seats, p.seats) || !slices.Equal(first.stageFirstSteps, p.stageFirstSteps) {
 		r.violate(MixedPlans, "%s holds another plan %d than the other coordinators", e.Name, p.version)
 	}
 	return nil
@@ -59,60 +59,27 @@ func (r *run) planInForce(step uint64) *plan {
 	return &plan{}
 }
 
-// seatIn is a peer's seat at a step: by the plan in force, or else by the last word on an interim seat.
+// planIn is the same for one stage, in which a plan may begin sooner.
+func (r *run) planIn(stage int, step uint64) *plan {
+	for _, p := range slices.Backward(r.plans) {
+		if p.firstStep <= step || (stage < len(p.stageFirstSteps) && p.stageFirstSteps[stage] <= step) {
+			return p
+		}
+	}
+	return &plan{}
+}
+
+// seatIn is a peer's seat at a step, by the plan in force in its stage.
 func (r *run) seatIn(step uint64, id string) (seat, bool) {
-	inForce := r.planInForce(step)
-	if at, placed := inForce.seats[id]; placed {
-		return at, true
-	}
-	interim := r.interimAt(step)
-	at, isSeated := interim[id]
-	before := map[int]bool{} // the groups that have anybody, as their numbers leave no gaps
-	for _, seats := range []map[string]seat{inForce.seats, interim} {
-		for _, other := range seats {
-			if other.stage == at.stage && other.group < at.group {
-				before[other.group] = true
-			}
-		}
-	}
-	return seat{stage: at.stage, group: len(before)}, isSeated
-}
-
-func (r *run) interimAt(step uint64) map[string]seat {
-	seats, inForce := map[string]seat{}, r.planInForce(step)
 	for _, p := range r.plans {
-		for _, given := range p.interim {
-			if _, placed := inForce.seats[given.ID]; placed || step < given.FromStep {
-				continue
-			}
-			if delete(seats, given.ID); step < given.ToStep {
-				seats[given.ID] = seat{stage: given.Stage, group: given.Group}
-			}
+		if at, placed := p.seats[id]; placed && r.planIn(at.stage, step) == p {
+			return at, true
 		}
 	}
-	return seats
-}
-
-// checkInterim lets a plan give a seat only in the stage in which it places the peer, and only until it begins. Later ones may cut it short.
-func (r *run) checkInterim() {
-	ends := map[trainer.Interim]uint64{}
-	for i, p := range r.plans {
-		for _, given := range p.interim {
-			end := given.ToStep
-			given.ToStep = 0
-			at, placed := p.seats[given.ID]
-			mayGive := placed && at.stage == given.Stage && end <= p.firstStep
-			mayBeOlder := i == 0 || r.plans[i-1].version+1 < p.version
-			if was, known := ends[given]; !mayGive && ((known && end > was) || (!known && !mayBeOlder)) {
-				r.violate(MixedPlans, "plan %d gives %s an interim seat in stage %d until step %d, which its placement does not bear out", p.version, given.ID, given.Stage, end)
-			}
-			ends[given] = end
-		}
-	}
+	return seat{}, false
 }
 
 func (r *run) checkPlans() {
-	r.checkInterim()
 	for i := 1; i < len(r.plans); i++ {
 		if older, newer := r.plans[i-1], r.plans[i]; newer.firstStep < older.firstStep {
 			r.violate(MixedPlans, "plan %d starts at step %d, before plan %d does", newer.version, newer.firstStep, older.version)
@@ -148,24 +115,20 @@ func (r *run) planChanges() (changes PlanChanges) {
 }
 
 func (r *round) checkPlacement() {
-	p := r.planInForce(r.step)
+	p := r.planIn(r.stage, r.step)
 	if r.receipt.Plan != p.version || p.version == 0 {
 		r.violate(MixedPlans, "the receipt is of plan %d, but the ledger has plan %d in force", r.receipt.Plan, p.version)
 		return
 	}
 	for _, m := range r.receipt.Members {
-		if at, placed := r.seatIn(r.step, m.ID); !placed || at.stage != r.stage || at.group != m.Group {
+		if at, placed := p.seats[m.ID]; !placed || at.stage != r.stage || at.group != m.Group {
 			r.violate(MixedPlans, "%s is counted in group %d, where plan %d does not put it", m.Name, m.Group, p.version)
-		}
-	}
-	for id, at := range r.interimAt(r.step) {
-		if at.stage == r.stage && !slices.ContainsFunc(r.receipt.Members, func(m trainer.Member) bool { return m.ID == id }) &&
-			!slices.ContainsFunc(r.receipt.Dropped, func(d trainer.Drop) bool { return d.ID == id }) && r.receipt.Aborted == "" {
-			r.violate(MixedPlans, "the receipt does not know of the interim seat of %s", id)
+		} else if first, _ := r.seatIn(r.step, m.ID); first != at {
+			r.violate(MixedPlans, "%s has a seat in stage %d too", m.Name, first.stage)
 		}
 	}
 	for _, s := range slices.Concat(r.receipt.FirstSlices, r.receipt.Slices) {
-		at, placed := r.seatIn(r.step, s.Owner)
+		at, placed := p.seats[s.Owner]
 		if guest := slices.ContainsFunc(r.receipt.Guests, func(g trainer.Guest) bool { return g.ID == s.Owner }); guest == (placed && at.stage == r.stage) {
 			r.violate(MixedPlans, "%s owns a slice, and must be either in this stage of plan %d or named as a guest", r.ownerName(s), p.version)
 		}

@@ -28,8 +28,8 @@ func (w *world) describePlan(plan *pb.Plan) string {
 	for _, id := range plan.Idled {
 		stages = append(stages, "idles "+w.nameOf(id))
 	}
-	for _, seat := range plan.Interim {
-		stages = append(stages, fmt.Sprintf("seats %s in stage %d from step %d to %d", w.nameOf(seat.Peer), seat.Stage, seat.FromStep, seat.ToStep))
+	if len(plan.StageFirstSteps) > 0 {
+		stages = append(stages, fmt.Sprint("by stage from ", plan.StageFirstSteps))
 	}
 	return fmt.Sprintf("plan %d from step %d: %s", plan.Version, plan.FirstStep, strings.Join(stages, " "))
 }

@@ -136,7 +136,7 @@ func (j *judge) announced(t *term, s *pb.Schedule) {
 		} else if seat.Drop == nil {
 			groups[seat.Id] = seat.Group
 		}
-		if seat.Guest && s.Plan == j.w.ledger.planFor(s.Step).Version && slices.Contains(j.w.ledger.placed(int(s.Stage), s.Step), seat.Id) {
+		if seat.Guest && s.Plan == j.w.ledger.planIn(s.Stage, s.Step).Version && slices.Contains(j.w.ledger.placed(int(s.Stage), s.Step), seat.Id) {
 			j.violate(plansInOrder, "%s is a guest in its own stage", j.w.nameOf(seat.Id))
 		}
 	}
@@ -318,16 +318,16 @@ func (j *judge) decided(r *pb.Receipt) {
 // checkMembers holds a receipt against its plan, and returns each member's group.
 func (j *judge) checkMembers(r *pb.Receipt) map[uint64]uint32 {
 	w, groups := j.w, map[uint64]uint32{}
-	planned := w.ledger.planFor(r.Step).Stages[r.Stage].Groups
+	if r.Plan != w.ledger.planFor(r.Step).Version {
+		w.tally.Sooner++
+	}
+	planned := w.ledger.planIn(r.Stage, r.Step).Stages[r.Stage].Groups
 	for _, m := range r.Members {
 		if _, twice := groups[m.Id]; twice || !slices.Contains(planned[m.Group].Peers, m.Id) {
 			j.violate(plansInOrder, "%s is counted twice, or where plan %d did not put it", w.nameOf(m.Id), r.Plan)
 		}
 		if !m.Unconfirmed && !j.acknowledged[acknowledgement{m.Id, r.Plan, r.Step}] {
 			j.violate(plansInOrder, "%s confirms step %d without having acknowledged plan %d", w.nameOf(m.Id), r.Step, r.Plan)
-		}
-		if slices.ContainsFunc(w.ledger.interim, func(seat *pb.Plan_Interim) bool { return seat.Peer == m.Id && seat.Covers(r.Step) }) {
-			w.tally.Interim++
 		}
 		groups[m.Id] = m.Group
 	}

@@ -73,7 +73,7 @@ func plainAverage(groups [][]weighted) []byte {
 
 // checkAverage works out the average that a receipt fixes, and holds the receipt's digest against it.
 func (j *judge) checkAverage(r *pb.Receipt) {
-	groups := make([][]weighted, len(j.w.ledger.planFor(r.Step).Stages[r.Stage].Groups))
+	groups := make([][]weighted, len(j.w.ledger.planIn(r.Stage, r.Step).Stages[r.Stage].Groups))
 	for _, m := range r.Members {
 		if h := j.handInOf(r, m); m.Weight > 0 {
 			groups[m.Group] = append(groups[m.Group], weighted{h.data, m.Weight})

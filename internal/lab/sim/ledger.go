@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -14,8 +13,7 @@ type ledger struct {
 	*world
 	epoch      uint64
 	plans      []*pb.Plan
-	interim    []*pb.Plan_Interim // of all plans, each as it was last stored
-	receipts   [][]*pb.Receipt    // by stage; the first is step 1
+	receipts   [][]*pb.Receipt // by stage; the first is step 1
 	record     *pb.RoundRecord
 	recordedAt time.Duration
 	// Records have dice of their own, so that how often they are written changes no seed's faults.
@@ -36,7 +34,17 @@ func (l *ledger) receipt(stage int, step uint64) *pb.Receipt {
 func (l *ledger) planFor(step uint64) *pb.Plan {
 	for _, plan := range slices.Backward(l.plans) {
 		if plan.FirstStep <= step {
-			return plan.With(l.interim, step)
+			return plan
+		}
+	}
+	return nil
+}
+
+// planIn is the plan in force in one stage, where it may have begun sooner.
+func (l *ledger) planIn(stage uint32, step uint64) *pb.Plan {
+	for _, plan := range slices.Backward(l.plans) {
+		if plan.FirstStep <= step || (len(plan.StageFirstSteps) > 0 && plan.StageFirstSteps[stage] <= step) {
+			return plan
 		}
 	}
 	return nil
@@ -44,7 +52,7 @@ func (l *ledger) planFor(step uint64) *pb.Plan {
 
 // placed lists the peers of a stage at a step.
 func (l *ledger) placed(stage int, step uint64) (ids []uint64) {
-	if plan := l.planFor(step); plan != nil {
+	if plan := l.planIn(uint32(stage), step); plan != nil {
 		for _, group := range plan.Stages[stage].Groups {
 			ids = append(ids, group.Peers...)
 		}
@@ -76,7 +84,7 @@ func (l *ledger) store(receipt *pb.Receipt) {
 	switch {
 	case receipt.Step != l.openStep(stage):
 		l.judge.violate(oneOutcome, "a receipt for step %d, but stage %d is at step %d", receipt.Step, stage, l.openStep(stage))
-	case receipt.Plan != l.planFor(receipt.Step).GetVersion():
+	case receipt.Plan != l.planIn(receipt.Stage, receipt.Step).GetVersion():
 		l.judge.violate(plansInOrder, "a receipt for step %d under plan %d, which is not in force", receipt.Step, receipt.Plan)
 	}
 	l.receipts[stage] = append(l.receipts[stage], receipt)
@@ -93,46 +101,30 @@ func (l *ledger) storeRecord(record *pb.RoundRecord) {
 func (l *ledger) storePlan(plan *pb.Plan) {
 	fits := plan.Version == uint64(len(l.plans))+1 && (len(l.plans) == 0 || l.plans[len(l.plans)-1].FirstStep <= plan.FirstStep)
 	for stage := range l.receipts {
-		fits = fits && l.openStep(stage) <= plan.FirstStep
+		fits = fits && l.openStep(stage) <= min(plan.FirstStep, plan.FirstStepIn(stage))
 	}
 	if !fits {
 		l.judge.violate(plansInOrder, "plan %d from step %d does not follow what is stored", plan.Version, plan.FirstStep)
 	}
 	l.plans = append(l.plans, plan)
-	l.storeInterim(plan)
+	l.checkSooner(plan)
 	l.tally.Plans++
 	l.judge.notePlan(plan)
 	l.strikeAt(storingPlan)
 	l.say("ledger", "stores %s", l.describePlan(plan))
 }
 
-// storeInterim demands that no step that is open or decided changes its seats, and that none has a peer in two stages.
-func (l *ledger) storeInterim(plan *pb.Plan) {
-	isGoing := func(seat *pb.Plan_Interim) bool { return seat.ToStep > l.openStep(int(seat.Stage)) }
-	past := func(seats []*pb.Plan_Interim) map[[3]uint64]bool {
-		covered := map[[3]uint64]bool{}
-		for _, seat := range seats {
-			for step := seat.FromStep; seat.Covers(step) && step <= l.openStep(int(seat.Stage)); step++ {
-				covered[[3]uint64{seat.Peer, uint64(seat.Stage), step}] = true
+// checkSooner demands that no step has a peer in two stages, though a plan begins sooner in one.
+func (l *ledger) checkSooner(plan *pb.Plan) {
+	for stage, first := range plan.StageFirstSteps {
+		for step := first; step < plan.FirstStep; step++ {
+			for other := range l.receipts {
+				isThere := func(id uint64) bool { return slices.Contains(l.placed(other, step), id) }
+				if other != stage && slices.ContainsFunc(l.placed(stage, step), isThere) {
+					l.judge.violate(plansInOrder, "plan %d seats a peer in two stages at step %d", plan.Version, step)
+				}
 			}
 		}
-		return covered
-	}
-	before := past(l.interim)
-	l.interim = slices.DeleteFunc(l.interim, isGoing)
-	for _, seat := range plan.Interim {
-		l.interim = append(l.interim, seat)
-		if seat.ToStep > plan.FirstStep {
-			l.judge.violate(plansInOrder, "plan %d has an interim seat at its own step", plan.Version)
-		}
-		for step := seat.FromStep; seat.Covers(step); step++ {
-			if l.stageOf(seat.Peer, step, -1) != int(seat.Stage) {
-				l.judge.violate(plansInOrder, "plan %d seats a peer in two stages at step %d", plan.Version, step)
-			}
-		}
-	}
-	if !maps.Equal(before, past(l.interim)) {
-		l.judge.violate(plansInOrder, "plan %d changes the interim seats of a step that had been opened", plan.Version)
 	}
 }
 

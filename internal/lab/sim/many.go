@@ -69,7 +69,7 @@ func (t *Tally) add(other Tally) {
 	t.Takeovers += other.Takeovers
 	t.Results += other.Results
 	t.Guests += other.Guests
-	t.Interim += other.Interim
+	t.Sooner += other.Sooner
 	t.Fetched += other.Fetched
 	t.Simulated += other.Simulated
 	t.TrainingTally.add(other.TrainingTally)

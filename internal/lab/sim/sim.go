@@ -43,7 +43,7 @@ type Result struct {
 type Tally struct {
 	Faults, Commits, Retried, Aborts, Plans, Takeovers, Results, Fetched int
 	Simulated                                                            time.Duration
-	Interim                                                              int // seats that receipts have counted
+	Sooner                                                               int // commits under a plan that began sooner in their stage
 	Guests                                                               int // owners from other stages, by the receipts
 	Absurd, Shortfalls                                                   int // hand-ins that were left out, and steps with too little of their stage
 	TrainingTally

@@ -66,7 +66,7 @@ func TestExodusSeeds(t *testing.T) {
 
 func TestLaggingSeeds(t *testing.T) {
 	t.Parallel()
-	if s := runSeeds(t, Lagging, *seeds/100); s.Interim == 0 {
+	if s := runSeeds(t, Lagging, *seeds/100); s.Sooner == 0 {
 		t.Errorf("no newcomer counted in a stage that was far behind: %+v", s)
 	}
 }

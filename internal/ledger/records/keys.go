@@ -19,8 +19,6 @@ const (
 	dealtKey    = "dealt"
 	epochKey    = "epoch"
 	clocksKey   = "clocks"
-	// interimKey holds a step from which no plan so far has an interim seat.
-	interimKey = "interim"
 	// recordedKey holds the number of this epoch's last round record.
 	recordedKey = "recorded"
 
@@ -38,6 +36,9 @@ const (
 
 func planKey(version uint64) string      { return planPrefix + number(version) }
 func firstStepKey(version uint64) string { return firstStepPrefix + number(version) }
+
+// soonerKey holds the version and the first steps of a plan that begins sooner in some stage.
+func soonerKey(version uint64) string { return "sooner/" + number(version) }
 
 // earliestKey and latestKey bound the step of a stage's next receipt. After its first, they are equal.
 func earliestKey(stage uint32) string { return earliestPrefix + number(uint64(stage)) }

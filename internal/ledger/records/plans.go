@@ -2,7 +2,6 @@ package records
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -25,7 +24,7 @@ func (b *Book) NewestPlan(ctx context.Context) (uint64, error) {
 	return versions[len(versions)-1] - 1, nil // the last is not yet stored
 }
 
-// PlanFor returns the plan in force for a step. It is empty if there is none, or if it is no longer kept.
+// PlanFor returns the newest plan that has begun in all stages by a step. It is empty if there is none, or if it is no longer kept.
 func (b *Book) PlanFor(ctx context.Context, step uint64) (*pb.Plan, error) {
 	versions, firstSteps, err := b.readNumbers(ctx, firstStepKey(0), firstStepKey(never))
 	if err != nil {
@@ -37,11 +36,30 @@ func (b *Book) PlanFor(ctx context.Context, step uint64) (*pb.Plan, error) {
 			version = versions[i]
 		}
 	}
+	return b.planAtHand(ctx, version)
+}
+
+func (b *Book) planAtHand(ctx context.Context, version uint64) (*pb.Plan, error) {
 	found, err := b.store.Read(ctx, clientv3.OpGet(planKey(version), clientv3.WithSerializable()))
 	if err != nil {
 		return nil, err
 	}
 	return decode[pb.Plan](found.Value(0))
+}
+
+// soonerPlans returns the versions and first steps of the kept plans that begin sooner in some stage.
+func (b *Book) soonerPlans(ctx context.Context, options ...clientv3.OpOption) ([]*pb.Plan, error) {
+	return readAll[pb.Plan](ctx, b, soonerKey(0), soonerKey(never), options...)
+}
+
+// soonerAt returns the one of those that is in force for a step of a stage before its common first step, or nil.
+func soonerAt(plans []*pb.Plan, stage uint32, step uint64) *pb.Plan {
+	for _, plan := range slices.Backward(plans) {
+		if plan.FirstStepIn(int(stage)) <= step && step < plan.FirstStep {
+			return plan
+		}
+	}
+	return nil
 }
 
 // StageOf says in which stage a peer has its seat at a step, if in any.
@@ -50,28 +68,22 @@ func (b *Book) StageOf(ctx context.Context, id, step uint64) (stage uint32, isSe
 	if stage, placed := plan.StagesByPeer()[id]; placed || err != nil {
 		return uint32(stage), placed, err
 	}
-	found, err := b.store.Read(ctx, clientv3.OpGet(interimKey, clientv3.WithSerializable()))
-	if err != nil || numberIn(found.Value(0)) <= step {
-		return 0, false, err
-	}
-	if plan, err = b.PlanFor(ctx, never); err != nil {
-		return 0, false, err
-	}
-	for _, seat := range plan.Interim {
-		if seat.Peer == id && seat.Covers(step) {
-			return seat.Stage, true, nil
-		}
-	}
-	// Plans drop the interim seats that are over, but a receipt names every seat.
+	all, err := b.soonerPlans(ctx, clientv3.WithSerializable())
+	placings := map[uint64]map[uint64]int{} // by version
 	for stage := range b.Settings().Stages {
-		receipt, err := b.ReceiptAtHand(ctx, stage, step)
-		if err != nil && !errors.Is(err, ErrUndecided) && !errors.Is(err, ErrPruned) {
-			return 0, false, err
+		sooner := soonerAt(all, stage, step)
+		if sooner == nil {
+			continue
 		}
-		if slices.ContainsFunc(receipt.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id }) ||
-			slices.ContainsFunc(receipt.GetDropped(), func(d *pb.Drop) bool { return d.Id == id }) {
+		if placings[sooner.Version] == nil {
+			if plan, err = b.planAtHand(ctx, sooner.Version); err != nil {
+				break
+			}
+			placings[sooner.Version] = plan.StagesByPeer()
+		}
+		if at, placed := placings[sooner.Version][id]; placed && uint32(at) == stage {
 			return stage, true, nil
 		}
 	}
-	return 0, false, nil
+	return 0, false, err
 }

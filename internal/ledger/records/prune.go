@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // A Retention bounds the records.
@@ -28,7 +30,11 @@ func (b *Book) Prune(ctx context.Context, keep Retention) error {
 	if err != nil {
 		return err
 	}
-	plans := planDeletes(versions, firstSteps, oldestStep, keep.NewestPlans)
+	sooner, err := b.soonerPlans(ctx)
+	if err != nil {
+		return err
+	}
+	plans := planDeletes(versions, firstSteps, sooner, oldestStep, keep.NewestPlans)
 	volunteers, err := b.rosterDeletes(ctx, keep.Volunteers)
 	if err != nil {
 		return err
@@ -102,12 +108,24 @@ func (b *Book) placesAnyIn(ctx context.Context, stages map[int]bool) (bool, erro
 
 // planDeletes drops the plans that are in force for no step from oldestStep on. A kept plan also needs the next
 // version's first step, which is where it ends. The last of versions is the plan that is not yet stored.
-func planDeletes(versions, firstSteps []uint64, oldestStep uint64, newest int) (deletes []clientv3.Op) {
+func planDeletes(versions, firstSteps []uint64, sooner []*pb.Plan, oldestStep uint64, newest int) (deletes []clientv3.Op) {
+	isInForceSooner := map[uint64]bool{}
+	for _, plan := range sooner {
+		isInForceSooner[plan.Version] = false
+		for stage, step := range plan.StageFirstSteps {
+			if step < plan.FirstStep && soonerAt(sooner, uint32(stage), max(step, oldestStep)) == plan {
+				isInForceSooner[plan.Version] = true
+			}
+		}
+	}
 	previousKept := false
 	for i, version := range versions[:max(0, len(versions)-1-newest)] {
-		kept := versions[i+1] == version+1 && firstSteps[i+1] > max(firstSteps[i], oldestStep)
-		if !kept {
+		kept, beginsSooner := isInForceSooner[version]
+		if kept = kept || (versions[i+1] == version+1 && firstSteps[i+1] > max(firstSteps[i], oldestStep)); !kept {
 			deletes = append(deletes, clientv3.OpDelete(planKey(version)))
+		}
+		if !kept && beginsSooner {
+			deletes = append(deletes, clientv3.OpDelete(soonerKey(version)))
 		}
 		if !kept && !previousKept {
 			deletes = append(deletes, clientv3.OpDelete(firstStepKey(version)))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -24,6 +25,10 @@ type Term struct {
 	Book *Book
 	// Epoch is one more than that of the Term before, unless the ledger may have gone back in between.
 	Epoch uint64
+
+	// No other Term can store a plan, so this one knows those that begin sooner in some stage. Nothing commits while it adds one.
+	mu     sync.RWMutex
+	sooner []*pb.Plan
 }
 
 // Claim takes a new epoch. Once it returns, no older Term can write, so what is read next is final. It fails with
@@ -46,7 +51,7 @@ func (b *Book) Claim(ctx context.Context) (*Term, error) {
 			return nil, err
 		}
 		if result.Succeeded {
-			return &Term{b, epoch + 1}, nil
+			return &Term{Book: b, Epoch: epoch + 1}, nil
 		}
 		epoch = numberIn(result.Value(0))
 	}
@@ -59,6 +64,11 @@ func (t *Term) Inheritance(ctx context.Context) (plans []*pb.Plan, last []*pb.Re
 	if plans, err = readAll[pb.Plan](ctx, b, planKey(0), planKey(never), local); err != nil {
 		return nil, nil, err
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.sooner, err = b.soonerPlans(ctx, local); err != nil {
+		return nil, nil, err
+	}
 	last = make([]*pb.Receipt, b.Settings().Stages)
 	for stage := range b.Settings().Stages {
 		if last[stage], err = b.lastReceipt(ctx, stage, local); err != nil && !errors.Is(err, ErrUndecided) {
@@ -69,8 +79,8 @@ func (t *Term) Inheritance(ctx context.Context) (plans []*pb.Plan, last []*pb.Re
 }
 
 // StorePlan stores the plan with the next version; the first is 1. No stage may have a receipt at or after its first
-// step, which may equal the previous plan's but not precede it. It fails, and may be repeated, as Commit does.
-func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) error {
+// step there. The common one may equal the previous plan's but not precede it. It fails, and may be repeated, as Commit does.
+func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) (err error) {
 	if plan.Version == 0 || plan.FirstStep == never {
 		return fmt.Errorf("%w: there can be no plan %d from step %d", ErrConflict, plan.Version, plan.FirstStep)
 	}
@@ -91,8 +101,24 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) error {
 		clientv3.OpPut(firstStepKey(plan.Version), number(plan.FirstStep)),
 		clientv3.OpPut(firstStepKey(plan.Version+1), number(never)),
 	}
-	if len(plan.Interim) > 0 {
-		writes = append(writes, clientv3.OpPut(interimKey, number(plan.FirstStep)))
+	if len(plan.StageFirstSteps) > 0 {
+		steps := &pb.Plan{Version: plan.Version, FirstStep: plan.FirstStep, StageFirstSteps: plan.StageFirstSteps}
+		if encoded, err = encode(steps); err != nil {
+			return err
+		}
+		writes = append(writes, clientv3.OpPut(soonerKey(plan.Version), encoded))
+		for stage, step := range plan.StageFirstSteps {
+			if step < plan.FirstStep {
+				conditions = append(conditions, is(earliestKey(uint32(stage)), "<", step+1))
+			}
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		defer func() {
+			if !errors.Is(err, ErrConflict) { // it is stored, or may be
+				t.sooner = append(t.sooner, steps)
+			}
+		}()
 	}
 	result, err := t.Book.store.Try(ctx, conditions, writes, []clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(planKey(plan.Version))})
 	if err != nil || result.Succeeded {
@@ -118,11 +144,20 @@ func (t *Term) Commit(ctx context.Context, receipts ...*pb.Receipt) error {
 		is(firstStepKey(first.Plan), "<", step+1),
 		is(firstStepKey(first.Plan+1), ">", step),
 	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	sooner := soonerAt(t.sooner, stage, step)
+	if sooner != nil {
+		conditions = []clientv3.Cmp{is(epochKey, "=", t.Epoch), is(firstStepKey(first.Plan), "=", sooner.FirstStep)}
+	}
 	var writes []clientv3.Op
 	sizeBytes := 0
 	for _, receipt := range receipts {
 		if receipt.Step != step || receipt.Plan != first.Plan {
 			return fmt.Errorf("%w: stages %d and %d are at different steps or plans", ErrConflict, stage, receipt.Stage)
+		}
+		if soonerAt(t.sooner, receipt.Stage, step) != sooner || (sooner != nil && receipt.Plan != sooner.Version) {
+			return fmt.Errorf("%w: plan %d is not in force at step %d of stage %d", ErrConflict, receipt.Plan, step, receipt.Stage)
 		}
 		if receipt.Epoch != t.Epoch {
 			receipt.Epoch = t.Epoch

@@ -83,10 +83,6 @@ func Plan(p *pb.Plan) trainer.Plan {
 	for _, id := range p.Idled {
 		plan.Idled = append(plan.Idled, identity.FormatID(id))
 	}
-	for _, seat := range p.Interim {
-		plan.Interim = append(plan.Interim, trainer.Interim{
-			ID: identity.FormatID(seat.Peer), Stage: int(seat.Stage), Group: int(seat.Group), FromStep: seat.FromStep, ToStep: seat.ToStep,
-		})
-	}
+	plan.StageFirstSteps = p.StageFirstSteps
 	return plan
 }

@@ -218,24 +218,15 @@ def one_plan(record):
     for older, newer in itertools.pairwise(plans):
         if older["version"] == newer["version"] or older["first_step"] > newer["first_step"]:
             yield f"plans {older['version']} and {newer['version']} contradict each other"
-    interim, versions = {}, {p["version"] for p in plans}
-    for p in plans:
-        for seat in p.get("interim", []):
-            name, end = (seat["id"], seat["stage"], seat["from_step"]), seat["to_step"]
-            may_give = end <= p["first_step"] and any(seat["id"] in group for group in p["stages"][seat["stage"]] or [])
-            if not may_give and end > interim.get(name, 0 if p["version"] - 1 in versions else end):
-                yield f"plan {p['version']} gives an interim seat that its placement does not bear out"
-            interim[name] = end
+    counted = {}
     for r in record.commits:
-        plan = [p for p in plans if p["first_step"] <= r["step"]][-1]
-        seated = {peer for (peer, stage, first), end in interim.items() if stage == r["stage"] and first <= r["step"] < end}
-        seated -= {peer for stage in plan["stages"] for group in stage or [] for peer in group}
+        plan = [p for p in plans if p.get("stage_first_steps", [p["first_step"]] * len(p["stages"]))[r["stage"]] <= r["step"]][-1]
         if r["plan"] != plan["version"]:
             yield f"{key(r)} was made under plan {r['plan']}, not {plan['version']}"
-        elif not {m["id"] for m in r["members"]} <= seated | {peer for group in plan["stages"][r["stage"]] or [] for peer in group}:
+        elif not {m["id"] for m in r["members"]} <= {peer for group in plan["stages"][r["stage"]] or [] for peer in group}:
             yield f"{key(r)} has a member that its plan does not place there"
-        elif not seated <= {peer["id"] for peer in r["members"] + (r.get("dropped") or [])}:
-            yield f"{key(r)} does not know of an interim seat that a plan gives for its step"
+        elif any(counted.setdefault((m["id"], r["step"]), r["stage"]) != r["stage"] for m in r["members"]):
+            yield f"{key(r)} has a member that another stage counts in that step too"
 
 
 def barred_never_count(record):
