@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+from types import SimpleNamespace
 
 import pytest
 import safetensors.torch
@@ -11,7 +12,7 @@ from torch import nn
 import swarmweave
 from swarmweave import daemon
 from swarmweave.client import Patience
-from swarmweave.torch import Optimizer, Part
+from swarmweave.torch import Optimizer, Part, recipe
 
 
 class Tied(nn.Module):
@@ -206,3 +207,100 @@ def test_a_trainer_that_brings_trained_adapters_can_still_begin_at_step_0(swarm_
     trained = copy.deepcopy(model)
     wrap(swarm.add_peer("ben", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), trained)
     torch.testing.assert_close(trained.state_dict(), model.state_dict())
+
+
+@pytest.mark.parametrize(
+    ("in_file", "dtype"), [(torch.float64, torch.float32), (torch.float32, torch.float64), (torch.int64, torch.float16)]
+)
+def test_a_forgery_is_refused_in_any_type_that_the_file_is_converted_to(swarm_of, tmp_path, in_file, dtype):
+    given = {name: (tensor * 9000).to(in_file) for name, tensor in nn.Linear(4, 4).state_dict().items()}
+    safetensors.torch.save_file(given, tmp_path / "model.safetensors")
+    swarm, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
+    refusal = pytest.raises(swarmweave.Unavailable, match="mallory has made the first weights")
+    with forging(lambda part: part.module.bias.detach().add_(9)), giving_up(), refusal:
+        wrap(mallory, nn.Linear(4, 4, dtype=dtype))
+    daemon.run("revoke", "mallory", dir=swarm._folder(0))
+    wrap(ada, model := nn.Linear(4, 4, dtype=dtype))
+    torch.testing.assert_close(model.bias, given["bias"].to(dtype), rtol=0, atol=0)
+
+
+def test_a_conversion_that_no_peer_could_check_is_declined(swarm_of, tmp_path):
+    given = Tied().state_dict() | {"mask": torch.ones(64, 64).to(torch.float8_e5m2)}
+    safetensors.torch.save_file({name: t.clone() for name, t in given.items()}, tmp_path / "model.safetensors")
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    with pytest.raises(swarmweave.WrongRecipe, match='"mask" cannot be checked'):
+        wrap(ada, Tied())
+
+
+def test_a_recipe_cannot_give_others_one_of_the_files_tensors_for_another(swarm_of, tmp_path):
+    def model():
+        return nn.ModuleDict({"_orig_mod": nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4))})  # as if compiled
+
+    safetensors.torch.save_model(model()._orig_mod, tmp_path / "model.safetensors")
+    _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(recipe, "WRAPPERS", SimpleNamespace(search=bool, sub=lambda _, name: f"0.{name.split('.')[-1]}"))
+        wrap(mallory, model())
+    with pytest.raises(swarmweave.WrongRecipe, match=r'the organiser\'s "1\.weight".*by revoking'):
+        wrap(ada, model())
+
+
+def llama():
+    import transformers
+
+    sizes = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2}
+    return transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=16, **sizes))
+
+
+def adapted(base, **kind):
+    import peft
+
+    return peft.get_peft_model(copy.deepcopy(base), peft.LoraConfig(r=2, target_modules=["q_proj"], **kind))
+
+
+@pytest.mark.parametrize("kind", [{"use_dora": True}, {"init_lora_weights": "pissa"}], ids=["dora", "pissa"])
+def test_adapters_that_were_computed_from_another_base_begin_no_run(swarm_of, tmp_path, kind):
+    (base := llama()).save_pretrained(tmp_path)
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    model = adapted(llama() if "use_dora" in kind else base, **kind)  # PiSSA takes its adapters out of the base
+    for _ in range(2):
+        with pytest.raises(swarmweave.Error, match="made from other frozen weights than the organiser's"):
+            wrap(ada, model)
+
+
+def test_adapters_that_are_computed_from_the_organisers_base_begin_with_its_answers(swarm_of, tmp_path):
+    (base := llama()).save_pretrained(tmp_path)
+    _, *peers, cai = swarm_of(None, "ada", "ben", "cai", weights=tmp_path)
+    tokens = torch.arange(8)[None]
+    for peer in peers:
+        wrap(peer, model := adapted(base, use_dora=True))
+        torch.testing.assert_close(model(tokens).logits, base(tokens).logits)
+    with pytest.raises(swarmweave.Error, match="made from other frozen weights"):  # and ada is not accused
+        wrap(cai, adapted(llama(), use_dora=True))
+
+
+def test_adapters_of_any_kind_may_be_in_the_organisers_file(swarm_of, tmp_path):
+    safetensors.torch.save_model(given := adapted(llama(), init_lora_weights="pissa"), tmp_path / "model.safetensors")
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    wrap(ada, model := adapted(llama(), init_lora_weights="pissa"))
+    torch.testing.assert_close(model.state_dict(), given.state_dict())
+
+
+class Counting(torch.optim.SGD):
+    """Adds a counter to its groups with the first step, as DeepSpeed's and Apex's optimizers do."""
+
+    def step(self):
+        for group in self.param_groups:
+            group["step"] = group.get("step", 0) + 1
+        super().step()
+
+
+def test_a_trainer_that_has_trained_elsewhere_makes_the_first_state_as_a_new_one_would(swarm_of, tmp_path):
+    safetensors.torch.save_model(model := nn.Linear(4, 4), tmp_path / "model.safetensors")
+    sgd = Counting(model.parameters(), lr=0.1)
+    scheduler = torch.optim.lr_scheduler.StepLR(sgd, 1)
+    for _ in range(2):
+        _, ada = swarm_of(None, "ada", weights=tmp_path)
+        optimizer = Optimizer(ada, model, sgd, scheduler)
+        assert (sgd.param_groups[0].get("step"), sgd.param_groups[0]["lr"], scheduler.last_epoch) == (None, 0.1, 0)
+        assert step(optimizer)

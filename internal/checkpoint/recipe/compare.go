@@ -14,13 +14,13 @@ import (
 const mostListed = 4
 
 // compare says how a recipe differs from the one that came first in its stage, or is nil.
-func compare(theirs, first *pb.Recipe_Stage) error {
+func compare(theirs, first *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	differences := append(compareTensors(theirs, first), compareSettings(theirs.Settings, first.Settings)...)
 	if theirs.Ring != first.Ring {
 		differences = append(differences, "it computes the loss in another stage")
 	}
 	if len(differences) == 0 {
-		differences = compareLayouts(theirs, first)
+		differences = append(compareLayouts(theirs, first), compareSources(theirs, first, file)...)
 	}
 	if len(differences) == 0 {
 		return nil
@@ -81,6 +81,29 @@ func compareLayouts(theirs, first *pb.Recipe_Stage) []string {
 		return []string{fmt.Sprintf("its vector has %.0f values in place of %.0f", count(theirs, 1), count(first, 1))}
 	}
 	return nil
+}
+
+// compareSources is for recipes with the same tensors, whose other names may still take them from other places of the
+// organiser's file, or leave them to the first trainer. An older release's recipes lack some of those names.
+func compareSources(theirs, first *pb.Recipe_Stage, file *pb.WeightsFile) (differences []string) {
+	given, want, isOlder := byName(file.GetTensors()), byName(first.Tensors), file.GetOptimizerState() == ""
+	for _, tensor := range theirs.Tensors {
+		switch source, wanted := sourceOf(tensor, given), sourceOf(want[tensor.Name], given); {
+		case isOlder && wanted == nil:
+		case source != wanted:
+			differences = append(differences, fmt.Sprintf("%.120q starts from %s in place of %s", tensor.Name, describeSource(source), describeSource(wanted)))
+		case source == nil && !hasBase(theirs):
+			return []string{"the organiser's file has no " + describe(tensor)}
+		}
+	}
+	return differences
+}
+
+func describeSource(source *pb.Tensor) string {
+	if source == nil {
+		return "new values"
+	}
+	return fmt.Sprintf("the organiser's %.120q", source.Name)
 }
 
 func byName(tensors []*pb.Tensor) map[string]*pb.Tensor {

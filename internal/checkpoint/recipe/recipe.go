@@ -12,6 +12,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -35,7 +36,7 @@ func Merge(run *pb.Settings, kept, theirs *pb.Recipe) (*pb.Recipe, error) {
 	for _, stage := range theirs.Stages {
 		var err error
 		if first := Of(merged, stage.Stage); first != nil {
-			err = compare(stage, first)
+			err = compare(stage, first, run.Weights)
 		} else {
 			merged.Stages, err = append(merged.Stages, stage), fit(stage, run)
 		}
@@ -102,22 +103,30 @@ func fitWeights(stage *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	given := byName(file.Tensors)
 	hasBase := hasBase(stage)
 	for _, tensor := range stage.Tensors {
-		other := cmp.Or(given[tensor.Name], given[tensor.BaseName])
-		for _, name := range tensor.TiedNames {
-			other = cmp.Or(other, given[name])
-		}
-		switch {
+		switch other := sourceOf(tensor, given); {
 		case other == nil && (tensor.Frozen || !hasBase):
 			differences = append(differences, "the file has no "+describe(tensor))
 		case other != nil && !slices.Equal(tensor.Shape, other.Shape):
 			differences = append(differences, "it has "+describe(tensor)+" in place of "+describe(other))
 		}
 	}
+	for _, name := range firstweights.Unchecked(stage, file) {
+		differences = append(differences, fmt.Sprintf("%.120q cannot be checked once it is converted, so the file must have it in the model's type", name))
+	}
 	if len(differences) > 0 {
 		return fmt.Errorf("%s has a model that the organiser's first weights do not fit: %s. Use the run's model, with the same names",
 			stage.Author, list(differences))
 	}
 	return nil
+}
+
+// sourceOf is the tensor of the organiser's file that a recipe's starts from, or nil.
+func sourceOf(tensor *pb.Tensor, given map[string]*pb.Tensor) *pb.Tensor {
+	source := cmp.Or(given[tensor.Name], given[tensor.BaseName])
+	for _, name := range tensor.TiedNames {
+		source = cmp.Or(source, given[name])
+	}
+	return source
 }
 
 // hasBase reports whether most of a stage's parameters are frozen. A mask or a fixed table makes no model an adapter.

@@ -67,6 +67,28 @@ func TestTheFirstRecipeMustFitTheRun(t *testing.T) {
 	}
 }
 
+func TestTheFirstRecipeDoesNotChooseWhatOthersTakeFromTheOrganisersFile(t *testing.T) {
+	file := &pb.WeightsFile{OptimizerState: "{}"}
+	for _, name := range []string{"x", "y", "base"} {
+		file.Tensors = append(file.Tensors, &pb.Tensor{Name: name})
+	}
+	honest := func(s *pb.Recipe_Stage) { s.Tensors[1].BaseName = "x" }
+	for want, changes := range map[string][2]func(*pb.Recipe_Stage){
+		"<nil>": {func(s *pb.Recipe_Stage) { s.Tensors[1].TiedNames = []string{"z", "x"} }, honest},
+		`"b" starts from the organiser's "x" in place of the organiser's "y"`: {func(s *pb.Recipe_Stage) { s.Tensors[1].BaseName = "y" }, honest},
+		`"b" starts from the organiser's "x" in place of new values`:          {unchanged, honest},
+		`the organiser's file has no "w"`:                                     {unchanged, func(s *pb.Recipe_Stage) { s.Tensors[2].Buffer = true }},
+	} {
+		if _, err := recipe.Merge(&pb.Settings{Stages: 1, Weights: file}, of("eve", changes[0]), of("ada", changes[1])); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+	file.OptimizerState = ""
+	if _, err := recipe.Merge(&pb.Settings{Stages: 1, Weights: file}, of("ben", unchanged), of("ada", honest)); err != nil {
+		t.Errorf("in an older release's run: %v", err)
+	}
+}
+
 func TestTheLongestStageSetsTheVectorsLength(t *testing.T) {
 	run, first := &pb.Settings{Stages: 2}, of("ada", unchanged)
 	if missing := recipe.Missing(run, first); recipe.Complete(run, first).Values != 0 || !slices.Equal(missing, []uint32{1}) {

@@ -56,7 +56,7 @@ func Recipe(founding *pb.Settings, kept, theirs *pb.Recipe, key Key, revoked Rev
 	})}
 	merged, err := recipe.Merge(founding, standing, theirs)
 	if err != nil {
-		return kept, withRemedy(err, standing, theirs)
+		return kept, withRemedy(err, founding, standing, theirs)
 	}
 	if merged.Replacements = kept.GetReplacements(); len(standing.Stages) < len(kept.GetStages()) {
 		merged.Replacements++
@@ -74,13 +74,13 @@ func Recipe(founding *pb.Settings, kept, theirs *pb.Recipe, key Key, revoked Rev
 }
 
 // withRemedy names the backers of the first stage in which a recipe differs, if revoking them would help.
-func withRemedy(refusal error, standing, theirs *pb.Recipe) error {
+func withRemedy(refusal error, founding *pb.Settings, standing, theirs *pb.Recipe) error {
 	for _, stage := range theirs.Stages {
 		first := recipe.Of(standing, stage.Stage)
 		if first == nil {
 			continue
 		}
-		if _, err := recipe.Merge(nil, standing, &pb.Recipe{Stages: []*pb.Recipe_Stage{stage}}); err != nil && isOpen(first.Backers) {
+		if _, err := recipe.Merge(founding, standing, &pb.Recipe{Stages: []*pb.Recipe_Stage{stage}}); err != nil && isOpen(first.Backers) {
 			var ids []string
 			for _, id := range first.Backers {
 				ids = append(ids, fmt.Sprintf("%016x", id))

@@ -97,9 +97,19 @@ func (f floatType) settled(v float32) float32 {
 	return v
 }
 
-// digestsOf is empty for a tensor of another type.
+// sources are all the types whose conversion is known. torch takes each through float32.
+var sources = append([]floatType{
+	{inFile: "F64", valueBytes: 8, decode: func(b []byte) float32 { return float32(math.Float64frombits(little.Uint64(b))) }},
+	{inFile: "I64", valueBytes: 8, decode: func(b []byte) float32 { return float32(int64(little.Uint64(b))) }},
+	{inFile: "I32", valueBytes: 4, decode: func(b []byte) float32 { return float32(int32(little.Uint32(b))) }},
+	{inFile: "I8", valueBytes: 1, decode: func(b []byte) float32 { return float32(int8(b[0])) }},
+	{inFile: "U8", valueBytes: 1, decode: func(b []byte) float32 { return float32(b[0]) }},
+	{inFile: "BOOL", valueBytes: 1, decode: func(b []byte) float32 { return float32(b[0]) }},
+}, floatTypes...)
+
+// digestsOf has one for each float type, or none if the conversion is not known.
 func digestsOf(t safetensors.Tensor) (digests []byte, _ error) {
-	own := slices.IndexFunc(floatTypes, func(f floatType) bool { return f.inFile == t.Type })
+	own := slices.IndexFunc(sources, func(f floatType) bool { return f.inFile == t.Type })
 	if own < 0 {
 		return nil, nil
 	}
@@ -107,7 +117,7 @@ func digestsOf(t safetensors.Tensor) (digests []byte, _ error) {
 	for _, f := range floatTypes {
 		hashes = append(hashes, newDigest(f.inFile))
 	}
-	from, piece := floatTypes[own], make([]byte, min(t.Data.Size(), 64<<10))
+	from, piece := sources[own], make([]byte, min(t.Data.Size(), 64<<10))
 	var values []float32
 	var converted []byte
 	for offset := int64(0); offset < t.Data.Size(); offset += int64(len(piece)) {
@@ -133,7 +143,7 @@ func digestsOf(t safetensors.Tensor) (digests []byte, _ error) {
 	return digests, nil
 }
 
-// otherTypes are those that have a digest only for a model of the same type.
+// otherTypes have one more digest, after any others, for a model of the same type.
 var otherTypes = map[string]string{
 	"torch.float64": "F64", "torch.float8_e4m3fn": "F8_E4M3", "torch.float8_e5m2": "F8_E5M2", "torch.complex64": "C64",
 	"torch.int64": "I64", "torch.int32": "I32", "torch.int16": "I16", "torch.int8": "I8", "torch.uint8": "U8", "torch.bool": "BOOL",
@@ -153,12 +163,13 @@ func plainDigest(t safetensors.Tensor) ([]byte, error) {
 }
 
 // digestAs is that of one of the file's tensors in some type, or nil if that is not known.
+// What has been converted to float64 is checked as float32.
 func digestAs(given *pb.Tensor, inFile string) []byte {
-	kind := slices.IndexFunc(floatTypes, func(f floatType) bool { return f.inFile == inFile })
-	switch {
-	case len(given.Digests) == digestBytes && given.TypeInFile == inFile:
-		return given.Digests
-	case len(given.Digests) == len(floatTypes)*digestBytes && kind >= 0:
+	kind := slices.IndexFunc(floatTypes, func(f floatType) bool { return f.inFile == inFile || inFile == "F64" })
+	switch all := len(floatTypes) * digestBytes; {
+	case len(given.Digests)%all == digestBytes && given.TypeInFile == inFile:
+		return given.Digests[len(given.Digests)-digestBytes:]
+	case len(given.Digests) >= all && kind >= 0:
 		return given.Digests[kind*digestBytes:][:digestBytes]
 	}
 	return nil
@@ -176,8 +187,11 @@ func (w *Weights) AddDigests(described *pb.WeightsFile) (err error) {
 	for _, tensor := range slices.Concat(described.Tensors, described.OptimizerTensors) {
 		t := w.tensors[w.index(tensor.Name)]
 		tensor.TypeInFile = t.Type
-		if tensor.Digests, err = digestsOf(t); err == nil && tensor.Digests == nil {
-			tensor.Digests, err = plainDigest(t)
+		tensor.Digests, err = digestsOf(t)
+		if _, floatBytes := Decoder(t.Type); err == nil && floatBytes == 0 {
+			var own []byte
+			own, err = plainDigest(t)
+			tensor.Digests = append(tensor.Digests, own...)
 		}
 		if err != nil {
 			return fmt.Errorf("cannot read the first weights: %w", err)
@@ -209,6 +223,16 @@ func Expected(stage *pb.Recipe_Stage, file *pb.WeightsFile) (expected []*pb.Tens
 		}
 	}
 	return expected
+}
+
+// Unchecked names a stage's tensors whose values no peer could check. An older release did not describe the file well enough to say.
+func Unchecked(stage *pb.Recipe_Stage, file *pb.WeightsFile) (names []string) {
+	for _, tensor := range Expected(stage, file) {
+		if tensor.Digests == nil && file.OptimizerState != "" {
+			names = append(names, tensor.Name)
+		}
+	}
+	return names
 }
 
 // OptimizerState is the part of the file's that is for a stage's weights.

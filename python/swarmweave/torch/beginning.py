@@ -3,6 +3,7 @@
 import copy
 import math
 import weakref
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,6 +17,9 @@ from .checkpoint import SWITCHES, Tensors
 
 # Two honest draws of so many values, or more, differ in size by less than this factor.
 MANY, FACTOR = 64, 4
+# These of PEFT's adapters are drawn without a look at the base model. Others may be computed from it, as DoRA's are.
+BLIND_KINDS = ("LORA", "IA3", "LOHA", "LOKR", "OFT", "BOFT")
+BLIND_DRAWS = (True, False, "gaussian", "orthogonal")
 
 
 @dataclass(frozen=True)
@@ -46,20 +50,40 @@ class Spread:
 class Beginning:
     """An optimizer's settings and its schedule, which are the recipe's, and what its weights were like."""
 
-    def __init__(self, optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None, trained: Tensors) -> None:
+    def __init__(
+        self, optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None, trained: Tensors, base: Tensors
+    ) -> None:
+        """`base` has the frozen weights that the trained ones may have been computed from."""
         groups = [{key: group[key] for key in group.keys() - SWITCHES - {"params"}} for group in optimizer.param_groups]
         self._settings = copy.deepcopy((groups, scheduler and scheduler.state_dict()))
         self._spreads = {name: Spread.of(weight) for name, weight in trained.items() if _has_values(weight)}
+        self._base = {name: (w.dtype, arithmetic.norm([w])) for name, w in base.items() if _has_values(w)}
 
     def restore(self, optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None) -> None:
         groups, schedule = copy.deepcopy(self._settings)
-        for group, first in zip(optimizer.param_groups, groups, strict=True):
+        for group, first in zip(optimizer.param_groups, groups, strict=False):
+            for key in group.keys() - first.keys() - SWITCHES - {"params"}:  # some optimizers add a counter
+                del group[key]
             group.update(first)
         if scheduler and schedule:
             scheduler.load_state_dict(schedule)
 
+    def check_base(self, file: Any, given: Iterable[str]) -> None:
+        """Refuses new adapters that belong to another base than the file's. They would be another model on this one."""
+        if self._spreads.keys() <= set(given):
+            return
+        for name in sorted(self._base.keys() & set(given)):
+            dtype, norm = self._base[name]
+            if not math.isclose(arithmetic.norm([file.get_tensor(name).to(dtype)]), norm, rel_tol=1e-10):
+                raise Error(
+                    f'these adapters were made from other frozen weights than the organiser\'s, such as "{name}", and '
+                    "their kind may depend on them: load the organiser's model before you add them. If adding them "
+                    "changes it, as PiSSA does, the organiser's file must have the whole adapted model"
+                )
+
     def check_new(self, file: Any, checked: Json, *, has_begun: bool) -> None:
         """Refuses adapters that this script could not have made. Once the run has begun, its own may be trained."""
+        self.check_base(file, checked["tensors"])
         for name in sorted(self._spreads.keys() & set(file.keys()) - set(checked["tensors"])):
             own, theirs = self._spreads[name], file.get_tensor(name)
             if not _has_values(theirs) or not own.admits(Spread.of(theirs), theirs.numel(), may_be_trained=has_begun):
@@ -75,11 +99,23 @@ class Beginning:
 _beginnings: weakref.WeakKeyDictionary[torch.optim.Optimizer, Beginning] = weakref.WeakKeyDictionary()
 
 
-def of(optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None, trained: Tensors) -> Beginning:
+def of(optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None, trained: Tensors, base: Tensors) -> Beginning:
     """Call it before the first load or step."""
     if optimizer not in _beginnings:
-        _beginnings[optimizer] = Beginning(optimizer, scheduler, trained)
+        _beginnings[optimizer] = Beginning(optimizer, scheduler, trained, base)
     return _beginnings[optimizer]
+
+
+def may_depend_on_base(modules: Iterable[torch.nn.Module]) -> bool:
+    """Whether PEFT has added adapters of a kind that is not known to be drawn blindly."""
+    return any(
+        config.peft_type not in BLIND_KINDS
+        or getattr(config, "init_lora_weights", True) not in BLIND_DRAWS
+        or getattr(config, "use_dora", False)
+        or getattr(config, "trainable_token_indices", None)
+        for module in modules
+        for config in getattr(module, "peft_config", {}).values()
+    )
 
 
 def _has_values(tensor: torch.Tensor) -> bool:

@@ -46,6 +46,7 @@ class Part:
         self._all_names = [(name, id(parameter)) for name, parameter in named if id(parameter) in own]
         modules = [*([] if model is None else model.modules()), *self.module.modules()]
         self.config: Any = next((module.config for module in modules if hasattr(module, "config")), None)
+        self._may_depend_on_base = beginning.may_depend_on_base(modules)
         # The coarsest type in which the run's first update computed. It is saved, so that every replica has the same.
         self.arithmetic: str | None = None
         self.idle_updates = 0  # those that touched no weight. It is saved too.
@@ -154,13 +155,20 @@ class Part:
 
     def beginning(self) -> beginning.Beginning:
         """Notes what the part is like, the first time. Only a model that is partly frozen can have new adapters."""
-        return beginning.of(self.optimizer, self.scheduler, self.parameters() if self.frozen() else {})
+        frozen = set(map(id, self.frozen()))
+        base = {name: w for name, w in self.weights().items() if self._may_depend_on_base and id(w) in frozen}
+        return beginning.of(self.optimizer, self.scheduler, self.parameters() if frozen else {}, base)
+
+    def make_first(self, path: str) -> None:
+        """Loads the organiser's file, which may lack adapters."""
+        with checkpoint.opened(path) as file:
+            self.beginning().check_base(file, file.keys())
+        self.load(path)
 
     def load_first(self, path: str, checked: Json, *, has_begun: bool) -> None:
         """Loads a state that another peer has made from the organiser's file, and takes its word for nothing."""
         with checkpoint.opened(path) as file:
             self.beginning().check_new(file, checked, has_begun=has_begun)
-            self.beginning().restore(self.optimizer, self.scheduler)
             checkpoint.load_checked(file, checked, self.weights(), self.optimizer)
         self.arithmetic, self.idle_updates, self._places = None, 0, _places(self.optimizer)
 

@@ -195,9 +195,13 @@ class Replica:
             vars(self).pop("_seal", None)  # which would keep the old state in memory beside the new
             self.part = self._build(state.stage)
             self.peer.check_recipe(recipe.describe(self.part, state.stage))
-            self.part.beginning()
+            beginning = self.part.beginning()
+            if path:  # what a file lacks is as it was at first, and not as this trainer has left it
+                beginning.restore(self.part.optimizer, self.part.scheduler)
             if path and (checked := reply["state"].get("checked")):
                 self.part.load_first(path, checked, has_begun=self.peer.status().step > 1)
+            elif path and reply.get("save"):
+                self.part.make_first(path)
             elif path:
                 self.part.load(path)
         self.part.optimizer.zero_grad()
