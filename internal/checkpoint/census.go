@@ -35,8 +35,10 @@ type Peer struct {
 	CountedIn *pb.Position
 	Revoked   bool
 	Silent    bool
-	Archive   bool
-	Standing  *pb.Standing
+	// A silent peer may have said that it leaves, or nothing at all to this conductor.
+	HasLeft, IsUnheard bool
+	Archive            bool
+	Standing           *pb.Standing
 }
 
 // A Census says who holds what. The zero value is that of a run without state.
@@ -74,6 +76,7 @@ type stock struct {
 	dispute     *pb.Dispute
 	disputed    uint64 // the last step in which replicas differed and none won
 	drifting    bool   // a replica waits for a fresh snapshot
+	absent      []Peer // placed there and silent, though they may come back
 	hasSilent   bool   // a peer that is placed there
 	awaited     bool   // somebody needs results from before the safe step
 	rollbacks   Rollbacks
@@ -122,6 +125,9 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 		if p.Stage == stage {
 			s.placed, s.hasSilent = s.placed+1, s.hasSilent || p.Silent
 			s.drifting = s.drifting || (p.Standing.Drifted && !p.Silent)
+			if p.Silent && !p.Revoked && !p.HasLeft {
+				s.absent = append(s.absent, p)
+			}
 		}
 	}
 	s.tied, s.dispute = len(last.GetTie()) > 0, s.narrow(peers, last)

@@ -37,21 +37,24 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 	for _, p := range probers {
 		probe := p.Standing.Probe
 		var answers []*pb.Sketch
-		savers := c.stock(probe.Snapshot.Stage).saversOf(probe.Snapshot.Step, p.ID, probe.Snapshot.GivenBy)
-		savers, awaited := savers[:min(len(savers), askedSavers)], false
-		for _, h := range savers {
+		s, toCome := c.stock(probe.Snapshot.Stage), 0
+		if !p.Archive { // which has results to fetch meanwhile, and gives nobody one key's bytes without their being compared again
+			toCome = s.countAbsentSavers(probe.Snapshot)
+		}
+		savers := s.saversOf(probe.Snapshot.Step, p.ID, probe.Snapshot.GivenBy)
+		for _, h := range savers[:min(len(savers), askedSavers)] {
 			isAnswer := func(a *pb.Probe) bool { return a.Seed == probe.Seed && Same(a.Snapshot, h.Snapshot) }
 			if i := slices.IndexFunc(h.holder.Standing.Answers, isAnswer); i >= 0 {
 				answers = append(answers, h.holder.Standing.Answers[i].Sketch)
 			} else {
-				awaited = true
+				toCome++
 			}
 			if asked := c.asked[h.holder.ID]; len(asked) < MostProbes {
 				c.asked[h.holder.ID] = append(asked, &pb.Probe{Snapshot: WithSketch(h.Snapshot, nil), Seed: probe.Seed})
 			}
 		}
 		isNew := probe.Snapshot.Step+freshSteps >= last[probe.Snapshot.Stage].GetStep() && probe.AgeMs < uint64(savingTakes.Milliseconds())
-		awaited = awaited || (len(savers) < vouchers && isNew)
+		awaited := (toCome > 0 && len(answers)+toCome >= vouchers) || (len(savers) < vouchers && isNew)
 		if alike, forged := weigh(probe.Sketch, answers, last[probe.Snapshot.Stage]); alike || forged || !awaited {
 			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged})
 		}
@@ -93,6 +96,22 @@ func (s *stock) saversOf(step uint64, but ...uint64) (savers []holding) {
 		}
 	}
 	return savers
+}
+
+// countAbsentSavers counts the silent who still have their seats, and may have other bytes of a snapshot's step. A pause
+// must not let a forgery through. It is 0 if one of them has saved the same bytes.
+func (s *stock) countAbsentSavers(at *pb.Snapshot) (count int) {
+	for _, p := range s.absent {
+		i := slices.IndexFunc(p.Standing.Saved, func(o *pb.Snapshot) bool { return o.Stage == at.Stage && o.Step == at.Step && !o.Copied })
+		switch {
+		case p.ID == at.GivenBy:
+		case i >= 0 && Same(p.Standing.Saved[i], at):
+			return 0
+		case i >= 0 || p.IsUnheard:
+			count++
+		}
+	}
+	return count
 }
 
 // shun leaves out the bytes that only forgers have given, unless no other key could give that state.

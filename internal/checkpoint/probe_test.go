@@ -75,3 +75,28 @@ func TestTwoKeysCanPassOffAnyState(t *testing.T) {
 		t.Errorf("it offers %v", s)
 	}
 }
+
+func TestAComparisonWaitsForSilentSaversWhileTheyHaveTheirSeats(t *testing.T) {
+	last := []*pb.Receipt{{Step: 10, Sketched: true}}
+	for name, c := range map[string]struct {
+		change func(*checkpoint.Peer)
+		waits  bool
+	}{
+		"are paused":                {func(*checkpoint.Peer) {}, true},
+		"are new to this conductor": {func(p *checkpoint.Peer) { p.IsUnheard, p.Standing = true, &pb.Standing{} }, true},
+		"have left":                 {func(p *checkpoint.Peer) { p.HasLeft = true }, false},
+		"have lost their seats":     {func(p *checkpoint.Peer) { p.Stage = -1 }, false},
+		"have the same bytes":       {func(p *checkpoint.Peer) { p.Standing.Saved[0] = snapshot(0, 10, "third") }, false},
+	} {
+		peers, joiner := unlike(), holder(4)
+		for i := range 2 {
+			peers[i].Silent = true
+			c.change(&peers[i])
+		}
+		fetched := checkpoint.Take(slices.Clone(peers), last).Advise(joiner.Standing, &pb.Position{Step: 10}, resultBytes).Sources[0].Snapshot
+		joiner.Standing.Probe = &pb.Probe{Snapshot: fetched, Seed: 77, Sketch: unvouched("", 1).Sketch, AgeMs: 1e6}
+		if _, findings := checkpoint.Take(append(peers, joiner), last).Probes(4); fetched.Compare != c.waits || (len(findings) == 0) != c.waits {
+			t.Errorf("they %s, it is offered %v, and the finding is %v", name, fetched, findings)
+		}
+	}
+}

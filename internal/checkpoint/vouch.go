@@ -418,9 +418,11 @@ func (s *stock) rank(held []holding, peers []Peer, last *pb.Receipt) {
 		source.Snapshot = proto.CloneOf(at)
 		at = source.Snapshot
 		at.Twice, at.Close = s.ranks[source] == ofTwoKeys || archived[source].GetTwice(), at.Close && s.isCredible(source)
-		at.Compare = s.sketched && members >= vouchers && !at.Twice && at.Step > 0 &&
-			(members > vouchers || !slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == giver && s.hasCounted(p) }))
-		if at.GivenBy, at.Disowned, at.Copied = giver, false, false; s.sketched && !IsAgreed(at) {
+		at.GivenBy, at.Disowned, at.Copied = giver, false, false
+		witnesses := members + s.countAbsentSavers(at)
+		at.Compare = s.sketched && witnesses >= vouchers && !at.Twice && at.Step > 0 &&
+			(witnesses > vouchers || !slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == giver && s.hasCounted(p) }))
+		if s.sketched && !IsAgreed(at) {
 			at.WordStep = at.Step
 		}
 	}

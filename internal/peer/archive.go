@@ -242,7 +242,7 @@ func (a *archivist) seal(c *call, item *archive.Item) error {
 		traceErr = history.Trace(history.MarkOf(item.Snapshot), c.readHistory)
 	}
 	if item.Kind == archive.Snapshot && traceErr == nil {
-		if forged, err := c.isForged(item.File.(archivedFile).File); forged || err != nil {
+		if forged, err := c.isForged(item.File.(archivedFile).File, true); forged || err != nil {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			a.copies.Reject(item)

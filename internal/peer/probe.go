@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
@@ -14,7 +15,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// A saver may never answer. It is given this long, and the time to read its file for as many as may ask it.
+// A saver may never answer. An archive gives it this long, and the time to read its file for as many as may ask it.
+// A trainer's peer waits on, as a forgery would be trained on.
 const (
 	probePatience       = 20 * time.Second
 	probeBytesPerSecond = 200e6 / checkpoint.MostProbes
@@ -42,7 +44,7 @@ func sketchFile(file *checkpointstore.File, seed uint64) *pb.Sketch {
 }
 
 // isForged compares a file that has arrived whole, if its giver's word is all that there is for it.
-func (c *call) isForged(file *checkpointstore.File) (forged bool, err error) {
+func (c *call) isForged(file *checkpointstore.File, isArchive bool) (forged bool, err error) {
 	at, p := file.Snapshot, &c.probing
 	if !at.Compare {
 		return false, nil
@@ -54,6 +56,10 @@ func (c *call) isForged(file *checkpointstore.File) (forged bool, err error) {
 	p.own = append(p.own, own)
 	c.mu.Unlock()
 	sketch, patience := sketchFile(file, own.seed), probePatience+time.Duration(float64(at.SizeBytes)/probeBytesPerSecond*float64(time.Second))
+	warn := sync.OnceFunc(func() {
+		c.log.Warn("a fetched state cannot be used until others who have saved that step answer; if that lasts, have the organiser see `swarmweave status`, "+
+			"and revoke the stage's peers that hang", "stage", at.Stage, "step", at.Step)
+	})
 	err = c.await(func(now time.Time) (bool, error) {
 		if own.sketch == nil {
 			own.sketch, own.since = sketch, now
@@ -61,7 +67,11 @@ func (c *call) isForged(file *checkpointstore.File) (forged bool, err error) {
 		}
 		i := slices.IndexFunc(p.findings, func(finding *pb.Probe) bool { return finding.Seed == own.seed })
 		forged = i >= 0 && p.findings[i].Forged
-		return i >= 0 || now.Sub(own.since) > patience, nil
+		isLate := now.Sub(own.since) > patience
+		if isLate && !isArchive {
+			warn()
+		}
+		return i >= 0 || (isLate && isArchive), nil
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -49,7 +49,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		v.pursuit.placed = stage
 		peers = append(peers, checkpoint.Peer{
 			ID: v.id, Name: v.name, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now),
-			Standing: c.standingToCount(now, v), SeatedIn: v.past.seatedIn, CountedIn: v.past.countedIn, Revoked: v.revoked,
+			Standing: c.standingToCount(now, v), SeatedIn: v.past.seatedIn, CountedIn: v.past.countedIn, Revoked: v.revoked, HasLeft: v.last.Leaving,
 			HasOnlySeat: v.seat != nil && len(v.seat.stage.seats) == 1 && v.seat.stage.index == stage,
 		})
 	}
@@ -74,7 +74,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 func (c *Conductor) unheardReplicas() (peers []checkpoint.Peer) {
 	for id, stage := range c.stageByID {
 		if v := c.volunteers[id]; v == nil || v.hasUnknownState() {
-			peers = append(peers, checkpoint.Peer{ID: id, Stage: stage, Silent: true, Revoked: c.revoked[id], Standing: &pb.Standing{}})
+			peers = append(peers, checkpoint.Peer{ID: id, Stage: stage, Silent: true, IsUnheard: true, Revoked: c.revoked[id], Standing: &pb.Standing{}})
 		}
 	}
 	return peers

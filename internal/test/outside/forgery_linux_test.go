@@ -6,8 +6,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/storage/safetensors"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/trainer"
@@ -25,10 +28,11 @@ func (s *swarm) saveWeights(v *volunteer, value float32) {
 	testkit.Check(s, client.Save(s.ctx, path))
 }
 
-// No two replicas round alike. The forger shows the true sketch, and its state is the only one that is close to the stage's.
-func TestOneMembersForgeryReachesNeitherAJoinerNorTheExport(t *testing.T) {
-	const forged = 666
-	s := newSwarm(t, testkit.CoordinatorAddress(t))
+const forged = 666
+
+// forge has three replicas save one step. No two round alike. The forger shows the true sketch, and its state is the only one
+// that is close to the stage's.
+func (s *swarm) forge() (honest []*volunteer, saved uint64) {
 	ada, ben, eve := s.join("ada", 1), s.join("ben", 2), s.join("eve", 3)
 	s.admit(ada, ben, eve)
 	for v, weights := range map[*volunteer]float32{ada: 0.9999, ben: 1.0001, eve: 1} {
@@ -38,19 +42,37 @@ func TestOneMembersForgeryReachesNeitherAJoinerNorTheExport(t *testing.T) {
 	for v, value := range map[*volunteer]float32{ada: 0.999999, ben: 1.000001, eve: forged} {
 		s.saveWeights(v, value)
 	}
-	saved := s.step
+	saved = s.step
 	for _, v := range []*volunteer{ada, ben, eve} {
 		v.State = &trainer.State{Step: saved}
 	}
 	s.wantCommit(ada, ben, eve)
-	wantTrue := func(whose, path string) {
-		if bytes.Contains(testkit.Must(os.ReadFile(path)), filled(forged, 16)) {
-			t.Errorf("%s has the forged weights", whose)
-		}
+	return []*volunteer{ada, ben}, saved
+}
+
+func (s *swarm) wantUnforged(whose, path string) {
+	if bytes.Contains(testkit.Must(os.ReadFile(path)), filled(forged, 16)) {
+		s.Errorf("%s has the forged weights", whose)
 	}
-	wantTrue("the joiner", testkit.Must(s.join("joe", 4).CatchUp(s.ctx)).State.Path)
+}
+
+func TestOneMembersForgeryReachesNeitherAJoinerNorTheExport(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	_, saved := s.forge()
+	s.wantUnforged("the joiner", testkit.Must(s.join("joe", 4).CatchUp(s.ctx)).State.Path)
 	s.startArchive("0")
 	s.awaitStatus(fmt.Sprintf("export would be of step %d.", saved))
 	s.say("export", "--dir=archive", "model")
-	wantTrue("the export", filepath.Join(s.dir, "model", "model.safetensors"))
+	s.wantUnforged("the export", filepath.Join(s.dir, "model", "model.safetensors"))
+}
+
+func TestAPauseOfTheHonestSaversLetsNoForgeryThrough(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	honest, _ := s.forge()
+	joe := s.join("joe", 4)
+	for _, v := range honest {
+		v.signal(syscall.SIGSTOP)
+		defer time.AfterFunc(2*commit.SilentAfter, func() { v.signal(syscall.SIGCONT) }).Stop()
+	}
+	s.wantUnforged("the joiner", testkit.Must(joe.CatchUp(s.ctx)).State.Path)
 }
