@@ -22,6 +22,6 @@ Nor is there one for what honest replicas may differ in: running statistics, and
 
 **What could still be done.** A state that is no safetensors file is not compared, nor is a file's metadata, nor a tensor of one dimension that has no optimizer state.
 A step that only the giver has saved, as in a large stage between two regular saves, is taken by an archive, a stuck peer, or one that has drifted and is offered no other.
-A lone member that is tied, and has deleted its agreed state, is given the other party's on that key's word: receipts could name its digest. The simulator makes no probes. A saver that does not answer in time is done without.
+A lone member that is tied, and has deleted its agreed state, is given the other party's on that key's word: receipts could name its digest. The simulator makes no probes. An archive [does without a saver that is silent or slow](bug-a-pause-lets-a-forgery-through.md).
 
 **Test.** `TestOneMembersBytesAreNotCopiedWhileAnotherMemberHasOthers`.
