@@ -13,4 +13,5 @@ has fixed what the backup holds, which is before the slow part. Only a whole bac
 **Test.** `TestTheArchiveKeepsTheStateOfABackupThatIsSlow`.
 
 **Cost.** Protocol: a field in the controls and in the archive's advice. A backup makes two plans. One that is killed leaves the archive with the reserved steps until the next.
-Of two backups that are made at the same time, only the one that began last has a reservation.
+
+**Attacked** by somebody else: [two backups at once](bug-two-backups-at-once.md) lost a state.

@@ -19,17 +19,17 @@ import (
 type backupCommand struct {
 	File string `arg:"" type:"path" help:"The file to create."`
 	Dir  string `required:"" type:"path" help:"A coordinator's folder. It may be running."`
+
+	reserved map[uint32][2]uint64
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	before, limit, unpinned := c.reserve(ctx)
+	before, unpinned := c.reserve(ctx)
+	defer c.release(context.WithoutCancel(ctx))
 	var after steps
 	unasked := errors.New("the coordinator is not running")
 	current, err := ledger.BackupTelling(ctx, c.Dir, c.File, func() { after, unasked = c.lastSteps(ctx) })
 	if err != nil {
-		if len(limit) > 0 {
-			_ = c.change(ctx, controls.Change{BackingUp: map[uint32][2]uint64{0: {}}}) // or else the next backup frees that room
-		}
 		return err
 	}
 	var status coordinator.Status
@@ -37,7 +37,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup. %s", c.File, status.OutOfDate)
 	}
 	if unpinned = cmp.Or(unpinned, unasked); unpinned == nil {
-		unpinned = c.pin(ctx, before, after, limit)
+		unpinned = c.pin(ctx, before, after)
 	}
 	if unpinned != nil {
 		fmt.Fprintf(os.Stderr, "No archive was told to keep the weights of this backup's last step (%v): keep a copy of them yourself.\n", unpinned)
@@ -72,18 +72,18 @@ func between(from, to steps) map[uint32][2]uint64 {
 }
 
 // reserve has the archives keep the way to the run's next steps, beside the last backup's. It returns where the run is
-// once they know, and how far that reaches. There is an end to it, so a backup that is killed fills no disk.
-func (c *backupCommand) reserve(ctx context.Context) (at, limit steps, err error) {
+// once they know. There is an end to it, so a backup that is killed fills no disk.
+func (c *backupCommand) reserve(ctx context.Context) (at steps, err error) {
 	const tries, slack = 3, 4
 	ahead := uint64(2 * checkpoint.SaveEvery)
 	at, err = c.lastSteps(ctx)
 	for try := 0; try < tries && err == nil && len(at) > 0; try++ {
-		from, gone := at, uint64(0)
-		limit = steps{}
+		from, limit, gone := at, steps{}, uint64(0)
 		for stage, step := range from {
 			limit[stage] = step + ahead
 		}
-		if err = c.change(ctx, controls.Change{BackingUp: between(from, limit)}); err == nil {
+		change := controls.Change{BackingUp: between(from, limit), Releases: c.reserved}
+		if c.reserved, err = change.BackingUp, c.change(ctx, change); err == nil {
 			at, err = c.lastSteps(ctx)
 		}
 		for stage, step := range from {
@@ -94,17 +94,26 @@ func (c *backupCommand) reserve(ctx context.Context) (at, limit steps, err error
 		}
 		ahead = 2 * slack * gone // the run is fast
 	}
-	return at, limit, err
+	return at, err
+}
+
+// release takes back any reservation that is left.
+func (c *backupCommand) release(ctx context.Context) {
+	if c.reserved != nil {
+		_ = c.change(ctx, controls.Change{Releases: c.reserved}) // or else a later backup frees that room
+	}
 }
 
 // pin has the archives keep the way to the backup's last steps, in place of the backup's before.
-func (c *backupCommand) pin(ctx context.Context, before, after, limit steps) error {
+func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
 	if len(before) == 0 {
 		return nil
 	}
-	err := c.change(ctx, controls.Change{BackedUp: between(before, after)})
-	for stage, step := range limit {
-		if err == nil && after[stage] > step {
+	change := controls.Change{BackedUp: between(before, after), Releases: c.reserved}
+	c.reserved = nil
+	err := c.change(ctx, change)
+	for stage, span := range change.Releases {
+		if err == nil && after[stage] > span[1] {
 			return errors.New("the run went on too fast; pause it, and back it up again")
 		}
 	}

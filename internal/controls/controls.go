@@ -8,9 +8,7 @@ package controls
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -25,8 +23,9 @@ type Change struct {
 	Waivers []Waiver `json:"waivers,omitempty"`
 	// BackedUp has, by stage, its last step before a backup was made and its last step after.
 	BackedUp map[uint32][2]uint64 `json:"backed_up,omitempty"`
-	// BackingUp has the steps between which a backup that is about to be made will end. BackedUp replaces it.
+	// BackingUp reserves the steps between which a backup that is about to be made will end. Releases takes that back.
 	BackingUp map[uint32][2]uint64 `json:"backing_up,omitempty"`
+	Releases  map[uint32][2]uint64 `json:"releases,omitempty"`
 }
 
 // A Waiver gives up a stage's steps after ToStep, of which LastStep is the last that has committed.
@@ -41,7 +40,7 @@ type Waiver struct {
 // Check says what is wrong with a change, in the words of `swarmweave set`.
 func (c Change) Check() error {
 	switch deadline, factor := c.Deadline, c.LearningRateFactor; {
-	case c.State == nil && deadline == nil && factor == nil && len(c.Waivers)+len(c.BackedUp)+len(c.BackingUp) == 0:
+	case c.State == nil && deadline == nil && factor == nil && len(c.Waivers) == 0 && !c.isOfABackup():
 		return errors.New("say what to set: --deadline, --learning-rate-factor, or both")
 	case deadline != nil && (deadline.Milliseconds() < 1 || deadline.Milliseconds() >= math.MaxUint32):
 		return errors.New("--deadline must be from 1ms to 49 days")
@@ -66,20 +65,10 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	for _, w := range c.Waivers {
 		next.Waivers = append(next.Waivers, &pb.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs})
 	}
-	if next.BackedUp, next.BackingUp = old.GetBackedUp(), old.GetBackingUp(); len(c.BackedUp)+len(c.BackingUp) > 0 {
-		next.BackingUp, next.Waivers = spans(c.BackingUp), old.GetWaivers() // a backup may be made by the clock, and withdraws nothing
-	}
-	if len(c.BackedUp) > 0 {
-		next.BackedUp = spans(c.BackedUp)
+	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() {
+		next.Waivers = old.GetWaivers() // a backup may be made by the clock, and withdraws nothing
 	}
 	return next
-}
-
-func spans(byStage map[uint32][2]uint64) (all []*pb.Span) {
-	for _, stage := range slices.Sorted(maps.Keys(byStage)) {
-		all = append(all, &pb.Span{Stage: stage, FromStep: byStage[stage][0], ToStep: byStage[stage][1]})
-	}
-	return all
 }
 
 // Lacks reports whether a plan, which may be nil, is older than the controls.

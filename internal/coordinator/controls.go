@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"net/http"
 	"time"
@@ -46,7 +47,10 @@ func (c *Coordinator) changeControls(ctx context.Context, change controls.Change
 		return 0, err
 	}
 	c.log.Info("the organiser changed the controls", "controls", stored)
-	if len(change.BackedUp) > 0 { // the archives keep those steps already
+	if change.IsOvertaken(stored) {
+		return 0, errors.New("a backup of a much later step was made meanwhile, and has its place")
+	}
+	if len(change.BackingUp) == 0 && len(change.BackedUp)+len(change.Releases) > 0 { // the archives keep those steps already
 		return 0, nil
 	}
 	for ; ctx.Err() == nil && before.Version > 0; time.Sleep(surveyEvery) {

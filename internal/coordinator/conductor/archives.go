@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -12,17 +13,8 @@ import (
 func (c *Conductor) hearArchive(now time.Time, from Arrival) {
 	order := &pb.Order{Epoch: c.epoch, ArchiveAdvice: c.archives.Hear(now, from.ID, from.Report, c.census, c.stages[0].resultBytes())}
 	_, order.Findings = c.census.Probes(from.ID)
-	for _, span := range c.controls.GetBackedUp() {
-		if int(span.Stage) < len(order.ArchiveAdvice) {
-			order.ArchiveAdvice[span.Stage].BackedUp = span
-		}
-	}
-	for _, span := range c.controls.GetBackingUp() {
-		if int(span.Stage) < len(order.ArchiveAdvice) {
-			order.ArchiveAdvice[span.Stage].BackingUp = span
-		}
-	}
 	for stage, advice := range order.ArchiveAdvice {
+		advice.BackedUp, advice.BackingUp = controls.Hull(c.controls.GetBackedUp(), uint32(stage)), controls.Hull(c.controls.GetBackingUp(), uint32(stage))
 		advice.Deposit, advice.Pipelined = c.stages[stage].offer(), c.isPipelined()
 	}
 	for stage, standing := range from.Report.Archive.Stages[:min(len(from.Report.Archive.Stages), len(order.ArchiveAdvice))] {

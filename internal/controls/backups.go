@@ -1,0 +1,79 @@
+package controls
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Several backups may be under way, as when every coordinator makes one at the same hour. Each has a reservation of its own.
+
+// Backups that are killed leave theirs behind, so only the newest are kept.
+const mostReservations = 8
+
+func (c Change) isOfABackup() bool { return len(c.BackedUp)+len(c.BackingUp)+len(c.Releases) > 0 }
+
+// reserved returns the reservations after the change. A whole backup ends those of earlier steps.
+func (c Change) reserved(old *pb.Controls) (all []*pb.Span) {
+	released, count := maps.Clone(c.Releases), map[uint32]int{}
+	for _, span := range slices.Backward(slices.Concat(old.GetBackingUp(), spans(c.BackingUp))) {
+		if released[span.Stage] == [2]uint64{span.FromStep, span.ToStep} {
+			delete(released, span.Stage) // another backup may have reserved the same
+		} else if span.ToStep >= c.BackedUp[span.Stage][0] && count[span.Stage] < mostReservations {
+			all = append(all, span)
+			count[span.Stage]++
+		}
+	}
+	slices.Reverse(all)
+	return all
+}
+
+// pinned returns the last backup's steps after the change. One that ends after a later one does not take its place.
+func (c Change) pinned(old *pb.Controls) []*pb.Span {
+	if len(c.BackedUp) == 0 {
+		return old.GetBackedUp()
+	}
+	all := maps.Clone(c.BackedUp)
+	for _, last := range old.GetBackedUp() {
+		own := all[last.Stage]
+		isReserved := func(s *pb.Span) bool { return s.Stage == last.Stage && s.FromStep <= own[0] && own[0] <= s.ToStep }
+		switch {
+		case last.ToStep <= own[0]:
+		case slices.ContainsFunc(old.BackingUp, isReserved):
+			all[last.Stage] = [2]uint64{min(own[0], last.FromStep), max(own[1], last.ToStep)}
+		default:
+			all[last.Stage] = [2]uint64{last.FromStep, last.ToStep}
+		}
+	}
+	return spans(all)
+}
+
+// IsOvertaken reports whether the controls that came of a change keep only a later backup than the one which it names.
+func (c Change) IsOvertaken(after *pb.Controls) bool {
+	return slices.ContainsFunc(after.GetBackedUp(), func(kept *pb.Span) bool {
+		own, isNamed := c.BackedUp[kept.Stage]
+		return isNamed && kept.FromStep > own[0]
+	})
+}
+
+// Hull is the shortest span that has all of a stage's, or nil.
+func Hull(all []*pb.Span, stage uint32) (hull *pb.Span) {
+	for _, span := range all {
+		switch {
+		case span.Stage != stage:
+		case hull == nil:
+			hull = span
+		default:
+			hull = &pb.Span{Stage: stage, FromStep: min(hull.FromStep, span.FromStep), ToStep: max(hull.ToStep, span.ToStep)}
+		}
+	}
+	return hull
+}
+
+func spans(byStage map[uint32][2]uint64) (all []*pb.Span) {
+	for _, stage := range slices.Sorted(maps.Keys(byStage)) {
+		all = append(all, &pb.Span{Stage: stage, FromStep: byStage[stage][0], ToStep: byStage[stage][1]})
+	}
+	return all
+}
