@@ -286,7 +286,7 @@ func (j *judge) checkWrongLoad(p *peer, was model, loaded *file) {
 		j.violate(rightState, "%s copies wrong weights of step %d, which are not marked as one replica's word", p.name, s.Step)
 	}
 	w.say("world", "nobody was there to outvote the replica whose weights %s has copied", p.name)
-	w.tally.Unopposed = 1
+	w.tally.Unopposed, j.copiedWrong[s.Stage] = 1, true
 }
 
 // hasTrueState reports whether a peer's disk has true weights that are vouched for.

@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // The end of a run that has an archive: nobody announces it, and yet its last step must be there to export.
@@ -42,6 +42,9 @@ func (p *peer) leaveWhenDone() {
 		p.soon(10*time.Millisecond, p.leaveWhenDone)
 		return
 	}
+	if m := p.trainer.model; !m.astray {
+		p.w.judge.leftWith[stepKey{m.at.GetStage(), m.at.GetStep()}]++
+	}
 	p.trainer = trainer{peer: p, life: p.trainer.life + 1, model: p.trainer.model, busy: true}
 	p.soon(saveTakes+p.w.upTo(pick(p.w.dice, 0, 3*time.Second)), p.leave)
 }
@@ -77,12 +80,12 @@ func (j *judge) checkLastStep(stages []uint32) {
 				last = max(last, rollback.AtStep)
 			}
 		}
-		if j.awaitsTrust(stage, last) {
-			continue
-		}
 		if !slices.ContainsFunc(j.w.archive.files, func(f *file) bool {
 			return !f.removed && f.synced != nil && f.snapshot != nil && f.snapshot.Stage == stage && f.step == last && !f.isDamaged()
 		}) {
+			if j.awaitsTrust(stage, last) {
+				continue
+			}
 			j.violate(stateKept, "the run has ended with step %d, and the archive lacks that state of stage %d", last, stage)
 		}
 		j.checkLastBytes(stage, last)
@@ -92,22 +95,24 @@ func (j *judge) checkLastStep(stages []uint32) {
 	}
 }
 
-// awaitsTrust reports whether the archive keeps a stage's true state for the organiser to trust, and could do no better:
-// only one volunteer has saved it, and that one did not have the stage to itself.
+// awaitsTrust reports whether the archive keeps a stage's true state under its saver's name, and could do no better:
+// no other trainer had come to that state, and that one did not have the stage to itself.
 func (j *judge) awaitsTrust(stage uint32, step uint64) bool {
-	savers, isKept := 0, false
+	isTrue := func(f *file, named *pb.Snapshot) bool {
+		return !f.removed && f.synced != nil && named != nil && named.Stage == stage && f.step == step && j.isState(stage, step, f.data)
+	}
+	var savers []uint64
 	for _, m := range j.w.machines {
-		if slices.ContainsFunc(m.files, func(f *file) bool {
-			named := cmp.Or(f.archived, f.snapshot)
-			isKind := f.kind == archive.Unvouched || (m != j.w.archive && !f.fetched)
-			return !f.removed && f.synced != nil && named != nil && named.Stage == stage && f.step == step && isKind && j.isState(stage, step, f.data)
-		}) {
-			if isKept = isKept || m == j.w.archive; m != j.w.archive {
-				savers++
-			}
+		if m != j.w.archive && slices.ContainsFunc(m.files, func(f *file) bool { return !f.fetched && isTrue(f, f.snapshot) }) {
+			savers = append(savers, m.id)
 		}
 	}
-	return isKept && savers == 1 && j.w.ledger.receipt(int(stage), step).OnlySeat() == 0
+	if len(savers) != 1 || j.leftWith[stepKey{stage, step}] > 1 || j.w.ledger.receipt(int(stage), step).OnlySeat() != 0 {
+		return false
+	}
+	return slices.ContainsFunc(j.w.archive.files, func(f *file) bool {
+		return f.kind == archive.Unvouched && isTrue(f, f.archived) && f.archived.GivenBy == savers[0]
+	})
 }
 
 // checkExport holds that the archive offers as one model the step with which all stages have ended.

@@ -72,6 +72,8 @@ type judge struct {
 	copiedAt     map[uint64]uint64    // the last step whose state each peer has loaded on one replica's word
 	loneWords    [][]byte             // what a replica has saved since it went astray with nobody else in its stage
 	adopted      [mostStages]bool     // a lone replica's wrong weights have been elected, loaded or archived
+	copiedWrong  [mostStages]bool     // another peer has loaded them
+	leftWith     map[stepKey]int      // how many trainers have ended with a true state
 	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
 
 	admissions
@@ -111,7 +113,7 @@ func newJudge(w *world) judge {
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
-		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{}, lasting: map[stepKey][]uint64{},
+		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{}, lasting: map[stepKey][]uint64{}, leftWith: map[stepKey]int{},
 	}
 }
 
