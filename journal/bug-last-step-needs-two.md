@@ -14,12 +14,15 @@ Stages that are no pipeline are exported each at its newest step with `--latest`
 **What failed.** Taking the survivor's word unasked. A kill and one mishap would make the export wrong, where it was only old.
 
 **What it does not do.** If no trainer has computed the last state, no disk has it: they were all killed first, or the stage had no peers at the end (seed 20065). `export` says that it is behind,
-and new trainers [replay the archive's steps](bug-stopped-run-never-rolls-back.md).
+and two new trainers [replay the archive's steps](bug-stopped-run-never-rolls-back.md) (`TestALastStateThatNobodyHasSavedIsMissedByTheExportUntilTwoNewcomersReplayIt`).
 
 **Tests.** `TestTheLastStepOfAKilledRunIsExportedOnlyOnTheOrganisersWord`, `TestARunThatEndsWithOneOfTwoReplicasKilledLeavesItsLastStepInTheArchive`, `TestAnExportOfStagesThatEndedApartHasWhatTheyLearnt`
 and `TestStagesThatEndedALittleApartAreExportedSoOnRequest`. The second had asked for the survivor's state to be offered as one that is vouched for.
-The simulator's judge accepts a last state in `unvouched` only if it is the true one, and just one volunteer has saved that. Seeds 414 and 3303843 then passed with their stories unchanged;
+The simulator's judge accepts a last state in `unvouched` only if it is the true one, under its saver's name, and no other trainer had come to it. Seeds 414 and 3303843 then passed with their stories unchanged;
 [a later change](bug-three-disks-can-be-one.md) retells them, and 20065.
 
-**Cost.** Protocol: three fields in the archive's advice. Format: the folder `unvouched`, and the file `stages.pipelined`. A pipeline's folder from an older version lacks that until its archive is started again.
+**Cost.** Protocol: three fields in the archive's advice. Format: the folder `unvouched`, and [the file `stages.independent`](bug-an-old-pipeline-is-exported-apart.md).
 The archive may fetch one state twice, and keep four more of each stage.
+
+**Attacked** by somebody else, by reading. [A pipeline could be exported apart](bug-an-old-pipeline-is-exported-apart.md). The judge had also excused a run in which a second trainer had the last state and never saved it,
+and had skipped its other checks wherever a state awaited trust. It does neither now.

@@ -144,7 +144,8 @@ func ExportWarnings(step uint64, last []*pb.Receipt) (warnings []string) {
 	}
 	if reached > step {
 		warnings = append(warnings, fmt.Sprintf("the run has reached step %d. If it has ended, see that the archive runs, and start the "+
-			"last volunteers' trainers again, in their old folders and with nothing left to train. Then export again.", reached))
+			"last volunteers' trainers again, in their old folders and with nothing left to train. If those are gone, start two new trainers for each stage. "+
+			"Then export again.", reached))
 	}
 	return warnings
 }

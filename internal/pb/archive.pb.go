@@ -33,8 +33,10 @@ type ArchiveReport struct {
 	// The deposits that are on its disk, with all that leads to them, and the stages whose deposits it cannot get.
 	Deposits        []*Snapshot `protobuf:"bytes,140,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	FailingDeposits []uint32    `protobuf:"varint,141,rep,packed,name=failing_deposits,json=failingDeposits,proto3" json:"failing_deposits,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Grows with every chunk that it writes, and every file that it reads at its start.
+	WorkDone      uint64 `protobuf:"varint,142,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveReport) Reset() {
@@ -100,6 +102,13 @@ func (x *ArchiveReport) GetFailingDeposits() []uint32 {
 		return x.FailingDeposits
 	}
 	return nil
+}
+
+func (x *ArchiveReport) GetWorkDone() uint64 {
+	if x != nil {
+		return x.WorkDone
+	}
+	return 0
 }
 
 // DiskTrouble is what an archive knows to be wrong with its disk.
@@ -628,14 +637,15 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\x8e\x02\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xac\x02\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01\x124\n" +
 	"\atrouble\x18\x03 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x124\n" +
 	"\bdeposits\x18\x8c\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\bdeposits\x12*\n" +
-	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDepositsB\x0e\n" +
+	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDeposits\x12\x1c\n" +
+	"\twork_done\x18\x8e\x01 \x01(\x04R\bworkDoneB\x0e\n" +
 	"\f_export_step\"v\n" +
 	"\vDiskTrouble\x12\x1f\n" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +

@@ -28,6 +28,7 @@ type archivist struct {
 	copies   *archive.Archive
 	restored bool
 	disk     diskRecord
+	workDone uint64
 }
 
 func (p *Peer) newArchivist() *archivist {
@@ -92,10 +93,10 @@ func (a *archivist) SetUndoneAside(item *archive.Item) {
 // summary shows nothing until all the files of an earlier life are checked, as a part would understate what is safe.
 func (a *archivist) summary() *pb.ArchiveReport {
 	if !a.restored {
-		return &pb.ArchiveReport{}
+		return &pb.ArchiveReport{WorkDone: a.workDone}
 	}
 	report := a.copies.Report()
-	report.Trouble = a.disk.trouble()
+	report.Trouble, report.WorkDone = a.disk.trouble(), a.workDone
 	return report
 }
 
@@ -113,6 +114,7 @@ func (a *archivist) keep(ctx context.Context) {
 		for _, file := range a.storeOf(a.store, kind).Files() {
 			a.mu.Lock()
 			a.copies.Mislay(kind, file.Snapshot) // until it has been read
+			a.workDone++
 			a.mu.Unlock()
 			a.restoreFile(ctx, kind, file, false)
 		}
@@ -127,18 +129,16 @@ func (a *archivist) keep(ctx context.Context) {
 	if stages == 0 {
 		return
 	}
-	var err error
-	a.mu.Lock()
-	pipelined := a.copies.IsPipelined()
-	a.mu.Unlock()
-	if pipelined {
-		err = a.store.SetPipelined()
-	}
-	if err == nil {
-		err = a.store.SetStages(stages)
-	}
-	if err != nil {
+	if err := a.store.SetStages(stages); err != nil {
 		a.quit(fmt.Errorf("cannot write to the archive's folder (check its disk): %w", err))
+	}
+	a.mu.Lock()
+	areIndependent := stages > 1 && !a.copies.IsPipelined()
+	a.mu.Unlock()
+	if areIndependent {
+		if err := a.store.SetIndependent(); err != nil { // on a full disk, it must still serve what it has
+			a.log.Warn("`export --latest` will not work until the archive is started again; check its disk", "error", err)
+		}
 	}
 	for stage := range uint32(stages) {
 		a.running.Go(func() { a.copyStage(ctx, stage) })

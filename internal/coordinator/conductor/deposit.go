@@ -8,25 +8,42 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// A step asks for one disk more than a commit needs. Where it has too few members for that, an archive is that disk:
-// it is offered the result before the commit, which waits for it.
+// Where a step has too few members for three disks, an archive is one more: it is offered the result before the commit,
+// which waits for it. No other step does.
 
 // A deposit is the result that a stage last offered.
 type deposit struct {
 	*pb.Source
 	offeredAt time.Time
 	told      bool
+	standstill
+}
+
+// A standstill is how far the archives had got when a step last waited for them, and since when they have got no further.
+type standstill struct {
+	progress, step uint64
+	since          time.Time
+}
+
+// outlasts notes the archives' progress, and reports whether they have made none since an earlier step waited.
+// An archive whose disk hangs still reports, and would otherwise hold up every step.
+func (s *standstill) outlasts(now time.Time, step, progress uint64) bool {
+	if s.since.IsZero() || progress != s.progress {
+		*s = standstill{progress, step, now}
+	}
+	return step > s.step && now.Sub(s.since) > commit.SilentAfter
 }
 
 // awaitsArchive reports whether a commit should wait, as an archive that is able to has yet to put its result on disk.
-// One disk alone waits as long as a round can, and also for an archive that is behind. Several wait until the deadline.
+// One disk alone waits as long as a round can, and also for an archive that is behind. Two wait until the deadline.
 // It notes in the commitment if one has.
 func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	isAlone := len(commitment.Members) == 1
-	if len(commitment.Members) > commit.Copies {
+	if len(commitment.Members) >= commit.Copies {
 		return false
 	}
 	isResult := func(named *pb.Snapshot) bool {
@@ -34,18 +51,24 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	}
 	isOffered, heard, able := isResult(s.deposit().GetSnapshot()), false, false
 	mayHaveFailed := isOffered && now.Sub(s.deposit().offeredAt) > commit.QuietAfter // or else it speaks of an earlier result
+	hasSaved := isAlone && s.hasSaved(commitment.Members[0].Id)
+	var progress uint64
 	for _, archive := range s.archives.Heard(now, commit.SilentAfter) {
 		if commitment.Deposited = slices.ContainsFunc(archive.Archive.Deposits, isResult); commitment.Deposited {
+			s.deposit().standstill = standstill{}
 			return false
 		}
-		heard, able = true, able || s.canDeposit(archive.Archive, isAlone, mayHaveFailed)
+		if heard = true; s.canDeposit(archive.Archive, isAlone, hasSaved, mayHaveFailed) {
+			able, progress = true, progress+s.progressOf(archive.Archive)
+		}
 	}
+	able = able && !s.deposit().outlasts(now, s.step, progress)
 	// The last leader's archive needs a moment to find this one.
 	if isExpected := !heard && s.lastBeforeTerm.GetDeposited() && now.Sub(s.bornAt) < commit.SilentAfter; !able && !isExpected {
 		return false
 	}
 	if !isOffered {
-		*s.deposit() = deposit{Source: s.sourceOf(commitment), offeredAt: now}
+		*s.deposit() = deposit{Source: s.sourceOf(commitment), offeredAt: now, standstill: s.deposit().standstill}
 	}
 	if isAlone {
 		return now.Before(s.round.LastCall())
@@ -53,14 +76,33 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	return now.Before(s.round.LastCall()) && (s.elapsed(now) < s.deadline || now.Sub(s.deposit().offeredAt) < commit.QuietAfter)
 }
 
-// canDeposit reports whether an archive has a copy of the stage or is fetching its first, and gets on with that.
-func (s *stage) canDeposit(archive *pb.ArchiveReport, evenIfBehind, mayHaveFailed bool) bool {
-	if s.index >= len(archive.Stages) || archive.Trouble.GetWriteError() != "" {
+// progressOf changes whenever an archive gets on.
+func (s *stage) progressOf(archive *pb.ArchiveReport) uint64 {
+	if s.index >= len(archive.Stages) {
+		return archive.WorkDone
+	}
+	return archive.WorkDone + archive.Stages[s.index].Trainer.GetStep() + archive.Stages[s.index].FetchedBytes
+}
+
+// hasSaved reports whether a member has a state that an archive will take once it hears of it.
+func (s *stage) hasSaved(id uint64) bool {
+	return slices.ContainsFunc(s.seatOf[id].last.GetStanding().GetSaved(), func(saved *pb.Snapshot) bool {
+		isOwnWord := saved.Step == s.last.GetStep() && s.last.OnlySeat() == id
+		return int(saved.Stage) == s.index && saved.Step > 0 && (checkpoint.IsVouched(saved) || isOwnWord)
+	})
+}
+
+// canDeposit reports whether an archive has a copy of the stage, or may have one soon, and knows of nothing in its way.
+func (s *stage) canDeposit(archive *pb.ArchiveReport, evenIfBehind, hasSaved, mayHaveFailed bool) bool {
+	if archive.Trouble.GetWriteError() != "" {
 		return false
+	}
+	if s.index >= len(archive.Stages) { // it has just started, and is reading its disk
+		return evenIfBehind
 	}
 	standing, fails := archive.Stages[s.index], slices.Contains(archive.FailingDeposits, uint32(s.index))
 	if standing.Trainer == nil {
-		return evenIfBehind && standing.Fetching != nil && !fails
+		return evenIfBehind && (hasSaved || standing.Fetching != nil) && !fails
 	}
 	// It learns of a commit with the next deposit, at the latest. So one that keeps up may lack the last.
 	keepsUp := standing.Trainer.GetStep()+1+s.last.Aborts() >= s.last.GetStep()

@@ -37,7 +37,7 @@ func TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult(t *testing.T) {
 			return true
 		}
 	}
-	for members := 1; members <= 3; members++ {
+	for members := 1; members <= 2; members++ {
 		if _, has := playBeside(t, members, 20, takes(scriptedDeadline*3/4)); !has {
 			t.Errorf("a step of %d commits before the archive has it", members)
 		}
@@ -67,7 +67,7 @@ func TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult(t *testing.T) {
 	if took, _ := playBeside(t, 2, 20, never); took > scriptedDeadline+2*time.Second {
 		t.Errorf("two members wait %v", took)
 	}
-	for _, c := range [][2]int{{4, 20}, {2, 10}} {
+	for _, c := range [][2]int{{4, 20}, {3, 20}, {2, 10}} {
 		if took, _ := playBeside(t, c[0], uint64(c[1]), never); took > scriptedDeadline/2 {
 			t.Errorf("%d members wait %v for an archive at step %d", c[0], took, c[1])
 		}
@@ -90,6 +90,94 @@ func TestNoCommitWaitsForAnArchiveThatCannotTakeItsResult(t *testing.T) {
 		})
 		if took > 4*time.Second {
 			t.Errorf("it waits %v for one that %s", took, name)
+		}
+	}
+}
+
+func TestALoneMemberWaitsForAnArchiveThatIsReadingItsDisk(t *testing.T) {
+	_, has := playBeside(t, 1, 20, func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
+		if since < scriptedDeadline {
+			report.Stages = nil
+		} else if offer != nil {
+			report.Deposits = []*pb.Snapshot{offer}
+		}
+		return true
+	})
+	if !has {
+		t.Error("a step commits to one disk, though the archive would have had it in time")
+	}
+}
+
+// Its disk hangs in a sync, so it goes on reporting, and knows of no trouble.
+func TestAnArchiveThatHangsHoldsUpOneStepOnly(t *testing.T) {
+	s := newScript(t, fastLink)
+	s.config.LastReceipts = []*pb.Receipt{{Step: 20}}
+	s.takeOver()
+	var number, workDone uint64
+	waits := func() bool {
+		began := s.now
+		for s.outcome = nil; s.outcome == nil && s.now.Sub(began) < 3*scriptedDeadline; s.play(paceEvery, s.holding) {
+			number++
+			report := &pb.ArchiveReport{Stages: []*pb.Standing{{Trainer: &pb.Position{Step: 20}}}, WorkDone: workDone}
+			s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
+		}
+		if len(s.outcome.GetMembers()) != 1 {
+			t.Fatalf("the outcome is %v", s.outcome)
+		}
+		s.Stored(s.now, s.outcome)
+		s.Resume(s.now)
+		s.peers[0].handedInAt = time.Time{}
+		return s.now.Sub(began) > scriptedDeadline/2
+	}
+	if !waits() || waits() || waits() {
+		t.Error("not only the first step waits")
+	}
+	if workDone++; !waits() {
+		t.Error("no step waits for it once it gets on again")
+	}
+}
+
+func TestALoneMemberWaitsForAnArchiveThatHasYetToHearOfItsFirstState(t *testing.T) {
+	for _, c := range []struct {
+		saved *pb.Snapshot
+		waits bool
+	}{{&pb.Snapshot{Step: 20}, true}, {&pb.Snapshot{Step: 20, Sketch: sketchOf(1)}, true}, {&pb.Snapshot{Step: 19, Sketch: sketchOf(1)}, false}, {&pb.Snapshot{}, false}} {
+		s := newScript(t, fastLink)
+		s.config.LastReceipts = []*pb.Receipt{{Step: 20, Members: []*pb.Receipt_Member{{Id: 1}}}}
+		s.peers[0].standing = &pb.Standing{Trainer: &pb.Position{Step: 20}, Saved: []*pb.Snapshot{c.saved}}
+		s.takeOver()
+		for number, began := uint64(1), s.now; s.outcome == nil && s.now.Sub(began) < scriptedDeadline/2; number++ {
+			s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: &pb.ArchiveReport{Stages: []*pb.Standing{{}}}}})
+			s.play(paceEvery, s.holding)
+		}
+		if waits := s.outcome == nil; waits != c.waits {
+			t.Errorf("with the state %v, the outcome is %v", c.saved, s.outcome)
+		}
+	}
+}
+
+// It always seems to get on, and never has the result.
+func TestNoArchiveCanMakeAStepAbort(t *testing.T) {
+	for members, longest := range map[int]time.Duration{1: scriptedDeadline*3/2 + 4*time.Second, 2: scriptedDeadline + 2*time.Second, 3: time.Second} {
+		s := newScript(t, slices.Repeat([]float32{fastLink}, members)...)
+		s.config.LastReceipts = []*pb.Receipt{{Step: 20}}
+		s.takeOver()
+		var number uint64
+		for range 4 {
+			began := s.now
+			for s.outcome = nil; s.outcome == nil && s.now.Sub(began) < 3*scriptedDeadline; s.play(paceEvery, s.holding) {
+				number++
+				report := &pb.ArchiveReport{Stages: []*pb.Standing{{Trainer: &pb.Position{Step: s.last.Step}}}, WorkDone: number}
+				s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
+			}
+			if len(s.outcome.GetMembers()) != members || s.now.Sub(began) > longest {
+				t.Fatalf("with %d members, the outcome after %v is %v", members, s.now.Sub(began), s.outcome)
+			}
+			s.Stored(s.now, s.outcome)
+			s.Resume(s.now)
+			for i := range s.peers {
+				s.peers[i].handedInAt = time.Time{}
+			}
 		}
 	}
 }

@@ -203,7 +203,7 @@ func (j *judge) archived(f *file) {
 		j.archivedForgery(f)
 		return
 	}
-	isMarkedCopy := j.w.tally.Unopposed > 0 && s.WordStep > 0 // copies of one replica's weights agree with each other
+	isMarkedCopy := j.copiedWrong[s.Stage] && s.WordStep > 0 // copies of one replica's weights agree with each other
 	if (s.Agreed && !isMarkedCopy) || !j.isBelieved(s.Stage, f.data) {
 		j.violate(rightState, "the archive keeps weights that are not those of stage %d after step %d", s.Stage, s.Step)
 	}
@@ -256,11 +256,11 @@ func (j *judge) checkArchive(report *pb.ArchiveReport) {
 	}
 }
 
-// checkDeposit holds that, once the faults are over, a small stage commits before its deadline only what the archive has.
+// checkDeposit holds that, once the faults are over, a step of one or two members commits before its deadline only what the archive has.
 // An archive that lacks the step before may be left behind.
 func (j *judge) checkDeposit(r *pb.Receipt) {
 	w, took := j.w, time.Duration(r.ElapsedMs)*time.Millisecond
-	if w.archive == nil || w.archive.peer == nil || len(r.Members) > copiesOnDisk || w.now-took < w.calmAt+w.deadline() || took >= w.deadline() {
+	if w.archive == nil || w.archive.peer == nil || len(r.Members) >= copiesOnDisk || w.now-took < w.calmAt+w.deadline() || took >= w.deadline() {
 		return
 	}
 	has := func(step uint64) bool {

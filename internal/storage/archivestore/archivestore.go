@@ -17,10 +17,10 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 )
 
-// These let the folder be exported with no coordinator left to ask. The second is there only if the stages are a pipeline.
+// These let the folder be exported with no coordinator left to ask. The second is there only if the stages are known to be no pipeline.
 const (
-	stagesFile   = "stages.txt"
-	pipelineFile = "stages.pipelined"
+	stagesFile      = "stages.txt"
+	independentFile = "stages.independent"
 )
 
 // A Store may be read while its archive runs.
@@ -63,17 +63,17 @@ func (s Store) SetStages(stages int) error {
 	return atomicfile.Write(filepath.Join(s.Dir, stagesFile), strings.NewReader(strconv.Itoa(stages)))
 }
 
-// SetPipelined records that only states of one step make a model.
-func (s Store) SetPipelined() error {
-	if s.isPipelined() {
+// SetIndependent records that the stages pass no microbatches. Without that, only states of one step make a model.
+func (s Store) SetIndependent() error {
+	if s.isIndependent() {
 		return nil
 	}
-	return atomicfile.Write(filepath.Join(s.Dir, pipelineFile), strings.NewReader(""))
+	return atomicfile.Write(filepath.Join(s.Dir, independentFile), strings.NewReader(""))
 }
 
-func (s Store) isPipelined() bool {
-	_, err := os.Stat(filepath.Join(s.Dir, pipelineFile))
-	return !errors.Is(err, os.ErrNotExist)
+func (s Store) isIndependent() bool {
+	_, err := os.Stat(filepath.Join(s.Dir, independentFile))
+	return err == nil
 }
 
 // Stages fails if the folder is no archive's.
@@ -137,8 +137,9 @@ func (s Store) Choose(choice Choice) (Model, error) {
 	if err != nil {
 		return Model{}, err
 	}
-	if choice.Latest && s.isPipelined() {
-		return Model{}, errors.New("this run's stages are a pipeline, so only states of one step make a model: leave --latest out")
+	if choice.Latest && stages > 1 && !s.isIndependent() {
+		return Model{}, errors.New("if this run's stages are a pipeline, only states of one step make a model: leave --latest out. " +
+			"If they pass no microbatches, start the archive once more beside a coordinator, so that its folder says so")
 	}
 	var files []*checkpointstore.File
 	for _, store := range []checkpointstore.Store{s.Unvouched(), s.TooOld().Unvouched(), s.Snapshots(), s.TooOld().Snapshots()} {
@@ -151,7 +152,7 @@ func (s Store) Choose(choice Choice) (Model, error) {
 	slices.SortStableFunc(files, func(a, b *checkpointstore.File) int { return cmp.Compare(b.Snapshot.Step, a.Snapshot.Step) })
 	trusted, untrusted := choice.sift(files)
 	model, flaws := newestModel(trusted, stages)
-	if !s.isPipelined() {
+	if s.isIndependent() {
 		// Stages that drift apart soon have no step in common, so the last that they had may be from the very start.
 		const mostLost = 2 * checkpoint.SaveEvery
 		latest, own := latestModel(trusted, stages, model)

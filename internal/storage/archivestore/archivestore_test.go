@@ -138,18 +138,28 @@ func TestStatesThatAreTooOldToTraceCanStillBeExported(t *testing.T) {
 	testkit.Must(a.export(t.TempDir()))
 }
 
-func TestAnExportOfStagesThatEndedApartHasWhatTheyLearnt(t *testing.T) {
+func newArchiveEndedApart(t *testing.T) archive {
 	a := newArchive(t)
 	a.save(0, 1, "embed")
 	a.save(1, 1, "head")
 	a.save(0, 336, "embed")
 	a.save(1, 395, "head")
+	return a
+}
+
+func TestAnExportOfStagesThatEndedApartHasWhatTheyLearnt(t *testing.T) {
+	a := newArchiveEndedApart(t)
+	testkit.Check(t, a.SetIndependent())
 	if got := testkit.Must(a.export(t.TempDir())); strings.HasPrefix(got, "embed=0@1 ") {
 		t.Errorf("the export is of the first step:\n%s", got)
 	} else if !strings.HasPrefix(got, "embed=0@336 head=1@395 map[format:pt stage-0/after-step:336 stage-1/after-step:395 step:336]") {
 		t.Errorf("the export is\n%s", got)
 	}
-	testkit.Check(t, a.SetPipelined())
+}
+
+// A pipeline's folder says nothing but how many stages there are, and so does any folder of an earlier version.
+func TestAnExportMixesNoStepsOfWhatMayBeAPipeline(t *testing.T) {
+	a := newArchiveEndedApart(t)
 	if got := testkit.Must(a.export(t.TempDir())); !strings.HasPrefix(got, "embed=0@1 head=1@1 ") {
 		t.Errorf("a pipeline's export is\n%s", got)
 	}
@@ -159,6 +169,7 @@ func TestAnExportOfStagesThatEndedApartHasWhatTheyLearnt(t *testing.T) {
 
 func TestStagesThatEndedALittleApartAreExportedSoOnRequest(t *testing.T) {
 	a := newArchive(t)
+	testkit.Check(t, a.SetIndependent())
 	a.save(0, 20, "embed")
 	a.save(1, 23, "head")
 	a.wantError(t.TempDir(), "--latest")

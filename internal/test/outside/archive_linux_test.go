@@ -197,6 +197,8 @@ func TestTheArchiveKeepsTheStateOfABackupThatIsSlow(t *testing.T) {
 		}
 		return err == nil
 	})
+	// Another backup fails meanwhile, and takes back no reservation but its own.
+	s.wantRefusal("choose another name", "backup", "--dir=run", "state")
 	for range 30 {
 		if advance(); testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "checkpoints", "stage-0-step-1-*"))) == nil {
 			t.Fatal("the backup is of step 1, and the archive has let its state go")
@@ -279,5 +281,37 @@ func TestNoClaimMakesAnArchiveDoubtItsDisk(t *testing.T) {
 	s.awaitStatus("export would be of step 1.")
 	if strings.Contains(archive.logged(), "cannot write") {
 		t.Error("the archive says that it cannot write")
+	}
+}
+
+// The stage has no volunteer left when the run ends, and none had saved the last step.
+func TestALastStateThatNobodyHasSavedIsMissedByTheExportUntilTwoNewcomersReplayIt(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada := s.join("ada", 1)
+	s.startArchive("0")
+	s.wantCommit(ada)
+	s.saveState(ada)
+	s.awaitStatus("export would be of step 1.")
+	ada.State = &trainer.State{Step: s.step}
+	s.wantCommit(ada)
+	killAll(ada.process)
+	if printed := s.say("export", "--dir=archive", "early"); !strings.Contains(printed, "after step 1 ") || !strings.Contains(printed, "two new trainers") {
+		t.Errorf("it prints %q", printed)
+	}
+	for _, newcomer := range []*volunteer{s.join("ben", 2), s.join("cai", 3)} {
+		s.reach(newcomer)
+		testkit.Check(t, newcomer.Save(s.ctx, filepath.Join(s.dir, "state")))
+	}
+	s.awaitStatus("export would be of step 2.")
+}
+
+func TestAnArchivesFolderSaysIfItsStagesAreNoPipeline(t *testing.T) {
+	for refusal, flags := range map[string][]string{"no step of which": nil, "leave --latest out": {"--microbatches=4", "--activation-bytes=64"}} {
+		s := newSwarm(t, testkit.CoordinatorAddress(t), append(flags, "--stages=2")...)
+		s.startArchive("0")
+		testkit.Eventually(t, "the refusal "+refusal, func() bool {
+			printed, _ := s.command("export", "--dir=archive", "--latest", "model").CombinedOutput()
+			return strings.Contains(string(printed), refusal)
+		})
 	}
 }
