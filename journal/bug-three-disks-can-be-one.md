@@ -10,7 +10,7 @@ also for an archive that is behind, is reading its disk after a start, or has ye
 Earlier, [silence stopped giving a step up](bug-away-holders-lose-steps.md), and [the last holder began to hand over](bug-last-holder-leaves.md).
 
 **Tests.** `TestAConfirmedStepOutlivesTheDiskOfItsOnlyMember`, `TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult`, `TestNoCommitWaitsForAnArchiveThatCannotTakeItsResult`,
-`TestALoneMemberWaitsForAnArchiveThatIsReadingItsDisk`, `TestALoneMemberWaitsForAnArchiveThatHasYetToHearOfItsFirstState`, and a rule of the simulator's judge.
+`TestALoneMemberWaitsForAnArchiveThatIsReadingItsDisk`, `TestALoneMemberWaitsForAnArchiveThatHasYetToHearOfItsFirstState`, `TestTheStepThatFollowsAStagesFirstStateAtOnceIsOnTwoDisks`, and a rule of the simulator's judge.
 
 **Cost.** Steps of such stages now [wait](bug-steps-wait-for-the-archive.md) for the archive's download and sync, which can make them miss a target. A slow archive holds two members until the deadline, and one until nearly the hard end, in every step.
 One that dies costs a step 3 s. Protocol: a field in the archive's advice, and two in its report.

@@ -315,3 +315,17 @@ func TestAnArchivesFolderSaysIfItsStagesAreNoPipeline(t *testing.T) {
 		})
 	}
 }
+
+func TestTheStepThatFollowsAStagesFirstStateAtOnceIsOnTwoDisks(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, archive := s.join("ada", 1), s.startArchive("0")
+	s.wantCommit(ada)
+	s.awaitStatus("has a copy of 0 of")
+	s.saveState(ada)
+	ada.State = &trainer.State{Step: s.step}
+	s.wantCommit(ada)
+	killAll(ada.process, archive)
+	if kept := testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "*", "stage-0-step-2-*"))); kept == nil {
+		t.Error("step 2 is confirmed, and is on one disk")
+	}
+}
