@@ -488,7 +488,7 @@ type Controls struct {
 	Waivers []*Waiver `protobuf:"bytes,5,rep,name=waivers,proto3" json:"waivers,omitempty"`
 	// By stage: the last backup ends at one of these steps, so archives keep the way to them. It waits for no plan either.
 	BackedUp []*Span `protobuf:"bytes,10,rep,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
-	// The same for a backup that is being made. The last one keeps its place until that is whole.
+	// The same for each backup that is being made. The last one keeps its place until one of those is whole.
 	BackingUp     []*Span `protobuf:"bytes,140,rep,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
