@@ -14,7 +14,7 @@
   whose bytes are not finite, or over the bound, is all zeros for every trainer, with a notice. That follows from the bytes alone, so replicas stay equal, and the liar could as well have handed in zeros:
   `TestAStageGetsPastTheResultOfALiarThatWasAloneInIt`.
 
-**Cost.** That step is an update with a zero gradient. Its receipt still has the digest of the liar's bytes, and only the peers' logs and trainers tell the organiser.
+**Cost.** That step is an update with a zero gradient, or with the PyTorch wrappers one that moves only the schedule. Its receipt still has the digest of the liar's bytes, and only the peers' logs and trainers tell the organiser.
 A liar that serves no bytes at all holds its stage up until it is revoked, as any only holder does.
 
 **Attacked** by somebody else: only a notice, meant for people, told a program that its zeros were no average. The reply now says so too.

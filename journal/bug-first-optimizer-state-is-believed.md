@@ -12,7 +12,7 @@ It could as well choose the learning rate, the schedule, the sketches' tolerance
 - The ledger also has digests of an export's optimizer tensors, and its other values. Every tensor has at least a digest in its own type. Subnormal values count as zero there, and all NaNs as one.
 - The peer tells its trainer which tensors it has checked. The trainer loads those, and keeps its own settings and schedule, which are the recipe's.
 - New adapters are random, and seeds may differ, so they cannot be compared. They must be like those that the trainer's own script made: zero or constant where those are, and otherwise of their size, within a factor of 4.
-  After step 1 they must only be no larger, as a script may have loaded trained ones.
+  After step 1 they must only be no larger, as a script may have loaded trained ones, unless its own are all 0 or all 1 (`test_adapters_that_begin_as_ones_must_be_so_after_the_first_step_too`).
 
 A joiner recomputes the steps that one seat took alone, and so begins from the checked state. How far that reaches is [another matter](bug-lone-replica-is-believed.md).
 

@@ -17,3 +17,6 @@
 **No fix is possible** for memory that errs in the same way each time, in a stage of one. In one run the trainer hands in *x*, and the peer's memory turns it into *y* whenever it is read.
 In another the trainer hands in *y*, and the memory is sound. The peer computes and sends the very same in both, and no other machine has *x*. The second step must commit,
 so the first does. `TestALoneMembersWrongDigestIsNotCommitted` is expected to fail.
+
+A second reader checked that. The trainer does have *x*, so a checksum of its own could catch a bad page under the hand-in's file. But the same argument then holds for the page under
+the trainer's tensor, so that only moves the fault. It would cost every trainer another pass over its gradient, and was not built.

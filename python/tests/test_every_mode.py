@@ -5,11 +5,13 @@ import copy
 import itertools
 import threading
 import time
+from pathlib import Path
 
 import pytest
 import torch
 from torch import nn
 
+from swarmweave.client import Client
 from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes
 from swarmweave.torch.method import nesterov
 
@@ -137,6 +139,31 @@ def test_a_reload_a_restart_and_a_sleep_cost_no_right_answer(swarm_of, together,
     for steps, model in ends:
         torch.testing.assert_close(model.state_dict(), states[steps][0].state_dict(), rtol=0, atol=1e-4)
     assert not any(drop.reason == "diverged" for receipt in receipts for drop in receipt.dropped)
+
+
+@pytest.mark.parametrize("mode", ["plain", "global batch", "overlap", "local steps"])
+def test_zeros_in_place_of_an_average_move_no_weight_of_a_member_or_a_joiner(swarm_of, monkeypatch, tmp_path, mode):
+    swarm, ada = swarm_of(None, "ada")
+    call = Client.call
+
+    def with_zeros(*args, **request):
+        reply = call(*args, **request)
+        if reply.get("result") and reply["receipt"]["step"] != 2:
+            (zeros := tmp_path / str(time.monotonic_ns())).write_bytes(bytes(Path(reply["result"]).stat().st_size))
+            reply |= {"result": str(zeros), "result_sum": "0" * 16, "zeros": True}
+        return reply
+
+    monkeypatch.setattr(Client, "call", with_zeros)
+    model, optimizer = wrap(mode, ada)
+    while optimizer.steps < 3:
+        backward(model, "ada", optimizer.next_step)
+        optimizer.step(weight=12)
+    optimizer.load_state_dict({})
+    joiner, joined = wrap(mode, swarm.add_peer("ben", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120))
+    assert joined.steps == optimizer.steps
+    torch.testing.assert_close(joiner.state_dict(), model.state_dict(), rtol=0, atol=0)
+    steps = {int(state["step"]) for state in optimizer.state.values()}
+    assert not model[0].weight.equal(new_model()[0].weight) and steps <= {1}
 
 
 def test_in_a_pipeline_nor_does_a_move(swarm_of, together):

@@ -13,6 +13,7 @@ import swarmweave
 from swarmweave import daemon
 from swarmweave.client import Patience
 from swarmweave.torch import Optimizer, Part, recipe
+from swarmweave.torch.beginning import Spread
 
 
 class Tied(nn.Module):
@@ -304,3 +305,8 @@ def test_a_trainer_that_has_trained_elsewhere_makes_the_first_state_as_a_new_one
         optimizer = Optimizer(ada, model, sgd, scheduler)
         assert (sgd.param_groups[0].get("step"), sgd.param_groups[0]["lr"], scheduler.last_epoch) == (None, 0.1, 0)
         assert step(optimizer)
+
+
+def test_adapters_that_begin_as_ones_must_be_so_after_the_first_step_too():
+    ones, forged = Spread.of(torch.ones(64)), Spread.of(torch.linspace(-2, 2, 64))
+    assert ones.admits(ones, 64, may_be_trained=True) and not ones.admits(forged, 64, may_be_trained=True)

@@ -284,3 +284,23 @@ def test_two_stages_may_not_take_the_same_layer_of_a_model(swarm_of):
 
     with pytest.raises(swarmweave.Error, match=r"of stage 0 and that of stage 1 are one weight"):
         Stage(swarm.add_peer("ada", timeout_s=120), build, None, None)
+
+
+class PartlyCoarse(torch.optim.Optimizer):
+    """Computes a matrix's update in bfloat16, as Muon does, and any other in float32."""
+
+    @torch.no_grad()
+    def step(self):
+        for parameter in filter(lambda p: p.grad is not None, self.param_groups[0]["params"]):
+            self.state[parameter]["last"] = parameter.grad.clone()
+            parameter.sub_(parameter.grad.bfloat16() if parameter.dim() == 2 else parameter.grad)
+
+
+@pytest.mark.parametrize("first", [[], ["bias"]])
+def test_a_first_update_that_leaves_weights_out_does_not_set_the_tolerance_for_them(first):
+    part = Part(model := nn.Linear(2, 2), PartlyCoarse(model.parameters(), {}))
+    for names in first, ["weight", "bias"], ["bias"]:
+        for name, parameter in model.named_parameters():
+            parameter.grad = torch.ones_like(parameter) if name in names else None
+        part.update()
+    assert part.arithmetic == "bfloat16"

@@ -38,7 +38,7 @@ class Spread:
     def admits(self, other: "Spread", values: int, *, may_be_trained: bool) -> bool:
         """Training makes new tensors larger, so a trained one says nothing of how small they were."""
         largest = max(-self.least, self.most)
-        if not largest or (self.least == self.most and values > 1 and not may_be_trained):
+        if not largest or (self.least == self.most and values > 1 and (self.most == 1 or not may_be_trained)):
             return all(math.isclose(end, self.most, rel_tol=0.01) for end in (other.least, other.most))
         if values < MANY:
             return all(abs(end) <= 2 * FACTOR * max(1, largest) for end in (other.least, other.most))

@@ -47,7 +47,7 @@ class Part:
         modules = [*([] if model is None else model.modules()), *self.module.modules()]
         self.config: Any = next((module.config for module in modules if hasattr(module, "config")), None)
         self._may_depend_on_base = beginning.may_depend_on_base(modules)
-        # The coarsest type in which the run's first update computed. It is saved, so that every replica has the same.
+        # The coarsest type in which any weight's first update computed. It is saved, so every replica has the same.
         self.arithmetic: str | None = None
         self.idle_updates = 0  # those that touched no weight. It is saved too.
         self._places = _places(self.optimizer)
@@ -104,14 +104,20 @@ class Part:
         self.clip(norm)
         weights = checkpoint.parameters_of(self.optimizer)
         with rates_times(self.optimizer, learning_rate_factor), arithmetic.updating(weights):
-            if self.arithmetic:
+            if not self._updates_anew(weights):
                 self.optimizer.step()
             else:
                 with arithmetic.Types() as types:
+                    types.coarsest = getattr(torch, self.arithmetic or "float32")
                     self.optimizer.step()
                 self.arithmetic = str(types.coarsest).removeprefix("torch.")
         if self.scheduler:
             self.scheduler.step()
+
+    def _updates_anew(self, weights: list[torch.Tensor]) -> bool:
+        """Whether this update is the first for some weight, as far as the optimizer's state shows."""
+        state, used = self.optimizer.state, [weight for weight in weights if weight.grad is not None]
+        return any(not self.arithmetic or (state and not state.get(weight)) for weight in used)
 
     def gradients(self) -> dict[str, torch.Tensor]:
         """Gives room for each gradient, laid out as its parameter is. One that this peer did not use gets zeros."""
