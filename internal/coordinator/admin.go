@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -25,7 +26,7 @@ type Status struct {
 	Voters  int    `json:"voters"`
 	// Peers counts those that report to this coordinator, so it is 0 unless it leads.
 	Peers int `json:"peers"`
-	// OutOfDate says what the ledger lacks, if a peer has shown it to be old.
+	// OutOfDate says what the ledger lacks, if a peer has shown it to be old, or that it is a copy which waits for its peers.
 	OutOfDate string `json:"out_of_date,omitempty"`
 }
 
@@ -52,11 +53,9 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 // unlessOld lists nothing from a ledger that is known to lack something, or may yet be.
 func (c *Coordinator) unlessOld(serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if c.awaitRollCall(r.Context(), false) != nil {
-			return // the reader has gone
-		}
-		if why := c.outOfDate(); why != "" {
-			http.Error(w, why, http.StatusServiceUnavailable)
+		err := c.awaitRollCall(r.Context(), false)
+		if why := c.outOfDate(); why != "" || err != nil {
+			http.Error(w, cmp.Or(why, "ask again"), http.StatusServiceUnavailable)
 			return
 		}
 		serve(w, r)

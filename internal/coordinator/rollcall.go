@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -30,6 +32,8 @@ const (
 // of the process does not use it up.
 type roll struct {
 	absent map[identity.ID]bool // of the ledger's newest plan
+	// A ledger that is a copy may well be old, so it waits for them all, however long they take.
+	isCopy bool
 	// Until the first peer is heard, all may be cut off.
 	begun            bool
 	sinceFirst, open time.Duration
@@ -54,7 +58,7 @@ func (r *roll) look(passed time.Duration) (over, overdue bool) {
 	if r.open += passed; r.begun {
 		r.sinceFirst += passed
 	}
-	over = r.sinceFirst > longestRollCall || len(r.absent) == 0 && r.sinceFirst > leastRollCall
+	over = r.sinceFirst > longestRollCall && !r.isCopy || len(r.absent) == 0 && r.sinceFirst > leastRollCall
 	return over, over || r.open > longestRollCall
 }
 
@@ -83,6 +87,7 @@ func (c *Coordinator) openRollCall(ctx context.Context, forced bool) error {
 	r := &c.rollCall
 	r.over, r.overdue, r.glance = make(chan struct{}), make(chan struct{}), c.emptyGlance()
 	if forced {
+		c.ledger.Adopt()
 		close(r.over)
 		close(r.overdue)
 		return nil
@@ -92,6 +97,7 @@ func (c *Coordinator) openRollCall(ctx context.Context, forced bool) error {
 		return err
 	}
 	r.roll, r.glance.NewestPlan = newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(plan.StagesByPeer())), c.isRevoked)), plan.GetVersion()
+	r.roll.isCopy = c.ledger.IsCopy()
 	for stage, shown := range r.glance.Stages {
 		if _, shown.Step, err = c.progress(ctx, uint32(stage)); err != nil {
 			return err
@@ -111,13 +117,30 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 		if over && absent > 0 {
 			c.log.Warn("going on without some peers' word that this ledger is up to date; if it is not, the run stops when one returns", "absent", absent)
 		}
-		if over = over || r.relieved.Load() || c.ledgerIsOld(); (over || overdue) && !isClosed(r.overdue) {
-			close(r.overdue)
+		if over && !c.ledgerIsOld() {
+			c.ledger.Adopt()
 		}
-		if over {
+		if over = over || r.relieved.Load() || c.ledgerIsOld(); over {
 			close(r.over)
 		}
+		if (over || overdue) && !isClosed(r.overdue) {
+			if close(r.overdue); !over && r.roll.isCopy {
+				c.log.Error(r.whyWaiting())
+			}
+		}
 	}
+}
+
+// whyWaiting is what to tell the organiser of a copy whose peers are overdue, or empty.
+func (r *rollCall) whyWaiting() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.roll.isCopy || !isClosed(r.overdue) || isClosed(r.over) {
+		return ""
+	}
+	return fmt.Sprintf("The ledger's files are a copy, and may be out of date, so nothing is decided until all the peers of its last plan "+
+		"have called: %d have not. Start them, or start the coordinator on the folder that it last ran on. If this is the newest "+
+		"that is left, start it once with --force, which gives up all that it may lack.", len(r.roll.absent))
 }
 
 // answerRoll counts a peer as heard once the ledger has all that it shows. Failing that, its next report tries again.
@@ -142,6 +165,9 @@ func (c *Coordinator) awaitRollCall(ctx context.Context, isPeer bool) error {
 	}
 	select {
 	case <-until:
+		if why := c.rollCall.whyWaiting(); why != "" {
+			return status.Error(codes.Unavailable, why)
+		}
 		return nil
 	case <-ctx.Done():
 		return status.FromContextError(ctx.Err()).Err()

@@ -28,6 +28,13 @@ func TestWhenARollCallEnds(t *testing.T) {
 	want(leastRollCall, false, false) // for those that it does not know
 	want(surveyEvery, true, true)
 
+	r = newRoll([]identity.ID{1, 2})
+	r.isCopy = true
+	r.hear(1)
+	want(time.Hour, false, true)
+	r.hear(2)
+	want(surveyEvery, true, true)
+
 	r = newRoll(nil)
 	want(leastRollCall, false, false)
 	want(surveyEvery, true, true)

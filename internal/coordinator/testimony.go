@@ -84,12 +84,12 @@ func (c *Coordinator) followCredence(ctx context.Context) {
 	}
 }
 
-// outOfDate is what to tell the organiser of an old ledger, or empty.
+// outOfDate is what to tell the organiser of a ledger that is old or may be, or empty.
 func (c *Coordinator) outOfDate() string {
 	if lacks := c.credence.record.Load().GetLacks(); lacks != nil {
 		return whyOld(lacks)
 	}
-	return ""
+	return c.rollCall.whyWaiting()
 }
 
 func whyOld(lacks *pb.Testimony) string {

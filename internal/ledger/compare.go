@@ -34,6 +34,8 @@ type report struct {
 	// FormerVoters are those before the log's last change of members, if that may never have been confirmed.
 	FormerVoters map[string]types.ID
 	Cluster      clusterID
+	// Copied means that its files are not those that it last ran on.
+	Copied bool `json:",omitempty"`
 }
 
 // addresses are those of all who may vote.
@@ -105,13 +107,13 @@ func compareLogs(own report, others []report, force bool) (resumption, error) {
 
 // checkEnough is nil if the reports meet every majority of the voters twice.
 func checkEnough(voters map[string]types.ID, reports map[string]report, force bool) error {
-	var intact, exposed int // A disk is exposed as empty, damaged or old if it does not know its own identity.
+	var intact, exposed int // A disk is exposed as empty, damaged or old if it does not know its own identity, or is a copy.
 	var silent []string
 	for address, member := range voters {
 		switch r, answered := reports[address]; {
 		case !answered:
 			silent = append(silent, address)
-		case r.Member == member:
+		case r.Member == member && !r.Copied:
 			intact++
 		default:
 			exposed++
@@ -128,7 +130,7 @@ func checkEnough(voters map[string]types.ID, reports map[string]report, force bo
 	case force || intact+min(exposed, 1) >= enough:
 		return nil
 	case len(silent) == 0:
-		return fmt.Errorf("%d of %d disks are empty, damaged or out of date, so receipts may be lost: bring back "+
+		return fmt.Errorf("%d of %d disks are empty, damaged or out of date, or their files are copies, so receipts may be lost: bring back "+
 			"their folders, or accept that and restart the coordinators with --force", exposed, count)
 	}
 	return fmt.Errorf("%d of %d logs must be compared, in case one disk is out of date: start %v; if "+

@@ -17,7 +17,7 @@ import (
 //
 //	coordinator.json   its address, and the token: the run's authority and the coordinators it knows
 //	ledger.crt, .key   what it shows other members; etcd wants them in files
-//	ledger/            etcd's log and database
+//	ledger/            etcd's log and database, and a mark: see birthmark.go
 //	set-aside/         replaced ledgers that are kept: see replaced.go
 //	pulse              written each second, to see that the disk answers
 //	lock               held by the coordinator that runs in it

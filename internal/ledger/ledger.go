@@ -92,6 +92,9 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 		}
 		return nil, err
 	}
+	if l.Voters() > 1 || !l.IsCopy() { // Only its peers can speak for a lone copy.
+		l.Adopt()
+	}
 	l.background.Go(func() { replica.scrub(running, server) })
 	l.every(running, maintenanceInterval, func() {
 		if err := l.maintain(running, defaultRetention); err != nil && running.Err() == nil {

@@ -150,6 +150,69 @@ func TestForceTrustsABareMajority(t *testing.T) {
 	wantSteps(t, 3, forgetful, laggards[0])
 }
 
+// twoOldDisks has steps 3 to 5 confirmed on two disks, and puts both back. The third coordinator has missed those steps.
+func twoOldDisks(t *testing.T) (nodes []*node, rightDisk string) {
+	leader, others, term := lead(newRun(t, 3))
+	nodes = append([]*node{leader}, others...)
+	commit(t, term, 0, 3)
+	wantSteps(t, 3, nodes...)
+	old := []string{nodes[0].copyDisk(), nodes[1].copyDisk()}
+	nodes[2].kill()
+	commit(t, term, 3, 6)
+	rightDisk = leader.config.Dir
+	for i, disk := range old {
+		nodes[i].kill()
+		nodes[i].config.Dir = disk
+	}
+	return nodes, rightDisk
+}
+
+func wantToWaitForTheRightDisk(t *testing.T, nodes []*node, rightDisk string) {
+	t.Helper()
+	for _, n := range nodes {
+		n.begin()
+	}
+	time.Sleep(stallLimit)
+	for _, n := range nodes {
+		if len(n.opened) > 0 {
+			t.Fatal("they go on without confirmed receipts")
+		}
+	}
+	nodes[0].kill()
+	nodes[0].config.Dir = rightDisk
+	open(nodes...)
+	wantSteps(t, 6, nodes...)
+}
+
+func TestTwoCopiedFoldersWaitForAnOriginal(t *testing.T) {
+	t.Parallel()
+	nodes, rightDisk := twoOldDisks(t)
+	wantToWaitForTheRightDisk(t, nodes, rightDisk)
+	for _, n := range nodes {
+		if n.IsCopy() {
+			t.Error(n.Address(), " has caught up, and still counts as a copy")
+		}
+	}
+}
+
+func TestTwoOldImagesWaitForAnOriginal(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "two-bad-disks", "they go on without confirmed receipts")
+	nodes, rightDisk := twoOldDisks(t)
+	for _, n := range nodes[:2] { // An image of a whole disk does not know that it is a copy.
+		testkit.Check(t, os.Remove(filepath.Join(n.config.Dir, BirthmarkFile)))
+	}
+	for _, n := range nodes {
+		n.begin()
+	}
+	for ctx := within(t, longWait/2); pause(ctx, tick) == nil; {
+		if len(nodes[2].opened) > 0 {
+			t.Fatal("they go on without confirmed receipts")
+		}
+	}
+	wantToWaitForTheRightDisk(t, nodes, rightDisk)
+}
+
 func TestABadDiskWhileTheRestRun(t *testing.T) {
 	t.Parallel()
 	nodes := newRun(t, 3)

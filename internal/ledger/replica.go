@@ -193,6 +193,7 @@ func (rep *replica) stopMember() {
 		}
 		rep.stopped = report{Address: rep.folder.address}
 	}
+	rep.stopped.Copied = rep.folder.isCopy()
 	rep.generation.Store(rep.stopped.End.Generation)
 	rep.voters.Store(new(rep.stopped.addresses()))
 	if len(rep.stopped.Voters) > 1 {

@@ -34,6 +34,12 @@ func (s *swarm) copyFounder() ledger.Config {
 	return old
 }
 
+// asImage keeps a copied folder from knowing that it is one. So it is with an image of the whole disk.
+func (s *swarm) asImage(copied ledger.Config) ledger.Config {
+	testkit.Check(s, os.Remove(filepath.Join(copied.Dir, ledger.BirthmarkFile)))
+	return copied
+}
+
 func (s *swarm) countLines(words string) int {
 	return bytes.Count(testkit.Must(os.ReadFile(filepath.Join(s.dir, "log"))), []byte(words))
 }
@@ -299,7 +305,7 @@ func TestAStateWithoutAHistoryIsRefusedWhereAnOldDiskWentOnUnnoticed(t *testing.
 	s.settle()
 	common := s.train(past{{}}, forkStep, all)
 	stop()
-	old := s.copyFounder()
+	old := s.asImage(s.copyFounder())
 	stop = s.coordinate(s.founder)
 	s.train(common, lostStep, all)
 	s.stopAll(all)
@@ -427,7 +433,7 @@ func (s *swarm) coordinateAll(configs []ledger.Config) (stop func()) {
 
 // secondOutcome puts every coordinator's old disk back, and has a peer that was away take the next step. It returns that
 // hand-in, and the peer that saw the step decided, which is stopped.
-func secondOutcome(t *testing.T, coordinators int) (s *swarm, again *handIn, witness *volunteer) {
+func secondOutcome(t *testing.T, coordinators int, images bool) (s *swarm, again *handIn, witness *volunteer) {
 	s = newRun(t, oneGroup, func(settings *pb.Settings) { settings.Coordinators = uint32(coordinators) })
 	right := []ledger.Config{s.founder}
 	for i := 1; i < coordinators; i++ {
@@ -442,7 +448,9 @@ func secondOutcome(t *testing.T, coordinators int) (s *swarm, again *handIn, wit
 	old, unaware, witness := slices.Clone(right), all[0], all[1]
 	for i := range old {
 		old[i].Dir += "-old"
-		testkit.Check(t, os.CopyFS(old[i].Dir, os.DirFS(right[i].Dir)))
+		if testkit.Check(t, os.CopyFS(old[i].Dir, os.DirFS(right[i].Dir))); images {
+			s.asImage(old[i])
+		}
 	}
 	unaware.stop()
 	stop = s.coordinateAll(right)
@@ -471,7 +479,7 @@ func secondOutcome(t *testing.T, coordinators int) (s *swarm, again *handIn, wit
 func TestOldDisksWaitForAPeerThatIsSlowToComeBack(t *testing.T) {
 	for _, coordinators := range []int{1, 3} {
 		t.Run(fmt.Sprint(coordinators), func(t *testing.T) {
-			s, again, witness := secondOutcome(t, coordinators)
+			s, again, witness := secondOutcome(t, coordinators, true)
 			time.Sleep(4 * time.Second) // A line that went dead takes so long to be dialled again.
 			s.start(witness)
 			if <-again.answered; again.reply.Receipt != nil {
@@ -482,9 +490,51 @@ func TestOldDisksWaitForAPeerThatIsSlowToComeBack(t *testing.T) {
 	}
 }
 
+func TestACopiedFolderWaitsForAllItsPeersHoweverLongTheyTake(t *testing.T) {
+	s, again, witness := secondOutcome(t, 1, false)
+	select {
+	case <-again.answered:
+		t.Fatal("step 2 has a second outcome")
+	case <-time.After(15 * time.Second): // An original would have gone on after 10.
+	}
+	testkit.Eventually(t, "the organiser told", func() bool { return s.countLines("files are a copy") > 0 })
+	if _, err := coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: "00000000000000ff"}); err == nil {
+		t.Error("it has confirmed a revocation")
+	} else {
+		s.wantAdvice(err, "files are a copy", "--force")
+	}
+	s.start(witness)
+	if <-again.answered; again.reply.Receipt != nil {
+		t.Fatal("step 2 has a second outcome")
+	}
+	s.wantStandstill(witness)
+}
+
+// Either all its peers or the organiser may speak for it. From then on it outlives a peer, as any original does.
+func TestAFolderThatHasMovedIsTheOriginalOnceItIsVouchedFor(t *testing.T) {
+	for _, forced := range []bool{false, true} {
+		t.Run(fmt.Sprint(forced), func(t *testing.T) {
+			s := newRun(t, oneGroup)
+			stop, all := s.coordinate(s.founder), s.add(2)
+			s.settle()
+			s.wantAverage(s.handInAll(1, all)...)
+			stop()
+			moved := s.copyFounder()
+			moved.Force = forced
+			stop = s.coordinate(moved)
+			s.wantAverage(s.handInAll(2, all)...)
+			stop()
+			all[1].stop()
+			moved.Force = false
+			s.coordinate(moved)
+			s.wantAverage(s.handInAll(3, all[:1])...)
+		})
+	}
+}
+
 func TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway(t *testing.T) {
 	testkit.KnownBug(t, "lone-old-disk-carries-on", "step 2 has a second outcome")
-	_, again, _ := secondOutcome(t, 1)
+	_, again, _ := secondOutcome(t, 1, true)
 	select {
 	case <-again.answered:
 		if again.reply.Receipt != nil {
