@@ -28,6 +28,7 @@ type Coordinator struct {
 	server      *control.Server
 	log         *slog.Logger
 	dir         string
+	clock       func() time.Time // the conductor's
 	readers     readers
 	running     sync.WaitGroup
 	scribe      control.Scribe
@@ -47,11 +48,13 @@ type Coordinator struct {
 }
 
 // Run is a coordinator from its start until ctx ends.
-func Run(ctx context.Context, config ledger.Config) error {
+func Run(ctx context.Context, config ledger.Config) error { return run(ctx, config, time.Now) }
+
+func run(ctx context.Context, config ledger.Config, clock func() time.Time) error {
 	for ctx.Err() == nil {
 		l, err := ledger.Open(ctx, config)
 		if err == nil {
-			if err = serve(ctx, l, config); errors.Is(err, ledger.ErrDamaged) {
+			if err = serve(ctx, l, config, clock); errors.Is(err, ledger.ErrDamaged) {
 				err = nil // opening it again replaces the copy
 			}
 			l.Close()
@@ -65,7 +68,7 @@ func Run(ctx context.Context, config ledger.Config) error {
 }
 
 // serve answers peers and the organiser until ctx ends or the ledger stops.
-func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
+func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock func() time.Time) error {
 	credentials, err := l.Authority().NewCoordinator()
 	if err != nil {
 		return err
@@ -77,7 +80,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config) error {
 	}
 	defer listener.Close()
 	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, sessions: map[*session]bool{}}
-	c.dir, c.readers.turns = config.Dir, map[queue]map[identity.ID]*turn{}
+	c.dir, c.clock, c.readers.turns = config.Dir, clock, map[queue]map[identity.ID]*turn{}
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}

@@ -193,7 +193,7 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 	if t.ctx.Err() != nil {
 		return
 	}
-	event(time.Now())
+	event(c.clock())
 	out := t.conductor.Drain()
 	for _, schedule := range out.Schedules {
 		c.seal(schedule)
