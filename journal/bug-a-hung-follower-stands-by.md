@@ -10,6 +10,7 @@
 is not handed the lead, and no other restarts itself in reliance on it. No volunteer can keep a round open beyond its hard end, so a conductor that does so for twice as long loses its term and the lead (`dawdling.go`).
 A stage that waits for its volunteers has no open round, and costs no term.
 
-**Tests.** `TestAFollowerWhoseDiskHangsIsNotTakenForSound`. No way is known to make a conductor decide nothing, so only the rule has a test: `TestOnlyARoundThatStaysOpenFarBeyondItsHardEndCostsTheConductorItsTerm`.
+**Tests.** `TestAFollowerWhoseDiskHangsIsNotTakenForSound`, `TestStatusShowsACoordinatorAsMissingWhileItsDiskHangs` and `TestOnlyARoundThatStaysOpenFarBeyondItsHardEndCostsTheConductorItsTerm`.
+`TestAConductorThatLeavesARoundOpenIsReplacedAndTheStepDecided` stops a conductor's clock under real peers, with one coordinator and with three.
 
 **Cost.** One small synced write a second, the file `pulse`, and a field in the coordinators' heartbeats.

@@ -1,6 +1,6 @@
 # A lone coordinator on an old disk decided committed steps again
 
-**Open.** LOSS, WRONG: only while every peer that saw more is away, for which no fix is possible
+**Open.** LOSS, WRONG: only while every peer that saw more is away, and the disk is an image or its plan names none of them
 
 Put back on a disk that was ten steps old, it gave those steps second outcomes and called itself healthy. The peers deleted the first results.
 
@@ -28,10 +28,20 @@ decides and answers nothing until it has checked the testimonies of all in its n
 It waits 10 s for those that are missing. That time begins with the first peer that it hears, so a coordinator that is cut off does not use it up. Three that were all put back do the same.
 `TestOldDisksWaitForAPeerThatIsSlowToComeBack` and `TestWhenARollCallEnds` show it. It costs 1 s at each such start, and 10 s if a peer of the plan is gone. The organiser's questions wait 10 s at most.
 
-**No fix is possible** while all who saw a step stay away. Take a stage of two, A and B, after step 1. The coordinator's disk is copied, and A goes offline. In one run B then dies for good, and the coordinator restarts.
-In the other, B commits step 2 and is cut off, and the coordinator restarts on the copy. When A returns, it and the coordinator have the same disks in both runs, and hear the same for as long as the cut lasts.
-The first run must decide step 2, as a stage must outlive a volunteer, and the second must not. Waiting for ever for those whom the ledger knows would stop the first, and still not close the gap: B may have joined after the copy.
-The run stops when a witness returns. `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` is expected to fail.
+**A folder whose files were copied** [now knows that](bug-a-copied-folder-passes-for-the-original.md), and waits without limit for all of its newest plan.
+
+**What is left.** Take a stage of two, A and B, after step 1. An image is made of the coordinator's whole disk, and A goes offline. In one run B then dies for good, and the coordinator restarts.
+In the other, B commits step 2 and is cut off, and the coordinator restarts on the image. When A returns, it and the coordinator have the same disks in both runs, and hear the same for as long as the cut lasts.
+So either both wait or both decide step 2. The run stops when a witness returns. `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` is expected to fail.
+
+That does not show that no fix is possible. It shows that a fix must stop the first run too:
+
+- **Every lone coordinator waits for all of its plan.** That was tried. Fourteen end-to-end tests then fail, as they restart a coordinator while some peer is gone, and need it to go on or to answer.
+  `TestALoneCoordinatorOnAnOldDiskDecidesNothingUntilItHasTheRightOne` and `TestAfterTheCloseALeadersDeathChangesNothing` are two. Among 640 volunteers one is always gone, so `--force` would be needed
+  at every start. That pardons an old disk even when its witnesses are there, which is the worse bug.
+- **Nor does that close the gap**, for a copy either: B may have joined after it was made. Only the organiser's word at every start would, and then no run of one coordinator outlives a restart unaided.
+
+Three coordinators are the cure, as one disk of theirs may be anything.
 
 **Limits.** A machine that is put back with its memory does not start, and so calls no roll: it checks each peer before it hears it. A peer whose disk was full or hung testifies only until it restarts.
 [Deals](bug-old-disk-deals-again.md) are testified too. Enrolments are not: a certificate needs no record, but an invite regains the uses that the disk has lost.

@@ -13,4 +13,4 @@ Both ways came with this release's fixes.
 
 **Cost.** A coordinator with an old token joins a restored run 8 s later. An old disk at an address that the restored run does not use is stopped by its peers alone.
 
-**Open** are the cases in which [a trial passes for a restore](bug-a-trial-passes-for-a-restore.md).
+The other cases, in which [a trial passed for a restore](bug-a-trial-passes-for-a-restore.md), are mended by `restore --trial`.

@@ -1,10 +1,16 @@
-# Two bad disks of three, and waiting for all after an outage
+# Two old disks of three can lose confirmed receipts
 
-**Refuted.** LOSS, HANG: no fix is possible
+**Open.** LOSS: only with two images of whole disks at once, which is beyond [what is assumed](../docs/promises.md)
 
-**Two old or empty disks can lose receipts.** A receipt is confirmed on two disks of three, so that one coordinator may be down.
-If those two both go back, the three disks are exactly as in a run in which it was never written. No rule among coordinators can tell
-the two apart. Two empty or damaged disks do show, and all then wait for the organiser. Peers that saw the step can also show the loss, but not undo it.
+**How it shows.** Steps are confirmed on two coordinators while the third is down. Both are put back from images. All three then go on without those steps, until a peer that saw one [stops the run](bug-lone-old-disk-carries-on.md).
+`TestTwoOldImagesWaitForAnOriginal` is expected to fail.
 
-**With no leader, all three must be back.** Two that answer cannot tell a fresh disk from one that has forgotten what it confirmed
+**Found by** the authors of [the ledger](06-the-ledger.md), by reading.
+
+**What is fixed.** Two empty or damaged disks show, and so do two [copies of a folder's files](bug-a-copied-folder-passes-for-the-original.md). All then wait for the organiser.
+
+**No fix is possible** for the rest, as long as three coordinators are to survive the loss of one. A receipt must then be confirmed on two disks. If both go back, it is on no coordinator's disk, and all three are exactly as in a run
+in which it was never written. Peers that saw the step can show the loss, but not undo it.
+
+**With no leader, all three must be back**, which is no bug. Two that answer cannot tell a fresh disk from one that has forgotten what it confirmed
 together with the third. `TestForceTrustsABareMajority` shows the receipts that are lost if they go on. Waiting is the price of allowing for one old disk.
