@@ -36,7 +36,7 @@ So either both wait or both decide step 2. The run stops when a witness returns.
 
 That does not show that no fix is possible. It shows that a fix must stop the first run too:
 
-- **Every lone coordinator waits for all of its plan.** That was tried. Fourteen end-to-end tests then fail, as they restart a coordinator while some peer is gone, and need it to go on or to answer.
+- **Every lone coordinator waits for all of its plan.** That was tried. Thirteen end-to-end tests then fail, as they restart a coordinator while some peer is gone, and need it to go on or to answer.
   `TestALoneCoordinatorOnAnOldDiskDecidesNothingUntilItHasTheRightOne` and `TestAfterTheCloseALeadersDeathChangesNothing` are two. Among 640 volunteers one is always gone, so `--force` would be needed
   at every start. That pardons an old disk even when its witnesses are there, which is the worse bug.
 - **Nor does that close the gap**, for a copy either: B may have joined after it was made. Only the organiser's word at every start would, and then no run of one coordinator outlives a restart unaided.
