@@ -49,17 +49,33 @@ func (s *stage) isLastOwner(owner *seat) bool {
 	return !slices.ContainsFunc(s.peers, func(other *seat) bool { return other != owner && s.mayOwn(other) })
 }
 
-// An intake is how many parts an owner lacked at some time.
-type intake struct {
-	at      time.Time
-	missing int
+// An intake is how many parts an owner lacked at two times, of which the earlier is one or two spans of round trips ago.
+type intake struct{ earlier, later lack }
+
+type lack struct {
+	at    time.Time
+	parts int
 }
 
-// blameIntakes does not wait for the deadline to relieve an owner that plainly holds parts up, so that there is time to move
+// takes returns the seconds for what is missing now at the pace so far, or 0 until that shows.
+func (i *intake) takes(now time.Time, missing int) float64 {
+	if i.later.at.IsZero() || missing > i.later.parts {
+		*i = intake{later: lack{now, missing}}
+	} else if now.Sub(i.later.at) >= commit.RoundTrips {
+		i.earlier, i.later = i.later, lack{now, missing}
+	}
+	if i.earlier.at.IsZero() {
+		return 0
+	}
+	return now.Sub(i.earlier.at).Seconds() * float64(missing) / float64(i.earlier.parts-missing)
+}
+
+// blameIntakes does not wait for its senders to be due to relieve an owner that plainly holds parts up, so that there is time to move
 // its slices, and to do so again if the next owner is no better. That is one which takes them too slowly to have them by
-// the deadline, from most of its senders, though other owners have theirs and the pace is no hindrance.
+// the deadline, though other owners have theirs and the pace is no hindrance. Most of its senders must wait for it,
+// unless its downlink has fallen, or the deadline has passed and they have been given time for it.
 func (s *stage) blameIntakes(now time.Time) {
-	if s.round.IsSettled() || s.elapsed(now) < s.deadline/2 || !s.hasTimeToMove(now) {
+	if s.round.IsSettled() || !s.hasTimeToMove(now) {
 		return
 	}
 	owns, hasDelivered := make([]bool, len(s.peers)), make([]bool, len(s.peers))
@@ -69,8 +85,9 @@ func (s *stage) blameIntakes(now time.Time) {
 	for _, f := range s.flows {
 		hasDelivered[f.from] = hasDelivered[f.from] || (owns[f.to] && f.parts > 0 && f.partsLeft() == 0 && s.peers[f.to].progress != nil)
 	}
+	left := s.deadline - s.elapsed(now)
 	for _, owner := range s.peers {
-		missing, senders, waiting := 0, 0, 0
+		missing, senders, waiting, isPlain := 0, 0, 0, hasJustFallen(s.down(owner))
 		for _, out := range owner.flows {
 			f, from := out.back, s.peers[out.to]
 			if f.parts == 0 || !from.isActive() || !from.Known() {
@@ -79,19 +96,17 @@ func (s *stage) blameIntakes(now time.Time) {
 			missing, senders = missing+f.partsMissing, senders+1
 			isFree := f.partsSent == f.parts || s.down(owner).Full || f.rate*s.deadline.Seconds() > s.partsBytes(f, f.parts)
 			if f.partsMissing > 0 && hasDelivered[f.from] && isFree && !from.IsQuiet(now) {
-				waiting++
+				waiting, isPlain = waiting+1, isPlain || (left < 0 && from.forOthers > -left && s.elapsed(s.disturbedAt) < s.deadline/2)
 			}
 		}
-		switch was := owner.intake; {
-		case !owns[owner.index] || !s.canReceive(now, owner) || 2*waiting <= max(2, senders):
+		if !owns[owner.index] || !s.canReceive(now, owner) || waiting == 0 || (left > s.deadline/2 && !isPlain) {
 			owner.intake = intake{}
-		case was.at.IsZero() || missing > was.missing:
-			owner.intake = intake{now, missing}
-		case now.Sub(was.at) >= commit.RoundTrips:
-			takes := now.Sub(was.at).Seconds() * float64(missing) / float64(was.missing-missing)
-			if owner.intake = (intake{now, missing}); takes > (s.deadline - s.elapsed(now)).Seconds() {
-				s.relieveToGain(now, owner, takes)
-			}
+			continue
+		}
+		takes, isDue := owner.intake.takes(now, missing), left <= s.deadline/2 && now.Sub(owner.blamedAt) >= reviseEvery
+		if isDue && takes > max(0, left.Seconds()) && (isPlain || 2*waiting > max(2, senders)) {
+			s.relieveToGain(now, owner, takes)
+			owner.blamedAt = now
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // cutOffEarly is a pipeline's stage whose round has just begun, without a peer that was cut off during the microbatches.
@@ -191,7 +190,6 @@ func TestAnOwnerThatIsOnlySomewhatTooSlowIsRelievedInTime(t *testing.T) {
 
 // The owner has the parts of half its senders, and the forecast says that the others only wait for it.
 func TestNoOwnerIsWaitedForPastTheDeadlineWhileFewSendersAreLeft(t *testing.T) {
-	testkit.KnownBug(t, "a-slow-owner-is-kept-past-the-deadline", "still owns")
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink)
 	missing := uint32(4 * scriptedChunks)
 	s.play(scriptedDeadline+time.Second, func(seat int) *pb.Progress {
@@ -208,5 +206,44 @@ func TestNoOwnerIsWaitedForPastTheDeadlineWhileFewSendersAreLeft(t *testing.T) {
 	})
 	if s.owns(s.seats[0]) {
 		t.Errorf("it still owns after %v", s.elapsed(s.now))
+	}
+}
+
+// Its own download fills what is left of its line, so the last parts of one sender wait, though they are few.
+func TestAnOwnerWhoseDownlinkHasFallenIsRelievedThoughOneSenderIsLeft(t *testing.T) {
+	const fallen, sender = 3, 4
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink)
+	s.play(time.Second, waiting)
+	s.squeeze(3, fallen, slowLink/3)
+	s.play(scriptedDeadline*2/3-s.elapsed(s.now), func(seat int) *pb.Progress {
+		p := waiting(seat)
+		if seat == fallen && s.owns(s.seats[fallen]) {
+			p.Flows = []*pb.Progress_Flow{{Seat: sender, PartsMissing: 1}}
+		}
+		return p
+	})
+	if s.owns(s.seats[fallen]) {
+		t.Errorf("it still owns after %v", s.elapsed(s.now))
+	}
+}
+
+// The owner is the only one, so it cannot be relieved.
+func TestNoSenderIsDroppedForPartsThatWaitOnAFallenDownlink(t *testing.T) {
+	const fallen, sender = 3, 4
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink)
+	for _, seat := range []int{0, 1, 2, sender} {
+		s.peers[seat].address = ""
+	}
+	s.play(time.Second, waiting)
+	s.squeeze(3, fallen, slowLink/3)
+	s.play(scriptedDeadline+time.Second-s.elapsed(s.now), func(seat int) *pb.Progress {
+		p := waiting(seat)
+		if seat == fallen {
+			p.Flows = []*pb.Progress_Flow{{Seat: sender, PartsMissing: 1}}
+		}
+		return p
+	})
+	if drop := s.seats[sender].drop; drop != nil {
+		t.Errorf("it is dropped: %v", drop)
 	}
 }

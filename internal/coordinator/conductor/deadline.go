@@ -27,7 +27,7 @@ const (
 func (s *stage) allowTime(now time.Time) {
 	unfit := make([]bool, len(s.peers))
 	for i, owner := range s.peers {
-		unfit[i] = !s.canReceive(now, owner)
+		unfit[i] = !s.canReceive(now, owner) || hasJustFallen(s.down(owner)) // on which parts may wait behind its own download
 	}
 	working := s.count((*seat).works)
 	for _, seat := range s.seats {
