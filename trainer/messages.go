@@ -42,7 +42,7 @@ type Request struct {
 	// History is that of the last receipt applied to State, or else that with which State was loaded. It is optional,
 	// except at step 0 of a stage whose recipe has settings.
 	History string `json:"history,omitempty"`
-	// Sketch, with a hand-in or a save, shows which weights State really has.
+	// Sketch, with a hand-in, a save or a request for microbatches, shows which weights State really has.
 	Sketch []SketchPart `json:"sketch,omitempty"`
 	// Recipe has any number of stages. With none, the request only asks about the run.
 	Recipe []Recipe `json:"recipe,omitempty"`

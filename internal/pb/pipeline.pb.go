@@ -293,7 +293,9 @@ type Shift struct {
 	// The slower direction of its link, in bytes a second.
 	Link float32 `protobuf:"fixed32,13,opt,name=link,proto3" json:"link,omitempty"`
 	// In the second stage: how many have come from each neighbour. The dealer has no other witness to the first stage's work.
-	Senders       []*Shift_Sender `protobuf:"bytes,14,rep,name=senders,proto3" json:"senders,omitempty"`
+	Senders []*Shift_Sender `protobuf:"bytes,14,rep,name=senders,proto3" json:"senders,omitempty"`
+	// Of the state with which its trainer has sat down to them. It may never hand in.
+	Sketch        *Sketch `protobuf:"bytes,15,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +424,13 @@ func (x *Shift) GetLink() float32 {
 func (x *Shift) GetSenders() []*Shift_Sender {
 	if x != nil {
 		return x.Senders
+	}
+	return nil
+}
+
+func (x *Shift) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
 	}
 	return nil
 }
@@ -861,7 +870,7 @@ var File_swarmweave_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\"\xc7\x01\n" +
+	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xc7\x01\n" +
 	"\bPipeline\x12\"\n" +
 	"\fmicrobatches\x18\x01 \x01(\rR\fmicrobatches\x12)\n" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
@@ -893,7 +902,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\xc2\x03\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\xf1\x03\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -909,7 +918,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x05early\x18\v \x01(\bR\x05early\x12(\n" +
 	"\x10recent_compute_s\x18\f \x01(\x02R\x0erecentComputeS\x12\x12\n" +
 	"\x04link\x18\r \x01(\x02R\x04link\x125\n" +
-	"\asenders\x18\x0e \x03(\v2\x1b.swarmweave.v1.Shift.SenderR\asenders\x1a<\n" +
+	"\asenders\x18\x0e \x03(\v2\x1b.swarmweave.v1.Shift.SenderR\asenders\x12-\n" +
+	"\x06sketch\x18\x0f \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +
@@ -961,6 +971,7 @@ var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	(*Course_Neighbour)(nil), // 5: swarmweave.v1.Course.Neighbour
 	(*Course_Deal)(nil),      // 6: swarmweave.v1.Course.Deal
 	(*Shift_Sender)(nil),     // 7: swarmweave.v1.Shift.Sender
+	(*Sketch)(nil),           // 8: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
 	0, // 0: swarmweave.v1.Course.pipeline:type_name -> swarmweave.v1.Pipeline
@@ -969,12 +980,13 @@ var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
 	6, // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
 	3, // 4: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
 	7, // 5: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
-	3, // 6: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 6: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
+	3, // 7: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_pipeline_proto_init() }
@@ -982,6 +994,7 @@ func file_swarmweave_v1_pipeline_proto_init() {
 	if File_swarmweave_v1_pipeline_proto != nil {
 		return
 	}
+	file_swarmweave_v1_sketch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

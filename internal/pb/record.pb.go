@@ -175,8 +175,10 @@ type Membership struct {
 	// The state that the hand-ins have elected, if any, and the set of seats whose sketches agree with it.
 	Sketch        *Sketch `protobuf:"bytes,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	AgreeingSeats []byte  `protobuf:"bytes,4,opt,name=agreeing_seats,json=agreeingSeats,proto3" json:"agreeing_seats,omitempty"`
-	// The step's votes so far, under whatever plan. Until the round's clock runs, the schedule names only its stage and step.
-	Camps         []*Camp `protobuf:"bytes,5,rep,name=camps,proto3" json:"camps,omitempty"`
+	// The step's votes so far, under whatever plan. Until the round's clock runs, the schedule names only its plan, stage and step.
+	Camps []*Camp `protobuf:"bytes,5,rep,name=camps,proto3" json:"camps,omitempty"`
+	// The states on which its microbatches were done under that plan, each with the first replica to show it.
+	Workings      []*Camp `protobuf:"bytes,6,rep,name=workings,proto3" json:"workings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +244,13 @@ func (x *Membership) GetAgreeingSeats() []byte {
 func (x *Membership) GetCamps() []*Camp {
 	if x != nil {
 		return x.Camps
+	}
+	return nil
+}
+
+func (x *Membership) GetWorkings() []*Camp {
+	if x != nil {
+		return x.Workings
 	}
 	return nil
 }
@@ -315,14 +324,15 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\rR\telapsedMs\x12\x1d\n" +
 	"\n" +
-	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\xda\x01\n" +
+	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\x8b\x02\n" +
 	"\n" +
 	"Membership\x123\n" +
 	"\bschedule\x18\x01 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12-\n" +
 	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12%\n" +
 	"\x0eagreeing_seats\x18\x04 \x01(\fR\ragreeingSeats\x12)\n" +
-	"\x05camps\x18\x05 \x03(\v2\x13.swarmweave.v1.CampR\x05camps\"g\n" +
+	"\x05camps\x18\x05 \x03(\v2\x13.swarmweave.v1.CampR\x05camps\x12/\n" +
+	"\bworkings\x18\x06 \x03(\v2\x13.swarmweave.v1.CampR\bworkings\"g\n" +
 	"\x04Camp\x12-\n" +
 	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
 	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06votersB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -355,13 +365,14 @@ var file_swarmweave_v1_record_proto_depIdxs = []int32{
 	4, // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
 	5, // 3: swarmweave.v1.Membership.sketch:type_name -> swarmweave.v1.Sketch
 	3, // 4: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
-	5, // 5: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
-	6, // 6: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 5: swarmweave.v1.Membership.workings:type_name -> swarmweave.v1.Camp
+	5, // 6: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
+	6, // 7: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_record_proto_init() }

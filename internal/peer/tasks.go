@@ -142,6 +142,7 @@ func (w *workbench) sit() (seated bool, err error) {
 		if seated = w.station.Sit(now, w.State != nil); !seated {
 			return false, failure(trainer.CodeUnavailable, "another trainer works on this peer's microbatches: stop it, or give this one a peer of its own")
 		}
+		w.station.Show(sketchOf(w.Sketch))
 		ring(w.reportBell)
 		w.settleStation()
 		return true, nil

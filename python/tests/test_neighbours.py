@@ -90,3 +90,17 @@ def test_a_trainer_that_has_no_memory_left_after_its_first_step_is_told_so(swarm
 
     _, errors = pipeline(swarm_of, together, lambda step, _: (torch.zeros(2, 4), torch.ones(2, 4) * step), 8, loss)
     assert sum("for want of memory" in str(error) for error in errors) == 1
+
+
+def test_a_stage_shows_its_sketch_before_its_microbatches(swarm_of, together, monkeypatch):
+    shown, call = [], Replica.call
+
+    def spy(replica, op, *args, **fields):
+        if op == "pipeline":
+            shown.append(fields.get("sketch"))
+        return call(replica, op, *args, **fields)
+
+    monkeypatch.setattr(Replica, "call", spy)
+    pipeline(swarm_of, together, lambda *_: (torch.zeros(2, 4), torch.ones(2, 4)), 1)
+    assert shown
+    assert all(shown)

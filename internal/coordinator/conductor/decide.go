@@ -129,21 +129,6 @@ func (s *stage) whyHopeless(now time.Time) string {
 	return ""
 }
 
-// whyTainted says why no stage of a pipeline may apply the step, or is empty. To leave a diverged replica's gradient out
-// is not enough, as the other stages' were computed from what it passed on. That holds too if it is out for another reason.
-func (s *stage) whyTainted() string {
-	if !s.isPipelined() {
-		return ""
-	}
-	for _, seat := range s.seats {
-		if s.hasDiverged(seat) && seat.didMicrobatches() {
-			return fmt.Sprintf("%s did microbatches on other weights than its stage's, which spoils every stage's gradient: "+
-				"it reloads; if that recurs, check its training loop and its hardware", seat.name)
-		}
-	}
-	return ""
-}
-
 // hasDiverged reports whether a seat was refused for its state, or would be if it were a member.
 func (s *stage) hasDiverged(seat *seat) bool {
 	b := &s.ballot

@@ -29,8 +29,8 @@ func (s *seat) serveProbation(receipt *pb.Receipt) { s.conduct = s.conductAfter(
 func (s *seat) conductAfter(receipt *pb.Receipt) conduct {
 	c := s.conduct
 	switch {
-	case s.stage.hasDiverged(s) && receipt.Sketch != nil:
-		if s.stage.isPipelined() && s.didMicrobatches() {
+	case (s.stage.hasDiverged(s) || s.stage.workedAstray(s)) && receipt.Sketch != nil:
+		if s.stage.isPipelined() && s.stage.hasSpoilt(s) {
 			c.sentence, c.soundFor = min(max(2*c.sentence, probationSteps), longestProbation), 0
 		}
 		c.probation = max(c.sentence, probationSteps)

@@ -26,10 +26,11 @@ type recorder struct {
 
 // recorded is what has been sent to the ledger of a round's membership.
 type recorded struct {
-	fixedIn uint64 // the serial of the schedule, if the membership is fixed
-	gone    int    // how many members cannot say again what they handed in
-	camps   int
-	votes   int // up to recordedVotes
+	fixedIn  uint64 // the serial of the schedule, if the membership is fixed
+	gone     int    // how many members cannot say again what they handed in
+	camps    int
+	workings int
+	votes    int // up to recordedVotes
 }
 
 // The first votes of a step are news each. Later ones are when they form a camp, or else go with other news.
@@ -39,7 +40,10 @@ const recordedVotes = 3
 const recordedCamps = 16
 
 func (c *Conductor) recordRounds(now time.Time) {
-	hasNewCamp := func(s *stage) bool { return s.toRecord().camps > s.recorded.camps }
+	hasNewCamp := func(s *stage) bool {
+		news := s.toRecord()
+		return news.camps > s.recorded.camps || news.workings > max(1, s.recorded.workings)
+	}
 	if c.recording || (now.Sub(c.recordedAt) < commit.RecordEvery && !slices.ContainsFunc(c.stages, hasNewCamp)) {
 		return
 	}
@@ -98,6 +102,7 @@ func (s *stage) toRecord() (news recorded) {
 		return s.recorded
 	}
 	s.countVotes()
+	news.workings = len(s.workings.distinct)
 	if news.camps, news.votes = len(s.ballot.camps), min(len(s.ballot.votes), recordedVotes); !s.round.IsTimed() {
 		return news
 	}
@@ -110,10 +115,11 @@ func (s *stage) toRecord() (news recorded) {
 
 func (s *stage) membership() *pb.Membership {
 	if !s.round.IsTimed() {
-		return &pb.Membership{Schedule: &pb.Schedule{Stage: uint32(s.index), Step: s.step}, Camps: s.ballot.messages()}
+		schedule := &pb.Schedule{Plan: s.plan.GetVersion(), Stage: uint32(s.index), Step: s.step}
+		return &pb.Membership{Schedule: schedule, Camps: s.ballot.messages(), Workings: s.workings.distinct}
 	}
 	schedule := s.schedule
-	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: s.ballot.messages(), Schedule: &pb.Schedule{
+	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: s.ballot.messages(), Workings: s.workings.distinct, Schedule: &pb.Schedule{
 		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
 		Values: schedule.Values, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors,
 	}}

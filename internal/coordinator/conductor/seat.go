@@ -110,12 +110,14 @@ func (s *seat) contributes() bool {
 // didMicrobatches reports whether the peer has taken any of this step's, finished or not. The word of one that was
 // on probation throughout does not count, or it could spoil every step.
 func (s *seat) didMicrobatches() bool {
-	if s.excusedIn == s.stage.step && s.engagedIn != s.stage.step {
+	if s.wasExcused() {
 		return false
 	}
 	shift := s.last.GetShift()
 	return s.Weight() > 0 || (shift.GetStep() == s.stage.step && shift.GetLoad().GetTaken() > 0)
 }
+
+func (s *seat) wasExcused() bool { return s.excusedIn == s.stage.step && s.engagedIn != s.stage.step }
 
 // handIn is the peer's offer, unless the step is paused.
 func (s *seat) handIn() *pb.HandIn {

@@ -51,6 +51,7 @@ type attempt struct {
 	groups   int
 	round    *commit.Round
 	ballot   ballot
+	workings workings
 	legacy   legacy
 	recorded recorded
 

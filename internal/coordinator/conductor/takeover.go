@@ -43,7 +43,9 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 			s.legacy.membership = m
 		}
 		if int(m.Schedule.GetStage()) == s.index && m.Schedule.GetStep() == s.step {
-			s.inheritVotes(m.Camps)
+			if s.inheritVotes(m.Camps); m.Schedule.Plan == s.plan.GetVersion() {
+				s.inheritWorkings(m.Workings)
+			}
 		}
 	}
 }

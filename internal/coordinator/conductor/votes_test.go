@@ -97,6 +97,27 @@ func TestADivergedReplicasMicrobatchesAbortAPipelinesStep(t *testing.T) {
 	}
 }
 
+func TestTheMicrobatchesOfAReplicaThatDiesBeforeItsHandInAreJudgedByItsSketch(t *testing.T) {
+	const dying = 2
+	for _, leaderChanges := range []bool{false, true} {
+		for state, aborts := range map[float32]bool{1: false, 2: true} {
+			s := newPipelineScript(t, 3)
+			for _, p := range s.peers {
+				p.idle, p.sketch, p.shift = true, sketchOf(1), &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(1)}
+			}
+			s.peers[dying].shift.Sketch = sketchOf(state)
+			s.play(time.Second, waiting)
+			if s.peers[dying].dead = true; leaderChanges {
+				s.takeOver()
+			}
+			s.peers[0].idle, s.peers[1].idle = false, false
+			if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "") != aborts || (len(s.outcome.Conducts) > 0) != aborts {
+				t.Errorf("with the state %v, and a new leader: %v, the outcome is %v", state, leaderChanges, s.outcome)
+			}
+		}
+	}
+}
+
 func TestAReplicaThatWasOutvotedGetsNoMicrobatchesAtFirst(t *testing.T) {
 	s := newPipelineScript(t, 3)
 	s.peers[0].sketch, s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1), sketchOf(2)

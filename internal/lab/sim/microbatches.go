@@ -34,6 +34,9 @@ func (t *trainer) pipe() (over, void bool) {
 			return false, true
 		}
 		c.seated, c.kept = p.station.Sit(p.clock(), c.model.at != nil), map[uint64]bool{}
+		if c.model.at != nil {
+			p.station.Show(c.model.sketch())
+		}
 		p.ring()
 	}
 	if !c.seated {

@@ -162,6 +162,9 @@ func (s *Station) Sit(now time.Time, hasState bool) bool {
 	return true
 }
 
+// Show has the shift's reports carry the sketch of the state with which the trainer has sat down. It may be nil.
+func (s *Station) Show(sketch *pb.Sketch) { s.sketch = sketch }
+
 // IsVoid reports whether another plan has taken over the trainer's step, so that its gradient must not count.
 func (s *Station) IsVoid() bool { return s.desk.void }
 

@@ -16,7 +16,7 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 	shift := &pb.Shift{Idle: s.desk.idle, ComputeS: float32(s.desk.steadyS)}
 	if s.course != nil {
 		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
-		shift.Early, shift.Link = s.early, float32(s.access.link())
+		shift.Early, shift.Link, shift.Sketch = s.early, float32(s.access.link()), s.sketch
 		if s.desk.known {
 			shift.RecentComputeS = float32(s.desk.timedS())
 		}

@@ -38,6 +38,7 @@ type Station struct {
 
 // A shift is the station's part in one step under one plan.
 type shift struct {
+	sketch     *pb.Sketch // of the state on which its tasks are done
 	course     *pb.Course // nil until the first
 	neighbours []*neighbour
 	held       []*microbatch // in the order in which they came
@@ -112,7 +113,10 @@ func (s *Station) Follow(now time.Time, course *pb.Course) {
 		s.Close()
 		s.desk.turn(course)
 		s.uplink.drop(func(*queue) bool { return true })
-		s.shift, s.access.wait, s.access.backoff = shift{}, 0, 0
+		if !s.desk.serves(course) {
+			s.sketch = nil
+		}
+		s.shift, s.access.wait, s.access.backoff = shift{sketch: s.sketch}, 0, 0
 	}
 	s.course = course
 	if course.Closed {

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -25,4 +27,32 @@ func TestASaveWithoutASketchIsRefusedInAStageThatHasThem(t *testing.T) {
 	}
 	client.Sketch = sketch
 	testkit.Check(t, client.Save(s.ctx, weights))
+}
+
+func TestAStepAbortsIfAReplicaWithOtherWeightsDoesMicrobatchesAndHandsNothingIn(t *testing.T) {
+	s := newSwarm(t, oneGroup, twoStages, func(settings *pb.Settings) { settings.DeadlineMs = 3000 })
+	s.addStages()
+	var astray *volunteer
+	var trainers sync.WaitGroup
+	for _, v := range s.volunteers {
+		stage := testkit.Must(v.Status(s.ctx)).Stage
+		v.State, v.Sketch = &trainer.State{Stage: stage}, []trainer.SketchPart{{Name: "weights", Values: []float32{1}}}
+		if astray == nil && stage == 1 && v.config.StageMemoryBytes == 0 {
+			astray, v.Sketch[0].Values[0] = v, 2
+		}
+	}
+	for _, v := range s.volunteers {
+		trainers.Go(func() {
+			tally, err := v.Pipeline(s.ctx, 1, func(string, trainer.Task, []byte) []byte { return []byte{1} })
+			if err != nil {
+				t.Errorf("%s: %v", v.config.Name, err)
+			} else if v != astray {
+				h := s.handIn(v, 1, gradient(), float64(tally.Finished))
+				if <-h.answered; h.reply.Receipt == nil || h.reply.Receipt.Aborted == "" {
+					t.Errorf("%s is told %+v, %v", v.config.Name, h.reply.Receipt, h.err)
+				}
+			}
+		})
+	}
+	trainers.Wait()
 }

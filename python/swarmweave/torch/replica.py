@@ -70,6 +70,11 @@ class Replica:
         return self.state
 
     @property
+    def sketch(self) -> list[Json]:
+        """Shows the present state to the other replicas."""
+        return self._seal.sketch
+
+    @property
     def next_step(self) -> int:
         """The step that the next hand-in is for."""
         return self.current().step + (2 if self.under_way else 1)

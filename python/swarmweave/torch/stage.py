@@ -111,7 +111,7 @@ class Stage:
         passes = Passes(self._job, self.part.module, work)
         self.part.optimizer.zero_grad()
         try:
-            replica.call("pipeline", passes.do, step=work.step)
+            replica.call("pipeline", passes.do, step=work.step, sketch=replica.sketch)
         except MENDABLE as error:
             replica.tolerate(error)
             replica.catch_up()

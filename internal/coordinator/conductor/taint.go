@@ -1,0 +1,87 @@
+package conductor
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// In a pipeline, to leave a diverged replica's gradient out is not enough, as the other stages' were computed from what
+// it passed on. It may never hand in, so it shows its sketch when it sits down to the microbatches. That is no vote.
+
+// workings are the states on which a step's microbatches were done, under one plan.
+type workings struct {
+	bySeat map[*seat][]*pb.Sketch // the first, and one that differs
+	// distinct has each state once, with the first to show it. It is what the next conductor is left.
+	distinct []*pb.Camp
+}
+
+// noteWorking takes the sketch of any report as it arrives, as one of a later life may overtake it.
+func (v *volunteer) noteWorking(shift *pb.Shift) {
+	if seat := v.seat; seat != nil && shift.GetSketch() != nil && shift.Step == seat.stage.step && shift.Plan == seat.stage.plan.GetVersion() {
+		seat.stage.workings.note(seat, shift.Sketch)
+	}
+}
+
+func (w *workings) note(from *seat, sketch *pb.Sketch) {
+	isAlike := func(other *pb.Sketch) bool { return !drift.Between(sketch, other).Diverged() }
+	if drift.Check(sketch) != nil || len(w.bySeat[from]) == 2 || slices.ContainsFunc(w.bySeat[from], isAlike) {
+		return
+	}
+	if w.bySeat == nil {
+		w.bySeat = map[*seat][]*pb.Sketch{}
+	}
+	w.bySeat[from] = append(w.bySeat[from], sketch)
+	isKnown := slices.ContainsFunc(w.distinct, func(camp *pb.Camp) bool { return isAlike(camp.Sketch) })
+	if !isKnown && len(w.distinct) < recordedCamps && !from.wasExcused() {
+		w.distinct = append(w.distinct, &pb.Camp{Sketch: sketch, Voters: []*pb.Volunteer{{Id: from.id}}})
+	}
+}
+
+func (s *stage) inheritWorkings(camps []*pb.Camp) {
+	for _, camp := range camps {
+		for _, was := range camp.Voters {
+			if seat := s.seatOf[was.Id]; seat != nil {
+				seat.engagedIn = s.step
+				s.workings.note(seat, camp.Sketch)
+			}
+		}
+	}
+}
+
+// workedAstray reports whether a seat sat down to the microbatches with a state that is not the stage's, and no hand-in has shown or may yet show that.
+func (s *stage) workedAstray(seat *seat) bool {
+	b := &s.ballot
+	if b.winner == nil || (seat.isActive() && !seat.Known()) || seat.wasExcused() {
+		return false
+	}
+	return slices.ContainsFunc(s.workings.bySeat[seat], func(sketch *pb.Sketch) bool {
+		if shown := b.sketches[seat]; shown != nil && !drift.Between(sketch, shown).Diverged() {
+			return false
+		}
+		return !slices.ContainsFunc(b.winner, func(vote int) bool {
+			pair := drift.Loosened([]*pb.Sketch{sketch, b.votes[vote]}, s.slack())
+			return !drift.Between(pair[0], pair[1]).Diverged()
+		})
+	})
+}
+
+// whyTainted says why no stage of a pipeline may apply the step, or is empty. It does not matter why the replica is out.
+func (s *stage) whyTainted() string {
+	if !s.isPipelined() {
+		return ""
+	}
+	for _, seat := range s.seats {
+		if s.hasSpoilt(seat) {
+			return fmt.Sprintf("%s did microbatches on other weights than its stage's, which spoils every stage's gradient: "+
+				"it reloads; if that recurs, check its training loop and its hardware", seat.name)
+		}
+	}
+	return ""
+}
+
+func (s *stage) hasSpoilt(seat *seat) bool {
+	return s.workedAstray(seat) || (s.hasDiverged(seat) && seat.didMicrobatches())
+}
