@@ -8,6 +8,7 @@ from torch import nn
 import swarmweave
 from swarmweave.torch import Part, Stage, activations
 from swarmweave.torch.passes import Job, Passes, Work
+from swarmweave.torch.replica import Replica
 
 save = safetensors.torch.save
 BOMBS = {

@@ -27,7 +27,7 @@ const (
 func (s *stage) allowTime(now time.Time) {
 	unfit := make([]bool, len(s.peers))
 	for i, owner := range s.peers {
-		unfit[i] = !s.canReceive(now, owner) || hasJustFallen(s.down(owner)) // on which parts may wait behind its own download
+		unfit[i] = !s.canReceive(now, owner) || s.holdsPartsUp(owner)
 	}
 	working := s.count((*seat).works)
 	for _, seat := range s.seats {
@@ -59,6 +59,13 @@ func (s *stage) allowTime(now time.Time) {
 		seat.owed = owed
 		s.round.Propose(seat.index, s.terms(seat))
 	}
+}
+
+// holdsPartsUp reports whether parts may wait on an owner's downlink for longer than the forecast says: behind its own
+// download after a fall, or behind other stages' parts if nobody else can own.
+func (s *stage) holdsPartsUp(owner *seat) bool {
+	down := s.down(owner)
+	return hasJustFallen(down) || (down.Full && s.burdenElsewhere(owner, false)[inbound] > 0 && s.isLastOwner(owner))
 }
 
 // isPunctual reports whether a member's uplink, for all that is known, could send the vector once between its

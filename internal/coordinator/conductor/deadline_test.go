@@ -491,3 +491,44 @@ func TestAPeerWithTooSlowAnUplinkIsToldWhichDeadlineWouldDo(t *testing.T) {
 		t.Errorf("it is told %q", why)
 	}
 }
+
+func TestNoMemberIsDroppedForTheShareOfADownlinkThatAnotherStageHas(t *testing.T) {
+	const owner, member = 0, 1
+	s := newScript(t, slowLink, fastLink, fastLink)
+	stage := func(ids ...uint64) *pb.Plan_Stage { return &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: ids}}} }
+	s.config.Settings.Stages, s.config.Plans[0].Stages = 2, []*pb.Plan_Stage{stage(1, 2), stage(3)}
+	s.takeOver()
+	s.peers[member].address, s.peers[2].address = "", ""
+	s.play(time.Second, waiting)
+	for _, p := range s.peers[1:] {
+		p.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds()), Neighbours: []*pb.Traffic_Neighbour{
+			{Id: 1, OfferedBytes: slowLink / 4, DeliveredBytes: slowLink / 8, LagMs: new(uint32(500))},
+		}}
+	}
+	s.play(scriptedDeadline+time.Second, func(seat int) *pb.Progress {
+		if guest := s.stages[1].seatOf[1]; guest != nil {
+			guest.progressAt = s.now
+		}
+		if seat == owner {
+			return lacking(member)(seat)
+		}
+		return &pb.Progress{ResultsMissing: scriptedChunks, Flows: []*pb.Progress_Flow{{PartsUnsent: uint32(seat - 1)}}}
+	})
+	if down := s.down(s.seats[owner]); !down.Full || hasJustFallen(down) || !s.seats[member].isMember() {
+		t.Errorf("the owner's downlink is %v, and the member's drop is %v", down, s.seats[member].drop)
+	}
+}
+
+func TestAReceiptDoesNotCallAPeerSilentThatWasOnlyPresumedGone(t *testing.T) {
+	const paused = 0
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[paused].idle = true
+	s.play(time.Second, waiting)
+	seat := s.seats[paused]
+	s.peers[paused].dead, seat.presumed, seat.presumedAt = true, true, s.now
+	s.play(time.Second, waiting)
+	s.peers[paused].dead, seat.absent = false, true
+	if s.play(time.Second, waiting); seat.drop.GetReason() != pb.Drop_REASON_NO_HAND_IN {
+		t.Errorf("its drop is %v", seat.drop)
+	}
+}

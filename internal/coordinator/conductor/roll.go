@@ -44,9 +44,10 @@ func (s *stage) callRoll(now time.Time) {
 		case why == nil:
 			seat.gone = nil
 		case !wasMember:
-			seat.presumed = seat.presumed && !seat.ReportedAt.After(seat.presumedAt) // it is back, and out for another reason
+			isBack := seat.presumed && seat.ReportedAt.After(seat.presumedAt) // and out for another reason
+			seat.presumed = seat.presumed && !isBack
 			// The receipt should name what its owner can mend, also if a hiccup came first.
-			if (!s.started() || why.Reason == pb.Drop_REASON_BAD_INPUT || seat.revoked) && why.Reason != seat.drop.Reason {
+			if (!s.started() || isBack || why.Reason == pb.Drop_REASON_BAD_INPUT || seat.revoked) && why.Reason != seat.drop.Reason {
 				seat.drop = why
 			}
 		case seat.revoked:
