@@ -11,6 +11,6 @@ unless nobody else could do them. So a trainer that gets every update wrong cost
 
 **Tests.** `TestADivergedReplicasMicrobatchesAbortAPipelinesStep` and `TestAReplicaThatWasOutvotedGetsNoMicrobatchesAtFirst`.
 
-**Cost.** A step for each refusal. A replica that shows no sketch before its stage's round ends, as when it dies, is not found out.
+**Cost.** A step for each refusal. A replica that died before its hand-in was [not found out at first](bug-dead-replica-taints-a-pipeline.md).
 
 **Attacked** by somebody else: on real processes, with two stages of three and one false sketch. Both stages aborted that step, the replica got no microbatches in the next two, and then worked again.

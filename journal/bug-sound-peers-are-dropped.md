@@ -13,6 +13,9 @@
 | `disks` 3101137 `--target --heavy` | The only owner's uplink was divided between two stages, and a member was blamed for its small share. | `TestNoMemberIsDroppedForTheShareOfAnUplinkThatAnotherStageHas` |
 | `archive` 7200003 | A plan moved a peer back before it had said that it had moved. | `TestAPeerCountsAsJustMovedBeforeItSaysThatItHasItsNewState` |
 | `archive` 3302718 `--target --heavy` | A newcomer fetched its state until the deadline. It is still left out, but is now told why. | `TestANewcomerThatFetchesItsStateUntilTheDeadlineIsSaidToBeCatchingUp` |
+| `disks` 31192 `--target` | The only owner's downlink was divided among three stages, and a sender was blamed for its small share. | `TestNoMemberIsDroppedForTheShareOfADownlinkThatAnotherStageHas` |
+| `training` 5100203 | A peer was presumed gone, heard again, and out to catch up. The receipt still called it silent. | `TestAReceiptDoesNotCallAPeerSilentThatWasOnlyPresumedGone` |
+| `scripts/stragglers` | A sender's last parts waited behind [an owner's own download](bug-a-slow-owner-is-kept-past-the-deadline.md), on a downlink that had fallen. | `TestNoSenderIsDroppedForPartsThatWaitOnAFallenDownlink` |
 | A helper at 0.1 Mbit/s | It passed for cut off or dead before the owners had heard of its weight of 0. | `TestAWeightOfZeroCountsThoughItsPeerIsLostBeforeAnyOwnerHasHeardOfIt`, `TestAPeerWhoseWeightWasZeroIsAwaitedThoughItSeemsCutOff` |
 
 Each seed passed once the fixes were put into the code on which it had failed. `archive` 5415 was the simulator's fault: with a target a hand-in counts from the trainer's call, as it now does there too.
@@ -23,7 +26,9 @@ In `archive` 3202990 a newcomer to a stage of one must recompute nine steps over
 **What is left.** A helper at 0.1 Mbit/s was omitted in 3 of 39 throttles, where it had been in 6. Its hand-in was not heard by the deadline.
 A peer that is moved to a stage of one recomputes its results, and can miss more than the two steps that the simulator allows (`archive` 91420120 with a target).
 In a rough soak with seed 4127, a peer at 6.6 Mbit/s was dropped with under a second to go, after a change of leader. That was not traced.
-With a target, an uplink that fell to 0.5 to 1 Mbit/s just after its hand-in was dropped 7 times of 12, though 1 bit would have fitted. Its parts are recoded only after 2 s, by the old rate, and from a turn beyond those that have arrived. Nothing was tried.
+With a target, an uplink that fell to 0.5 to 1 Mbit/s just after its hand-in was dropped 7 times of 12, though 1 bit would have fitted. That is no regression: the same 12 faults dropped it twice at `4ce75f1`, and 8 of them did so 3 times and then never in two runs of today's code.
+The fall shows after 2.2 s, new connections take up to 1 s, and 1 bit takes 2.3 s, so such rounds end after 5.1 to 6 s of 6.
+Flushing the stale bytes also when the fall is seen only after the recoding dropped 2 of those 12 too, and was not kept.
 
 **No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.
 The step must end without them, or break the hard end. Copies cannot prevent that, as their holders can be the next to go.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // newFaultyPair has a replica with wrong weights, and a sound one.
@@ -115,6 +116,22 @@ func TestTheMicrobatchesOfAReplicaThatDiesBeforeItsHandInAreJudgedByItsSketch(t 
 				t.Errorf("with the state %v, and a new leader: %v, the outcome is %v", state, leaderChanges, s.outcome)
 			}
 		}
+	}
+}
+
+func TestTheMicrobatchesOfAReplicaWhoseSketchNoLeaderHasHeardDoNotCount(t *testing.T) {
+	testkit.KnownBug(t, "an-unheard-replica-taints-a-pipeline", "nobody has judged")
+	s := newPipelineScript(t, 3)
+	for _, p := range s.peers {
+		p.idle, p.sketch = true, sketchOf(1)
+	}
+	s.play(time.Second, waiting)
+	s.peers[2].dead = true // to the conductor, while it does microbatches for its neighbours
+	for _, p := range s.peers {
+		p.idle, p.shift = false, &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(1)}
+	}
+	if s.play(scriptedHardEnd, s.holding); s.outcome.GetDigest() != nil {
+		t.Error("the step commits, though nobody has judged one replica's weights")
 	}
 }
 
