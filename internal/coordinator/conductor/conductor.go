@@ -135,6 +135,11 @@ func New(now time.Time, config Config) *Conductor {
 				seat.name, seat.handedInFor = member.Name, s.last.Step // a receipt may have to name it before it is heard
 			}
 		}
+		for _, drop := range s.last.GetDropped() {
+			if seat := s.seatOf[drop.Id]; seat != nil {
+				seat.name = drop.Name
+			}
+		}
 		s.readRecord(now, config.Record, config.RecordedAt)
 	}
 	c.rehome()

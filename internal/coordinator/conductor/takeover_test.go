@@ -163,3 +163,15 @@ func TestARoundThatBeganWhileItsPlanWasReplacedStillEnds(t *testing.T) {
 		t.Error("the step is undecided")
 	}
 }
+
+func TestANewLeaderNamesTheSeatsThatItNeverHears(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.config.LastReceipts = []*pb.Receipt{{Step: 1, Plan: 1, Members: []*pb.Receipt_Member{{Id: 3, Name: "ada"}}, Dropped: []*pb.Drop{{Id: 4, Name: "eve"}}}}
+	s.takeOver()
+	s.Revoke(4)
+	s.peers[2].dead, s.peers[3].dead = true, true
+	s.play(scriptedDeadline, s.holding)
+	if dropped := s.outcome.GetDropped(); len(dropped) != 2 || dropped[0].Name != "ada" || dropped[1].Name != "eve" {
+		t.Errorf("the receipt drops %v", dropped)
+	}
+}
