@@ -60,6 +60,7 @@ type stock struct {
 	held        []holding
 	sources     []*pb.Source // each with all its holders, the best first
 	ranks       map[*pb.Source]int
+	uncheckable map[*pb.Source]bool
 	membersHave uint64       // the last step that a late member who answers has
 	agreed      *pb.Source   // the newest that rests on two replicas' word, if it is worth recomputing from
 	doubted     []*pb.Source // by any of their holders
@@ -142,6 +143,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	}
 	s.held, s.awaitsMember = held, s.anyMemberMayGoOn(peers, last)
 	s.rank(held, peers, last)
+	s.noteUncheckable()
 	s.shun(archivesForgers(peers), peers)
 	s.votedStep = s.safeOn(held, copies)
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
@@ -262,7 +264,7 @@ func (s *stock) compareTrust(a, b *pb.Source) int {
 
 // comparability puts one key's bytes last if too few others have saved that step for a probe to tell.
 func (s *stock) comparability(source *pb.Source) int {
-	if at := source.Snapshot; at.Compare && len(s.saversOf(at.Step, at.GivenBy)) < vouchers {
+	if s.uncheckable[source] {
 		return 0
 	}
 	return 1

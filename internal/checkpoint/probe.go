@@ -42,7 +42,7 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 			toCome = s.countAbsentSavers(probe.Snapshot)
 		}
 		savers := s.saversOf(probe.Snapshot.Step, p.ID, probe.Snapshot.GivenBy)
-		for _, h := range savers[:min(len(savers), askedSavers)] {
+		for _, h := range savers {
 			isAnswer := func(a *pb.Probe) bool { return a.Seed == probe.Seed && Same(a.Snapshot, h.Snapshot) }
 			if i := slices.IndexFunc(h.holder.Standing.Answers, isAnswer); i >= 0 {
 				answers = append(answers, h.holder.Standing.Answers[i].Sketch)
@@ -88,11 +88,13 @@ func weigh(own *pb.Sketch, answers []*pb.Sketch, last *pb.Receipt) (alike, forge
 	return alike, forged && !alike
 }
 
-// saversOf lists the seats' own snapshots of a step, but for those of some keys.
+// saversOf lists as many of the seats' own snapshots of a step as are asked, but for those of some keys.
 func (s *stock) saversOf(step uint64, but ...uint64) (savers []holding) {
 	for _, h := range s.held {
-		if h.Step == step && !h.Copied && !h.holder.Archive && s.hasSeated(h.holder) && !slices.Contains(but, h.holder.ID) {
-			savers = append(savers, h)
+		if h.Step == step && s.isSaver(h) && !slices.Contains(but, h.holder.ID) {
+			if savers = append(savers, h); len(savers) == askedSavers {
+				break
+			}
 		}
 	}
 	return savers
@@ -112,6 +114,31 @@ func (s *stock) countAbsentSavers(at *pb.Snapshot) (count int) {
 		}
 	}
 	return count
+}
+
+func (s *stock) isSaver(h holding) bool {
+	return !h.Copied && !h.holder.Archive && s.hasSeated(h.holder)
+}
+
+// noteUncheckable finds the sources of whose step too few others have saved a state.
+func (s *stock) noteUncheckable() {
+	savers := map[uint64][]uint64{} // by step, and no more than it takes
+	for _, h := range s.held {
+		if len(savers[h.Step]) <= vouchers && s.isSaver(h) {
+			savers[h.Step] = append(savers[h.Step], h.holder.ID)
+		}
+	}
+	s.uncheckable = map[*pb.Source]bool{}
+	for _, source := range s.sources {
+		at := source.Snapshot
+		others := len(savers[at.Step])
+		if slices.Contains(savers[at.Step], at.GivenBy) {
+			others--
+		}
+		if at.Compare && others < vouchers {
+			s.uncheckable[source] = true
+		}
+	}
 }
 
 // shun leaves out the bytes that only forgers have given, unless no other key could give that state.

@@ -1,6 +1,8 @@
 package checkpoint_test
 
 import (
+	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -98,5 +100,19 @@ func TestAComparisonWaitsForSilentSaversWhileTheyHaveTheirSeats(t *testing.T) {
 		if _, findings := checkpoint.Take(append(peers, joiner), last).Probes(4); fetched.Compare != c.waits || (len(findings) == 0) != c.waits {
 			t.Errorf("they %s, it is offered %v, and the finding is %v", name, fetched, findings)
 		}
+	}
+}
+
+// The conductor takes ten a second, and advises a key as often as that reports.
+func TestACensusOfUnlikeMachinesAndAnyKeysAdviceAreCheap(t *testing.T) {
+	var peers []checkpoint.Peer
+	for id := range uint64(640) {
+		peers = append(peers, trained(holder(1+id, snapshot(0, 9, fmt.Sprint(id)), snapshot(0, 10, fmt.Sprint(id)))))
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	checkpoint.Take(peers, []*pb.Receipt{{Step: 10, Sketched: true}}).Advise(&pb.Standing{Forgers: []uint64{1}}, &pb.Position{Step: 10}, resultBytes)
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 20e6 {
+		t.Errorf("they go through %d MB", (after.TotalAlloc-before.TotalAlloc)/1e6)
 	}
 }
