@@ -15,7 +15,7 @@ import (
 const (
 	// A snapshot that its holders still report, but do not send, is given up after this long.
 	giveUpAfter = 20 * time.Second
-	// A stage is at rest once it has stood for this much more than twice its last step.
+	// A stage is at rest once it has stood for this much more than twice the shorter of its last two steps.
 	restsAfter = time.Second
 )
 

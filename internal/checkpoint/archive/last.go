@@ -14,20 +14,22 @@ import (
 // A second replica is given this long to bear out the state of one that parts.
 const vouchingTakes = 2 * time.Second
 
-// A pulse is a stage's last two advances, which tell when it has come to rest.
+// A pulse is a stage's last advances, which tell when it has come to rest. One long gap may have been a rest itself.
 type pulse struct {
 	advancedAt time.Time
-	stepTook   time.Duration
+	gaps       [2]time.Duration
 }
 
 func (p *pulse) beat(now time.Time) {
 	if !p.advancedAt.IsZero() {
-		p.stepTook = now.Sub(p.advancedAt)
+		p.gaps = [2]time.Duration{p.gaps[1], now.Sub(p.advancedAt)}
 	}
 	p.advancedAt = now
 }
 
-func (p *pulse) rests(now time.Time) bool { return now.Sub(p.advancedAt) > 2*p.stepTook+restsAfter }
+func (p *pulse) rests(now time.Time) bool {
+	return now.Sub(p.advancedAt) > 2*min(p.gaps[0], p.gaps[1])+restsAfter
+}
 
 // mayHaveEnded reports whether the stage rests, or a peer has waited a while to leave it.
 func (s *stage) mayHaveEnded(now time.Time) bool {
