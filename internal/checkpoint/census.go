@@ -145,6 +145,11 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	s.rank(held, peers, last)
 	s.noteUncheckable()
 	s.shun(archivesForgers(peers), peers)
+	for _, p := range peers {
+		if p.Archive {
+			s.passOver(p.Standing.PassedOver)
+		}
+	}
 	s.votedStep = s.safeOn(held, copies)
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()

@@ -152,14 +152,15 @@ func (s *stock) shun(forgers []uint64, peers []Peer) {
 	})
 }
 
-// stockFor is a stage's stock without what a peer has found forged. Only an archive's word for that counts for all.
+// stockFor is a stage's stock without what a peer has found forged, or waited too long for. Only an archive's word for that counts for all.
 func (c Census) stockFor(standing *pb.Standing, stage uint32) *stock {
-	if len(standing.Forgers) == 0 {
+	if len(standing.Forgers) == 0 && standing.PassedOver == 0 {
 		return c.stock(stage)
 	}
 	s := *c.stock(stage)
 	s.offer, s.newest, s.agreed = nil, nil, nil
 	s.shun(standing.Forgers, c.peers)
+	s.passOver(standing.PassedOver)
 	s.choose()
 	return &s
 }

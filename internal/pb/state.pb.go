@@ -717,6 +717,8 @@ type Standing struct {
 	Answers []*Probe `protobuf:"bytes,83,rep,name=answers,proto3" json:"answers,omitempty"`
 	// The keys that have given it forgeries.
 	Forgers []uint64 `protobuf:"fixed64,84,rep,packed,name=forgers,proto3" json:"forgers,omitempty"`
+	// The key whose state it has waited too long for, or 0. It would rather have another's of the same step.
+	PassedOver uint64 `protobuf:"fixed64,120,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	// Its trainer has had the stage's very state for many steps in a row, so it rounds as any other does that has.
 	Exact bool `protobuf:"varint,85,opt,name=exact,proto3" json:"exact,omitempty"`
 	// The last step whose result it has sought in vain, during the tie that stands.
@@ -899,6 +901,13 @@ func (x *Standing) GetForgers() []uint64 {
 		return x.Forgers
 	}
 	return nil
+}
+
+func (x *Standing) GetPassedOver() uint64 {
+	if x != nil {
+		return x.PassedOver
+	}
+	return 0
 }
 
 func (x *Standing) GetExact() bool {
@@ -1351,7 +1360,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
 	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12\x16\n" +
-	"\x06forged\x18\x05 \x01(\bR\x06forged\"\xff\x06\n" +
+	"\x06forged\x18\x05 \x01(\bR\x06forged\"\xa0\a\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1373,7 +1382,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\afollows\x18Q \x01(\bR\afollows\x12*\n" +
 	"\x05probe\x18R \x01(\v2\x14.swarmweave.v1.ProbeR\x05probe\x12.\n" +
 	"\aanswers\x18S \x03(\v2\x14.swarmweave.v1.ProbeR\aanswers\x12\x18\n" +
-	"\aforgers\x18T \x03(\x06R\aforgers\x12\x14\n" +
+	"\aforgers\x18T \x03(\x06R\aforgers\x12\x1f\n" +
+	"\vpassed_over\x18x \x01(\x06R\n" +
+	"passedOver\x12\x14\n" +
 	"\x05exact\x18U \x01(\bR\x05exact\x12\x1d\n" +
 	"\n" +
 	"lacks_step\x18V \x01(\x04R\tlacksStep\x12)\n" +

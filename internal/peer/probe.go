@@ -30,6 +30,7 @@ type probing struct {
 	asked     []*pb.Probe
 	answers   []*pb.Probe
 	answering bool
+	named     map[int]uint64 // the last key that each standing has passed over
 }
 
 type ownProbe struct {
@@ -93,6 +94,7 @@ func (p *Peer) showProbes(now time.Time, report *pb.Report) {
 			continue
 		}
 		standing.Answers, standing.Forgers = p.probing.answers, p.probing.forgers
+		p.nameWithholder(i, standing.PassedOver)
 		for _, own := range p.probing.own {
 			if i > 0 && int(own.snapshot.Stage) != i-1 {
 				continue
@@ -105,6 +107,18 @@ func (p *Peer) showProbes(now time.Time, report *pb.Report) {
 			}
 		}
 	}
+}
+
+func (p *Peer) nameWithholder(standing int, id uint64) {
+	if id == 0 || p.probing.named[standing] == id {
+		return
+	}
+	if p.probing.named == nil {
+		p.probing.named = map[int]uint64{}
+	}
+	p.probing.named[standing] = id
+	p.log.Warn("a volunteer's state does not come, or does not fit, so any other of that step is taken; if many peers say so, have the organiser revoke it",
+		"volunteer", identity.FormatID(id))
 }
 
 // heedProbes takes the findings, and answers the probe that has waited longest.

@@ -86,6 +86,7 @@ type stage struct {
 	mislaid map[uint64]bool // the steps of snapshots that could not be read, and may come back
 
 	pulse
+	patience     checkpoint.Patience
 	unawaitedAt  time.Time // when no peer last waited to leave
 	depositFails bool      // nobody gives the deposit, or the first snapshot
 }
@@ -175,7 +176,7 @@ func (a *Archive) Report() *pb.ArchiveReport {
 		}
 	}
 	for index, s := range a.stages {
-		standing := &pb.Standing{Stuck: s.stuck}
+		standing := &pb.Standing{Stuck: s.stuck, PassedOver: s.patience.PassedOver}
 		for _, item := range s.items {
 			if item.Kind == Deposit && s.leadsTo(item.Snapshot) {
 				report.Deposits = append(report.Deposits, item.Snapshot)

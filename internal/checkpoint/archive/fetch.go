@@ -35,7 +35,9 @@ func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 	s := a.stages[index]
 	for kind, item := range s.fetching {
 		if item != nil && item.copy.Result() != nil {
-			work.Seal, s.fetching[kind] = append(work.Seal, item), nil
+			if work.Seal, s.fetching[kind] = append(work.Seal, item), nil; item.Kind == Snapshot {
+				s.patience.End()
+			}
 		}
 	}
 	if len(work.Seal) > 0 {
@@ -112,7 +114,7 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 			return nil
 		}
 		if err := a.begin(s, Snapshot, source.Snapshot); err != nil {
-			a.target = nil
+			a.target, s.patience.PassedOver = nil, source.Snapshot.GivenBy // the size is that key's word
 			return err
 		}
 		s.fetching[Snapshot].holders = source.Holders
@@ -125,11 +127,17 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 	}
 	stalled := a.ask(now, item, work)
 	s.depositFails = s.newest() == nil && stalled > member.StuckAfter
-	if stalled > patience {
+	s.patience.Look(now, item.Snapshot, uint64(item.copy.HeldBytes()))
+	if stalled > patience || (item.GivenBy != 0 && item.GivenBy == s.patience.PassedOver && !s.isOffered(item.Snapshot)) {
 		a.abandon(s, Snapshot)
 		a.target = nil
 	}
 	return nil
+}
+
+func (s *stage) isOffered(at *pb.Snapshot) bool {
+	all := slices.Concat(s.advice.Twice, s.advice.Advice.Sources, s.advice.Last, []*pb.Source{s.advice.Common, s.advice.Parting})
+	return slices.ContainsFunc(all, func(source *pb.Source) bool { return checkpoint.Same(source.GetSnapshot(), at) })
 }
 
 // chooseSnapshot returns the next that a stage should fetch, or nil. All stages begin a target together, as holders

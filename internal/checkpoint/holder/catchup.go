@@ -75,6 +75,7 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	standing := h.Standing(now)
 	if whole := h.fetching; whole != nil && whole.Result() != nil {
 		h.fetching = nil
+		h.patience.End()
 		return Leg{Move: Seal, Snapshot: whole}, nil
 	}
 	if r := &h.replica; r.refusedIn > h.advice.Goal.Step && h.trainer.GetStage() == h.advice.Goal.Stage {
@@ -169,10 +170,12 @@ func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
 		}
 		file, err := h.host.NewSnapshot(wanted)
 		if err != nil {
+			h.patience.PassedOver = source.Snapshot.GivenBy // the size is that key's word
 			return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)
 		}
 		h.fetching = h.Hold(wanted, file, vector.NewFingerprint(h.layout(wanted.SizeBytes)), nil)
 	}
+	h.patience.Look(now, source.Snapshot, uint64(h.fetching.HeldBytes()))
 	var holders []uint64
 	relays := map[uint64]uint64{}
 	for _, holder := range source.Holders {

@@ -48,6 +48,7 @@ type Holder struct {
 
 	saved    []*Snapshot
 	fetching *Snapshot
+	patience checkpoint.Patience
 	replay   replay
 	advice   *pb.Advice
 
@@ -194,6 +195,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 			h.replica.dissentsIn = cmp.Or(h.replica.dissentsIn, max(s.Step, h.advice.GetGoal().GetStep())+1)
 		}
 	}
+	standing.PassedOver = h.patience.PassedOver
 	if s := h.fetching; s != nil {
 		standing.Fetching, standing.FetchedBytes = s.Snapshot, uint64(s.HeldBytes())
 	}

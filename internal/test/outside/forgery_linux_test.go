@@ -6,13 +6,16 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/safetensors"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -75,4 +78,37 @@ func TestAPauseOfTheHonestSaversLetsNoForgeryThrough(t *testing.T) {
 		defer time.AfterFunc(2*commit.SilentAfter, func() { v.signal(syscall.SIGCONT) }).Stop()
 	}
 	s.wantUnforged("the joiner", testkit.Must(joe.CatchUp(s.ctx)).State.Path)
+}
+
+// No two replicas round alike. A member names the best of states, and gives it to nobody.
+func TestAStateThatIsWithheldKeepsNeitherAJoinerNorTheArchiveOut(t *testing.T) {
+	t.Parallel()
+	s := newQuietSiege(t)
+	ada, ben, eve := s.join("ada", 1), s.join("ben", 2), s.join("eve", 3)
+	s.admit(ada, ben, eve)
+	for v, weights := range map[*volunteer]float32{ada: 0.9999, ben: 1.0001, eve: 1} {
+		v.State, v.Sketch = &trainer.State{Step: s.step}, []trainer.SketchPart{{Name: "weights", Tolerance: 0.01, Values: []float32{weights}}}
+	}
+	claim, receipt := madeUp(1), s.wantCommit(ada, ben, eve)
+	claim.History, claim.Step, claim.Close, claim.Agreed = number(receipt.History), s.step, true, true
+	for v, value := range map[*volunteer]float32{ada: 0.999999, ben: 1.000001, eve: 1} {
+		s.saveWeights(v, value)
+		v.State = &trainer.State{Step: claim.Step}
+	}
+	s.wantCommit(ada, ben, eve)
+	killAll(eve.process)
+	s.play(testkit.Must(identity.Load(filepath.Join(s.dir, "eve"))), func(report *pb.Report, _ *pb.Schedule) {
+		report.Address, report.Standing = eve.address, &pb.Standing{Saved: []*pb.Snapshot{claim}}
+	}).await(t, "her own state on offer", func(order *pb.Order) bool {
+		return len(order.Advice.GetSources()) > 0 && bytes.Equal(order.Advice.Sources[0].Snapshot.Digest, claim.Digest)
+	})
+	archive, joe := s.startArchive("0"), s.join("joe", 4)
+	testkit.Eventually(t, "a state for the joiner", func() bool {
+		reply, _ := joe.CatchUp(s.ctx)
+		return reply.State != nil && reply.State.Step == claim.Step
+	})
+	s.awaitStatus(fmt.Sprintf("export would be of step %d.", claim.Step))
+	if !strings.Contains(joe.logged()+archive.logged(), "volunteer="+eve.id) {
+		t.Error("neither has named her")
+	}
 }
