@@ -2,7 +2,7 @@
 
 **Fixed.** WRONG
 
-**Found by** a reviewer of [the check of first weights](bug-first-optimizer-state-is-believed.md), by reading, and then on real processes.
+**Found by** a reviewer of [the check of first weights](bug-first-optimizer-state-is-believed.md), by reading, and then on real processes. A tester of the clients found it too.
 
 **How it showed.** Volunteers build the base from its configuration, add adapters, and get the base's weights from the run. But DoRA's magnitudes are the norms of the base
 that they were added to, and PiSSA's adapters are cut out of it. So the run began with a model that was not the organiser's, and nobody was told.

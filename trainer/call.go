@@ -8,11 +8,19 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"path/filepath"
 	"slices"
 )
 
 // call makes a request, has pass do any tasks that come of it, and returns the final reply.
 func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, error) {
+	if request.Input != "" {
+		input, err := filepath.Abs(request.Input)
+		if err != nil {
+			return Reply{}, fmt.Errorf("give the input's absolute path: %w", err)
+		}
+		request.Input = input
+	}
 	conn, err := new(net.Dialer).DialContext(ctx, "unix", c.Socket)
 	if err != nil {
 		return Reply{}, fmt.Errorf("no peer answers (start one with `swarmweave peer`): %w", err)

@@ -3,6 +3,7 @@ package trainer_test
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"net"
 	"os"
@@ -65,4 +66,19 @@ func FuzzReplies(f *testing.F) {
 			t.Errorf("took %+v for success", reply)
 		}
 	})
+}
+
+func TestARelativeInputIsTheTrainersOwn(t *testing.T) {
+	dir := testkit.Must(os.MkdirTemp("", "peer-"))
+	defer os.RemoveAll(dir)
+	client := trainer.Client{Socket: filepath.Join(dir, trainer.SocketName)}
+	listener := testkit.Must(net.Listen("unix", client.Socket))
+	defer listener.Close()
+	go func() { _ = client.Save(t.Context(), "state") }()
+	conn := testkit.Must(listener.Accept())
+	defer conn.Close()
+	var request trainer.Request
+	if testkit.Check(t, json.NewDecoder(conn).Decode(&request)); request.Input != testkit.Must(filepath.Abs("state")) {
+		t.Errorf("it names %q", request.Input)
+	}
 }

@@ -35,7 +35,7 @@ type Request struct {
 	Loss *float32 `json:"loss,omitempty"`
 	// Idle says that the trainer takes no microbatches, and only waits for their end.
 	Idle bool `json:"idle,omitempty"`
-	// Input names a file of little-endian float32 values, which must not change until the reply.
+	// Input is the absolute path of a file of little-endian float32 values, which must not change until the reply.
 	Input string `json:"input,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
 	State *State `json:"state,omitempty"`

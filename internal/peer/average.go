@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -170,6 +171,9 @@ func (c *call) preview(input member.Input, layout vector.Layout) (end func()) {
 }
 
 func openInput(path string) (*os.File, int64, error) {
+	if !filepath.IsAbs(path) {
+		return nil, 0, errors.New("the peer has another working folder than its trainer")
+	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, 0, err

@@ -1,3 +1,5 @@
+import os
+
 import numpy as np
 import pytest
 import torch
@@ -84,3 +86,12 @@ def test_an_average_says_if_it_is_zeros_in_place_of_a_hostile_one(swarm_of, monk
     call = ada.client.call
     monkeypatch.setattr(ada.client, "call", lambda *args, **request: call(*args, **request) | {"zeros": True})
     assert ada.average(np.zeros(3)).zeros
+
+
+@pytest.mark.parametrize("op", ["average", "save"])
+def test_a_relative_input_is_refused_as_it_would_be_the_peers_file(swarm_of, op):
+    _, ada = swarm_of(3, "ada")
+    (path := ada.dir / "input").write_bytes(bytes(12))
+    state = {"state": {"stage": 0, "step": 0}} if op == "save" else {"step": 1, "weight": 1}
+    with pytest.raises(swarmweave.BadInput, match="absolute"):
+        ada.client.call(op, input=os.path.relpath(path), **state)

@@ -310,3 +310,10 @@ def test_a_trainer_that_has_trained_elsewhere_makes_the_first_state_as_a_new_one
 def test_adapters_that_begin_as_ones_must_be_so_after_the_first_step_too():
     ones, forged = Spread.of(torch.ones(64)), Spread.of(torch.linspace(-2, 2, 64))
     assert ones.admits(ones, 64, may_be_trained=True) and not ones.admits(forged, 64, may_be_trained=True)
+
+
+def test_adapters_of_another_scale_are_another_recipe(swarm_of):
+    _, ada, eve = swarm_of(None, "ada", "eve")
+    wrap(ada, adapted(llama(), lora_alpha=8))
+    with pytest.raises(swarmweave.WrongRecipe, match="lora_alpha is 16 in place of 8"):
+        wrap(eve, adapted(llama(), lora_alpha=16))

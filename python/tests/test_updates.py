@@ -304,3 +304,15 @@ def test_a_first_update_that_leaves_weights_out_does_not_set_the_tolerance_for_t
             parameter.grad = torch.ones_like(parameter) if name in names else None
         part.update()
     assert part.arithmetic == "bfloat16"
+
+
+@pytest.mark.parametrize("kind", ["pre", "post"])
+def test_a_hook_that_the_replayed_steps_lacked_is_declined(swarm_of, kind):
+    _, ada = swarm_of(None, "ada")
+    optimizer = Optimizer(ada, model := nn.Linear(2, 2), sgd := torch.optim.SGD(model.parameters()))
+    with pytest.raises(swarmweave.Error, match="before you wrap"):
+        getattr(optimizer, f"register_step_{kind}_hook")(lambda *_: None)
+    getattr(sgd, f"register_step_{kind}_hook")(lambda *_: None)
+    model(torch.ones(2)).sum().backward()
+    with pytest.raises(swarmweave.Error, match="before you wrap"):
+        optimizer.step()

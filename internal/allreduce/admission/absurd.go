@@ -12,6 +12,8 @@ const (
 	weightFactor = 1e5
 	// The square of a larger norm overflows float32, so no optimizer or clipping can use it, whatever the others have.
 	largestNorm = 1 << 64
+	// A smaller one counts as zero. A gradient of zeros may come with tiny marks, as the PyTorch wrappers' do.
+	leastNorm = 1.0 / (1 << 40)
 )
 
 // A Rejection leaves one member out.
@@ -55,7 +57,7 @@ func (s Stage) above(weight, norm float64) (rejections []Rejection) {
 		case !seat.isMember() || seat.Weight == 0:
 		case seat.overflows():
 			reject("its norm is absurd, too large to square in float32: check its loss, its data and its hardware")
-		case seat.Norm > normFactor*norm:
+		case seat.Norm > max(normFactor*norm, leastNorm):
 			reject("its norm of %.3g is absurd beside its stage's usual %.3g: check its loss scaling, its data and its hardware", seat.Norm, norm)
 		case seat.Weight > weightFactor*weight:
 			reject("its weight of %.3g is absurd beside its stage's usual %.3g: count samples or tokens as the other trainers do", seat.Weight, weight)
@@ -77,7 +79,7 @@ func (s Stage) mediansBy(median func([]float64) float64) (weight, norm float64) 
 		case !seat.HandedIn && seat.isMember():
 			weights, norms = append(weights, math.Inf(1)), append(norms, math.Inf(1))
 		case seat.Weight > 0 && !seat.overflows():
-			if weights = append(weights, seat.Weight); seat.Norm > 0 {
+			if weights = append(weights, seat.Weight); seat.Norm > leastNorm {
 				norms = append(norms, seat.Norm)
 			}
 		}

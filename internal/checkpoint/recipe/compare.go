@@ -61,8 +61,10 @@ func compareTensors(theirs, first *pb.Recipe_Stage) (differences []string) {
 func compareSettings(theirs, first map[string]string) (differences []string) {
 	names := slices.AppendSeq(slices.Collect(maps.Keys(theirs)), maps.Keys(first))
 	slices.Sort(names)
+	isOfAdapters := func(name string) bool { return strings.HasPrefix(name, "adapters.") }
+	isOlder := !slices.ContainsFunc(slices.Collect(maps.Keys(first)), isOfAdapters) // such a release gave none of those
 	for _, name := range slices.Compact(names) {
-		if theirs[name] != first[name] {
+		if theirs[name] != first[name] && (!isOlder || !isOfAdapters(name)) {
 			differences = append(differences, fmt.Sprintf("%.120s is %.200s in place of %.200s", name, cmp.Or(theirs[name], "unset"), cmp.Or(first[name], "unset")))
 		}
 	}

@@ -38,7 +38,8 @@ func Merge(run *pb.Settings, kept, theirs *pb.Recipe) (*pb.Recipe, error) {
 		if first := Of(merged, stage.Stage); first != nil {
 			err = compare(stage, first, run.Weights)
 		} else {
-			merged.Stages, err = append(merged.Stages, stage), fit(stage, run)
+			err = cmp.Or(fit(stage, run), fitBeside(stage, merged, run))
+			merged.Stages = append(merged.Stages, stage)
 		}
 		if err != nil {
 			return nil, err
@@ -116,6 +117,26 @@ func fitWeights(stage *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	if len(differences) > 0 {
 		return fmt.Errorf("%s has a model that the organiser's first weights do not fit: %s. Use the run's model, with the same names",
 			stage.Author, list(differences))
+	}
+	return nil
+}
+
+// fitBeside refuses a pipeline whose stages each count their layers from 0. All would start as the organiser's first.
+func fitBeside(stage *pb.Recipe_Stage, others *pb.Recipe, run *pb.Settings) error {
+	if run.Weights == nil || run.Pipeline.GetMicrobatches() == 0 {
+		return nil
+	}
+	given, own := byName(run.Weights.Tensors), map[*pb.Tensor]bool{}
+	for _, tensor := range stage.Tensors {
+		own[sourceOf(tensor, given)] = !tensor.Buffer
+	}
+	for _, other := range others.Stages {
+		for _, tensor := range other.Tensors {
+			if source := sourceOf(tensor, given); source != nil && own[source] {
+				return fmt.Errorf("with the models of %s and %s, stages %d and %d would both start from the organiser's %.120q: "+
+					"give each tensor its name in the whole model, as swarmweave.torch.Part(model=...) does", other.Author, stage.Author, other.Stage, stage.Stage, source.Name)
+			}
+		}
 	}
 	return nil
 }

@@ -146,3 +146,23 @@ func TestWithATargetEachTensorBeginsABlock(t *testing.T) {
 		t.Errorf("with extra values it has %d", length(5000))
 	}
 }
+
+func TestTwoStagesCannotStartFromOneOfTheOrganisersTensors(t *testing.T) {
+	file := &pb.WeightsFile{Tensors: of("", unchanged).Stages[0].Tensors}
+	run, second := &pb.Settings{Stages: 2, Weights: file, Pipeline: &pb.Pipeline{Microbatches: 1}}, of("ada", func(s *pb.Recipe_Stage) { s.Stage = 1 })
+	if _, err := recipe.Merge(run, of("ada", unchanged), second); !strings.Contains(fmt.Sprint(err), `stages 0 and 1 would both start from the organiser's "w"`) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAdaptersSettingsAreComparedUnlessTheRunIsOlderThanThat(t *testing.T) {
+	alpha := func(value string) *pb.Recipe {
+		return of("ada", func(s *pb.Recipe_Stage) { s.Settings["adapters.alpha"] = value })
+	}
+	if _, err := recipe.Merge(&pb.Settings{Stages: 1}, alpha("8"), alpha("16")); err == nil {
+		t.Error("another scale passes")
+	}
+	if _, err := recipe.Merge(&pb.Settings{Stages: 1}, of("ada", unchanged), alpha("16")); err != nil {
+		t.Error(err)
+	}
+}

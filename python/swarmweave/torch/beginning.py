@@ -106,15 +106,14 @@ def of(optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None, trained:
     return _beginnings[optimizer]
 
 
-def may_depend_on_base(modules: Iterable[torch.nn.Module]) -> bool:
+def may_depend_on_base(configs: Iterable[Any]) -> bool:
     """Whether PEFT has added adapters of a kind that is not known to be drawn blindly."""
     return any(
         config.peft_type not in BLIND_KINDS
         or getattr(config, "init_lora_weights", True) not in BLIND_DRAWS
         or getattr(config, "use_dora", False)
         or getattr(config, "trainable_token_indices", None)
-        for module in modules
-        for config in getattr(module, "peft_config", {}).values()
+        for config in configs
     )
 
 

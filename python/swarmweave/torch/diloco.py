@@ -65,7 +65,9 @@ class DiLoCo(Wrapper):
                 f"only the inner optimizer has {own[0]}, so it would never be averaged: give the outer one it too"
             )
         described = recipe.describe(self._local, 0, saved=False)["settings"]
-        settings = {f"inner.{name}": text for name, text in described.items() if not name.startswith("config")}
+        settings = {
+            f"inner.{name}": text for name, text in described.items() if not name.startswith(("config", "adapters"))
+        }
         settings["local_steps"] = local_steps
         self._outer = Optimizer(peer, model, outer, overlap_until=overlap_until, settings=settings)
         self._weights = list(self._outer.part.parameters().values())

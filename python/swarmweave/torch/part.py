@@ -46,7 +46,8 @@ class Part:
         self._all_names = [(name, id(parameter)) for name, parameter in named if id(parameter) in own]
         modules = [*([] if model is None else model.modules()), *self.module.modules()]
         self.config: Any = next((module.config for module in modules if hasattr(module, "config")), None)
-        self._may_depend_on_base = beginning.may_depend_on_base(modules)
+        # PEFT's configurations, by name.
+        self.adapters: Json = {name: c for module in modules for name, c in getattr(module, "peft_config", {}).items()}
         # The coarsest type in which any weight's first update computed. It is saved, so every replica has the same.
         self.arithmetic: str | None = None
         self.idle_updates = 0  # those that touched no weight. It is saved too.
@@ -84,6 +85,10 @@ class Part:
     def statistics(self) -> list[torch.Tensor]:
         """The buffers that each peer moves with its own samples, such as batch norm's."""
         return [tensor for _, tensor in _tensors(self.module) if _is_statistic(tensor)]
+
+    def hooks(self) -> list[int]:
+        """Names the hooks of the optimizer's step."""
+        return [*self.optimizer._optimizer_step_pre_hooks, *self.optimizer._optimizer_step_post_hooks]
 
     def norm(self) -> float:
         return arithmetic.norm(p.grad for p in self.parameters().values() if p.grad is not None)
@@ -161,8 +166,8 @@ class Part:
 
     def beginning(self) -> beginning.Beginning:
         """Notes what the part is like, the first time. Only a model that is partly frozen can have new adapters."""
-        frozen = set(map(id, self.frozen()))
-        base = {name: w for name, w in self.weights().items() if self._may_depend_on_base and id(w) in frozen}
+        frozen, needs_base = set(map(id, self.frozen())), beginning.may_depend_on_base(self.adapters.values())
+        base = {name: w for name, w in self.weights().items() if needs_base and id(w) in frozen}
         return beginning.of(self.optimizer, self.scheduler, self.parameters() if frozen else {}, base)
 
     def make_first(self, path: str) -> None:

@@ -8,15 +8,21 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 
 from ..errors import Error
 from ..messages import Json, Receipt
-from . import activations
+from . import activations, sketch
 from .activations import LOSS, LOST, Activation, Codec, Tensors
 from .part import Ends
 
 log = logging.getLogger("swarmweave")
+
+# By how much of its size an output may differ when it is computed again, in float32 and in any coarser type.
+FINE, COARSE = 1e-3, 2e-2
+
+Buffers = list[tuple[torch.nn.Module, str, torch.Tensor]]
 
 
 class Loss(NamedTuple):
@@ -56,6 +62,7 @@ class Job:
     held_out: Callable[[int, int], bool] | None
     codec: Codec
     most_graphs: int
+    unrepeatable: set[int] = field(default_factory=set)  # stages that have shown that they must keep all graphs
 
 
 @dataclass
@@ -65,10 +72,12 @@ class _Pass:
     inputs: Tensors
     outputs: Tensors | None = None
     seed: int | None = None
+    statistics: Buffers = field(default_factory=list)  # as its first pass found them
+    sent: dict[str, np.ndarray] = field(default_factory=dict)  # a sketch of each output
 
 
 class _Unfit(Exception):
-    """What a neighbour sent cannot be used. Without a cause, that neighbour has said so itself."""
+    """What a neighbour sent cannot be used. Without a cause, that is known already."""
 
 
 @contextlib.contextmanager
@@ -148,12 +157,29 @@ class Passes:
             return {}
         if not torch.is_grad_enabled():
             return self._run(kept)
-        if sum(other.outputs is not None for other in self._kept.values()) < self._job.most_graphs:
+        graphs = sum(other.outputs is not None for other in self._kept.values())
+        if graphs < self._job.most_graphs or self._work.stage in self._job.unrepeatable:
             kept.outputs = self._run(kept)
             return kept.outputs
-        kept.seed = random.getrandbits(63)
+        kept.seed, kept.statistics = random.getrandbits(63), _copy_statistics(self._module)
         with _without_gradients():
-            return self._run(kept)
+            outputs = self._run(kept)
+        kept.sent = _sketches(outputs)
+        return outputs
+
+    def _run_again(self, kept: _Pass) -> Tensors:
+        """A gradient must go back the way that its output came."""
+        with _in_place(kept.statistics):
+            outputs = self._run(kept)
+        if not _are_as_sent(outputs, kept.sent, self._device):
+            if self._work.stage not in self._job.unrepeatable:
+                self._job.unrepeatable.add(self._work.stage)
+                log.warning(
+                    "a microbatch is lost, as it gave another output when it was computed again. From now on all keep "
+                    "their graphs, which takes more memory: to avoid that, draw random numbers from torch's generator"
+                )
+            raise _Unfit
+        return outputs
 
     def _run(self, kept: _Pass) -> Tensors:
         with _seeded(kept.seed, self._device):
@@ -163,7 +189,7 @@ class Passes:
         kept, work = self._kept.pop(microbatch, None), self._work
         if not kept:  # it was given up on its way forward
             raise _Unfit
-        outputs = kept.outputs or (self._run(kept) if torch.is_grad_enabled() else {})
+        outputs = kept.outputs or (self._run_again(kept) if torch.is_grad_enabled() else {})
         answer = self._back(kept.inputs, outputs, gradients)
         if last:
             (work.losses if torch.is_grad_enabled() else work.held_out).append(Loss(*answer[LOSS].tolist()))
@@ -252,8 +278,48 @@ def _without_gradients() -> Iterator[None]:
 
 @contextlib.contextmanager
 def _seeded(seed: int | None, device: torch.device) -> Iterator[None]:
-    devices = [] if device.type == "cpu" else [device]
-    with torch.random.fork_rng(devices, enabled=seed is not None, device_type=device.type):
+    """Seeds torch's, Python's and numpy's generators for a while."""
+    with contextlib.ExitStack() as afterwards:
         if seed is not None:
+            devices = [] if device.type == "cpu" else [device]
+            afterwards.enter_context(torch.random.fork_rng(devices, device_type=device.type))
+            afterwards.callback(random.setstate, random.getstate())
+            afterwards.callback(np.random.set_state, np.random.get_state())
             torch.manual_seed(seed)
+            random.seed(seed)
+            np.random.seed(seed % 2**32)
         yield
+
+
+def _copy_statistics(module: torch.nn.Module) -> Buffers:
+    return [
+        (owner, name, buffer.clone())
+        for owner in module.modules()
+        for name, buffer in owner._buffers.items()
+        if buffer is not None and buffer.dim() <= 1 and name not in owner._non_persistent_buffers_set
+    ]
+
+
+@contextlib.contextmanager
+def _in_place(buffers: Buffers) -> Iterator[None]:
+    """Gives modules other buffers for a while. Their own are not touched, so a second pass does not move them again."""
+    with contextlib.ExitStack() as afterwards:
+        for owner, name, buffer in buffers:
+            afterwards.callback(owner._buffers.__setitem__, name, owner._buffers[name])
+            owner._buffers[name] = buffer
+        yield
+
+
+def _sketches(outputs: Tensors) -> dict[str, np.ndarray]:
+    return {name: sketch.project([output]) for name, output in outputs.items() if output.is_floating_point()}
+
+
+def _are_as_sent(outputs: Tensors, sent: dict[str, np.ndarray], device: torch.device) -> bool:
+    """Kernels may round otherwise with gradients than without. What is not finite is refused later."""
+    again = _sketches(outputs)
+    mixed = torch.amp.is_autocast_available(device.type) and torch.is_autocast_enabled(device.type)
+    return again.keys() == sent.keys() and not any(
+        np.linalg.norm(again[name] - first)
+        > np.linalg.norm(first) * (COARSE if mixed or outputs[name].element_size() < 4 else FINE)
+        for name, first in sent.items()
+    )

@@ -25,6 +25,8 @@ NOT_SETTINGS = {"params", *SWITCHES}
 WRAPPERS = re.compile(r"\b(base_model\.model|base_layer|original_module|modules_to_save\.\w+|_orig_mod)\.")
 # These keys of a Hugging Face configuration do not change what a model computes in training.
 NOT_CONFIG = {"architectures", "dtype", "torch_dtype", "transformers_version", "use_cache", "return_dict"}
+# These of PEFT's settings change what the same adapters compute.
+SCALES = ("lora_alpha", "alpha", "alpha_pattern", "use_rslora", "scaling")
 EMBEDDINGS = (torch.nn.Embedding, torch.nn.EmbeddingBag)
 # A scheduler's function cannot be compared, but its values can.
 SAMPLED_STEPS = [0, *(2**power for power in range(21))]
@@ -111,6 +113,8 @@ def _settings(part: Part) -> Iterator[tuple[str, str]]:
         yield from _scheduler("scheduler", part.scheduler)
     if part.config is not None:
         yield from _config("config", part.config)
+    for name, config in part.adapters.items():
+        yield from ((f"adapters.{name}.{key}", _text(value)) for key in SCALES if (value := getattr(config, key, None)))
 
 
 def _config(name: str, config: Any) -> Iterator[tuple[str, str]]:

@@ -25,6 +25,7 @@ log = logging.getLogger("swarmweave")
 
 # A state that is changed before this many hand-ins in a row is changed by the training loop, and no reload will help.
 MOST_RELOADS = 3
+LATE_HOOK = "register the hook before you wrap the optimizer, or the steps that it has replayed would lack it"
 # What catching up mends, in whichever call it comes.
 MENDABLE = (Aborted, Dropped, Gone, Stale, Unavailable)
 
@@ -59,6 +60,7 @@ class Replica:
         self._learning_rate_factor = 1.0  # of the last step
         self.answered_at = 0.0  # when the last average arrived, on the monotonic clock
         self._settled: recipe.Dials | None = None  # as the last load or update left them
+        self._hooks: list[int] = []  # likewise
         self._patience = Patience(peer.client)
         self._reloads = 0
         self._left_out = False  # of the last step. A load for mere rounding follows one that counted.
@@ -167,6 +169,8 @@ class Replica:
 
     def _check_dials(self) -> None:
         """Refuses what was changed by hand since the last update, as the other replicas have not changed it."""
+        if self.state and self.part.hooks() != self._hooks:
+            raise Error(LATE_HOOK)
         if self.state and self._settled and recipe.dials(self.part) != self._settled:
             self.peer.check_recipe(recipe.describe_changed(self.part, self.state.stage, self._settled))
 
@@ -246,7 +250,7 @@ class Replica:
             self._saver.start(self.part, self._seal, request, may_wait=may_wait)
 
     def _reach(self, state: State) -> None:
-        self.state, self._settled = state, recipe.dials(self.part)
+        self.state, self._settled, self._hooks = state, recipe.dials(self.part), self.part.hooks()
         self._patience = Patience(self.peer.client)
 
     def _offer_first(self, stage: int) -> None:

@@ -8,6 +8,7 @@ import torch
 
 from ..errors import Error
 from ..messages import Receipt
+from .replica import LATE_HOOK
 
 
 class Wrapper(torch.optim.Optimizer, abc.ABC):
@@ -65,7 +66,10 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
         return self._wrapped.state_dict()
 
     def register_step_pre_hook(self, hook: Any) -> NoReturn:
-        raise Error("register the hook before you wrap the optimizer, or the steps that it has replayed would lack it")
+        raise Error(LATE_HOOK)
+
+    def register_step_post_hook(self, hook: Any) -> NoReturn:
+        raise Error(LATE_HOOK)
 
     def __getattr__(self, name: str) -> Any:
         if name == "_wrapped":  # there is none yet

@@ -1,0 +1,55 @@
+"""A microbatch that is computed again has the gradient of the pass whose output was sent, or none."""
+
+import random
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from swarmweave.torch import activations
+from swarmweave.torch.passes import Job, Passes, Work
+
+CPU = torch.device("cpu")
+
+
+class Scaled(nn.Linear):
+    def __init__(self, draw):
+        super().__init__(4, 4, bias=False)
+        self.draw = draw
+        self.register_buffer("calls", torch.zeros(()))
+
+    def forward(self, x):
+        self.calls += 1
+        return super().forward(x) * (0.1 + self.draw(self))
+
+
+def passes_of(module, job, count=4):
+    """Sends microbatches forward, and then back. The module is linear, so their outputs' sum says what was computed."""
+    passes, sent = Passes(job, module, work := Work(1, 1)), []
+    tasks = [{"microbatch": number, "stage": 1, "stages": 3} for number in range(count)]
+    for task in tasks:
+        output = passes.do("forward", task, activations.encode({"": torch.ones(2, 4)}, None))
+        sent.append(activations.decode(output, CPU)[""].sum())
+    for task in tasks:
+        passes.do("backward", task, activations.encode({"": torch.ones(2, 4), "/loss": torch.ones(2)}, None))
+    return work.microbatches, sum(sent[number] for number in work.microbatches)
+
+
+@pytest.mark.parametrize(
+    "draw",
+    [lambda _: random.random(), lambda _: np.random.rand(), lambda module: module.calls.item()],
+    ids=["random", "numpy", "a buffer"],
+)
+def test_a_microbatch_is_computed_again_as_it_was_at_first(draw):
+    counted, sent = passes_of(module := Scaled(draw), Job(None, None, None, None, 1))
+    assert (counted, module.calls.item()) == ([0, 1, 2, 3], 4)
+    torch.testing.assert_close((module.weight * module.weight.grad).sum(), sent)
+
+
+def test_a_module_that_cannot_repeat_a_pass_loses_those_microbatches_and_then_keeps_all_its_graphs():
+    own, job = iter(range(100)), Job(None, None, None, None, 1)
+    for want in [0], [0, 1, 2, 3]:
+        counted, sent = passes_of(module := Scaled(lambda _: next(own)), job)
+        assert counted == want
+        torch.testing.assert_close((module.weight * module.weight.grad).sum(), sent)
