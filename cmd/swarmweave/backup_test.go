@@ -24,6 +24,7 @@ func TestALedgerThatIsKnownToBeOldIsNotPassedOffAsCurrent(t *testing.T) {
 	l.Close()
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)
+	defer testkit.Must(ledger.LockFolder(config))()
 	go func() { ended <- coordinator.Run(ctx, config) }()
 	defer func() {
 		stop()

@@ -29,18 +29,28 @@ const (
 
 // Backup saves the run to a new file at path. If the coordinator in dir is running, current is true, and the backup
 // holds everything confirmed so far. If it is stopped, the backup holds what its disk does.
+//
+// It takes whoever answers at the folder's address for its coordinator, so it serves one that has not locked the folder.
 func Backup(ctx context.Context, dir, path string) (current bool, err error) {
-	return BackupTelling(ctx, dir, path, func() {})
+	return backup(ctx, dir, path, func(*folder) bool { return true }, func() {})
 }
 
-// BackupTelling is Backup. It calls taken once a running coordinator has fixed what the backup holds, which is before the slow part.
+// BackupTelling is Backup, but asks nobody unless the folder is locked: another may have its address by now. It calls
+// taken once a running coordinator has fixed what the backup holds, which is before the slow part.
 func BackupTelling(ctx context.Context, dir, path string, taken func()) (current bool, err error) {
+	return backup(ctx, dir, path, (*folder).isLocked, taken)
+}
+
+func backup(ctx context.Context, dir, path string, mayRun func(*folder) bool, taken func()) (current bool, err error) {
 	f, err := readFolder(dir)
 	if err != nil {
 		return false, err
 	}
 	if _, err := os.Stat(path); err == nil {
 		return false, fmt.Errorf("%s exists: choose another name for the backup", path)
+	}
+	if !mayRun(f) {
+		return false, f.backupStopped(ctx, path)
 	}
 	caller, err := newCaller(f)
 	if err != nil {

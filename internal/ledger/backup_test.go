@@ -91,3 +91,27 @@ func TestAFolderThatWasStoppedJustAfterItsCopyCanBeBackedUp(t *testing.T) {
 	open(n)
 	wantSteps(t, 3, n)
 }
+
+func TestABackupOfAKeptFolderIsNotThatOfWhoeverHasItsAddress(t *testing.T) {
+	t.Parallel()
+	n, _, term := lead(newRun(t, 1))
+	commit(t, term, 0, 3)
+	early, kept := backUp(n), n.config
+	commit(t, term, 3, 6)
+	n.kill()
+	testkit.Must(LockFolder(kept))()
+	n.config.Dir = t.TempDir()
+	testkit.Check(t, Restore(early, n.config.Dir, n.config.Address, 1))
+	defer testkit.Must(LockFolder(n.config))()
+	open(n)
+
+	for dir, steps := range map[string]uint64{kept.Dir: 6, n.config.Dir: 3} {
+		file, trial := filepath.Join(t.TempDir(), "backup.zip"), newNode(t, "")
+		if current := testkit.Must(BackupTelling(t.Context(), dir, file, func() {})); current != (dir == n.config.Dir) {
+			t.Errorf("the backup of %d steps is current: %v", steps, current)
+		}
+		testkit.Check(t, RestoreTrial(file, trial.config.Dir, trial.config.Address, 1))
+		open(trial)
+		wantSteps(t, steps, trial)
+	}
+}
