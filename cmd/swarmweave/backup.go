@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/observe/page"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -40,7 +44,8 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		unpinned = c.pin(ctx, before, after)
 	}
 	if unpinned != nil {
-		fmt.Fprintf(os.Stderr, "No archive was told to keep the weights of this backup's last step (%v): keep a copy of them yourself.\n", unpinned)
+		fmt.Fprintf(os.Stderr, "Warning: no archive is known to keep the weights of this backup's last step (%v). Keep the backup before, "+
+			"and make another once `status` says that the archive is up to date, or keep a copy of the weights yourself.\n", unpinned)
 	}
 	if !current {
 		fmt.Fprintln(os.Stderr, "The coordinator did not answer, so this is what its disk holds. Another's may hold more.")
@@ -104,20 +109,59 @@ func (c *backupCommand) release(ctx context.Context) {
 	}
 }
 
-// pin has the archives keep the way to the backup's last steps, in place of the backup's before.
+// pin has the archives keep the way to the backup's last steps. That replaces the backup's before only if one has those steps.
+// If not, they stay reserved, as an archive may yet get them.
 func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
 	if len(before) == 0 {
 		return nil
 	}
-	change := controls.Change{BackedUp: between(before, after), Releases: c.reserved}
+	own, reserved := between(before, after), c.reserved
+	change := controls.Change{BackingUp: own, Releases: reserved}
 	c.reserved = nil
-	err := c.change(ctx, change)
-	for stage, span := range change.Releases {
+	archived, why := c.awaitArchive(ctx, own)
+	if archived {
+		change.BackedUp, change.BackingUp = own, nil
+	}
+	err := cmp.Or(c.change(ctx, change), why)
+	for stage, span := range reserved {
 		if err == nil && after[stage] > span[1] {
 			return errors.New("the run went on too fast; pause it, and back it up again")
 		}
 	}
 	return err
+}
+
+// awaitArchive waits while an archive may be on its way to some steps. In a run without a state it has no error.
+func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]uint64) (archived bool, _ error) {
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		var overview observe.Overview
+		if err := askCoordinator(ctx, c.Dir, page.OverviewPath, &overview); err != nil {
+			return false, err
+		}
+		archive, isBehind := overview.Archive, false
+		switch {
+		case !overview.InTouch:
+			return false, errors.New("no coordinator conducts")
+		case archive == nil:
+			return false, nil
+		case !archive.Running || !archive.Whole:
+			return false, errors.New("none answers that has a copy of every stage")
+		}
+		for stage, steps := range wanted {
+			if slices.ContainsFunc(archive.Spans[stage], func(has [2]uint64) bool { return has[0] <= steps[0] && steps[1] <= has[1] }) {
+				continue
+			}
+			if isBehind = true; slices.ContainsFunc(archive.Spans[stage], func(has [2]uint64) bool { return has[1] >= steps[1] }) {
+				return false, errors.New("the archive has had to skip it")
+			}
+		}
+		if !isBehind {
+			return true, nil
+		}
+		if time.Since(began).Seconds() > max(askPatience.Seconds(), overview.DeadlineS) {
+			return false, errors.New("the archive is still behind")
+		}
+	}
 }
 
 func (c *backupCommand) change(ctx context.Context, change controls.Change) error {

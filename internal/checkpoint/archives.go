@@ -157,7 +157,7 @@ func (a *Archives) Glance(now time.Time, census Census, losses *Losses) *pb.Arch
 		}
 		for _, standing := range h.Archive.Stages {
 			if standing.Trainer != nil {
-				archive.Copies = append(archive.Copies, standing.Trainer)
+				archive.Copies, archive.Spans = append(archive.Copies, standing.Trainer), append(archive.Spans, standing.Spans...)
 			}
 		}
 		glance.Archives = append(glance.Archives, archive)

@@ -9,7 +9,7 @@ import (
 
 // Several backups may be under way, as when every coordinator makes one at the same hour. Each has a reservation of its own.
 
-// Backups that are killed leave theirs behind, so only the newest are kept.
+// Backups that are killed, or whose steps no archive has, leave theirs behind, so only the newest are kept.
 const mostReservations = 8
 
 func (c Change) isOfABackup() bool { return len(c.BackedUp)+len(c.BackingUp)+len(c.Releases) > 0 }
@@ -57,18 +57,15 @@ func (c Change) IsOvertaken(after *pb.Controls) bool {
 	})
 }
 
-// Hull is the shortest span that has all of a stage's, or nil.
-func Hull(all []*pb.Span, stage uint32) (hull *pb.Span) {
-	for _, span := range all {
-		switch {
-		case span.Stage != stage:
-		case hull == nil:
-			hull = span
-		default:
-			hull = &pb.Span{Stage: stage, FromStep: min(hull.FromStep, span.FromStep), ToStep: max(hull.ToStep, span.ToStep)}
+// Pins returns a stage's steps of the last backup, or nil, and its reservations. The controls may be nil.
+func Pins(of *pb.Controls, stage uint32) (last *pb.Span, reserved []*pb.Span) {
+	isOthers := func(span *pb.Span) bool { return span.Stage != stage }
+	for _, span := range of.GetBackedUp() {
+		if !isOthers(span) {
+			last = span
 		}
 	}
-	return hull
+	return last, slices.DeleteFunc(slices.Clone(of.GetBackingUp()), isOthers)
 }
 
 func spans(byStage map[uint32][2]uint64) (all []*pb.Span) {

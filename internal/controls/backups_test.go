@@ -19,20 +19,24 @@ func TestBackupsThatAreMadeAtOnceKeepEachOthersSteps(t *testing.T) {
 		changes []controls.Change
 		want    string // what is pinned, what is reserved, and whether the last change is told that it is overtaken
 	}{
-		"both are under way":          {[]controls.Change{begins(10), begins(12)}, "0-0 10-44 false"},
+		"both are under way":          {[]controls.Change{begins(10), begins(12)}, "0-0 10-42 12-44 false"},
 		"the first is whole":          {[]controls.Change{begins(10), begins(12), ends(10)}, "10-10 12-44 false"},
-		"both are whole":              {[]controls.Change{begins(10), begins(12), ends(10), ends(12)}, "12-12 0-0 false"},
-		"the first ends last":         {[]controls.Change{begins(10), begins(12), ends(12), ends(10)}, "10-12 0-0 false"},
+		"both are whole":              {[]controls.Change{begins(10), begins(12), ends(10), ends(12)}, "12-12 false"},
+		"the first ends last":         {[]controls.Change{begins(10), begins(12), ends(12), ends(10)}, "10-12 false"},
 		"one of the same step fails":  {[]controls.Change{begins(10), begins(10), fails(10)}, "0-0 10-42 false"},
-		"the first was killed":        {[]controls.Change{begins(10), begins(90), ends(90)}, "90-90 0-0 false"},
-		"the first was only too slow": {[]controls.Change{begins(10), begins(90), ends(90), ends(10)}, "90-90 0-0 true"},
+		"the first was killed":        {[]controls.Change{begins(10), begins(90), ends(90)}, "90-90 false"},
+		"the first was only too slow": {[]controls.Change{begins(10), begins(90), ends(90), ends(10)}, "90-90 true"},
 	} {
 		var now *pb.Controls
 		for _, change := range c.changes {
 			now = change.After(now)
 		}
-		pinned, reserved := controls.Hull(now.BackedUp, 0), controls.Hull(now.BackingUp, 0)
-		got := fmt.Sprintf("%d-%d %d-%d %v", pinned.GetFromStep(), pinned.GetToStep(), reserved.GetFromStep(), reserved.GetToStep(), c.changes[len(c.changes)-1].IsOvertaken(now))
+		pinned, reserved := controls.Pins(now, 0)
+		got := ""
+		for _, span := range append([]*pb.Span{pinned}, reserved...) {
+			got += fmt.Sprintf("%d-%d ", span.GetFromStep(), span.GetToStep())
+		}
+		got += fmt.Sprint(c.changes[len(c.changes)-1].IsOvertaken(now))
 		if got != c.want {
 			t.Errorf("if %s, got %s, want %s", name, got, c.want)
 		}

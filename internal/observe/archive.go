@@ -23,6 +23,8 @@ type Archive struct {
 	AgeS        float64 `json:"age_s"`
 	// ExportStep is that of the model which `swarmweave export` would write, if there is one.
 	ExportStep *uint64 `json:"export_step,omitempty"`
+	// Spans are the first and last steps of each stretch whose states it can make, by stage.
+	Spans map[uint32][][2]uint64 `json:"spans,omitempty"`
 	// Text says all that in a sentence. Warning is empty unless the organiser should act.
 	Text    string `json:"text"`
 	Warning string `json:"warning,omitempty"`
@@ -52,7 +54,10 @@ func (r *Record) archive(now time.Time) *Archive {
 
 func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive) *Archive {
 	stages := r.glance.Stages
-	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep}
+	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep, Spans: map[uint32][][2]uint64{}}
+	for _, span := range shown.Spans {
+		a.Spans[span.Stage] = append(a.Spans[span.Stage], [2]uint64{span.FromStep, span.ToStep})
+	}
 	for index, stage := range stages {
 		var step uint64
 		if i := slices.IndexFunc(shown.Copies, func(at *pb.Position) bool { return int(at.Stage) == index }); i >= 0 {

@@ -190,8 +190,8 @@ type ArchiveAdvice struct {
 	Revoked []uint64 `protobuf:"fixed64,6,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// The last backup ends at one of these steps.
 	BackedUp *Span `protobuf:"bytes,10,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
-	// So will one that is being made.
-	BackingUp *Span `protobuf:"bytes,140,opt,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
+	// So does each that is being made, or whose steps no archive had when it was made.
+	BackingUp []*Span `protobuf:"bytes,140,rep,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
 	// The result of the step after the goal, and who holds it. Its commit waits for an archive. It has no history yet.
 	Deposit *Source `protobuf:"bytes,141,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	// The stage's newest snapshots: one that is vouched for, and later ones that are not. The run may end with them.
@@ -283,7 +283,7 @@ func (x *ArchiveAdvice) GetBackedUp() *Span {
 	return nil
 }
 
-func (x *ArchiveAdvice) GetBackingUp() *Span {
+func (x *ArchiveAdvice) GetBackingUp() []*Span {
 	if x != nil {
 		return x.BackingUp
 	}
@@ -385,9 +385,11 @@ type ArchiveGlance_Archive struct {
 	Reachable bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Silent    bool                   `protobuf:"varint,3,opt,name=silent,proto3" json:"silent,omitempty"`
 	// How far its copy of each stage goes. A stage of which it has no snapshot is left out.
-	Copies        []*Position  `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
-	ExportStep    *uint64      `protobuf:"varint,5,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
-	Trouble       *DiskTrouble `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Copies     []*Position  `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	ExportStep *uint64      `protobuf:"varint,5,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
+	Trouble    *DiskTrouble `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// The steps whose states it can make.
+	Spans         []*Span `protobuf:"bytes,140,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +462,13 @@ func (x *ArchiveGlance_Archive) GetExportStep() uint64 {
 func (x *ArchiveGlance_Archive) GetTrouble() *DiskTrouble {
 	if x != nil {
 		return x.Trouble
+	}
+	return nil
+}
+
+func (x *ArchiveGlance_Archive) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
 	}
 	return nil
 }
@@ -662,15 +671,15 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\tbacked_up\x18\n" +
 	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\x123\n" +
 	"\n" +
-	"backing_up\x18\x8c\x01 \x01(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x120\n" +
+	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x120\n" +
 	"\adeposit\x18\x8d\x01 \x01(\v2\x15.swarmweave.v1.SourceR\adeposit\x12*\n" +
 	"\x04last\x18\x8e\x01 \x03(\v2\x15.swarmweave.v1.SourceR\x04last\x12\x19\n" +
 	"\aawaited\x18\x90\x01 \x01(\bR\aawaited\x12\x1d\n" +
-	"\tpipelined\x18\x8f\x01 \x01(\bR\tpipelined\"\xa2\x06\n" +
+	"\tpipelined\x18\x8f\x01 \x01(\bR\tpipelined\"\xce\x06\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
-	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x1a\xec\x01\n" +
+	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x1a\x98\x02\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +
@@ -678,7 +687,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x06copies\x18\x04 \x03(\v2\x17.swarmweave.v1.PositionR\x06copies\x12$\n" +
 	"\vexport_step\x18\x05 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01\x124\n" +
-	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atroubleB\x0e\n" +
+	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x12*\n" +
+	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spansB\x0e\n" +
 	"\f_export_step\x1a\x90\x02\n" +
 	"\x04Loss\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12\x1c\n" +
@@ -744,13 +754,14 @@ var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	6,  // 14: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
 	13, // 15: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
 	1,  // 16: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	13, // 17: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	14, // 18: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 17: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	13, // 18: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	14, // 19: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }

@@ -301,29 +301,42 @@ func (a *Archive) prune(s *stage) {
 			neededFrom = min(neededFrom, item.Step)
 			return false
 		}
-		isKept := item.Snapshot == agreed || item.Snapshot == twice || item.Snapshot == another || isPinned(item) || (item.Step > exportStep && a.mayMakeModel(item.Step))
+		isKept := item.Snapshot == agreed || item.Snapshot == twice || item.Snapshot == another || isPinned(item.Step) || (item.Step > exportStep && a.mayMakeModel(item.Step))
 		return !isKept && item.Step != exportStep && (a.target == nil || item.Step != a.target[0].Snapshot.Step)
 	})
 	if len(a.stages) > 1 && exportStep > 0 && exportStep+mostResults >= newest.GetStep() {
 		neededFrom = min(neededFrom, exportStep) // a pipeline may roll back to any step since
 	}
-	a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom && !isPinned(item) })
+	a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom && !isPinned(item.Step) })
 	a.remove(s, func(item *Item) bool { return item.Kind == Deposit && item.Step <= s.reached })
 	for _, item := range slices.Clone(s.items) {
 		if item.Kind == Unvouched && s.outlives(item) {
 			a.remove(s, func(other *Item) bool { return other == item })
 		}
 	}
-	maps.DeleteFunc(s.aborted, func(step uint64, _ bool) bool { return step <= neededFrom })
+	maps.DeleteFunc(s.aborted, func(step uint64, _ bool) bool { return step <= neededFrom && !isPinned(step) })
 }
 
-// pinned tells the items from which the run could go on if its last backup were restored, or the one that is being made.
-func (s *stage) pinned() func(*Item) bool {
-	made, making := s.pinnedBy(s.advice.BackedUp), s.pinnedBy(s.advice.BackingUp)
-	return func(item *Item) bool { return made(item) || making(item) }
+// backups are the steps at which the last backup may end, and any that are being made.
+func (s *stage) backups() []*pb.Span {
+	if s.advice.BackedUp == nil {
+		return s.advice.BackingUp
+	}
+	return append(slices.Clip(s.advice.BackingUp), s.advice.BackedUp)
 }
 
-func (s *stage) pinnedBy(backup *pb.Span) func(*Item) bool {
+// pinned tells the steps from whose items the run could go on if one of its backups were restored.
+func (s *stage) pinned() func(step uint64) bool {
+	var ways []*pb.Span
+	for _, backup := range s.backups() {
+		ways = append(ways, s.wayTo(backup))
+	}
+	return func(step uint64) bool {
+		return slices.ContainsFunc(ways, func(way *pb.Span) bool { return way.FromStep <= step && step <= way.ToStep })
+	}
+}
+
+func (s *stage) wayTo(backup *pb.Span) *pb.Span {
 	var start uint64 // an archive has no snapshot of step 0
 	for _, item := range s.items {
 		if item.Kind == Snapshot && item.Step <= backup.GetFromStep() {
@@ -338,7 +351,7 @@ func (s *stage) pinnedBy(backup *pb.Span) func(*Item) bool {
 		}
 	}
 	start = cmp.Or(start, backup.GetFromStep()) // it may have gone on to a later snapshot before it heard
-	return func(item *Item) bool { return start <= item.Step && item.Step <= backup.GetToStep() }
+	return &pb.Span{FromStep: start, ToStep: backup.GetToStep()}
 }
 
 // mayMakeModel reports whether every stage would have a snapshot of a step, if those that are mislaid came back.

@@ -34,7 +34,7 @@ type Work struct {
 func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 	s := a.stages[index]
 	for kind, item := range s.fetching {
-		if item != nil && item.copy.Result() != nil {
+		if item != nil && item.copy.Result() != nil && (item.Kind != Snapshot || !s.skipsBackup(item.Snapshot)) {
 			if work.Seal, s.fetching[kind] = append(work.Seal, item), nil; item.Kind == Snapshot {
 				s.patience.End()
 			}
@@ -118,6 +118,8 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 			return err
 		}
 		s.fetching[Snapshot].holders = source.Holders
+	} else if s.fetching[Snapshot].copy.Result() != nil {
+		return nil // it waits for a backup's results
 	}
 	item, patience := s.fetching[Snapshot], member.StuckAfter
 	for _, source := range slices.Concat(s.advice.Twice, s.advice.Advice.Sources) {
@@ -173,6 +175,13 @@ func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
 		}
 	}
 	return s.dueLast(now, true)
+}
+
+// skipsBackup reports whether a snapshot would take the copy past results that a backup needs, and that peers still give.
+// The state of those who part cannot wait for that.
+func (s *stage) skipsBackup(offered *pb.Snapshot) bool {
+	return s.newest() != nil && !s.stuck && s.advice.Parting == nil && offered.Step > s.reached &&
+		slices.ContainsFunc(s.backups(), func(backup *pb.Span) bool { return backup.FromStep < offered.Step && s.reached < backup.ToStep })
 }
 
 func (s *stage) lacks(wanted *pb.Snapshot) bool {

@@ -32,3 +32,20 @@ func TestARestIsNotTakenForTheLengthOfAStep(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatIsBehindSkipsNoStepOfABackupThatItCanStillGet(t *testing.T) {
+	backup := &pb.Span{FromStep: 29, ToStep: 30}
+	for _, advice := range []*pb.ArchiveAdvice{{BackedUp: backup}, {BackingUp: []*pb.Span{{FromStep: 3, ToStep: 3}, backup}}} {
+		s := &stage{advice: advice, items: []*Item{{Snapshot: &pb.Snapshot{Step: 16}}}, reached: 20}
+		skips := func(step uint64) bool { return s.skipsBackup(&pb.Snapshot{Step: step}) }
+		if skips(29) || !skips(30) || !skips(90) {
+			t.Errorf("with %v, it goes past the backup's steps, or takes no state before them", advice)
+		}
+		if s.stuck = true; skips(90) {
+			t.Error("it waits for results that nobody gives")
+		}
+		if s.stuck, s.reached = false, 30; skips(90) {
+			t.Error("it waits though it has the backup's steps")
+		}
+	}
+}

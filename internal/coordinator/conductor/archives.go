@@ -14,7 +14,7 @@ func (c *Conductor) hearArchive(now time.Time, from Arrival) {
 	order := &pb.Order{Epoch: c.epoch, ArchiveAdvice: c.archives.Hear(now, from.ID, from.Report, c.census, c.stages[0].resultBytes())}
 	_, order.Findings = c.census.Probes(from.ID)
 	for stage, advice := range order.ArchiveAdvice {
-		advice.BackedUp, advice.BackingUp = controls.Hull(c.controls.GetBackedUp(), uint32(stage)), controls.Hull(c.controls.GetBackingUp(), uint32(stage))
+		advice.BackedUp, advice.BackingUp = controls.Pins(c.controls, uint32(stage))
 		advice.Deposit, advice.Pipelined = c.stages[stage].offer(), c.isPipelined()
 	}
 	for stage, standing := range from.Report.Archive.Stages[:min(len(from.Report.Archive.Stages), len(order.ArchiveAdvice))] {

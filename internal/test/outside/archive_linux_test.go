@@ -329,3 +329,42 @@ func TestTheStepThatFollowsAStagesFirstStateAtOnceIsOnTwoDisks(t *testing.T) {
 		t.Error("step 2 is confirmed, and is on one disk")
 	}
 }
+
+func TestABackupThatIsMadeWhileTheArchiveIsAwaySaysSoAndLosesNothing(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, archive := s.join("ada", 1), s.startArchive("0")
+	backUp := func(name string) string {
+		return string(testkit.Must(s.command("backup", "--dir=run", name).CombinedOutput()))
+	}
+	s.wantCommit(ada)
+	s.saveState(ada)
+	s.awaitStatus("export would be of step 1.")
+	if printed := backUp("first.zip"); strings.Contains(printed, "Warning") {
+		t.Errorf("beside the archive it prints %q", printed)
+	}
+	advance := func() {
+		s.wantCommit(ada)
+		s.saveState(ada)
+	}
+	advance()
+	s.awaitStatus("export would be of step 2.")
+	archive.signal(syscall.SIGTERM)
+	s.awaitStatus("The archive does not answer")
+	s.wantCommit(ada)
+	s.wantCommit(ada)
+	if printed := backUp("second.zip"); !strings.Contains(printed, "Warning: no archive") {
+		t.Errorf("without the archive it prints %q", printed)
+	}
+	advance()
+	<-archive.exited
+	s.startArchive("0")
+	for range 4 {
+		advance()
+		s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	}
+	for _, name := range []string{"checkpoints/stage-0-step-1", "checkpoints/stage-0-step-2", "steps/stage-0-step-3", "steps/stage-0-step-4"} {
+		if testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", name+"-*"))) == nil {
+			t.Errorf("the backups are of steps 1 and 4, and the archive lacks %s", name)
+		}
+	}
+}
