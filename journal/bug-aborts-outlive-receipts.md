@@ -19,3 +19,4 @@ from the old state, but no file is deleted, and a new run can start from the exp
 **Attacked** by somebody else: read the abridging against the accounts, the peers' testimonies and a change of leader, and found nothing. The proof was not run again.
 
 **Why the first proof cannot pass as written.** It waits until the ledger has deleted the receipts of steps 17 to 20, and then demands that a newcomer replays those steps. That deletion is the bug, and the fix that it suggests would not do it either.
+Somebody else has checked that: as written it fails only in that wait. With a wait of 130 s in its place, after 4,200 aborts, the ledger still has step 1, a newcomer reaches the archive's state, and a restart sets nothing aside.
