@@ -11,4 +11,4 @@ The archive then let the first one's state go, and that backup said nothing. One
 
 **Tests.** `TestBackupsThatAreMadeAtOnceKeepEachOthersSteps`, and `TestTheArchiveKeepsTheStateOfABackupThatIsSlow`, in which a second backup now fails meanwhile.
 
-**Cost.** Backups that are killed leave up to eight reservations, until one is whole. The archive keeps what it has from the first of them to the last.
+**Cost.** Backups that are killed leave up to eight reservations, until one is whole.

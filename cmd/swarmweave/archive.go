@@ -57,7 +57,12 @@ type exportCommand struct {
 }
 
 func (c exportCommand) Run(ctx context.Context) error {
-	choice := archivestore.Choice{Latest: c.Latest}
+	store := archivestore.Store{Dir: c.Dir}
+	disputes, err := store.Disputes()
+	if err != nil {
+		return err
+	}
+	choice := archivestore.Choice{Latest: c.Latest, Disputes: disputes}
 	for _, text := range c.Trust {
 		id, err := strconv.ParseUint(text, 16, 64)
 		if err != nil {
@@ -65,15 +70,18 @@ func (c exportCommand) Run(ctx context.Context) error {
 		}
 		choice.Trust = append(choice.Trust, id)
 	}
-	store := archivestore.Store{Dir: c.Dir}
 	model, err := store.Choose(choice)
 	if err != nil {
 		return err
 	}
 	defer model.Close()
 	verdict, unanswered := peer.Judge(ctx, c.Dir, model.Snapshots())
-	choice.Revoked, choice.Last = verdict.Revoked, verdict.Last
-	if slices.ContainsFunc(model.Snapshots(), func(s *pb.Snapshot) bool { return choice.Doubt(s) != "" }) {
+	choice.Revoked = verdict.Revoked
+	for stage, last := range verdict.Last {
+		choice.Disputes[stage] = last.GetDispute()
+	}
+	if slices.ContainsFunc(model.Snapshots(), func(s *pb.Snapshot) bool { return choice.Doubt(s) != "" }) ||
+		slices.ContainsFunc(model.Untrusted, func(s *pb.Snapshot) bool { return choice.Doubt(s) == "" }) {
 		if model, err = store.Choose(choice); err != nil {
 			return err
 		}

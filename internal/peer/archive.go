@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
@@ -210,7 +212,9 @@ func (a *archivist) recallTooOld(ctx context.Context, kind archive.Kind) {
 }
 
 func (a *archivist) copyStage(ctx context.Context, stage uint32) {
+	var recorded *pb.Advice
 	for ctx.Err() == nil {
+		recorded = a.recordDispute(stage, recorded)
 		a.mu.Lock()
 		now := time.Now()
 		work, err := a.copies.Next(now, stage)
@@ -233,6 +237,23 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 			}
 		}
 	}
+}
+
+// recordDispute returns the advice whose dispute is on disk.
+func (a *archivist) recordDispute(stage uint32, recorded *pb.Advice) *pb.Advice {
+	a.mu.Lock()
+	advice := a.copies.Advice(stage)
+	a.mu.Unlock()
+	if recorded != nil && proto.Equal(recorded.Dispute, advice.Dispute) {
+		return recorded
+	}
+	err := a.store.SetDispute(stage, advice.Dispute)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.noteWrite(err) != nil {
+		return nil
+	}
+	return advice
 }
 
 // seal syncs an item. Reading its receipt also puts its step among those that the archive has seen.

@@ -114,6 +114,9 @@ func (a *Archive) Stages() int {
 // IsPipelined reports whether only states of one step make a model, once Stages is known.
 func (a *Archive) IsPipelined() bool { return a.stages[0].advice.Pipelined }
 
+// Advice is the last that was heeded, once Stages is known.
+func (a *Archive) Advice(stage uint32) *pb.Advice { return a.stages[stage].advice.Advice }
+
 func (a *Archive) layout(s *pb.Snapshot) vector.Layout {
 	return vector.LayoutOfBytes(int64(s.SizeBytes), a.chunkValues, quantize.Bits(s.ResultBits))
 }

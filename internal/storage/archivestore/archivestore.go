@@ -2,6 +2,7 @@
 package archivestore
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -76,6 +79,33 @@ func (s Store) isIndependent() bool {
 	return err == nil
 }
 
+func (s Store) disputePath(stage uint32) string {
+	return filepath.Join(s.Dir, fmt.Sprintf("stage-%d.dispute", stage))
+}
+
+// SetDispute records which of a stage's states ties have taken back, for an export that has no ledger to ask. It may be nil.
+func (s Store) SetDispute(stage uint32, dispute *pb.Dispute) error {
+	encoded, err := proto.Marshal(dispute)
+	if old, readErr := os.ReadFile(s.disputePath(stage)); err != nil || (bytes.Equal(old, encoded) && (readErr == nil || errors.Is(readErr, os.ErrNotExist))) {
+		return err
+	}
+	return atomicfile.Write(s.disputePath(stage), bytes.NewReader(encoded))
+}
+
+// Disputes has each stage's.
+func (s Store) Disputes() (all []*pb.Dispute, _ error) {
+	stages, err := s.Stages()
+	for stage := range uint32(stages) {
+		dispute := &pb.Dispute{}
+		encoded, err := os.ReadFile(s.disputePath(stage))
+		if err = cmp.Or(err, proto.Unmarshal(encoded, dispute)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, fmt.Errorf("cannot read %s, which says what states may be wrong (%w): start the archive again beside a coordinator", s.disputePath(stage), err)
+		}
+		all = append(all, dispute)
+	}
+	return all, err
+}
+
 // Stages fails if the folder is no archive's.
 func (s Store) Stages() (int, error) {
 	text, err := os.ReadFile(filepath.Join(s.Dir, stagesFile))
@@ -110,9 +140,9 @@ type Choice struct {
 	Latest bool
 	// Trust has the keys whose word is enough for a state that is in doubt.
 	Trust []uint64
-	// Revoked and each stage's Last receipt are what the ledger says, if it has answered.
-	Revoked []uint64
-	Last    []*pb.Receipt
+	// Revoked is what the ledger says, if it has answered. So are the stages' Disputes, or else what the folder says.
+	Revoked  []uint64
+	Disputes []*pb.Dispute
 }
 
 // Doubt says why a state may be wrong, or is empty.
@@ -122,7 +152,7 @@ func (c Choice) Doubt(s *pb.Snapshot) string {
 		return "that no second replica has borne out"
 	case checkpoint.IsDisowned(s) || (!s.Twice && slices.Contains(c.Revoked, s.GivenBy)):
 		return "from a volunteer that has been revoked"
-	case int(s.Stage) < len(c.Last) && c.Last[s.Stage].GetDispute().Voids(s):
+	case int(s.Stage) < len(c.Disputes) && c.Disputes[s.Stage].Voids(s):
 		return "from a replica that another has since contradicted"
 	}
 	return ""

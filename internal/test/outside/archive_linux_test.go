@@ -368,3 +368,30 @@ func TestABackupThatIsMadeWhileTheArchiveIsAwaySaysSoAndLosesNothing(t *testing.
 		}
 	}
 }
+
+func TestAnExportWithNoCoordinatorPassesOverAStateThatATieHasTakenBack(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=5s")
+	ada, archive := s.join("ada", 1), s.startArchive("0")
+	ada.Sketch = []trainer.SketchPart{{Name: "weights", Values: []float32{1}}}
+	ada.State = &trainer.State{}
+	s.wantCommit(ada)
+	s.saveState()
+	ada.State = &trainer.State{Step: s.step}
+	testkit.Check(t, ada.Save(s.ctx, filepath.Join(s.dir, "state")))
+	s.awaitStatus("export would be of step 1.")
+	ben := s.join("ben", 2)
+	ben.Sketch = []trainer.SketchPart{{Name: "weights", Values: []float32{2}}}
+	testkit.Eventually(t, "a tie", func() bool {
+		ada.State, ben.State = &trainer.State{Step: s.step}, &trainer.State{Step: s.step}
+		bens, adas := s.handIn(ben), s.handIn(ada)
+		s.step++
+		_, _ = bens() // it may have no seat yet
+		_, err := adas()
+		return err != nil
+	})
+	testkit.Eventually(t, "the tie in the archive's folder", func() bool {
+		return testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "*.dispute"))) != nil
+	})
+	killAll(ada.process, ben.process, archive, s.coordinator)
+	s.wantRefusal("another has since contradicted", "export", "--dir=archive", "model")
+}
