@@ -139,7 +139,10 @@ func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]u
 			return false, err
 		}
 		archive, isBehind := overview.Archive, false
+		isLate := time.Since(began).Seconds() > max(askPatience.Seconds(), overview.DeadlineS)
 		switch {
+		case !overview.InTouch && !isLate:
+			continue
 		case !overview.InTouch:
 			return false, errors.New("no coordinator conducts")
 		case archive == nil:
@@ -158,7 +161,7 @@ func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]u
 		if !isBehind {
 			return true, nil
 		}
-		if time.Since(began).Seconds() > max(askPatience.Seconds(), overview.DeadlineS) {
+		if isLate {
 			return false, errors.New("the archive is still behind")
 		}
 	}
