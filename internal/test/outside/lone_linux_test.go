@@ -28,12 +28,20 @@ import (
 // A resultServer gives its result to whoever asks.
 type resultServer struct {
 	mesh  *link.Mesh
-	chunk []byte // all are alike
+	value float32
+	// That of the last schedule, which has the result's precision.
+	layout atomic.Pointer[vector.Layout]
+}
+
+// chunk is all the server's value, also where a coded one has its scales.
+func (l *resultServer) chunk(index int) []byte {
+	return filled(l.value, l.layout.Load().Size(index)/vector.ValueBytes)
 }
 
 func (l *resultServer) Receive(from uint64, f wire.Frame) {
 	for chunk := uint32(0); f.Kind == wire.Want && chunk < chunks; chunk++ {
-		l.mesh.Post(from, wire.Frame{Kind: wire.Kept, Step: f.Step, Name: f.Name, Chunk: chunk, Payload: l.chunk, Checksum: vector.Checksum(l.chunk)})
+		payload := l.chunk(int(chunk))
+		l.mesh.Post(from, wire.Frame{Kind: wire.Kept, Step: f.Step, Name: f.Name, Chunk: chunk, Payload: payload, Checksum: vector.Checksum(payload)})
 	}
 }
 
@@ -46,11 +54,9 @@ func (s *siege) claimAlone(value float32, step uint64) (*identity.Credentials, *
 	var running sync.WaitGroup
 	s.Cleanup(func() { stop(); running.Wait() })
 	key, listener := s.enrol("mallory"), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
-	server := &resultServer{chunk: filled(value, vector.ChunkValues)}
+	server := &resultServer{value: value}
 	server.mesh = link.New(ctx, key, server)
 	running.Go(func() { server.mesh.Serve(listener) })
-	layout := vector.Layout{Values: values, ChunkValues: vector.ChunkValues}
-	digest := testkit.Must(vector.Scan(bytes.NewReader(filled(value, values)), layout, func(int, []byte) error { return nil })).Digest()
 	schedule := new(atomic.Pointer[pb.Schedule])
 	lines := control.NewLines(ctx, &running, nil, key, []string{s.address}, func(order *pb.Order) {
 		if order.Schedule != nil {
@@ -68,8 +74,12 @@ func (s *siege) claimAlone(value float32, step uint64) (*identity.Credentials, *
 				Epoch: m.GetEpoch(), Serial: m.GetSerial(), Plan: m.GetPlan(), Step: m.GetStep(),
 				HandIn: &pb.HandIn{Id: hers.HandIn, Weight: hers.Weight, Norm: 500}, Progress: &pb.Progress{ResultsMissing: chunks},
 			}
-			if !slices.ContainsFunc(m.GetSeats(), func(seat *pb.Seat) bool { return seat.Id != key.ID && seat.Drop == nil }) {
-				report.Progress = &pb.Progress{Tag: stage.Sum(), Digest: digest[:], OnDisk: true}
+			if m != nil && m.Step <= step && !slices.ContainsFunc(m.Seats, func(seat *pb.Seat) bool { return seat.Id != key.ID && seat.Drop == nil }) {
+				whole := testkit.Must(allreduce.Read(m, vector.ChunkValues))
+				server.layout.Store(&whole.Layout)
+				result := bytes.NewReader(filled(value, int(whole.Layout.Bytes())/vector.ValueBytes))
+				digest := testkit.Must(vector.Scan(result, whole.Layout, func(int, []byte) error { return nil })).Digest()
+				report.Progress = &pb.Progress{Tag: allreduce.CodedTag(stage.Sum(), whole.CodingsTag()), Digest: digest[:], OnDisk: true}
 			}
 			if m.GetStep() > step {
 				report.HandIn, report.Progress = nil, &pb.Progress{ResultsMissing: chunks}
@@ -83,7 +93,7 @@ func (s *siege) claimAlone(value float32, step uint64) (*identity.Credentials, *
 
 // No second machine can see her result before it commits, since the stage has none yet.
 func TestAStageGetsPastTheResultOfALiarThatWasAloneInIt(t *testing.T) {
-	for bound, value := range map[string]float32{"--max-norm=0": float32(math.NaN()), "--max-norm=2000": 1e30} {
+	for bound, value := range map[string]float32{"--max-norm=0": float32(math.NaN()), "--max-norm=2000": 1e30, "--target=2s": float32(math.NaN())} {
 		t.Run(bound, func(t *testing.T) {
 			t.Parallel()
 			s := newQuietSiege(t, bound)
@@ -109,6 +119,9 @@ func TestAStageGetsPastTheResultOfALiarThatWasAloneInIt(t *testing.T) {
 				t.Errorf("a trainer that catches up is told %+v", reply)
 			}
 			s.say("revoke", "--dir=run", "mallory")
+			if strings.HasPrefix(bound, "--target") { // the harness knows only exact averages
+				return
+			}
 			s.admit(s.ada, s.ben)
 			s.wantCommit(s.ada, s.ben)
 		})
