@@ -48,7 +48,7 @@ func (s Stage) Split() error {
 }
 
 func (s Stage) above(weight, norm float64) (rejections []Rejection) {
-	weight, norm = max(weight, s.Last.GetScale().GetWeight()), max(norm, s.Last.GetScale().GetNorm())
+	weight, norm = max(weight, s.Last.GetScale().GetWeight()), max(norm, s.Last.GetScale().GetNorm(), leastNorm)
 	for i, seat := range s.Seats {
 		reject := func(format string, args ...any) {
 			rejections = append(rejections, Rejection{i, fmt.Sprintf(format, args...)})
@@ -57,7 +57,7 @@ func (s Stage) above(weight, norm float64) (rejections []Rejection) {
 		case !seat.isMember() || seat.Weight == 0:
 		case seat.overflows():
 			reject("its norm is absurd, too large to square in float32: check its loss, its data and its hardware")
-		case seat.Norm > max(normFactor*norm, leastNorm):
+		case seat.Norm > normFactor*norm:
 			reject("its norm of %.3g is absurd beside its stage's usual %.3g: check its loss scaling, its data and its hardware", seat.Norm, norm)
 		case seat.Weight > weightFactor*weight:
 			reject("its weight of %.3g is absurd beside its stage's usual %.3g: count samples or tokens as the other trainers do", seat.Weight, weight)
