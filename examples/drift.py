@@ -34,7 +34,6 @@ def train(folder: Path, steps: int) -> None:
     """One volunteer, in a process of its own. It also times its checks."""
     name, model = folder.name, lm.build()
     inner, checks = lm.optimizer(model), overhead.Stopwatch()
-    optimizer = swarmweave.torch.Optimizer(swarmweave.Peer.attach(folder, timeout_s=300), model, inner)
 
     @torch.no_grad()
     def round_up(*_: object) -> None:
@@ -43,6 +42,7 @@ def train(folder: Path, steps: int) -> None:
 
     if name == "eli":
         inner.register_step_post_hook(round_up)
+    optimizer = swarmweave.torch.Optimizer(swarmweave.Peer.attach(folder, timeout_s=300), model, inner)
     step_s = []
     with overhead.timing_checks(checks):
         while (step := optimizer.steps + 1) <= steps:

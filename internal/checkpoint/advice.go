@@ -18,9 +18,19 @@ const (
 // WantsSave reports whether a peer should have its trainer's state after a step. The keepers of the result are
 // few, fast, reachable and on several sites, so they save each step, and joiners find a fresh snapshot.
 // All others save now and then, and at the same steps, so that losing every keeper loses nothing.
+// Only a peer that computes has the running statistics. So if no keeper does, the heaviest member saves too.
 func WantsSave(receipt *pb.Receipt, id uint64) bool {
-	return receipt.Step%SaveEvery == 0 ||
-		slices.ContainsFunc(receipt.Members, func(m *pb.Receipt_Member) bool { return m.Id == id && m.OnDisk })
+	var heaviest *pb.Receipt_Member
+	isKept := false
+	for _, m := range receipt.Members {
+		if m.Id == id && m.OnDisk {
+			return true
+		}
+		if isKept = isKept || (m.OnDisk && m.Weight > 0); m.Weight > heaviest.GetWeight() {
+			heaviest = m
+		}
+	}
+	return receipt.Step%SaveEvery == 0 || (!isKept && heaviest != nil && heaviest.Id == id)
 }
 
 // Advise tells a peer what it can fetch on its way to the goal, and what it must keep for others.

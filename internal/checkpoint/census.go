@@ -88,6 +88,7 @@ type stock struct {
 	reach
 
 	members      map[uint64]bool // by the last receipt
+	idle         map[uint64]bool // those of them that had no weight
 	awaitsMember bool            // some member may yet come to the stage's state
 	mayRecompute bool            // the stuck survivor of a tie has a later state to try
 }
@@ -133,6 +134,10 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	}
 	s.tied, s.dispute = len(last.GetTie()) > 0, s.narrow(peers, last)
 	s.members, s.copied = membersOf(last), s.oldestCopy(peers)
+	s.idle = map[uint64]bool{}
+	for _, m := range last.GetMembers() {
+		s.idle[m.Id] = m.Weight == 0
+	}
 	held := s.holdings(peers)
 	copies := max(1, min(SafeCopies, s.placed-s.countLaggards(peers, stage, last)))
 	s.safeStep, s.twiceStep = s.safeOn(held, copies), s.safeOn(held, max(vouchers, copies)) // before the vote, which no disk records
@@ -263,8 +268,20 @@ func (s *stock) compareTrust(a, b *pb.Source) int {
 		cmp.Compare(s.comparability(a), s.comparability(b)),
 		cmp.Compare(dialable(a.Holders[0].Address), dialable(b.Holders[0].Address)),
 		cmp.Compare(a.Snapshot.Step, b.Snapshot.Step),
+		s.compareWork(a, b),
 		cmp.Compare(closeness(a.Snapshot), closeness(b.Snapshot)),
 		cmp.Compare(len(a.Holders), len(b.Holders)))
+}
+
+// compareWork puts an idle member's own bytes last, as they have old running statistics.
+func (s *stock) compareWork(a, b *pb.Source) int {
+	work := func(source *pb.Source) int {
+		if s.idle[source.Snapshot.GivenBy] && !source.Snapshot.Twice {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Compare(work(a), work(b))
 }
 
 // comparability puts one key's bytes last if too few others have saved that step for a probe to tell.

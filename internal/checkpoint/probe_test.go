@@ -116,3 +116,13 @@ func TestACensusOfUnlikeMachinesAndAnyKeysAdviceAreCheap(t *testing.T) {
 		t.Errorf("they go through %d MB", (after.TotalAlloc-before.TotalAlloc)/1e6)
 	}
 }
+
+func TestTheStateOfAPeerThatHasComputedIsSavedAndPreferred(t *testing.T) {
+	last := &pb.Receipt{Step: 10, Sketched: true, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1}, {Id: 2, Weight: 2}, {Id: 3, OnDisk: true}}}
+	if checkpoint.WantsSave(last, 1) || !checkpoint.WantsSave(last, 2) {
+		t.Error("beside keepers that are all idle, it is not the heaviest member that saves")
+	}
+	if digests := offered(last, &pb.Standing{}, unlike()[1:]...); !slices.Equal(digests, []string{"another"}) {
+		t.Errorf("it offers %v", digests)
+	}
+}

@@ -206,5 +206,5 @@ func (s *stock) isBetterForArchive(source, than *pb.Source) bool {
 	if s.isWithinReach(source) != s.isWithinReach(than) {
 		return s.isWithinReach(source)
 	}
-	return s.compareTrust(source, than) > 0
+	return cmp.Or(cmp.Compare(s.ranks[source], s.ranks[than]), s.compareWork(source, than), s.compareTrust(source, than)) > 0
 }

@@ -317,3 +317,24 @@ def test_adapters_of_another_scale_are_another_recipe(swarm_of):
     wrap(ada, adapted(llama(), lora_alpha=8))
     with pytest.raises(swarmweave.WrongRecipe, match="lora_alpha is 16 in place of 8"):
         wrap(eve, adapted(llama(), lora_alpha=16))
+
+
+class Eager(torch.optim.Optimizer):
+    """Makes its state as it is built, as torch's Adagrad long did."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 1})
+        for weight in self.param_groups[0]["params"]:
+            self.state[weight] = {"sum": torch.full_like(weight, 0.1), "first": weight.detach().clone(), "steps": 0}
+
+    def step(self):
+        pass
+
+
+def test_an_optimizer_keeps_the_state_that_it_was_built_with_beside_the_organisers_weights(swarm_of, tmp_path):
+    safetensors.torch.save_model(given := nn.Linear(4, 4), tmp_path / "model.safetensors")
+    _, *peers = swarm_of(None, "ada", "ben", weights=tmp_path)
+    for peer in peers:
+        nn.init.zeros_((model := nn.Linear(4, 4)).bias)
+        state = Optimizer(peer, model, Eager(model.parameters())).state[model.bias]
+        torch.testing.assert_close(state, {"sum": torch.full([4], 0.1), "first": given.bias.detach(), "steps": 0})

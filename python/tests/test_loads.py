@@ -1,5 +1,6 @@
 """A load is exact, and whatever was computed, summed, cached or scheduled on the old weights goes with them."""
 
+import contextlib
 import copy
 import time
 
@@ -305,3 +306,51 @@ def test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run(swa
         return model.weight[0].tolist()
 
     assert together(train, peers, together(wrap, peers)) == [[0] * 4] * 3
+
+
+@pytest.mark.parametrize("mode", ["overlap", "local steps"])
+def test_what_was_computed_on_the_guess_of_a_refused_gradient_is_left_out(swarm_of, mode):
+    _, ada = swarm_of(None, "ada")
+    inner = sgd(model := new_model())
+    if mode == "overlap":
+        optimizer = Optimizer(ada, model, inner, overlap_until=10)
+    else:
+        optimizer = DiLoCo(ada, model, inner, sgd(model, 1), local_steps=1, overlap_until=10)
+    train(model, optimizer, 2)
+    call, refused = ada.client.call, []
+
+    def refusing(op, *args, **request):
+        if op == "average" and not refused:
+            refused.append(request.pop("weight"))
+            call(op, *args, **request | {"weight": 0})
+            raise swarmweave.Dropped("its norm is absurd")
+        return call(op, *args, **request)
+
+    while optimizer.steps + 1 < optimizer.next_step and ada.status().step < optimizer.next_step:
+        time.sleep(0.01)
+    ada.client.call = refusing
+    model.weight.grad = torch.full((1, 1), -1e4)
+    optimizer.step()
+    assert 0.8 < train(model, optimizer, 10) < 0.99**8
+
+
+@pytest.mark.parametrize("method", ["add_", "div_"])
+def test_an_interrupt_leaves_no_half_gathered_gradient(swarm_of, method):
+    _, ada = swarm_of(None, "ada")
+    model = nn.ParameterList(torch.zeros(1) for _ in range(2))
+    optimizer, calls = Optimizer(ada, model, sgd(model, 1), global_batch=2), []
+
+    class Interrupting(torch.overrides.TorchFunctionMode):
+        def __torch_function__(self, func, types, args=(), kwargs=None):
+            calls.extend([func] if func is getattr(torch.Tensor, method) else [])
+            if len(calls) == 2:
+                calls.append(None)
+                raise KeyboardInterrupt
+            return func(*args, **(kwargs or {}))
+
+    while not optimizer.steps:
+        optimizer.zero_grad()
+        sum(model).backward()
+        with contextlib.suppress(KeyboardInterrupt), Interrupting():
+            optimizer.step()
+    assert None in calls and [weight.item() for weight in model] == [-1, -1]

@@ -144,6 +144,19 @@ def test_running_statistics_are_exported_and_are_no_divergence(swarm_of, togethe
         assert_same(taken, next(state for state in states if state["1.running_var"].equal(taken["1.running_var"])))
 
 
+def test_an_export_has_the_statistics_of_a_peer_that_has_computed(swarm_of, together, tmp_path):
+    swarm, *peers = swarm_of(None, "ada", "ben", "cai")
+    swarm.add_archive()
+
+    def work_or_idle(peer, optimizer):
+        while peer is not peers[0] and optimizer.steps < 16:
+            optimizer.step(weight=0)
+        train(optimizer, 16)
+
+    together(work_or_idle, peers, together(wrap, peers, [new_normed() for _ in peers]))
+    assert exported(swarm, tmp_path, 16)["1.num_batches_tracked"] > 0
+
+
 def test_a_statistic_that_is_nan_is_never_saved():
     part = Part(model := new_normed(), torch.optim.SGD(model.parameters()))
     seal = Seal(part)

@@ -4,6 +4,7 @@ import time
 
 import pytest
 import torch
+from torch import nn
 
 import swarmweave
 from swarmweave.torch import Part, Stage, activation_bytes
@@ -70,10 +71,14 @@ def test_a_peer_that_is_moved_after_the_last_step_finishes(swarm_of, together):
                 moved.set()
 
     def train(peer):
-        stage = Stage(peer, build, batch, torch.nn.functional.mse_loss)
+        def build_hooked(stage):
+            (part := build(stage)).optimizer.register_step_post_hook(lambda *_: await_a_move() if waits else None)
+            return part
+
+        waits = False
+        stage = Stage(peer, build_hooked, batch, torch.nn.functional.mse_loss)
         while stage.steps < 3:
-            if peer in late and stage.steps == 2:
-                stage.part.optimizer.register_step_post_hook(await_a_move)
+            waits = peer in late and stage.steps == 2
             stage.step()
         if peer not in late:
             peer.close()
@@ -86,3 +91,16 @@ def test_a_peer_that_is_moved_after_the_last_step_finishes(swarm_of, together):
 def test_a_pipeline_says_why_it_lacks_the_options_for_slow_lines(option):
     with pytest.raises(swarmweave.Error, match=f"a pipeline has no {option}, as"):
         Stage(None, None, None, None, **{option: 2})
+
+
+def test_a_stage_in_16_bits_loses_none_of_many_microbatches(swarm_of):
+    swarm, *_ = swarm_of(None, stages=1, microbatches=400, activation_bytes=1000)
+    ones = torch.ones(1, 1).bfloat16()
+
+    def build(_):
+        return Part(module := nn.Linear(1, 1).bfloat16(), torch.optim.SGD(module.parameters()))
+
+    stage = Stage(swarm.add_peer("ada", timeout_s=120), build, lambda *_: (ones, ones), lambda output, _: output.sum())
+    while not stage.step().receipt:
+        pass
+    assert stage.part.module.weight.grad.item() == 1

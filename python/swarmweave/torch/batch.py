@@ -54,7 +54,7 @@ class Gatherer:
         self._resumed_at = time.monotonic()
         # Of the last hand-in: when it was, how long its upload should take, and how long an answer took.
         self._given_at = self._upload_s = self._answer_s = 0.0
-        self._purpose = replica.next_step, replica.loads
+        self._purpose: tuple[int, ...] | None = None  # of the sums. It is None while they are being changed.
         self._clear()
 
     def step(self, weight: float, loss: float | None) -> Receipt | None:
@@ -108,10 +108,11 @@ class Gatherer:
         return receipt
 
     def _drop_if_outdated(self) -> None:
-        """The sums are for one step, and of the weights of one load. So no gradient is more than one step old."""
-        if (purpose := (self._replica.next_step, self._replica.loads)) != self._purpose:
-            self._purpose = purpose
+        """The sums are for one step, and of one load's weights or a guess that counted. So none is over a step old."""
+        replica = self._replica
+        if (purpose := (replica.next_step, replica.loads, replica.false_guesses)) != self._purpose:
             self._clear()
+            self._purpose = purpose
 
     def _clear(self) -> None:
         self._sums: dict[str, torch.Tensor] = {}
@@ -123,6 +124,7 @@ class Gatherer:
             warnings.warn(
                 "one batch outweighs global_batch: give that in the weight's unit, such as tokens", stacklevel=1
             )
+        purpose, self._purpose = self._purpose, None
         self._losses += [] if loss is None else [Loss(loss, weight)]
         self._weight, self._compute_s = self._weight + weight, self._compute_s + batch_s
         for name, parameter in self._replica.part.parameters().items():
@@ -130,10 +132,12 @@ class Gatherer:
                 if name not in self._sums:
                     self._sums[name] = torch.zeros_like(parameter, dtype=torch.float32)
                 self._sums[name].add_(parameter.grad, alpha=weight)
+        self._purpose = purpose
 
     def _give(self, status: Status) -> tuple[float, float | None]:
         """Puts the mean gradients into the part, and returns their weight and their mean loss."""
         part, weight, loss = self._replica.part, self._weight, mean_loss(self._losses)
+        self._purpose = None
         for name, parameter in part.parameters().items():
             parameter.grad = self._sums[name].div_(weight).to(parameter.dtype) if name in self._sums else None
         self._given_at, self._upload_s = time.monotonic(), _upload_s(status)

@@ -3,7 +3,7 @@
 import copy
 import math
 import weakref
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any
 
@@ -56,6 +56,7 @@ class Beginning:
         """`base` has the frozen weights that the trained ones may have been computed from."""
         groups = [{key: group[key] for key in group.keys() - SWITCHES - {"params"}} for group in optimizer.param_groups]
         self._settings = copy.deepcopy((groups, scheduler and scheduler.state_dict()))
+        self._makers = _makers(optimizer)
         self._spreads = {name: Spread.of(weight) for name, weight in trained.items() if _has_values(weight)}
         self._base = {name: (w.dtype, arithmetic.norm([w])) for name, w in base.items() if _has_values(w)}
 
@@ -67,6 +68,12 @@ class Beginning:
             group.update(first)
         if scheduler and schedule:
             scheduler.load_state_dict(schedule)
+
+    def complete(self, optimizer: torch.optim.Optimizer) -> None:
+        """Gives back the state that the optimizer was built with, where first weights have brought none."""
+        for weight, makers in self._makers:
+            if not optimizer.state.get(weight):
+                optimizer.state[weight] = {key: make(weight) for key, make in makers.items()}
 
     def check_base(self, file: Any, given: Iterable[str]) -> None:
         """Refuses new adapters that belong to another base than the file's. They would be another model on this one."""
@@ -115,6 +122,35 @@ def may_depend_on_base(configs: Iterable[Any]) -> bool:
         or getattr(config, "trainable_token_indices", None)
         for config in configs
     )
+
+
+Maker = Callable[[torch.Tensor], Any]
+
+
+def _makers(optimizer: torch.optim.Optimizer) -> list[tuple[torch.Tensor, dict[str, Maker]]]:
+    """Says how to make a state of constants and copies of the weights. Any other is taken for a trained one."""
+    entries = [(weight, key, value) for weight, state in optimizer.state.items() for key, value in state.items()]
+    varying = {key for _, key, value in entries if torch.is_tensor(value) and (value != value.flatten()[:1]).any()}
+    if any(key == "step" and value != 0 for _, key, value in entries) or not all(
+        torch.is_tensor(value) and value.equal(weight.to(value)) for weight, key, value in entries if key in varying
+    ):
+        return []
+
+    def maker(weight: torch.Tensor, key: str, value: Any) -> Maker:
+        if not torch.is_tensor(value) or value.shape != weight.shape or (key not in varying and not value.dim()):
+            value = copy.deepcopy(value)
+            return lambda _: copy.deepcopy(value)
+        dtype = value.dtype
+        if key in varying:
+            return lambda weight: weight.detach().to(dtype, copy=True)
+        constant = value.flatten()[:1].sum().item()
+        return lambda weight: torch.full_like(weight, constant, dtype=dtype)
+
+    return [
+        (w, {key: maker(w, key, value) for key, value in state.items()})
+        for w, state in optimizer.state.items()
+        if state
+    ]
 
 
 def _has_values(tensor: torch.Tensor) -> bool:

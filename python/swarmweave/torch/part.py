@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import secrets
 from collections.abc import Callable, Iterator
 from dataclasses import InitVar, dataclass
 from typing import IO, Any
@@ -51,6 +52,7 @@ class Part:
         # The coarsest type in which any weight's first update computed. It is saved, so every replica has the same.
         self.arithmetic: str | None = None
         self.idle_updates = 0  # those that touched no weight. It is saved too.
+        self.is_idle = False  # whether its last hand-in was of no samples
         self._places = _places(self.optimizer)
         self.max_grad_norm: float | None = None
         self.settings: dict[str, object] = {}  # whatever else the recipe is to hold
@@ -156,7 +158,12 @@ class Part:
 
     def begin_save(self, file: IO[bytes]) -> Callable[[], None]:
         """Writes the weights, and returns a function that writes the optimizer's state."""
-        notes = {"arithmetic": self.arithmetic} | ({"idle_updates": self.idle_updates} if self.idle_updates else {})
+        notes: Json = {"arithmetic": self.arithmetic} | (
+            {"idle_updates": self.idle_updates} if self.idle_updates else {}
+        )
+        if self.is_idle and self.statistics():
+            # Idle peers have the same old statistics. As the same bytes, theirs would be preferred to a worker's.
+            notes["idle"] = secrets.token_hex(8)
         return checkpoint.begin_save(file, self.weights(), self.optimizer, self.scheduler, notes)
 
     def load(self, path: str) -> None:
@@ -175,12 +182,14 @@ class Part:
         with checkpoint.opened(path) as file:
             self.beginning().check_base(file, file.keys())
         self.load(path)
+        self.beginning().complete(self.optimizer)
 
     def load_first(self, path: str, checked: Json, *, has_begun: bool) -> None:
         """Loads a state that another peer has made from the organiser's file, and takes its word for nothing."""
         with checkpoint.opened(path) as file:
             self.beginning().check_new(file, checked, has_begun=has_begun)
             checkpoint.load_checked(file, checked, self.weights(), self.optimizer)
+        self.beginning().complete(self.optimizer)
         self.arithmetic, self.idle_updates, self._places = None, 0, _places(self.optimizer)
 
 

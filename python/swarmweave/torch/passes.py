@@ -90,12 +90,14 @@ def _trusting_nothing() -> Iterator[None]:
 
 
 class Passes:
-    """Answers a step's tasks, and sums the gradients in the module, each times its microbatch's weight."""
+    """Answers a step's tasks, and sums the gradients, each times its microbatch's weight."""
 
     def __init__(self, job: Job, module: torch.nn.Module, work: Work) -> None:
         self._job, self._module, self._work = job, module, work
         self._device = next(module.parameters()).device
         self._kept: dict[int, _Pass] = {}
+        self._coarse = [p for p in module.parameters() if p.requires_grad and p.element_size() < 4]
+        self._sums: dict[torch.Tensor, torch.Tensor] = {}  # theirs, in float32: 16 bits would lose the later addends
         self.weight = 0.0
         self.fitted = False  # whether the module has taken anything from a neighbour
         self.failure: BaseException | None = None  # why the first microbatch that was given up here was
@@ -126,6 +128,19 @@ class Passes:
             return b"" if ends_here else activations.encode({LOST: torch.empty(0, dtype=torch.uint8)}, None)
         self.fitted |= bool(data)
         return output
+
+    def leave_mean(self) -> None:
+        """Makes the module's gradients the weighted mean of its microbatches'."""
+        for parameter in self._module.parameters():
+            if (total := self._sums.pop(parameter, parameter.grad)) is not None:
+                parameter.grad = total.div_(self.weight or 1).to(parameter.dtype)
+
+    def _add_up(self) -> None:
+        for parameter in self._coarse:
+            if parameter.grad is not None:
+                total = self._sums.get(parameter)
+                self._sums[parameter] = parameter.grad.float() if total is None else total.add_(parameter.grad)
+                parameter.grad = None
 
     def _encode(self, answer: Tensors, most_bytes: float) -> bytes:
         output = activations.encode(answer, self._job.codec) if answer else b""
@@ -222,6 +237,7 @@ class Passes:
             gradients = gradients or {LOSS: loss.new_tensor([weight, 0.0])}
             if names := [name for name in gradients if name in outputs and outputs[name].requires_grad]:
                 torch.autograd.backward([outputs[name] for name in names], [gradients[name] for name in names])
+                self._add_up()
             # A microbatch visits the first stage of a ring twice, and perhaps not the same peer.
             self.weight += weight / 2 if isinstance(self._module, Ends) else weight
         return {name: x.grad for name, x in inputs.items() if x.grad is not None} | {LOSS: loss}

@@ -54,6 +54,7 @@ class Replica:
         self.state: State | None = None
         # Counts the loads. What was computed before one is of other weights, even if they are of the same step.
         self.loads = 0
+        self.false_guesses = 0  # counts the lookaheads by a gradient that did not count, which may have been absurd
         self.doubts = 0  # counts the loads that replace weights which may have been wrong while they were in use
         self.under_way: futures.Future[Json] | None = None  # between `begin` and `finish`
         self.lookahead: Lookahead | None = None  # likewise
@@ -128,8 +129,10 @@ class Replica:
         if lookahead:
             lookahead.end()
         futures.wait([under_way])
-        self.under_way = None
-        return self._conclude(under_way.result)
+        self.under_way, self.false_guesses = None, self.false_guesses + 1  # until it has counted
+        receipt = self._conclude(under_way.result)
+        self.false_guesses -= receipt is not None
+        return receipt
 
     def _conclude(self, average: Callable[[], Json]) -> Receipt | None:
         try:
@@ -180,6 +183,7 @@ class Replica:
 
     def _pack(self, weight: float, loss: float | None) -> Callable[[], Json]:
         """Copies the gradients, and returns the call that hands them in and waits for the average."""
+        self.part.is_idle = weight == 0
         step, sketch, holding = self.next_step, self._seal.sketch, contextlib.ExitStack()
         hand_in = holding.enter_context(self.peer.packed(usage.to_average(self.part), weight, loss))
 

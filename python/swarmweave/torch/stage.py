@@ -117,9 +117,7 @@ class Stage:
             replica.catch_up()
             return work
         self._check_fit(passes, state.stage)
-        for parameter in self.part.parameters().values():
-            if parameter.grad is not None:
-                parameter.grad.div_(passes.weight or 1)
+        passes.leave_mean()
         work.receipt = replica.step(passes.weight, mean_loss(work.losses))
         return work
 
