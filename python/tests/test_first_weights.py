@@ -246,11 +246,11 @@ def test_a_recipe_cannot_give_others_one_of_the_files_tensors_for_another(swarm_
         wrap(ada, model())
 
 
-def llama():
+def llama(**config):
     import transformers
 
     sizes = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2}
-    return transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=16, **sizes))
+    return transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=16, **sizes, **config))
 
 
 def adapted(base, **kind):
@@ -338,3 +338,11 @@ def test_an_optimizer_keeps_the_state_that_it_was_built_with_beside_the_organise
         nn.init.zeros_((model := nn.Linear(4, 4)).bias)
         state = Optimizer(peer, model, Eager(model.parameters())).state[model.bias]
         torch.testing.assert_close(state, {"sum": torch.full([4], 0.1), "first": given.bias.detach(), "steps": 0})
+
+
+def test_a_trained_copy_of_a_tied_head_starts_as_the_organisers(swarm_of, tmp_path):
+    (base := llama(tie_word_embeddings=True)).save_pretrained(tmp_path)
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    wrap(ada, model := adapted(llama(tie_word_embeddings=True), modules_to_save=["lm_head"]))
+    tokens = torch.arange(8)[None]
+    torch.testing.assert_close(model(tokens).logits, base(tokens).logits)

@@ -57,18 +57,29 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
         if saved:
             rehearsal.check_state(part)
         _first_settings[part.optimizer] = dict(_settings(part))
-    trained, tied = part.parameters(), part.tied_names()
+    trained, tied = part.parameters(), _tied_names(part)
     tensors = [
         {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
         | ({"base_name": WRAPPERS.sub("", name)} if WRAPPERS.search(name) else {})
         | ({} if name in trained or isinstance(weight, torch.nn.Parameter) else {"buffer": True})
-        | ({"tied_names": sorted({*tied[name], *(WRAPPERS.sub("", n) for n in tied[name])})} if name in tied else {})
+        | ({"tied_names": sorted(tied[name])} if name in tied else {})
         for name, weight in part.weights().items()
     ]
     others = part.settings | {"max_grad_norm": part.max_grad_norm or None}
     settings = _first_settings[part.optimizer] | {name: _text(v) for name, v in others.items() if v is not None}
     described = {"stage": stage, "tensors": tensors, "extra_values": usage.extra_values(part), "settings": settings}
     return described | {"ring": isinstance(part.module, Ends)}
+
+
+def _tied_names(part: Part) -> dict[str, set[str]]:
+    """PEFT's copy of a tied weight is tied to nothing, but a file may have it under any name of the original."""
+    tied = {name: {*others, *(WRAPPERS.sub("", n) for n in others)} for name, others in part.tied_names().items()}
+    originals: dict[str, set[str]] = {}
+    for name, others in part.tied_names().items():
+        names = {WRAPPERS.sub("", n) for n in (name, *others)}
+        originals |= dict.fromkeys(names, names)
+    copies = {name: WRAPPERS.sub("", name) for name in part.weights().keys() - tied.keys()}
+    return tied | {name: originals[base] - {base} for name, base in copies.items() if base in originals}
 
 
 def describe_changed(part: Part, stage: int, settled: Dials) -> Json:
