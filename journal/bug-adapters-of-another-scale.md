@@ -2,7 +2,7 @@
 
 **Fixed.** WRONG
 
-**Found by** a tester of the clients, by reading.
+**Found by** a tester of the clients, on real processes.
 
 **How it showed.** A volunteer with another `lora_alpha` computed another function from the same weights, and was averaged in.
 

@@ -354,3 +354,12 @@ def test_an_interrupt_leaves_no_half_gathered_gradient(swarm_of, method):
         with contextlib.suppress(KeyboardInterrupt), Interrupting():
             optimizer.step()
     assert None in calls and [weight.item() for weight in model] == [-1, -1]
+
+
+def test_a_gathered_batch_may_have_a_tensor_for_its_weight_but_no_negative_one(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    optimizer = Optimizer(ada, model := new_model(), sgd(model), global_batch=2)
+    with pytest.raises(swarmweave.BadInput, match="the weight is -1"):
+        take_step(model, optimizer, weight=-1)
+    while not optimizer.steps:
+        take_step(model, optimizer, weight=torch.tensor(1), loss=torch.tensor(0.5))

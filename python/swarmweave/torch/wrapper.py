@@ -1,12 +1,13 @@
 """What makes a swarm's optimizer a torch optimizer, so that training loops and frameworks take it for their own."""
 
 import abc
+import math
 from collections.abc import Callable
 from typing import Any, NoReturn
 
 import torch
 
-from ..errors import Error
+from ..errors import BadInput, Error
 from ..messages import Receipt
 from .replica import LATE_HOOK
 
@@ -57,7 +58,9 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
                 closure()
         loss, self.loss = self.loss if loss is None else loss, None
         mean_loss = None if loss is None else torch.as_tensor(loss).detach().float().mean().item()
-        return self._step(self.weight if weight is None else weight, mean_loss)
+        if not 0 <= (weight := float(self.weight if weight is None else weight)) < math.inf:  # before it is summed
+            raise BadInput(f"the weight is {weight}: give a finite one, from 0 up")
+        return self._step(weight, mean_loss)
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         self._wrapped.zero_grad(set_to_none)
