@@ -335,7 +335,7 @@ func (s *stage) hearFollowers() {
 		if seat.isMember() || seat.Known() || b.hasHeard(seat) {
 			continue
 		}
-		if s.dissents(standing) && len(s.last.GetTie()) == 0 && s.isWitness(seat) {
+		if s.dissents(standing) && len(s.last.GetTie()) == 0 && s.isOnItsWay(seat) {
 			b.dissenters, b.news = append(b.dissenters, seat), true
 		}
 		if !standing.GetSnapshotVotes() || standing.Trainer.GetStep()+1 != s.step {
@@ -472,16 +472,22 @@ func (s *stage) reference() (elected, lone *pb.Sketch) {
 // Nor is a peer that the next plan has given up.
 func (s *stage) isWitness(seat *seat) bool {
 	isRecent := func(step uint64) bool { return step+checkpoint.SaveEvery >= s.step }
-	if _, placed := s.stageByID[seat.id]; !placed || seat.revoked {
-		return false
+	if seat.hasUnknownState() { // even one that the last step went without may have come back and voted
+		return s.keepsPlace(seat) && isRecent(s.lastBeforeTerm.GetStep())
 	}
-	if seat.hasUnknownState() {
-		return isRecent(s.lastBeforeTerm.GetStep()) // even one that the last step went without may have come back and voted
-	}
-	standing := seat.last.GetStanding()
-	at := standing.GetTrainer()
 	// One that lags is heard only at its next regular save, so the time runs from there.
 	nextSave := (seat.pursuit.currentAt/checkpoint.SaveEvery + 1) * checkpoint.SaveEvery
-	return at != nil && int(at.Stage) == s.index && isRecent(min(at.Step, nextSave)) &&
-		!standing.Stuck && !checkpoint.Rollbacks(s.last.GetRollbacks()).Undid(at.Step)
+	return s.isOnItsWay(seat) && isRecent(min(seat.last.Standing.Trainer.Step, nextSave))
+}
+
+// isOnItsWay reports whether a seat's trainer is coming to the stage's state, from however far behind.
+func (s *stage) isOnItsWay(seat *seat) bool {
+	standing := seat.last.GetStanding()
+	at := standing.GetTrainer()
+	return s.keepsPlace(seat) && at != nil && int(at.Stage) == s.index && !standing.Stuck && !checkpoint.Rollbacks(s.last.GetRollbacks()).Undid(at.Step)
+}
+
+func (s *stage) keepsPlace(seat *seat) bool {
+	_, placed := s.stageByID[seat.id]
+	return placed && !seat.revoked
 }

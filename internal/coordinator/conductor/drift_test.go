@@ -86,6 +86,18 @@ func TestAFollowersSnapshotThatContradictsTheOnlyMemberIsATie(t *testing.T) {
 	}
 }
 
+func TestAFollowerDissentsFromAnyDistanceUnlessItIsStuck(t *testing.T) {
+	for stuck, parties := range map[bool]int{false: 2, true: 0} {
+		s := newScript(t, fastLink, fastLink)
+		s.last, s.step = &pb.Receipt{Step: 75, Sketch: sketchOf(1), LoneVoter: 1, AgreedStep: 12}, 76
+		s.peers[0].sketch = sketchOf(1)
+		s.peers[1].idle, s.peers[1].standing = true, &pb.Standing{Trainer: &pb.Position{Step: 32}, Dissents: true, Stuck: stuck}
+		if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetTie()) != parties || s.hasMember(0) != stuck {
+			t.Errorf("stuck is %v, and the outcome is %v", stuck, s.outcome)
+		}
+	}
+}
+
 func TestAFollowerThatDissentsFromBehindCausesATie(t *testing.T) {
 	s := newScript(t, fastLink, fastLink)
 	s.last, s.step = &pb.Receipt{Step: 20, LoneSketch: sketchOf(1)}, 21
