@@ -14,4 +14,4 @@ That replica committed 11 more steps on its wrong weights. Had the returner been
 **Test.** `TestAFollowerDissentsFromAnyDistanceUnlessItIsStuck`.
 
 **Cost.** The tie comes earlier, so the stage stands still while the follower fetches the results that it lacks. A faulty follower costs as much, unless it is revoked.
-In that seed the line takes longer for them than the 90 s that the simulator allows, so it fails for its slowness with and without the fix.
+In that seed the line needs until 93 s after the last fault for them, where the simulator allows 90, so it fails with and without the fix. The tie then ends on the true weights.
