@@ -18,10 +18,14 @@ import (
 const (
 	// MostProbes is how many a peer answers at a time, and how many forgers it remembers.
 	MostProbes = 16
+	// SettingsPart is the name of that part of a file's sketch which has its metadata. Honest replicas may each have their own.
+	SettingsPart = "settings"
 	// This many savers are asked, so that two are left beside one that lies.
 	askedSavers = 3
 	// The giver may have been the first to save, by this much.
 	savingTakes = 3 * time.Second
+	// Where only the settings differ from one saver's, another is given this long to say whose are right.
+	settingsTake = time.Minute
 )
 
 // Probes returns what a peer should sketch for others, and the findings of its own probes.
@@ -55,20 +59,26 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 		}
 		isNew := probe.Snapshot.Step+freshSteps >= last[probe.Snapshot.Stage].GetStep() && probe.AgeMs < uint64(savingTakes.Milliseconds())
 		awaited := (toCome > 0 && len(answers)+toCome >= vouchers) || (len(savers) < vouchers && isNew)
-		if alike, forged := weigh(probe.Sketch, answers, last[probe.Snapshot.Stage]); alike || forged || !awaited {
+		alike, forged := weigh(probe.Sketch, answers, last[probe.Snapshot.Stage], true)
+		tensorsAlike, tensorsForged := weigh(probe.Sketch, answers, last[probe.Snapshot.Stage], false)
+		if tensorsAlike && probe.AgeMs > uint64(settingsTake.Milliseconds()) {
+			awaited = false
+		}
+		if forged = forged || tensorsForged; alike || forged || !awaited {
 			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged})
 		}
 	}
 }
 
 // weigh finds a file forged only if two others are alike. Trainers whose states never are, or which save no tensors, must go on.
-func weigh(own *pb.Sketch, answers []*pb.Sketch, last *pb.Receipt) (alike, forged bool) {
+func weigh(own *pb.Sketch, answers []*pb.Sketch, last *pb.Receipt, withSettings bool) (alike, forged bool) {
 	var tolerance float32 // a trainer may compute more coarsely than it stores
 	for _, part := range cmp.Or(last.GetSketch(), last.GetLoneSketch()).GetParts() {
 		tolerance = max(tolerance, part.Tolerance)
 	}
 	widened := func(s *pb.Sketch) *pb.Sketch {
 		s = proto.CloneOf(s)
+		s.Parts = slices.DeleteFunc(s.Parts, func(part *pb.Sketch_Part) bool { return part.Name == SettingsPart && !withSettings })
 		for _, part := range s.Parts {
 			if part.Tolerance > 0 {
 				part.Tolerance = max(part.Tolerance, tolerance)

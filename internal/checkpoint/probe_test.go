@@ -126,3 +126,33 @@ func TestTheStateOfAPeerThatHasComputedIsSavedAndPreferred(t *testing.T) {
 		t.Errorf("it offers %v", digests)
 	}
 }
+
+func TestSettingsCanShowAForgeryButHideNone(t *testing.T) {
+	sketch := func(values [2]float32) *pb.Sketch {
+		s := unvouched("", values[0]).Sketch
+		s.Parts = append(s.Parts, &pb.Sketch_Part{Name: checkpoint.SettingsPart, Values: values[1:]})
+		return s
+	}
+	for name, c := range map[string]struct {
+		answers [][2]float32 // weights and settings
+		ageMs   uint64
+		finding string
+	}{
+		"both have other settings":        {[][2]float32{{1, 2}, {1, 2}}, 0, "forged"},
+		"each has its own":                {[][2]float32{{1, 2}, {1, 3}}, 0, "sound"},
+		"each has its own, other weights": {[][2]float32{{2, 2}, {2, 3}}, 0, "forged"},
+		"one has other settings":          {[][2]float32{{1, 2}}, 0, ""},
+		"the other never answers":         {[][2]float32{{1, 2}}, 1e6, "sound"},
+	} {
+		peers, joiner := unlike(), holder(4)
+		fetched := snapshot(0, 10, "third")
+		fetched.GivenBy, joiner.Standing.Probe = 3, &pb.Probe{Snapshot: fetched, Seed: 77, Sketch: sketch([2]float32{1, 1}), AgeMs: c.ageMs}
+		for i, answer := range c.answers {
+			peers[i].Standing.Answers = []*pb.Probe{{Snapshot: peers[i].Standing.Saved[0], Seed: 77, Sketch: sketch(answer)}}
+		}
+		_, findings := checkpoint.Take(append(peers, joiner), []*pb.Receipt{{Step: 10, Sketched: true}}).Probes(4)
+		if (len(findings) == 0) != (c.finding == "") || (len(findings) > 0 && findings[0].Forged != (c.finding == "forged")) {
+			t.Errorf("%s, and the finding is %v", name, findings)
+		}
+	}
+}

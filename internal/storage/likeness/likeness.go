@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
@@ -21,7 +25,7 @@ import (
 // These are as in the trainers' own sketches.
 const (
 	values                         = 16
-	mostKinds                      = 7
+	mostKinds                      = 6
 	fineTolerance, coarseTolerance = 3e-5, 0.1
 )
 
@@ -32,7 +36,7 @@ type kind struct {
 	sums      [values]float64
 }
 
-// Sketch projects each kind of float tensor, and hashes the names, types and shapes of all, and the bytes of the others.
+// Sketch projects each kind of float tensor, and hashes the names, types and shapes of all, the bytes of the others, and the metadata.
 // It is empty if the file is no safetensors file, has a huge header, cannot be read, or has a value that is not finite.
 func Sketch(state io.ReaderAt, sizeBytes int64, seed uint64) *pb.Sketch {
 	file, err := safetensors.ReadUntrusted(state, sizeBytes, 0)
@@ -49,7 +53,7 @@ func Sketch(state io.ReaderAt, sizeBytes int64, seed uint64) *pb.Sketch {
 	for _, t := range file.Tensors {
 		fmt.Fprintf(exact, "%q %q %v %d\n", t.Name, t.Type, t.Shape, t.Data.Size())
 		weight, name := split(t.Name)
-		if len(t.Shape) <= 1 && !trained[weight] {
+		if len(t.Shape) <= 1 && !trained[weight] && !strings.HasSuffix(weight, "weight") && !strings.HasSuffix(weight, "bias") {
 			continue // it may be a running statistic, which each replica moves with its own samples
 		}
 		i := slices.IndexFunc(kinds, func(k *kind) bool { return k.name == name })
@@ -63,10 +67,27 @@ func Sketch(state io.ReaderAt, sizeBytes int64, seed uint64) *pb.Sketch {
 			return &pb.Sketch{}
 		}
 	}
-	if sketch := sketchOf(kinds, exact.Sum(nil)); drift.Check(sketch) == nil {
+	sketch := sketchOf(kinds, exact.Sum(nil))
+	if sketch.Parts = append(sketch.Parts, exactPart(checkpoint.SettingsPart, hashSettings(file.Metadata, seed))); drift.Check(sketch) == nil {
 		return sketch
 	}
 	return &pb.Sketch{}
+}
+
+var fraction = regexp.MustCompile(`\d+(\.\d+)?[eE][-+]?\d+|\d+\.\d+`)
+
+// hashSettings takes the metadata, which has the optimizer's settings. Machines may round a schedule's last digits differently.
+func hashSettings(metadata map[string]string, seed uint64) []byte {
+	rounded := func(text string) string {
+		value, _ := strconv.ParseFloat(text, 64) // one that is out of range is infinite
+		return strconv.FormatFloat(value, 'e', 6, 64)
+	}
+	settings := sha256.New()
+	fmt.Fprintln(settings, seed)
+	for _, name := range slices.Sorted(maps.Keys(metadata)) {
+		fmt.Fprintf(settings, "%q %q\n", name, fraction.ReplaceAllStringFunc(metadata[name], rounded))
+	}
+	return settings.Sum(nil)
 }
 
 // split returns the weight that a tensor belongs to, and its kind.
@@ -110,12 +131,16 @@ func (k *kind) add(t safetensors.Tensor, dice *rand.ChaCha8, exact hash.Hash) er
 	return nil
 }
 
-func sketchOf(kinds []*kind, digest []byte) *pb.Sketch {
-	exact := &pb.Sketch_Part{Name: "exact"}
+func exactPart(name string, digest []byte) *pb.Sketch_Part {
+	part := &pb.Sketch_Part{Name: name}
 	for _, b := range digest[:values] {
-		exact.Values = append(exact.Values, float32(b))
+		part.Values = append(part.Values, float32(b))
 	}
-	sketch := &pb.Sketch{Parts: []*pb.Sketch_Part{exact}}
+	return part
+}
+
+func sketchOf(kinds []*kind, digest []byte) *pb.Sketch {
+	sketch := &pb.Sketch{Parts: []*pb.Sketch_Part{exactPart("exact", digest)}}
 	for _, k := range kinds {
 		part := &pb.Sketch_Part{Tolerance: k.tolerance}
 		for _, sum := range k.sums {

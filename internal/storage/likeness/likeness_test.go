@@ -22,7 +22,7 @@ type tensors map[string][]float32
 
 func sketch(seed uint64, change func(tensors)) *pb.Sketch {
 	dice, state := rand.New(rand.NewPCG(1, 2)), tensors{}
-	for _, name := range []string{"w", "bias", "optimizer/bias/exp_avg", "running_mean"} {
+	for _, name := range []string{"w", "bias", "optimizer/bias/exp_avg", "running_mean", "norm.weight"} {
 		for range 1000 {
 			state[name] = append(state[name], float32(dice.NormFloat64()))
 		}
@@ -50,13 +50,14 @@ func TestStatesAreAlikeOnlyIfTheyDifferByRoundingOrStatistics(t *testing.T) {
 				s["w"][i] = math.Nextafter32(v, 0)
 			}
 		}, true},
-		"a statistic":            {func(s tensors) { s["running_mean"][3]++ }, true},
-		"one weight":             {func(s tensors) { s["w"][3]++ }, false},
-		"two that change places": {func(s tensors) { s["w"][3], s["w"][4] = s["w"][4], s["w"][3] }, false},
-		"a bias":                 {func(s tensors) { s["bias"][3]++ }, false},
-		"a moment":               {func(s tensors) { s["optimizer/bias/exp_avg"][3]++ }, false},
-		"a NaN":                  {func(s tensors) { s["w"][3] = float32(math.NaN()) }, false},
-		"a tensor that is gone":  {func(s tensors) { delete(s, "optimizer/bias/exp_avg") }, false},
+		"a statistic":              {func(s tensors) { s["running_mean"][3]++ }, true},
+		"one weight":               {func(s tensors) { s["w"][3]++ }, false},
+		"two that change places":   {func(s tensors) { s["w"][3], s["w"][4] = s["w"][4], s["w"][3] }, false},
+		"a bias":                   {func(s tensors) { s["bias"][3]++ }, false},
+		"a vector without moments": {func(s tensors) { s["norm.weight"][3]++ }, false},
+		"a moment":                 {func(s tensors) { s["optimizer/bias/exp_avg"][3]++ }, false},
+		"a NaN":                    {func(s tensors) { s["w"][3] = float32(math.NaN()) }, false},
+		"a tensor that is gone":    {func(s tensors) { delete(s, "optimizer/bias/exp_avg") }, false},
 	} {
 		for seed := range uint64(20) {
 			if gap := drift.Between(sketch(seed, func(tensors) {}), sketch(seed, c.change)); gap.Diverged() == c.alike {
@@ -87,6 +88,18 @@ func TestAHugeHeaderTakesLittleMemory(t *testing.T) {
 		read(bytes.NewReader(state), int64(len(state)))
 		if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > uint64(len(state)) {
 			t.Errorf("%s takes %d MB", name, (after.TotalAlloc-before.TotalAlloc)/1e6)
+		}
+	}
+}
+
+func TestSettingsAreAlikeOnlyIfTheyDifferByRounding(t *testing.T) {
+	with := func(settings string) *pb.Sketch {
+		data := testkit.Must(io.ReadAll(safetensors.File{Metadata: map[string]string{"optimizer": settings}}.Encode()))
+		return likeness.Sketch(bytes.NewReader(data), int64(len(data)), 1)
+	}
+	for settings, alike := range map[string]bool{`{"lr": 0.30000000000000004}`: true, `{"lr": 3e-01}`: true, `{"lr": 0.3001}`: false, `{"lr": 0.3, "maximize": true}`: false} {
+		if gap := drift.Between(with(`{"lr": 0.3}`), with(settings)); gap.Diverged() == alike {
+			t.Errorf("%s: %v", settings, gap)
 		}
 	}
 }
