@@ -87,10 +87,11 @@ type stock struct {
 	handingOver []uint64 // those who have a state that a newcomer is still getting
 	reach
 
-	members      map[uint64]bool // by the last receipt
-	idle         map[uint64]bool // those of them that had no weight
-	awaitsMember bool            // some member may yet come to the stage's state
-	mayRecompute bool            // the stuck survivor of a tie has a later state to try
+	members       map[uint64]bool // by the last receipt
+	idle          map[uint64]bool // those of them that had no weight
+	memberMayGoOn bool            // and so come to the stage's state
+	seatedMayGoOn bool            // the same, of those that answer or have their seats
+	mayRecompute  bool            // the stuck survivor of a tie has a later state to try
 }
 
 // Take counts the snapshots of peers that can be heard. Last has each stage's last receipt, or nil.
@@ -146,7 +147,8 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	for _, h := range held {
 		s.add(h.Snapshot, h.holder)
 	}
-	s.held, s.awaitsMember = held, s.anyMemberMayGoOn(peers, last)
+	s.held, s.memberMayGoOn = held, s.anyMemberMayGoOn(peers, last, false)
+	s.seatedMayGoOn = len(s.needy) > 0 && s.anyMemberMayGoOn(peers, last, true)
 	s.rank(held, peers, last)
 	s.noteUncheckable()
 	s.shun(archivesForgers(peers), peers)
@@ -230,7 +232,7 @@ func (s *stock) choose() {
 			continue
 		}
 		s.furthest = max(s.furthest, source.Snapshot.Step) // even if it is not offered yet, so that no rollback is either
-		if source.Snapshot.Step > 0 && s.ranks[source] == ofAnyKey && s.awaitsMember {
+		if source.Snapshot.Step > 0 && s.ranks[source] == ofAnyKey && s.awaitsMember(source) {
 			continue
 		}
 		// An older one may need results that are gone.

@@ -388,3 +388,12 @@ func TestATieSparesWhatBothSidesHaveComeFromThoughNoDiskShowsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrangerCannotMakeItsStateTheLastResortBySayingThatItIsStuck(t *testing.T) {
+	stranger := holder(2, snapshot(0, 10, "forged"))
+	stranger.Standing.Stuck = true
+	last := &pb.Receipt{Step: 10, Members: []*pb.Receipt_Member{{Id: 1}}}
+	if digests := offered(last, &pb.Standing{}, stranger, holder(3)); len(digests) > 0 {
+		t.Errorf("it offers %v", digests)
+	}
+}

@@ -1,0 +1,15 @@
+# A stranger made its own state the last resort by saying that it was stuck
+
+**Fixed.** WRONG, SECURITY
+
+**Found by** the simulator's sweep, after [the fix that made such a state a last resort](bug-a-stranger-is-first-with-a-state.md).
+
+**How it showed.** `lab sim --story lies --seed 97201089`. A stage's only member was wiped. The archive had a true state and every result since, and yet took the forged state of a key that had never trained.
+
+**Cause.** Members that have lost their seats are not waited for once somebody is stuck, and the forger said that it was.
+
+**Fix.** A stranger's state is a last resort only if the one who is stuck does not hold it.
+
+**Test.** `TestAStrangerCannotMakeItsStateTheLastResortBySayingThatItIsStuck`.
+
+**Cost.** None.
