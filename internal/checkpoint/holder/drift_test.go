@@ -363,3 +363,22 @@ func TestRoundingAddsUpUntilASecondReplicaIsClose(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerFarBehindDissentsOnlyOnceItIsGivenALaterResult(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 60}}})
+	h.Loaded(save(h, 1, nil))
+	save(h, 16, sketchOf(1))
+	h.NoteTrainer(&pb.Position{Step: 16})
+	if h.Learn(&pb.Receipt{Step: 17, LoneSketch: sketchOf(2)}); h.Standing(now).Dissents {
+		t.Error("it dissents, though the results that it needs may be gone")
+	}
+	layout, whole := vector.Layout{Values: 1, ChunkValues: 1}, vector.Set{}
+	whole.Add(0)
+	fingerprint := vector.NewFingerprint(layout)
+	h.replay.results = append(h.replay.results, h.member.AddCopy(17, fingerprint.Digest(), noFile{}, layout, fingerprint, whole))
+	if !h.Standing(now).Dissents {
+		t.Error("it does not dissent")
+	}
+}

@@ -190,7 +190,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 		if at := standing.Trainer; h.follows(at) && s.Stage == at.Stage && s.Step+1 >= at.Step {
 			standing.Follows = true
 		}
-		if s.loads == h.replica.loads && h.replica.dissentsBy(s.shown, standing.Trainer) {
+		if s.loads == h.replica.loads && h.replica.dissentsBy(s.shown, standing.Trainer) && h.mayArriveFrom(s.Step) {
 			standing.Dissents, standing.DissentsFrom = true, cmp.Or(s.contradictedBy, standing.DissentsFrom)
 			h.replica.dissentsIn = cmp.Or(h.replica.dissentsIn, max(s.Step, h.advice.GetGoal().GetStep())+1)
 		}

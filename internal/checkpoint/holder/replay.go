@@ -86,6 +86,14 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	return leg, nil
 }
 
+// mayArriveFrom reports whether the trainer is near its goal, or others still give it the results after a step.
+// A tie with a replica that cannot arrive would never end.
+func (h *Holder) mayArriveFrom(step uint64) bool {
+	isGiven := func(c *member.Copy) bool { return c.Receipt.Step > step && c.HeldBytes() > 0 }
+	return h.trainer.GetStep()+checkpoint.SaveEvery > h.advice.GetGoal().GetStep() ||
+		slices.ContainsFunc(h.replay.results, isGiven) || slices.ContainsFunc(h.replay.replayed, isGiven)
+}
+
 // keptElsewhere is the last step that an archive has, or a snapshot on offer. A later result may be the last copy.
 func (h *Holder) keptElsewhere() uint64 {
 	step := h.advice.SafeStep

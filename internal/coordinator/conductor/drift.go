@@ -112,6 +112,11 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	if b.winner == nil && s.awaitsHellos(now) && slices.ContainsFunc(s.seats, isDue) {
 		return true
 	}
+	// So may the others, if the first have only just found this conductor.
+	isUnheard := func(seat *seat) bool { return seat.hasUnknownState() && s.isWitness(seat) }
+	if b.winner == nil && now.Sub(s.introducedAt) < recoverWithin && s.elapsed(now) <= s.deadline && slices.ContainsFunc(s.seats, isUnheard) {
+		return true
+	}
 	for _, seat := range s.seats {
 		// All parties to a tie must recompute, also those that were out of the step already.
 		isParty := b.isParty(seat) && seat.drop.GetReason() != pb.Drop_REASON_DIVERGED && !seat.revoked && !b.dissentsWithOthers(seat)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -152,6 +153,20 @@ func TestTwoFollowersThatDissentAreNotRefused(t *testing.T) {
 		p.idle, p.standing = true, &pb.Standing{Trainer: &pb.Position{Step: 16}, Dissents: true}
 	}
 	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetTie()) != 3 || !drift.WasRefused(s.outcome, 1) || drift.WasRefused(s.outcome, 2) {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestTheFirstTwoToFindANewLeaderAreNotTiedWhileAThirdIsOnItsWay(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	for i, p := range s.peers {
+		p.sketch, p.dead = sketchOf(float32(1+i%2)), i != 1
+	}
+	s.play(2*commit.SilentAfter, waiting)
+	s.peers[0].dead = false
+	s.play(recoverWithin*3/4, waiting)
+	s.peers[2].dead = false
+	if s.play(2*scriptedDeadline, s.holding); !s.hasMember(0) || !s.hasMember(2) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }

@@ -71,7 +71,7 @@ func (c *Conductor) revokedWitnesses(known []checkpoint.Peer) (peers []checkpoin
 func (s *stage) noteTrust(receipt *pb.Receipt) {
 	b, last, tie := &s.ballot, s.last, s.tie()
 	receipt.AbortsBefore, receipt.OnlySeatBefore, receipt.KeepersBefore = last.Aborts(), last.OnlySeat(), last.Keepers()
-	receipt.AgreedStep, receipt.DisputedStep, receipt.Dispute = last.GetAgreedStep(), last.GetDisputedStep(), last.GetDispute()
+	receipt.AgreedStep, receipt.DisputedStep, receipt.Dispute = s.agreedBefore(), last.GetDisputedStep(), last.GetDispute()
 	receipt.Sketched = len(b.votes) > 0 || (receipt.Aborted != "" && last.GetSketched())
 	if narrowed, isCurrent := s.census.Dispute(last); isCurrent && len(last.GetTie()) > 0 {
 		receipt.Dispute = narrowed
@@ -92,7 +92,7 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 			receipt.AgreedStep = s.step - 1
 		}
 		if drift.WasRefused(receipt, cmp.Or(last.GetLoneVoter(), last.OnlySeat())) {
-			receipt.Dispute = last.NextDispute(max(last.AgreedStep, s.winnersRoot()), s.step)
+			receipt.Dispute = last.NextDispute(max(s.agreedBefore(), s.winnersRoot()), s.step)
 		}
 	case len(tie) > 0:
 		if receipt.DisputedStep = s.step; len(last.GetTie()) == 0 {
@@ -112,6 +112,21 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	if d := receipt.Dispute; len(receipt.Tie) == 0 && (len(d.GetSide()) > 0 || d.GetSharedStep() > 0) {
 		receipt.Dispute = &pb.Dispute{AfterStep: d.AfterStep, BeforeStep: d.BeforeStep, Earlier: d.Earlier}
 	}
+}
+
+// agreedBefore is the last receipt's agreed step. An older release wrote none, and marked no state as agreed.
+// What it has vouched for must stand, or a tie would take every state back.
+func (s *stage) agreedBefore() uint64 {
+	last := s.last
+	changedAt := last.GetStep() - min(last.GetStep(), last.Aborts())
+	if last.GetSketched() || last.GetAgreedStep() > 0 || last.GetLoneVoter() != 0 || changedAt == 0 {
+		return last.GetAgreedStep()
+	}
+	isOldAbort := last.Aborted != "" && len(last.KeepersBefore) == 0 && len(s.ballot.votes) > 0
+	if last.Sketch != nil || last.LoneSketch != nil || isOldAbort {
+		return changedAt - 1
+	}
+	return 0
 }
 
 // sharedStep is the last step whose state all sides of a new tie have come from, or 0. All but one have copied it,

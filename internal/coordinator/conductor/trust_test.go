@@ -218,3 +218,15 @@ func TestCopiesOutvoteTheirGiverThoughItHasBeenAwaySince(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestATieTakesBackNothingThatAnOlderReleaseHasVouchedFor(t *testing.T) {
+	for name, last := range map[string]*pb.Receipt{"a commit": {Step: 120, Sketch: sketchOf(1)}, "an abort": {Step: 121, Aborted: "so"}} {
+		s := newScript(t, fastLink, fastLink)
+		s.last, s.step = last, last.Step+1
+		s.peers[0].sketch, s.peers[1].sketch = sketchOf(1), sketchOf(2)
+		s.play(2*scriptedDeadline, s.holding)
+		if d := s.outcome.GetDispute(); d.Voids(&pb.Snapshot{Step: 119}) || !d.Voids(&pb.Snapshot{Step: 120}) {
+			t.Errorf("after %s, the dispute is %v", name, d)
+		}
+	}
+}
