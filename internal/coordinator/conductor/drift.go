@@ -113,7 +113,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 		return true
 	}
 	// So may the others, if the first have only just found this conductor.
-	isUnheard := func(seat *seat) bool { return seat.hasUnknownState() && s.isWitness(seat) }
+	isUnheard := func(seat *seat) bool { return !b.hasHeard(seat) && s.isWitness(seat) }
 	if b.winner == nil && now.Sub(s.introducedAt) < recoverWithin && s.elapsed(now) <= s.deadline && slices.ContainsFunc(s.seats, isUnheard) {
 		return true
 	}
@@ -238,7 +238,8 @@ func (s *stage) isOpposed() bool {
 	}
 	isApart := func(v *volunteer) bool {
 		standing, shared := v.last.GetStanding(), b.words.Shared()
-		return standing.GetWordStep() <= s.last.GetAgreedStep() && v.past.countedIn.GetStep() <= shared && v.id != s.last.GetLoneVoter() &&
+		wasAmongThem := v.past.countedIn.GetStep() > max(shared, v.past.refusedIn) // a refusal has it load another state
+		return standing.GetWordStep() <= s.last.GetAgreedStep() && !wasAmongThem && v.id != s.last.GetLoneVoter() &&
 			s.census.Root(uint32(s.index), standing) < shared
 	}
 	return slices.ContainsFunc(slices.Concat(b.camps[1:]...), func(vote int) bool { return isApart(b.voters[vote]) }) ||

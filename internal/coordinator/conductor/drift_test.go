@@ -160,11 +160,11 @@ func TestTwoFollowersThatDissentAreNotRefused(t *testing.T) {
 func TestTheFirstTwoToFindANewLeaderAreNotTiedWhileAThirdIsOnItsWay(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink)
 	for i, p := range s.peers {
-		p.sketch, p.dead = sketchOf(float32(1+i%2)), i != 1
+		p.sketch, p.standing, p.dead = sketchOf(float32(1+i%2)), &pb.Standing{Trainer: &pb.Position{}}, i != 1
 	}
 	s.play(2*commit.SilentAfter, waiting)
 	s.peers[0].dead = false
-	s.play(recoverWithin*3/4, waiting)
+	s.play(recoverWithin/2, waiting)
 	s.peers[2].dead = false
 	if s.play(2*scriptedDeadline, s.holding); !s.hasMember(0) || !s.hasMember(2) {
 		t.Errorf("the outcome is %v", s.outcome)

@@ -15,6 +15,7 @@ import (
 type past struct {
 	seatedIn  []int
 	countedIn *pb.Position
+	refusedIn uint64 // the last step that found its state wrong
 	// slack is the last that its vote was given for a replay, in the step slackIn.
 	slack   float32
 	slackIn uint64
@@ -34,7 +35,9 @@ func (c *Conductor) notePasts() {
 		}
 		for _, d := range s.last.GetDropped() {
 			if v := c.volunteers[d.Id]; v != nil {
-				v.past.noteSeat(s.index)
+				if v.past.noteSeat(s.index); d.Reason == pb.Drop_REASON_DIVERGED {
+					v.past.refusedIn = s.last.Step
+				}
 			}
 		}
 		at := s.position()

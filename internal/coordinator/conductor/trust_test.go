@@ -230,3 +230,20 @@ func TestATieTakesBackNothingThatAnOlderReleaseHasVouchedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAGiverThatHasRecomputedSinceItWasOutvotedTiesWithItsCopies(t *testing.T) {
+	for wasRefused, parties := range map[bool]int{false: 0, true: 3} {
+		s := newScript(t, fastLink, fastLink, fastLink)
+		s.last, s.step = &pb.Receipt{Step: 24, Sketch: sketchOf(1), LoneVoter: 2, AgreedStep: 12, WordStep: 19}, 25
+		if s.volunteer(s.now, 1).past.countedIn = (&pb.Position{Step: 23}); wasRefused {
+			s.last.Dropped = []*pb.Drop{{Id: 1, Reason: pb.Drop_REASON_DIVERGED}}
+		}
+		for _, p := range s.peers {
+			p.sketch, p.standing = sketchOf(1), &pb.Standing{Trainer: &pb.Position{Step: 24}, WordStep: 19}
+		}
+		s.peers[0].sketch, s.peers[0].standing.WordStep = sketchOf(2), 0
+		if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetTie()) != parties {
+			t.Errorf("that it was refused is %v, and the outcome is %v", wasRefused, s.outcome)
+		}
+	}
+}
