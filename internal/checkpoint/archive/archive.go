@@ -301,7 +301,9 @@ func (a *Archive) prune(s *stage) {
 			return false
 		}
 		if !slices.ContainsFunc(s.advice.Advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, item.Snapshot) }) {
-			neededFrom = min(neededFrom, item.Step)
+			if !s.isOnlyCommon(item) {
+				neededFrom = min(neededFrom, item.Step)
+			}
 			return false
 		}
 		isKept := item.Snapshot == agreed || item.Snapshot == twice || item.Snapshot == another || isPinned(item.Step) || (item.Step > exportStep && a.mayMakeModel(item.Step))
@@ -318,6 +320,15 @@ func (a *Archive) prune(s *stage) {
 		}
 	}
 	maps.DeleteFunc(s.aborted, func(step uint64, _ bool) bool { return step <= neededFrom && !isPinned(step) })
+}
+
+// isOnlyCommon reports whether a snapshot stays just because stages that are no pipeline have no later step in common.
+// Nobody goes on from it, so the results since are of no use.
+func (s *stage) isOnlyCommon(item *Item) bool {
+	newest := s.newest()
+	previous := s.newestThat(func(o *pb.Snapshot) bool { return o.Step < newest.Step }) // which mends the newest
+	return !s.advice.Pipelined && item.Step == s.advice.Common.GetSnapshot().GetStep() && item.Step < previous.GetStep() &&
+		item.Step+checkpoint.RecomputedSteps < s.reached
 }
 
 // backups are the steps at which the last backup may end, and any that are being made.

@@ -129,3 +129,36 @@ func TestWhatAnArchiveDoesWithOneKeysStates(t *testing.T) {
 		t.Errorf("with another key's state of that step, it sets %v aside", host.aside)
 	}
 }
+
+// The census wants the last step that all stages have, however old that is.
+func TestStagesThatHaveDriftedApartKeepTheirCommonStateButNotTheResultsSince(t *testing.T) {
+	for name, c := range map[string]struct {
+		pipelined, keepsResults bool
+		later                   []uint64
+	}{
+		"far apart":           {later: []uint64{184, 200}},
+		"a pipeline":          {pipelined: true, keepsResults: true, later: []uint64{184, 200}},
+		"near enough to redo": {keepsResults: true, later: []uint64{64, 80}},
+		"one later state":     {keepsResults: true, later: []uint64{200}},
+	} {
+		a := New(member.New(1, 1, shelfStorage{}), 1, &shelf{})
+		add := func(kind Kind, stage uint32, step uint64) *Item {
+			s := named(byte(step), step, false)
+			s.Stage = stage
+			item := a.Hold(kind, s, noFile{}, vector.NewFingerprint(a.layout(s)), nil)
+			a.Add(item)
+			return item
+		}
+		common, result := []*Item{add(Snapshot, 0, 1), add(Snapshot, 1, 1)}, add(Result, 0, 2)
+		for _, step := range c.later {
+			add(Snapshot, 0, step)
+		}
+		var advice []*pb.ArchiveAdvice
+		for _, item := range common {
+			advice = append(advice, &pb.ArchiveAdvice{Advice: &pb.Advice{Goal: &pb.Position{Step: 200}}, Common: &pb.Source{Snapshot: item.Snapshot}, Pipelined: c.pipelined})
+		}
+		if a.Heed(time.Unix(1e9, 0), advice); !slices.Contains(a.Items(), common[0]) || slices.Contains(a.Items(), result) != c.keepsResults {
+			t.Errorf("with %s, it keeps %v", name, a.Items())
+		}
+	}
+}
