@@ -350,10 +350,15 @@ func (s *stage) pinned() func(step uint64) bool {
 	}
 }
 
+// wayTo begins with the last snapshot up to a backup that is not in doubt, if there is one.
 func (s *stage) wayTo(backup *pb.Span) *pb.Span {
-	var start uint64 // an archive has no snapshot of step 0
+	var start, doubted uint64 // an archive has no snapshot of step 0
 	for _, item := range s.items {
-		if item.Kind == Snapshot && item.Step <= backup.GetFromStep() {
+		switch {
+		case item.Kind != Snapshot || item.Step > backup.GetFromStep():
+		case s.voids(item) || checkpoint.IsDisowned(item.Snapshot):
+			doubted = max(doubted, item.Step)
+		default:
 			start = max(start, item.Step)
 		}
 	}
@@ -364,7 +369,7 @@ func (s *stage) wayTo(backup *pb.Span) *pb.Span {
 			}
 		}
 	}
-	start = cmp.Or(start, backup.GetFromStep()) // it may have gone on to a later snapshot before it heard
+	start = cmp.Or(start, doubted, backup.GetFromStep()) // it may have gone on to a later snapshot before it heard
 	return &pb.Span{FromStep: start, ToStep: backup.GetToStep()}
 }
 

@@ -162,3 +162,23 @@ func TestStagesThatHaveDriftedApartKeepTheirCommonStateButNotTheResultsSince(t *
 		}
 	}
 }
+
+func TestTheWayToABackupBeginsWithAStateThatStillCounts(t *testing.T) {
+	disowned := named('b', 42, false)
+	disowned.Disowned = true
+	for name, c := range map[string]struct {
+		last    *pb.Snapshot
+		dispute *pb.Dispute
+		want    uint64
+	}{
+		"counts":                  {named('b', 42, false), nil, 42},
+		"a tie has taken back":    {named('b', 42, false), &pb.Dispute{AfterStep: 21, BeforeStep: 44}, 21},
+		"is a revoked key's":      {disowned, nil, 21},
+		"is as bad as all before": {named('b', 42, false), &pb.Dispute{BeforeStep: 44}, 42},
+	} {
+		s := &stage{advice: &pb.ArchiveAdvice{Advice: &pb.Advice{Dispute: c.dispute}}, items: []*Item{{Snapshot: named('a', 21, false)}, {Snapshot: c.last}}}
+		if way := s.wayTo(&pb.Span{FromStep: 44, ToStep: 44}); way.FromStep != c.want {
+			t.Errorf("if the last state %s, the way is %v", name, way)
+		}
+	}
+}
