@@ -19,6 +19,7 @@ One that dies costs a step 3 s. Protocol: a field in the archive's advice, and t
 and the member's disk is then lost. Until the hard end every node sees the same in both. The first must commit, or a stage of one could never train, and the second must not.
 
 **What is left, and was not built.** A volunteer of another stage, be it a guest, is not used as that disk. A result is of no use without the stage's state, so it would have to keep a second stage's states too,
-and be believed about them as only the organiser's archive is. Placement gives the stage a peer if another has one to spare. Nor does a step wait for an archive before the stage has saved its first state.
+and be believed about them as only the organiser's archive is. Placement gives the stage a peer if another has one to spare. Nor does a step wait for an archive before the stage has a first state that the archive would take. That is step 1, as its member saves at once,
+and step 2 as well if other seats were dropped from step 1, as that state is then borne out only by the next hand-in. The archive would have to count on first weights that it does not hold.
 
 **Test**, expected to fail: `TestNoStepCommitsToFewerThanThreeDisks`.
