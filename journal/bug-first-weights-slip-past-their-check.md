@@ -18,3 +18,5 @@ Every load begins from the optimizer's and the scheduler's first settings.
 and `test_a_trainer_that_has_trained_elsewhere_makes_the_first_state_as_a_new_one_would`.
 
 **Cost.** A file with 8-bit floats, 16-bit integers or complex values must have the model's types. What is converted to float64 is checked to float32's precision.
+
+**What failed.** At first only torch's names of types were known, so a trainer of one's own that said `float32` was declined. An older proof showed that (`TestATrainerNeedNotBeTorchsToNameItsTypes`).

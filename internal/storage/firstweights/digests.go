@@ -2,6 +2,7 @@ package firstweights
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/safetensors"
@@ -149,11 +151,13 @@ var otherTypes = map[string]string{
 	"torch.int64": "I64", "torch.int32": "I32", "torch.int16": "I16", "torch.int8": "I8", "torch.uint8": "U8", "torch.bool": "BOOL",
 }
 
-func inFile(inRecipe string) string {
+// inFile takes a type by torch's name, with or without "torch.". Any other name is taken for the file's, such as "f32".
+func inFile(name string) string {
+	inRecipe := "torch." + strings.TrimPrefix(name, "torch.")
 	if kind := slices.IndexFunc(floatTypes, func(f floatType) bool { return f.inRecipe == inRecipe }); kind >= 0 {
 		return floatTypes[kind].inFile
 	}
-	return otherTypes[inRecipe]
+	return cmp.Or(otherTypes[inRecipe], strings.ToUpper(name))
 }
 
 func plainDigest(t safetensors.Tensor) ([]byte, error) {
