@@ -179,6 +179,14 @@ func digestAs(given *pb.Tensor, inFile string) []byte {
 	return nil
 }
 
+// digestFor is that of one of the file's tensors in a weight's type. A recipe that names none converts nothing.
+func digestFor(given, weight *pb.Tensor) []byte {
+	if weight.Type == "" {
+		return digestAs(given, given.TypeInFile)
+	}
+	return digestAs(given, inFile(weight.Type))
+}
+
 // AddDigests completes what Describe has returned.
 func (w *Weights) AddDigests(described *pb.WeightsFile) (err error) {
 	state, _ := json.Marshal(w.state) // it was read as JSON
@@ -214,12 +222,12 @@ func Expected(stage *pb.Recipe_Stage, file *pb.WeightsFile) (expected []*pb.Tens
 	for _, tensor := range stage.GetTensors() {
 		names := namesOf(tensor)
 		if known := slices.IndexFunc(names, func(name string) bool { return given[name] != nil }); known >= 0 {
-			expected = append(expected, &pb.Tensor{Name: tensor.Name, Digests: digestAs(given[names[known]], inFile(tensor.Type))})
+			expected = append(expected, &pb.Tensor{Name: tensor.Name, Digests: digestFor(given[names[known]], tensor)})
 		}
 	}
 	for _, tensor := range file.GetOptimizerTensors() {
 		if weight := trained[weightOf(tensor.Name)]; weight != nil {
-			digests := digestAs(tensor, inFile(weight.Type))
+			digests := digestFor(tensor, weight)
 			if digests != nil { // a counter does not take its weight's type
 				digests = slices.Concat(digests, digestAs(tensor, tensor.TypeInFile), digestAs(tensor, "F32"))
 			}

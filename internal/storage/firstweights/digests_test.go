@@ -41,3 +41,22 @@ func TestOnlyTheOrganisersValuesPass(t *testing.T) {
 		}
 	}
 }
+
+func TestATensorWithoutATypeIsCheckedInTheFilesType(t *testing.T) {
+	const one, two = "\x00\x00\x80\x3f", "\x00\x00\x00\x40"
+	digests := testkit.Must(digestsOf(safetensors.Tensor{Type: "F32", Data: io.NewSectionReader(bytes.NewReader([]byte(one)), 0, 4)}))
+	stage, file := &pb.Recipe_Stage{Tensors: []*pb.Tensor{{Name: "w"}}}, &pb.WeightsFile{
+		Tensors:          []*pb.Tensor{{Name: "w", TypeInFile: "F32", Digests: digests}},
+		OptimizerTensors: []*pb.Tensor{{Name: "optimizer/w/m", Shape: []uint64{1}, TypeInFile: "F32", Digests: digests}}, OptimizerState: "{}",
+	}
+	if names := Unchecked(stage, file); names != nil {
+		t.Fatal("the recipe is refused for ", names)
+	}
+	const header = `{"w":{"dtype":"F32","shape":[1],"data_offsets":[0,4]},"optimizer/w/m":{"dtype":"F32","shape":[1],"data_offsets":[4,8]}}`
+	for values, passes := range map[string]bool{one + one: true, two + one: false, one + two: false} {
+		state := fmt.Append(little.AppendUint64(nil, uint64(len(header))), header, values)
+		if err := Verify(bytes.NewReader(state), int64(len(state)), Expected(stage, file)); (err == nil) != passes {
+			t.Errorf("%x gave %v", values, err)
+		}
+	}
+}
