@@ -37,6 +37,9 @@ func (rep *replica) rejoin(ctx context.Context, force bool) (*etcdserver.EtcdSer
 	nextLog := time.Now().Add(callTimeout)
 	waiting := func(reason error) {
 		if time.Now().After(nextLog) {
+			if misfit := rep.misfit.Swap(nil); misfit != nil { // It would pass for one that is down.
+				reason = *misfit
+			}
 			rep.log.Warn("waiting for the other coordinators", "reason", reason)
 			nextLog = time.Now().Add(logInterval)
 		}

@@ -56,6 +56,7 @@ type replica struct {
 	knownMu sync.Mutex
 	known   []string // Addresses at which there may be a coordinator.
 
+	misfit      atomic.Pointer[error]  // Why one of another version was refused, since that was last logged.
 	summoner    atomic.Pointer[string] // The last restored founder to call.
 	foundLedger bool                   // Another has answered that it holds one. Only rejoin uses it.
 }
@@ -243,6 +244,7 @@ func (rep *replica) handle(serve func(http.ResponseWriter, *http.Request) error)
 		err := checkAddress(from)
 		if theirs := wire.ParseVersions(request.UserAgent()); !wire.Spoken.Meets(theirs) {
 			err = fmt.Errorf("%v and %v have no protocol in common: upgrade the older coordinator", wire.Spoken, theirs)
+			rep.misfit.Store(new(fmt.Errorf("%s is up, but %w", from, err)))
 		}
 		if err == nil {
 			rep.hearOf(from)
