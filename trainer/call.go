@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+
+	"github.com/commonweal/swarmweave/internal/transport/local"
 	"slices"
 )
 
@@ -21,7 +23,7 @@ func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, er
 		}
 		request.Input = input
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "unix", c.Socket)
+	conn, err := local.Dial(ctx, c.Socket)
 	if err != nil {
 		return Reply{}, fmt.Errorf("no peer answers (start one with `swarmweave peer`): %w", err)
 	}

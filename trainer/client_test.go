@@ -82,3 +82,19 @@ func TestARelativeInputIsTheTrainersOwn(t *testing.T) {
 		t.Errorf("it names %q", request.Input)
 	}
 }
+
+func TestAPeerIsReachedInADeepFolder(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), strings.Repeat("d", 120))
+	testkit.Check(t, os.Mkdir(dir, 0o700))
+	t.Chdir(dir)
+	listener := testkit.Must(net.Listen("unix", trainer.SocketName))
+	defer listener.Close()
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			_, _ = bufio.NewReader(conn).ReadString('\n')
+			_, _ = conn.Write([]byte("{}\n"))
+			conn.Close()
+		}
+	}()
+	testkit.Check(t, trainer.Client{Socket: filepath.Join(dir, trainer.SocketName)}.Save(t.Context(), "state"))
+}

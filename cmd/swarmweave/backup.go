@@ -43,6 +43,10 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if unpinned = cmp.Or(unpinned, unasked); unpinned == nil {
 		unpinned = c.pin(ctx, before, after)
 	}
+	if err := ledger.CheckFirstWeights(c.Dir, c.File); err != nil {
+		return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup, as its first weights fail their check (%w): "+
+			"put a sound copy of them into %s, and back it up again", c.File, err, c.Dir)
+	}
 	if unpinned != nil {
 		fmt.Fprintf(os.Stderr, "Warning: no archive is known to keep the weights of this backup's last step (%v). Keep the backup before, "+
 			"and make another once `status` says that the archive is up to date, or keep a copy of the weights yourself.\n", unpinned)

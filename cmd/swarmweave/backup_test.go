@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -11,6 +12,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
+	"github.com/commonweal/swarmweave/internal/storage/safetensors"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
@@ -43,4 +47,23 @@ func TestALedgerThatIsKnownToBeOldIsNotPassedOffAsCurrent(t *testing.T) {
 	backup := &backupCommand{File: filepath.Join(dir, "backup.zip"), Dir: dir}
 	wantTold("backup", backup.Run(ctx))
 	testkit.Must(os.Stat(backup.File)) // It may still be the best that there is.
+}
+
+func TestABackupOfDamagedFirstWeightsIsNotPassedOffAsGood(t *testing.T) {
+	dir, given := t.TempDir(), filepath.Join(t.TempDir(), "given.safetensors")
+	tensor := safetensors.Tensor{Name: "a", Type: "F32", Shape: []uint64{1}, Data: io.NewSectionReader(strings.NewReader("abcd"), 0, 4)}
+	testkit.Check(t, atomicfile.Write(given, safetensors.File{Tensors: []safetensors.Tensor{tensor}}.Encode()))
+	create := &initCommand{Dir: dir, Address: testkit.CoordinatorAddress(t), Weights: given}
+	testkit.Check(t, create.create(&pb.Settings{Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
+	testkit.Check(t, (&backupCommand{File: filepath.Join(t.TempDir(), "sound.zip"), Dir: dir}).Run(t.Context()))
+
+	path := filepath.Join(dir, firstweights.FileName)
+	data := testkit.Must(os.ReadFile(path))
+	data[len(data)-1] ^= 1
+	testkit.Check(t, os.WriteFile(path, data, 0o600))
+	backup := &backupCommand{File: filepath.Join(t.TempDir(), "damaged.zip"), Dir: dir}
+	if err := backup.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "is damaged") {
+		t.Errorf("the backup gave %v", err)
+	}
+	testkit.Must(os.Stat(backup.File)) // Its ledger is sound.
 }

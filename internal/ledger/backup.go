@@ -16,6 +16,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -155,6 +157,47 @@ func addFirstWeights(archive *zip.Writer, dir string) error {
 		_, err = io.Copy(file, weights)
 	}
 	return err
+}
+
+// CheckFirstWeights fails if dir has first weights that are not those of the run in its backup at path.
+func CheckFirstWeights(dir, path string) error {
+	if _, err := os.Stat(filepath.Join(dir, firstweights.FileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	settings, err := settingsInBackup(path)
+	if err != nil || settings.Weights == nil {
+		return err
+	}
+	weights, err := firstweights.Load(dir, settings.Weights, io.Discard)
+	if err == nil {
+		weights.Close()
+	}
+	return err
+}
+
+// settingsInBackup unpacks the database beside the backup, as a restore would.
+func settingsInBackup(path string) (settings *pb.Settings, err error) {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return nil, err
+	}
+	defer archive.Close()
+	database, err := archive.Open(databaseFile)
+	if err != nil {
+		return nil, err
+	}
+	defer database.Close()
+	scratch, err := os.MkdirTemp(filepath.Dir(path), ".backup")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(scratch)
+	f := &folder{dir: scratch, address: "127.0.0.1:7300", authority: identity.NewAuthority()} // nothing listens there
+	err = f.found(database, 1, func(d records.Database) (generation uint64, err error) {
+		settings, err = records.ReadSettings(d.Get)
+		return firstGeneration, err
+	})
+	return settings, err
 }
 
 // restoreFirstWeights leaves alone any that the folder has.

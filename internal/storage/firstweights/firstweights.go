@@ -12,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -25,10 +26,9 @@ const FileName = "first-weights.safetensors"
 
 // An export has the optimizer's tensors as optimizer/WEIGHT/KEY, and its other values in JSON under a key of the
 // metadata that ends in the same word. Its settings are the old run's, and a new run has those of its own recipe.
-const (
-	optimizerKey   = "optimizer"
-	settingsFolder = "settings/"
-)
+const optimizerKey = "optimizer"
+
+var settingsTensor = regexp.MustCompile(`^(stage-\d+/)?settings/`)
 
 // Weights are tensors that are read from open files.
 type Weights struct {
@@ -85,7 +85,7 @@ func (w *Weights) add(path string) error {
 		if w.index(tensor.Name) >= 0 {
 			return fmt.Errorf("another file has a tensor %q too: give a folder with one model in it", tensor.Name)
 		}
-		if !strings.Contains(tensor.Name, settingsFolder) {
+		if !settingsTensor.MatchString(tensor.Name) {
 			w.tensors = append(w.tensors, tensor)
 		}
 	}

@@ -68,3 +68,18 @@ func TestWhatIsNoOneModelIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAWeightThatIsCalledSettingsKeepsItsMoments(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "export.safetensors")
+	write(t, path, nil, "head.settings", "optimizer/head.settings/m", "stage-0/settings/lr", "settings/lr")
+	given := testkit.Must(firstweights.Open(path))
+	defer given.Close()
+	kept := testkit.Must(io.ReadAll(given.Encode()))
+	var names []string
+	for _, tensor := range testkit.Must(safetensors.Read(bytes.NewReader(kept), int64(len(kept)))).Tensors {
+		names = append(names, tensor.Name)
+	}
+	if got, want := strings.Join(names, " "), "head.settings optimizer/head.settings/m"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

@@ -8,15 +8,38 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
 	"strings"
 )
+
+// longestAddressBytes fits a Unix socket's address on every system.
+const longestAddressBytes = 100
+
+// Dial reaches a Unix socket whose path may be too long for an address, as its daemon was given a relative one.
+func Dial(ctx context.Context, socket string) (net.Conn, error) {
+	if len(socket) > longestAddressBytes && runtime.GOOS == "linux" {
+		folder, err := os.Open(filepath.Dir(socket))
+		if err != nil {
+			return nil, err
+		}
+		defer folder.Close()
+		socket = fmt.Sprintf("/proc/self/fd/%d/%s", folder.Fd(), filepath.Base(socket))
+	} else if here, err := os.Getwd(); err == nil && len(socket) > longestAddressBytes {
+		if relative, err := filepath.Rel(here, socket); err == nil && len(relative) < len(socket) {
+			socket = relative
+		}
+	}
+	return new(net.Dialer).DialContext(ctx, "unix", socket)
+}
 
 // Transport sends HTTP requests, whatever their host, to a Unix socket.
 func Transport(socket string) *http.Transport {
 	return &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "unix", socket)
+			return Dial(ctx, socket)
 		},
 	}
 }
