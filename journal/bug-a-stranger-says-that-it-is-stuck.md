@@ -10,6 +10,8 @@
 
 **Fix.** A stranger's state is a last resort only if the one who is stuck does not hold it.
 
-**Test.** `TestAStrangerCannotMakeItsStateTheLastResortBySayingThatItIsStuck`.
+**Also.** After a rollback, peers still said that they were stuck at the step that it went back to, and were all given the forger's state (`lies` 97300257). Those no longer count.
+
+**Tests.** `TestAStrangerCannotMakeItsStateTheLastResortBySayingThatItIsStuck`, `TestAPeerThatLacksOnlyWhatWasGivenUpIsOfferedNoStrangersState`.
 
 **Cost.** None.

@@ -67,7 +67,10 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 			if r.furthest = max(r.furthest, at.Step); p.Archive {
 				r.archives[len(r.archives)-1].Step, r.archived = at.Step, max(r.archived, at.Step)
 			} else if isStuck {
-				r.stuckAt, r.needy = append(r.stuckAt, at.Step), append(r.needy, p.ID)
+				r.stuckAt = append(r.stuckAt, at.Step)
+				if Rollbacks(last.GetRollbacks()).Next(at.Step) == at.Step+1 { // or what it lacks has been given up
+					r.needy = append(r.needy, p.ID)
+				}
 			}
 		} else if isStuck && p.headsFor() == stage {
 			r.isStranded, r.needy = true, append(r.needy, p.ID)

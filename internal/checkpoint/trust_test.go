@@ -397,3 +397,12 @@ func TestAStrangerCannotMakeItsStateTheLastResortBySayingThatItIsStuck(t *testin
 		t.Errorf("it offers %v", digests)
 	}
 }
+
+func TestAPeerThatLacksOnlyWhatWasGivenUpIsOfferedNoStrangersState(t *testing.T) {
+	stuck := holder(2, agreed(8))
+	stuck.Standing.Trainer, stuck.Standing.Stuck = &pb.Position{Step: 8}, true
+	last := &pb.Receipt{Step: 10, Aborted: "rolled back", Rollbacks: []*pb.Rollback{{ToStep: 8, AtStep: 10}}, KeepersBefore: []uint64{1}}
+	if digests := offered(last, stuck.Standing, stuck, holder(3, snapshot(0, 10, "forged"))); slices.Contains(digests, "forged") {
+		t.Errorf("it is offered %v", digests)
+	}
+}
