@@ -128,7 +128,9 @@ type Course struct {
 	// It will be released, so its microbatches are urgent in all later stages.
 	Leads bool `protobuf:"varint,14,opt,name=leads,proto3" json:"leads,omitempty"`
 	// It is to take no microbatches: it lacks the memory, or its gradient would not count.
-	Excused       bool `protobuf:"varint,15,opt,name=excused,proto3" json:"excused,omitempty"`
+	Excused bool `protobuf:"varint,15,opt,name=excused,proto3" json:"excused,omitempty"`
+	// The showing whose sketch would outlive this conductor. A trainer that has shown one is given no task before that.
+	Cleared       uint64 `protobuf:"fixed64,16,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *Course) GetExcused() bool {
 	return false
 }
 
+func (x *Course) GetCleared() uint64 {
+	if x != nil {
+		return x.Cleared
+	}
+	return 0
+}
+
 // A Shift is a peer's account of its part in a step's pipeline.
 type Shift struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -295,7 +304,9 @@ type Shift struct {
 	// In the second stage: how many have come from each neighbour. The dealer has no other witness to the first stage's work.
 	Senders []*Shift_Sender `protobuf:"bytes,14,rep,name=senders,proto3" json:"senders,omitempty"`
 	// Of the state with which its trainer has sat down to them. It may never hand in.
-	Sketch        *Sketch `protobuf:"bytes,15,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Sketch *Sketch `protobuf:"bytes,15,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// Tells that sitting from the peer's others, in any life.
+	Showing       uint64 `protobuf:"fixed64,16,opt,name=showing,proto3" json:"showing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +444,13 @@ func (x *Shift) GetSketch() *Sketch {
 		return x.Sketch
 	}
 	return nil
+}
+
+func (x *Shift) GetShowing() uint64 {
+	if x != nil {
+		return x.Showing
+	}
+	return 0
 }
 
 // A Load is what a sender needs to know to choose among peers.
@@ -876,7 +894,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
-	"\x04ring\x18\x05 \x01(\bR\x04ring\"\xf6\x04\n" +
+	"\x04ring\x18\x05 \x01(\bR\x04ring\"\x90\x05\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -893,7 +911,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x05idled\x18\f \x01(\bR\x05idled\x12\x1a\n" +
 	"\breleased\x18\r \x01(\bR\breleased\x12\x14\n" +
 	"\x05leads\x18\x0e \x01(\bR\x05leads\x12\x18\n" +
-	"\aexcused\x18\x0f \x01(\bR\aexcused\x1aq\n" +
+	"\aexcused\x18\x0f \x01(\bR\aexcused\x12\x18\n" +
+	"\acleared\x18\x10 \x01(\x06R\acleared\x1aq\n" +
 	"\tNeighbour\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\x06R\x03hop\x12\x1f\n" +
@@ -902,7 +921,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\xf1\x03\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\x8b\x04\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -919,7 +938,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x10recent_compute_s\x18\f \x01(\x02R\x0erecentComputeS\x12\x12\n" +
 	"\x04link\x18\r \x01(\x02R\x04link\x125\n" +
 	"\asenders\x18\x0e \x03(\v2\x1b.swarmweave.v1.Shift.SenderR\asenders\x12-\n" +
-	"\x06sketch\x18\x0f \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x1a<\n" +
+	"\x06sketch\x18\x0f \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
+	"\ashowing\x18\x10 \x01(\x06R\ashowing\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +

@@ -69,6 +69,9 @@ func (c *Conductor) runPipeline(now time.Time) {
 			c.order(v, now, &pb.Order{})
 		}
 	}
+	for _, s := range c.stages {
+		s.clearShowings(now)
+	}
 	if wasRunning && !c.dealer.IsRunning() {
 		took, dealt, lost := c.dealer.Account(now)
 		c.log.Info("microbatches are over", "step", step, "plan", plan.Version, "took", took, "dealt", dealt, "lost", lost)
@@ -124,7 +127,11 @@ func (c *Conductor) courseOf(v *volunteer) *pb.Course {
 	if c.dealer == nil {
 		return nil
 	}
-	return c.dealer.Course(v.id)
+	course := c.dealer.Course(v.id)
+	if course != nil && v.seat != nil && v.seat.stage.isAt(course.Plan, course.Step) {
+		course.Cleared = v.seat.cleared
+	}
+	return course
 }
 
 // isPiping reports whether the step's microbatches have begun, or may have under an earlier conductor.

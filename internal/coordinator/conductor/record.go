@@ -42,7 +42,7 @@ const recordedCamps = 16
 func (c *Conductor) recordRounds(now time.Time) {
 	hasNewCamp := func(s *stage) bool {
 		news := s.toRecord()
-		return news.camps > s.recorded.camps || news.workings > max(1, s.recorded.workings)
+		return news.camps > s.recorded.camps || news.workings > s.recorded.workings
 	}
 	if c.recording || (now.Sub(c.recordedAt) < commit.RecordEvery && !slices.ContainsFunc(c.stages, hasNewCamp)) {
 		return
@@ -66,7 +66,11 @@ func (c *Conductor) recordRounds(now time.Time) {
 func (c *Conductor) Recorded(now time.Time, record *pb.RoundRecord) {
 	c.recording = false
 	for _, m := range record.Memberships {
-		if s := c.stages[m.Schedule.Stage]; m.Closed && s.isOwn(m.Schedule) && !s.round.IsClosed() {
+		s := c.stages[m.Schedule.Stage]
+		if s.isAt(m.Schedule.Plan, m.Schedule.Step) {
+			s.workings.stored = len(m.Workings)
+		}
+		if m.Closed && s.isOwn(m.Schedule) && !s.round.IsClosed() {
 			if s.round.Recorded(m.Schedule.Attempt); s.round.IsClosed() {
 				s.log.Debug("closed", "stage", s.index, "step", s.step, "after", s.elapsed(now))
 			}

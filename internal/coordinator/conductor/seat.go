@@ -63,6 +63,8 @@ type seat struct {
 	cuts         int           // from how many peers it is cut
 	cutAt        time.Time     // since when it has been cut from others
 
+	showing, cleared uint64 // see taint.go
+
 	pace     *pb.Pace
 	sent     uint64 // the serial of the last schedule sent
 	sentAt   time.Time

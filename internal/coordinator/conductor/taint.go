@@ -3,6 +3,7 @@ package conductor
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -10,33 +11,51 @@ import (
 
 // In a pipeline, to leave a diverged replica's gradient out is not enough, as the other stages' were computed from what
 // it passed on. It may never hand in, so it shows its sketch when it sits down to the microbatches. That is no vote.
+// It begins only once the ledger has that state, or one like it.
 
 // workings are the states on which a step's microbatches were done, under one plan.
 type workings struct {
 	bySeat map[*seat][]*pb.Sketch // the first, and one that differs
 	// distinct has each state once, with the first to show it. It is what the next conductor is left.
 	distinct []*pb.Camp
+	stored   int // of those
 }
 
 // noteWorking takes the sketch of any report as it arrives, as one of a later life may overtake it.
 func (v *volunteer) noteWorking(shift *pb.Shift) {
-	if seat := v.seat; seat != nil && shift.GetSketch() != nil && shift.Step == seat.stage.step && shift.Plan == seat.stage.plan.GetVersion() {
+	if seat := v.seat; seat != nil && shift.GetSketch() != nil && seat.stage.isAt(shift.Plan, shift.Step) && drift.Check(shift.Sketch) == nil {
 		seat.stage.workings.note(seat, shift.Sketch)
+		seat.showing = shift.Showing
 	}
 }
 
 func (w *workings) note(from *seat, sketch *pb.Sketch) {
 	isAlike := func(other *pb.Sketch) bool { return !drift.Between(sketch, other).Diverged() }
-	if drift.Check(sketch) != nil || len(w.bySeat[from]) == 2 || slices.ContainsFunc(w.bySeat[from], isAlike) {
+	isNew := !slices.ContainsFunc(w.bySeat[from], isAlike)
+	if isNew && len(w.bySeat[from]) == 2 {
 		return
 	}
 	if w.bySeat == nil {
 		w.bySeat = map[*seat][]*pb.Sketch{}
 	}
-	w.bySeat[from] = append(w.bySeat[from], sketch)
+	if isNew {
+		w.bySeat[from] = append(w.bySeat[from], sketch)
+	}
 	isKnown := slices.ContainsFunc(w.distinct, func(camp *pb.Camp) bool { return isAlike(camp.Sketch) })
 	if !isKnown && len(w.distinct) < recordedCamps && !from.wasExcused() {
 		w.distinct = append(w.distinct, &pb.Camp{Sketch: sketch, Voters: []*pb.Volunteer{{Id: from.id}}})
+	}
+}
+
+func (s *stage) isAt(plan, step uint64) bool { return plan == s.plan.GetVersion() && step == s.step }
+
+// clearShowings tells the peers that may begin.
+func (s *stage) clearShowings(now time.Time) {
+	for _, seat := range s.seats {
+		if seat.cleared != seat.showing && s.workings.stored >= len(s.workings.distinct) && seat.hello != nil {
+			seat.cleared = seat.showing
+			s.order(seat.volunteer, now, &pb.Order{})
+		}
 	}
 }
 
@@ -49,6 +68,7 @@ func (s *stage) inheritWorkings(camps []*pb.Camp) {
 			}
 		}
 	}
+	s.workings.stored = len(s.workings.distinct)
 }
 
 // workedAstray reports whether a seat sat down to the microbatches with a state that is not the stage's, and no hand-in has shown or may yet show that.

@@ -43,7 +43,7 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 			s.legacy.membership = m
 		}
 		if int(m.Schedule.GetStage()) == s.index && m.Schedule.GetStep() == s.step {
-			if s.inheritVotes(m.Camps); m.Schedule.Plan == s.plan.GetVersion() {
+			if s.inheritVotes(m.Camps); s.isAt(m.Schedule.Plan, m.Schedule.Step) {
 				s.inheritWorkings(m.Workings)
 			}
 		}

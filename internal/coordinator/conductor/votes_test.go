@@ -6,7 +6,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // newFaultyPair has a replica with wrong weights, and a sound one.
@@ -119,19 +118,18 @@ func TestTheMicrobatchesOfAReplicaThatDiesBeforeItsHandInAreJudgedByItsSketch(t 
 	}
 }
 
-func TestTheMicrobatchesOfAReplicaWhoseSketchNoLeaderHasHeardDoNotCount(t *testing.T) {
-	testkit.KnownBug(t, "an-unheard-replica-taints-a-pipeline", "nobody has judged")
-	s := newPipelineScript(t, 3)
-	for _, p := range s.peers {
-		p.idle, p.sketch = true, sketchOf(1)
-	}
-	s.play(time.Second, waiting)
-	s.peers[2].dead = true // to the conductor, while it does microbatches for its neighbours
-	for _, p := range s.peers {
-		p.idle, p.shift = false, &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(1)}
-	}
-	if s.play(scriptedHardEnd, s.holding); s.outcome.GetDigest() != nil {
-		t.Error("the step commits, though nobody has judged one replica's weights")
+func TestAReplicaIsClearedForItsMicrobatchesOnceTheLedgerHasItsState(t *testing.T) {
+	for _, ledgerIsDown := range []bool{false, true} {
+		s := newPipelineScript(t, 3)
+		for _, p := range s.peers {
+			p.idle, p.shift = true, &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(1), Showing: 7}
+		}
+		s.play(5*time.Second, waiting) // until the other stage is given up
+		s.ledgerIsDown, s.peers[2].shift = ledgerIsDown, &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(2), Showing: 8}
+		s.play(3*paceEvery, waiting)
+		if first, last := s.courseOf(s.volunteers[1]), s.courseOf(s.volunteers[3]); first.Cleared != 7 || (last.Cleared == 8) == ledgerIsDown {
+			t.Errorf("the ledger is down: %v, and the courses are %v and %v", ledgerIsDown, first, last)
+		}
 	}
 }
 

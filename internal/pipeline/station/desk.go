@@ -163,7 +163,12 @@ func (s *Station) Sit(now time.Time, hasState bool) bool {
 }
 
 // Show has the shift's reports carry the sketch of the state with which the trainer has sat down. It may be nil.
-func (s *Station) Show(sketch *pb.Sketch) { s.sketch = sketch }
+// Its tasks wait until the conductor has that, or no step could tell that they were done on wrong weights.
+func (s *Station) Show(sketch *pb.Sketch) {
+	s.sketch, s.showings, s.cleared = sketch, s.showings+1, false
+}
+
+func (s *Station) showing() uint64 { return s.life + s.showings }
 
 // IsVoid reports whether another plan has taken over the trainer's step, so that its gradient must not count.
 func (s *Station) IsVoid() bool { return s.desk.void }
@@ -193,7 +198,7 @@ func (s *Station) Rise() Tally {
 // Task returns the trainer's next task, or nil if it is busy or there is none.
 func (s *Station) Task(now time.Time) *Task {
 	d := &s.desk
-	if s.course == nil || !d.serves(s.course) || d.current != nil || s.early {
+	if s.course == nil || !d.serves(s.course) || d.current != nil || s.early || (s.sketch != nil && !s.cleared) {
 		return nil
 	}
 	for _, m := range s.held {

@@ -17,6 +17,9 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 	if s.course != nil {
 		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
 		shift.Early, shift.Link, shift.Sketch = s.early, float32(s.access.link()), s.sketch
+		if s.sketch != nil {
+			shift.Showing = s.showing()
+		}
 		if s.desk.known {
 			shift.RecentComputeS = float32(s.desk.timedS())
 		}

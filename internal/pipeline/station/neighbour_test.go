@@ -121,3 +121,21 @@ func TestAChunkTakesNoMemoryForTheParcelThatItClaimsToBeOf(t *testing.T) {
 		t.Errorf("a chunk of %d bytes took %d", len(chunk), took)
 	}
 }
+
+func TestNoTaskIsDoneOnAStateThatNoConductorHasHeardOf(t *testing.T) {
+	now, s := time.Now(), station.New(9, 9)
+	course := &pb.Course{Plan: 1, Step: 1, Stages: 1, Life: 9, Pipeline: &pb.Pipeline{Microbatches: 2}, Deals: []*pb.Course_Deal{{To: 2}}}
+	s.Follow(now, course)
+	s.Sit(now, true)
+	s.Show(&pb.Sketch{})
+	course.Cleared = s.Report(now).Showing - 1 // an earlier trainer's
+	if s.Follow(now, course); s.Task(now) != nil {
+		t.Fatal("it has a task")
+	}
+	course.Cleared++
+	s.Follow(now, course)
+	course.Cleared = 0 // as from a new conductor
+	if s.Follow(now, course); s.Task(now) == nil {
+		t.Error("it has none")
+	}
+}

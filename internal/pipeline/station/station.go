@@ -25,6 +25,7 @@ type Letter struct {
 // A Station is one peer through all its steps. It is not safe for concurrent use.
 type Station struct {
 	id, life uint64
+	showings uint64
 	access   access
 	desk     desk
 	uplink   uplink
@@ -39,6 +40,7 @@ type Station struct {
 // A shift is the station's part in one step under one plan.
 type shift struct {
 	sketch     *pb.Sketch // of the state on which its tasks are done
+	cleared    bool       // the conductor has that
 	course     *pb.Course // nil until the first
 	neighbours []*neighbour
 	held       []*microbatch // in the order in which they came
@@ -118,7 +120,7 @@ func (s *Station) Follow(now time.Time, course *pb.Course) {
 		}
 		s.shift, s.access.wait, s.access.backoff = shift{sketch: s.sketch}, 0, 0
 	}
-	s.course = course
+	s.course, s.cleared = course, s.cleared || course.Cleared == s.showing()
 	if course.Closed {
 		s.Close()
 	}
