@@ -28,6 +28,10 @@ type pursuit struct {
 	attempts checkpoint.Attempts
 	// currentAt is the stage's last step when the trainer was last no more than one behind it, or set out.
 	currentAt uint64
+	// reached is its trainer's step and its fetch's bytes when the last step ended, and expectedAt when the last began that expected it.
+	reached    [2]uint64
+	expectedAt time.Time
+	chances    int // see earnsChance
 }
 
 // takeCensus finds out who holds which snapshot. A run without state has no standings, and pays one loop.
@@ -198,11 +202,31 @@ func (s *stage) noteGain(seat *seat) {
 	waited := seat.wasDroppedInRound() && (reason == pb.Drop_REASON_NO_HAND_IN || reason == pb.Drop_REASON_TOO_SLOW)
 	wasOut := s.wasLeftOut(seat)
 	if seat.isMember() {
-		p.attempts = checkpoint.Attempts{}
+		p.attempts, p.chances = checkpoint.Attempts{}, 0
 	} else if p.attempts.EndStep(s.lag(seat.volunteer, s.position()), waited && wasOut, s.deadline) {
 		seat.absent = false
 	}
+	if s.earnsChance(seat, waited) {
+		seat.absent = false
+	}
 	seat.returning = seat.returning || (waited && wasOut) // slices would take the link that it needs to get in
+}
+
+// earnsChance reports whether a peer that has missed a deadline is expected again, as it is at work on catching up. A link that is
+// slower than the steps come gains only in one that waits. Each chance takes twice as long to earn, so few steps wait in vain.
+func (s *stage) earnsChance(seat *seat, waited bool) bool {
+	const mostDoublings = 8
+	p, standing := &seat.pursuit, seat.last.Standing
+	was := p.reached
+	if p.reached = [2]uint64{standing.Trainer.GetStep(), standing.FetchedBytes}; waited || !seat.absent {
+		p.expectedAt = s.openedAt
+		return false
+	}
+	if !p.behind || p.reached == was || s.openedAt.Sub(p.expectedAt) < 2*s.deadline<<min(p.chances, mostDoublings) {
+		return false
+	}
+	p.chances++
+	return true
 }
 
 func (s *stage) catchingUp(seat *seat) *pb.Drop {

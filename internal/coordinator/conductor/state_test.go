@@ -94,3 +94,26 @@ func TestAStepWaitsForItsOnlyOwnerToFinishItsStepsInAnotherStage(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestAJoinerThatHasMissedADeadlineIsExpectedAgainNowAndThenWhileItFetches(t *testing.T) {
+	const joiner, steps = 3, 300
+	for _, fetches := range []bool{false, true} {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		s.peers[joiner].idle, s.peers[joiner].standing = true, &pb.Standing{}
+		s.play(scriptedDeadline+time.Second, waiting)
+		seat, chances := s.seats[joiner], 0
+		seat.droppedAt = time.Time{} // the later steps go on without it
+		for range steps {
+			if s.openedAt, seat.pursuit.behind = s.openedAt.Add(time.Second), true; fetches {
+				seat.last.Standing.FetchedBytes++
+			}
+			if s.noteGain(seat); !seat.absent {
+				s.noteGain(seat)
+				seat.absent, chances = true, chances+1
+			}
+		}
+		if (chances >= 2) != fetches || chances > 4 {
+			t.Errorf("it fetches: %v, and is expected %d times in %d steps", fetches, chances, steps)
+		}
+	}
+}
