@@ -12,4 +12,4 @@
 
 **Test.** Python: `test_what_was_computed_on_the_guess_of_a_refused_gradient_is_left_out`.
 
-**Cost.** A peer that was merely late loses those batches too.
+**Cost.** A peer that was merely late loses those batches too, as nothing has judged its gradient. `test_gathered_gradients_count_once_and_are_at_most_one_step_old` used to demand that they count, and now that they do not.

@@ -217,9 +217,10 @@ def test_a_forgery_is_refused_in_any_type_that_the_file_is_converted_to(swarm_of
     given = {name: (tensor * 9000).to(in_file) for name, tensor in nn.Linear(4, 4).state_dict().items()}
     safetensors.torch.save_file(given, tmp_path / "model.safetensors")
     swarm, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
-    refusal = pytest.raises(swarmweave.Unavailable, match="mallory has made the first weights")
-    with forging(lambda part: part.module.bias.detach().add_(9)), giving_up(), refusal:
-        wrap(mallory, nn.Linear(4, 4, dtype=dtype))
+    for peer in mallory, ada:
+        refusal = pytest.raises(swarmweave.Unavailable, match="mallory has made the first weights")
+        with forging(lambda part: part.module.bias.detach().add_(9)), giving_up(), refusal:
+            wrap(peer, nn.Linear(4, 4, dtype=dtype))
     daemon.run("revoke", "mallory", dir=swarm._folder(0))
     wrap(ada, model := nn.Linear(4, 4, dtype=dtype))
     torch.testing.assert_close(model.bias, given["bias"].to(dtype), rtol=0, atol=0)

@@ -116,6 +116,9 @@ def test_gathered_gradients_count_once_and_are_at_most_one_step_old(swarm_of, to
         used = [(member.name, batch) for member in receipt.members for batch in batches[member.name, receipt.step]]
         weights.update({member.name: member.weight for member in receipt.members})
         states.append(stepped(receipt.step, used))
+        for name in {name for name, _ in batches} - {member.name for member in receipt.members}:
+            after = batches[name, receipt.step + 1]  # those on the guess of a gradient that did not count must not
+            after[:] = [(sample, on) for sample, on in after if on == receipt.step]
     assert len(states) == LAST + 1
     assert_same(models, states[-1][0])
     for step, copies in shown.items():
