@@ -1,12 +1,15 @@
 # A coordinator that decides nothing, or whose disk hangs, was suspected of stopping the run unseen
 
-**Refuted.** HANG, for the first two of these. The other two were not tried again.
+**Refuted.** HANG, for the first two of these. The third was not tried again, nor the last at its full size.
 
 - **A conductor that keeps turning and decides nothing** passes the watchdog, but not `status`: that says `stalled` once a round has lasted twice its deadline (`watch_test.go`). It is now [replaced](bug-a-hung-follower-stands-by.md) too.
 - **A hung disk.** On real processes, every `fsync` of one coordinator was held for 35 s. With three, steps went on with no gap of 2 s, whether it led or followed. A lone one stood still, and went on 3 s after its disk did.
   A follower whose disk hangs was [shown as standing by](bug-a-hung-follower-stands-by.md).
 - **A slow read** can still stop raft for a second inside etcd, [as before](06-the-ledger.md). It costs an election at most.
 - **10,000 volunteers on a machine that was 92% busy** [once fell behind for good](37-failover.md). The cause is still unknown.
+- **Starved coordinators** were tried at the brief's size: `scripts/crowd 640 8 18`, with all five stopped for 490 ms of every 500 during the 40 s in which the crowd joined. The first steps committed within 15 s of the end of that, and the run was
+  on time again within a minute, through the leader's death. All 144 steps committed, and no living peer was dropped. With 1,280 volunteers, on 32 cores whose load rose to 460, 21 of 320 did, and the lead changed 17 times.
+  The machine was overloaded to the end, so that shows only that [a starved host still collapses](18-what-the-soaks-found.md#overload).
 
 ## Every call, by 640 at once
 

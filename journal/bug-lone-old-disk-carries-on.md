@@ -50,3 +50,4 @@ Three coordinators are the cure, as one disk of theirs may be anything.
 
 **The storm** is now in the repository: `TestNothingConfirmedIsLostInAStormOfRestartsAndCuts` is its short form. With `scripts/ledger-storm 200 31`, runs of one and of three coordinators, restored or not, each went through 200 restarts,
 100 one-way or one-port cuts and two cuts of everybody for a minute. None of 7,233 steps had two outcomes or was lost, none of 40,642 deals was made twice, and none of 1,663 revocations was lost.
+With the mark of copies and the seed 47, on an overloaded machine, the same held for 7,502 steps, 42,312 deals and 1,823 revocations. Commits resumed within 5.6 s of a cut's end.

@@ -273,13 +273,15 @@ func TestATrialOfABackupTakesNoCoordinatorWhileTheLiveRunIsDown(t *testing.T) {
 		n.kill()
 	}
 	emptied.config.Dir, emptied.config.JoinToken = t.TempDir(), nodes[0].config.JoinToken
-	ctx := within(t, 2*stallLimit) // It heeds a summons after the first.
+	ctx := within(t, longWait-callTimeout)
 	trial.begin()
 	for emptied.begin(); pause(ctx, tick) == nil; {
 		if len(emptied.opened) > 0 {
 			t.Fatal("the trial has taken it")
 		}
 	}
+	trial.abandon()
+	emptied.abandon()
 }
 
 func TestATrialOfABackupHasItsRecordsAndTakesNoTokenOfTheLiveRun(t *testing.T) {
