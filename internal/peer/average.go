@@ -198,6 +198,9 @@ func (c *call) stale() error {
 
 // bind ties a hand-in to the stage whose state it was computed on, so that no other stage can count it.
 func (c *call) bind() error {
+	if c.State != nil {
+		c.state.CheckOrigin(position(c.State))
+	}
 	if c.State == nil || c.state.Bind(position(c.State), sketchOf(c.Sketch)) {
 		return nil
 	}

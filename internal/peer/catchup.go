@@ -23,6 +23,7 @@ func (c *call) catchUp() (trainer.Reply, error) {
 	}
 	c.mu.Lock()
 	c.member.MeetTrainer()
+	c.state.CheckOrigin(position(c.State))
 	c.state.NoteTrainer(position(c.State))
 	c.mu.Unlock()
 	ring(c.reportBell)

@@ -25,6 +25,8 @@ type replica struct {
 	// traced says that the state began as one which this peer gave the trainer. It rests on one replica's word for wordStep, if that is not 0.
 	traced   bool
 	wordStep uint64
+	// named says that the trainer has spoken of its state since.
+	named bool
 	// source is what was known of that state then, and loads is how many this peer has given.
 	source *pb.Snapshot
 	loads  int
@@ -87,6 +89,18 @@ func (h *Holder) Loaded(s *Snapshot) {
 		h.replica.resumeAt = h.trainer.GetStep()
 	}
 	h.replica.checkedAt = max(s.Step, h.replica.resumeAt) // its snapshots up to there are of the state that it gave up
+}
+
+// CheckOrigin comes before NoteTrainer or Bind. A state that is neither the last one nor the next has been brought along,
+// as by a new trainer that resumes from a checkpoint of its own.
+func (h *Holder) CheckOrigin(at *pb.Position) {
+	r, last := &h.replica, h.replica.loadedAt
+	if r.named {
+		last = h.trainer.GetStep()
+	}
+	if at == nil || (at.Step != last && at.Step != last+1 && at.Step != checkpoint.Rollbacks(h.advice.GetRollbacks()).Next(last)) {
+		r.traced = false
+	}
 }
 
 // offered returns a snapshot as the conductor vouches for it, or nil.

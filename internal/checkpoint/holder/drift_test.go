@@ -382,3 +382,27 @@ func TestAFollowerFarBehindDissentsOnlyOnceItIsGivenALaterResult(t *testing.T) {
 		t.Error("it does not dissent")
 	}
 }
+
+func TestAStateThatANewTrainerBringsToARunningPeerHasNoVoteInATie(t *testing.T) {
+	for name, c := range map[string]struct {
+		named []*pb.Position
+		votes bool
+	}{
+		"goes on step by step": {[]*pb.Position{{Step: 7}, {Step: 8}, {Step: 8}, {Step: 9}}, true},
+		"jumps ahead":          {[]*pb.Position{{Step: 7}, {Step: 14}, {Step: 15}}, false},
+		"jumps back":           {[]*pb.Position{{Step: 7}, {Step: 8}, {Step: 7}}, false},
+		"has not loaded it":    {[]*pb.Position{{Step: 14}}, false},
+		"has had none":         {[]*pb.Position{{Step: 7}, nil, {Step: 1}}, false},
+	} {
+		h := New(time.Unix(1e9, 0), member.New(1, 1, unanswered{}), 1, unanswered{})
+		h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 15}, Tied: true}})
+		h.Loaded(save(h, 7, nil))
+		for _, at := range c.named {
+			h.CheckOrigin(at)
+			h.NoteTrainer(at)
+		}
+		if h.mayVote() != c.votes {
+			t.Errorf("the trainer %s, and that it votes is %v", name, !c.votes)
+		}
+	}
+}

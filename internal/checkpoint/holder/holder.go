@@ -308,7 +308,7 @@ func (h *Holder) SaveMayWait(step uint64) bool { return checkpoint.SaveMayWait(s
 // NoteTrainer takes a trainer's word for the state that it has, which is nil if it has none.
 func (h *Holder) NoteTrainer(at *pb.Position) {
 	h.Use()
-	h.replica.opening = nil
+	h.replica.opening, h.replica.named = nil, true
 	if h.trainer == nil || at == nil || h.trainer.Step != at.Step {
 		h.stuck = false
 	}
