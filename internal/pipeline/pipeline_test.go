@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 var seeds = flag.Uint64("seeds", 20, "how many random stories of faults to run")
@@ -498,5 +499,16 @@ func TestAStepEndsInTimeWhenManyLeaveWhileOthersJoin(t *testing.T) {
 		if tookS := s.run(); tookS > threeNeedS+deadline.Seconds() || slices.Min(s.finished()) < microbatches/2 {
 			t.Errorf("seed %d: the stages finished %v in %.0f s", seed, s.finished(), tookS)
 		}
+	}
+}
+
+// The trainer wakes when the microbatches have been given up, but in time to hand in.
+func TestATrainerThatIsPausedLeavesAllStagesWithTheSameMicrobatches(t *testing.T) {
+	testkit.KnownBug(t, "paused-trainer-splits-the-stages", "the stages finished")
+	s := even(t, &pb.Pipeline{Microbatches: 16, ActivationBytes: 1000}, 1, peer{up: 1e6, down: 4e6, computeS: 0.1})
+	s.after(time.Second, func() { s.stages[0][0].computeS = 3.5 * deadline.Seconds() })
+	s.after(2*time.Second, func() { s.stages[0][0].computeS = 0.1 })
+	if s.run(); slices.Min(s.finished()) != slices.Max(s.finished()) {
+		t.Errorf("the stages finished %v", s.finished())
 	}
 }

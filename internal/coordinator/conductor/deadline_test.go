@@ -532,3 +532,15 @@ func TestAReceiptDoesNotCallAPeerSilentThatWasOnlyPresumedGone(t *testing.T) {
 		t.Errorf("its drop is %v", seat.drop)
 	}
 }
+
+// Its reports wait in the queue of its own uplink, whose fall the estimator has not seen.
+func TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn(t *testing.T) {
+	const slow = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline-4*time.Second, lacking(slow))
+	s.peers[slow].dead = true
+	s.play(3500*time.Millisecond, lacking(slow))
+	s.peers[slow].dead = false
+	s.play(2*paceEvery, lacking(slow))
+	s.checkStragglerIsOut(slow, trickling(slow, 30))
+}

@@ -20,7 +20,11 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 	if seat.presumed && seat.Known() && s.isInTime(now, seat) && !s.trickles(seat) {
 		s.putOff(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
 	}
+	wasSilent := seat.wasDroppedInRound() && seat.drop.Reason == pb.Drop_REASON_SILENT && seat.wasAwayFor > commit.SilentAfter
 	if s.mayReturn(now, seat) && s.admit(now, seat) {
+		if wasSilent {
+			seat.returnedAt = now
+		}
 		s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
 		s.noteHandIn(now, seat)
 		seat.doomedAt, seat.appealUntil = time.Time{}, time.Time{}

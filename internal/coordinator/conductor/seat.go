@@ -56,6 +56,7 @@ type seat struct {
 	owed         int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
 	blamedAt     time.Time     // when the planner last thought about doing without it as an owner
 	wasLightened bool          // it has lost slices because its link had fallen
+	returnedAt   time.Time     // when it was let back in after a silence that was no mere hiccup
 	declinedAt   time.Time     // when the planner last thought about letting it in
 	wasBehind    bool          // in the round, it has lacked more than the last result
 	isNewcomer   bool          // it was left out for having no trainer yet

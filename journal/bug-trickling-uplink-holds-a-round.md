@@ -1,0 +1,15 @@
+# A straggler that had been dropped as silent was given time for its own return
+
+**Fixed.** PROMISE
+
+**Found by** a tester of the averaging and the pipeline, on real processes.
+
+**How it showed.** In 2 of 30 falls of an uplink to 0.1 or 0.2 Mbit/s, a round with a deadline of 6 s took over 8. The peer's reports were stuck, so it was dropped as silent, and then let back in just before the deadline.
+
+**Cause,** as a script shows it. Its drop and its return each begin an attempt, and after a new attempt every member whose parts move is given time beyond the deadline.
+
+**Fix.** A member that was silent for over 3 s gets no time for the repairs that its return brings. It still does if an owner holds it up, or for a later repair.
+
+**Test.** `TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn`. The real case is rare, and was rerun too few times to show that this was its only cause.
+
+**Cost.** A sound peer that is silent for 3 to 4.5 s just before the deadline is left out if its upload is unfinished then, where it was waited for.
