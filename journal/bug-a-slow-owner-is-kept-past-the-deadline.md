@@ -17,6 +17,6 @@ if at the pace of the last 2 to 4 s it would miss the deadline, and others could
 **What failed.** To relieve an owner at the deadline even after a late move of slices: cuts that are found one by one then held the round again.
 
 **Tests.** `TestNoOwnerIsWaitedForPastTheDeadlineWhileFewSendersAreLeft`, `TestAnOwnerWhoseDownlinkHasFallenIsRelievedThoughOneSenderIsLeft` and `TestNoSenderIsDroppedForPartsThatWaitOnAFallenDownlink`.
-With the fix, those 10 falls and 2 more took at most 6.6 s, and dropped nobody. No round of `scripts/stragglers --faults 100` took longer, and none aborted.
+With the fix, those 10 falls and 2 more took at most 6.6 s, and dropped nobody. No round of `scripts/stragglers --faults 100` took longer, and none aborted. Nor did any of 45 with `--target`.
 
 **Cost.** A dip of an owner's downlink in the second half of a round costs a resend more often. A stage whose only owner's downlink has fallen waits for it up to the last call.

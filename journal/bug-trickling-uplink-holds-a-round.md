@@ -10,6 +10,10 @@
 
 **Fix.** A member that was silent for over 3 s gets no time for the repairs that its return brings. It still does if an owner holds it up, or for a later repair.
 
-**Test.** `TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn`. The real case is rare, and was rerun too few times to show that this was its only cause.
+With that alone, one of the tester's falls still took 8.8 s. The peer was wrongly presumed gone twice, and each return put it off by 2 s. Past the deadline, one that has been put off already now gets no more.
+
+**What is left.** A first wrong guess just before the deadline still costs up to 2 s beyond it, as a hiccup must cost nobody its place. The real case is rare, and was rerun too few times to rule out other causes.
+
+**Tests.** `TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn` and `TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain`.
 
 **Cost.** A sound peer that is silent for 3 to 4.5 s just before the deadline is left out if its upload is unfinished then, where it was waited for.

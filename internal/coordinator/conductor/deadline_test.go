@@ -544,3 +544,19 @@ func TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn(t *testing
 	s.play(2*paceEvery, lacking(slow))
 	s.checkStragglerIsOut(slow, trickling(slow, 30))
 }
+
+func TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain(t *testing.T) {
+	const slow = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline-5*paceEvery, lacking(slow))
+	seat := s.seats[slow]
+	for range 2 {
+		s.peers[slow].dead, seat.presumed, seat.presumedAt = true, true, s.now
+		s.play(4*paceEvery, lacking(slow))
+		s.peers[slow].dead = false
+		s.play(2*paceEvery, lacking(slow))
+	}
+	if seat.allowance > commit.RoundTrips {
+		t.Errorf("it is given %v beyond the deadline", seat.allowance)
+	}
+}
