@@ -1,6 +1,6 @@
-# A straggler that had been dropped as silent was given time for its own return
+# A straggler that is dropped as silent and let back in can hold a round past its deadline
 
-**Fixed.** PROMISE
+**Open.** PROMISE. Two of its causes are fixed.
 
 **Found by** a tester of the averaging and the pipeline, on real processes.
 
@@ -12,7 +12,9 @@
 
 With that alone, one of the tester's falls still took 8.8 s. The peer was wrongly presumed gone twice, and each return put it off by 2 s. Past the deadline, one that has been put off already now gets no more.
 
-**What is left.** A first wrong guess just before the deadline still costs up to 2 s beyond it, as a hiccup must cost nobody its place. The real case is rare, and was rerun too few times to rule out other causes.
+**What is left.** A first wrong guess just before the deadline still costs up to 2 s beyond it, as a hiccup must cost nobody its place. With both fixes, 3 of the tester's 10 falls took over 7 s: 7.2, 7.2 and 9.3.
+In the last, the peer's slices moved after 5.1 s, which gave it time too, and it was then presumed gone twice. So the real case is no rarer, as far as so few falls can show.
+The next thing to try is to give such time only to a peer whose upload had kept the deadline's pace before it fell silent. `TestAStragglerThatIsWronglyPresumedGoneIsOutASecondAfterTheDeadline` is expected to fail.
 
 **Tests.** `TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn` and `TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain`.
 

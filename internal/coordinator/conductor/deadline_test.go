@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // lacking is the progress of peers that wait for one member's parts.
@@ -559,4 +560,16 @@ func TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain(t *testing.T) {
 	if seat.allowance > commit.RoundTrips {
 		t.Errorf("it is given %v beyond the deadline", seat.allowance)
 	}
+}
+
+func TestAStragglerThatIsWronglyPresumedGoneIsOutASecondAfterTheDeadline(t *testing.T) {
+	testkit.KnownBug(t, "trickling-uplink-holds-a-round", "the straggler's drop is <nil>")
+	const slow = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline-5*paceEvery, lacking(slow))
+	s.peers[slow].dead, s.seats[slow].presumed, s.seats[slow].presumedAt = true, true, s.now
+	s.play(4*paceEvery, lacking(slow))
+	s.peers[slow].dead = false
+	s.play(2*paceEvery, lacking(slow))
+	s.checkStragglerIsOut(slow, trickling(slow, 30))
 }
