@@ -5,29 +5,33 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
-- [An owner whose downlink is a little too slow can still hold a round past its deadline](bug-a-slow-owner-is-kept-past-the-deadline.md)
-- [With large states, one faulty replica can stall four sound ones](bug-a-tie-strands-the-copies.md)
-- [A tie can have a pipeline offered a rollback past a whole model that the archive has](bug-a-tie-takes-a-pipeline-too-far-back.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
 - [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
 - [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
 - [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
 - [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
+- [A paused trainer leaves a pipeline's stages with different microbatches](bug-paused-trainer-splits-the-stages.md)
 - [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
-- [Sound replicas can be refused after a long time without an agreed state](bug-sound-replicas-are-refused.md)
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
+- [A straggler that is dropped as silent and let back in can hold a round past its deadline](bug-trickling-uplink-holds-a-round.md)
+- [Two old disks of three can lose confirmed receipts](bug-two-bad-disks.md)
 
 ## Fixed: lost data
 
+- [A folder that was put back from a backup of its files passed for the original](bug-a-copied-folder-passes-for-the-original.md)
 - [The archive could let a backup's state go while the backup was being written](bug-a-slow-backup-misses-its-state.md)
+- [A tie could have a pipeline offered a rollback past a whole model that the archive had](bug-a-tie-takes-a-pipeline-too-far-back.md)
 - [Aborts pushed out the receipts that led from the archive's state](bug-aborts-outlive-receipts.md)
 - [The archive copied nothing of a stage behind NAT](bug-archive-cannot-copy-from-nat.md)
 - [With a target, the archive copied no result](bug-archive-copies-no-results-with-a-target.md)
 - [An archive that was off for long had nothing to export](bug-archive-off-for-long.md)
 - [A restarted archive had the stage rolled back past steps that it held](bug-archive-restart-rolls-back.md)
 - [A cut alone gave up steps that were committed and saved](bug-away-holders-lose-steps.md)
+- [For a backup that was made in a tie, the archive kept the faulty state and deleted the true one](bug-backup-in-a-tie-pins-the-faulty-state.md)
+- [A backup of damaged first weights was passed off as good](bug-backup-of-damaged-first-weights.md)
+- [A backup could have a step that the archive never got, and take the last good one's place](bug-backup-the-archive-cannot-serve.md)
 - [A verdict that waited for the other stages committed on no disk, or with a revoked peer](bug-barrier-holds-a-stale-verdict.md)
 - [A disk from before a restore replaced the restored ledgers](bug-earlier-generation-wins.md)
 - [The first weights were in no backup](bug-first-weights-in-no-backup.md)
@@ -55,12 +59,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A restart deleted results that no state contained](bug-restart-prunes-unsaved-results.md)
 - [`restore` deleted a ledger that had been moved to `ledger.old`](bug-restore-deletes-ledger-old.md)
 - [A tie never ended though the true state was there](bug-revoking-ends-the-run.md)
+- [A parting peer left during a roll call, with a state that the archive lacked](bug-roll-call-outlasts-a-parting-peer.md)
 - [A stage rolled back to first weights that nobody had](bug-rollback-to-lost-first-weights.md)
 - [A second save of a step deleted the state that was vouched for](bug-second-save-deletes-a-vouched-state.md)
 - [A lagging stage skipped so far that trainers without a state could not follow](bug-skip-strands-trainers-without-a-state.md)
 - [On a full disk, the organiser was told to empty the only folder](bug-told-to-empty-the-folder.md)
 - [Trying a backup out could take the live run down](bug-trial-restore-harms-the-run.md)
 - [A true state that only one peer had was never used, and was rolled back past](bug-true-state-of-one-peer.md)
+- [One backup could take another's reservation away](bug-two-backups-at-once.md)
 - [A stage rolled back by itself, though somebody who was away had the steps](bug-unasked-rollback-forgets-holders.md)
 - [A volunteer deleted the results of steps that were given up](bug-undone-results-are-pruned.md)
 - [A failed read at the archive deleted the files beside it](bug-unread-state-takes-others.md)
@@ -69,23 +75,40 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Fixed: wrong answers
 
+- [A lone replica's wrong weights counted though a follower had found them wrong](bug-a-dissent-from-far-behind-is-ignored.md)
 - [A joiner that rounded differently gave up checking a lone replica](bug-a-drift-ends-a-recomputation.md)
 - [A tie was recomputed from one side's own state](bug-a-mishap-ties-for-ever.md)
+- [A pause of the honest savers let a forged state through to a joiner](bug-a-pause-lets-a-forgery-through.md)
 - [A key that never trained still gave joiners and the archive its own weights](bug-a-stranger-is-first-with-a-state.md)
+- [A stranger made its own state the last resort by saying that it was stuck](bug-a-stranger-says-that-it-is-stuck.md)
+- [A run that began from an export lost the moments of a weight whose name ends in `settings`](bug-a-weight-called-settings-loses-its-moments.md)
+- [With adapters, a trained copy of a tied head began with random values](bug-adapters-head-starts-random-if-tied.md)
+- [Adapters that were computed from a random base spoilt the organiser's model](bug-adapters-of-another-base.md)
+- [Adapters of another scale passed for the run's](bug-adapters-of-another-scale.md)
+- [A pipeline's export could mix steps, if its folder did not say that it was one](bug-an-old-pipeline-is-exported-apart.md)
+- [A diverged replica's microbatches counted in the other stages if no leader heard its sketch](bug-an-unheard-replica-taints-a-pipeline.md)
+- [A lone member's result could be committed without its witness](bug-attendants-are-missed.md)
 - [Under autocast, a stage computed with random weights after a load](bug-autocast-keeps-weights-from-before-load.md)
+- [A backup of a kept folder held another ledger](bug-backup-saves-another-ledger.md)
+- [A stage in bfloat16 lost most of many microbatches](bug-bfloat16-stage-loses-microbatches-in-its-sum.md)
 - [Weights that a trainer brought along could win a tie](bug-brought-weights-win-a-tie.md)
 - [The imaginary part of a complex parameter was never trained](bug-complex-parameters.md)
+- [Copies of wrong weights outvoted their giver after it had recomputed the true ones](bug-copies-outvote-their-recomputed-giver.md)
 - [A copy of the faulty weights won a tie](bug-copy-wins-a-tie.md)
 - [`Average.counted` was true for values that are not in the average](bug-counted-is-untrue.md)
 - [A cut by hand untied a weight unseen](bug-cut-by-hand-unties-a-weight.md)
+- [The other stages applied the microbatches of a diverged replica that died before its hand-in](bug-dead-replica-taints-a-pipeline.md)
 - [With local steps, weights that a script loaded were averaged into the run](bug-diloco-takes-loaded-weights.md)
 - [The other stages applied a diverged replica's microbatches](bug-diverged-microbatches-count.md)
 - [Lost weights without a history were taken on trust after all](bug-doubts-are-forgotten.md)
 - [A hook's penalty on a large weight was silently lost](bug-exact-norm-has-no-gradient.md)
+- [An export had the running statistics of peers that never computed](bug-export-has-untrained-statistics.md)
 - [`export` gave a lost step's model as the run's](bug-export-of-lost-history.md)
+- [With no coordinator to ask, `export` gave a state that a tie had taken back](bug-export-offline-gives-a-voided-state.md)
 - [Any buffer switched off the check that the first weights are complete](bug-first-weights-half-taken.md)
 - [With local steps, the momentum of refused weights reached the run](bug-inner-moments-outlive-refused-weights.md)
-- [An interim seat could differ from what the ledger said](bug-interim-seats-are-not-the-ledgers.md)
+- [An interrupt left a gathered gradient half summed](bug-interrupt-spoils-a-gathered-gradient.md)
+- [A hook that came after the wrapping was missing from replayed steps](bug-late-post-hook-is-not-replayed.md)
 - [A returning peer's diverged state was vouched for because another peer had been alone](bug-lone-vouch-for-another-peer.md)
 - [After a restore or a forced start, a trainer that named no history went on with lost weights](bug-lost-weights-go-on.md)
 - [A diverged state passed for vouched once its sketch's file was missing or unreadable](bug-missing-sketch-vouches.md)
@@ -94,26 +117,36 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A ledger that was known to be old was still listed, and backed up, as if it were current](bug-old-ledger-still-lists.md)
 - [With an older torch, a loaded NAdam or ASGD state was rounded](bug-older-torch-rounds-loaded-state.md)
 - [With overlap, a gradient on refused weights still counted](bug-overlap-counts-foreign-gradient.md)
+- [With overlap, a refused gradient still wrecked the model](bug-overlap-lets-an-absurd-gradient-in.md)
 - [A vote was lost if its peer restarted at once](bug-overtaken-vote-is-lost.md)
+- [A microbatch that was computed again could take another path](bug-recomputed-microbatch-takes-another-path.md)
+- [A relative input was read in the peer's folder](bug-relative-input-is-another-file.md)
 - [A restart made a fetched state a second key's word](bug-restart-makes-a-copy-a-witness.md)
 - [After a load, a fused optimizer paired its state with the wrong weights](bug-restart-scrambles-fused-state.md)
 - [A result that was damaged after the reply was applied](bug-result-damaged-while-read.md)
 - [After a resume, `Trainer` read an iterable dataset from its start again](bug-resume-repeats-iterable-data.md)
 - [A revoked key's state stayed the archive's best, and one key could displace all others](bug-revoked-keys-state-stays.md)
+- [After a restart of a run that all had left, `export` never got the ledger's word](bug-roll-call-shuts-out-an-export.md)
 - [A second tie made a state good again that the first had taken back](bug-second-tie-restores-a-wrong-state.md)
 - [A skipped update looked like rounding, and the seal missed values that change places](bug-skipped-update-looks-like-rounding.md)
+- [Stages that counted their layers from 0 all began as the first](bug-stages-with-one-name-share-first-weights.md)
 - [A tiny first hand-in put its sound partner out for good](bug-tiny-first-hand-in.md)
 - [In a tie, the sound replica was given the faulty one's state](bug-two-lone-words-in-a-tie.md)
 - [After an outage, a ledger that differs could be copied without a vote](bug-unvouched-copy-after-an-outage.md)
 - [A sound replica's vote was ignored during a pause](bug-vote-ignored-in-a-pause.md)
 - [A sound replica's vote was lost with its leader](bug-vote-lost-with-leader.md)
+- [Gradients of zeros had every real one refused as absurd](bug-zero-gradient-refuses-the-real-ones.md)
 
 ## Fixed: security
 
+- [One key's claim made an archive say that it cannot write](bug-a-claim-makes-an-archive-doubt-its-disk.md)
 - [One key could hold a pipeline's step for hours](bug-a-dripping-liar-holds-a-step.md)
 - [A liar that was a step's only member could stop its stage with an average of NaN](bug-a-lone-liar-stores-nans.md)
+- [A state's header took gigabytes of a joiner's or the archive's memory](bug-a-states-header-takes-memory.md)
+- [One member could keep all joiners, and the archive, from a stage's state](bug-a-withheld-state-keeps-joiners-out.md)
 - [A small activation made a trainer allocate any amount of memory](bug-activation-bomb.md)
 - [One key's hand-in before any microbatch had the conductor replaced](bug-an-early-hand-in-ends-terms.md)
+- [A first update without gradients set the sketches' tolerance for good](bug-an-empty-first-update-sets-the-tolerance.md)
 - [A hostile owner could have honest members dropped as disputers](bug-an-owner-frames-a-disputer.md)
 - [A peer's budgets for others added up to more than its memory](bug-budgets-add-up.md)
 - [One key that kept leaving and coming back made a plan each time](bug-comings-make-plans.md)
@@ -124,13 +157,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [With `init --weights`, all but the weights of the first state rested on one seat's word](bug-first-optimizer-state-is-believed.md)
 - [With `init --weights`, the first seat could start a run from any weights](bug-first-weights-are-not-the-organisers.md)
 - [Any key could replace a stage's first weights, and fix them for good](bug-first-weights-hijack.md)
-- [Interim seats could swell the plans, and make a group of any size](bug-interim-seats-have-no-bound.md)
+- [A stage's first trainer could still choose what the organiser had given](bug-first-weights-slip-past-their-check.md)
 - [An average of NaN could be committed and given to trainers](bug-max-norm-lone-member.md)
 - [A norm that was NaN or negative reached the schedules](bug-nan-norm-in-schedules.md)
 - [One member could make the coordinators store 1 MB with each call](bug-offers-fill-the-ledger.md)
 - [One key's sketches could stop a stage, even after it was revoked](bug-one-sketch-stops-a-stage.md)
 - [One key's vote could split the sound replicas into two camps](bug-one-vote-splits-a-camp.md)
 - [A key that sits out its probation can spoil one step in three of a pipeline](bug-probation-is-sat-out.md)
+- [One key could keep a stage's savers reading their states](bug-probes-keep-savers-reading.md)
 - [A restore forgot revocations, and revived withdrawn invites](bug-restore-forgets-bans.md)
 - [After a restore, a running peer could miss a revocation](bug-revocation-missed-after-restore.md)
 - [A revoked key went on reading the organiser's weights, and kept its stage from beginning](bug-revoked-reads-weights.md)
@@ -145,6 +179,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [With accelerate on a GPU, the optimizer's state stayed on the CPU](bug-accelerate-leaves-state-on-cpu.md)
 - [A state's claimed size took gigabytes of memory](bug-claimed-size.md)
 - [With local steps, one NaN or one repeated step spoilt a peer for good](bug-diloco-never-recovers.md)
+- [The organiser's weights took an optimizer's first state away](bug-first-weights-wipe-the-optimizers-state.md)
 - [One report crashed the coordinator of a large stage](bug-large-stage-nil-receipt.md)
 - [One frame from a member crashed its neighbours in a pipeline](bug-neighbour-crashes-a-station.md)
 - [`Unavailable` escaped when a trainer checked its recipe](bug-outage-crashes-trainer.md)
@@ -154,6 +189,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A trainer that slept for a few steps died of `FileNotFoundError`](bug-sleeping-trainer-crashes.md)
 - [The trainer lost its peer's socket in a deep folder, or after a `chdir`](bug-socket-path.md)
 - [A stage that was cast after the cut crashed in its first pass](bug-stage-cast-after-cut.md)
+- [A weight that was a tensor crashed a trainer with a global batch](bug-tensor-weight-crashes-a-global-batch.md)
 
 ## Fixed: hangs
 
@@ -161,6 +197,8 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A crowd that joined after the first plan was never placed, and stopped every leader](bug-a-crowd-is-never-placed.md)
 - [A follower whose disk hung was shown as standing by](bug-a-hung-follower-stands-by.md)
 - [With a bound, a stage of two aborts every step while one trainer is always late](bug-a-late-trainer-stops-a-bounded-pair.md)
+- [After a pause, the archive waited twice as long before it took the last state](bug-a-rest-passes-for-a-step.md)
+- [With large states, one faulty replica could stall four sound ones](bug-a-tie-strands-the-copies.md)
 - [A trial of a backup that can reach the live run passed for a real restore](bug-a-trial-passes-for-a-restore.md)
 - [A late peer that disputed a lone member's result aborted every step](bug-a-witness-disputes-every-result.md)
 - [A copy that its trainer had left behind tied two sound replicas for good](bug-an-abandoned-copy-ties-for-ever.md)
@@ -182,6 +220,8 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A pipeline waited for ever on hung trainers, and said that it was healthy](bug-hung-trainer-stalls-pipeline.md)
 - [A trainer that hung in a task held the pipeline for an hour, or for ever](bug-hung-trainer-stretches-patience.md)
 - [Placement left a stage empty because it had idled the spare peers](bug-idling-leaves-a-stage-empty.md)
+- [After a change of leader, one party to a tie was not told to recompute](bug-inherited-party-is-not-told.md)
+- [A late dissent had two sound replicas refused at once](bug-late-dissent-refuses-the-sound.md)
 - [Trainers that were slow to hand in after their microbatches lost their deadline](bug-late-hand-ins-lose-their-deadline.md)
 - [A leader whose records differed put both sound followers in quarantine](bug-leader-outvotes-sound-copies.md)
 - [A round had no clock until a member handed in](bug-left-out-hand-in-waits.md)
@@ -192,31 +232,42 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [After an old disk that lost no step, running peers ignored the conductor for ever](bug-older-epoch-is-ignored.md)
 - [One peer that disputed results aborted every round](bug-one-peer-disputes-every-result.md)
 - [One member's report ended every step's microbatches before they began](bug-one-report-ends-every-step.md)
+- [First weights that had given way hid a stage's loss](bug-other-first-weights-hide-a-loss.md)
 - [Every step aborted while all the owners were in one stage, and none had a trainer](bug-owners-off-work-share-a-stage.md)
 - [A padded message cut joiners and the archive off, and eight ended every term](bug-padded-messages.md)
 - [A pause of a pipeline's peer left it and its trainer waiting for each other](bug-paused-peer-deadlocks-stage.md)
 - [Pruning deleted the plan of a stage that had not begun](bug-pruned-plan-strands-a-stage.md)
+- [A refused dissenter reloaded one tied step late](bug-refused-dissenter-reloads-late.md)
 - [A peer that was refused kept its stage from getting others](bug-refused-peer-holds-its-stage.md)
 - [A tie could stand although two disks had the true state](bug-restart-takes-a-true-vote.md)
 - [Two honest replicas tied for good by rounding](bug-rounding-ties-for-good.md)
 - [Files that were set aside stopped a volunteer without a word](bug-set-aside-fills-the-limit.md)
+- [A joiner on a slow downlink never got in once it had missed one deadline](bug-slow-joiner-is-out-after-one-miss.md)
 - [After a long cut, the coordinators waited for TCP](bug-slow-to-heal.md)
 - [A follower's two snapshots, noted out of order, passed for damage](bug-snapshots-out-of-order.md)
 - [A stage whose trainers were gone stopped the pipeline for ever](bug-stage-without-trainers-stops-the-pipeline.md)
+- [A faulty replay could dispute a word that had long been borne out](bug-stale-dissent-ties.md)
 - [In a stopped run the rollback never came, and nobody saved](bug-stopped-run-never-rolls-back.md)
 - [A trainer that was behind when the run stopped was never told](bug-stopped-run-never-tells.md)
 - [Every step aborts if the only peers that can aggregate have lost their trainers](bug-the-only-owner-has-no-trainer.md)
 - [A tie went back to a state that one party had deleted](bug-tie-goes-back-to-a-deleted-state.md)
+- [Among unlike machines the census stalled the conductor, and one key could repeat it at will](bug-unlike-machines-stall-the-census.md)
 - [A leader whose first port was cut kept the lead, and stopped the run](bug-unreachable-leader-keeps-the-lead.md)
+- [A rolling upgrade from version 6 waited for ever, and advised a restore](bug-upgrade-from-6-waits-for-ever.md)
+- [After an upgrade, one mishap took back every state of the run](bug-upgrade-then-tie-voids-all-states.md)
 
 ## Fixed: other promises
 
 - [A cut dropped a sound peer as well as those that were cut off](bug-a-cut-costs-more-than-the-fewest.md)
 - [A stage aborted for want of an owner that was moving into it](bug-a-moved-owner-owns-nowhere.md)
+- [A new leader tied the first two replicas that it heard](bug-a-new-leader-ties-too-soon.md)
 - [A leader's pause counted against a stage that had yet to hand in](bug-a-pause-counts-before-the-first-hand-in.md)
+- [A receipt counted a newcomer that its plan did not place](bug-a-receipt-counts-a-peer-that-its-plan-does-not-place.md)
+- [After a change of leader, receipts listed a revoked seat without its name](bug-a-receipt-has-a-seat-without-a-name.md)
+- [An owner whose downlink was a little too slow held a round past its deadline](bug-a-slow-owner-is-kept-past-the-deadline.md)
 - [A peer with too slow an uplink is told a speed, but no deadline](bug-a-slow-uplink-is-told-no-deadline.md)
 - [A leader that is short of processor time stops its rounds' clocks](bug-a-starved-leader-stops-its-clock.md)
-- [The benchmarks' script failed in a fresh clone](bug-benchmarks-need-a-tag.md)
+- [The archive deleted no result once stages had drifted apart](bug-archive-hoards-when-stages-drift.md)
 - [The coder was slightly biased beside a spike](bug-coder-is-biased-beside-a-spike.md)
 - [A receipt's excerpt was cut by the next plan's groups](bug-excerpt-by-the-next-plan.md)
 - [A peer that was excused went on getting microbatches](bug-excused-peer-keeps-getting-microbatches.md)
@@ -224,38 +275,38 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A killed trainer's forked workers kept its peer in the run](bug-forked-workers-keep-peer.md)
 - [Each stage that a peer served got the whole budget for chunks](bug-guest-memory-budget.md)
 - [A heavy newcomer's first bits stayed in the average](bug-heavy-newcomer-adds-noise.md)
-- [After a change of leader, one party to a tie was not told to recompute](bug-inherited-party-is-not-told.md)
 - [After an update, a script's general switch for TF32 no longer reached its products](bug-inherited-precision-stays-set.md)
 - [A run could end with its last step's state missing from the archive](bug-last-step-needs-two.md)
-- [A late dissent had two sound replicas refused at once](bug-late-dissent-refuses-the-sound.md)
 - [An overtaken order let the last peers go before the archive had the last step](bug-late-order-lets-a-peer-go.md)
 - [A member that claims great speed can swallow a step's microbatches](bug-liar-swallows-microbatches.md)
 - [A wave of newcomers had most of a pipeline idled](bug-most-peers-are-idled.md)
 - [A new leader committed a remnant of a stage](bug-new-leader-commits-a-remnant.md)
 - [After a change of leader, the replica that had drifted outvoted three others](bug-odd-sketch-stands-for-its-camp.md)
+- [One missed wait could rule a peer out for good](bug-one-missed-wait-rules-a-peer-out.md)
 - [Peers that returned to one slow replica each fetched everything from it](bug-one-slow-replica.md)
-- [First weights that had given way hid a stage's loss](bug-other-first-weights-hide-a-loss.md)
 - [Cuts or throttles that are found one by one hold a round past its deadline](bug-pairs-cut-past-deadline.md)
 - [A key got a fresh allowance each time that it dialled](bug-redial-resets-limits.md)
-- [A refused dissenter reloaded one tied step late](bug-refused-dissenter-reloads-late.md)
 - [Behind a slow relay nearly every microbatch was lost](bug-slow-relay-loses-every-microbatch.md)
 - [A very slow step loses microbatches, though nothing has failed](bug-slow-step-is-cut-short.md)
-- [A faulty replay could dispute a word that had long been borne out](bug-stale-dissent-ties.md)
+- [Sound replicas could be refused after a long time without an agreed state](bug-sound-replicas-are-refused.md)
 - [Two fuzz targets failed on stale assertions, and one knew too little of the protocol](bug-stale-fuzzers.md)
 - [An optimizer whose step made an unsavable state failed after the recipe was fixed](bug-state-that-cannot-be-saved.md)
+- [`status` and the Go client could not reach a peer in a deep folder](bug-status-fails-in-a-deep-folder.md)
+- [Steps waited for the archive where that made no third disk](bug-steps-wait-for-the-archive.md)
 - [One straggler held a round well past its deadline](bug-straggler-past-deadline.md)
-- [The simulator's tests starved the real swarms beside them](bug-test-script-starves.md)
 - [Peers that started at once shared a folder](bug-two-peers-one-folder.md)
 - [A peer of unknown speed was dealt a whole step](bug-untimed-newcomer-takes-the-whole-step.md)
+- [With the organiser's weights, a recipe that named no types was refused](bug-untyped-recipe-is-refused.md)
 
 ## Fixed: tests and scripts
 
+- [The benchmarks' script failed in a fresh clone](bug-benchmarks-need-a-tag.md)
 - [No judge limited a round's wait for the other stages](bug-judges-excuse-the-wait-for-other-stages.md)
 - [The simulator had no key that lies about states, and its judge still gave way](bug-judges-miss-a-forger-and-give-way.md)
+- [The simulator's tests starved the real swarms beside them](bug-test-script-starves.md)
 
 ## Refuted, or with no possible fix
 
 - [A coordinator that decides nothing, or whose disk hangs, was suspected of stopping the run unseen](bug-coordinator-stalls-unseen.md)
 - [A key without a seat may be dealt samples](bug-deal-without-a-seat.md)
 - [Some 18,000 seats were thought to fill one write to the ledger](bug-seats-fill-a-write.md)
-- [Two bad disks of three, and waiting for all after an outage](bug-two-bad-disks.md)
