@@ -306,7 +306,9 @@ type Shift struct {
 	// Of the state with which its trainer has sat down to them. It may never hand in.
 	Sketch *Sketch `protobuf:"bytes,15,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Tells that sitting from the peer's others, in any life.
-	Showing       uint64 `protobuf:"fixed64,16,opt,name=showing,proto3" json:"showing,omitempty"`
+	Showing uint64 `protobuf:"fixed64,16,opt,name=showing,proto3" json:"showing,omitempty"`
+	// If the microbatches ended while backward passes waited for its trainer: the longest that one task was overdue.
+	StoodStillS   float32 `protobuf:"fixed32,17,opt,name=stood_still_s,json=stoodStillS,proto3" json:"stood_still_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +451,13 @@ func (x *Shift) GetSketch() *Sketch {
 func (x *Shift) GetShowing() uint64 {
 	if x != nil {
 		return x.Showing
+	}
+	return 0
+}
+
+func (x *Shift) GetStoodStillS() float32 {
+	if x != nil {
+		return x.StoodStillS
 	}
 	return 0
 }
@@ -921,7 +930,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\x8b\x04\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\xaf\x04\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -939,7 +948,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x04link\x18\r \x01(\x02R\x04link\x125\n" +
 	"\asenders\x18\x0e \x03(\v2\x1b.swarmweave.v1.Shift.SenderR\asenders\x12-\n" +
 	"\x06sketch\x18\x0f \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
-	"\ashowing\x18\x10 \x01(\x06R\ashowing\x1a<\n" +
+	"\ashowing\x18\x10 \x01(\x06R\ashowing\x12\"\n" +
+	"\rstood_still_s\x18\x11 \x01(\x02R\vstoodStillS\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -116,7 +117,10 @@ func (w *workbench) pipeline() (station.Tally, error) {
 		return station.Tally{}, err
 	}
 	if w.Idle {
-		return station.Tally{}, w.awaitPipeline()
+		if err := w.awaitPipeline(); err != nil {
+			return station.Tally{}, err
+		}
+		return station.Tally{}, w.showLate()
 	}
 	if seated, err := w.sit(); !seated {
 		return station.Tally{}, err
@@ -148,6 +152,28 @@ func (w *workbench) sit() (seated bool, err error) {
 		return true, nil
 	})
 	return seated, err
+}
+
+// showLate is for a trainer that has found its state changed amid the microbatches. It waits until the conductor has the sketch,
+// as the trainer's next request would replace it.
+func (w *workbench) showLate() error {
+	sketch := sketchOf(w.Sketch)
+	if sketch == nil {
+		return nil
+	}
+	var shownIn *pb.Course
+	return w.await(func(time.Time) (bool, error) {
+		course := w.station.Course()
+		if w.member.IsPast(w.Step) || course.GetStep() > w.Step {
+			return true, nil
+		}
+		if course.GetStep() == w.Step && shownIn == nil {
+			shownIn = course
+			w.station.Show(sketch)
+			ring(w.reportBell)
+		}
+		return shownIn != nil && (w.station.IsCleared() || course.Plan != shownIn.Plan), nil
+	})
 }
 
 func (w *workbench) doTasks() error {

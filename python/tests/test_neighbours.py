@@ -1,5 +1,8 @@
 """What a pipeline's neighbour sends costs one microbatch at most, and a few times its size in memory."""
 
+import threading
+import time
+
 import pytest
 import safetensors.torch
 import torch
@@ -105,3 +108,29 @@ def test_a_stage_shows_its_sketch_before_its_microbatches(swarm_of, together, mo
     pipeline(swarm_of, together, lambda *_: (torch.zeros(2, 4), torch.ones(2, 4)), 1)
     assert shown
     assert all(shown)
+
+
+def test_a_step_aborts_if_a_replicas_weights_change_amid_its_microbatches(swarm_of, together):
+    swarm, *_ = swarm_of(None, stages=2, microbatches=16, activation_bytes=1000, placement="random", sharing="equal")
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
+    mishap, steps = threading.Lock(), {}
+
+    def train(peer):
+        def build(stage):
+            def spoil(module, _):
+                time.sleep(0.03)  # so that both replicas get some
+                if stage == 1 and steps.get(peer) == 2 and mishap.acquire(blocking=False):
+                    module.weight.data[0, 0] += 1e-6
+
+            module = nn.Linear(4, 4)
+            module.register_forward_pre_hook(spoil)
+            return Part(module, torch.optim.SGD(module.parameters()))
+
+        peer.wait_for(peers=2)
+        stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
+        while stage.steps < 4:
+            steps[peer] = stage.steps
+            stage.step()
+
+    together(train, peers)
+    assert [(r.step, r.stage) for r in swarm.receipts() if "on other weights" in (r.aborted or "")] == [(3, 1)]

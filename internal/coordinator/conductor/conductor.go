@@ -193,7 +193,7 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 		v := c.volunteer(now, a.ID)
 		v.name = a.Name
 		v.testify(a.Report)
-		v.noteWorking(a.Report.Shift)
+		v.noteWorking(a.Report.Life, a.Report.Shift)
 		wentBack := a.Report.Step < v.last.GetStep() // it has restarted
 		if v.hello == nil && v.seat != nil && a.Report.Hello != nil {
 			c.introducedAt = now

@@ -24,6 +24,10 @@ type conduct struct {
 	soundFor  int // steps at work, since the sentence last changed
 }
 
+func (c *conduct) lengthen() {
+	c.sentence, c.soundFor = min(max(2*c.sentence, probationSteps), longestProbation), 0
+}
+
 func (s *seat) serveProbation(receipt *pb.Receipt) { s.conduct = s.conductAfter(receipt) }
 
 func (s *seat) conductAfter(receipt *pb.Receipt) conduct {
@@ -31,9 +35,12 @@ func (s *seat) conductAfter(receipt *pb.Receipt) conduct {
 	switch {
 	case (s.stage.hasDiverged(s) || s.stage.workedAstray(s)) && receipt.Sketch != nil:
 		if s.stage.isPipelined() && s.stage.hasSpoilt(s) {
-			c.sentence, c.soundFor = min(max(2*c.sentence, probationSteps), longestProbation), 0
+			c.lengthen()
 		}
 		c.probation = max(c.sentence, probationSteps)
+	case s.stoodStill(): // or it could abort every step
+		c.lengthen()
+		c.probation = c.sentence
 	case !s.isMember() || !s.Known() || receipt.Aborted != "":
 	case c.probation > 0:
 		c.probation--

@@ -43,6 +43,7 @@ type scriptedPeer struct {
 	refused    string // if set, it has restarted, and has refused its trainer's next input
 	schedule   *pb.Schedule
 	reports    uint64
+	restarts   uint64
 	handedInAt time.Time
 	sketch     *pb.Sketch
 	standing   *pb.Standing
@@ -110,7 +111,7 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 
 func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	p.reports++
-	r := &pb.Report{Life: 1, Number: p.reports, Address: p.address, HasTrainer: true, Hello: p.hello, Standing: p.standing, Traffic: p.traffic, Shift: p.shift, Miss: p.miss}
+	r := &pb.Report{Life: 1 + p.restarts, Number: p.reports, Address: p.address, HasTrainer: true, Hello: p.hello, Standing: p.standing, Traffic: p.traffic, Shift: p.shift, Miss: p.miss}
 	if s := p.schedule; s != nil {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
 		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress

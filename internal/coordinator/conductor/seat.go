@@ -110,11 +110,14 @@ func (s *seat) contributes() bool {
 	return !s.weightless
 }
 
-// didMicrobatches reports whether the peer has taken any of this step's, finished or not. The word of one that was
+// didMicrobatches reports whether the peer may have taken any of this step's, finished or not. The word of one that was
 // on probation throughout does not count, or it could spoil every step.
 func (s *seat) didMicrobatches() bool {
 	if s.wasExcused() {
 		return false
+	}
+	if life, sat := s.stage.workings.lives[s]; sat && life != s.last.GetLife() {
+		return true // its count went with that life
 	}
 	shift := s.last.GetShift()
 	return s.Weight() > 0 || (shift.GetStep() == s.stage.step && shift.GetLoad().GetTaken() > 0)

@@ -16,27 +16,31 @@ import (
 // workings are the states on which a step's microbatches were done, under one plan.
 type workings struct {
 	bySeat map[*seat][]*pb.Sketch // the first, and one that differs
+	lives  map[*seat]uint64       // in which each first sat down, or 0 if only an earlier conductor heard that
 	// distinct has each state once, with the first to show it. It is what the next conductor is left.
 	distinct []*pb.Camp
 	stored   int // of those
 }
 
 // noteWorking takes the sketch of any report as it arrives, as one of a later life may overtake it.
-func (v *volunteer) noteWorking(shift *pb.Shift) {
+func (v *volunteer) noteWorking(life uint64, shift *pb.Shift) {
 	if seat := v.seat; seat != nil && shift.GetSketch() != nil && seat.stage.isAt(shift.Plan, shift.Step) && drift.Check(shift.Sketch) == nil {
-		seat.stage.workings.note(seat, shift.Sketch)
+		seat.stage.workings.note(seat, life, shift.Sketch)
 		seat.showing = shift.Showing
 	}
 }
 
-func (w *workings) note(from *seat, sketch *pb.Sketch) {
+func (w *workings) note(from *seat, life uint64, sketch *pb.Sketch) {
 	isAlike := func(other *pb.Sketch) bool { return !drift.Between(sketch, other).Diverged() }
 	isNew := !slices.ContainsFunc(w.bySeat[from], isAlike)
 	if isNew && len(w.bySeat[from]) == 2 {
 		return
 	}
 	if w.bySeat == nil {
-		w.bySeat = map[*seat][]*pb.Sketch{}
+		w.bySeat, w.lives = map[*seat][]*pb.Sketch{}, map[*seat]uint64{}
+	}
+	if len(w.bySeat[from]) == 0 {
+		w.lives[from] = life
 	}
 	if isNew {
 		w.bySeat[from] = append(w.bySeat[from], sketch)
@@ -64,7 +68,7 @@ func (s *stage) inheritWorkings(camps []*pb.Camp) {
 		for _, was := range camp.Voters {
 			if seat := s.seatOf[was.Id]; seat != nil {
 				seat.engagedIn = s.step
-				s.workings.note(seat, camp.Sketch)
+				s.workings.note(seat, 0, camp.Sketch)
 			}
 		}
 	}
@@ -104,4 +108,21 @@ func (s *stage) whyTainted() string {
 
 func (s *stage) hasSpoilt(seat *seat) bool {
 	return s.workedAstray(seat) || (s.hasDiverged(seat) && seat.didMicrobatches())
+}
+
+// stoodStill reports whether a member's trainer stopped for so long that the microbatches were ended without its backward passes.
+// The later stages have counted those, and cannot take them out again. A patience is a deadline at least, and may begin before the pause.
+func (s *seat) stoodStill() bool {
+	shift := s.last.GetShift()
+	return s.stage.isPipelined() && s.isMember() && s.Known() && !s.wasExcused() && s.stage.isAt(shift.GetPlan(), shift.GetStep()) &&
+		float64(shift.GetStoodStillS()) > s.stage.deadline.Seconds()/2
+}
+
+// whyUneven says why the stages have counted different microbatches though a receipt would not show it, or is empty.
+func (s *stage) whyUneven() string {
+	if i := slices.IndexFunc(s.seats, (*seat).stoodStill); i >= 0 {
+		return fmt.Sprintf("the trainer of %s stood still for %.0f s, so the stages have counted different microbatches: "+
+			"if that recurs, find out what holds it up, or set a longer deadline", s.seats[i].name, s.seats[i].last.Shift.StoodStillS)
+	}
+	return ""
 }

@@ -163,3 +163,57 @@ func TestAReplicaThatContradictsItselfAfterARestartIsNotElected(t *testing.T) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestAWrongReplicaWhosePeerRestartsAmidItsMicrobatchesSpoilsTheStep(t *testing.T) {
+	const astray = 2
+	for _, restarts := range []bool{false, true} {
+		for _, leaderChanges := range []bool{false, true} {
+			s := newPipelineScript(t, 3)
+			for _, p := range s.peers {
+				p.idle, p.sketch, p.shift = true, sketchOf(1), &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(1)}
+			}
+			p := s.peers[astray]
+			p.sketch, p.shift.Sketch, p.weightless = sketchOf(2), sketchOf(2), true
+			if s.play(time.Second, waiting); restarts {
+				p.restarts, p.shift = 1, &pb.Shift{Plan: 1, Step: 1}
+			}
+			if leaderChanges {
+				s.takeOver()
+			}
+			s.peers[0].idle, s.peers[1].idle, p.idle = false, false, false
+			if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "") != (restarts || leaderChanges) {
+				t.Errorf("it restarts: %v, the leader changes: %v, and the outcome is %v", restarts, leaderChanges, s.outcome)
+			}
+		}
+	}
+}
+
+func TestAStepAbortsIfAMembersTrainerStoodStillUntilItsMicrobatchesWereEnded(t *testing.T) {
+	for stood, aborts := range map[time.Duration]bool{time.Second: false, scriptedDeadline: true} {
+		s := newPipelineScript(t, 3)
+		s.peers[2].shift = &pb.Shift{Plan: 1, Step: 1, StoodStillS: float32(stood.Seconds())}
+		if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "") != aborts || (len(s.outcome.Conducts) > 0) != aborts {
+			t.Errorf("after %v, the outcome is %v", stood, s.outcome)
+		}
+	}
+}
+
+func TestAKeyThatAlwaysClaimsToHaveStoodStillAbortsFewSteps(t *testing.T) {
+	s, aborts := newPipelineScript(t, 3), 0
+	s.peers[0].idle = true
+	s.play(5*time.Second, waiting) // until the other stage is given up
+	s.peers[0].idle = false
+	for step := uint64(1); step <= 18; step++ {
+		s.peers[2].shift = &pb.Shift{Plan: 1, Step: step, StoodStillS: 1e3}
+		if s.play(scriptedHardEnd, s.holding); s.outcome.Aborted != "" {
+			aborts++
+		}
+		s.Stored(s.now, s.outcome, &pb.Receipt{Stage: 1, Step: step, Plan: 1, Aborted: s.outcome.Aborted})
+		for _, p := range s.peers {
+			p.handedInAt, s.outcome = time.Time{}, nil
+		}
+	}
+	if aborts > 4 {
+		t.Errorf("%d of 18 steps abort", aborts)
+	}
+}

@@ -64,6 +64,7 @@ type sitting struct {
 	current   *microbatch
 	pass      Pass
 	begunAt   time.Time
+	stoodS    float64 // the longest of its tasks that took far longer than usual
 	forgotten []uint64
 	tally     Tally
 }
@@ -110,9 +111,18 @@ func (d *desk) computeS(now time.Time) float64 {
 	return total
 }
 
+// noteStandstill is for a task that ends, or is given up.
+func (d *desk) noteStandstill(now time.Time) {
+	const unusual = 4
+	if tookS := now.Sub(d.begunAt).Seconds(); d.current != nil && tookS > unusual*d.passS[d.pass] {
+		d.stoodS = max(d.stoodS, tookS)
+	}
+}
+
 // finish times and counts the current task, and returns its microbatch.
 func (d *desk) finish(now time.Time) *microbatch {
 	const memory, longMemory = 0.5, 0.95
+	d.noteStandstill(now)
 	m, tookS := d.current, now.Sub(d.begunAt).Seconds()
 	if !d.known {
 		d.passS = guessPasses(d.pass, tookS)
@@ -168,6 +178,9 @@ func (s *Station) Show(sketch *pb.Sketch) {
 	s.sketch, s.showings, s.cleared = sketch, s.showings+1, false
 }
 
+// IsCleared reports whether the conductor has the sketch that was last shown, if any.
+func (s *Station) IsCleared() bool { return s.sketch == nil || s.cleared }
+
 func (s *Station) showing() uint64 { return s.life + s.showings }
 
 // IsVoid reports whether another plan has taken over the trainer's step, so that its gradient must not count.
@@ -198,7 +211,7 @@ func (s *Station) Rise() Tally {
 // Task returns the trainer's next task, or nil if it is busy or there is none.
 func (s *Station) Task(now time.Time) *Task {
 	d := &s.desk
-	if s.course == nil || !d.serves(s.course) || d.current != nil || s.early || (s.sketch != nil && !s.cleared) {
+	if s.course == nil || !d.serves(s.course) || d.current != nil || s.early || !s.IsCleared() {
 		return nil
 	}
 	for _, m := range s.held {

@@ -53,6 +53,7 @@ type shift struct {
 	next                 uint64 // dealt microbatches below this have arrived
 	taken, lost, settled int
 	takenAgain           int // for their loss, in the first stage of a ring
+	stoodStillS          float64
 }
 
 // New returns a station that has heard nothing yet. Life tells this start of the peer from any other.
@@ -147,6 +148,10 @@ func (s *Station) takeDeals() {
 
 // Close ends the step's microbatches here. Those that are unfinished are lost.
 func (s *Station) Close() {
+	if slices.ContainsFunc(s.held, func(m *microbatch) bool { return m.phase == backward }) {
+		s.desk.noteStandstill(s.tickedAt)
+		s.stoodStillS = s.desk.stoodS
+	}
 	for _, m := range slices.Clone(s.held) {
 		s.lose(m)
 	}

@@ -20,6 +20,7 @@ from .lookahead import Lookahead
 from .part import Part
 from .saver import Saver
 from .seal import FROZEN, Seal
+from .sketch import exact
 
 log = logging.getLogger("swarmweave")
 
@@ -64,6 +65,7 @@ class Replica:
         self._hooks: list[int] = []  # likewise
         self._patience = Patience(peer.client)
         self._reloads = 0
+        self._has_passed_on = False  # other stages have what it computed for the next step
         self._left_out = False  # of the last step. A load for mere rounding follows one that counted.
 
     def current(self) -> State:
@@ -73,11 +75,6 @@ class Replica:
         return self.state
 
     @property
-    def sketch(self) -> list[Json]:
-        """Shows the present state to the other replicas."""
-        return self._seal.sketch
-
-    @property
     def next_step(self) -> int:
         """The step that the next hand-in is for."""
         return self.current().step + (2 if self.under_way else 1)
@@ -85,6 +82,27 @@ class Replica:
     def call(self, op: str, do: Pass | None = None, **request: Any) -> Json:
         """Makes a request that names the state and its history, so that the peer can refuse one of a lost step."""
         return self.peer.client.call(op, do, **request, **(self.state.fields() if self.state else {}))
+
+    def work(self, do: Pass) -> None:
+        """Does the next step's microbatches."""
+
+        def do_and_note(event: str, task: Json, data: bytearray) -> bytes:
+            self._has_passed_on = True
+            return do(event, task, data)
+
+        self.call("pipeline", do_and_note, step=self.next_step, sketch=self._seal.sketch)
+
+    def _disown(self) -> None:
+        """Has the step abort in every stage, by a sketch that is like no other, however slight the change was."""
+        while self._has_passed_on:
+            try:
+                self.call("pipeline", step=self.next_step, idle=True, sketch=[exact("changed", b"?" * 8)])
+            except Unavailable as error:
+                self.tolerate(error)
+                continue
+            except MENDABLE as error:  # the step is over
+                self.tolerate(error)
+            self._has_passed_on = False
 
     def catch_up(self) -> None:
         """Loads states and applies missed steps until the next gradient would count."""
@@ -161,6 +179,7 @@ class Replica:
 
     def _give_up_if(self, changed: str | None) -> None:
         if changed:
+            self._disown()
             self.state, self._reloads = None, self._reloads + 1
             self.doubts += changed == FROZEN
             if self._reloads >= MOST_RELOADS:
@@ -255,7 +274,7 @@ class Replica:
 
     def _reach(self, state: State) -> None:
         self.state, self._settled, self._hooks = state, recipe.dials(self.part), self.part.hooks()
-        self._patience = Patience(self.peer.client)
+        self._patience, self._has_passed_on = Patience(self.peer.client), False
 
     def _offer_first(self, stage: int) -> None:
         file, path = vectors.memory_file()

@@ -111,9 +111,10 @@ class Stage:
         passes = Passes(self._job, self.part.module, work)
         self.part.optimizer.zero_grad()
         try:
-            replica.call("pipeline", passes.do, step=work.step, sketch=replica.sketch)
+            replica.work(passes.do)
         except MENDABLE as error:
             replica.tolerate(error)
+            replica.verify()
             replica.catch_up()
             return work
         self._check_fit(passes, state.stage)
