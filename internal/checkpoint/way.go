@@ -48,6 +48,11 @@ func (w Way) isBlocked(standing *pb.Standing) bool {
 	return standing.Stuck && w.Step <= standing.Trainer.GetStep()
 }
 
+// IsCopy reports whether the way begins with a state that rests on another replica's word alone.
+func (w Way) IsCopy() bool {
+	return w.Source != nil && (w.Start == Holders || w.Source.Snapshot.Copied) && !IsAgreed(w.Source.Snapshot)
+}
+
 // Cheapest returns the way that downloads least. The peer follows it, and the conductor judges the peer by it.
 // But a state that rests on one replica's word is not copied if it can be recomputed.
 //
@@ -81,11 +86,8 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 		}
 		add(Holders, source, source.Snapshot.Stage, source.Snapshot.Step, missing)
 	}
-	isCopy := func(way Way) bool {
-		return way.Source != nil && (way.Start == Holders || way.Source.Snapshot.Copied) && !IsAgreed(way.Source.Snapshot)
-	}
 	mayRecompute := advice.Sketched && standing.MakesFirst && advice.SaveEvery == 0 && goal.Step <= RecomputedSteps
-	if len(ways) == 0 || (mayRecompute && !slices.ContainsFunc(ways, func(way Way) bool { return !isCopy(way) })) {
+	if len(ways) == 0 || (mayRecompute && !slices.ContainsFunc(ways, func(way Way) bool { return !way.IsCopy() })) {
 		add(Scratch, nil, goal.Stage, 0, 0)
 	}
 	stuck := func(way Way) bool { return way.isBlocked(standing) }
@@ -93,8 +95,8 @@ func Cheapest(standing *pb.Standing, advice *pb.Advice) Way {
 		ways = open
 	}
 	isLong := func(way Way) bool { return rollbacks.Results(way.Step, goal.Step) > RecomputedSteps }
-	if advice.Sketched && slices.ContainsFunc(ways, func(way Way) bool { return !isCopy(way) && !isLong(way) }) {
-		ways = slices.DeleteFunc(ways, isCopy)
+	if advice.Sketched && slices.ContainsFunc(ways, func(way Way) bool { return !way.IsCopy() && !isLong(way) }) {
+		ways = slices.DeleteFunc(ways, Way.IsCopy)
 	}
 	// A fetch takes a moment to get going, so it is given up only for a clear gain.
 	price := func(way Way) uint64 {

@@ -57,6 +57,11 @@ func (c *Copy) HeldBytes() int64 {
 	return c.result.layout.Offset(c.result.layout.Chunks() - c.result.missing)
 }
 
+// IsLackedBy reports whether a holder has told the fetch under way that it does not have the copy.
+func (c *Copy) IsLackedBy(id uint64) bool {
+	return c.fetch != nil && slices.ContainsFunc(c.fetch.holders, func(h *holder) bool { return h.id == id && h.lacks })
+}
+
 // FetchCopy is Fetch for a copy. The holders may change from call to call; the best come first.
 func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []uint64, stalled time.Duration) {
 	if c.Result() != nil {

@@ -47,6 +47,7 @@ type Member struct {
 	host      *Member // of which this one is a guest in another stage, or else itself
 	letters   []Letter
 	stirred   bool
+	reading   bool
 }
 
 // New returns a member that has heard nothing yet.
@@ -60,6 +61,9 @@ func New(id uint64, chunkValues int, storage Storage) *Member {
 	}
 	return m
 }
+
+// NoteReading says whether the results of an earlier life are still being read. Meanwhile it tells nobody that it lacks one.
+func (m *Member) NoteReading(reading bool) { m.reading = reading }
 
 // HoldWithin gives a new member the budget for the frames that it keeps or relays.
 func (m *Member) HoldWithin(b *budget.Budget) { m.earlyHeld, m.relayLoad.held = b.Open(), b.Open() }

@@ -45,7 +45,9 @@ func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
 		}
 	}
 	if result == nil {
-		a.member.post(from, wire.Frame{Kind: wire.Lack, Step: f.Step, Name: f.Name, Routing: back})
+		if !a.member.reading {
+			a.member.post(from, wire.Frame{Kind: wire.Lack, Step: f.Step, Name: f.Name, Routing: back})
+		}
 		return
 	}
 	set, _, _ := vector.ParseSet(f.Payload)

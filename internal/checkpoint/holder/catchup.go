@@ -89,6 +89,10 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 		standing.Trainer = nil
 	}
 	way, goal := checkpoint.Cheapest(standing, h.advice), h.advice.Goal
+	if standing.Stuck && way.Start == checkpoint.Disk && way.IsCopy() && h.advice.Sketched && h.mayYetReplay(standing.Trainer) {
+		standing.Stuck = false
+		way = checkpoint.Cheapest(standing, h.advice)
+	}
 	if way.Start == checkpoint.Trainer {
 		h.goalOrigin().found()
 	}
@@ -110,6 +114,7 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 		for _, result := range h.replay.results {
 			h.member.StopFetching(result)
 		}
+		h.replay.hopeful = true
 		return h.fetchSnapshot(now, way.Source)
 	case way.Start == checkpoint.Disk:
 		saved := h.find(way.Source.Snapshot)

@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -151,6 +152,51 @@ func TestATrainerSavesTheLastStepThatAnArchiveHas(t *testing.T) {
 		h.Learn(&pb.Receipt{Step: step, Aborted: "no matter"})
 		if leg := testkit.Must(h.Next(now, &pb.Position{Step: step - 1})); leg.Move != Apply || leg.Save != saves {
 			t.Errorf("for step %d, its leg is %+v", step, leg)
+		}
+	}
+}
+
+func TestAStuckReturnerAsksALoneReplicaAgainBeforeItLoadsThatOnesWord(t *testing.T) {
+	const me, lone, values = 1, 2, 1000
+	for name, c := range map[string]struct {
+		answers, reads bool
+		waits          time.Duration
+	}{
+		"is silent":        {waits: lastTryTakes},
+		"reads its disk":   {answers: true, reads: true, waits: lastTryTakes},
+		"lacks the result": {answers: true},
+	} {
+		now, m, giver := time.Unix(1e9, 0), member.New(me, 1, unanswered{}), member.New(lone, 1, unanswered{})
+		h, at := New(now, m, 1, &register{}), &pb.Position{Step: 10}
+		New(now, giver, 1, unanswered{}).NoteReading(c.reads)
+		heed := func(sources ...*pb.Source) {
+			h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 45}, Sketched: true, ResultBytes: values, Sources: sources}})
+		}
+		h.NoteTrainer(at)
+		heed()
+		h.LearnFirst(&pb.FirstWeightsRequest{}, &pb.FirstWeightsReply{})
+		h.Learn(&pb.Receipt{Step: 11, Values: values, Digest: make([]byte, len(vector.Digest{})), Members: []*pb.Receipt_Member{{Id: lone}}})
+		for ; !h.stuck; now = now.Add(time.Second) {
+			testkit.Must(h.Next(now, at))
+		}
+		word := save(New(now, giver, 1, unanswered{}), 44, nil).Snapshot
+		heed(&pb.Source{Snapshot: word, Holders: []*pb.Source_Holder{{Id: lone}}})
+		testkit.Must(h.Next(now, at))
+		h.abandonFetch()
+		save(h, 44, nil).shown.Copied = true // it has arrived
+		began := now
+		for ; testkit.Must(h.Next(now, at)).Move != Load; now = now.Add(100 * time.Millisecond) {
+			for _, request := range m.Letters() {
+				if c.answers && request.Frame.Kind == wire.Want {
+					giver.Receive(now, me, request.Frame)
+				}
+			}
+			for _, answer := range giver.Letters() {
+				m.Receive(now, lone, answer.Frame)
+			}
+		}
+		if waited := now.Sub(began); waited < c.waits || waited > c.waits+time.Second {
+			t.Errorf("the lone replica %s, and its word is loaded after %v", name, waited)
 		}
 	}
 }

@@ -241,7 +241,10 @@ func (h *Holder) results() (held []*pb.Position) {
 }
 
 // NoteReading says whether the peer is still reading the results of an earlier life. Until it has, it cannot say that it lacks one.
-func (h *Holder) NoteReading(reading bool) { h.reading = reading }
+func (h *Holder) NoteReading(reading bool) {
+	h.reading = reading
+	h.member.NoteReading(reading)
+}
 
 // Heed takes what an order says of the state, and reports whether it had advice.
 // It must come before the member follows the order's schedule.

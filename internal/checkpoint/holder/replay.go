@@ -20,6 +20,8 @@ const (
 	chunksAtOnce, mostAtOnce = 32, 8
 	// The whole stage is asked for a result before its fetch counts as stuck, since no step waits for a peer that is.
 	askAroundAfter = member.StuckAfter / 2
+	// Before one replica's word is loaded, those who do not answer are asked this long for the result that would check it.
+	lastTryTakes = giveUpAfter - member.StuckAfter
 )
 
 // A replay is what has been gathered of the steps that a trainer has missed.
@@ -30,6 +32,7 @@ type replay struct {
 	next      *member.Copy   // the one that the trainer waits for
 	askAround bool           // for it, as its fetch has stalled
 	heldBytes int64          // of it, when it was last asked for
+	hopeful   bool           // somebody may yet give it, or has not been asked since a state was fetched instead
 }
 
 func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
@@ -73,7 +76,9 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	if next != r.next {
 		r.next, r.askAround = next, false
 	}
-	leg, stalled := h.fetch(now, next, h.holdersOf(receipt))
+	holders := h.holdersOf(receipt)
+	leg, stalled := h.fetch(now, next, holders)
+	r.hopeful = stalled < lastTryTakes && slices.ContainsFunc(holders, func(id uint64) bool { return h.isAround(id) && !next.IsLackedBy(id) })
 	// The step is passed over if there is a snapshot that contains it. Only a chunk ends that, not a pause in asking.
 	held := next.HeldBytes()
 	h.stuck, r.heldBytes = stalled > member.StuckAfter || (h.stuck && held == r.heldBytes), held
@@ -84,6 +89,24 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		leg.Asked = append(leg.Asked, h.fetchAhead(now, later)...)
 	}
 	return leg, nil
+}
+
+// isAround reports whether another peer has a seat in the stage, or is named in the advice.
+func (h *Holder) isAround(id uint64) bool {
+	holds := func(source *pb.Source) bool {
+		return slices.ContainsFunc(source.Holders, func(holder *pb.Source_Holder) bool { return holder.Id == id })
+	}
+	isSeated := false
+	if s := h.member.Schedule(); s != nil {
+		_, isSeated = s.Seat(id)
+	}
+	return id != h.member.ID() && (isSeated || slices.Contains(h.Archives(), id) || slices.ContainsFunc(h.advice.Sources, holds))
+}
+
+// mayYetReplay reports whether the result that a stuck trainer waits for may still come. Its holders may only have been away.
+func (h *Holder) mayYetReplay(at *pb.Position) bool {
+	r := &h.replay
+	return at != nil && r.hopeful && r.next != nil && r.next.Receipt.Step == checkpoint.Rollbacks(h.advice.Rollbacks).Next(at.Step)
 }
 
 // mayArriveFrom reports whether the trainer is near its goal, or others still give it the results after a step.
@@ -223,6 +246,7 @@ func (h *Holder) receiptOf(stage uint32, step uint64) *pb.Receipt {
 
 // Miss says that the ledger no longer has the first receipt that a Read asked for. It fails if no other way was found since.
 func (h *Holder) Miss(step uint64) error {
+	h.replay.hopeful = false
 	if h.stuck {
 		return h.lost(step)
 	}

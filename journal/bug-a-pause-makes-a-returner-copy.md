@@ -1,0 +1,19 @@
+# A pause of a lone replica made a returner copy its wrong state
+
+**Fixed.** WRONG
+
+**Found by** a tester of ties and states, on real processes.
+
+**How it showed.** A replica had one mishap while it was alone. Its peer was away for 10 s just as the sound replica came back. That one then loaded the wrong state,
+though every result was still there to recompute the true one, and no tie ever came.
+
+**Cause.** A replay counted as stuck after 3 s without a chunk, whether the holders lacked the result or were only silent. Once a state was on offer, the result was never asked for again.
+
+**Fix.** One replica's word is fetched as before, which shows that its holder is back. But before it is loaded, the result is asked for once more, until all who have a seat in the stage
+or are named in the advice have said that they lack it, or 17 s have passed. A peer that is still reading its disk after a restart no longer says that it lacks a result.
+
+**Test.** `TestAStuckReturnerAsksALoneReplicaAgainBeforeItLoadsThatOnesWord`.
+
+**Cost.** A state may be fetched in vain. Where the result is really gone and a seat is dead, a returner waits 17 s longer.
+
+**What stays.** If all who have the result are away for those 17 s too, it counts as gone: see [a lone replica is believed](bug-lone-replica-is-believed.md). They may never come back.
