@@ -151,6 +151,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	s.seatedMayGoOn = len(s.needy) > 0 && s.anyMemberMayGoOn(peers, last, true)
 	s.rank(held, peers, last)
 	s.noteUncheckable()
+	s.withhold(peers)
 	s.shun(archivesForgers(peers), peers)
 	for _, p := range peers {
 		if p.Archive {

@@ -41,10 +41,8 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 	for _, p := range probers {
 		probe := p.Standing.Probe
 		var answers []*pb.Sketch
-		s, toCome := c.stock(probe.Snapshot.Stage), 0
-		if !p.Archive { // which has results to fetch meanwhile, and gives nobody one key's bytes without their being compared again
-			toCome = s.countAbsentSavers(probe.Snapshot)
-		}
+		s := c.stock(probe.Snapshot.Stage)
+		absent, toCome := s.countAbsentSavers(probe.Snapshot), 0
 		savers := s.saversOf(probe.Snapshot.Step, p.ID, probe.Snapshot.GivenBy)
 		for _, h := range savers {
 			isAnswer := func(a *pb.Probe) bool { return a.Seed == probe.Seed && Same(a.Snapshot, h.Snapshot) }
@@ -58,7 +56,9 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 			}
 		}
 		isNew := probe.Snapshot.Step+freshSteps >= last[probe.Snapshot.Stage].GetStep() && probe.AgeMs < uint64(savingTakes.Milliseconds())
-		awaited := (toCome > 0 && len(answers)+toCome >= vouchers) || (len(savers) < vouchers && isNew)
+		mayDecide := func(toCome int) bool { return toCome > 0 && len(answers)+toCome >= vouchers }
+		isSoon := mayDecide(toCome) || (len(savers) < vouchers && isNew)
+		awaited := isSoon || mayDecide(toCome+absent)
 		alike, forged := weigh(probe.Sketch, answers, last[probe.Snapshot.Stage], true)
 		tensorsAlike, tensorsForged := weigh(probe.Sketch, answers, last[probe.Snapshot.Stage], false)
 		if tensorsAlike && probe.AgeMs > uint64(settingsTake.Milliseconds()) {
@@ -66,6 +66,8 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 		}
 		if forged = forged || tensorsForged; alike || forged || !awaited {
 			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged})
+		} else if p.Archive && !isSoon { // it has results to fetch meanwhile
+			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Provisional: true})
 		}
 	}
 }
@@ -149,6 +151,34 @@ func (s *stock) noteUncheckable() {
 			s.uncheckable[source] = true
 		}
 	}
+}
+
+// withhold leaves out the newest states if only their givers have saved those steps, and two other members could save.
+// No probe could check such a state. Whoever needs one that new has all members asked for theirs.
+func (s *stock) withhold(peers []Peer) {
+	var able []uint64
+	for _, p := range peers {
+		if s.members[p.ID] && p.Stage == s.stage && !p.Silent && !p.Standing.Parting && !p.Standing.Stuck && p.Standing.Trainer != nil {
+			able = append(able, p.ID)
+		}
+	}
+	isAlone := func(source *pb.Source) bool {
+		at := source.Snapshot
+		others := len(able)
+		if slices.Contains(able, at.GivenBy) {
+			others--
+		}
+		return s.uncheckable[source] && others >= vouchers && len(s.saversOf(at.Step, at.GivenBy)) == 0
+	}
+	shared, isAny := s.safeStep, false
+	for _, source := range s.sources {
+		if IsVouched(source.Snapshot) && !isAlone(source) {
+			shared, isAny = max(shared, source.Snapshot.Step), true
+		}
+	}
+	s.sources = slices.DeleteFunc(slices.Clone(s.sources), func(source *pb.Source) bool {
+		return isAny && IsVouched(source.Snapshot) && source.Snapshot.Step > shared && isAlone(source)
+	})
 }
 
 // shun leaves out the bytes that only forgers have given, unless no other key could give that state.

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -67,6 +69,27 @@ func TestAStepThatNobodyElseHasSavedIsNoWayAroundAProbe(t *testing.T) {
 	peers[2].Standing.Saved = append(peers[2].Standing.Saved, snapshot(0, 11, "alone"))
 	if digests := offered(&pb.Receipt{Step: 11, Sketched: true}, &pb.Standing{}, peers...); slices.Contains(digests, "alone") {
 		t.Errorf("it offers %v", digests)
+	}
+}
+
+func TestNobodyIsGivenAStepThatOnlyItsGiverHasSavedWhileOthersCanSave(t *testing.T) {
+	for _, othersCan := range []bool{true, false} {
+		peers, alone := unlike(), snapshot(0, 11, "alone")
+		alone.Close, peers[2].Standing.Saved = true, append(peers[2].Standing.Saved, alone)
+		for i := range peers {
+			peers[i].Standing.Trainer, peers[i].Standing.Parting = &pb.Position{Step: 11}, i == 2 || !othersCan
+		}
+		census := checkpoint.Take(peers, []*pb.Receipt{{Step: 11, Sketched: true, Members: []*pb.Receipt_Member{{Id: 1}, {Id: 2}, {Id: 3}}}})
+		goal, report := &pb.Position{Step: 11}, &pb.Report{Number: 1, Archive: &pb.ArchiveReport{}}
+		for who, advice := range map[string]fmt.Stringer{
+			"a stuck peer":   census.Advise(&pb.Standing{Stuck: true, Trainer: &pb.Position{Step: 10}}, goal, resultBytes),
+			"a drifted peer": census.Advise(&pb.Standing{Drifted: true}, goal, resultBytes),
+			"an archive":     new(checkpoint.Archives).Hear(time.Time{}, 9, report, census, resultBytes)[0],
+		} {
+			if strings.Contains(advice.String(), "alone") == othersCan {
+				t.Errorf("that others can save is %v, and %s is told %v", othersCan, who, advice)
+			}
+		}
 	}
 }
 

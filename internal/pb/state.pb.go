@@ -607,7 +607,9 @@ type Probe struct {
 	// How long the fetcher has waited for its finding.
 	AgeMs uint64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Only in a finding: two others have one state, and this is not it.
-	Forged        bool `protobuf:"varint,5,opt,name=forged,proto3" json:"forged,omitempty"`
+	Forged bool `protobuf:"varint,5,opt,name=forged,proto3" json:"forged,omitempty"`
+	// Only in an archive's finding: savers that are silent may yet show a forgery. It keeps the file, and goes on asking.
+	Provisional   bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +675,13 @@ func (x *Probe) GetAgeMs() uint64 {
 func (x *Probe) GetForged() bool {
 	if x != nil {
 		return x.Forged
+	}
+	return false
+}
+
+func (x *Probe) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
 	}
 	return false
 }
@@ -1354,13 +1363,14 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\bdisowned\x18D \x01(\bR\bdisowned\x12\x1b\n" +
 	"\tword_step\x18E \x01(\x04R\bwordStep\x12\x18\n" +
 	"\acompare\x18F \x01(\bR\acompare\x12\x14\n" +
-	"\x05exact\x18G \x01(\bR\x05exact\"\xae\x01\n" +
+	"\x05exact\x18G \x01(\bR\x05exact\"\xd0\x01\n" +
 	"\x05Probe\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
 	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12\x16\n" +
-	"\x06forged\x18\x05 \x01(\bR\x06forged\"\xa0\a\n" +
+	"\x06forged\x18\x05 \x01(\bR\x06forged\x12 \n" +
+	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\xa0\a\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +

@@ -262,12 +262,16 @@ func (a *archivist) seal(c *call, item *archive.Item) error {
 	if item.Kind != archive.Deposit {
 		traceErr = history.Trace(history.MarkOf(item.Snapshot), c.readHistory)
 	}
-	if item.Kind == archive.Snapshot && traceErr == nil {
-		if forged, err := c.isForged(item.File.(archivedFile).File, true); forged || err != nil {
+	if traceErr == nil {
+		forged, open, err := a.compare(c, item)
+		if forged || err != nil {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			a.copies.Reject(item)
 			return cmp.Or(err, errors.New("the state is forged"))
+		}
+		if open != nil {
+			defer a.running.Go(func() { a.compareOn(&call{Peer: a.Peer, ctx: c.ctx, began: c.began}, item, open) })
 		}
 	}
 	sealErr := item.File.(archivedFile).Seal()

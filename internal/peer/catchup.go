@@ -149,7 +149,7 @@ func (c *call) seal(whole *holder.Snapshot) error {
 		return err
 	}
 	file := whole.File.(*checkpointstore.File)
-	if forged, err := c.isForged(file, false); forged || err != nil {
+	if forged, err := c.isForged(file); forged || err != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err != nil {

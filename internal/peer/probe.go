@@ -9,14 +9,15 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/storage/likeness"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// A saver may never answer. An archive gives it this long, and the time to read its file for as many as may ask it.
-// A trainer's peer waits on, as a forgery would be trained on.
+// A saver may never answer. An archive gives it this long, and the time to read its file for as many as may ask it,
+// before it counts on the file. A trainer's peer waits on, as a forgery would be trained on.
 const (
 	probePatience       = 20 * time.Second
 	probeBytesPerSecond = 200e6 / checkpoint.MostProbes
@@ -45,46 +46,98 @@ func sketchFile(file *checkpointstore.File, seed uint64) *pb.Sketch {
 }
 
 // isForged compares a file that has arrived whole, if its giver's word is all that there is for it.
-func (c *call) isForged(file *checkpointstore.File, isArchive bool) (forged bool, err error) {
-	at, p := file.Snapshot, &c.probing
+func (c *call) isForged(file *checkpointstore.File) (forged bool, err error) {
+	at := file.Snapshot
 	if !at.Compare {
 		return false, nil
 	}
-	var seed [8]byte
-	rand.Read(seed[:])
-	own := &ownProbe{snapshot: at, seed: binary.LittleEndian.Uint64(seed[:])}
-	c.mu.Lock()
-	p.own = append(p.own, own)
-	c.mu.Unlock()
-	sketch, patience := sketchFile(file, own.seed), probePatience+time.Duration(float64(at.SizeBytes)/probeBytesPerSecond*float64(time.Second))
+	own := c.beginProbe(file)
 	warn := sync.OnceFunc(func() {
 		c.log.Warn("a fetched state cannot be used until others who have saved that step answer; if that lasts, have the organiser see `swarmweave status`, "+
 			"and revoke the stage's peers that hang", "stage", at.Stage, "step", at.Step)
 	})
-	err = c.await(func(now time.Time) (bool, error) {
-		if own.sketch == nil {
-			own.sketch, own.since = sketch, now
-			ring(c.reportBell)
-		}
-		i := slices.IndexFunc(p.findings, func(finding *pb.Probe) bool { return finding.Seed == own.seed })
-		forged = i >= 0 && p.findings[i].Forged
-		isLate := now.Sub(own.since) > patience
-		if isLate && !isArchive {
+	finding, err := c.awaitFinding(own, func(now time.Time, _ *pb.Probe) bool {
+		if own.isLate(now) {
 			warn()
 		}
-		return i >= 0 || (isLate && isArchive), nil
+		return false
 	})
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if p.own = slices.DeleteFunc(p.own, func(o *ownProbe) bool { return o == own }); forged {
-		c.log.Error("a volunteer has given a state that is not what two others have saved of that step, so theirs is taken; have the organiser revoke it",
-			"volunteer", identity.FormatID(at.GivenBy), "stage", at.Stage, "step", at.Step)
-		if !slices.Contains(p.forgers, at.GivenBy) {
-			p.forgers = slices.Concat(p.forgers[max(0, len(p.forgers)+1-checkpoint.MostProbes):], []uint64{at.GivenBy})
-		}
-		ring(c.reportBell)
+	c.endProbe(own, finding)
+	return finding.GetForged(), err
+}
+
+// compare is isForged for an archive, which has results to fetch, and may have the last copy. If the savers take too long,
+// it returns the probe, which is still open: see compareOn.
+func (a *archivist) compare(c *call, item *archive.Item) (forged bool, open *ownProbe, err error) {
+	if item.Kind != archive.Snapshot || !item.Compare {
+		return false, nil, nil
 	}
-	return forged, err
+	own := c.beginProbe(item.File.(archivedFile).File)
+	finding, err := c.awaitFinding(own, func(now time.Time, provisional *pb.Probe) bool { return provisional != nil || own.isLate(now) })
+	if finding == nil && err == nil {
+		return false, own, nil
+	}
+	c.endProbe(own, finding)
+	return finding.GetForged(), nil, err
+}
+
+// compareOn waits for the savers for as long as an item is its stage's newest state, and sets it aside if it is forged.
+func (a *archivist) compareOn(c *call, item *archive.Item, own *ownProbe) {
+	finding, _ := c.awaitFinding(own, func(time.Time, *pb.Probe) bool { return !a.copies.IsNewest(item) })
+	if c.endProbe(own, finding); finding.GetForged() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.copies.Expel(item)
+	}
+}
+
+func (o *ownProbe) isLate(now time.Time) bool {
+	return now.Sub(o.since) > probePatience+time.Duration(float64(o.snapshot.SizeBytes)/probeBytesPerSecond*float64(time.Second))
+}
+
+func (p *Peer) beginProbe(file *checkpointstore.File) *ownProbe {
+	var seed [8]byte
+	rand.Read(seed[:])
+	own := &ownProbe{snapshot: file.Snapshot, seed: binary.LittleEndian.Uint64(seed[:])}
+	p.mu.Lock()
+	p.probing.own = append(p.probing.own, own)
+	p.mu.Unlock()
+	sketch := sketchFile(file, own.seed)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	own.sketch, own.since = sketch, time.Now()
+	ring(p.reportBell)
+	return own
+}
+
+// awaitFinding returns one that is final, or nil once it has had enough. That is asked under the lock, with any provisional one.
+func (c *call) awaitFinding(own *ownProbe, hasEnough func(now time.Time, provisional *pb.Probe) bool) (final *pb.Probe, err error) {
+	err = c.await(func(now time.Time) (bool, error) {
+		var finding *pb.Probe
+		if i := slices.IndexFunc(c.probing.findings, func(o *pb.Probe) bool { return o.Seed == own.seed }); i >= 0 {
+			finding = c.probing.findings[i]
+		}
+		if !finding.GetProvisional() {
+			final = finding
+		}
+		return final != nil || hasEnough(now, finding), nil
+	})
+	return final, err
+}
+
+// endProbe takes the finding, or nil.
+func (p *Peer) endProbe(own *ownProbe, finding *pb.Probe) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	at, s := own.snapshot, &p.probing
+	if s.own = slices.DeleteFunc(s.own, func(o *ownProbe) bool { return o == own }); finding.GetForged() {
+		p.log.Error("a volunteer has given a state that is not what two others have saved of that step, so theirs is taken; have the organiser revoke it",
+			"volunteer", identity.FormatID(at.GivenBy), "stage", at.Stage, "step", at.Step)
+		if !slices.Contains(s.forgers, at.GivenBy) {
+			s.forgers = slices.Concat(s.forgers[max(0, len(s.forgers)+1-checkpoint.MostProbes):], []uint64{at.GivenBy})
+		}
+		ring(p.reportBell)
+	}
 }
 
 // showProbes adds them to a report. While a file is compared, it counts as being fetched, so that the others keep theirs.

@@ -80,6 +80,23 @@ func TestAPauseOfTheHonestSaversLetsNoForgeryThrough(t *testing.T) {
 	s.wantUnforged("the joiner", testkit.Must(joe.CatchUp(s.ctx)).State.Path)
 }
 
+func TestAnArchiveGivesUpAForgeryOnceTheHonestSaversAreBack(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	honest, saved := s.forge()
+	for _, v := range honest {
+		v.signal(syscall.SIGSTOP)
+	}
+	archive, isWhole := s.startArchive("0"), fmt.Sprintf("export would be of step %d.", saved)
+	s.awaitStatus(isWhole)
+	for _, v := range honest {
+		v.signal(syscall.SIGCONT)
+	}
+	testkit.Eventually(t, "another state in the archive", func() bool { return strings.Count(archive.logged(), "archived a state") > 1 })
+	s.awaitStatus(isWhole)
+	s.say("export", "--dir=archive", "model")
+	s.wantUnforged("the export", filepath.Join(s.dir, "model", "model.safetensors"))
+}
+
 // No two replicas round alike. A member names the best of states, and gives it to nobody.
 func TestAStateThatIsWithheldKeepsNeitherAJoinerNorTheArchiveOut(t *testing.T) {
 	t.Parallel()
