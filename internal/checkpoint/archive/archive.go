@@ -312,6 +312,10 @@ func (a *Archive) prune(s *stage) {
 	if len(a.stages) > 1 && exportStep > 0 && exportStep+mostResults >= newest.GetStep() {
 		neededFrom = min(neededFrom, exportStep) // a pipeline may roll back to any step since
 	}
+	// One replica's word is checked by recomputing it. Two may have agreed for a while after the archive's last state of theirs.
+	if agreed != nil && agreed.SizeBytes < checkpoint.LargeBytes && s.rollbacks().Results(agreed.Step, newest.Step) <= checkpoint.RecomputedSteps+mostResults {
+		neededFrom = min(neededFrom, agreed.Step)
+	}
 	a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom && !isPinned(item.Step) })
 	a.remove(s, func(item *Item) bool { return item.Kind == Deposit && item.Step <= s.reached })
 	for _, item := range slices.Clone(s.items) {

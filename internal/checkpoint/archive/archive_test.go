@@ -182,3 +182,24 @@ func TestTheWayToABackupBeginsWithAStateThatStillCounts(t *testing.T) {
 		}
 	}
 }
+
+// The census may not know of the archive's states, or prefer another key's bytes.
+func TestTheResultsThatCheckALoneReplicaStayThoughTheAgreedStateIsSpare(t *testing.T) {
+	for lone, keeps := range map[uint64]bool{44: true, 200: false} {
+		a := New(member.New(1, 1, shelfStorage{}), 1, &shelf{})
+		add := func(kind Kind, s *pb.Snapshot) *Item {
+			item := a.Hold(kind, s, noFile{}, vector.NewFingerprint(a.layout(s)), nil)
+			a.Add(item)
+			return item
+		}
+		agreed := named('a', 10, false)
+		agreed.Agreed = true
+		add(Snapshot, agreed)
+		add(Snapshot, named('b', lone, false))
+		result := add(Result, named('r', 11, false))
+		a.Heed(time.Unix(1e9, 0), []*pb.ArchiveAdvice{{Advice: &pb.Advice{Goal: &pb.Position{Step: lone}, Spare: []*pb.Snapshot{agreed}}}})
+		if slices.Contains(a.Items(), result) != keeps {
+			t.Errorf("after %d lone steps, that it keeps the first one's result is %v", lone-agreed.Step, !keeps)
+		}
+	}
+}
