@@ -91,15 +91,16 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	return leg, nil
 }
 
-// isAround reports whether another peer has a seat in the stage, or is named in the advice.
+// isAround reports whether another peer is heard, or has given a state that is on offer and still has its seat.
 func (h *Holder) isAround(id uint64) bool {
 	holds := func(source *pb.Source) bool {
 		return slices.ContainsFunc(source.Holders, func(holder *pb.Source_Holder) bool { return holder.Id == id })
 	}
-	isSeated := false
-	if s := h.member.Schedule(); s != nil {
-		_, isSeated = s.Seat(id)
-	}
+	isGiver := slices.ContainsFunc(h.advice.Sources, func(source *pb.Source) bool { return source.Snapshot.GetGivenBy() == id })
+	s := h.member.Schedule()
+	isSeated := s != nil && slices.ContainsFunc(s.Listed(), func(seat *pb.Seat) bool {
+		return seat.Id == id && (isGiver || seat.Drop.GetReason() != pb.Drop_REASON_SILENT)
+	})
 	return id != h.member.ID() && (isSeated || slices.Contains(h.Archives(), id) || slices.ContainsFunc(h.advice.Sources, holds))
 }
 
