@@ -15,5 +15,4 @@ A comparison ends once one saver is alike, or two agree against the file, or too
 
 **Cost.** Among unlike machines, a joiner can wait 30 s if all the other savers of its state have just died. If no saver is alike and one hangs but still reports, it waits until that one is mended or revoked.
 
-**What stays.** An archive does not wait for the silent, and for 20 s at most for others: it must go on fetching results, and the bytes may be the last copy.
-It keeps them as one key's word, which `export` says, and a joiner that gets them from there compares them again.
+An archive cannot wait, and has [a fix of its own](bug-an-archive-gives-its-comparison-up.md).

@@ -13,6 +13,11 @@ A step that others have saved too is offered first. Comparing sampled ranges wou
 At first a forger could still choose the optimizer's settings, and under plain SGD every bias and norm. Those are now compared too, the settings to seven digits
 (`TestSettingsAreAlikeOnlyIfTheyDifferByRounding`, `TestSettingsCanShowAForgeryButHideNone`). Where replicas have settings of their own, a fetch can wait a minute for a saver that does not answer.
 
+A step that only the giver had saved, as between two regular saves of a large state, was still taken by an archive, a stuck peer or a drifted one. It is now offered to nobody
+while two other members answer and could save (`TestNobodyIsGivenAStepThatOnlyItsGiverHasSavedWhileOthersCanSave`). A stuck or drifted peer then has all members asked for their states, and an archive waits for the next regular one.
+If those two have lost their trainers but their peers run on, that one state waits until a trainer is back or one of those peers is stopped.
+An archive [now goes on comparing](bug-an-archive-gives-its-comparison-up.md) when savers are silent or slow.
+
 **Tests.** `TestOneMembersForgeryReachesNeitherAJoinerNorTheExport`, `TestBytesAreForgedOnlyIfTwoOtherSaversAgreeAgainstThem`, `TestAPeersWordAgainstAForgerCountsOnlyForItself`,
 `TestAStepThatNobodyElseHasSavedIsNoWayAroundAProbe`, `TestStatesAreAlikeOnlyIfTheyDifferByRoundingOrStatistics`.
 
@@ -23,8 +28,12 @@ To take neither would let one key keep everybody out of a stage of two, and its 
 Nor is there one for what honest replicas may differ in: running statistics, settings that each has its own of, anything within the tolerance, and bytes of an unknown format.
 A vector that has no optimizer state and is not named as a weight or bias may be such a statistic, as far as a peer can tell.
 
-**What could still be done.** A step that only the giver has saved, as in a large stage between two regular saves, is taken by an archive, a stuck peer, or one that has drifted and is offered no other.
-The others could be asked to save their next step in its place. A lone member that is tied, and has deleted its agreed state, is given the other party's on that key's word: receipts could name its digest.
-An archive [does without a saver that is silent or slow](bug-a-pause-lets-a-forgery-through.md). The simulator makes no probes, so only scripted tests and two on real processes hold them.
+**A tied lone member** that has no agreed state left is given the other party's, on that key's word. We built the fix that suggests itself: the first receipt that is not agreed
+named each member's last agreed bytes, and a tied member took no others from a key that had not trained. 400 seeds of `ties --heavy` passed, but it stops nobody. A liar need only be a member
+for one step, with the sketch that the receipts show, and the bytes that it then names are its own. To name only the lone member's bytes would strand every honest returner that rounds differently.
+That is the case of two savers again, so the change was dropped. It would also have left a tie standing whose true state only a bystander has.
 
-**Test.** `TestOneMembersBytesAreNotCopiedWhileAnotherMemberHasOthers`.
+**What stays besides.** An archive that is restarted does not compare a state again that it has kept while its savers were away. If just one other member has saved a step, its state is taken.
+The simulator makes no probes, so only scripted tests and three on real processes hold them.
+
+**Tests.** `TestOneMembersBytesAreNotCopiedWhileAnotherMemberHasOthers`, `TestATiedMemberIsNotGivenTheOtherPartysBytesOnThatOnesWord`.

@@ -319,6 +319,17 @@ func TestAStuckMemberIsOfferedTheAgreedStateThatOnlyAnotherKeyHas(t *testing.T) 
 	}
 }
 
+func TestATiedMemberIsNotGivenTheOtherPartysBytesOnThatOnesWord(t *testing.T) {
+	testkit.KnownBug(t, "lying-member-feeds-joiners", "it is offered the forged state")
+	member, last := holder(1, snapshot(0, 9, "lone")), tiedAt11()
+	member.Standing.Stuck, last.KeepersBefore = true, []uint64{1}
+	liar := holder(2, checkpoint.Vouched(snapshot(0, 3, "forged"), true))
+	liar.CountedIn = &pb.Position{Step: 3}
+	if slices.Contains(offered(last, member.Standing, member, liar), "forged") {
+		t.Error("it is offered the forged state")
+	}
+}
+
 // The members' disks were wiped, so their keys stay silent, and the archive's copy has rotted since a newcomer took it.
 func TestAStrangersStateIsTheLastResortOfAStageWhoseMembersHaveLostTheirSeats(t *testing.T) {
 	for _, isSeated := range []bool{true, false} {

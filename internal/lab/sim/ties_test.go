@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -147,6 +148,13 @@ func TestAPipelineWithATieIsOfferedTheLastStepThatAllStagesCanReach(t *testing.T
 func TestOneFaultyReplicaStallsNoStageOfFourSoundOnes(t *testing.T) {
 	t.Parallel()
 	if v := Run(91660007, nil, Ties.WithTarget().AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestATieWithAReturnerOnASlowLineEndsInTime(t *testing.T) {
+	testkit.KnownBug(t, "a-tie-waits-for-a-slow-line", "no 2 rounds in a row have answered every peer")
+	if v := Run(97101858, nil, Ties.WithTarget().AsHeavy()).Violation; v != nil {
 		t.Error(v)
 	}
 }
