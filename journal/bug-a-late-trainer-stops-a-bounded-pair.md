@@ -7,12 +7,12 @@
 **Cause.** [One member may not commit alone](bug-max-norm-lone-member.md) while another replica is at work. Each late hand-in shows anew that it is.
 
 **Fix.** The late trainer's peer [attends](../docs/protocol.md#attendants): it is sent the result and measures it, so the other can commit alone.
-If the result does not reach it, or the two are cut apart, one step aborts and the next ones go on.
+If the result does not reach it, or the two are cut apart, steps abort until the path is mended or one of them is stopped. That is the bound's price: it looks just like a liar that keeps its result to itself.
 
 **What failed.** Giving up on the late one after some steps, with nobody to measure: a liar can make an honest trainer late by handing in at once.
+Nor may it abort only once when the result does not arrive, as it did for a while: the next step then committed on one member's word.
 
 **Cost.** A new field, `Seat.attends`, which earlier builds misread. A lone member now uploads its result before the commit, where a late peer is there to take it.
-With a bound, a liar that keeps its result from that peer is stopped for one step only: see [what is left](bug-a-lone-liar-stores-nans.md).
 
 **Tests.** `TestAStageOfTwoGoesOnThoughOneTrainerIsAlwaysLate`, and `TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork` for a result that does not arrive.
 

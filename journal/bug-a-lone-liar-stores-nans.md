@@ -10,7 +10,7 @@
 
 **Fix.**
 - A late peer [attends](../docs/protocol.md#attendants), and measures the result before the commit: `TestALoneLiarsAverageIsNotCommittedWithoutABound`.
-- The liar may be alone in its stage, or keep the result from that peer, which looks like a bad path between two honest ones. Its receipt is then stored. But the average of a step
+- The liar may be alone in its stage, or, in a run without a bound, keep the result from that peer. Its receipt is then stored. But the average of a step
   whose bytes are not finite, or over the bound, is all zeros for every trainer, with a notice. That follows from the bytes alone, so replicas stay equal, and the liar could as well have handed in zeros:
   `TestAStageGetsPastTheResultOfALiarThatWasAloneInIt`.
 

@@ -86,6 +86,8 @@ type Drop struct {
 	Name   string `json:"name"`
 	Reason string `json:"reason"`
 	Detail string `json:"detail"`
+	// Reserve says that its peer was called on to own, as no member and no guest could.
+	Reserve bool `json:"reserve,omitempty"`
 }
 
 // A Plan lists, for each stage in order, its groups of peer IDs.

@@ -740,7 +740,9 @@ type Drop struct {
 	// For a peer that cannot catch up within the run's deadline: one that would do.
 	DeadlineNeededMs uint32 `protobuf:"varint,60,opt,name=deadline_needed_ms,json=deadlineNeededMs,proto3" json:"deadline_needed_ms,omitempty"`
 	// In a receipt: the peer attended the round, and has the result on disk.
-	OnDisk        bool `protobuf:"varint,5,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
+	OnDisk bool `protobuf:"varint,5,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
+	// In a receipt: the peer was called on to own, as no member and no guest could.
+	Reserve       bool `protobuf:"varint,6,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +815,13 @@ func (x *Drop) GetDeadlineNeededMs() uint32 {
 func (x *Drop) GetOnDisk() bool {
 	if x != nil {
 		return x.OnDisk
+	}
+	return false
+}
+
+func (x *Drop) GetReserve() bool {
+	if x != nil {
+		return x.Reserve
 	}
 	return false
 }
@@ -2134,14 +2143,15 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\rR\x02to\"\xca\x03\n" +
+	"\x02to\x18\x04 \x01(\rR\x02to\"\xe4\x03\n" +
 	"\x04Drop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\x06reason\x18\x03 \x01(\x0e2\x1a.swarmweave.v1.Drop.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12,\n" +
 	"\x12deadline_needed_ms\x18< \x01(\rR\x10deadlineNeededMs\x12\x17\n" +
-	"\aon_disk\x18\x05 \x01(\bR\x06onDisk\"\x8a\x02\n" +
+	"\aon_disk\x18\x05 \x01(\bR\x06onDisk\x12\x18\n" +
+	"\areserve\x18\x06 \x01(\bR\areserve\"\x8a\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_SILENT\x10\x01\x12\x0f\n" +

@@ -41,11 +41,12 @@ func (s *seat) hasLeftSlices() bool {
 
 // finalDrop is a dropped seat's entry in the receipt, by which others find an attendant's copy of the result.
 func (s *seat) finalDrop() *pb.Drop {
-	if !s.attends() || !s.progress.GetOnDisk() {
+	onDisk := s.attends() && s.progress.GetOnDisk()
+	if !onDisk && !s.wasReserve {
 		return s.drop
 	}
 	drop := proto.CloneOf(s.drop)
-	drop.OnDisk = true
+	drop.OnDisk, drop.Reserve = onDisk, s.wasReserve
 	return drop
 }
 
@@ -59,7 +60,7 @@ func (s *stage) callAttendants(now time.Time) {
 		switch {
 		case !s.mayAttend(now, seat):
 		case (seat.role == reserve || (ownerless && attending < mostCandidates)) && seat.isFitToOwn() && seat.drop.Reason != pb.Drop_REASON_TOO_SLOW:
-			role = reserve
+			role, seat.wasReserve = reserve, true
 		case members == 1 && inGroup[seat.group] < mostWitnesses && s.mayWitness(seat): // only the member's own group is sent the result
 			role = witness
 		}
@@ -110,8 +111,8 @@ func (s *stage) isUnwitnessed() bool {
 }
 
 // awaitsWitness keeps a lone member's result from being committed while it is on its way to a second machine's disk. That is
-// waited for like a member's download and sync. If it does not get there at all, a run with a bound on norms aborts the step. But it
-// does so only once until a result has got there again, or two honest peers with a bad path between them could never go on.
+// waited for like a member's download and sync. If it does not get there at all, a run with a bound on norms aborts the step,
+// for as long as another replica is at work: a liar need only be quick to be left alone, and then keep its result to itself.
 func (s *stage) awaitsWitness(now time.Time) bool {
 	if s.count((*seat).isMember) != 1 || s.count(func(seat *seat) bool { return seat.attends() && seat.progress.GetOnDisk() }) > 0 {
 		return false
@@ -122,17 +123,31 @@ func (s *stage) awaitsWitness(now time.Time) bool {
 		if seat.attends() && seat.receives() && !isSlow && now.Before(s.round.HardEnd()) {
 			return true
 		}
-		if seat.attends() || (seat.drop.GetReason() == pb.Drop_REASON_CUT_OFF && seat.silence(now) == nil) {
+		if s.isAtWork(now, seat) {
 			unserved = seat
 		}
 	}
-	if unserved == nil || s.settings.Bounds.GetNorm() == 0 || s.unwitnessed || !s.isUnwitnessed() {
+	if unserved == nil || s.settings.Bounds.GetNorm() == 0 || !s.isUnwitnessed() {
 		return false
 	}
 	if s.round.IsSettled() {
 		s.abort(now, fmt.Sprintf("in a run with a bound on norms a second peer must measure the average, and the only member's did not reach %s: "+
-			"check the path between them, or consider `swarmweave revoke`", unserved.name))
-		s.unwitnessed = s.decided
+			"check the path between them, stop one of them, or consider `swarmweave revoke`", unserved.name))
 	}
 	return true
+}
+
+// A peer whose trainer has not handed in for so many steps is no longer taken for one that is merely late.
+const mostLateSteps = 8
+
+// isAtWork reports whether a replica is out only for being late or cut off. One whose own uplink keeps it out of step after step
+// is not, nor one that keeps contradicting the others: either would stop an honest run for good.
+func (s *stage) isAtWork(now time.Time, seat *seat) bool {
+	switch seat.drop.GetReason() {
+	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF:
+		lately := max(seat.handedInFor, seat.missedStep)
+		return seat.silence(now) == nil && !seat.quarantined && seat.Disputes() < mostDisputes && (seat.Known() || (lately > 0 && lately+mostLateSteps >= s.step))
+	default:
+		return false
+	}
 }

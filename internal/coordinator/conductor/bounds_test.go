@@ -100,24 +100,33 @@ func latePair(t *testing.T, bounds *pb.Bounds) *script {
 	return s
 }
 
-// The result never reaches the other peer. That costs a step, but does not stop the stage.
+// The result does not reach the other peer, whose trainer is late in every step, or has hung.
 func TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork(t *testing.T) {
-	s := latePair(t, &pb.Bounds{Norm: 10})
-	for step, isServed := range []bool{false, false, false, true, false} {
-		s.play(scriptedHardEnd, func(seat int) *pb.Progress {
-			if seat == 1 && !isServed {
-				return waitingFor(0)
+	for _, hasHung := range []bool{false, true} {
+		s := latePair(t, &pb.Bounds{Norm: 10})
+		for range 3 * mostLateSteps {
+			if !hasHung {
+				s.peers[1].miss = &pb.Miss{Step: s.step - 1, AgeMs: 1}
 			}
-			return s.measuring(1, 1)(seat)
-		})
-		if s.outcome == nil || (s.outcome.Aborted != "") != (step%4 == 0) {
-			t.Fatalf("the outcome is %v", s.outcome)
+			s.play(scriptedHardEnd, func(seat int) *pb.Progress {
+				if seat == 1 {
+					return waitingFor(0)
+				}
+				return s.measuring(1, 1)(seat)
+			})
+			if s.outcome == nil || (s.outcome.Aborted == "") != (hasHung && s.step > 1+mostLateSteps) {
+				t.Fatalf("the other's trainer has hung: %v, and the outcome is %v", hasHung, s.outcome)
+			}
+			s.Stored(s.now, s.outcome)
+			s.peers[0].handedInAt, s.outcome = time.Time{}, nil
 		}
-		if s.outcome.Dropped[0].OnDisk != isServed {
-			t.Errorf("the other has the result: %v, and the receipt says %v", isServed, s.outcome.Dropped)
-		}
-		s.Stored(s.now, s.outcome)
-		s.peers[0].handedInAt, s.outcome = time.Time{}, nil
+	}
+}
+
+func TestALoneMemberCommitsOnceALatePeerHasMeasuredItsResult(t *testing.T) {
+	s := latePair(t, &pb.Bounds{Norm: 10})
+	if s.play(scriptedHardEnd, s.measuring(1, 1)); s.outcome.GetDigest() == nil || !s.outcome.Dropped[0].OnDisk {
+		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
 

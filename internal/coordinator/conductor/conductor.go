@@ -332,7 +332,6 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 			s.order(seat.volunteer, now, &pb.Order{Receipt: s.receiptFor(seat, receipt)})
 		}
 	}
-	s.unwitnessed = s.unwitnessed && (receipt.Aborted != "" || s.isUnwitnessed())
 	s.closeInquiries(receipt)
 	const startsKept = 4
 	s.last, s.lastSeatOf, s.recentStarts[s.step] = receipt, s.seatOf, s.round.StartedAt()

@@ -16,6 +16,7 @@ type seat struct {
 	index, group int
 	guest        bool // see guests.go
 	role         role // see attendants.go
+	wasReserve   bool
 
 	flows []*flow // from it, in the order of their other ends
 

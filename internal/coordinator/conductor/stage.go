@@ -33,7 +33,6 @@ type stage struct {
 	firstBurdens   map[uint64]burden // by ID, as its last round began
 	lastBeforeTerm *pb.Receipt       // all that this conductor knows of a peer that it has yet to hear
 	inquiries      []*inquiry
-	unwitnessed    bool // see awaitsWitness
 	rehearsal
 
 	attempt

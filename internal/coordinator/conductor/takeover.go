@@ -186,7 +186,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		if was.Attends {
 			seat.role = witness
 			if slices.ContainsFunc(schedule.Slices, func(slice *pb.Slice) bool { return slice.Owner == seat.id }) {
-				seat.role = reserve
+				seat.role, seat.wasReserve = reserve, true
 			}
 		}
 		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN

@@ -305,7 +305,7 @@ func (j *judge) decided(r *pb.Receipt) {
 		guests, w.tally.Guests = append(guests, guest.Id), w.tally.Guests+1
 	}
 	for _, seat := range j.schedules[[2]uint64{r.Epoch, uint64(r.Stage)}].GetSeats() {
-		if mayOwnThoughDropped(seat) {
+		if mayOwnThoughDropped(seat) && slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool { return d.Id == seat.Id && d.Reserve }) {
 			guests = append(guests, seat.Id)
 		}
 	}

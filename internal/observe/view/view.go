@@ -38,7 +38,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		receipt.Rollbacks = append(receipt.Rollbacks, trainer.Rollback{ToStep: b.ToStep, AtStep: b.AtStep})
 	}
 	for _, d := range r.Dropped {
-		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: Reason(d.Reason), Detail: d.Detail})
+		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: Reason(d.Reason), Detail: d.Detail, Reserve: d.Reserve})
 	}
 	return receipt
 }

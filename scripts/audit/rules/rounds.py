@@ -71,7 +71,9 @@ def told_the_truth(record):
 
 def slices_cover(record):
     for r in record.commits:
-        reserves = [d for d in r.get("dropped", []) if d["reason"] in ("no_hand_in", "catching_up", "diverged", "bad_input")]
+        reserves = [d for d in r.get("dropped", []) if d.get("reserve")]
+        if any(d["reason"] not in ("no_hand_in", "catching_up", "diverged", "bad_input") for d in reserves):
+            yield f"{key(r)}: a reserve is out for more than its trainer's sake"
         names = {m["id"]: m["name"] for m in r["members"] + r.get("guests", []) + reserves}
         for group in {m["group"] for m in r["members"] if m["weight"] > 0} | {s["group"] for s in r["slices"]}:
             spans = sorted((s["from"], s["to"]) for s in r["slices"] if s["group"] == group)
@@ -79,7 +81,7 @@ def slices_cover(record):
                 yield f"{key(r)}: the slices of group {group} leave a gap or overlap"
         for s in r["slices"]:
             if s["owner"] not in names:
-                yield f"{key(r)}: an owner is no member, no named guest, and no peer that is out only for its trainer"
+                yield f"{key(r)}: an owner is neither a member, nor a named guest or reserve"
         for s in r["slices"] + r["first_slices"]:
             if names.get(s["owner"]) in record.entries["zero_throughput"]:
                 yield f"{key(r)}: a peer of zero throughput owns a slice"
