@@ -21,6 +21,8 @@ const (
 	RecomputedSteps = 6 * SaveEvery
 	// What a peer has had or done within this many steps is recent.
 	recentSteps = 2 * SaveEvery
+	// MostSlack is the most tolerances that ever pass for rounding.
+	MostSlack = 8
 )
 
 // IsVouched reports whether a snapshot may be taken for the stage's state. One that was saved with a sketch may not
@@ -244,8 +246,7 @@ func (c Census) Dispute(last *pb.Receipt) (_ *pb.Dispute, isCurrent bool) {
 
 // Slack is by how many tolerances two states may differ through rounding alone, once they have been recomputed over some steps.
 func Slack(steps uint64) float32 {
-	const most = 8
-	return min(max(1, float32(steps)/SaveEvery), most)
+	return min(max(1, float32(steps)/SaveEvery), MostSlack)
 }
 
 // Slack is that of replicas which have recomputed a stage's state from the agreed snapshot on offer.

@@ -83,6 +83,16 @@ func Reference(votes []*pb.Sketch, camp Camp) *pb.Sketch {
 	return best
 }
 
+// Spread is by how many tolerances two votes of a camp differ at most, going by their gaps to its reference.
+func Spread(votes []*pb.Sketch, camp Camp, reference *pb.Sketch) float32 {
+	var widest, second float64
+	for _, i := range camp {
+		gap := Between(votes[i], reference).Tolerances
+		widest, second = max(widest, gap), max(second, min(widest, gap))
+	}
+	return float32(widest + second)
+}
+
 // median takes the median of each value. Of an even number, it is as near to the first vote as a median can be.
 func median(votes []*pb.Sketch, camp Camp) *pb.Sketch {
 	middle, column := &pb.Sketch{}, make([]float32, len(camp))

@@ -316,7 +316,7 @@ func (s *stage) slackForReplays() float32 {
 	}
 	most := s.census.Slack(uint32(s.index))
 	if len(s.last.GetTie()) > 0 {
-		return most
+		return min(most+s.last.Spread, checkpoint.MostSlack)
 	}
 	return min(most, checkpoint.Slack(replayed))
 }

@@ -75,6 +75,7 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	b, last, tie := &s.ballot, s.last, s.tie()
 	receipt.AbortsBefore, receipt.OnlySeatBefore, receipt.KeepersBefore = last.Aborts(), last.OnlySeat(), last.Keepers()
 	receipt.AgreedStep, receipt.DisputedStep, receipt.Dispute = s.agreedBefore(), last.GetDisputedStep(), last.GetDispute()
+	receipt.Spread = last.GetSpread()
 	receipt.Sketched = len(b.votes) > 0 || (receipt.Aborted != "" && last.GetSketched())
 	if narrowed, isCurrent := s.census.Dispute(last); isCurrent && len(last.GetTie()) > 0 {
 		receipt.Dispute = narrowed
@@ -92,7 +93,7 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 	switch {
 	case receipt.Sketch != nil && len(b.winner) > 1:
 		if receipt.IsAgreed() {
-			receipt.AgreedStep = s.step - 1
+			receipt.AgreedStep, receipt.Spread = s.step-1, drift.Spread(b.votes, b.winner, receipt.Sketch)
 		}
 		if drift.WasRefused(receipt, cmp.Or(last.GetLoneVoter(), last.OnlySeat())) {
 			receipt.Dispute = last.NextDispute(max(s.agreedBefore(), s.winnersRoot()), s.step)

@@ -247,3 +247,20 @@ func TestAGiverThatHasRecomputedSinceItWasOutvotedTiesWithItsCopies(t *testing.T
 		}
 	}
 }
+
+// Each recomputes from its own agreed state, so a tie does not undo the rounding before that.
+func TestATieAllowsForHowFarApartTheReplicasWereWhenTheyLastAgreed(t *testing.T) {
+	after := func(last *pb.Receipt, other float32) *pb.Receipt {
+		s := newScript(t, fastLink, fastLink)
+		s.last, s.step = last, last.Step+1
+		s.peers[0].sketch, s.peers[1].sketch = sketchOf(1), sketchOf(other)
+		s.play(2*scriptedDeadline, s.holding)
+		return s.outcome
+	}
+	for agreed, ends := range map[float32]bool{1.0009: true, 1: false} {
+		tied := after(after(&pb.Receipt{Step: 1}, agreed), 1.0015)
+		if r := after(tied, 1.0015); len(tied.GetTie()) != 2 || (len(r.GetMembers()) == 2) != ends {
+			t.Errorf("they have agreed on 1 and %v, the tie is %v, and the next outcome is %v", agreed, tied.GetTie(), r)
+		}
+	}
+}
