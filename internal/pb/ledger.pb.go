@@ -951,6 +951,8 @@ type Receipt struct {
 	WordStep uint64 `protobuf:"varint,169,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
 	// The last few states of a lone member that others have copied, until two replicas agree. Their bytes count as that member's.
 	Given []*Snapshot `protobuf:"bytes,170,rep,name=given,proto3" json:"given,omitempty"`
+	// By how many tolerances the replicas differed at the agreed step. In a tie each recomputes from its own state, and is as far off again.
+	Spread float32 `protobuf:"fixed32,171,opt,name=spread,proto3" json:"spread,omitempty"`
 	// The keepers of the last commit before this step, so that any leader knows of some who have trained.
 	KeepersBefore []uint64 `protobuf:"fixed64,129,rep,packed,name=keepers_before,json=keepersBefore,proto3" json:"keepers_before,omitempty"`
 	Scale         *Scale   `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
@@ -1235,6 +1237,13 @@ func (x *Receipt) GetGiven() []*Snapshot {
 		return x.Given
 	}
 	return nil
+}
+
+func (x *Receipt) GetSpread() float32 {
+	if x != nil {
+		return x.Spread
+	}
+	return 0
 }
 
 func (x *Receipt) GetKeepersBefore() []uint64 {
@@ -2169,7 +2178,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x85\x0e\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x9e\x0e\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2212,7 +2221,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\raborts_before\x18D \x01(\x04R\fabortsBefore\x12(\n" +
 	"\x10only_seat_before\x18E \x01(\x06R\x0eonlySeatBefore\x12\x1c\n" +
 	"\tword_step\x18\xa9\x01 \x01(\x04R\bwordStep\x12.\n" +
-	"\x05given\x18\xaa\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05given\x12&\n" +
+	"\x05given\x18\xaa\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05given\x12\x17\n" +
+	"\x06spread\x18\xab\x01 \x01(\x02R\x06spread\x12&\n" +
 	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
