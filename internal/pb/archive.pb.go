@@ -199,7 +199,11 @@ type ArchiveAdvice struct {
 	// Peers that part wait for the archive.
 	Awaited bool `protobuf:"varint,144,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The stages are a pipeline, so only their states of one step make a model.
-	Pipelined     bool `protobuf:"varint,143,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
+	Pipelined bool `protobuf:"varint,143,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
+	// Beside a deposit whose members have no later state to give: their first weights. It is empty if every trainer makes those.
+	First *Source `protobuf:"bytes,145,opt,name=first,proto3" json:"first,omitempty"`
+	// The ledger names no first weights of the stage, so its results from step 1 on are a copy by themselves.
+	MakesFirst    bool `protobuf:"varint,146,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +318,20 @@ func (x *ArchiveAdvice) GetAwaited() bool {
 func (x *ArchiveAdvice) GetPipelined() bool {
 	if x != nil {
 		return x.Pipelined
+	}
+	return false
+}
+
+func (x *ArchiveAdvice) GetFirst() *Source {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetMakesFirst() bool {
+	if x != nil {
+		return x.MakesFirst
 	}
 	return false
 }
@@ -660,7 +678,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +
 	"writeError\x12#\n" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
-	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\x98\x04\n" +
+	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\xe8\x04\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
@@ -675,7 +693,10 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\adeposit\x18\x8d\x01 \x01(\v2\x15.swarmweave.v1.SourceR\adeposit\x12*\n" +
 	"\x04last\x18\x8e\x01 \x03(\v2\x15.swarmweave.v1.SourceR\x04last\x12\x19\n" +
 	"\aawaited\x18\x90\x01 \x01(\bR\aawaited\x12\x1d\n" +
-	"\tpipelined\x18\x8f\x01 \x01(\bR\tpipelined\"\xce\x06\n" +
+	"\tpipelined\x18\x8f\x01 \x01(\bR\tpipelined\x12,\n" +
+	"\x05first\x18\x91\x01 \x01(\v2\x15.swarmweave.v1.SourceR\x05first\x12 \n" +
+	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
+	"makesFirst\"\xce\x06\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -749,19 +770,20 @@ var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	12, // 9: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
 	10, // 10: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
 	10, // 11: swarmweave.v1.ArchiveAdvice.last:type_name -> swarmweave.v1.Source
-	4,  // 12: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	5,  // 13: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	6,  // 14: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	13, // 15: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	1,  // 16: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	12, // 17: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
-	13, // 18: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	14, // 19: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 12: swarmweave.v1.ArchiveAdvice.first:type_name -> swarmweave.v1.Source
+	4,  // 13: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	5,  // 14: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	6,  // 15: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	13, // 16: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	1,  // 17: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	12, // 18: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	13, // 19: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	14, // 20: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }

@@ -194,6 +194,9 @@ func (a *Archive) Report() *pb.ArchiveReport {
 				standing.Trainer, standing.Spans = &pb.Position{Stage: uint32(index), Step: s.reached}, append(standing.Spans, s.span(item))
 			}
 		}
+		if s.startsBare() {
+			standing.Trainer = &pb.Position{Stage: uint32(index), Step: s.reached}
+		}
 		if item := s.fetching[Snapshot]; item != nil {
 			standing.Fetching, standing.FetchedBytes = item.Snapshot, uint64(item.copy.HeldBytes())
 		}
@@ -264,6 +267,11 @@ func (a *Archive) review(s *stage) {
 			a.host.SetUndoneAside(item)
 			a.remove(s, func(other *Item) bool { return other == item })
 		}
+	}
+	// After a restore, a run may begin with other first weights.
+	if old, first := s.find(Snapshot, 0), s.advice.First.GetSnapshot(); old != nil && first != nil && s.reached == 0 && !checkpoint.Same(old.Snapshot, first) {
+		a.host.SetUndoneAside(old)
+		a.remove(s, func(item *Item) bool { return item == old })
 	}
 }
 
@@ -356,7 +364,7 @@ func (s *stage) pinned() func(step uint64) bool {
 
 // wayTo begins with the last snapshot up to a backup that is not in doubt, if there is one.
 func (s *stage) wayTo(backup *pb.Span) *pb.Span {
-	var start, doubted uint64 // an archive has no snapshot of step 0
+	var start, doubted uint64
 	for _, item := range s.items {
 		switch {
 		case item.Kind != Snapshot || item.Step > backup.GetFromStep():
@@ -373,7 +381,9 @@ func (s *stage) wayTo(backup *pb.Span) *pb.Span {
 			}
 		}
 	}
-	start = cmp.Or(start, doubted, backup.GetFromStep()) // it may have gone on to a later snapshot before it heard
+	if s.find(Snapshot, 0) == nil {
+		start = cmp.Or(start, doubted, backup.GetFromStep()) // it may have gone on to a later snapshot before it heard
+	}
 	return &pb.Span{FromStep: start, ToStep: backup.GetToStep()}
 }
 
@@ -401,14 +411,14 @@ func (a *Archive) remove(s *stage, doomed func(*Item) bool) int {
 	return len(s.items)
 }
 
-// exportStep is the newest step of which every stage has a snapshot.
+// exportStep is the newest step of which every stage has a snapshot. First weights are no model.
 func (a *Archive) exportStep() (step uint64, ok bool) {
 	if a.Stages() == 0 {
 		return 0, false
 	}
 	for _, item := range a.stages[0].items {
 		lacks := func(s *stage) bool { return s.find(Snapshot, item.Step) == nil }
-		if item.Step >= step && !slices.ContainsFunc(a.stages[:a.Stages()], lacks) {
+		if item.Step > step && !slices.ContainsFunc(a.stages[:a.Stages()], lacks) {
 			step, ok = item.Step, true
 		}
 	}

@@ -43,7 +43,20 @@ func (a *Archive) commit(deposit *Item, named *pb.Snapshot) error {
 
 // leadsTo reports whether the copy has the state to which a result applies.
 func (s *stage) leadsTo(result *pb.Snapshot) bool {
-	return s.newest() != nil && s.reached+1 == result.Step
+	return s.hasStart() && s.reached+1 == result.Step
+}
+
+// hasStart reports whether the copy has a state to which its results apply.
+func (s *stage) hasStart() bool { return s.newest() != nil || s.startsBare() }
+
+// startsBare reports whether the copy is only results, which apply to the first weights that every trainer makes.
+// It begins so only for a deposit.
+func (s *stage) startsBare() bool {
+	if !s.advice.GetMakesFirst() || len(s.mislaid) > 0 || slices.ContainsFunc(s.items, func(item *Item) bool { return item.Kind == Snapshot }) {
+		return false
+	}
+	isResult := func(item *Item) bool { return item.Kind != Unvouched }
+	return (s.advice.First != nil && s.advice.First.Snapshot == nil) || slices.ContainsFunc(s.items, isResult)
 }
 
 // deposit returns the whole one that has a result's bytes, or nil.

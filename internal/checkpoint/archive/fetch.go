@@ -92,7 +92,7 @@ func (a *Archive) fetchResult(now time.Time, s *stage, work *Work) error {
 
 // advance returns the first decided step whose result may be needed and is not here.
 func (s *stage) advance() (step uint64, wanted bool) {
-	for s.newest() != nil && s.reached < s.decided() {
+	for s.hasStart() && s.reached < s.decided() {
 		step = s.rollbacks().Next(s.reached)
 		if back := s.receipt.Rollback(); back.GetAtStep() == step && back.ToStep != s.reached {
 			break // the advice is older than the receipt, and the next will say that this copy leads nowhere
@@ -128,7 +128,7 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 		}
 	}
 	stalled := a.ask(now, item, work)
-	s.depositFails = s.newest() == nil && stalled > member.StuckAfter
+	s.depositFails = !s.hasStart() && stalled > member.StuckAfter
 	s.patience.Look(now, item.Snapshot, uint64(item.copy.HeldBytes()))
 	if stalled > patience || (item.GivenBy != 0 && item.GivenBy == s.patience.PassedOver && !s.isOffered(item.Snapshot)) {
 		a.abandon(s, Snapshot)
@@ -138,7 +138,7 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 }
 
 func (s *stage) isOffered(at *pb.Snapshot) bool {
-	all := slices.Concat(s.advice.Twice, s.advice.Advice.Sources, s.advice.Last, []*pb.Source{s.advice.Common, s.advice.Parting})
+	all := slices.Concat(s.advice.Twice, s.advice.Advice.Sources, s.advice.Last, []*pb.Source{s.advice.Common, s.advice.Parting, s.advice.First})
 	return slices.ContainsFunc(all, func(source *pb.Source) bool { return checkpoint.Same(source.GetSnapshot(), at) })
 }
 
@@ -173,6 +173,9 @@ func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
 		if s.needs(source.Snapshot) {
 			return source
 		}
+	}
+	if first := s.advice.First; first.GetSnapshot() != nil && s.newest() == nil {
+		return first
 	}
 	return s.dueLast(now, true)
 }
@@ -209,7 +212,7 @@ func (a *Archive) dueCommon(now time.Time) (common []*pb.Source) {
 // needs reports whether a snapshot is the only way on, or the cheaper, or ends a log that has grown too long.
 func (s *stage) needs(offered *pb.Snapshot) bool {
 	newest := s.newest()
-	if !isLasting(offered) || newest == nil {
+	if !isLasting(offered) || newest.GetStep() == 0 {
 		return isLasting(offered)
 	}
 	skippedBytes := s.rollbacks().Results(s.reached, offered.Step) * s.advice.Advice.ResultBytes
@@ -217,7 +220,7 @@ func (s *stage) needs(offered *pb.Snapshot) bool {
 }
 
 // isLasting reports whether a snapshot is sure to be the stage's. The archive's copy will vouch for it, so the stage
-// must have done so first. One of step 0 may be replaced before the run begins.
+// must have done so first. One of step 0 may be replaced before the run begins, so it is taken only beside a deposit.
 func isLasting(s *pb.Snapshot) bool { return s.GetStep() > 0 && checkpoint.IsVouched(s) }
 
 func (a *Archive) begin(s *stage, kind Kind, wanted *pb.Snapshot) error {

@@ -16,6 +16,9 @@ func (c *Conductor) hearArchive(now time.Time, from Arrival) {
 	for stage, advice := range order.ArchiveAdvice {
 		advice.BackedUp, advice.BackingUp = controls.Pins(c.controls, uint32(stage))
 		advice.Deposit, advice.Pipelined = c.stages[stage].offer(), c.isPipelined()
+		if advice.MakesFirst = c.stages[stage].makesFirst(); advice.Deposit != nil {
+			advice.First = c.stages[stage].deposit().first
+		}
 	}
 	for stage, standing := range from.Report.Archive.Stages[:min(len(from.Report.Archive.Stages), len(order.ArchiveAdvice))] {
 		for _, saved := range standing.Saved {

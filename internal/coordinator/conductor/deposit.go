@@ -18,6 +18,7 @@ import (
 // A deposit is the result that a stage last offered.
 type deposit struct {
 	*pb.Source
+	first     *pb.Source // see firstOf
 	offeredAt time.Time
 	told      bool
 	standstill
@@ -51,14 +52,15 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	}
 	isOffered, heard, able := isResult(s.deposit().GetSnapshot()), false, false
 	mayHaveFailed := isOffered && now.Sub(s.deposit().offeredAt) > commit.QuietAfter // or else it speaks of an earlier result
-	hasSaved := isAlone && s.hasSaved(commitment.Members[0].Id)
+	first := s.firstOf(commitment)
+	isGiven := first != nil || (isAlone && s.hasSaved(commitment.Members[0].Id))
 	var progress uint64
 	for _, archive := range s.archives.Heard(now, commit.SilentAfter) {
 		if commitment.Deposited = slices.ContainsFunc(archive.Archive.Deposits, isResult); commitment.Deposited {
 			s.deposit().standstill = standstill{}
 			return false
 		}
-		if heard = true; s.canDeposit(archive.Archive, isAlone, hasSaved, mayHaveFailed) {
+		if heard = true; s.canDeposit(archive.Archive, isAlone, isGiven, mayHaveFailed) {
 			able, progress = true, progress+s.progressOf(archive.Archive)
 		}
 	}
@@ -70,7 +72,7 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	if !isOffered {
 		*s.deposit() = deposit{Source: s.sourceOf(commitment), offeredAt: now, standstill: s.deposit().standstill}
 	}
-	if isAlone {
+	if s.deposit().first = first; isAlone {
 		return now.Before(s.round.LastCall())
 	}
 	return now.Before(s.round.LastCall()) && (s.elapsed(now) < s.deadline || now.Sub(s.deposit().offeredAt) < commit.QuietAfter)
@@ -92,8 +94,38 @@ func (s *stage) hasSaved(id uint64) bool {
 	})
 }
 
-// canDeposit reports whether an archive has a copy of the stage, or may have one soon, and knows of nothing in its way.
-func (s *stage) canDeposit(archive *pb.ArchiveReport, evenIfBehind, hasSaved, mayHaveFailed bool) bool {
+// firstOf is what an archive can begin its copy with until a member has saved a later state, or nil. It has no snapshot
+// if every trainer makes that. A hand-in has fixed the first weights that its peer names.
+func (s *stage) firstOf(commitment *pb.Receipt) (first *pb.Source) {
+	for _, member := range commitment.Members {
+		seat := s.seatOf[member.Id]
+		standing := seat.last.GetStanding()
+		i := slices.IndexFunc(standing.GetSaved(), func(saved *pb.Snapshot) bool {
+			return int(saved.Stage) == s.index && saved.Step == 0 && checkpoint.IsVouched(saved) && checkpoint.Same(saved, standing.First)
+		})
+		switch {
+		case s.hasSaved(member.Id):
+			return nil
+		case standing.GetMakesFirst():
+			first = cmp.Or(first, &pb.Source{})
+		case i >= 0 && first.GetSnapshot() == nil:
+			named := standing.First
+			first = &pb.Source{Snapshot: &pb.Snapshot{Stage: named.Stage, Digest: named.Digest, SizeBytes: named.SizeBytes, History: named.History, GivenBy: member.Id}}
+		}
+		if i >= 0 && checkpoint.Same(first.GetSnapshot(), standing.First) {
+			first.Holders = append(first.Holders, &pb.Source_Holder{Id: member.Id, Address: seat.address()})
+			sortHolders(first)
+		}
+	}
+	return first
+}
+
+func (s *stage) makesFirst() bool {
+	return slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding().GetMakesFirst() })
+}
+
+// canDeposit reports whether an archive has a copy of the stage, or is given a state to begin one with, and knows of nothing in its way.
+func (s *stage) canDeposit(archive *pb.ArchiveReport, evenIfBehind, isGiven, mayHaveFailed bool) bool {
 	if archive.Trouble.GetWriteError() != "" {
 		return false
 	}
@@ -102,7 +134,7 @@ func (s *stage) canDeposit(archive *pb.ArchiveReport, evenIfBehind, hasSaved, ma
 	}
 	standing, fails := archive.Stages[s.index], slices.Contains(archive.FailingDeposits, uint32(s.index))
 	if standing.Trainer == nil {
-		return evenIfBehind && (hasSaved || standing.Fetching != nil) && !fails
+		return (isGiven || (evenIfBehind && standing.Fetching != nil)) && !fails
 	}
 	// It learns of a commit with the next deposit, at the latest. So one that keeps up may lack the last.
 	keepsUp := standing.Trainer.GetStep()+1+s.last.Aborts() >= s.last.GetStep()
@@ -117,8 +149,13 @@ func (s *stage) sourceOf(r *pb.Receipt) *pb.Source {
 			source.Holders = append(source.Holders, &pb.Source_Holder{Id: member.Id, Address: s.seatOf[member.Id].address()})
 		}
 	}
-	slices.SortStableFunc(source.Holders, func(a, b *pb.Source_Holder) int { return cmp.Compare(min(len(b.Address), 1), min(len(a.Address), 1)) })
+	sortHolders(source)
 	return source
+}
+
+// sortHolders puts those first that can be dialled.
+func sortHolders(source *pb.Source) {
+	slices.SortStableFunc(source.Holders, func(a, b *pb.Source_Holder) int { return cmp.Compare(min(len(b.Address), 1), min(len(a.Address), 1)) })
 }
 
 func (s *stage) deposit() *deposit { return &s.deposits[s.index] }

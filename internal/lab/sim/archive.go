@@ -248,7 +248,10 @@ func (j *judge) checkArchive(report *pb.ArchiveReport) {
 			j.violate(stateKept, "the archive offers an export of step %d, and lacks stage %d", *step, stage)
 		}
 		at := standing.Trainer
-		for step := at.GetStep(); at != nil && !has(at.Stage, step, archive.Snapshot); step = j.stepBefore(at.Stage, step) {
+		hasState := func(step uint64) bool { // every trainer makes the first
+			return has(at.Stage, step, archive.Snapshot) || (step == 0 && j.w.story != Beginning)
+		}
+		for step := at.GetStep(); at != nil && !hasState(step); step = j.stepBefore(at.Stage, step) {
 			if step == 0 || (j.averages[stepKey{at.Stage, step}] != nil && !has(at.Stage, step, archive.Result)) {
 				j.violate(stateKept, "the archive claims step %d of stage %d, and lacks step %d", at.Step, stage, step)
 			}

@@ -228,6 +228,9 @@ func (c Choice) sift(files []*checkpointstore.File) (trusted []*checkpointstore.
 		isRival := func(f *checkpointstore.File) bool {
 			return !checkpoint.IsVouched(f.Snapshot) && f.Snapshot.Stage == s.Stage && f.Snapshot.Step == s.Step
 		}
+		if s.Step == 0 { // only the ledger can tell that these are the first weights
+			continue
+		}
 		if c.Doubt(s) != "" && !slices.Contains(c.Trust, s.GivenBy) {
 			untrusted = append(untrusted, s)
 		} else if !slices.ContainsFunc(trusted, isRival) {
