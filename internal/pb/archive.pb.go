@@ -200,7 +200,7 @@ type ArchiveAdvice struct {
 	Awaited bool `protobuf:"varint,144,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The stages are a pipeline, so only their states of one step make a model.
 	Pipelined bool `protobuf:"varint,143,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
-	// Beside a deposit whose members have no later state to give: their first weights. It is empty if every trainer makes those.
+	// Beside a deposit, while no later state is offered: its members' first weights. It is empty if every trainer makes those.
 	First *Source `protobuf:"bytes,145,opt,name=first,proto3" json:"first,omitempty"`
 	// The ledger names no first weights of the stage, so its results from step 1 on are a copy by themselves.
 	MakesFirst    bool `protobuf:"varint,146,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`

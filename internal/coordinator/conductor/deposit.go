@@ -52,8 +52,13 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	}
 	isOffered, heard, able := isResult(s.deposit().GetSnapshot()), false, false
 	mayHaveFailed := isOffered && now.Sub(s.deposit().offeredAt) > commit.QuietAfter // or else it speaks of an earlier result
-	first := s.firstOf(commitment)
-	isGiven := first != nil || (isAlone && s.hasSaved(commitment.Members[0].Id))
+	var first *pb.Source
+	offersState := s.offersState()
+	if !offersState {
+		first = s.firstOf(commitment)
+	}
+	mayBeUncounted := !isOffered || now.Sub(s.deposit().offeredAt) < commit.SilentAfter // a saved state, by the census
+	isGiven := first != nil || (isAlone && (offersState || mayBeUncounted) && s.hasSaved(commitment.Members[0].Id))
 	var progress uint64
 	for _, archive := range s.archives.Heard(now, commit.SilentAfter) {
 		if commitment.Deposited = slices.ContainsFunc(archive.Archive.Deposits, isResult); commitment.Deposited {
@@ -94,7 +99,13 @@ func (s *stage) hasSaved(id uint64) bool {
 	})
 }
 
-// firstOf is what an archive can begin its copy with until a member has saved a later state, or nil. It has no snapshot
+// offersState reports whether an archive without a copy would be offered a state of some step after 0.
+func (s *stage) offersState() bool {
+	advice := s.census.Advise(&pb.Standing{}, &pb.Position{Stage: uint32(s.index), Step: s.last.GetStep()}, 0)
+	return slices.ContainsFunc(advice.Sources, func(source *pb.Source) bool { return source.Snapshot.GetStep() > 0 })
+}
+
+// firstOf is what an archive can begin its copy with while no later state is offered, or nil. It has no snapshot
 // if every trainer makes that. A hand-in has fixed the first weights that its peer names.
 func (s *stage) firstOf(commitment *pb.Receipt) (first *pb.Source) {
 	for _, member := range commitment.Members {
@@ -104,8 +115,6 @@ func (s *stage) firstOf(commitment *pb.Receipt) (first *pb.Source) {
 			return int(saved.Stage) == s.index && saved.Step == 0 && checkpoint.IsVouched(saved) && checkpoint.Same(saved, standing.First)
 		})
 		switch {
-		case s.hasSaved(member.Id):
-			return nil
 		case standing.GetMakesFirst():
 			first = cmp.Or(first, &pb.Source{})
 		case i >= 0 && first.GetSnapshot() == nil:

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // playBeside plays step 21 beside an archive whose copy is of some step. It returns how long the round took, and whether
@@ -179,5 +181,56 @@ func TestNoArchiveCanMakeAStepAbort(t *testing.T) {
 				s.peers[i].handedInAt = time.Time{}
 			}
 		}
+	}
+}
+
+// waitsForEmptyArchive plays the step after a receipt beside an archive without a copy. It returns whether that is still
+// undecided near the deadline, and what the archive is given to begin with.
+func waitsForEmptyArchive(t *testing.T, members int, last *pb.Receipt, standing *pb.Standing) (bool, *pb.Source) {
+	s := newScript(t, slices.Repeat([]float32{fastLink}, members)...)
+	for _, p := range s.peers {
+		p.standing = standing
+	}
+	if last != nil {
+		s.config.LastReceipts = []*pb.Receipt{last}
+		s.takeOver()
+	}
+	for number, began := uint64(1), s.now; s.outcome == nil && s.now.Sub(began) < scriptedDeadline*3/4; number++ {
+		s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: &pb.ArchiveReport{Stages: []*pb.Standing{{}}}}})
+		s.play(paceEvery, s.holding)
+	}
+	return s.outcome == nil, s.deposit().first
+}
+
+func TestTheFirstStepOfASmallStageWaitsForAnArchiveThatIsGivenItsFirstWeights(t *testing.T) {
+	first, other := &pb.Snapshot{Digest: []byte{1}, SizeBytes: 4}, &pb.Snapshot{Digest: []byte{2}, SizeBytes: 4}
+	for members := 1; members <= 3; members++ {
+		waits, given := waitsForEmptyArchive(t, members, nil, &pb.Standing{Trainer: &pb.Position{}, First: first, Saved: []*pb.Snapshot{other, first}})
+		if waits != (members < 3) || (waits && (!checkpoint.Same(given.GetSnapshot(), first) || len(given.Holders) != members)) {
+			t.Errorf("that %d members wait is %v, and the archive is given %v", members, waits, given)
+		}
+	}
+	if waits, _ := waitsForEmptyArchive(t, 1, nil, &pb.Standing{Trainer: &pb.Position{}, First: first, Saved: []*pb.Snapshot{other}}); waits {
+		t.Error("it waits, though its member lacks the first weights")
+	}
+}
+
+// Its holder has been a member of no step yet, as all have aborted.
+func TestNoStepWaitsLongForAnArchiveToTakeAStateThatItIsNotOffered(t *testing.T) {
+	last := &pb.Receipt{Step: 3, Aborted: "so", AbortsBefore: 2, Sketched: true}
+	if waits, _ := waitsForEmptyArchive(t, 1, last, &pb.Standing{Trainer: &pb.Position{Step: 3}, Saved: []*pb.Snapshot{{Step: 2}}}); waits {
+		t.Error("it waits")
+	}
+}
+
+// It always seems to get on, and never has the result.
+func TestNoArchiveHoldsALoneMemberPastTheDeadline(t *testing.T) {
+	testkit.KnownBug(t, "lone-member-waits-past-the-deadline", "it waits for the archive past the deadline")
+	took, _ := playBeside(t, 1, 20, func(since time.Duration, report *pb.ArchiveReport, _ *pb.Snapshot) bool {
+		report.WorkDone = uint64(since)
+		return true
+	})
+	if took > scriptedDeadline+2*time.Second {
+		t.Error("it waits for the archive past the deadline:", took)
 	}
 }
