@@ -40,12 +40,12 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if askCoordinator(ctx, c.Dir, "/status", &status) == nil && status.OutOfDate != "" {
 		return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup. %s", c.File, status.OutOfDate)
 	}
-	if unpinned = cmp.Or(unpinned, unasked); unpinned == nil {
-		unpinned = c.pin(ctx, before, after)
-	}
 	if err := ledger.CheckFirstWeights(c.Dir, c.File); err != nil {
 		return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup, as its first weights fail their check (%w): "+
 			"put a sound copy of them into %s, and back it up again", c.File, err, c.Dir)
+	}
+	if unpinned = cmp.Or(unpinned, unasked); unpinned == nil { // last of all, as the backup before then loses its states
+		unpinned = c.pin(ctx, before, after)
 	}
 	if unpinned != nil {
 		fmt.Fprintf(os.Stderr, "Warning: no archive is known to keep the weights of this backup's last step (%v). Keep the backup before, "+
@@ -123,16 +123,15 @@ func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
 	change := controls.Change{BackingUp: own, Releases: reserved}
 	c.reserved = nil
 	archived, why := c.awaitArchive(ctx, own)
-	if archived {
-		change.BackedUp, change.BackingUp = own, nil
-	}
-	err := cmp.Or(c.change(ctx, change), why)
 	for stage, span := range reserved {
-		if err == nil && after[stage] > span[1] {
-			return errors.New("the run went on too fast; pause it, and back it up again")
+		if why == nil && after[stage] > span[1] {
+			why = errors.New("the run went on too fast; pause it, and back it up again")
 		}
 	}
-	return err
+	if archived && why == nil {
+		change.BackedUp, change.BackingUp = own, nil
+	}
+	return cmp.Or(c.change(ctx, change), why)
 }
 
 // awaitArchive waits while an archive may be on its way to some steps. In a run without a state it has no error.

@@ -84,14 +84,32 @@ func (r *Receipt) LoneWord() *Sketch {
 
 // Voids reports whether a tie has taken back the word on which a snapshot rests. Either may be nil.
 func (d *Dispute) Voids(s *Snapshot) bool {
-	step := s.GetStep()
-	isEarlier := func(span *Span) bool { return span.FromStep <= step && step <= span.ToStep }
-	return !s.GetAgreed() && ((d.GetAfterStep() < step && step < d.GetBeforeStep()) || slices.ContainsFunc(d.GetEarlier(), isEarlier))
+	return !s.GetAgreed() && d.TieOver(s.GetStep()) != 0
+}
+
+// TieOver names the oldest tie that has taken back a step's states, by the step before which it did. It is 0 if there is none.
+func (d *Dispute) TieOver(step uint64) uint64 {
+	for _, span := range d.GetEarlier() {
+		if span.FromStep <= step && step <= span.ToStep {
+			return span.ToStep + 1
+		}
+	}
+	if d.GetAfterStep() < step && step < d.GetBeforeStep() {
+		return d.BeforeStep
+	}
+	return 0
+}
+
+// HasForgotten reports whether an archive has noted a tie against a snapshot, of which the dispute says nothing.
+// The ledger keeps only the last few, and loses those that came after a backup.
+func (d *Dispute) HasForgotten(s *Snapshot) bool {
+	isThatTie := func(span *Span) bool { return span.ToStep+1 == s.VoidedBy }
+	return !s.Agreed && s.VoidedBy != 0 && s.VoidedBy != d.GetBeforeStep() && !slices.ContainsFunc(d.GetEarlier(), isThatTie)
 }
 
 // NextDispute returns a dispute that keeps what this receipt's has taken back, unless that is of a tie which still stands.
 func (r *Receipt) NextDispute(afterStep, beforeStep uint64) *Dispute {
-	const mostEarlier = 8 // so many ties take as long as an archive goes between two states
+	const mostEarlier = 8 // an archive, whose states may be older, notes the others itself
 	d := r.GetDispute()
 	earlier := d.GetEarlier()
 	if len(r.GetTie()) == 0 && d.GetAfterStep()+1 < d.GetBeforeStep() {

@@ -190,7 +190,11 @@ func (a *Archive) Report() *pb.ArchiveReport {
 				}
 				continue
 			}
-			if standing.Saved = append(standing.Saved, item.Snapshot); !s.voids(item) {
+			shown := item.Snapshot
+			if s.advice.GetAdvice().GetDispute().HasForgotten(shown) {
+				shown = checkpoint.WithSketch(shown, &pb.Sketch{}) // so that the conductor doubts it too
+			}
+			if standing.Saved = append(standing.Saved, shown); !s.voids(item) {
 				standing.Trainer, standing.Spans = &pb.Position{Stage: uint32(index), Step: s.reached}, append(standing.Spans, s.span(item))
 			}
 		}
@@ -233,6 +237,7 @@ func (a *Archive) Heed(now time.Time, all []*pb.ArchiveAdvice) {
 		}
 	}
 	for _, s := range a.stages[:a.Stages()] {
+		a.noteTies(s)
 		a.review(s)
 		a.prune(s)
 	}
@@ -283,7 +288,20 @@ func (s *stage) outdoes(item, other *Item) bool {
 
 // voids reports whether a tie has taken back the word on which a snapshot rests. It stays, but nothing counts on it.
 func (s *stage) voids(item *Item) bool {
-	return item.Kind == Snapshot && s.advice.GetAdvice().GetDispute().Voids(item.Snapshot)
+	dispute := s.advice.GetAdvice().GetDispute()
+	return item.Kind == Snapshot && (dispute.Voids(item.Snapshot) || dispute.HasForgotten(item.Snapshot))
+}
+
+// noteTies records on each snapshot which tie has taken it back. Only that tie can give it back.
+func (a *Archive) noteTies(s *stage) {
+	dispute := s.advice.Advice.Dispute
+	for _, item := range s.items {
+		if tie := dispute.TieOver(item.Step); item.Kind == Snapshot && !item.Agreed && item.VoidedBy != tie && !dispute.HasForgotten(item.Snapshot) {
+			item.Snapshot = proto.CloneOf(item.Snapshot)
+			item.VoidedBy = tie
+			a.host.Vouch(item.File, item.Snapshot)
+		}
+	}
 }
 
 // prune keeps the snapshots that are in use, make the newest model, or are the last for which two keys or two replicas

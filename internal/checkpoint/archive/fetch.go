@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
@@ -224,6 +226,8 @@ func (s *stage) needs(offered *pb.Snapshot) bool {
 func isLasting(s *pb.Snapshot) bool { return s.GetStep() > 0 && checkpoint.IsVouched(s) }
 
 func (a *Archive) begin(s *stage, kind Kind, wanted *pb.Snapshot) error {
+	wanted = proto.CloneOf(wanted)
+	wanted.VoidedBy = 0 // on nobody else's word
 	file, err := a.host.NewFile(kind, wanted)
 	if err != nil {
 		return err

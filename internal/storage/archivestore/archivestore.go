@@ -152,7 +152,7 @@ func (c Choice) Doubt(s *pb.Snapshot) string {
 		return "that no second replica has borne out"
 	case checkpoint.IsDisowned(s) || (!s.Twice && slices.Contains(c.Revoked, s.GivenBy)):
 		return "from a volunteer that has been revoked"
-	case int(s.Stage) < len(c.Disputes) && c.Disputes[s.Stage].Voids(s):
+	case int(s.Stage) < len(c.Disputes) && (c.Disputes[s.Stage].Voids(s) || c.Disputes[s.Stage].HasForgotten(s)):
 		return "from a replica that another has since contradicted"
 	}
 	return ""

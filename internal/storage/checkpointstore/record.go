@@ -3,6 +3,7 @@ package checkpointstore
 import (
 	"bytes"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -21,7 +22,7 @@ const (
 	doubtedInName = "doubted-"
 )
 
-// A record has the name of its snapshot's file, and one of these endings. Only the sketch and the word's step have any contents.
+// A record has the name of its snapshot's file, and one of these endings. Only the sketch, the word's step and the tie's have any contents.
 const (
 	sketchRecord  = ""
 	vouchedRecord = ".vouched"
@@ -30,6 +31,7 @@ const (
 	revokedRecord = ".revoked"
 	tracedRecord  = ".traced"
 	wordRecord    = ".word"
+	voidedRecord  = ".voided"
 )
 
 func (f *File) recordsDir() string { return filepath.Dir(f.Name()) + recordsSuffix }
@@ -74,6 +76,12 @@ func (f *File) readRecords(s *pb.Snapshot) {
 			s.WordStep = s.Step // the worst that it can have said
 		}
 	}
+	if f.hasRecord(voidedRecord) {
+		text, _ := os.ReadFile(f.recordPath(voidedRecord))
+		if s.VoidedBy, err = strconv.ParseUint(string(text), 10, 64); err != nil {
+			s.VoidedBy = math.MaxUint64 // which no tie gives back
+		}
+	}
 }
 
 // Vouch records where the snapshot came from and, if it has no sketch any more, what has borne it out.
@@ -93,6 +101,11 @@ func (f *File) note(as *pb.Snapshot) error {
 		os.WriteFile(f.recordPath(wordRecord), strconv.AppendUint(nil, as.WordStep, 10), 0o600)); err != nil {
 		return err
 	}
+	if as.VoidedBy == 0 {
+		os.Remove(f.recordPath(voidedRecord))
+	} else if os.MkdirAll(f.recordsDir(), 0o700) == nil {
+		_ = os.WriteFile(f.recordPath(voidedRecord), strconv.AppendUint(nil, as.VoidedBy, 10), 0o600)
+	}
 	if !as.Traced {
 		os.Remove(f.recordPath(tracedRecord))
 	}
@@ -111,7 +124,7 @@ func (f *File) remove() {
 	if os.Remove(f.Name()) != nil || !hasRecords || (f.hasRecord(sketchRecord) && atomicfile.SyncDir(filepath.Dir(f.Name())) != nil) {
 		return
 	}
-	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord, revokedRecord, tracedRecord, wordRecord} {
+	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord, revokedRecord, tracedRecord, wordRecord, voidedRecord} {
 		os.Remove(f.recordPath(ending))
 	}
 }
