@@ -203,3 +203,28 @@ func TestTheResultsThatCheckALoneReplicaStayThoughTheAgreedStateIsSpare(t *testi
 		}
 	}
 }
+
+func TestOnlyItsOwnTieGivesBackAStateThatWasTakenBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		later *pb.Dispute
+		want  uint64
+	}{
+		"a restore has lost the tie":    {nil, 1},
+		"later ties have pushed it out": {&pb.Dispute{AfterStep: 90, BeforeStep: 92}, 1},
+		"it has spared the state":       {&pb.Dispute{AfterStep: 4, BeforeStep: 6}, 4},
+		"it had, before the next":       {&pb.Dispute{AfterStep: 90, BeforeStep: 92, Earlier: []*pb.Span{{FromStep: 5, ToStep: 5}}}, 4},
+	} {
+		a := New(member.New(1, 1, shelfStorage{}), 1, &shelf{})
+		states := []*pb.Snapshot{named('a', 1, false), named('b', 4, false)}
+		for _, s := range states {
+			a.Add(a.Hold(Snapshot, s, noFile{}, vector.NewFingerprint(a.layout(s)), nil))
+		}
+		for _, dispute := range []*pb.Dispute{{AfterStep: 2, BeforeStep: 6}, c.later} {
+			advice := &pb.Advice{Goal: &pb.Position{Step: 100}, Spare: states, Dispute: dispute}
+			a.Heed(time.Unix(1e9, 0), []*pb.ArchiveAdvice{{Advice: advice, BackedUp: &pb.Span{FromStep: 5, ToStep: 5}}})
+		}
+		if got := a.stages[0].newest().GetStep(); got != c.want {
+			t.Errorf("when %s, it counts on the state of step %d, want %d", name, got, c.want)
+		}
+	}
+}

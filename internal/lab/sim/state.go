@@ -221,7 +221,7 @@ func (p *peer) Vouch(snapshot member.File, as *pb.Snapshot) {
 	if f.snapshot = proto.CloneOf(f.snapshot); checkpoint.IsVouched(as) {
 		f.snapshot = checkpoint.Vouched(f.snapshot, as.Agreed)
 	}
-	f.snapshot.Traced, f.snapshot.WordStep = as.Traced, as.WordStep
+	f.snapshot.Traced, f.snapshot.WordStep, f.snapshot.VoidedBy = as.Traced, as.WordStep, as.VoidedBy
 	if f.snapshot.Twice, f.snapshot.Disowned = as.Twice, as.Disowned; f.archived != nil {
 		f.archived = f.snapshot
 	}

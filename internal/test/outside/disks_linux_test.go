@@ -2,8 +2,13 @@ package outside_test
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -37,5 +42,86 @@ func TestTheStepsBeforeAnyIsSavedOutliveTheDiskOfTheirOnlyMember(t *testing.T) {
 			s.reach(s.join("ben", 2))
 			s.wantRefusal("no step of which", "export", "--dir=archive", "model")
 		})
+	}
+}
+
+// tieWith has a newcomer contradict a replica that has been alone.
+func (s *swarm) tieWith(alone *volunteer) *volunteer {
+	newcomer := s.join("ben", 2)
+	newcomer.Sketch = []trainer.SketchPart{{Name: "weights", Values: []float32{2}}}
+	testkit.Eventually(s, "a tie", func() bool {
+		alone.State, newcomer.State = &trainer.State{Step: s.step}, &trainer.State{Step: s.step}
+		theirs, its := s.handIn(newcomer), s.handIn(alone)
+		s.step++
+		_, _ = theirs() // it may have no seat yet
+		_, err := its()
+		return err != nil
+	})
+	return newcomer
+}
+
+// archiveLoneWord leaves an archive with the state of step 1, on the word of the only replica.
+func (s *swarm) archiveLoneWord() (ada *volunteer, archive *process) {
+	ada, archive = s.join("ada", 1), s.startArchive("0")
+	ada.Sketch, ada.State = []trainer.SketchPart{{Name: "weights", Values: []float32{1}}}, &trainer.State{}
+	s.wantCommit(ada)
+	s.saveState()
+	ada.State = &trainer.State{Step: s.step}
+	testkit.Check(s, ada.Save(s.ctx, filepath.Join(s.dir, "state")))
+	s.awaitStatus("export would be of step 1.")
+	return ada, archive
+}
+
+func TestARestoreGivesNoStateBackThatALaterTieHadTaken(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=5s")
+	ada, archive := s.archiveLoneWord()
+	s.say("backup", "--dir=run", "backup.zip")
+	ben := s.tieWith(ada)
+	disputeBytes := func() int {
+		encoded, _ := os.ReadFile(filepath.Join(s.dir, "archive", "stage-0.dispute"))
+		return len(encoded)
+	}
+	testkit.Eventually(t, "the tie in the archive's folder", func() bool { return disputeBytes() > 0 })
+	killAll(ada.process, ben.process, archive, s.coordinator)
+	s.say("restore", "--dir=restored", "--address="+s.address, "backup.zip")
+	s.start((*exec.Cmd).Start, "coordinator", "--dir=restored")
+	s.startArchive("0")
+	testkit.Eventually(t, "the restored ledger's word in the archive's folder", func() bool { return disputeBytes() == 0 })
+	s.wantRefusal("another has since contradicted", "export", "--dir=archive", "model")
+}
+
+func TestAnExportWithNoCoordinatorPassesOverAStateThatATieTookBackWhileTheArchiveWasOff(t *testing.T) {
+	testkit.KnownBug(t, "export-misses-a-tie", "it exports a state that a tie has taken back")
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=5s")
+	ada, archive := s.archiveLoneWord()
+	killAll(archive)
+	killAll(s.tieWith(ada).process, ada.process, s.coordinator)
+	printed, err := s.command("export", "--dir=archive", "model").CombinedOutput()
+	if err == nil && strings.Contains(string(printed), "a tie may have taken it back") {
+		t.Error("it exports a state that a tie has taken back, with only a warning")
+	} else if err == nil {
+		t.Errorf("it does not even warn: %q", printed)
+	}
+}
+
+func TestABackupThatFailsLeavesTheLastOneItsState(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--weights="+weightsFile(t, values))
+	ada := s.join("ada", 1)
+	s.startArchive("0")
+	advance := func() {
+		s.wantCommit(ada)
+		s.saveState(ada)
+		s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	}
+	advance()
+	s.say("backup", "--dir=run", "sound.zip")
+	advance()
+	testkit.Check(t, os.WriteFile(filepath.Join(s.dir, "run", firstweights.FileName), []byte("damaged"), 0o600))
+	s.wantRefusal("let it replace no other backup", "backup", "--dir=run", "damaged.zip")
+	for range 4 {
+		advance()
+	}
+	if testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "checkpoints", "stage-0-step-1-*"))) == nil {
+		t.Error("the only sound backup is of step 1, and the archive has let its state go")
 	}
 }
