@@ -435,7 +435,9 @@ type Snapshot struct {
 	// Only one key has these bytes, and others of its stage have trained. Whoever fetches it makes a Probe.
 	Compare bool `protobuf:"varint,70,opt,name=compare,proto3" json:"compare,omitempty"`
 	// Its trainer was exact when it saved it: see Standing.
-	Exact         bool `protobuf:"varint,71,opt,name=exact,proto3" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,71,opt,name=exact,proto3" json:"exact,omitempty"`
+	// An archive's own note that a tie has taken it back, which outlasts the ledger's: that dispute's before_step, or 0.
+	VoidedBy      uint64 `protobuf:"varint,147,opt,name=voided_by,json=voidedBy,proto3" json:"voided_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +596,13 @@ func (x *Snapshot) GetExact() bool {
 		return x.Exact
 	}
 	return false
+}
+
+func (x *Snapshot) GetVoidedBy() uint64 {
+	if x != nil {
+		return x.VoidedBy
+	}
+	return 0
 }
 
 // A Probe compares a file that has been fetched with those that others have saved of the same step.
@@ -1342,7 +1351,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xf1\x03\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\x8f\x04\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1363,7 +1372,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\bdisowned\x18D \x01(\bR\bdisowned\x12\x1b\n" +
 	"\tword_step\x18E \x01(\x04R\bwordStep\x12\x18\n" +
 	"\acompare\x18F \x01(\bR\acompare\x12\x14\n" +
-	"\x05exact\x18G \x01(\bR\x05exact\"\xd0\x01\n" +
+	"\x05exact\x18G \x01(\bR\x05exact\x12\x1c\n" +
+	"\tvoided_by\x18\x93\x01 \x01(\x04R\bvoidedBy\"\xd0\x01\n" +
 	"\x05Probe\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +

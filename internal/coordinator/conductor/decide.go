@@ -191,6 +191,7 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 		return
 	}
 	s.noteTrust(receipt)
+	receipt.Stateful = s.last.GetStateful() || slices.ContainsFunc(s.seats, func(seat *seat) bool { return len(seat.last.GetStanding().GetSaved()) > 0 })
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
 	s.took, s.verdict = s.elapsed(now), receipt
 	s.decided = true

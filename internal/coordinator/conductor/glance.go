@@ -17,6 +17,9 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	}
 	for _, s := range c.stages {
 		glance.Stages = append(glance.Stages, s.glance(now))
+		if glance.Archive == nil && (s.last.GetStateful() || s.last.GetSketched()) { // though all who have a state are away
+			glance.Archive = &pb.ArchiveGlance{}
+		}
 	}
 	for _, v := range c.volunteers {
 		if v.seat == nil && v.hello != nil {

@@ -125,3 +125,18 @@ func TestABackupThatFailsLeavesTheLastOneItsState(t *testing.T) {
 		t.Error("the only sound backup is of step 1, and the archive has let its state go")
 	}
 }
+
+func TestABackupWarnsOfTheArchiveThoughItsLeaderHasHeardNobodyWithAState(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada := s.join("ada", 1)
+	s.wantCommit(ada)
+	s.saveState(ada)
+	s.awaitStatus("The run has no archive")
+	s.wantCommit(ada)
+	killAll(ada.process, s.coordinator)
+	s.start((*exec.Cmd).Start, "coordinator", "--dir=run")
+	s.join("ben", 2)
+	if printed := testkit.Must(s.command("backup", "--dir=run", "backup.zip").CombinedOutput()); !strings.Contains(string(printed), "Warning: no archive") {
+		t.Errorf("it prints %q", printed)
+	}
+}
