@@ -15,3 +15,8 @@ And an archive whose disk hung in a sync went on reporting, and knew of no troub
 
 **What stays, as the cost of the deposits.** A step of one or two members cannot both be on one more disk when it is confirmed, and not wait for that disk. Time may be lost, and data may not, so it waits.
 The wait ends before the hard end, whatever the archive says or does, and the step then commits without it. Only the run's token can start an archive, and a volunteer's report cannot pass for one's.
+That a lone member may wait past the deadline is [an open bug](bug-lone-member-waits-past-the-deadline.md).
+
+**The changed tests were checked** by somebody else, and accepted. The wait of three members that they had demanded broke the promise that no step waits for the archive, and kept none: such a step commits only once all three have it on disk,
+and a step was always to be lost if all its holders are. For one and two members the test and `checkDeposit` demand what they did, and the test fails if two no longer wait, or if three do.
+Of the other changes to tests, the export's keep every assertion and only say in their setup that the stages are no pipeline, and the judge's excuse for a marked copy and the test of a slow backup are stricter.

@@ -73,6 +73,7 @@ func (s *swarm) archiveLoneWord() (ada *volunteer, archive *process) {
 }
 
 func TestARestoreGivesNoStateBackThatALaterTieHadTaken(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=5s")
 	ada, archive := s.archiveLoneWord()
 	s.say("backup", "--dir=run", "backup.zip")
@@ -105,6 +106,7 @@ func TestAnExportWithNoCoordinatorPassesOverAStateThatATieTookBackWhileTheArchiv
 }
 
 func TestABackupThatFailsLeavesTheLastOneItsState(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t), "--weights="+weightsFile(t, values))
 	ada := s.join("ada", 1)
 	s.startArchive("0")
@@ -127,6 +129,7 @@ func TestABackupThatFailsLeavesTheLastOneItsState(t *testing.T) {
 }
 
 func TestABackupWarnsOfTheArchiveThoughItsLeaderHasHeardNobodyWithAState(t *testing.T) {
+	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada := s.join("ada", 1)
 	s.wantCommit(ada)
