@@ -916,6 +916,8 @@ type Receipt struct {
 	LearningRateFactor float64 `protobuf:"fixed64,100,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
 	// An archive had the round's result on disk when it ended.
 	Deposited bool `protobuf:"varint,140,opt,name=deposited,proto3" json:"deposited,omitempty"`
+	// A seat has had a saved state, in this step or an earlier one. So a new leader knows that there is something to archive.
+	Stateful bool `protobuf:"varint,148,opt,name=stateful,proto3" json:"stateful,omitempty"`
 	// Why the round aborted. Empty if it committed.
 	Aborted string `protobuf:"bytes,13,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	// All that the stage has had so far, in order. A step that rolls back is aborted.
@@ -1109,6 +1111,13 @@ func (x *Receipt) GetLearningRateFactor() float64 {
 func (x *Receipt) GetDeposited() bool {
 	if x != nil {
 		return x.Deposited
+	}
+	return false
+}
+
+func (x *Receipt) GetStateful() bool {
+	if x != nil {
+		return x.Stateful
 	}
 	return false
 }
@@ -2178,7 +2187,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x9e\x0e\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xbb\x0e\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2198,7 +2207,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06digest\x18\v \x01(\fR\x06digest\x12\x10\n" +
 	"\x03tag\x18\f \x01(\x06R\x03tag\x120\n" +
 	"\x14learning_rate_factor\x18d \x01(\x01R\x12learningRateFactor\x12\x1d\n" +
-	"\tdeposited\x18\x8c\x01 \x01(\bR\tdeposited\x12\x18\n" +
+	"\tdeposited\x18\x8c\x01 \x01(\bR\tdeposited\x12\x1b\n" +
+	"\bstateful\x18\x94\x01 \x01(\bR\bstateful\x12\x18\n" +
 	"\aaborted\x18\r \x01(\tR\aaborted\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x12\x1d\n" +
 	"\n" +
