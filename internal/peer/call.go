@@ -69,6 +69,11 @@ func (c *call) conclude(reply trainer.Reply, err error) {
 	if err != nil && !errors.As(err, &reply.Error) {
 		reply.Error = failure(trainer.CodeUnavailable, "the peer is stopping; ask for the result of step %d when it is back", c.Step)
 	}
+	if reply.Receipt != nil {
+		c.mu.Lock()
+		c.state.NoteOutcome(reply.Receipt.Step)
+		c.mu.Unlock()
+	}
 	if reply.Receipt != nil || reply.State != nil {
 		c.noteTaught(reply)
 		c.awaitFiled() // so that the peer can testify to whatever a trainer has been told

@@ -27,6 +27,8 @@ type replica struct {
 	wordStep uint64
 	// named says that the trainer has spoken of its state since.
 	named bool
+	// toldUpTo is the last step whose outcome a trainer has been given since.
+	toldUpTo uint64
 	// source is what was known of that state then, and loads is how many this peer has given.
 	source *pb.Snapshot
 	loads  int
@@ -98,10 +100,14 @@ func (h *Holder) CheckOrigin(at *pb.Position) {
 	if r.named {
 		last = h.trainer.GetStep()
 	}
-	if at == nil || (at.Step != last && at.Step != last+1 && at.Step != checkpoint.Rollbacks(h.advice.GetRollbacks()).Next(last)) {
+	isNext := at.GetStep() == last+1 || at.GetStep() == checkpoint.Rollbacks(h.advice.GetRollbacks()).Next(last)
+	if at == nil || (at.Step != last && (!isNext || at.Step > r.toldUpTo)) {
 		r.traced = false
 	}
 }
+
+// NoteOutcome says that a trainer is given a step's outcome, without which it cannot have computed that step's state.
+func (h *Holder) NoteOutcome(step uint64) { h.replica.toldUpTo = max(h.replica.toldUpTo, step) }
 
 // offered returns a snapshot as the conductor vouches for it, or nil.
 func (h *Holder) offered(s *Snapshot) *pb.Snapshot {

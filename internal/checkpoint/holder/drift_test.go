@@ -398,11 +398,21 @@ func TestAStateThatANewTrainerBringsToARunningPeerHasNoVoteInATie(t *testing.T) 
 		h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 15}, Tied: true}})
 		h.Loaded(save(h, 7, nil))
 		for _, at := range c.named {
+			h.NoteOutcome(at.GetStep())
 			h.CheckOrigin(at)
 			h.NoteTrainer(at)
 		}
 		if h.mayVote() != c.votes {
 			t.Errorf("the trainer %s, and that it votes is %v", name, !c.votes)
 		}
+	}
+}
+
+func TestAStateOfAStepWhoseOutcomeThisPeerHasNotGivenHasNoVoteInATie(t *testing.T) {
+	h := New(time.Unix(1e9, 0), member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 15}, Tied: true}})
+	h.Loaded(save(h, 7, nil))
+	if h.CheckOrigin(&pb.Position{Step: 8}); h.mayVote() {
+		t.Error("it votes")
 	}
 }
