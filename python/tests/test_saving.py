@@ -1,6 +1,7 @@
 """A state is saved beside the training, and goes to and from a device in bounded, pinned pieces."""
 
 import contextlib
+import ctypes
 import io
 import subprocess
 import sys
@@ -58,6 +59,28 @@ def test_a_step_does_not_wait_for_its_save_and_the_script_may_then_change_the_mo
     ada.close()
     (saved,) = saved_states(ada, 1)
     assert saved["weight"].equal(trained)
+
+
+def test_a_save_keeps_out_of_the_scripts_captures_of_a_graph(swarm_of, monkeypatch):
+    modes, in_copies = {}, []
+
+    class Driver:
+        def cuThreadExchangeStreamCaptureMode(self, mode):
+            modes[threading.current_thread()] = mode._obj.value
+
+    def begin_save(part, file, begin=Part.begin_save):
+        copy_the_rest = begin(part, file)
+        return lambda: in_copies.append(modes.get(threading.current_thread())) or copy_the_rest()
+
+    _, ada = swarm_of(None, "ada")
+    optimizer, load = wrap(ada), ctypes.CDLL
+    ada.finish_save()
+    monkeypatch.setattr(ctypes, "CDLL", lambda name, **rest: Driver() if "libcuda" in str(name) else load(name, **rest))
+    monkeypatch.setattr(Part, "begin_save", begin_save)
+    step(optimizer)
+    ada.finish_save()
+    assert in_copies == [2]  # relaxed
+    assert threading.current_thread() not in modes
 
 
 def test_the_next_update_waits_until_the_optimizers_state_is_copied(swarm_of, slow_copy, monkeypatch):

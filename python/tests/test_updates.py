@@ -316,3 +316,25 @@ def test_a_hook_that_the_replayed_steps_lacked_is_declined(swarm_of, kind):
     model(torch.ones(2)).sum().backward()
     with pytest.raises(swarmweave.Error, match="before you wrap"):
         optimizer.step()
+
+
+@pytest.mark.parametrize("beta2", [0.95, 0.999, 0.9995, 0.9999, 0.99999])
+def test_replicas_agree_though_a_gpus_fused_kernel_has_its_betas_in_float32(beta2):
+    class Fused(torch.optim.AdamW):
+        def step(self):
+            group = self.param_groups[0]
+            betas, group["betas"] = group["betas"], tuple(float(np.float32(beta)) for beta in group["betas"])
+            super().step()
+            group["betas"] = betas
+
+    def sketch(kind):
+        torch.manual_seed(0)
+        part = Part(model := nn.Linear(64, 64, bias=False), kind(model.parameters(), betas=(0.9, beta2)))
+        model.weight.grad = torch.randn_like(model.weight)
+        part.update()
+        assert part.optimizer.param_groups[0]["betas"] == (0.9, beta2)
+        return Seal(part).sketch
+
+    for one, other in zip(sketch(Fused), sketch(torch.optim.AdamW), strict=True):
+        apart = np.linalg.norm(np.subtract(one["values"], other["values"])) / np.linalg.norm(other["values"])
+        assert apart <= one["tolerance"] / 2, one["name"]

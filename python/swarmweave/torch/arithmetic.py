@@ -5,6 +5,7 @@ import threading
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+import numpy as np
 import torch
 from torch.overrides import TorchFunctionMode
 
@@ -13,6 +14,8 @@ from .. import devices
 # Some releases of torch add a norm's squares one after another on a CPU. Beyond so many, that is more than rounding.
 LONG = 1 << 14
 NORMS = (torch.norm, torch.Tensor.norm, torch.linalg.vector_norm)
+# A fused kernel on a GPU takes 1 - beta in float32. It may be off by so much: half of a sketch's tolerance.
+MOST_BETA_ERROR = 1.5e-5
 
 _users: set[object] = set()  # of `whole_products`
 _switching, _switch_back = threading.Lock(), contextlib.ExitStack()
@@ -41,6 +44,27 @@ def updating(weights: list[torch.Tensor]) -> Iterator[None]:
         if any(weight.is_cpu and weight.numel() > LONG for weight in weights):
             stack.enter_context(_ExactNorms())
         yield
+
+
+@contextlib.contextmanager
+def common_betas(optimizer: torch.optim.Optimizer) -> Iterator[None]:
+    """Rounds a beta that is very near 1 to float32 for one update, as some kernels would. Nothing else sees that."""
+    own = [(group, group["betas"]) for group in optimizer.param_groups if type(group.get("betas")) in (tuple, list)]
+    changed = [(group, betas) for group, betas in own if any(_common(beta) is not beta for beta in betas)]
+    for group, betas in changed:
+        group["betas"] = type(betas)(map(_common, betas))
+    try:
+        yield
+    finally:
+        for group, betas in changed:
+            group["betas"] = betas
+
+
+def _common(beta: Any) -> Any:
+    if not isinstance(beta, float):
+        return beta
+    rounded = float(np.float32(beta))
+    return rounded if rounded < 1 and abs(rounded - beta) > MOST_BETA_ERROR * (1 - beta) else beta
 
 
 @contextlib.contextmanager

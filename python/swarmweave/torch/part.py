@@ -110,7 +110,11 @@ class Part:
         """Clips the gradients, and steps with them."""
         self.clip(norm)
         weights = checkpoint.parameters_of(self.optimizer)
-        with rates_times(self.optimizer, learning_rate_factor), arithmetic.updating(weights):
+        with (
+            rates_times(self.optimizer, learning_rate_factor),
+            arithmetic.common_betas(self.optimizer),
+            arithmetic.updating(weights),
+        ):
             if not self._updates_anew(weights):
                 self.optimizer.step()
             else:

@@ -6,7 +6,7 @@ import time
 import weakref
 from collections.abc import Callable
 
-from .. import vectors
+from .. import devices, vectors
 from ..errors import Error
 from ..messages import Json
 from ..peer import Peer
@@ -65,6 +65,7 @@ class Saver:
 
     def _run(self, copy_the_rest: Callable[[], None], seal: Seal, may_wait: bool) -> None:
         try:
+            devices.keep_out_of_captures()
             weights_end = self._file.truncate()  # an earlier state may have been longer
             if may_wait and not self._rests():
                 return
