@@ -4,8 +4,6 @@ import (
 	"crypto/hmac"
 	"math"
 	"net/netip"
-	"os"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,15 +14,7 @@ import (
 // sanitize strikes from a report what the door cannot judge by its form alone. A peer's address goes into
 // every schedule. A schedule that it shows a new conductor says who is dropped, and what others have handed in.
 func (c *Coordinator) sanitize(from *session, report *pb.Report) {
-	if strings.HasSuffix(from.name, identity.LenderSuffix) {
-		for _, standing := range report.Archive.GetStages() {
-			for _, saved := range standing.Saved {
-				if saved.Step > 0 && os.Getenv("DOUBT_LENDERS") != "" { // the ledger bears out only first weights and results
-					saved.Sketch, saved.Agreed, saved.Twice = &pb.Sketch{}, false, false
-				}
-			}
-		}
-	} else if from.name != identity.ArchiveName {
+	if from.name != identity.ArchiveName {
 		report.Archive = nil // its word would pass for the organiser's
 	}
 	const longestAddress = 64 // An IPv6 address may name an interface, at any length.

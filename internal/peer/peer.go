@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -158,7 +157,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 	p.station.HoldWithin(memory)
 	p.station.Limit(config.UpLimit, config.DownLimit)
 	p.sender.Limit, p.sender.Uplink = float64(config.UpLimit), pacing.Uplink{Yields: config.GiveWay, FrameBytes: len(filler)}
-	if config.Authority != nil || strings.HasSuffix(config.Name, identity.LenderSuffix) {
+	if config.Authority != nil {
 		p.archivist = p.newArchivist()
 	}
 	return p

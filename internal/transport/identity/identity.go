@@ -72,9 +72,6 @@ const maxNameBytes = 64
 // ArchiveName marks a peer as an archive. No invite gets a certificate with it, so only the run's key can make one.
 const ArchiveName = "archive"
 
-// LenderSuffix ends the name of a volunteer's second key, under which it lends its disk and takes deposits as an archive does.
-const LenderSuffix = "-disk"
-
 // CheckName says whether a peer may have this name. Names end up in logs and terminals.
 func CheckName(name string) error {
 	unprintable := func(r rune) bool { return !unicode.IsPrint(r) }
