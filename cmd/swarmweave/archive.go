@@ -95,7 +95,7 @@ func (c exportCommand) Run(ctx context.Context) error {
 	if unanswered != nil {
 		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", unanswered)
 		for _, s := range model.Snapshots() {
-			if !s.Agreed {
+			if !s.Agreed && s.WordStep > 0 {
 				fmt.Printf("Warning: no second replica has borne out stage %d's state, and a tie may have taken it back while the archive was off. "+
 					"Start a coordinator, and export again, to be sure.\n", s.Stage)
 			}
