@@ -44,6 +44,9 @@ func (s *stage) allowTime(now time.Time) {
 		}
 		// The estimate of a link that has fallen can be many seconds behind.
 		seat.upload.lagging = seat.upload.isOverdue(now, owed, s.deadline/time.Duration(s.layout.Chunks()))
+		if seat.upload.lagging && seat.isActive() && seat.Unheard(now) < presumeAfter {
+			seat.trailedAt = now
+		}
 		seat.wasHeld = seat.wasHeld || held
 		switch moves := owed != seat.owed; {
 		case s.trickles(seat):

@@ -8,7 +8,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // lacking is the progress of peers that wait for one member's parts.
@@ -563,7 +562,6 @@ func TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain(t *testing.T) {
 }
 
 func TestAStragglerThatIsWronglyPresumedGoneIsOutASecondAfterTheDeadline(t *testing.T) {
-	testkit.KnownBug(t, "trickling-uplink-holds-a-round", "the straggler's drop is <nil>")
 	const slow = 3
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
 	s.play(scriptedDeadline-5*paceEvery, lacking(slow))

@@ -58,6 +58,7 @@ type seat struct {
 	blamedAt     time.Time     // when the planner last thought about doing without it as an owner
 	wasLightened bool          // it has lost slices because its link had fallen
 	returnedAt   time.Time     // when it was let back in after a silence that was no mere hiccup
+	trailedAt    time.Time     // when its upload last lagged, though the peer was heard
 	declinedAt   time.Time     // when the planner last thought about letting it in
 	wasBehind    bool          // in the round, it has lacked more than the last result
 	isNewcomer   bool          // it was left out for having no trainer yet
