@@ -33,9 +33,6 @@ Flushing the stale bytes also when the fall is seen only after the recoding drop
 Three rough soaks of 32 peers and 30 minutes, on a machine that was 81% busy, aborted no round and broke no promise. Seed 9 omitted nobody, seed 7 a peer in 2 rounds, and seed 60633 in 4.
 One was a helper at 0.2 Mbit/s. In the other five a household's upload had just begun on a slow line, of which the peer got less than the deadline needs. Three of those were steps in a row in which it had to catch up. They were not mended.
 
-`averaging` 21097 `--target --large` drops its straggler on time, and the retry then takes more than the 2.5 s that the simulator allows. An owner's uplink had never been full, was guessed to be 40 times as fast as it was,
-and needed about 2.7 s for its share. That was not mended either.
-
 **No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.
 The step must end without them, or break the hard end. Copies cannot prevent that, as their holders can be the next to go.
 `TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost` is expected to fail.

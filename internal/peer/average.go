@@ -24,6 +24,9 @@ func (c *call) average() (trainer.Reply, error) {
 	if missed, err := c.awaitSeat(); err != nil {
 		return trainer.Reply{}, err
 	} else if missed != nil {
+		if err := c.checkStageOf(missed); err != nil {
+			return trainer.Reply{}, err
+		}
 		return trainer.Reply{Receipt: view.Receipt(missed)}, c.leftOut(missed)
 	}
 	if err := c.clearState(); err != nil {

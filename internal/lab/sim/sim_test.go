@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 var (
@@ -275,5 +276,12 @@ func TestSeedReplaysExactly(t *testing.T) {
 func BenchmarkSeed(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
 		Run(seed, nil)
+	}
+}
+
+func TestARetryOnAnUplinkThatWasNeverFullEndsInTime(t *testing.T) {
+	testkit.KnownBug(t, "a-retry-trusts-a-guessed-uplink", "its deadline and its faults allow")
+	if v := Run(21097, nil, Averaging.WithTarget().AsLarge()).Violation; v != nil {
+		t.Error(v)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/smalldisk"
@@ -133,6 +134,26 @@ func TestAJoinerHearsOfAMissedStepBeforeItHasASeat(t *testing.T) {
 	})
 	s.wantRefusal(s.handIn(joiner, 1, gradient(), 1), trainer.CodeDropped, "joined after", "result")
 	s.wantAverage(append(early, s.handIn(all[2], 2, gradient(), 1))...)
+}
+
+func TestALateHandInOnAnotherStagesStateIsStale(t *testing.T) {
+	s := newSwarm(t, oneGroup, func(settings *pb.Settings) { settings.Stages = 2 })
+	s.addStages()
+	for _, h := range s.handInAll(1, s.volunteers) {
+		<-h.answered
+		testkit.Check(t, h.err)
+	}
+	joiner := s.add(1)[0]
+	var status trainer.Status
+	testkit.Eventually(t, "a seat", func() bool {
+		now, err := joiner.Status(s.ctx)
+		if err == nil {
+			status = now
+		}
+		return status.Joined
+	})
+	joiner.State = &trainer.State{Stage: 1 - status.Stage}
+	s.wantRefusal(s.handIn(joiner, 1, gradient(), 1), trainer.CodeStale, "moved", "catch up")
 }
 
 // Reading 5 GB takes longer than a dropped trainer may be kept waiting. Had this input been read, it would be refused.

@@ -1,0 +1,15 @@
+# A late hand-in on another stage's state was answered with the new stage's receipt
+
+**Fixed.** PROMISE
+
+**Found by** a tester of the averaging and the pipeline, by reading.
+
+**How it showed.** An `average` whose `state` was of another stage than its peer's, for a step that was over, got `dropped` with that other stage's receipt, and was told to ask for its result. `stale` is promised.
+
+**Cause.** The stages were compared only while the step was open.
+
+**Fix.** The receipt's stage is compared with the state's before any `average` is answered with it.
+
+**Test.** `TestALateHandInOnAnotherStagesStateIsStale`.
+
+**Cost.** None.
