@@ -17,7 +17,7 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 	if seat.hello == nil {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
-	isOvertime := s.started() && s.elapsed(now) > s.deadline && seat.allowance > 0  // or guesses could put it off again and again
+	isOvertime := s.started() && s.elapsed(now) > s.deadline && seat.allowance > 0                                // or guesses could put it off again and again
 	wasLate := isOvertime || (!seat.trailedAt.IsZero() && seat.droppedAt.Sub(seat.trailedAt) < commit.RoundTrips) // then the guess is not why
 	if seat.presumed && seat.Known() && s.isInTime(now, seat) && !s.trickles(seat) && !wasLate {
 		s.putOff(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
