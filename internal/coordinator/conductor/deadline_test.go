@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // lacking is the progress of peers that wait for one member's parts.
@@ -570,4 +571,17 @@ func TestAStragglerThatIsWronglyPresumedGoneIsOutASecondAfterTheDeadline(t *test
 	s.peers[slow].dead = false
 	s.play(2*paceEvery, lacking(slow))
 	s.checkStragglerIsOut(slow, trickling(slow, 30))
+}
+
+func TestAnOwnerWhoseDownlinkAloneFallsKeepsItsPlace(t *testing.T) {
+	testkit.KnownBug(t, "fallen-downlink-costs-an-owner-the-round", "its upload did not finish")
+	const fallen = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(time.Second, lacking(fallen))
+	s.squeeze(3, fallen, fastLink/30)
+	s.relieve(s.seats[fallen])
+	s.play(scriptedDeadline+time.Second/2-s.elapsed(s.now), lacking(fallen)) // the schedule that moves its slices waits on that downlink
+	if s.play(scriptedHardEnd, s.holding); !s.hasMember(fallen) {
+		t.Errorf("its drop is %v", s.seats[fallen].drop)
+	}
 }
