@@ -4,41 +4,52 @@ Each of [the bugs](bugs.md) has its own cost in its file. This page has those th
 
 ## Time
 
-`swarmweave lab run SCENARIO`, on an otherwise idle machine of 32 cores: `394f3b0` and `8ec27e4` in turn, three times each.
-`8ec27e4` has the fixes of all the proved bugs, but not all that their reviews added. Figures are wait / floor from round 3 on, as median and worst.
+`swarmweave lab run SCENARIO`, on an otherwise idle machine of 32 cores: `394f3b0` and a later build in turn, three times each.
+Figures are wait / floor from round 3 on, as median and worst. None of these builds has the very last fixes.
 
-| Scenario | `394f3b0` | `8ec27e4` |
-| --- | --- | --- |
-| `fast-16` | 1.21, 1.29; 1.28, 1.32; 1.18, 1.44 | 1.22, 1.33; 1.23, 1.28; 1.21, 1.29 |
-| `commonweal-640-small --rounds 12` | 1.31, 1.82; cut off; 1.29, 1.70 | **1.41, 2.10**; cut off; **1.55, 1.80** |
+| Scenario | `394f3b0` | Later | Its build |
+| --- | --- | --- | --- |
+| `fast-16 --rounds 10` | 1.24, 1.27; 1.20, 1.25; 1.22, 1.26 | 1.22, 1.27; 1.22, 1.29; 1.19, 1.27 | `f7c78f89` |
+| `commonweal-640-small --rounds 12` | 1.38, 1.84; 1.27, 1.65; 1.33, 1.77 | **1.44, 1.96; 1.34, 1.93; 1.37, 1.69** | `4286a928` |
+| `fast-16`, earlier | 1.21, 1.29; 1.28, 1.32; 1.18, 1.44 | 1.22, 1.33; 1.23, 1.28; 1.21, 1.29 | `8ec27e4` |
+| `commonweal-640-small --rounds 12`, earlier | 1.31, 1.82; cut off; 1.29, 1.70 | **1.41, 2.10**; cut off; **1.55, 1.80** | `8ec27e4` |
 
-Among 16 peers nothing can be told apart. **With 640 on one machine, the median round is 8 to 21% longer.** The machine was 85% busy in all those runs,
-and in the one of 1.55 its host withheld 209 s of processor time, against 8 to 15 s in the other three. The cause has not been looked for.
-The second run of each build was cut off by the measurement's own limit of five minutes, and has no figure.
+Among 16 peers nothing can be told apart. **With 640 on one machine, the median round was 3 to 6% longer in each pair**, which is less than the runs of one build differ.
+The earlier pairs had shown 8 and 20%; in the worse of those the host withheld 209 s of processor time. The machine was 80 to 85% busy in all. The cause has not been looked for.
+Two runs were cut off by the measurement's own limit of five minutes, and have no figure.
 In every run that ended, every round committed, and every average was right to the bit.
 
-`attrition-80` has not been timed again. Nor have the PyTorch client's checks, whose fingerprint now reads its tensors twice.
-With 2,500 made-up volunteers, the leader took as much processor time as before, but 2,349 MB in place of 1,835, in one run each.
+- [The leader of 10,000](bug-a-crowd-is-never-placed.md) takes 6.2 to 6.6 GB, where it once took 4.5.
+- [Coding and decoding](bug-coder-is-biased-beside-a-spike.md) take about a quarter longer, and a [heavy newcomer](bug-heavy-newcomer-adds-noise.md) uploads its first bits twice.
+- A pipeline's step [waits for one more write to the ledger](bug-an-unheard-replica-taints-a-pipeline.md), an estimated 0.1 s.
+- The PyTorch client's checks, whose fingerprint now reads its tensors twice, have not been timed again.
 
 ## Availability
 
 - A stage whose holders are really gone [waits for the organiser](bug-away-holders-lose-steps.md), and a pipeline waits with it.
 - A ledger that a peer shows to be old [decides nothing](bug-lone-old-disk-carries-on.md) until it has the right disk, or the organiser says `--force`.
+  After an outage the coordinators first wait up to 10 s for their peers, and [a copied folder](bug-a-copied-folder-passes-for-the-original.md) waits for all of them.
+- Steps of one or two members [wait for the archive](bug-steps-wait-for-the-archive.md), and [`backup` waits for it](bug-backup-the-archive-cannot-serve.md) too.
 - [The deadline is kept](bug-straggler-past-deadline.md), so more slow peers are dropped: 30 in place of 24 in 40 `dips` stories, on an early version of the fix.
-- A pipeline loses a step for each replica that diverges, and a run that restarts with under half of a stage [loses one](bug-new-leader-commits-a-remnant.md).
-- With `--max-norm`, [a stage of two](bug-a-late-trainer-stops-a-bounded-pair.md) aborts for as long as one of them is late.
+- A pipeline loses a step for each replica that diverges or [stands still for a deadline](bug-paused-trainer-splits-the-stages.md), and a run that restarts with under half of a stage [loses one](bug-new-leader-commits-a-remnant.md).
 - A lagging stage that is down to one peer, with no archive and no newcomer, [aborts its steps up to the next plan](bug-lagging-stage-skips-steps.md).
-- Those who return or join [recompute up to 32 steps](bug-a-mishap-ties-for-ever.md), where they used to copy one state.
+  And a plan [no longer always begins at one step](bug-a-receipt-counts-a-peer-that-its-plan-does-not-place.md) in all stages.
+- Those who return to a lone replica, or join it, [recompute up to 96 steps](bug-lone-replica-is-believed.md), where they used to copy one state. A tie [waits for them](bug-a-dissent-from-far-behind-is-ignored.md).
+
+## Trainers
+
+Some things that trained wrongly are now errors: [a hook that is added after the wrapping](bug-late-post-hook-is-not-replayed.md), [a relative `input`](bug-relative-input-is-another-file.md),
+and [stages that share a name](bug-stages-with-one-name-share-first-weights.md) in a run with `--weights`. A stage in 16 bits [takes four more bytes a value](bug-bfloat16-stage-loses-microbatches-in-its-sum.md).
 
 ## Disks
 
 What used to be deleted is now set aside, on peers, archives and coordinators, and stays until somebody deletes it. On a peer it counts against `--disk-mb`.
-The archive keeps a few more states of each stage. A peer syncs one small file more for each step and each deal, and needs a file system that has locks.
+The archive keeps a few more states of each stage, and [more results beside a lone replica](bug-archive-drops-the-way-back.md). A peer syncs one small file more for each step and each deal, and needs a file system that has locks.
 
 ## Protocol and formats
 
-The protocol is version 6, and version 5 is not spoken, so a run is upgraded all at once. Receipts, reports, orders and the local API have new fields, and
-the local API has the new error `gone`. Folders have new files, and states have new names.
+The protocol is version 7, and no earlier one is spoken, so [a run is upgraded all at once](bug-upgrade-from-6-waits-for-ever.md). Receipts, reports, orders and the local API have new fields, and
+the local API has the new error `gone`. Coded bytes are others, though old ones still decode. Folders have new files, and states have new names.
 
-Folders of `394f3b0` are read. Six runs' ledgers and their backups went on with the new program, and so did the peers and archives of a pipeline and of a run with a target, whose exports were the same bytes.
-Going back to `394f3b0` on folders that the new program has written has not been tried.
+Folders of `394f3b0` and `4ce75f1` are read. Of 17 runs that were upgraded from them, 13 went on, and four waited for holders that had been killed while the archive was behind. That found [one bug](bug-upgrade-then-tie-voids-all-states.md).
+Going back to an earlier build on folders that the new program has written has not been tried.
