@@ -18,7 +18,20 @@ One that dies costs a step 3 s. Protocol: a field in the archive's advice, and t
 **No fix is possible** while no second disk takes the result in time. In one run, the stage's other peers and the archive are gone for good, or will always be too slow. In another, they are back a moment after the hard end,
 and the member's disk is then lost. Until the hard end every node sees the same in both. The first must commit, or a stage of one could never train, and the second must not.
 
-**What is left, and was not built.** A volunteer of another stage, be it a guest, is not used as that disk. A result is of no use without the stage's state, so it would have to keep a second stage's states too,
-and be believed about them as only the organiser's archive is. Placement gives the stage a peer if another has one to spare.
+So too in a run of one volunteer with no archive. Its only other disks are the coordinators', and to put results and states on those is to run an archive there, which one command does.
+
+**What was promised.** A result is on three members' disks, or on all if fewer remain, and that holds. The wider promise, that nothing confirmed is lost, is broken once all of a small stage's disks are destroyed.
+
+**What failed: other volunteers' disks.** A guest's copy of a result is of no use without the stage's state. So in 742faccf a volunteer ran the archive's own core under a key of its own, and took deposits and states. It was tried on real processes in two ways, and removed.
+
+| The conductor | A lone member's disk is lost | One key that lies |
+| --- | --- | --- |
+| believes it as an archive | A newcomer reaches the last step. | A joiner is offered its made-up state first, though the member answers. |
+| believes only what the ledger bears out: results and first weights | The newcomer is refused the state, as nothing vouches for it, and stays at step 0. | Its state is not offered. |
+
+The first lets any invite's holder replace a model, which is worse than the bug. The second saves only the steps that can be replayed from the first weights.
+
+**What is left to try.** The ledger could name the digest of each state that a lone member saves, so that a lender need not be believed. By reading, a lender could then still confirm deposits that it lacks, or hold every step until the last call,
+and its volunteer would need disk for 8 states and 96 vectors of a stage that is not its own. Meanwhile, placement gives the stage a peer if another has one to spare.
 
 **Test**, expected to fail: `TestNoStepCommitsToFewerThanThreeDisks`.
