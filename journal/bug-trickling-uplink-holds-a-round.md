@@ -1,6 +1,6 @@
-# A straggler that is dropped as silent and let back in can hold a round past its deadline
+# A straggler that is dropped as silent and let back in could hold a round past its deadline
 
-**Open.** PROMISE. Two of its causes are fixed.
+**Fixed.** PROMISE
 
 **Found by** a tester of the averaging and the pipeline, on real processes.
 
@@ -12,10 +12,13 @@
 
 With that alone, one of the tester's falls still took 8.8 s. The peer was wrongly presumed gone twice, and each return put it off by 2 s. Past the deadline, one that has been put off already now gets no more.
 
-**What is left.** A first wrong guess just before the deadline still costs up to 2 s beyond it, as a hiccup must cost nobody its place. With both fixes, 3 of the tester's 10 falls took over 7 s: 7.2, 7.2 and 9.3.
-In the last, the peer's slices moved after 5.1 s, which gave it time too, and it was then presumed gone twice. So the real case is no rarer, as far as so few falls can show.
-The next thing to try is to give such time only to a peer whose upload had kept the deadline's pace before it fell silent. `TestAStragglerThatIsWronglyPresumedGoneIsOutASecondAfterTheDeadline` is expected to fail.
+With both, 3 of the tester's 10 falls still took 7.2 to 9.3 s, as a first wrong guess just before the deadline was worth 2 s.
+So a peer whose upload lagged behind the deadline's pace just before it fell silent now gets no time for the guess, nor for its return.
 
-**Tests.** `TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn` and `TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain`.
+**Rerun.** Of 50 falls, 49 took under 6.4 s and one 7.0.
+With [a change that was not kept](bug-fallen-downlink-costs-an-owner-the-round.md), one fall of 10 took 8.7 s after its slices had moved late. That change gave it until 8.0 s, and the rest was not traced.
+
+**Tests.** `TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn`, `TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain` and `TestAStragglerThatIsWronglyPresumedGoneIsOutASecondAfterTheDeadline`.
 
 **Cost.** A sound peer that is silent for 3 to 4.5 s just before the deadline is left out if its upload is unfinished then, where it was waited for.
+So is one that has a shorter hiccup just after its upload has lagged.
