@@ -98,6 +98,10 @@ func (a *archivist) summary() *pb.ArchiveReport {
 		return &pb.ArchiveReport{WorkDone: a.workDone}
 	}
 	report := a.copies.Report()
+	if a.unread.Load() == 0 || time.Since(a.disk.doubtedAt) > rereadingTakes { // or the loss would show before its cause
+		a.disk.exportStep = report.ExportStep
+	}
+	report.ExportStep = a.disk.exportStep
 	report.Trouble, report.WorkDone = a.disk.trouble(), a.workDone
 	return report
 }

@@ -16,6 +16,8 @@ const (
 	scrubEvery = 5 * time.Second
 	// A fetch that cannot write tries again well within this time, so an older failure is over.
 	writeErrorLasts = 10 * time.Second
+	// A doubted file is given this long to be read again, before status shows that an export would do without it.
+	rereadingTakes = 3 * time.Second
 )
 
 // A diskRecord is what an archive has seen of its disk.
@@ -24,6 +26,8 @@ type diskRecord struct {
 	failedAt   time.Time
 	// The files that are set aside as damaged.
 	states, others []*pb.Snapshot
+	doubtedAt      time.Time
+	exportStep     *uint64 // as last reported
 }
 
 func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < writeErrorLasts }
@@ -89,7 +93,10 @@ func (a *archivist) countDamage() {
 }
 
 // SetAside has the file read once more, which tells a failed read from damage.
-func (a *archivist) SetAside(item *archive.Item) { item.File.(archivedFile).Doubt() }
+func (a *archivist) SetAside(item *archive.Item) {
+	a.disk.doubtedAt = time.Now()
+	item.File.(archivedFile).Doubt()
+}
 
 func (a *archivist) setDamagedAside(kind archive.Kind, file *checkpointstore.File) {
 	path, err := file.SetAside(a.storeOf(a.store.Damaged(), kind).Dir)
