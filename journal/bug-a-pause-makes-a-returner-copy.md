@@ -12,7 +12,9 @@ though every result was still there to recompute the true one, and no tie ever c
 **Fix.** One replica's word is fetched as before, which shows that its holder is back. But before it is loaded, the result is asked for once more, until the state's giver, if it has a seat,
 and all holders that the conductor hears have said that they lack it, or 17 s have passed. A peer that is still reading its disk after a restart no longer says that it lacks a result.
 
-**Test.** `TestAStuckReturnerAsksALoneReplicaAgainBeforeItLoadsThatOnesWord`.
+**Also.** A copy that was fetched in vain then made the returner's own agreed state spare, so that a tie went back to the copy. **Found by** the simulator's sweep. A copy now replaces nothing until the trainer has loaded it.
+
+**Tests.** `TestAStuckReturnerAsksALoneReplicaAgainBeforeItLoadsThatOnesWord`, `TestACopyThatTheTrainerHasNotGoneByMakesNoAgreedStateSpare`, `TestATieAfterAStateWasFetchedInVainEndsOnTheTrueWeights`.
 
 **Cost.** A state may be fetched in vain. Where the result is really gone and one of those does not answer, a returner waits 17 s longer.
 

@@ -121,10 +121,11 @@ func (s *stock) isLastAgreed(saved *pb.Snapshot) bool {
 }
 
 // countNewer counts a peer's later snapshots of the same stage that stand, and says whether its disk has any of them as vouched for.
+// A copy of one replica's word replaces nothing until the trainer has gone by it.
 func (c Census) countNewer(saved *pb.Snapshot, standing *pb.Standing) (newer int, vouched bool) {
 	for _, other := range standing.Saved {
 		if other.Stage == saved.Stage && other.Step > saved.Step && !c.stock(saved.Stage).rollbacks.Undid(other.Step) {
-			newer, vouched = newer+1, vouched || (IsVouched(other) && !c.stock(saved.Stage).dispute.Voids(other))
+			newer, vouched = newer+1, vouched || (IsVouched(other) && !isLeftAside(other) && !c.stock(saved.Stage).dispute.Voids(other))
 		}
 	}
 	return newer, vouched

@@ -158,3 +158,9 @@ func TestATieWithAReturnerOnASlowLineEndsInTime(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestATieAfterAStateWasFetchedInVainEndsOnTheTrueWeights(t *testing.T) {
+	if v := Run(1799217999606, nil, Ties.AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
