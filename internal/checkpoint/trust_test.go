@@ -429,3 +429,14 @@ func TestACopyThatTheTrainerHasNotGoneByMakesNoAgreedStateSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestAStagesOnlySeatIsNotBelievedTwiceForOneStep(t *testing.T) {
+	for copied, isOffered := range map[string]bool{"first": false, "again": true} {
+		again, word := unvouched("again", 1), snapshot(0, 10, copied)
+		giver, last := holder(1, again), &pb.Receipt{Step: 10, Sketched: true, Members: []*pb.Receipt_Member{{Id: 1}}}
+		giver.HasOnlySeat, word.Step, word.Copied = true, again.Step, true
+		if digests := offered(last, &pb.Standing{}, giver, holder(2, word)); slices.Contains(digests, "again") != isOffered {
+			t.Errorf("beside a copy of %q, it offers %v", copied, digests)
+		}
+	}
+}

@@ -349,13 +349,22 @@ func (s *stock) isBelieved(h holding, peers []Peer, last *pb.Receipt) bool {
 		return false
 	case h.holder.Standing.Stuck && len(last.GetMembers()) > 1 && isSurvivor(id, last.Members, peers):
 		return true
-	case last.OnlySeat() == id && h.holder.Stage == s.stage && (s.placed == 1 || h.holder.HasOnlySeat):
+	case last.OnlySeat() == id && h.holder.Stage == s.stage && (s.placed == 1 || h.holder.HasOnlySeat) && !s.isSecondWord(h, peers):
 		return true
 	}
 	// The last to part cannot wait for the dead to lose their seats.
 	return h.holder.Standing.Parting && h.Step == s.decided && s.hasSeated(h.holder) &&
 		!slices.ContainsFunc(last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id != id }) &&
 		!slices.ContainsFunc(peers, func(p Peer) bool { return p.ID != id && p.Stage == s.stage && !p.Silent })
+}
+
+// isSecondWord reports whether a peer of the stage has copied other bytes of a snapshot's step, on one replica's word.
+// That replica has then computed the step twice. Were both given out, the copies of one would outvote those of the other.
+func (s *stock) isSecondWord(h holding, peers []Peer) bool {
+	isOther := func(o *pb.Snapshot) bool {
+		return o.Stage == h.Stage && o.Step == h.Step && o.Copied && IsVouched(o) && !IsAgreed(o) && !s.dispute.Voids(o) && !Same(o, h.Snapshot)
+	}
+	return slices.ContainsFunc(peers, func(p Peer) bool { return p.Stage == s.stage && slices.ContainsFunc(p.Standing.Saved, isOther) })
 }
 
 // isSurvivor reports whether a peer is one of some, and the organiser has revoked all the others.

@@ -164,3 +164,9 @@ func TestATieAfterAStateWasFetchedInVainEndsOnTheTrueWeights(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestALoneReplicaThatHasComputedAStepTwiceOutvotesNoCopyOfTheFirst(t *testing.T) {
+	if v := Run(1799218000402, nil, Beginning.AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
