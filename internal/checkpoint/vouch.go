@@ -349,8 +349,8 @@ func (s *stock) isBelieved(h holding, peers []Peer, last *pb.Receipt) bool {
 		return false
 	case h.holder.Standing.Stuck && len(last.GetMembers()) > 1 && isSurvivor(id, last.Members, peers):
 		return true
-	case last.OnlySeat() == id && h.holder.Stage == s.stage && (s.placed == 1 || h.holder.HasOnlySeat) && !s.isSecondWord(h, peers):
-		return true
+	case last.OnlySeat() == id && h.holder.Stage == s.stage && (s.placed == 1 || h.holder.HasOnlySeat):
+		return h.holder.Standing.Parting || !s.isSecondWord(h, peers)
 	}
 	// The last to part cannot wait for the dead to lose their seats.
 	return h.holder.Standing.Parting && h.Step == s.decided && s.hasSeated(h.holder) &&
