@@ -160,6 +160,11 @@ func (c *Conductor) advise(v *volunteer) *pb.Advice {
 	}
 	advice := c.census.Advise(v.last.Standing, goal, s.resultBytes())
 	advice.Tied = len(s.last.GetTie()) > 0
+	for _, other := range c.stages {
+		if _, isCurrent := c.census.Dispute(other.last); !isCurrent && other.last.Rollback() != nil {
+			advice.SafeStep, advice.Spare = 0, nil // what the census has found safe may just have been given up
+		}
+	}
 	return advice
 }
 

@@ -170,3 +170,9 @@ func TestALoneReplicaThatHasComputedAStepTwiceOutvotesNoCopyOfTheFirst(t *testin
 		t.Error(v)
 	}
 }
+
+func TestNoResultIsDroppedOnAdviceFromBeforeARollback(t *testing.T) {
+	if v := Run(1799218000689, nil, Disks.AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
