@@ -58,7 +58,9 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 		first = s.firstOf(commitment)
 	}
 	mayBeUncounted := !isOffered || now.Sub(s.deposit().offeredAt) < commit.SilentAfter // a saved state, by the census
-	isGiven := first != nil || (isAlone && (offersState || mayBeUncounted) && s.hasSaved(commitment.Members[0].Id))
+	// With nothing to fetch, an archive begins at once or never: it may have a damaged state that it hopes to read again.
+	mayBegin := first.GetSnapshot() != nil || (first != nil && mayBeUncounted)
+	isGiven := mayBegin || (isAlone && (offersState || mayBeUncounted) && s.hasSaved(commitment.Members[0].Id))
 	var progress uint64
 	for _, archive := range s.archives.Heard(now, commit.SilentAfter) {
 		if commitment.Deposited = slices.ContainsFunc(archive.Archive.Deposits, isResult); commitment.Deposited {

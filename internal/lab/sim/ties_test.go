@@ -176,3 +176,9 @@ func TestNoResultIsDroppedOnAdviceFromBeforeARollback(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestNoStepWaitsForAnArchiveThatWillNotBeginWithoutAState(t *testing.T) {
+	if v := Run(1799218002010, nil, Archiving.WithTarget()).Violation; v != nil {
+		t.Error(v)
+	}
+}
