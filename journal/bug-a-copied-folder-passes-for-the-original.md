@@ -19,4 +19,4 @@ Three tests need an old disk that cannot tell, and now take the mark out of thei
 **Cost.** Availability. A lone coordinator that is moved to another file system needs `--force` once, if a peer is gone meanwhile. So do several, if two are moved while none leads.
 A new owner, and a move within a file system, change nothing. Format: the file, and a field in the coordinators' reports. A folder of an earlier version gets its mark at its first start.
 
-**Limits.** An image of the whole disk keeps the mark. So does a tool that writes into the existing files, or skips those that are unchanged, as `rsync` does. Only Linux was tried.
+**Limits.** An image of the whole disk keeps the mark. A tool that writes into the existing files [did too](bug-folder-put-back-in-place-passes.md). Only Linux was tried.

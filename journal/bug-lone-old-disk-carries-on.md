@@ -1,6 +1,6 @@
 # A lone coordinator on an old disk decided committed steps again
 
-**Open.** LOSS, WRONG: only while every peer that saw more is away, and the disk is an image or its plan names none of them
+**Open.** LOSS, WRONG: only while every peer that saw more is away, and the disk is an image or the folder that a move left behind, or its plan names none of them
 
 Put back on a disk that was ten steps old, it gave those steps second outcomes and called itself healthy. The peers deleted the first results.
 

@@ -257,8 +257,12 @@ func restore(path, dir, address string, coordinators uint32, trial bool) error {
 	if err := f.refound(database, coordinators); err != nil {
 		return err
 	}
+	marked := f.writeBirthmark()
 	if err := restoreFirstWeights(archive, dir); err != nil {
 		return fmt.Errorf("the run is restored, but not its first weights (%w): unzip %s from the backup into %s", err, firstweights.FileName, dir)
+	}
+	if marked != nil {
+		return fmt.Errorf("the run is restored, but its folder is not marked as the original (%w): check the free space, and start it before you copy it", marked)
 	}
 	return nil
 }

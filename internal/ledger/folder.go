@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -22,6 +23,8 @@ import (
 //	pulse              written each second, to see that the disk answers
 //	lock               held by the coordinator that runs in it
 type folder struct {
+	marking sync.Mutex // so that no birthmark is compared with the birth of the next
+
 	dir          string
 	address      string
 	authority    *identity.Authority

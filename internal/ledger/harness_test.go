@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -139,8 +140,14 @@ func (n *node) kill() {
 	}
 }
 
-// copyDisk returns the folder as it is now, as a backup of the machine would have it.
+// copyDisk returns the folder as it is now, as an image of the machine would have it: it cannot tell that it is a copy.
 func (n *node) copyDisk() string {
+	disk := n.copyFiles()
+	testkit.Check(n.t, os.RemoveAll(filepath.Join(disk, BirthmarkFile)))
+	return disk
+}
+
+func (n *node) copyFiles() string {
 	for {
 		disk := n.t.TempDir()
 		if os.CopyFS(disk, os.DirFS(n.config.Dir)) == nil { // It fails if a file is renamed meanwhile.

@@ -95,6 +95,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	if l.Voters() > 1 || !l.IsCopy() { // Only its peers can speak for a lone copy.
 		l.Adopt()
 	}
+	l.every(running, birthmarkRenewal, l.renewBirthmark)
 	l.background.Go(func() { replica.scrub(running, server) })
 	l.every(running, maintenanceInterval, func() {
 		if err := l.maintain(running, defaultRetention); err != nil && running.Err() == nil {

@@ -156,7 +156,7 @@ func twoOldDisks(t *testing.T) (nodes []*node, rightDisk string) {
 	nodes = append([]*node{leader}, others...)
 	commit(t, term, 0, 3)
 	wantSteps(t, 3, nodes...)
-	old := []string{nodes[0].copyDisk(), nodes[1].copyDisk()}
+	old := []string{nodes[0].copyFiles(), nodes[1].copyFiles()}
 	nodes[2].kill()
 	commit(t, term, 3, 6)
 	rightDisk = leader.config.Dir

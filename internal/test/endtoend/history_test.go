@@ -184,6 +184,7 @@ func TestNothingOfTheStepsThatAForcedStartLostComesBack(t *testing.T) {
 		for i, config := range oldDisks {
 			oldDisks[i].Dir, oldDisks[i].Force = config.Dir+"-old", true
 			testkit.Check(t, os.CopyFS(oldDisks[i].Dir, os.DirFS(config.Dir)))
+			s.asImage(oldDisks[i])
 		}
 		start(configs)
 	}, func() {

@@ -26,8 +26,10 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// copyFounder is for a coordinator that is stopped.
-func (s *swarm) copyFounder() ledger.Config {
+// copyFounder is for a coordinator that is stopped. Its copy cannot tell that it is one.
+func (s *swarm) copyFounder() ledger.Config { return s.asImage(s.copyFoundersFiles()) }
+
+func (s *swarm) copyFoundersFiles() ledger.Config {
 	old := s.founder
 	old.Dir += "-old"
 	testkit.Check(s, os.CopyFS(old.Dir, os.DirFS(s.founder.Dir)))
@@ -305,7 +307,7 @@ func TestAStateWithoutAHistoryIsRefusedWhereAnOldDiskWentOnUnnoticed(t *testing.
 	s.settle()
 	common := s.train(past{{}}, forkStep, all)
 	stop()
-	old := s.asImage(s.copyFounder())
+	old := s.copyFounder()
 	stop = s.coordinate(s.founder)
 	s.train(common, lostStep, all)
 	s.stopAll(all)
@@ -519,7 +521,7 @@ func TestAFolderThatHasMovedIsTheOriginalOnceItIsVouchedFor(t *testing.T) {
 			s.settle()
 			s.wantAverage(s.handInAll(1, all)...)
 			stop()
-			moved := s.copyFounder()
+			moved := s.copyFoundersFiles()
 			moved.Force = forced
 			stop = s.coordinate(moved)
 			s.wantAverage(s.handInAll(2, all)...)

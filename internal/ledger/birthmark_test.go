@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+// As `cp -a` does, it writes into the file that is there.
+func TestAFolderThatIsPutBackInPlaceIsACopy(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{true, false} {
+		n := newRun(t, 1)[0]
+		path := filepath.Join(n.config.Dir, BirthmarkFile)
+		old := testkit.Must(os.ReadFile(path))
+		isRenewed := func() bool { return string(testkit.Must(os.ReadFile(path))) != string(old) }
+		if restarts {
+			n.kill()
+			open(n)
+		} else {
+			eventually(t, "a new mark", isRenewed)
+		}
+		if n.IsCopy() {
+			t.Fatal("the original counts as a copy")
+		}
+		n.kill()
+		testkit.Check(t, os.WriteFile(path, old, 0o600))
+		open(n)
+		if n.renewBirthmark(); !n.IsCopy() {
+			t.Fatal("it passes for the original")
+		}
+		n.kill()
+	}
+}
+
+func TestACopyOfARestoredFolderThatHasNotYetRunIsACopy(t *testing.T) {
+	t.Parallel()
+	backup, n := backUp(newRun(t, 1)[0]), newNode(t, "")
+	testkit.Check(t, Restore(backup, n.config.Dir, n.config.Address, 1))
+	if (&folder{dir: n.config.Dir}).isCopy() {
+		t.Error("the original counts as a copy")
+	}
+	if !(&folder{dir: n.copyFiles()}).isCopy() {
+		t.Error("the copy passes for the original")
+	}
+}
