@@ -77,6 +77,7 @@ func (w *watcher) glance(ctx context.Context, every time.Duration) (glance *pb.G
 		w.replaceIfDawdling(t, every, glance)
 	} else if !isClosed(w.rollCall.over) && w.ledger.Leads() {
 		glance = proto.CloneOf(w.rollCall.glance)
+		glance.AgeMs = w.emptyGlance().AgeMs // or the record would take it for one that it has seen
 	} else if w.awaitsRecipe() {
 		glance = w.emptyGlance()
 	}
@@ -196,6 +197,13 @@ func (w *watcher) WithRecord(use func(*observe.Record)) {
 func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
+	if !overview.InTouch { // The last conductor's word is out of date.
+		for i, c := range overview.Coordinators {
+			if overview.Coordinators[i].State = observe.Missing; w.ledger.IsSound(c.Address) {
+				overview.Coordinators[i].State = observe.StandingBy
+			}
+		}
+	}
 	if overview.InTouch && !isClosed(w.rollCall.over) {
 		overview.Health = observe.AwaitingPeers()
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -43,4 +44,16 @@ func (l *Ledger) Hangs(address string) (hangs bool) {
 		})
 	}
 	return hangs
+}
+
+// IsSound says whether a coordinator is this one or is heard by it, and has a disk that answers.
+func (l *Ledger) IsSound(address string) (sound bool) {
+	m := l.replica.monitor.Load()
+	if address == l.folder.address {
+		return m == nil || !m.hung.Load()
+	}
+	if m != nil {
+		m.with(func(d *detector, _ time.Duration) { sound = slices.Contains(d.sound(), address) })
+	}
+	return sound
 }

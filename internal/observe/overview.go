@@ -48,7 +48,7 @@ const (
 	Missing    = "missing"
 )
 
-// A Coordinator is one of the run's, as the conductor sees it.
+// A Coordinator is one of the run's, as the conductor sees it, or without one the coordinator that is asked.
 type Coordinator struct {
 	Address string `json:"address"`
 	State   string `json:"state"`

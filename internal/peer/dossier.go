@@ -108,19 +108,25 @@ func (d *dossier) show() []*pb.Testimony {
 // openDossier reads that of an earlier life. Without one, the peer only cannot testify.
 func (p *Peer) openDossier() {
 	p.dossier = dossier{retraced: make(chan struct{}), bell: make(chan struct{}, 1)}
-	data, err := os.ReadFile(filepath.Join(p.config.Dir, dossierFile))
+	if err := p.dossier.read(p.config.Dir); err != nil {
+		p.log.Warn("cannot read which steps this peer has seen; check the disk", "file", dossierFile, "error", err)
+	}
+}
+
+// read takes what a peer's folder has, if anything.
+func (d *dossier) read(dir string) error {
+	data, err := os.ReadFile(filepath.Join(dir, dossierFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return
+		return nil
 	}
 	var kept pb.Dossier
 	if err != nil || len(data) < crc32.Size || binary.BigEndian.Uint32(data) != crc32.ChecksumIEEE(data[crc32.Size:]) ||
 		proto.Unmarshal(data[crc32.Size:], &kept) != nil {
-		p.log.Warn("cannot read which steps this peer has seen; check the disk", "file", dossierFile, "error", err)
-		return
+		return cmp.Or(err, errors.New("it is damaged"))
 	}
-	p.dossier.plan, p.dossier.steps, p.dossier.lost, p.dossier.taught = kept.Plan, kept.Steps, kept.Lost, kept.Taught
-	p.dossier.deal = kept.Deal
-	p.dossier.term = kept.Plan // a conductor does not repeat what it is shown
+	d.plan, d.steps, d.lost, d.taught, d.deal = kept.Plan, kept.Steps, kept.Lost, kept.Taught, kept.Deal
+	d.term = kept.Plan // a conductor does not repeat what it is shown
+	return nil
 }
 
 // fileDossier keeps the disk up with the dossier.

@@ -24,22 +24,25 @@ type Verdict struct {
 }
 
 // Judge asks the ledger about each stage's snapshot, with the key in a peer's folder. The peer need not run.
+// It shows what that peer has seen, so a ledger that lacks any of it gives no verdict.
 func Judge(ctx context.Context, dir string, model []*pb.Snapshot) (Verdict, error) {
 	credentials, err := identity.Load(dir)
 	if err != nil {
 		return Verdict{}, err
 	}
+	var seen dossier
+	_ = seen.read(dir) // Without it, the folder only cannot testify.
 	err = errors.New("the folder names no coordinator")
 	for _, address := range savedCoordinators(dir) {
 		var verdict Verdict
-		if verdict, err = judgeAt(ctx, address, credentials, model); err == nil {
+		if verdict, err = judgeAt(ctx, address, credentials, seen.show(), model); err == nil {
 			return verdict, nil
 		}
 	}
 	return Verdict{}, err
 }
 
-func judgeAt(ctx context.Context, address string, credentials *identity.Credentials, model []*pb.Snapshot) (v Verdict, _ error) {
+func judgeAt(ctx context.Context, address string, credentials *identity.Credentials, seen []*pb.Testimony, model []*pb.Snapshot) (v Verdict, _ error) {
 	conn, err := control.Dial(address, credentials.DialCoordinator())
 	if err != nil {
 		return v, err
@@ -58,7 +61,7 @@ func judgeAt(ctx context.Context, address string, credentials *identity.Credenti
 		return receipt, asHistoryError(err)
 	}
 	for _, s := range model {
-		last, err := client.Outcome(ctx, &pb.OutcomeRequest{Stage: s.Stage, Exact: true, Last: true})
+		last, err := client.Outcome(ctx, &pb.OutcomeRequest{Stage: s.Stage, Exact: true, Last: true, Testimonies: seen})
 		if err != nil && status.Code(err) != codes.NotFound { // or else the stage has decided no step
 			return v, err
 		}

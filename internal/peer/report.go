@@ -28,6 +28,7 @@ const (
 	partingPatience = time.Minute
 	// It also does when no coordinator has spoken for longer than a takeover takes. One that calls the roll will soon conduct.
 	partingSilence = 10 * time.Second
+	keepFolder     = "Keep this folder until the organiser has exported the model"
 )
 
 // A reporter is what goes into the next report besides the round.
@@ -171,8 +172,13 @@ func (p *Peer) part() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.leaving, p.wantedAt = true, time.Now()
-	p.state.Part(p.refusal == "" && !p.stranded)
+	p.state.Part(p.isWilling())
 	defer p.state.Part(false)
+	ring(p.reportBell)
+	if !p.awaitAdvice() {
+		p.log.Warn("no conductor has said whether the archive has this peer's state, which may be the last copy. " + keepFolder)
+		return
+	}
 	if ring(p.reportBell); p.state.IsParting() {
 		p.log.Info("leaving as soon as the run's archive, or a newcomer, has what it needs from this peer; interrupt again to leave at once")
 	}
@@ -180,12 +186,8 @@ func (p *Peer) part() {
 		if bytes := p.state.ArchivedBytes(); bytes != archived {
 			archived, p.wantedAt = bytes, time.Now()
 		}
-		heardAt := p.lines.LastHeardAt()
-		if p.lines.News().LedgerIsOld {
-			heardAt = p.lines.LastOrderAt()
-		}
-		if time.Since(p.wantedAt) > partingPatience || time.Since(heardAt) > partingSilence {
-			p.log.Warn("the archive has not taken this peer's newest state. Keep this folder until the organiser has exported the model")
+		if time.Since(p.wantedAt) > partingPatience || p.isForsaken() {
+			p.log.Warn("the archive has not taken this peer's newest state. " + keepFolder)
 			return
 		}
 		p.connect(time.Now(), p.state.Archives())
@@ -194,8 +196,36 @@ func (p *Peer) part() {
 		p.mu.Lock()
 	}
 	if p.state.IsUnarchived() {
-		p.log.Warn("no archive can take this peer's state, which may be the last copy. Keep this folder until the organiser has exported the model")
+		p.log.Warn("no archive can take this peer's state, which may be the last copy. " + keepFolder)
 	}
+}
+
+func (p *Peer) isWilling() bool { return p.refusal == "" && !p.stranded }
+
+// isForsaken says that no order is to be expected.
+func (p *Peer) isForsaken() bool {
+	heardAt := p.lines.LastHeardAt()
+	if p.lines.News().LedgerIsOld {
+		heardAt = p.lines.LastOrderAt()
+	}
+	return time.Since(heardAt) > partingSilence
+}
+
+// awaitAdvice waits until a peer that has restarted knows which states it has, and whether to stay. It is false if it gives up.
+func (p *Peer) awaitAdvice() bool {
+	isUnsure := func() bool { return p.isWilling() && (p.state.unadvised || !p.state.checked) }
+	if isUnsure() && !p.isForsaken() {
+		p.log.Info("leaving as soon as it is known whether the run's archive needs this peer's state; interrupt again to leave at once")
+	}
+	for began := time.Now(); isUnsure(); {
+		if time.Since(began) > partingPatience || p.isForsaken() {
+			return false
+		}
+		p.mu.Unlock()
+		time.Sleep(linePoll)
+		p.mu.Lock()
+	}
+	return true
 }
 
 // leave tells the conductor not to wait for this peer.

@@ -27,8 +27,10 @@ type holdings struct {
 	// The files of an earlier life are first traced in the ledger, and then checked against their digests.
 	traced  chan struct{}
 	checked bool
-	doubted int         // files that have just failed a read, and are being read again
-	marked  atomic.Bool // the store says on disk that the run has a state
+	// unadvised is set while the peer has such files, and no conductor has said whether it should stay for an archive.
+	unadvised bool
+	doubted   int         // files that have just failed a read, and are being read again
+	marked    atomic.Bool // the store says on disk that the run has a state
 
 	fromOrganiser bool               // the first weights are to be made from the organiser's file
 	forged        map[uint32]forgery // by stage
@@ -43,7 +45,7 @@ func (p *Peer) openSnapshots() []*checkpointstore.File {
 		forged: map[uint32]forgery{},
 	}
 	files := p.state.store.Files()
-	p.state.checked = len(files) == 0
+	p.state.checked, p.state.unadvised = len(files) == 0, len(files) > 0
 	if len(files) > 0 || p.state.store.IsMarked() {
 		p.state.Use()
 	} else {
@@ -166,6 +168,7 @@ func (p *Peer) heed(order *pb.Order) {
 	if rollbacks := checkpoint.Rollbacks(order.Advice.GetRollbacks()); len(rollbacks) > 0 {
 		p.results.Spare(resultstore.Undone{Has: rollbacks.Undid, Dir: filepath.Join(p.config.Dir, asideFolder+"-results")})
 	}
+	p.state.unadvised = p.state.unadvised && order.Stay == nil
 	if !p.state.Heed(order) {
 		return
 	}
