@@ -8,7 +8,9 @@
 
 **Cause.** The coordinators' states came from the last conductor's glance, however old.
 
-**Fix.** While no conductor answers, they come from the ledger's heartbeats: a coordinator stands by if it is the one asked or is heard by it, and its disk answers.
+**Fix.** Once that glance is out of date, they come from the ledger's heartbeats: a coordinator stands by if it is the one asked or is heard by it, and its disk answers.
+
+**What failed.** Doing so before the first glance too. A coordinator that had just started then stood by for a run that it had not yet seen, and `TestCoordinatorsComeTogetherBeforeTheRunHasARecipe` failed.
 
 **Test.** `TestALeaderThatHasLostItsFollowersShowsThemAsMissing`.
 
