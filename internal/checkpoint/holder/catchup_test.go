@@ -200,3 +200,13 @@ func TestAStuckReturnerAsksALoneReplicaAgainBeforeItLoadsThatOnesWord(t *testing
 		}
 	}
 }
+
+func TestAPeerThatWasStuckInOneStageIsNotStuckAtTheSameStepOfAnother(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.NoteTrainer(&pb.Position{Step: 6})
+	_ = h.Miss(7)
+	if h.NoteTrainer(&pb.Position{Stage: 1, Step: 6}); h.Standing(now).Stuck {
+		t.Error("it says that it is stuck")
+	}
+}

@@ -312,7 +312,7 @@ func (h *Holder) SaveMayWait(step uint64) bool { return checkpoint.SaveMayWait(s
 func (h *Holder) NoteTrainer(at *pb.Position) {
 	h.Use()
 	h.replica.opening, h.replica.named = nil, true
-	if h.trainer == nil || at == nil || h.trainer.Step != at.Step {
+	if h.trainer == nil || at == nil || h.trainer.Step != at.Step || h.trainer.Stage != at.Stage {
 		h.stuck = false
 	}
 	if h.trainer != nil && at != nil && h.trainer.Stage != at.Stage {

@@ -182,3 +182,9 @@ func TestNoStepWaitsForAnArchiveThatWillNotBeginWithoutAState(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestAPeerThatWasStuckInItsLastStageLetsNoStrangersStateIn(t *testing.T) {
+	if v := Run(1799218719517, nil, Lies).Violation; v != nil {
+		t.Error(v)
+	}
+}
