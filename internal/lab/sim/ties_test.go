@@ -188,3 +188,10 @@ func TestAPeerThatWasStuckInItsLastStageLetsNoStrangersStateIn(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestADissentFromAWordThatItsGiverHasSinceRecomputedTiesNobody(t *testing.T) {
+	testkit.KnownBug(t, "a-late-dissent-ties-sound-replicas", "whose weights are the stage's")
+	if v := Run(1799218720569, nil, Beginning.WithTarget()).Violation; v != nil {
+		t.Error(v)
+	}
+}
