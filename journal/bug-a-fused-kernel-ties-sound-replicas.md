@@ -10,6 +10,6 @@
 
 **Fix.** For the length of an update, every replica rounds a beta to float32 if that moves 1 - beta by over half the tolerance (`common_betas`).
 
-**Test.** `test_replicas_agree_though_a_gpus_fused_kernel_has_its_betas_in_float32`, with a stand-in for the kernel.
+**Test.** `test_replicas_agree_though_a_gpus_fused_kernel_has_its_betas_in_float32`, with a stand-in for the kernel. The case that showed it has passed on the GPU since, in one run.
 
 **Cost.** Such a run no longer equals a plain process to the bit. Trainers with such a beta must all be upgraded together. The usual 0.999 is left alone: it is off by 1.3e-5, so unlike replicas reload now and then, and miss no step.

@@ -10,6 +10,6 @@
 
 **Fix.** That thread tells the driver that it has no part in any capture (`keep_out_of_captures`).
 
-**Test.** `test_a_save_keeps_out_of_the_scripts_captures_of_a_graph`. With no GPU it shows only that the driver is told before the copy.
+**Test.** `test_a_save_keeps_out_of_the_scripts_captures_of_a_graph`. With no GPU it shows only that the driver is told before the copy. The case that showed it has passed on the GPU since, in one run.
 
 **Cost.** None. It serves CUDA on Linux alone.
