@@ -330,11 +330,16 @@ func (h *Holder) Bind(at *pb.Position, sketch *pb.Sketch) bool {
 	h.replica.sketch, h.replica.sketchedAt = sketch, at
 	h.idleSince = nil
 	step := at.Step + 1
-	if s := h.member.Schedule(); s.Step == step && (s.Stage != at.Stage || !h.mayVote()) {
+	return (h.member.Schedule().Step != step || h.mayVote()) && h.BindStage(step, at.Stage)
+}
+
+// BindStage is Bind for a trainer that has no state.
+func (h *Holder) BindStage(step uint64, stage uint32) bool {
+	if s := h.member.Schedule(); s.Step == step && s.Stage != stage {
 		return false
 	}
 	if _, bound := h.madeIn[step]; !bound {
-		h.madeIn[step] = at.Stage
+		h.madeIn[step] = stage
 	}
 	return true
 }
