@@ -39,6 +39,8 @@ type Request struct {
 	Input string `json:"input,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
 	State *State `json:"state,omitempty"`
+	// Stage, with a hand-in that has no State, is the only one in which it may count. It is optional.
+	Stage *uint32 `json:"stage,omitempty"`
 	// History is that of the last receipt applied to State, or else that with which State was loaded. It is optional,
 	// except at step 0 of a stage whose recipe has settings.
 	History string `json:"history,omitempty"`

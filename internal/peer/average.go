@@ -161,7 +161,7 @@ func (c *call) preview(input member.Input, layout vector.Layout) (end func()) {
 	timer := time.AfterFunc(patience, func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if !ended && c.stale() == nil && c.member.Preview(c.Step, input) {
+		if !ended && c.mayPreview() && c.member.Preview(c.Step, input) {
 			c.sender.Start(time.Now(), c.member.FrameBytes())
 			c.settle()
 		}
@@ -171,6 +171,14 @@ func (c *call) preview(input member.Input, layout vector.Layout) (end func()) {
 		ended = true
 		c.member.EndPreview(input)
 	}
+}
+
+// mayPreview comes before the hand-in is bound.
+func (c *call) mayPreview() bool {
+	if c.State == nil && c.Stage != nil {
+		return c.state.BindStage(c.Step, *c.Stage)
+	}
+	return c.stale() == nil
 }
 
 func openInput(path string) (*os.File, int64, error) {
@@ -190,21 +198,29 @@ func openInput(path string) (*os.File, int64, error) {
 
 // stale is the error for a hand-in that was computed for another stage than the peer has in that step, or nil.
 func (c *call) stale() error {
-	if c.Op != trainer.OpAverage || c.State == nil || !c.state.IsStale(position(c.State)) {
+	var at *pb.Position
+	if c.State != nil {
+		at = position(c.State)
+	} else if c.Stage != nil {
+		at = &pb.Position{Stage: *c.Stage, Step: c.Step - 1}
+	}
+	if c.Op != trainer.OpAverage || at == nil || !c.state.IsStale(at) {
 		return nil
 	}
-	if c.member.Schedule().Stage == uint32(c.State.Stage) {
+	if c.State != nil && c.member.Schedule().Stage == at.Stage {
 		return failure(trainer.CodeStale, "the stage's replicas are tied, so this one must recompute its state: catch up, and compute the step again")
 	}
 	return failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and compute the step again", c.member.Schedule().Stage)
 }
 
-// bind ties a hand-in to the stage whose state it was computed on, so that no other stage can count it.
+// bind ties a hand-in to the stage that it was computed for, so that no other stage can count it.
 func (c *call) bind() error {
 	if c.State != nil {
 		c.state.CheckOrigin(position(c.State))
-	}
-	if c.State == nil || c.state.Bind(position(c.State), sketchOf(c.Sketch)) {
+		if c.state.Bind(position(c.State), sketchOf(c.Sketch)) {
+			return nil
+		}
+	} else if c.Stage == nil || c.state.BindStage(c.Step, *c.Stage) {
 		return nil
 	}
 	return c.stale()

@@ -16,7 +16,7 @@ from typing import Any, Generic, Self, TypeVar
 from . import vectors
 from .client import Client, Patience
 from .daemon import GOODBYE_S, Daemon, Flag
-from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Timeout, Unavailable, WrongRecipe
+from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Stale, Timeout, Unavailable, WrongRecipe
 from .messages import Json, Receipt, Run, Status
 
 SOCKET = "peer.sock"
@@ -61,6 +61,9 @@ class Peer:
         self._checked_shapes: Json | None = None
         self._awaited_peers = 0  # by a `wait_for` that came before the recipe
         self._values = 0
+        self._stages = 1  # the run's
+        self._stage: int | None = None  # that of the script's tensors: the first that a status names, or after `Stale`
+        self._has_moved = False  # until the script asks where to
         self._next_step = 0  # 0 until the first average
         self._unanswered: dict[str, bytes] = {}  # by its name, the hash of each hand-in whose call failed in this step
         self._pending: list[futures.Future[Any]] = []  # the last average_async, which the next average follows
@@ -129,7 +132,10 @@ class Peer:
 
     def status(self) -> Status:
         """Asks the peer about itself."""
-        return Status.parse(self.client.call("status")["status"])
+        status = Status.parse(self.client.call("status")["status"])
+        if status.joined and (self._stage is None or self._has_moved):
+            self._stage, self._has_moved = status.stage, False
+        return status
 
     def wait_for(self, peers: int = 1) -> Status:
         """Waits until the stage has that many peers, and this one's link is measured. A step waits for no newcomer.
@@ -154,6 +160,7 @@ class Peer:
         next step, so a peer that falls behind still gets every average in order. After `Aborted` too the next call is
         the next step. After any other error it is the same step again, and values that the peer had accepted stand.
         The first call is the step that the stage has reached, unless `step` names one, as after a checkpoint.
+        In a run of several stages, `Stale` says that the peer has been moved: ask `placed` for its stage.
         """
         return self._prepare(tensors, weight, out, step)()
 
@@ -169,6 +176,7 @@ class Peer:
         """Raises `WrongRecipe` unless the stages' recipes are the run's. A stage that has none takes this one."""
         self._checked_shapes = None
         run = Run.parse(self.client.insist("recipe", recipe=stages)["run"])
+        self._stages = run.stages
         if len(stages) == 1 and run.stage_values:  # that is the stage which it hands in for, until it checks another
             self._values, self._spare_inputs = run.stage_values[stages[0]["stage"]], []
         if stages and run.values and self._awaited_peers:
@@ -213,7 +221,7 @@ class Peer:
         into = vectors.named(result)
         if vectors.shapes(into) != vectors.shapes(given):
             raise ValueError("out must have the same names and shapes as the tensors")
-        self._check_shapes(given)
+        stage = self._check_shapes(given)
         status, earlier = self.status(), self._pending
         holding = contextlib.ExitStack()
         hand_in = holding.enter_context(self.packed(given, weight))
@@ -222,29 +230,42 @@ class Peer:
             futures.wait(earlier)
             self._next_step = step or self._next_step or status.step
             with holding:
-                reply, counted = self._decide(hand_in)
-            self._read(reply, into)
+                reply, counted = self._decide(hand_in, stage)
+            self._read(reply, into, stage)
             self._next_step, self._unanswered = self._next_step + 1, {}
             return Average(result, Receipt.parse(reply["receipt"]), counted, reply.get("zeros", False))
 
         return finish
 
-    def _check_shapes(self, tensors: vectors.Named) -> None:
-        """The recipe of a trainer that only averages is its tensors' shapes."""
+    def _check_shapes(self, tensors: vectors.Named) -> int:
+        """The recipe of a trainer that only averages is its tensors' shapes. Returns the stage that they are for."""
+        meant = self._stage
+        if self._has_moved:
+            raise self._moved()
         if not self.status().joined and not (run := self.check_recipe()).values:
             if run.stages > 1:
                 raise WrongRecipe("a run of several stages that only averages must be created with --values")
             self.check_recipe({"stage": 0, "tensors": vectors.shapes(tensors)})
-        recipe = {"stage": self.placed().stage, "tensors": vectors.shapes(tensors)}
+        if (stage := self.placed().stage) != meant and meant is not None:
+            raise self._moved()
+        recipe = {"stage": stage, "tensors": vectors.shapes(tensors)}
         if recipe != self._checked_shapes:
             self.check_recipe(recipe)
             self._checked_shapes = recipe
+        return stage
 
-    def _decide(self, hand_in: Json) -> tuple[Json, bool]:
+    def _moved(self) -> Stale:
+        self._has_moved, self._next_step, self._unanswered = True, 0, {}
+        return Stale("this peer has been moved to another stage: ask `placed` which, and compute the tensors for that")
+
+    def _decide(self, hand_in: Json, stage: int) -> tuple[Json, bool]:
         """Returns the next step's reply, and whether the hand-in counted in it."""
         events: list[Json] = []
+        only_in: Json = {"stage": stage} if self._stages > 1 else {}
         try:
-            reply = self.client.call("average", events=events, step=self._next_step, **hand_in)
+            reply = self.client.call("average", events=events, step=self._next_step, **hand_in, **only_in)
+        except Stale:
+            raise self._moved() from None
         except Dropped:
             return self.client.call("result", step=self._next_step), False
         except Aborted:
@@ -258,10 +279,12 @@ class Peer:
             return reply, self._unanswered[stands] == _hash(hand_in)
         return reply, stands == reply.get("given")
 
-    def _read(self, reply: Json, into: vectors.Named) -> None:
+    def _read(self, reply: Json, into: vectors.Named, stage: int) -> None:
         """Asks for the result again if its file has gone or been damaged meanwhile."""
         patience = Patience(self.client)
         while True:
+            if reply["receipt"]["stage"] != stage:  # a missed step is looked up in the peer's present stage
+                raise self._moved()
             try:
                 return self.unpack(reply["result"], into, reply.get("result_sum"))
             except Unavailable as error:

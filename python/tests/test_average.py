@@ -1,4 +1,6 @@
 import os
+import threading
+import time
 
 import numpy as np
 import pytest
@@ -95,3 +97,31 @@ def test_a_relative_input_is_refused_as_it_would_be_the_peers_file(swarm_of, op)
     state = {"state": {"stage": 0, "step": 0}} if op == "save" else {"step": 1, "weight": 1}
     with pytest.raises(swarmweave.BadInput, match="absolute"):
         ada.client.call(op, input=os.path.relpath(path), **state)
+
+
+def test_values_for_one_stage_never_count_in_another(swarm_of, together):
+    swarm, *_ = swarm_of(3, stages=2, placement="random", deadline="8s")
+    peers = [swarm.add_peer(f"peer-{i}", up_limit_mbit=20, down_limit_mbit=20, timeout_s=60) for i in range(4)]
+    stages = {peer: peer.wait_for(peers=2).stage for peer in peers}
+    arrived = threading.Event()
+
+    def train(peer):
+        stage = first = stages[peer]
+        while not arrived.is_set():
+            try:
+                average = peer.average(np.full(3, stage, np.float32))
+            except swarmweave.Stale:
+                stage = peer.placed().stage
+                continue
+            except swarmweave.Aborted:
+                continue
+            if average.receipt.stage != first:
+                arrived.set()
+            if first == 1 or arrived.is_set():
+                peer.close()  # the first to leave empty their stage, and the others must not wait for the last
+                return stage, average.receipt.stage, average.tensors[0]
+            time.sleep(0.2)
+        return peer.close()
+
+    outcomes = together(train, peers)
+    assert all(len(set(outcome)) == 1 for outcome in outcomes if outcome), outcomes

@@ -224,3 +224,29 @@ def test_a_tied_llama_in_four_stages_matches_one_process_through_an_abort(swarm_
     assert max(gaps) < 1e-5
     needed = {sum(p.numel() for p in part.parameters().values()) + usage.extra_values(part) for part in parts}
     assert lengths == needed and len(needed) > 1  # no stage is padded
+
+
+def test_a_model_that_skips_layers_at_random_is_refused():
+    opt = SMALL | {"ffn_dim": 48, "word_embed_proj_dim": WIDTH}
+    causal_lm.cut(make("opt", **opt), 0, 2)
+    with pytest.raises(Error, match="layerdrop"):
+        causal_lm.cut(make("opt", **opt, layerdrop=0.3), 0, 2)
+
+
+def vera(**settings):
+    import peft
+
+    model = peft.get_peft_model(make(), peft.VeraConfig(r=2, target_modules=["q_proj"], **settings))
+    for parameter in (p for p in model.parameters() if p.requires_grad):
+        torch.nn.init.normal_(parameter)
+    return model.eval()
+
+
+@pytest.mark.filterwarnings("ignore:Specified to not save")
+def test_layers_keep_the_buffers_that_they_share_with_other_stages():
+    flowing = inputs = batch(1, 0)[0]
+    for module in cut_all(model := vera(save_projection=False), 3):
+        flowing = module(flowing)
+    torch.testing.assert_close(flowing, model(**inputs).logits)
+    with pytest.raises(Error, match=r"share the buffer .*vera_A.*save_projection=False"):
+        causal_lm.cut(vera(), 0, 3)

@@ -347,3 +347,67 @@ def test_a_trained_copy_of_a_tied_head_starts_as_the_organisers(swarm_of, tmp_pa
     wrap(ada, model := adapted(llama(tie_word_embeddings=True), modules_to_save=["lm_head"]))
     tokens = torch.arange(8)[None]
     torch.testing.assert_close(model(tokens).logits, base(tokens).logits)
+
+
+def wrap_eager(peer, model, **more):
+    """Each of `more` makes a value of the state from a weight."""
+    eager = Needy(model.parameters())
+    for weight, state in eager.state.items():
+        state |= {key: make(weight.detach()) for key, make in more.items()}
+    return Optimizer(peer, model, eager)
+
+
+class Needy(Eager):
+    def step(self):
+        for weight in self.param_groups[0]["params"]:
+            self.state[weight]["steps"] += 1
+
+
+@pytest.mark.parametrize(
+    ("kind", "more"),
+    [
+        (lambda: nn.LayerNorm(4), {}),  # its copies are all ones and zeros
+        (lambda: nn.Linear(4, 4), {"size": torch.norm}),
+        (lambda: nn.Linear(4, 4, bias=False), {"size": lambda weight: weight.norm().item()}),
+    ],
+    ids=["norms", "tensor", "number"],
+)
+def test_a_state_that_may_be_of_the_scripts_own_weights_is_declined(swarm_of, tmp_path, kind, more):
+    given = {name: torch.randn_like(tensor) for name, tensor in kind().state_dict().items()}
+    safetensors.torch.save_file(given, tmp_path / "model.safetensors")
+    _, *peers = swarm_of(None, "ada", "ben", weights=tmp_path)
+    for peer in peers:
+        with pytest.raises(swarmweave.Error, match="load the organiser's weights before you build"):
+            wrap_eager(peer, kind(), **more)
+        (model := kind()).load_state_dict(given)
+        assert wrap_eager(peer, model, **more).state[model.weight]["first"].equal(given["weight"])
+
+
+def test_a_state_that_was_built_with_random_values_is_declined_before_a_step_needs_it(swarm_of, tmp_path):
+    safetensors.torch.save_model(nn.Linear(4, 4), tmp_path / "model.safetensors")
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    with pytest.raises(swarmweave.Error, match='needs the "steps" that it was built with'):
+        wrap_eager(ada, nn.Linear(4, 4), noise=torch.randn_like)
+
+
+def test_a_wrapped_model_takes_an_exports_optimizer_state(swarm_of, tmp_path):
+    given = save_export(tmp_path, torch.float32)
+    _, mallory, *peers = swarm_of(None, "mallory", "ada", "ben", weights=tmp_path)
+    with forging(lambda part: part.optimizer.state[part.module._orig_mod.bias].update(age=0)):
+        wrap(mallory, nn.ModuleDict({"_orig_mod": nn.Linear(4, 4)}))  # as if compiled
+    for peer in peers:
+        state = wrap(peer, nn.ModuleDict({"_orig_mod": (model := nn.Linear(4, 4))})).state[model.bias]
+        torch.testing.assert_close(state, {"age": 7, "momentum_buffer": given["optimizer/bias/momentum_buffer"]})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-first-trainer-picks-the-adapters.md")
+def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, tmp_path):
+    safetensors.torch.save_model(nn.Linear(32, 32), tmp_path / "model.safetensors")
+    _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
+    chosen = torch.linspace(-0.05, 0.05, 32).expand(4, 32)  # of a draw's size, but of rank 1
+    model = Adapted()
+    with contextlib.suppress(swarmweave.Error):
+        with forging(lambda part: part.module.down.detach().copy_(chosen)):
+            wrap(mallory, Adapted())
+        wrap(ada, model)
+    assert not model.down.equal(chosen)

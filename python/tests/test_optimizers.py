@@ -76,3 +76,22 @@ def test_a_state_leaves_each_trainer_its_own_switches(tmp_path, switch):
     assert (first.optimizer.param_groups[0][switch], bool(late.optimizer.param_groups[0][switch])) == (True, False)
     assert saved(late) == saved(first)
     train(late, 1)
+
+
+@pytest.mark.parametrize("before", [0, 2])
+@pytest.mark.parametrize("name", sorted(n for n in optimizers.CLASSES.keys() - DECLINED if hasattr(torch.optim, n)))
+def test_the_organisers_factor_scales_its_own_update_and_no_other(name, before):
+    def changes(factor):
+        model = torch.nn.Linear(4, 4, bias=False, dtype=torch.float64)
+        torch.nn.init.constant_(model.weight, 1e-4)  # so that little depends on it
+        part, path = Part(model, getattr(torch.optim, name)(model.parameters(), lr=1e-4)), []
+        for step in range(before + 2):
+            path.append(model.weight.detach().clone())
+            model.weight.grad = torch.arange(16, dtype=torch.float64).sin().view(4, 4)
+            part.update(factor if step == before else 1)
+            if name == "ASGD":
+                torch.testing.assert_close(part.optimizer.state[model.weight]["ax"], model.weight, atol=0, rtol=1e-9)
+        return path[-1] - path[-2], model.weight.detach() - path[-1]
+
+    (whole, after), scaled = changes(1), changes(0.25)
+    torch.testing.assert_close(scaled, (whole / 4, after), atol=0, rtol=0.02)

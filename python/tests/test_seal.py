@@ -157,6 +157,23 @@ def test_an_export_has_the_statistics_of_a_peer_that_has_computed(swarm_of, toge
     assert exported(swarm, tmp_path, 16)["1.num_batches_tracked"] > 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-peers-statistics-are-taken.md")
+def test_an_export_has_trained_statistics_though_no_worker_has_saved_its_step(swarm_of, together, tmp_path):
+    swarm, worker, *idlers = swarm_of(None, "ada", "ben", "cai")
+    swarm.add_archive()
+    optimizers = together(wrap, [worker, *idlers], [new_normed() for _ in range(3)])
+    call = worker.client.call
+    worker.client.call = lambda op, *args, **request: {} if op == "save" else call(op, *args, **request)
+
+    def work_or_idle(optimizer):
+        while optimizer is not optimizers[0] and optimizer.steps < 16:
+            optimizer.step(weight=0)
+        train(optimizer, 16)
+
+    together(work_or_idle, optimizers)
+    assert exported(swarm, tmp_path, 16)["1.running_mean"].any()
+
+
 def test_a_statistic_that_is_nan_is_never_saved():
     part = Part(model := new_normed(), torch.optim.SGD(model.parameters()))
     seal = Seal(part)

@@ -298,3 +298,24 @@ def test_overlap_learns_with_a_target_through_a_late_join(swarm_of, together, wa
     assert loss_of(models[0], slice(-1000, None)) < 0.9 * loss_of(new_model(), slice(-1000, None))
     assert all(member.bits < 32 for receipt in swarm.receipts() for member in receipt.members)
     assert counted(swarm)["cai"] > 0
+
+
+@pytest.mark.parametrize("overlap_until", [0, LAST])
+@pytest.mark.parametrize("bounds", [{}, {"max_norm": 10}], ids=["absurd", "bounded"])
+def test_a_refused_change_does_not_come_back_through_the_inner_momentum(swarm_of, together, bounds, overlap_until):
+    swarm, *peers = swarm_of(None, "ada", "ben", "cai", **bounds)
+    samples = itertools.count()
+
+    def train(peer):
+        model, spikes = nn.Linear(4, 4), [1e5] * (peer is peers[0])
+        inner = torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.9)
+        outer = torch.optim.SGD(model.parameters(), lr=0.7)
+        optimizer = DiLoCo(peer, model, inner, outer, local_steps=4, overlap_until=overlap_until)
+        while optimizer.steps < LAST:
+            optimizer.zero_grad()
+            (loss_of(model, next(samples)) * (spikes.pop() if spikes and optimizer.next_step == 4 else 1)).backward()
+            optimizer.step()
+        return model.weight.abs().max()
+
+    assert max(together(train, peers)) < 2
+    assert 1 <= sum(receipt.count < 3 for receipt in swarm.receipts()) <= 2

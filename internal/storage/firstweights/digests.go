@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -215,7 +214,7 @@ func (w *Weights) AddDigests(described *pb.WeightsFile) (err error) {
 // Expected lists the tensors that a stage's first state must have from the organiser's file, each with the digests of
 // which it must have one, if any is known.
 func Expected(stage *pb.Recipe_Stage, file *pb.WeightsFile) (expected []*pb.Tensor) {
-	given, trained := map[string]*pb.Tensor{}, trainedOf(stage)
+	given, takers := map[string]*pb.Tensor{}, takersIn(stage, file)
 	for _, tensor := range file.GetTensors() {
 		given[tensor.Name] = tensor
 	}
@@ -226,12 +225,15 @@ func Expected(stage *pb.Recipe_Stage, file *pb.WeightsFile) (expected []*pb.Tens
 		}
 	}
 	for _, tensor := range file.GetOptimizerTensors() {
-		if weight := trained[weightOf(tensor.Name)]; weight != nil {
+		for _, weight := range takers[weightOf(tensor.Name)] {
+			if weight.Frozen {
+				continue
+			}
 			digests := digestFor(tensor, weight)
 			if digests != nil { // a counter does not take its weight's type
 				digests = slices.Concat(digests, digestAs(tensor, tensor.TypeInFile), digestAs(tensor, "F32"))
 			}
-			expected = append(expected, &pb.Tensor{Name: tensor.Name, Shape: tensor.Shape, Digests: digests})
+			expected = append(expected, &pb.Tensor{Name: rename(tensor.Name, weight), Shape: tensor.Shape, Digests: digests})
 		}
 	}
 	return expected
@@ -253,20 +255,16 @@ func OptimizerState(stage *pb.Recipe_Stage, file *pb.WeightsFile) string {
 	if json.Unmarshal([]byte(file.GetOptimizerState()), &state) != nil {
 		return ""
 	}
-	trained := trainedOf(stage)
-	maps.DeleteFunc(state, func(name string, _ json.RawMessage) bool { return trained[name] == nil })
-	text, _ := json.Marshal(state)
+	text, _ := json.Marshal(takersIn(stage, file).stateOf(state))
 	return string(text)
 }
 
-func trainedOf(stage *pb.Recipe_Stage) map[string]*pb.Tensor {
-	trained := map[string]*pb.Tensor{}
-	for _, tensor := range stage.GetTensors() {
-		if !tensor.Frozen {
-			trained[tensor.Name] = tensor
-		}
+func takersIn(stage *pb.Recipe_Stage, file *pb.WeightsFile) takers {
+	given := map[string]bool{}
+	for _, tensor := range file.GetTensors() {
+		given[tensor.Name] = true
 	}
-	return trained
+	return takersOf(stage, func(name string) bool { return given[name] })
 }
 
 // ErrFalse means that a state is not made from the organiser's file.

@@ -155,26 +155,52 @@ func Load(dir string, wanted *pb.WeightsFile, progress io.Writer) (*Weights, err
 // Cut returns one stage's tensors, with the optimizer's state of those that the stage trains.
 // A tensor that the file has only under its name in a base model, or under that of a weight it is tied to, is renamed.
 func (w *Weights) Cut(stage *pb.Recipe_Stage) *Weights {
-	frozen := map[string]bool{}
-	cut := &Weights{state: map[string]json.RawMessage{}}
-	for _, tensor := range stage.GetTensors() {
-		frozen[tensor.Name] = tensor.Frozen
-		names := namesOf(tensor)
-		if known := slices.IndexFunc(names, func(name string) bool { return w.index(name) >= 0 }); known > 0 {
-			renamed := w.tensors[w.index(names[known])]
-			renamed.Name = tensor.Name
-			cut.tensors = append(cut.tensors, renamed)
-		}
-		if state, ok := w.state[tensor.Name]; ok && !tensor.Frozen {
-			cut.state[tensor.Name] = state
-		}
-	}
+	takers := takersOf(stage, func(name string) bool { return w.index(name) >= 0 })
+	cut := &Weights{state: takers.stateOf(w.state)}
 	for _, t := range w.tensors {
-		if isFrozen, ours := frozen[weightOf(t.Name)]; ours && (!isFrozen || weightOf(t.Name) == t.Name) {
-			cut.tensors = append(cut.tensors, t)
+		for _, weight := range takers[weightOf(t.Name)] {
+			if !weight.Frozen || weightOf(t.Name) == t.Name {
+				renamed := t
+				renamed.Name = rename(t.Name, weight)
+				cut.tensors = append(cut.tensors, renamed)
+			}
 		}
 	}
 	return cut
+}
+
+// takers are a stage's tensors, by the name under which the file has each.
+type takers map[string][]*pb.Tensor
+
+func takersOf(stage *pb.Recipe_Stage, isInFile func(name string) bool) takers {
+	found := takers{}
+	for _, tensor := range stage.GetTensors() {
+		names := namesOf(tensor)
+		name := names[max(0, slices.IndexFunc(names, isInFile))]
+		found[name] = append(found[name], tensor)
+	}
+	return found
+}
+
+// stateOf gives the trained ones their part of what the file's optimizer keeps besides tensors.
+func (t takers) stateOf(inFile map[string]json.RawMessage) map[string]json.RawMessage {
+	state := map[string]json.RawMessage{}
+	for name, values := range inFile {
+		for _, weight := range t[name] {
+			if !weight.Frozen {
+				state[weight.Name] = values
+			}
+		}
+	}
+	return state
+}
+
+// rename gives a weight of the file, or a tensor of its optimizer's state, the name that it has in a stage.
+func rename(name string, taker *pb.Tensor) string {
+	if weightOf(name) == name {
+		return taker.Name
+	}
+	return optimizerKey + "/" + taker.Name + strings.TrimPrefix(name, optimizerKey+"/"+weightOf(name))
 }
 
 // namesOf are those under which the file may have a tensor, the best first.

@@ -57,6 +57,8 @@ class Beginning:
         groups = [{key: group[key] for key in group.keys() - SWITCHES - {"params"}} for group in optimizer.param_groups]
         self._settings = copy.deepcopy((groups, scheduler and scheduler.state_dict()))
         self._makers = _makers(optimizer)
+        self._unclear = _unclear(optimizer) if self._makers else []
+        self.state_keys = {key for state in optimizer.state.values() for key in state}
         self._spreads = {name: Spread.of(weight) for name, weight in trained.items() if _has_values(weight)}
         self._base = {name: (w.dtype, arithmetic.norm([w])) for name, w in base.items() if _has_values(w)}
 
@@ -71,6 +73,12 @@ class Beginning:
 
     def complete(self, optimizer: torch.optim.Optimizer) -> None:
         """Gives back the state that the optimizer was built with, where first weights have brought none."""
+        for weight, key, spread in self._unclear:
+            if not optimizer.state.get(weight) and Spread.of(weight) != spread:
+                raise Error(
+                    f'{type(optimizer).__name__} may have computed its "{key}" from this script\'s weights, which the '
+                    "organiser's replace: load the organiser's weights before you build the optimizer"
+                )
         for weight, makers in self._makers:
             if not optimizer.state.get(weight):
                 optimizer.state[weight] = {key: make(weight) for key, make in makers.items()}
@@ -151,6 +159,22 @@ def _makers(optimizer: torch.optim.Optimizer) -> list[tuple[torch.Tensor, dict[s
         for w, state in optimizer.state.items()
         if state
     ]
+
+
+def _unclear(optimizer: torch.optim.Optimizer) -> list[tuple[torch.Tensor, str, Spread]]:
+    """Lists what looks constant, but may follow from the weights: a copy of ones does, and so does a norm."""
+    spreads = {weight: Spread.of(weight) for weight, state in optimizer.state.items() if state and _has_values(weight)}
+    unclear = []
+    for key in {key for weight in spreads for key in optimizer.state[weight]} - {"step"}:
+        values = {w: v for w in spreads if isinstance(v := optimizer.state[w].get(key), float | torch.Tensor)}
+        found = [Spread.of(tensor) for v in values.values() if _has_values(tensor := torch.as_tensor(v))]
+        if any(spread.least != spread.most for spread in found):
+            continue  # these are copies
+        constants, kinds = {spread.most for spread in found}, {(spreads[w].least, spreads[w].most) for w in values}
+        # One value for unlike weights is a constant, as is 0 for weights that are not.
+        if len(constants) > 1 or (constants and len(kinds | ({(0, 0)} if constants == {0} else set())) == 1):
+            unclear += [(weight, key, spreads[weight]) for weight in values]
+    return unclear
 
 
 def _has_values(tensor: torch.Tensor) -> bool:

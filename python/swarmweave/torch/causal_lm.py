@@ -165,9 +165,14 @@ class _Stage(nn.Module):
     def free_the_others(self) -> None:
         for module, name, *_ in self._others:
             module._parameters[name] = None
-        for index, layer in enumerate(self._anatomy.layers):
-            for module in layer.modules() if index not in self._layers else []:
-                module._buffers = dict.fromkeys(module._buffers)
+        for module in self.other_layers() - self.own_layers():
+            module._buffers = dict.fromkeys(module._buffers)
+
+    def own_layers(self) -> set[nn.Module]:
+        return {module for index in self._layers for module in self._anatomy.layers[index].modules()}
+
+    def other_layers(self) -> set[nn.Module]:
+        return {m for i, layer in enumerate(self._anatomy.layers) if i not in self._layers for m in layer.modules()}
 
 
 class _FirstOfRing(_Stage, Ends):
@@ -227,6 +232,15 @@ def _check(anatomy: _Anatomy, parts: list[_Stage]) -> None:
     refusal = f"{type(anatomy.model).__name__} cannot be cut between its layers, as %s: write its stages by hand"
     if sum(len(part.own) for part in parts) > len(_ids(anatomy.model)):
         raise Error(refusal % "they share weights")
+    if len(parts) > 1 and getattr(anatomy.owner, "layerdrop", None):  # a stage would miss its start or its end
+        raise Error(refusal % "it skips them at random unless its layerdrop is 0")
+    shared = {module for part in parts for module in part.own_layers() & part.other_layers()}
+    for path, module in anatomy.model.named_modules():
+        if module in shared and (saved := module.state_dict()):  # no export could join the stages
+            why = (
+                f"they share the buffer {path}.{min(saved)}, which must not be saved (for VeRA, save_projection=False)"
+            )
+            raise Error(refusal % why)
     sample = anatomy.sample()
     flowing: Any = sample
     try:

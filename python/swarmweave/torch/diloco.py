@@ -145,14 +145,13 @@ class DiLoCo(Wrapper):
         self._schedule()
 
     def _renew_if_spoilt(self) -> None:
-        """No load mends the inner optimizer, so moments that overflowed or are of wrong weights would stay."""
+        """No load mends the inner optimizer, so moments that overflowed, or are of a spike or wrong weights, stay."""
         inner = self._local.optimizer
         state = [value for value in tree_leaves(list(inner.state.values())) if isinstance(value, torch.Tensor)]
         doubted, self._doubts = self._outer.doubts > self._doubts, self._outer.doubts
         if doubted or not math.isfinite(arithmetic.norm(tensor for tensor in state if tensor.is_floating_point())):
-            log.warning(
-                "the inner optimizer's state is %s, so it starts anew", "of other weights" if doubted else "not finite"
-            )
+            why = "of other weights or a refused change" if doubted else "not finite"
+            log.warning("the inner optimizer's state is %s, so it starts anew", why)
             checkpoint.place_state(inner, inner.state_dict() | {"state": copy.deepcopy(self._new_inner_state)})
 
     def _schedule(self) -> None:

@@ -79,7 +79,7 @@ class Optimizer(Wrapper):
 
     @property
     def doubts(self) -> int:
-        """Rises when weights are replaced that may have been wrong while gradients were computed on them."""
+        """Rises when a gradient is refused, or weights are replaced that may have been wrong while in use."""
         return self._replica.doubts
 
     @contextlib.contextmanager

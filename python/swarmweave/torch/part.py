@@ -200,6 +200,10 @@ class Part:
 @contextlib.contextmanager
 def rates_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[None]:
     """Scales the learning rates for one update. The scheduler and the saved state never see it."""
+    if factor != 1 and isinstance(optimizer, torch.optim.Rprop | torch.optim.ASGD):
+        with _changes_times(optimizer, factor):
+            yield
+        return
     rates = [(group, group["lr"]) for group in optimizer.param_groups if factor != 1 and group.get("lr")]
     for group, rate in rates:
         group["lr"] = rate * factor
@@ -208,6 +212,28 @@ def rates_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[Non
     finally:
         for group, rate in rates:
             group["lr"] = rate
+
+
+@contextlib.contextmanager
+def _changes_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[None]:
+    """Scales what an update changes, within the script's hooks. It is for optimizers whose rates are in their state."""
+    before: list[tuple[torch.Tensor, torch.Tensor, float]] = []
+
+    def note(*_: Any) -> None:
+        used = [weight for weight in checkpoint.parameters_of(optimizer) if weight.grad is not None]
+        before[:] = [(w, w.detach().clone(), float(optimizer.state[w].get("mu", 1))) for w in used]
+
+    @torch.no_grad()
+    def scale(*_: Any) -> None:
+        for weight, old, share in before:
+            more = (weight - old) * (factor - 1)
+            weight.add_(more)
+            if "ax" in optimizer.state[weight]:  # ASGD's mean of the weights has that share of the new ones
+                optimizer.state[weight]["ax"].add_(more, alpha=share)
+
+    with optimizer.register_step_pre_hook(note), optimizer.register_step_post_hook(scale) as last:
+        optimizer._optimizer_step_post_hooks.move_to_end(last.id, last=False)  # type: ignore[attr-defined]
+        yield
 
 
 def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:

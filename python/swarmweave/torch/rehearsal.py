@@ -10,6 +10,7 @@ from typing import Any
 
 import torch
 
+from ..errors import Error
 from . import checkpoint
 from .part import Part
 
@@ -34,6 +35,23 @@ def check_state(part: Part) -> None:
             rehearsed = _rehearse(part)
         if rehearsed:
             checkpoint.begin_save(nowhere, *rehearsed, {})
+
+
+def check_first_state(part: Part) -> None:
+    """Raises if the first step would miss a state that the optimizer had, and that first weights have taken away."""
+    keys = part.beginning().state_keys
+    if all(part.optimizer.state.get(weight) for weight in part.parameters().values()) or not keys:
+        return
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            _rehearse(part)
+    except Exception as error:
+        if isinstance(error, KeyError) and (missed := keys.intersection(error.args)):
+            raise Error(
+                f'{type(part.optimizer).__name__} needs the "{missed.pop()}" that it was built with, but beside the '
+                "organiser's weights a state can begin only as constants and copies of them: wrap a new optimizer, "
+                "and have it make any other values in its first step, from a seed that is the same for all"
+            ) from error
 
 
 def _rehearse(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, Any]:

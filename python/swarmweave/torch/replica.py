@@ -15,7 +15,7 @@ from ..client import Pass, Patience
 from ..errors import Aborted, BadInput, Dropped, Error, Gone, Stale, Stopped, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer, in_background
-from . import recipe, usage
+from . import recipe, rehearsal, usage
 from .lookahead import Lookahead
 from .part import Part
 from .saver import Saver
@@ -56,7 +56,8 @@ class Replica:
         # Counts the loads. What was computed before one is of other weights, even if they are of the same step.
         self.loads = 0
         self.false_guesses = 0  # counts the lookaheads by a gradient that did not count, which may have been absurd
-        self.doubts = 0  # counts the loads that replace weights which may have been wrong while they were in use
+        # Counts the refused hand-ins, and the loads that replace weights which may have been wrong while in use.
+        self.doubts = 0
         self.under_way: futures.Future[Json] | None = None  # between `begin` and `finish`
         self.lookahead: Lookahead | None = None  # likewise
         self._learning_rate_factor = 1.0  # of the last step
@@ -236,6 +237,8 @@ class Replica:
                 self.part.make_first(path)
             elif path:
                 self.part.load(path)
+            if path and (checked or reply.get("save")):
+                rehearsal.check_first_state(self.part)
         self.part.optimizer.zero_grad()
         torch.clear_autocast_cache()  # it has 16-bit copies of the weights from before
         if reply.get("save"):
@@ -250,6 +253,8 @@ class Replica:
         receipt = Receipt.parse(reply["receipt"])
         if receipt.rolled_back_to is not None:
             log.warning("step %d: %s", receipt.step, receipt.aborted)
+        if refused := [drop.id for drop in receipt.dropped if drop.reason == "bad_input"]:
+            self.doubts += self.peer.status().id in refused
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
