@@ -61,7 +61,7 @@ class Stopwatch:
 
 @contextlib.contextmanager
 def timing_checks(watch: Stopwatch) -> Iterator[None]:
-    with watch.timing(Seal, "renew", "check_step", "check_save"), watch.timing(sketch, "of"):
+    with watch.timing(Seal, "_renew", "check_step", "check_save"), watch.timing(sketch, "of"):
         yield
 
 

@@ -7,7 +7,10 @@ from torch.nn.utils import parameters_to_vector
 
 import data_parallel
 import language_model as lm
+import overhead
 import pipeline
+from swarmweave.torch import Part
+from swarmweave.torch.seal import Seal
 
 
 def test_eight_unequal_peers_train_one_model_through_two_kills_a_late_join_and_a_lost_coordinator():
@@ -34,3 +37,9 @@ def test_a_pipeline_has_the_uncut_models_gradients_and_outlives_a_replica():
     assert max(gaps.values()) < 1e-5
     losses = [lm.held_out_loss(pipeline.assemble(notes[step])) for step in (1, 12, 20)]
     assert losses[0] > losses[1] > losses[2]
+
+
+def test_the_examples_that_time_the_checks_find_them():
+    with overhead.timing_checks(watch := overhead.Stopwatch()):
+        Seal(Part(model := torch.nn.Linear(2, 2), torch.optim.SGD(model.parameters())))
+    assert watch.seconds > 0

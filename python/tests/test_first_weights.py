@@ -411,3 +411,35 @@ def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, 
             wrap(mallory, Adapted())
         wrap(ada, model)
     assert not model.down.equal(chosen)
+
+
+def test_a_second_run_has_the_settings_that_the_script_has_given_since_the_first(swarm_of, tmp_path):
+    safetensors.torch.save_model(model := nn.Linear(4, 4), tmp_path / "model.safetensors")
+    sgd = torch.optim.SGD(model.parameters())
+    for rate, gamma in (0.1, 0.5), (1e-4, 1.0):
+        _, ada = swarm_of(None, "ada", weights=tmp_path)
+        sgd.param_groups[0].update(lr=rate, initial_lr=rate)
+        assert step(Optimizer(ada, model, sgd, torch.optim.lr_scheduler.ExponentialLR(sgd, gamma)))
+        assert sgd.param_groups[0]["lr"] == rate * gamma
+
+
+def test_a_file_in_float64_is_rounded_to_16_bits_as_its_digests_are(swarm_of, tmp_path):
+    bias = torch.full([4], 1 + 2**-8 + 2**-40, dtype=torch.float64)  # it rounds down only if it is rounded twice
+    given = {"weight": bias.repeat(4, 1), "bias": bias, "optimizer/bias/momentum_buffer": bias.clone()}
+    safetensors.torch.save_file(given, tmp_path / "model.safetensors")
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    with giving_up():
+        wrap(ada, model := nn.Linear(4, 4).bfloat16())
+    assert model.bias.tolist() == [1] * 4
+
+
+@pytest.mark.parametrize("kind", [{"modules_to_save": ["lm_head"]}, {"use_dora": True}], ids=["head", "dora"])
+def test_trained_adapters_are_taken_as_peft_saves_them(swarm_of, tmp_path, kind):
+    (base := llama()).save_pretrained(tmp_path)
+    for parameter in (given := adapted(base, **kind)).parameters():
+        if parameter.requires_grad:
+            nn.init.normal_(parameter)
+    given.save_pretrained(tmp_path)
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    wrap(ada, model := adapted(llama(), **kind))
+    torch.testing.assert_close(model.state_dict(), given.state_dict())

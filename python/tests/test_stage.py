@@ -104,3 +104,17 @@ def test_a_stage_in_16_bits_loses_none_of_many_microbatches(swarm_of):
     while not stage.step().receipt:
         pass
     assert stage.part.module.weight.grad.item() == 1
+
+
+def test_a_criterions_weight_gets_the_mean_of_its_gradients(swarm_of):
+    swarm, *_ = swarm_of(None, stages=1, microbatches=4, activation_bytes=1000)
+    ones, scale = torch.ones(1, 1), nn.Parameter(torch.ones(()))
+
+    def build(_):
+        return Part(module := nn.Linear(1, 1), torch.optim.SGD([*module.parameters(), scale]))
+
+    peer = swarm.add_peer("ada", timeout_s=120)
+    stage = Stage(peer, build, lambda *_: (ones, ones), lambda output, _: (output.sum() + scale, 8))
+    while not stage.step().receipt:
+        pass
+    assert scale.grad.item() == 1

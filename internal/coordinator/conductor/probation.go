@@ -28,7 +28,13 @@ func (c *conduct) lengthen() {
 	c.sentence, c.soundFor = min(max(2*c.sentence, probationSteps), longestProbation), 0
 }
 
-func (s *seat) serveProbation(receipt *pb.Receipt) { s.conduct = s.conductAfter(receipt) }
+// serveProbation keeps the verdict's sentence, though the key may since have taken back the words that earned it.
+func (s *seat) serveProbation(receipt *pb.Receipt) {
+	if s.conduct = s.conductAfter(receipt); s.atVerdict.sentence > s.sentence {
+		s.conduct = s.atVerdict
+	}
+	s.atVerdict = conduct{}
+}
 
 func (s *seat) conductAfter(receipt *pb.Receipt) conduct {
 	c := s.conduct
@@ -56,7 +62,8 @@ func (s *seat) conductAfter(receipt *pb.Receipt) conduct {
 func (s *stage) noteConducts(receipt *pb.Receipt) {
 	var all []*pb.Conduct
 	for _, seat := range s.seats {
-		if c := seat.conductAfter(receipt); c.sentence > 0 && !seat.revoked {
+		seat.atVerdict = seat.conductAfter(receipt)
+		if c := seat.atVerdict; c.sentence > 0 && !seat.revoked {
 			all = append(all, &pb.Conduct{Id: seat.id, Probation: uint32(c.probation), Sentence: uint32(c.sentence), SoundFor: uint32(c.soundFor)})
 		}
 	}

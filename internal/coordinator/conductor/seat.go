@@ -72,6 +72,8 @@ type seat struct {
 	sent     uint64 // the serial of the last schedule sent
 	sentAt   time.Time
 	toldLife uint64 // the life in which it was sent the last receipt
+
+	atVerdict conduct // what the open step has earned it, until that is stored
 }
 
 func (s *seat) isMember() bool { return !s.guest && s.State() != commit.Dropped }

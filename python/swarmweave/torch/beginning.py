@@ -54,13 +54,16 @@ class Beginning:
         self, optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None, trained: Tensors, base: Tensors
     ) -> None:
         """`base` has the frozen weights that the trained ones may have been computed from."""
-        groups = [{key: group[key] for key in group.keys() - SWITCHES - {"params"}} for group in optimizer.param_groups]
-        self._settings = copy.deepcopy((groups, scheduler and scheduler.state_dict()))
+        self.note_settings(optimizer, scheduler)
         self._makers = _makers(optimizer)
         self._unclear = _unclear(optimizer) if self._makers else []
         self.state_keys = {key for state in optimizer.state.values() for key in state}
         self._spreads = {name: Spread.of(weight) for name, weight in trained.items() if _has_values(weight)}
         self._base = {name: (w.dtype, arithmetic.norm([w])) for name, w in base.items() if _has_values(w)}
+
+    def note_settings(self, optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None) -> None:
+        groups = [{key: group[key] for key in group.keys() - SWITCHES - {"params"}} for group in optimizer.param_groups]
+        self._settings = copy.deepcopy((groups, scheduler and scheduler.state_dict()))
 
     def restore(self, optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None) -> None:
         groups, schedule = copy.deepcopy(self._settings)

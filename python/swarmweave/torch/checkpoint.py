@@ -198,7 +198,13 @@ def _load_weights(file: Any, weights: Tensors) -> None:
         if (shape := file.get_slice(name).get_shape()) != list(weight.shape):
             raise Error(f"\"{name}\" is {shape} in the stage's state, not {list(weight.shape)}: build the run's model")
     for name, weight in weights.items():
-        devices.copy(file.get_tensor(name), to=weight)
+        devices.copy(_on_the_way(file.get_tensor(name), weight), to=weight)
+
+
+def _on_the_way(tensor: torch.Tensor, weight: torch.Tensor) -> torch.Tensor:
+    """First weights are checked as if they came to 16 bits through float32. Some releases of torch round only once."""
+    is_wide = tensor.dtype in (torch.float64, torch.int64, torch.int32)
+    return tensor.float() if is_wide and weight.dtype in (torch.bfloat16, torch.float16) else tensor
 
 
 def _load_optimizer(file: Any, keys: list[str], saved: dict[str, Any], optimizer: Optimizer, names: list[str]) -> None:
@@ -209,7 +215,13 @@ def _load_optimizer(file: Any, keys: list[str], saved: dict[str, Any], optimizer
     for tensor in keys:
         name, _, key = tensor.removeprefix("optimizer/").rpartition("/")
         if name in indices:
-            value = _beside(parameters[indices[name]], file.get_tensor(tensor), copy=True)
+            value, weight = file.get_tensor(tensor), parameters[indices[name]]
+            value = (
+                value
+                if "groups" in saved or key == "step" or not value.is_floating_point()
+                else _on_the_way(value, weight)
+            )
+            value = _beside(weight, value, copy=True)
             state.setdefault(indices[name], {})[key] = value
     groups = [group | {"params": [indices[name] for name in group["params"]]} for group in saved.get("groups", [])]
     own = optimizer.state_dict()["param_groups"]

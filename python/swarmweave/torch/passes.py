@@ -4,7 +4,7 @@ import contextlib
 import logging
 import math
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -92,11 +92,13 @@ def _trusting_nothing() -> Iterator[None]:
 class Passes:
     """Answers a step's tasks, and sums the gradients, each times its microbatch's weight."""
 
-    def __init__(self, job: Job, module: torch.nn.Module, work: Work) -> None:
+    def __init__(self, job: Job, module: torch.nn.Module, work: Work, trained: Iterable[torch.Tensor] = ()) -> None:
+        """`trained` may have weights that are not the module's, such as a criterion's."""
+        self._weights = list(dict.fromkeys([*module.parameters(), *trained]))
         self._job, self._module, self._work = job, module, work
         self._device = next(module.parameters()).device
         self._kept: dict[int, _Pass] = {}
-        self._coarse = [p for p in module.parameters() if p.requires_grad and p.element_size() < 4]
+        self._coarse = [p for p in self._weights if p.requires_grad and p.element_size() < 4]
         self._sums: dict[torch.Tensor, torch.Tensor] = {}  # theirs, in float32: 16 bits would lose the later addends
         self.weight = 0.0
         self.fitted = False  # whether the module has taken anything from a neighbour
@@ -130,8 +132,8 @@ class Passes:
         return output
 
     def leave_mean(self) -> None:
-        """Makes the module's gradients the weighted mean of its microbatches'."""
-        for parameter in self._module.parameters():
+        """Makes the gradients the weighted mean of the microbatches'."""
+        for parameter in self._weights:
             if (total := self._sums.pop(parameter, parameter.grad)) is not None:
                 parameter.grad = total.div_(self.weight or 1).to(parameter.dtype)
 

@@ -33,6 +33,8 @@ SAMPLED_STEPS = [0, *(2**power for power in range(21))]
 
 # Training changes a rate, so an optimizer that is wrapped again is described as it was at first.
 _first_settings: weakref.WeakKeyDictionary[torch.optim.Optimizer, Settings] = weakref.WeakKeyDictionary()
+# The peer that each optimizer last trained with, its scheduler, and the settings that this left it with.
+_left: weakref.WeakKeyDictionary[torch.optim.Optimizer, tuple[str, Any, Settings]] = weakref.WeakKeyDictionary()
 
 
 @dataclass(frozen=True)
@@ -58,9 +60,12 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
             rehearsal.check_state(part)
         _first_settings[part.optimizer] = dict(_settings(part))
     trained, tied = part.parameters(), _tied_names(part)
+    bases = {name: WRAPPERS.sub("", name) for name in part.weights() if WRAPPERS.search(name)}
+    for name, saved_as in _names_in_pefts_file(part).items():  # these come before the base model's
+        tied[name], bases[name] = tied.get(name, set()) | {bases.get(name, saved_as)}, saved_as
     tensors = [
         {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
-        | ({"base_name": WRAPPERS.sub("", name)} if WRAPPERS.search(name) else {})
+        | ({"base_name": bases[name]} if name in bases else {})
         | ({} if name in trained or isinstance(weight, torch.nn.Parameter) else {"buffer": True})
         | ({"tied_names": sorted(tied[name])} if name in tied else {})
         for name, weight in part.weights().items()
@@ -80,6 +85,29 @@ def _tied_names(part: Part) -> dict[str, set[str]]:
         originals |= dict.fromkeys(names, names)
     copies = {name: WRAPPERS.sub("", name) for name in part.weights().keys() - tied.keys()}
     return tied | {name: originals[base] - {base} for name, base in copies.items() if base in originals}
+
+
+def _names_in_pefts_file(part: Part) -> dict[str, str]:
+    """`save_pretrained` leaves the adapter's own name out of its tensors'."""
+    if len(part.adapters) != 1:
+        return {}
+    own = re.compile(rf"(\.modules_to_save)?\.{re.escape(min(part.adapters))}(?=\.|$)")
+    names = {name: own.sub("", name).replace("_orig_mod.", "") for name in part.weights() if own.search(name)}
+    return {name: saved.replace("magnitude_vector.weight", "magnitude_vector") for name, saved in names.items()}
+
+
+def note_left(part: Part, peer_id: str, settled: Dials) -> None:
+    _left[part.optimizer] = peer_id, part.scheduler and weakref.ref(part.scheduler), settled.settings
+
+
+def forget_if_set_anew(part: Part, peer_id: str) -> None:
+    """What a script has set since another peer's run is the beginning of this one's."""
+    if not (left := _left.get(part.optimizer)) or left[0] == peer_id:
+        return
+    if (left[1] and left[1]()) is not part.scheduler or left[2] != dials(part).settings:
+        del _left[part.optimizer]
+        _first_settings.pop(part.optimizer, None)
+        part.beginning().note_settings(part.optimizer, part.scheduler)
 
 
 def describe_changed(part: Part, stage: int, settled: Dials) -> Json:

@@ -51,6 +51,7 @@ class Replica:
 
     def __init__(self, peer: Peer, build: Callable[[int], Part]) -> None:
         self.peer, self._build, self._saver = peer, build, Saver(peer)
+        self._id = peer.status().id
         # None while the part holds no whole state, as after an interrupted update. Catching up then loads one.
         self.state: State | None = None
         # Counts the loads. What was computed before one is of other weights, even if they are of the same step.
@@ -253,8 +254,7 @@ class Replica:
         receipt = Receipt.parse(reply["receipt"])
         if receipt.rolled_back_to is not None:
             log.warning("step %d: %s", receipt.step, receipt.aborted)
-        if refused := [drop.id for drop in receipt.dropped if drop.reason == "bad_input"]:
-            self.doubts += self.peer.status().id in refused
+        self.doubts += any((drop.id, drop.reason) == (self._id, "bad_input") for drop in receipt.dropped)
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
@@ -279,6 +279,7 @@ class Replica:
 
     def _reach(self, state: State) -> None:
         self.state, self._settled, self._hooks = state, recipe.dials(self.part), self.part.hooks()
+        recipe.note_left(self.part, self._id, self._settled)
         self._patience, self._has_passed_on = Patience(self.peer.client), False
 
     def _offer_first(self, stage: int) -> None:

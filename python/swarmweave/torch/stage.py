@@ -68,6 +68,7 @@ class Stage:
         def build_part(stage: int) -> Part:
             part = build(stage)
             part.max_grad_norm = max_grad_norm
+            recipe.forget_if_set_anew(part, peer.status().id)
             return part
 
         def describe(stage: int, owners: ties.Owners) -> Json:
@@ -108,7 +109,7 @@ class Stage:
         work = Work(state.stage, done + 1)
         if state.step != done:
             return work
-        passes = Passes(self._job, self.part.module, work)
+        passes = Passes(self._job, self.part.module, work, self.part.parameters().values())
         self.part.optimizer.zero_grad()
         try:
             replica.work(passes.do)
