@@ -12,4 +12,6 @@
 
 **Test.** Python: `test_an_optimizer_keeps_the_state_that_it_was_built_with_beside_the_organisers_weights`.
 
-**Cost.** A pass over any such state at the wrapping. One with random values is taken for that of earlier training, and is still dropped.
+**Cost.** A pass over any such state at the wrapping. One with random values [is declined](bug-random-optimizer-state-is-lost.md).
+
+**Attacked** by somebody else, who found that [copies of ones passed for constants](bug-master-weights-of-norms-forget-the-organisers.md).
