@@ -47,7 +47,9 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 		for _, h := range savers {
 			isAnswer := func(a *pb.Probe) bool { return a.Seed == probe.Seed && Same(a.Snapshot, h.Snapshot) }
 			if i := slices.IndexFunc(h.holder.Standing.Answers, isAnswer); i >= 0 {
-				answers = append(answers, h.holder.Standing.Answers[i].Sketch)
+				if answer := h.holder.Standing.Answers[i].Sketch; drift.Check(answer) == nil { // no other can agree with any
+					answers = append(answers, answer)
+				}
 			} else {
 				toCome++
 			}

@@ -179,3 +179,13 @@ func TestSettingsCanShowAForgeryButHideNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAMuteSaverIsNotAwaitedIfItsAnswerCouldChangeNothing(t *testing.T) {
+	last, peers, joiner := []*pb.Receipt{{Step: 10, Sketched: true}}, unlike(), holder(4)
+	fetched := checkpoint.Take(slices.Clone(peers), last).Advise(joiner.Standing, &pb.Position{Step: 10}, resultBytes).Sources[0].Snapshot
+	joiner.Standing.Probe = &pb.Probe{Snapshot: fetched, Seed: 77, Sketch: &pb.Sketch{}} // the states are no tensors
+	peers[0].Standing.Answers = []*pb.Probe{{Snapshot: peers[0].Standing.Saved[0], Seed: 77, Sketch: &pb.Sketch{}}}
+	if _, findings := checkpoint.Take(append(peers, joiner), last).Probes(4); len(findings) != 1 || findings[0].Forged {
+		t.Errorf("the finding is %v", findings)
+	}
+}

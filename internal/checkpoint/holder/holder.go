@@ -330,7 +330,13 @@ func (h *Holder) Bind(at *pb.Position, sketch *pb.Sketch) bool {
 	h.replica.sketch, h.replica.sketchedAt = sketch, at
 	h.idleSince = nil
 	step := at.Step + 1
-	return (h.member.Schedule().Step != step || h.mayVote()) && h.BindStage(step, at.Stage)
+	if s := h.member.Schedule(); s.Step == step && (s.Stage != at.Stage || !h.mayVote()) {
+		return false
+	}
+	if _, bound := h.madeIn[step]; !bound {
+		h.madeIn[step] = at.Stage
+	}
+	return true
 }
 
 // BindStage is Bind for a trainer that has no state.
