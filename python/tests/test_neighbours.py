@@ -134,3 +134,30 @@ def test_a_step_aborts_if_a_replicas_weights_change_amid_its_microbatches(swarm_
 
     together(train, peers)
     assert [(r.step, r.stage) for r in swarm.receipts() if "on other weights" in (r.aborted or "")] == [(3, 1)]
+
+
+def test_a_step_aborts_if_a_change_amid_its_microbatches_makes_a_backward_pass_fail(swarm_of, together):
+    swarm, *_ = swarm_of(None, stages=2, microbatches=16, activation_bytes=1000, placement="random", sharing="equal")
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
+    mishap, steps = threading.Lock(), {}
+
+    def train(peer):
+        def build(stage):
+            def spoil(module, *_):
+                time.sleep(0.03)  # so that both replicas get some
+                if stage == 0 and steps.get(peer) == 2 and mishap.acquire(blocking=False):
+                    with torch.no_grad():
+                        module[1].weight.add_(1)
+
+            module = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4))
+            module.register_forward_hook(spoil)
+            return Part(module, torch.optim.SGD(module.parameters()))
+
+        peer.wait_for(peers=2)
+        stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
+        while stage.steps < 4:
+            steps[peer] = stage.steps
+            stage.step()
+
+    together(train, peers)
+    assert [(r.step, r.stage) for r in swarm.receipts() if "on other weights" in (r.aborted or "")] == [(3, 0)]

@@ -1,6 +1,7 @@
 """All that a state holds is checked: frozen weights, buffers, a model's configuration, and what no sketch can see."""
 
 import dataclasses
+import io
 import itertools
 
 import pytest
@@ -172,6 +173,15 @@ def test_an_export_has_trained_statistics_though_no_worker_has_saved_its_step(sw
 
     together(work_or_idle, optimizers)
     assert exported(swarm, tmp_path, 16)["1.running_mean"].any()
+
+
+def test_trainers_that_have_only_loaded_their_statistics_do_not_vouch_for_each_others(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    train(wrap(ada, new_normed()), 2)
+    files = io.BytesIO(), io.BytesIO()
+    for file in files:
+        wrap(ada, new_normed()).part.save(file)
+    assert files[0].getvalue() != files[1].getvalue()
 
 
 def test_a_statistic_that_is_nan_is_never_saved():

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -35,6 +36,8 @@ func TestOnlyTheOrganisersValuesPass(t *testing.T) {
 		`{"w":{"dtype":"F32","shape":[1],"data_offsets":[4,8],"DATA_OFFSETS":[0,4]}}`: false,
 		`no header`: false,
 	} {
+		rest := map[bool]string{true: "[0,4]", false: "[4,8]"}[strings.Contains(header, "[4,8]")] // no byte may be left over
+		header = strings.Replace(header, "{", `{"x":{"dtype":"F32","shape":[1],"data_offsets":`+rest+"},", 1)
 		state := fmt.Append(little.AppendUint64(nil, uint64(len(header))), header, one, two)
 		if err := Verify(bytes.NewReader(state), int64(len(state)), expected); (err == nil) != passes || errors.Is(err, ErrFalse) == passes {
 			t.Errorf("%s gave %v", header, err)

@@ -4,6 +4,7 @@ package likeness
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"hash"
 	"io"
@@ -74,11 +75,15 @@ func Sketch(state io.ReaderAt, sizeBytes int64, seed uint64) *pb.Sketch {
 	return &pb.Sketch{}
 }
 
-var fraction = regexp.MustCompile(`\d+(\.\d+)?[eE][-+]?\d+|\d+\.\d+`)
+// fraction also matches a whole string, so that no digits in a name are taken for one.
+var fraction = regexp.MustCompile(`"(\\.|[^"\\])*"|\d+(\.\d+)?[eE][-+]?\d+|\d+\.\d+`)
 
 // hashSettings takes the metadata, which has the optimizer's settings. Machines may round a schedule's last digits differently.
 func hashSettings(metadata map[string]string, seed uint64) []byte {
 	rounded := func(text string) string {
+		if text[0] == '"' || !json.Valid([]byte(text)) {
+			return text
+		}
 		value, _ := strconv.ParseFloat(text, 64) // one that is out of range is infinite
 		return strconv.FormatFloat(value, 'e', 6, 64)
 	}

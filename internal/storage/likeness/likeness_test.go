@@ -103,3 +103,31 @@ func TestSettingsAreAlikeOnlyIfTheyDifferByRounding(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatATrainerCouldNotLoadIsLikeNoSoundOne(t *testing.T) {
+	const header = `{"__metadata__":{"optimizer":"{\"0.1.w\": 0.9}"},"a":{"dtype":"U8","shape":[],"data_offsets":[0,1]},"b":{"dtype":"U8","shape":[1],"data_offsets":[1,2]}} `
+	of := func(header, data string) *pb.Sketch {
+		file := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header+data...)
+		return likeness.Sketch(bytes.NewReader(file), int64(len(file)), 1)
+	}
+	sound := of(header, "xx")
+	testkit.Check(t, drift.Check(sound))
+	for _, c := range [][3]string{
+		{"", "", "xxx"},
+		{"[1,2]", "[2,3]", "xxx"},
+		{"[1,2]", "[0,1]", "xx"},
+		{"}} ", "}}x", "xx"},
+		{"[]", "null", "xx"},
+		{"[0,1]", "[-0,1]", "xx"},
+		{"[0,1]", "[null,1]", "xx"},
+		{"[0,1]", "[0,1,2]", "xx"},
+		{`"shape":[1]`, `"shape":[1],"shape":[1]`, "xx"},
+		{`"a":`, `"a":7,"a":`, "xx"},
+		{"0.9", "00.9", "xx"},
+		{"0.1.w", "0.10.w", "xx"},
+	} {
+		if s := of(strings.Replace(header, c[0], c[1], 1), c[2]); drift.Check(s) == nil && !drift.Between(sound, s).Diverged() {
+			t.Errorf("%q passes", c)
+		}
+	}
+}

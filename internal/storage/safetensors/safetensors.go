@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"unicode/utf8"
 )
 
 const (
@@ -47,6 +48,9 @@ func (e *entry) parse(text []byte) error {
 	if err := json.Unmarshal(text, &fields); err != nil {
 		return err
 	}
+	if bytes.Count(fields["data_offsets"], []byte(",")) != 1 {
+		return errors.New("it must have two offsets")
+	}
 	return errors.Join(json.Unmarshal(fields["dtype"], &e.Type), json.Unmarshal(fields["shape"], &e.Shape), json.Unmarshal(fields["data_offsets"], &e.Offsets))
 }
 
@@ -56,9 +60,62 @@ func Read(source io.ReaderAt, sizeBytes int64) (File, error) {
 }
 
 // ReadUntrusted is Read for a volunteer's file, which is known to have so many tensors. A header takes some twenty times
-// its size in memory, so it must be small beside the file.
+// its size in memory, so it must be small beside the file. It refuses whatever the format's own library might.
 func ReadUntrusted(source io.ReaderAt, sizeBytes int64, tensors int) (File, error) {
-	return read(source, sizeBytes, min(mostHeaderBytes, 2e6+sizeBytes/1000+1000*int64(tensors)))
+	file, err := read(source, sizeBytes, min(mostHeaderBytes, 2e6+sizeBytes/1000+1000*int64(tensors)))
+	if err != nil {
+		return File{}, err
+	}
+	var length int64
+	whole := io.NewSectionReader(source, 0, sizeBytes)
+	if err := binary.Read(whole, binary.LittleEndian, &length); err != nil {
+		return File{}, err
+	}
+	header, err := io.ReadAll(io.LimitReader(whole, length))
+	if err != nil {
+		return File{}, err
+	}
+	if !file.isAllOf(header) || !file.tiles(lengthBytes+length, sizeBytes) {
+		return File{}, errors.New("it has more than its tensors and its metadata")
+	}
+	return file, nil
+}
+
+// isAllOf reports whether a header has nothing that was passed over, such as a key twice, a null, or text after its end.
+func (f File) isAllOf(header []byte) bool {
+	tokens := 2
+	if f.Metadata != nil {
+		tokens += 3 + 2*len(f.Metadata)
+	}
+	for _, t := range f.Tensors {
+		tokens += 13 + len(t.Shape)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(header))
+	decoder.UseNumber()
+	for range tokens {
+		token, err := decoder.Token()
+		if err != nil || token == nil || token == json.Number("-0") {
+			return false
+		}
+	}
+	return header[0] == '{' && utf8.Valid(header) && json.Valid(header) && len(bytes.TrimSpace(header[decoder.InputOffset():])) == 0
+}
+
+// tiles reports whether the tensors cover a part of the file with no gap or overlap.
+func (f File) tiles(from, to int64) bool {
+	var spans [][]int64
+	for _, t := range f.Tensors {
+		_, offset, size := t.Data.Outer()
+		spans = append(spans, []int64{offset, offset + size})
+	}
+	slices.SortFunc(spans, slices.Compare)
+	for _, span := range spans {
+		if span[0] != from {
+			return false
+		}
+		from = span[1]
+	}
+	return from == to
 }
 
 func read(source io.ReaderAt, sizeBytes, mostHeaderBytes int64) (file File, err error) {

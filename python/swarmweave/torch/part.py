@@ -52,7 +52,7 @@ class Part:
         # The coarsest type in which any weight's first update computed. It is saved, so every replica has the same.
         self.arithmetic: str | None = None
         self.idle_updates = 0  # those that touched no weight. It is saved too.
-        self.is_idle = False  # whether its last hand-in was of no samples
+        self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
         self._places = _places(self.optimizer)
         self.max_grad_norm: float | None = None
         self.settings: dict[str, object] = {}  # whatever else the recipe is to hold

@@ -247,7 +247,7 @@ class Replica:
             self._offer_first(state.stage)
             return
         log.info("has the state of stage %d after step %d", state.stage, state.step)
-        self._seal = Seal(self.part)
+        self._seal, self.part.is_idle = Seal(self.part), True
         self._reach(state)
 
     def _apply(self, reply: Json) -> Receipt:

@@ -113,12 +113,18 @@ class Stage:
         self.part.optimizer.zero_grad()
         try:
             replica.work(passes.do)
+            self._check_fit(passes, state.stage)
         except MENDABLE as error:
             replica.tolerate(error)
             replica.verify()
             replica.catch_up()
             return work
-        self._check_fit(passes, state.stage)
+        except Exception:
+            replica.verify()  # a changed weight makes a backward pass fail, and other stages have what it computed
+            if replica.state:
+                raise
+            replica.catch_up()
+            return work
         passes.leave_mean()
         work.receipt = replica.step(passes.weight, mean_loss(work.losses))
         return work
