@@ -31,16 +31,17 @@ type Patience struct {
 func (p *Patience) Look(now time.Time, at *pb.Snapshot, heldBytes uint64) {
 	held := float64(heldBytes) / float64(max(1, at.SizeBytes))
 	if at.GivenBy != p.giver {
+		if p.PassedOver == p.giver && p.given > 0 && p.giver != 0 { // no sooner, or that very giver would be in time again
+			p.doublings = min(p.doublings+1, mostDoublings)
+		}
 		*p = Patience{PassedOver: p.PassedOver, giver: at.GivenBy, lookedAt: now, held: held, doublings: p.doublings}
 	}
 	p.waited, p.lookedAt = p.waited+min(now.Sub(p.lookedAt), time.Second), now
 	p.given, p.held = min(1, p.given+max(0, held-p.held)), held
 	switch isOver := p.waited > beginningTakes+time.Duration(p.given*float64(givingTakes<<p.doublings)); {
-	case isOver && p.PassedOver != p.giver:
-		if p.PassedOver = p.giver; p.given > 0 {
-			p.doublings = min(p.doublings+1, mostDoublings)
-		}
-	case !isOver && p.PassedOver == p.giver:
+	case isOver:
+		p.PassedOver = p.giver
+	case p.PassedOver == p.giver:
 		p.PassedOver = 0
 	}
 }

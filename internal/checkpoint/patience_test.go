@@ -57,3 +57,14 @@ func TestNoGiverHoldsAFetchForLongAndASlowLinkStillEndsIt(t *testing.T) {
 		}
 	}
 }
+
+// Advice takes a while to come, and the fetcher goes on looking at the same giver meanwhile.
+func TestAGiverThatDripsStaysPassedOverUntilAnotherIsAsked(t *testing.T) {
+	var p checkpoint.Patience
+	for took := time.Duration(0); took < 10*time.Minute; took += time.Second {
+		p.Look(time.Unix(1e9, 0).Add(took), &pb.Snapshot{GivenBy: 1, SizeBytes: 1000}, uint64(took/(10*time.Second)))
+		if took > time.Minute && p.PassedOver != 1 {
+			t.Fatalf("after %v it is not passed over", took)
+		}
+	}
+}
