@@ -17,3 +17,7 @@ Nor may it abort only once when the result does not arrive, as it did for a whil
 **Tests.** `TestAStageOfTwoGoesOnThoughOneTrainerIsAlwaysLate`, and `TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork` for a result that does not arrive.
 
 **Attacked** by somebody else, with changes of leader and several groups: [attendants were missed](bug-attendants-are-missed.md).
+
+**The changed test was checked** by somebody who did not write it. `TestNoBoundRestsOnOneMembersWordWhileAnotherIsAtWork` is as strict as at `4ce75f1` wherever no second peer has measured the result,
+and now holds that for 24 steps, not one. A hung trainer must be given up after the same 8 steps, and now also no sooner. The old text also forbade a commit that the late peer had measured, which rests on two words.
+The test fails if the abort is taken out, if a late hand-in does not count as work, or if a hung trainer is waited for without end. It does not cover a witness that is [put out for its disputes](bug-a-witness-disputes-every-result.md).

@@ -20,3 +20,8 @@ So microbatches that are lost between two peers that both come back in time stil
 
 **Cost.** A new field, `Shift.stood_still_s`. Such a pause costs its step, and the trainer gets no microbatches in the next two, or twice as many each time.
 A stage's only trainer that stands still so in every step stops the run, and the receipts say why.
+
+**Attacked** by somebody else: a paused machine and an interrupted trainer [still split the stages](bug-paused-machine-splits-the-stages.md).
+
+**The replaced test was checked** by somebody who did not write it. For the old test's fault, the new ones together are as strict: one fails if the peer does not report, and another if the conductor does not abort.
+None of them demands equal counts after any other fault. The marked test of that open bug does.

@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 var seeds = flag.Uint64("seeds", 20, "how many random stories of faults to run")
@@ -512,5 +513,32 @@ func TestATrainerWhosePauseLeavesTheStagesWithDifferentMicrobatchesIsReported(t 
 		if stoodS := float64(p.station.Report(s.now).StoodStillS); (stoodS > deadline.Seconds()/2) != (p == s.stages[0][0]) {
 			t.Errorf("the stages finished %v, and peer %d stood still for %v s", s.finished(), p.id, stoodS)
 		}
+	}
+}
+
+// Nobody dies, so the stages must count alike, unless somebody gives the conductor cause to abort.
+func TestAPeerThatIsBackWithinTheStepLeavesAllStagesWithTheSameMicrobatches(t *testing.T) {
+	for name, strike := range map[string]func(*swarm, *peer){
+		"its machine is paused":      func(s *swarm, p *peer) { p.pausedUntil = s.now.Add(5 * time.Second) },
+		"its trainer is interrupted": (*swarm).seatTrainer,
+		"a path to it is cut": func(s *swarm, p *peer) {
+			other, until := s.stages[0][0], s.now.Add(12*time.Second)
+			s.drops = func(a, b *peer) bool {
+				return s.now.Before(until) && ((a == p && b == other) || (a == other && b == p))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.KnownBug(t, "paused-machine-splits-the-stages", "the stages finished")
+			s := uneven(t)
+			s.after(5*time.Second, func() { strike(s, s.stages[1][0]) })
+			s.run()
+			aborts := slices.ContainsFunc(slices.Concat(s.stages...), func(p *peer) bool {
+				return float64(p.station.Report(s.now).StoodStillS) > deadline.Seconds()/2
+			})
+			if !aborts && slices.Min(s.finished()) != slices.Max(s.finished()) {
+				t.Errorf("the stages finished %v", s.finished())
+			}
+		})
 	}
 }
