@@ -22,5 +22,4 @@ A forger that does hand in is [a member](bug-lying-member-feeds-joiners.md).
 **What failed.** The first version stalled a tie for good (`ties` 91220186 with a target and large states): after a change of leader, the party with the only agreed state passed for a stranger,
 and the stuck member's later state still counted against it. A stuck member now bars no offer: `TestAStuckMemberIsOfferedTheAgreedStateThatOnlyAnotherKeyHas`.
 It also had the organiser offered a rollback past a true state (`archive` 6200063 with large states): the members were wiped, and only a newcomer had the archive's copy, which had rotted since.
-A stage that is stuck now waits for silent members only while they have their seats, and no rollback is offered meanwhile: `TestAStrangersStateIsTheLastResortOfAStageWhoseMembersHaveLostTheirSeats`.
-A forger's state can be that last resort too. It gains no more by that than by handing in once.
+Waiting for silent members only while they had their seats mended that, but [let a forger in](bug-a-stranger-outwaits-a-sleeping-member.md), and is undone. The organiser now revokes them.

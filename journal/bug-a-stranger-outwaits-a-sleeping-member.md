@@ -1,14 +1,16 @@
-# A stranger's forged state is loaded once a sleeping member has lost its seat
+# A stranger's forged state was loaded once a sleeping member had lost its seat
 
-**Open.** WRONG, SECURITY
+**Fixed.** WRONG, SECURITY
 
 **Found by** the simulator's sweep: `lies` 1799218720729 `--target`.
 
-**How it shows.** All members but one lose their disks, that one sleeps, and the archive's copy of the last step is damaged. After 30 s the newcomers load the forged state of a key that has never trained.
+**How it showed.** All members but one lose their disks, that one sleeps, and the archive's copy of the last step is damaged. After 30 s the newcomers load the forged state of a key that has never trained.
 
-**Cause.** A stranger's state is the last resort of a stage that cannot go on, once its members have lost their seats. A member that sleeps looks like one whose disk was wiped.
+**Cause.** A stranger's state was the last resort of a stage that cannot go on, once its members had lost their seats. A member that sleeps looks like one whose disk was wiped.
 
-**What was tried.** `anyMemberMayGoOn` can wait for silent members until they are revoked, seats or not. This seed then passes, and so does `TestLieSeeds`. But a stage whose only state is an honest newcomer's
-then waits for the organiser, which `TestAStrangersStateIsTheLastResortOfAStageWhoseMembersHaveLostTheirSeats` forbids. That fix is still to be made: it needs that test replaced, and a sweep.
+**Fix.** Silence is not loss here either: a silent member is awaited until it is revoked, seat or no seat. That undoes a part of [an earlier fix](bug-a-stranger-is-first-with-a-state.md).
 
-**Test.** `TestNoStrangersStateIsLoadedWhileAMemberOnlySleeps`.
+**Tests.** `TestNoStrangersStateIsLoadedWhileAMemberOnlySleeps`, and `TestAStrangersStateIsTheLastResortOnlyOnceTheSilentMembersAreRevoked`.
+The second replaces one that demanded the offer as soon as the member had no seat, which is this bug. It now forbids that, and demands the offer after a revocation.
+
+**Cost.** A stage whose only state is an honest newcomer's waits for the organiser. `rollback` may offer to give that state up, and `status` says to revoke the missing members first.

@@ -90,7 +90,6 @@ type stock struct {
 	members       map[uint64]bool // by the last receipt
 	idle          map[uint64]bool // those of them that had no weight
 	memberMayGoOn bool            // and so come to the stage's state
-	seatedMayGoOn bool            // the same, of those that answer or have their seats
 	mayRecompute  bool            // the stuck survivor of a tie has a later state to try
 }
 
@@ -147,8 +146,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	for _, h := range held {
 		s.add(h.Snapshot, h.holder)
 	}
-	s.held, s.memberMayGoOn = held, s.anyMemberMayGoOn(peers, last, false)
-	s.seatedMayGoOn = len(s.needy) > 0 && s.anyMemberMayGoOn(peers, last, true)
+	s.held, s.memberMayGoOn = held, s.anyMemberMayGoOn(peers, last)
 	s.rank(held, peers, last)
 	s.noteUncheckable()
 	s.withhold(peers)
@@ -233,7 +231,7 @@ func (s *stock) choose() {
 			continue
 		}
 		s.furthest = max(s.furthest, source.Snapshot.Step) // even if it is not offered yet, so that no rollback is either
-		if source.Snapshot.Step > 0 && s.ranks[source] == ofAnyKey && s.awaitsMember(source) {
+		if source.Snapshot.Step > 0 && s.ranks[source] == ofAnyKey && s.memberMayGoOn {
 			continue
 		}
 		// An older one may need results that are gone.

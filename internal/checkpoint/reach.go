@@ -23,8 +23,6 @@ type reach struct {
 	// archived is the last step that an archive has. isStranded says that a trainer has no state, and finds none.
 	archived   uint64
 	isStranded bool
-	// needy are the peers that are stuck or stranded.
-	needy []uint64
 	// first is what a stuck peer has read in the ledger of the first weights, or nil.
 	first *pb.Snapshot
 	// spans are the steps whose states somebody can make.
@@ -68,12 +66,9 @@ func takeReach(peers []Peer, stage int, last *pb.Receipt) (r reach) {
 				r.archives[len(r.archives)-1].Step, r.archived = at.Step, max(r.archived, at.Step)
 			} else if isStuck {
 				r.stuckAt = append(r.stuckAt, at.Step)
-				if Rollbacks(last.GetRollbacks()).Next(at.Step) == at.Step+1 { // or what it lacks has been given up
-					r.needy = append(r.needy, p.ID)
-				}
 			}
 		} else if isStuck && p.headsFor() == stage {
-			r.isStranded, r.needy = true, append(r.needy, p.ID)
+			r.isStranded = true
 		}
 		for _, span := range p.Standing.Spans {
 			if stands(span.Stage, span.FromStep) {

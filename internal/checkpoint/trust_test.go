@@ -331,16 +331,17 @@ func TestATiedMemberIsNotGivenTheOtherPartysBytesOnThatOnesWord(t *testing.T) {
 }
 
 // The members' disks were wiped, so their keys stay silent, and the archive's copy has rotted since a newcomer took it.
-func TestAStrangersStateIsTheLastResortOfAStageWhoseMembersHaveLostTheirSeats(t *testing.T) {
-	for _, isSeated := range []bool{true, false} {
-		member, stuck := checkpoint.Peer{ID: 1, Stage: -1, Silent: true, Standing: &pb.Standing{}}, holder(2)
+func TestAStrangersStateIsTheLastResortOnlyOnceTheSilentMembersAreRevoked(t *testing.T) {
+	for name, member := range map[string]checkpoint.Peer{
+		"seated":   {ID: 1, Silent: true, Standing: &pb.Standing{}},
+		"unseated": {ID: 1, Stage: -1, Silent: true, Standing: &pb.Standing{}},
+		"revoked":  revoked(1),
+	} {
+		stuck := holder(2)
 		stuck.Standing.Trainer, stuck.Standing.Stuck = &pb.Position{}, true
-		if isSeated {
-			member.Stage = 0
-		}
 		last := &pb.Receipt{Step: 11, Aborted: "so", KeepersBefore: []uint64{1}}
-		if digests := offered(last, stuck.Standing, member, stuck, holder(3, agreed(10))); (digests == nil) != isSeated {
-			t.Errorf("that the member has a seat is %v, and a stuck peer is offered %v", isSeated, digests)
+		if digests := offered(last, stuck.Standing, member, stuck, holder(3, agreed(10))); (digests != nil) != member.Revoked {
+			t.Errorf("the member is %s, and a stuck peer is offered %v", name, digests)
 		}
 	}
 }

@@ -440,31 +440,20 @@ func (s *stock) rank(held []holding, peers []Peer, last *pb.Receipt) {
 
 // isCredible is false for the bytes of one key that has not trained, while a peer that has could give that state, now or later.
 func (s *stock) isCredible(source *pb.Source) bool {
-	return s.ranks[source] > ofAnyKey || (!s.awaitsMember(source) && s.membersHave < source.Snapshot.Step)
-}
-
-// awaitsMember reports whether a member's state is still to be preferred to a stranger's. That its own holder is stuck is no reason to take it.
-func (s *stock) awaitsMember(source *pb.Source) bool {
-	lacksIt := func(id uint64) bool {
-		return !slices.ContainsFunc(source.Holders, func(h *pb.Source_Holder) bool { return h.Id == id })
-	}
-	if slices.ContainsFunc(s.needy, lacksIt) {
-		return s.seatedMayGoOn
-	}
-	return s.memberMayGoOn
+	return s.ranks[source] > ofAnyKey || (!s.memberMayGoOn && s.membersHave < source.Snapshot.Step)
 }
 
 // anyMemberMayGoOn reports whether some recent member is not revoked or outvoted, and does not say that it is stuck.
-// A stage that cannot go on waits for a silent one only while that has its seat, as it would otherwise roll back.
+// A silent one may only be asleep, however long ago it lost its seat.
 // Before the first commit there is none, and the first weights are all that anybody needs.
-func (s *stock) anyMemberMayGoOn(peers []Peer, last *pb.Receipt, isNeedy bool) bool {
+func (s *stock) anyMemberMayGoOn(peers []Peer, last *pb.Receipt) bool {
 	mayGoOn := maps.Clone(s.members)
 	for id := range mayGoOn {
-		mayGoOn[id] = !isNeedy
+		mayGoOn[id] = true
 	}
 	for _, p := range peers {
-		if isGivenUp := isNeedy && p.Silent && p.Stage != s.stage; s.hasCounted(p) {
-			mayGoOn[p.ID] = !p.Revoked && !isOutvoted(last, p.ID) && !isGivenUp && (p.Silent || !p.Standing.Stuck)
+		if s.hasCounted(p) {
+			mayGoOn[p.ID] = !p.Revoked && !isOutvoted(last, p.ID) && (p.Silent || !p.Standing.Stuck)
 		} else if p.Silent && !p.Revoked && p.Stage == s.stage && s.changedAt > 0 && p.furthest(s.stage, s.rollbacks) >= s.changedAt {
 			mayGoOn[p.ID] = true // it may have the members' state, though it has not trained yet
 		}

@@ -46,6 +46,9 @@ func (r *Record) describeLosses() (losses []Stall) {
 		}
 		if shown.Unvouched {
 			loss.Text += " A later state is saved, but no receipt and no second replica shows that it is the right one, so it is not used."
+			if shown.AwaitedCount > 0 {
+				loss.Text += " Before you give up a step, revoke those that are gone for good: that may let it be used."
+			}
 		}
 		if shown.Tied {
 			loss.Text += " The stage is tied: revoking the side that is faulty or gone may end this at no cost."

@@ -276,7 +276,7 @@ func TestPlantedArchiveBugs(t *testing.T) {
 
 var plantedLieBugs = []plantedBug{
 	{"a key that has not trained is believed until a member has the step", []edit{
-		{"../checkpoint/vouch.go", "!s.awaitsMember(source) && ", ""},
+		{"../checkpoint/vouch.go", "!s.memberMayGoOn && ", ""},
 	}},
 	{"a peer leaves on the strength of other bytes", []edit{
 		{"../checkpoint/parting.go", " && s.ranks[s.find(h.Snapshot)] >= s.ranks[s.find(parting.Snapshot)]", ""},

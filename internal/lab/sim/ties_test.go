@@ -197,7 +197,6 @@ func TestADissentFromAWordThatItsGiverHasSinceRecomputedTiesNobody(t *testing.T)
 }
 
 func TestNoStrangersStateIsLoadedWhileAMemberOnlySleeps(t *testing.T) {
-	testkit.KnownBug(t, "a-stranger-outwaits-a-sleeping-member", "of a key that has never trained")
 	if v := Run(1799218720729, nil, Lies.WithTarget()).Violation; v != nil {
 		t.Error(v)
 	}
