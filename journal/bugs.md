@@ -5,22 +5,31 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
+- [A late dissent can tie two replicas that are both sound by then](bug-a-late-dissent-ties-sound-replicas.md)
+- [A retry can give slices to an owner whose uplink was only guessed, and end late](bug-a-retry-trusts-a-guessed-uplink.md)
+- [A tie stalls its stage while a returner on a slow line recomputes](bug-a-tie-waits-for-a-slow-line.md)
+- [With no coordinator to ask, `export` misses a tie that the archive was off for](bug-export-misses-a-tie.md)
+- [An owner whose downlink falls to a trickle can be dropped for its upload](bug-fallen-downlink-costs-an-owner-the-round.md)
+- [The first trainer picks the values of new adapters](bug-first-trainer-picks-the-adapters.md)
+- [An idle peer's running statistics are taken if no worker has saved that step](bug-idle-peers-statistics-are-taken.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
+- [A lone member waits for a slow archive past the deadline](bug-lone-member-waits-past-the-deadline.md)
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
 - [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
 - [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
 - [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
 - [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
-- [A paused trainer leaves a pipeline's stages with different microbatches](bug-paused-trainer-splits-the-stages.md)
+- [A peer that is back within the step leaves a pipeline's stages with different microbatches](bug-paused-machine-splits-the-stages.md)
 - [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
-- [A straggler that is dropped as silent and let back in can hold a round past its deadline](bug-trickling-uplink-holds-a-round.md)
 - [Two old disks of three can lose confirmed receipts](bug-two-bad-disks.md)
 
 ## Fixed: lost data
 
 - [A folder that was put back from a backup of its files passed for the original](bug-a-copied-folder-passes-for-the-original.md)
+- [A backup that failed took the last good one's state](bug-a-failed-backup-takes-the-good-ones-state.md)
+- [A state that a tie had taken back counted again once the ledger forgot that tie](bug-a-forgotten-tie-gives-a-state-back.md)
 - [The archive could let a backup's state go while the backup was being written](bug-a-slow-backup-misses-its-state.md)
 - [A tie could have a pipeline offered a rollback past a whole model that the archive had](bug-a-tie-takes-a-pipeline-too-far-back.md)
 - [Aborts pushed out the receipts that led from the archive's state](bug-aborts-outlive-receipts.md)
@@ -30,12 +39,15 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A restarted archive had the stage rolled back past steps that it held](bug-archive-restart-rolls-back.md)
 - [A cut alone gave up steps that were committed and saved](bug-away-holders-lose-steps.md)
 - [For a backup that was made in a tie, the archive kept the faulty state and deleted the true one](bug-backup-in-a-tie-pins-the-faulty-state.md)
+- [After a change of leader, `backup` did not warn that no archive had its steps](bug-backup-is-silent-after-a-restart.md)
 - [A backup of damaged first weights was passed off as good](bug-backup-of-damaged-first-weights.md)
 - [A backup could have a step that the archive never got, and take the last good one's place](bug-backup-the-archive-cannot-serve.md)
 - [A verdict that waited for the other stages committed on no disk, or with a revoked peer](bug-barrier-holds-a-stale-verdict.md)
 - [A disk from before a restore replaced the restored ledgers](bug-earlier-generation-wins.md)
+- [A small stage's steps before its first saved state were not given to the archive](bug-first-steps-are-on-one-disk.md)
 - [The first weights were in no backup](bug-first-weights-in-no-backup.md)
 - [A late fetch deleted the only copy of the first weights](bug-first-weights-replaced.md)
+- [A folder that was put back over itself passed for the original](bug-folder-put-back-in-place-passes.md)
 - [`peer`, `archive` and `export` deleted the user's own files](bug-foreign-files-deleted.md)
 - [A restore's generation came from the clock alone](bug-generation-from-the-clock.md)
 - [`init` overwrote the organiser's weights](bug-init-overwrites-weights.md)
@@ -57,12 +69,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A read that failed for a moment deleted sound states and results](bug-read-error-deletes-states.md)
 - [A restart before the first save deleted results](bug-restart-before-first-save.md)
 - [A restart deleted results that no state contained](bug-restart-prunes-unsaved-results.md)
+- [A peer that had restarted left during a roll call, with the only copy of a state and no warning](bug-restarted-peer-leaves-in-a-roll-call.md)
 - [`restore` deleted a ledger that had been moved to `ledger.old`](bug-restore-deletes-ledger-old.md)
 - [A tie never ended though the true state was there](bug-revoking-ends-the-run.md)
 - [A parting peer left during a roll call, with a state that the archive lacked](bug-roll-call-outlasts-a-parting-peer.md)
 - [A stage rolled back to first weights that nobody had](bug-rollback-to-lost-first-weights.md)
 - [A second save of a step deleted the state that was vouched for](bug-second-save-deletes-a-vouched-state.md)
 - [A lagging stage skipped so far that trainers without a state could not follow](bug-skip-strands-trainers-without-a-state.md)
+- [A peer dropped the results that a rollback had just made necessary](bug-stale-advice-outlives-a-rollback.md)
 - [On a full disk, the organiser was told to empty the only folder](bug-told-to-empty-the-folder.md)
 - [Trying a backup out could take the live run down](bug-trial-restore-harms-the-run.md)
 - [A true state that only one peer had was never used, and was rolled back past](bug-true-state-of-one-peer.md)
@@ -75,23 +89,31 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Fixed: wrong answers
 
+- [A criterion's weights got the sum of their gradients](bug-a-criterions-weights-get-the-sum.md)
 - [A lone replica's wrong weights counted though a follower had found them wrong](bug-a-dissent-from-far-behind-is-ignored.md)
 - [A joiner that rounded differently gave up checking a lone replica](bug-a-drift-ends-a-recomputation.md)
 - [A tie was recomputed from one side's own state](bug-a-mishap-ties-for-ever.md)
 - [A pause of the honest savers let a forged state through to a joiner](bug-a-pause-lets-a-forgery-through.md)
+- [A pause of a lone replica made a returner copy its wrong state](bug-a-pause-makes-a-returner-copy.md)
+- [A second run got the first one's rate and schedule](bug-a-second-run-gets-the-firsts-settings.md)
+- [A lone replica that computed a step twice outvoted the copy of its first, true state](bug-a-second-word-outvotes-the-first.md)
 - [A key that never trained still gave joiners and the archive its own weights](bug-a-stranger-is-first-with-a-state.md)
+- [A stranger's forged state was loaded once a sleeping member had lost its seat](bug-a-stranger-outwaits-a-sleeping-member.md)
 - [A stranger made its own state the last resort by saying that it was stuck](bug-a-stranger-says-that-it-is-stuck.md)
 - [A run that began from an export lost the moments of a weight whose name ends in `settings`](bug-a-weight-called-settings-loses-its-moments.md)
 - [With adapters, a trained copy of a tied head began with random values](bug-adapters-head-starts-random-if-tied.md)
 - [Adapters that were computed from a random base spoilt the organiser's model](bug-adapters-of-another-base.md)
 - [Adapters of another scale passed for the run's](bug-adapters-of-another-scale.md)
+- [A pause of the honest savers left a forged state in the archive for good](bug-an-archive-gives-its-comparison-up.md)
 - [A pipeline's export could mix steps, if its folder did not say that it was one](bug-an-old-pipeline-is-exported-apart.md)
 - [A diverged replica's microbatches counted in the other stages if no leader heard its sketch](bug-an-unheard-replica-taints-a-pipeline.md)
+- [The archive deleted the results that would have checked a lone replica](bug-archive-drops-the-way-back.md)
 - [A lone member's result could be committed without its witness](bug-attendants-are-missed.md)
 - [Under autocast, a stage computed with random weights after a load](bug-autocast-keeps-weights-from-before-load.md)
 - [A backup of a kept folder held another ledger](bug-backup-saves-another-ledger.md)
 - [A stage in bfloat16 lost most of many microbatches](bug-bfloat16-stage-loses-microbatches-in-its-sum.md)
 - [Weights that a trainer brought along could win a tie](bug-brought-weights-win-a-tie.md)
+- [A wrapped model lost an export's optimizer state](bug-compiled-model-loses-an-exports-moments.md)
 - [The imaginary part of a complex parameter was never trained](bug-complex-parameters.md)
 - [Copies of wrong weights outvoted their giver after it had recomputed the true ones](bug-copies-outvote-their-recomputed-giver.md)
 - [A copy of the faulty weights won a tie](bug-copy-wins-a-tie.md)
@@ -102,46 +124,62 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [The other stages applied a diverged replica's microbatches](bug-diverged-microbatches-count.md)
 - [Lost weights without a history were taken on trust after all](bug-doubts-are-forgotten.md)
 - [A hook's penalty on a large weight was silently lost](bug-exact-norm-has-no-gradient.md)
+- [`export` took an old ledger's word that the run's last state was lost](bug-export-believes-an-old-ledger.md)
 - [An export had the running statistics of peers that never computed](bug-export-has-untrained-statistics.md)
 - [`export` gave a lost step's model as the run's](bug-export-of-lost-history.md)
 - [With no coordinator to ask, `export` gave a state that a tie had taken back](bug-export-offline-gives-a-voided-state.md)
 - [Any buffer switched off the check that the first weights are complete](bug-first-weights-half-taken.md)
+- [A change in place amid the microbatches spoilt the later stages' gradients](bug-in-place-change-taints-a-pipeline.md)
 - [With local steps, the momentum of refused weights reached the run](bug-inner-moments-outlive-refused-weights.md)
 - [An interrupt left a gathered gradient half summed](bug-interrupt-spoils-a-gathered-gradient.md)
 - [A hook that came after the wrapping was missing from replayed steps](bug-late-post-hook-is-not-replayed.md)
+- [LayerDrop could skip the start or the end of a stage](bug-layerdrop-skips-a-stages-ends.md)
+- [A refused change came back through the inner momentum](bug-local-steps-let-a-refused-spike-in.md)
 - [A returning peer's diverged state was vouched for because another peer had been alone](bug-lone-vouch-for-another-peer.md)
 - [After a restore or a forced start, a trainer that named no history went on with lost weights](bug-lost-weights-go-on.md)
+- [Master weights of norms put ones in place of the organiser's values](bug-master-weights-of-norms-forget-the-organisers.md)
 - [A diverged state passed for vouched once its sketch's file was missing or unreadable](bug-missing-sketch-vouches.md)
 - [Trainers without sketches could switch off the comparison of those with them](bug-mixed-clients-void-sketches.md)
+- [After a move, one stage's values counted in another](bug-moved-values-count-in-another-stage.md)
 - [A lone coordinator on an old disk dealt the same samples again](bug-old-disk-deals-again.md)
 - [A ledger that was known to be old was still listed, and backed up, as if it were current](bug-old-ledger-still-lists.md)
 - [With an older torch, a loaded NAdam or ASGD state was rounded](bug-older-torch-rounds-loaded-state.md)
 - [With overlap, a gradient on refused weights still counted](bug-overlap-counts-foreign-gradient.md)
 - [With overlap, a refused gradient still wrecked the model](bug-overlap-lets-an-absurd-gradient-in.md)
 - [A vote was lost if its peer restarted at once](bug-overtaken-vote-is-lost.md)
+- [A paused trainer left a pipeline's stages with different microbatches](bug-paused-trainer-splits-the-stages.md)
 - [A microbatch that was computed again could take another path](bug-recomputed-microbatch-takes-another-path.md)
 - [A relative input was read in the peer's folder](bug-relative-input-is-another-file.md)
 - [A restart made a fetched state a second key's word](bug-restart-makes-a-copy-a-witness.md)
 - [After a load, a fused optimizer paired its state with the wrong weights](bug-restart-scrambles-fused-state.md)
+- [Idle trainers that were restarted gave the export their statistics](bug-restarted-idlers-give-the-export-their-statistics.md)
+- [The other stages applied the microbatches of a diverged replica whose peer restarted amid them](bug-restarted-peer-taints-a-pipeline.md)
 - [A result that was damaged after the reply was applied](bug-result-damaged-while-read.md)
 - [After a resume, `Trainer` read an iterable dataset from its start again](bug-resume-repeats-iterable-data.md)
 - [A revoked key's state stayed the archive's best, and one key could displace all others](bug-revoked-keys-state-stays.md)
 - [After a restart of a run that all had left, `export` never got the ledger's word](bug-roll-call-shuts-out-an-export.md)
+- [Rprop ignored the organiser's factor, and ASGD applied it a step late](bug-rprop-and-asgd-miss-the-factor.md)
 - [A second tie made a state good again that the first had taken back](bug-second-tie-restores-a-wrong-state.md)
 - [A skipped update looked like rounding, and the seal missed values that change places](bug-skipped-update-looks-like-rounding.md)
 - [Stages that counted their layers from 0 all began as the first](bug-stages-with-one-name-share-first-weights.md)
+- [A peer that had been stuck in one stage let a stranger's state into another](bug-stuck-outlives-a-move.md)
 - [A tiny first hand-in put its sound partner out for good](bug-tiny-first-hand-in.md)
+- [Trained adapters were passed over as PEFT saves them](bug-trained-adapters-are-passed-over.md)
 - [In a tie, the sound replica was given the faulty one's state](bug-two-lone-words-in-a-tie.md)
 - [After an outage, a ledger that differs could be copied without a vote](bug-unvouched-copy-after-an-outage.md)
 - [A sound replica's vote was ignored during a pause](bug-vote-ignored-in-a-pause.md)
 - [A sound replica's vote was lost with its leader](bug-vote-lost-with-leader.md)
+- [The other stages applied the microbatches of a replica whose weights changed amid them](bug-weights-changed-amid-microbatches-taint-a-pipeline.md)
 - [Gradients of zeros had every real one refused as absurd](bug-zero-gradient-refuses-the-real-ones.md)
 
 ## Fixed: security
 
 - [One key's claim made an archive say that it cannot write](bug-a-claim-makes-an-archive-doubt-its-disk.md)
+- [A giver that dripped its state was passed over, and forgiven in the next instant](bug-a-dripping-giver-is-forgiven-at-once.md)
 - [One key could hold a pipeline's step for hours](bug-a-dripping-liar-holds-a-step.md)
 - [A liar that was a step's only member could stop its stage with an average of NaN](bug-a-lone-liar-stores-nans.md)
+- [A saver that answered no probe kept joiners out](bug-a-mute-saver-keeps-joiners-out.md)
+- [A key that took its lie back aborted every step](bug-a-retracted-lie-escapes-probation.md)
 - [A state's header took gigabytes of a joiner's or the archive's memory](bug-a-states-header-takes-memory.md)
 - [One member could keep all joiners, and the archive, from a stage's state](bug-a-withheld-state-keeps-joiners-out.md)
 - [A small activation made a trainer allocate any amount of memory](bug-activation-bomb.md)
@@ -161,6 +199,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [An average of NaN could be committed and given to trainers](bug-max-norm-lone-member.md)
 - [A norm that was NaN or negative reached the schedules](bug-nan-norm-in-schedules.md)
 - [One member could make the coordinators store 1 MB with each call](bug-offers-fill-the-ledger.md)
+- [One more byte made a state that passed its comparison, and that no trainer could load](bug-one-byte-makes-a-state-unloadable.md)
 - [One key's sketches could stop a stage, even after it was revoked](bug-one-sketch-stops-a-stage.md)
 - [One key's vote could split the sound replicas into two camps](bug-one-vote-splits-a-camp.md)
 - [A key that sits out its probation can spoil one step in three of a pipeline](bug-probation-is-sat-out.md)
@@ -175,26 +214,31 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Fixed: crashes
 
+- [A save in the background broke a script's capture of a CUDA graph](bug-a-save-breaks-a-graphs-capture.md)
 - [`init` took a `--values` that cannot work, and an absurd `--cores` crashed a peer](bug-absurd-sizes.md)
 - [With accelerate on a GPU, the optimizer's state stayed on the CPU](bug-accelerate-leaves-state-on-cpu.md)
 - [A state's claimed size took gigabytes of memory](bug-claimed-size.md)
 - [With local steps, one NaN or one repeated step spoilt a peer for good](bug-diloco-never-recovers.md)
+- [Two examples died at once](bug-drift-and-overhead-examples-crash.md)
 - [The organiser's weights took an optimizer's first state away](bug-first-weights-wipe-the-optimizers-state.md)
 - [One report crashed the coordinator of a large stage](bug-large-stage-nil-receipt.md)
 - [One frame from a member crashed its neighbours in a pipeline](bug-neighbour-crashes-a-station.md)
 - [`Unavailable` escaped when a trainer checked its recipe](bug-outage-crashes-trainer.md)
 - [A follower that was paused during etcd's copy made the leader's file grow](bug-paused-follower-fills-the-leader.md)
+- [An optimizer's random first state was lost with the organiser's weights](bug-random-optimizer-state-is-lost.md)
 - [Recovery needed four times the ledger in memory](bug-recovery-needs-4x-memory.md)
 - [Any key could fill a peer's memory with frames to be relayed](bug-relay-flood.md)
 - [A trainer that slept for a few steps died of `FileNotFoundError`](bug-sleeping-trainer-crashes.md)
 - [The trainer lost its peer's socket in a deep folder, or after a `chdir`](bug-socket-path.md)
 - [A stage that was cast after the cut crashed in its first pass](bug-stage-cast-after-cut.md)
 - [A weight that was a tensor crashed a trainer with a global batch](bug-tensor-weight-crashes-a-global-batch.md)
+- [VeRA adapters crashed after a cut](bug-vera-crashes-after-a-cut.md)
 
 ## Fixed: hangs
 
 - [With a bound, one slow link or full disk stopped a stage of two](bug-a-bound-stops-a-stage-of-two.md)
 - [A crowd that joined after the first plan was never placed, and stopped every leader](bug-a-crowd-is-never-placed.md)
+- [A GPU's fused AdamW and a plain one tied for good, with a beta near 1](bug-a-fused-kernel-ties-sound-replicas.md)
 - [A follower whose disk hung was shown as standing by](bug-a-hung-follower-stands-by.md)
 - [With a bound, a stage of two aborts every step while one trainer is always late](bug-a-late-trainer-stops-a-bounded-pair.md)
 - [After a pause, the archive waited twice as long before it took the last state](bug-a-rest-passes-for-a-step.md)
@@ -212,6 +256,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A peer gave the path of a state that had been deleted](bug-deleted-state-is-named.md)
 - [A pipeline waited for ever for a stage without peers, though it had a peer for it](bug-empty-stage-beside-an-idle-trainer.md)
 - [A stage that has lost its peers waits for a peer of a stage that is far behind](bug-empty-stage-waits-for-a-laggard.md)
+- [An honest trainer was called a forger of weights in float64](bug-float64-file-is-called-forged.md)
 - [A trainer that was out of memory stayed, and lost every microbatch](bug-full-stage-loses-every-microbatch.md)
 - [A guest could keep a round with a bound on norms open for ever](bug-guest-norms-hang.md)
 - [One key's hellos stalled the conductor](bug-hello-paths-stall.md)
@@ -245,6 +290,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A joiner on a slow downlink never got in once it had missed one deadline](bug-slow-joiner-is-out-after-one-miss.md)
 - [After a long cut, the coordinators waited for TCP](bug-slow-to-heal.md)
 - [A follower's two snapshots, noted out of order, passed for damage](bug-snapshots-out-of-order.md)
+- [Two sound replicas that round differently were tied for good](bug-sound-replicas-tie-for-good.md)
 - [A stage whose trainers were gone stopped the pipeline for ever](bug-stage-without-trainers-stops-the-pipeline.md)
 - [A faulty replay could dispute a word that had long been borne out](bug-stale-dissent-ties.md)
 - [In a stopped run the rollback never came, and nobody saved](bug-stopped-run-never-rolls-back.md)
@@ -260,6 +306,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 - [A cut dropped a sound peer as well as those that were cut off](bug-a-cut-costs-more-than-the-fewest.md)
 - [A stage aborted for want of an owner that was moving into it](bug-a-moved-owner-owns-nowhere.md)
+- [A late hand-in on another stage's state was answered with the new stage's receipt](bug-a-moved-peer-is-told-dropped.md)
 - [A new leader tied the first two replicas that it heard](bug-a-new-leader-ties-too-soon.md)
 - [A leader's pause counted against a stage that had yet to hand in](bug-a-pause-counts-before-the-first-hand-in.md)
 - [A receipt counted a newcomer that its plan did not place](bug-a-receipt-counts-a-peer-that-its-plan-does-not-place.md)
@@ -267,8 +314,10 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [An owner whose downlink was a little too slow held a round past its deadline](bug-a-slow-owner-is-kept-past-the-deadline.md)
 - [A peer with too slow an uplink is told a speed, but no deadline](bug-a-slow-uplink-is-told-no-deadline.md)
 - [A leader that is short of processor time stops its rounds' clocks](bug-a-starved-leader-stops-its-clock.md)
+- [A lone member's step waited to its last call for an archive that would never take it](bug-a-step-waits-for-an-archive-that-never-begins.md)
 - [The archive deleted no result once stages had drifted apart](bug-archive-hoards-when-stages-drift.md)
 - [The coder was slightly biased beside a spike](bug-coder-is-biased-beside-a-spike.md)
+- [A leader that had lost both followers showed them as standing by, and itself as missing](bug-dead-followers-stand-by.md)
 - [A receipt's excerpt was cut by the next plan's groups](bug-excerpt-by-the-next-plan.md)
 - [A peer that was excused went on getting microbatches](bug-excused-peer-keeps-getting-microbatches.md)
 - [`export` found no model on a read-only disk](bug-export-read-only.md)
@@ -286,6 +335,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [Peers that returned to one slow replica each fetched everything from it](bug-one-slow-replica.md)
 - [Cuts or throttles that are found one by one hold a round past its deadline](bug-pairs-cut-past-deadline.md)
 - [A key got a fresh allowance each time that it dialled](bug-redial-resets-limits.md)
+- [A coordinator that waited for its peers called itself missing, and not ready](bug-roll-call-fails-readyz.md)
 - [Behind a slow relay nearly every microbatch was lost](bug-slow-relay-loses-every-microbatch.md)
 - [A very slow step loses microbatches, though nothing has failed](bug-slow-step-is-cut-short.md)
 - [Sound replicas could be refused after a long time without an agreed state](bug-sound-replicas-are-refused.md)
@@ -294,6 +344,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [`status` and the Go client could not reach a peer in a deep folder](bug-status-fails-in-a-deep-folder.md)
 - [Steps waited for the archive where that made no third disk](bug-steps-wait-for-the-archive.md)
 - [One straggler held a round well past its deadline](bug-straggler-past-deadline.md)
+- [A straggler that is dropped as silent and let back in could hold a round past its deadline](bug-trickling-uplink-holds-a-round.md)
 - [Peers that started at once shared a folder](bug-two-peers-one-folder.md)
 - [A peer of unknown speed was dealt a whole step](bug-untimed-newcomer-takes-the-whole-step.md)
 - [With the organiser's weights, a recipe that named no types was refused](bug-untyped-recipe-is-refused.md)
@@ -303,6 +354,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [The benchmarks' script failed in a fresh clone](bug-benchmarks-need-a-tag.md)
 - [No judge limited a round's wait for the other stages](bug-judges-excuse-the-wait-for-other-stages.md)
 - [The simulator had no key that lies about states, and its judge still gave way](bug-judges-miss-a-forger-and-give-way.md)
+- [For a moment, `status` had lost the archive's export and did not say why](bug-status-lags-behind-damage.md)
 - [The simulator's tests starved the real swarms beside them](bug-test-script-starves.md)
 
 ## Refuted, or with no possible fix
