@@ -119,7 +119,8 @@ func (s *stage) whyHopeless(now time.Time) string {
 		return "every peer was dropped. " + s.describeDrops()
 	case s.count(func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight() > 0) }) == 0 &&
 		s.admission().Shortfall(s.elapsed(now) > s.deadline) == nil: // or the weight is with peers that the step should wait for
-		return "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"
+		// A replica that has found its weights changed throws its microbatches away, and may have had them all.
+		return cmp.Or(s.whyTainted(), "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0")
 	case s.ownerlessAt.IsZero():
 		return ""
 	}

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -238,5 +239,19 @@ func TestAKeyThatTakesItsClaimBackAfterTheVerdictAbortsFewSteps(t *testing.T) {
 	}
 	if aborts > 4 {
 		t.Errorf("%d of 18 steps abort", aborts)
+	}
+}
+
+func TestAWrongReplicaThatDidAllTheMicrobatchesIsNamed(t *testing.T) {
+	s := newPipelineScript(t, 3)
+	for _, p := range s.peers {
+		p.idle, p.weightless, p.sketch, p.shift = true, true, sketchOf(1), &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(1)}
+	}
+	s.play(time.Second, waiting)
+	s.peers[2].shift = &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(2)} // its trainer has found the change, and reloads
+	s.play(time.Second, waiting)
+	s.peers[0].idle, s.peers[1].idle, s.peers[2].idle = false, false, false
+	if s.play(scriptedHardEnd, s.holding); !strings.Contains(s.outcome.GetAborted(), "on other weights") {
+		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
