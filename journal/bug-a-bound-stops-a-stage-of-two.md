@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a reviewer of [an earlier fix](bug-max-norm-lone-member.md).
+
 **How it showed.** In a run with `--max-norm`, a lone trainer was joined by one whose uplink is too slow for the deadline, or whose disk is full. Every step then aborted.
 
 **Cause.** [One member may not commit alone](bug-max-norm-lone-member.md) while another replica is at work, and a peer that can never take part counted as one.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** In `scripts/crowd`, the first plan had 39 of the 10,000 volunteers, and no second one came. After two minutes the watchdog found the leader stuck in "placing the peers", and then each successor.
 
 **Cause.** Every joiner was tried in every stage, and each try priced all stages: 156 million pricings for 10,000 joiners and 125 stages. It passed only if the joiners came in small batches.

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** In the pipeline's harness, a peer drew microbatches, told the dealer that it was very slow, and said every four deadlines that it had settled one. The step outlasted the harness's 60 deadlines.
 
 **Cause.** [The limit of ten deadlines](bug-slow-step-is-cut-short.md) began anew at every crossing, and a peer's own count is a crossing.

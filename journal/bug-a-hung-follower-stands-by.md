@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** The run went on with the other two, but `status` showed a spare that was none. And a conductor that kept turning and decided nothing was [shown as stalled](bug-coordinator-stalls-unseen.md), but not replaced.
 
 **Cause.** A follower counted as standing by while it asked the leader for its view of the run, and as up while its heartbeats arrived. Neither needs a disk. The watchdog timed only a leader's own loops and writes.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it shows.** In a run with `--max-norm`, one of a stage's two trainers hands in after the deadline each time. Every step aborts, and says what to do. Without a bound, the other goes on alone. By reading, two peers that are cut apart fare the same.
 
 **Cause.** [One member may not commit alone](bug-max-norm-lone-member.md) while another replica is at work. Each late hand-in shows anew that it is.

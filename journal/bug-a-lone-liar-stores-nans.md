@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** A key hands in first, is left alone at the deadline, and names the digest of NaNs. The receipt was stored. [Every other peer refused that result](bug-max-norm-lone-member.md), so the stage stopped there, even once the key was revoked.
 
 **Cause.** Only members and guests saw a result before its receipt was stored, and a refused result had no way past it.

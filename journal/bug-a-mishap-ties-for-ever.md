@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** One replica erred once while the other was away. They tied for good, and a third volunteer was given the wrong side's state.
 
 **Cause.** A lone replica's word vouched for its snapshots as firmly as two replicas', and overruled whoever recomputed.

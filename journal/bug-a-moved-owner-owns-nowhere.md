@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A plan moved the only sound owner into a stage that was ahead of its own. That stage's step aborted after 3 s with "no peer can aggregate".
 
 **Cause.** With a seat there it could be no guest. And the step waited for an owner that was moving in only if that had one step left elsewhere.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** `backup` copied the ledger, then the first weights, and only then [told the archives](bug-no-state-for-a-restore.md) which step it had. If the run saved a few more states
 meanwhile, the archive had let that step's go, and the previous backup's followed. `backup` said nothing.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** On a starved machine, nine of the audit's outcomes came after the hard end, by up to 5.5 s. Their receipts said that they were in time.
 
 **Cause.** Each gap of over a second between two of the conductor's turns passed for a time without a leader, and was taken off the clocks. A leader that ran once in 1.25 s had no hard end at all.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG, SECURITY
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** The simulator's new story `lies` has a key that saves false weights as soon as a step is decided, and calls them vouched for.
 Where it had a seat and never handed in, the archive or a trainer took them in one seed of five.
 Where it was a member, a run could end with its bytes in the archive, though two honest keys had saved the same true ones.

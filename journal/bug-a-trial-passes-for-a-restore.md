@@ -2,6 +2,8 @@
 
 **Fixed.** HANG, and LOSS if the trial's ledger is then kept
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.**
 
 - A peer takes part in the trial and returns. It shows the live ledger to be old, and the live run stops until it is forced.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** After 4,096 aborted steps no newcomer could go on from an archive that was "up to date". At its next start the archive deleted its results, and had nothing to export.
 
 **Cause.** Receipts were kept by their number and size, though an abort brings no new state. The archive took "too old to trace" for "of lost steps", and removed such results.

@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A run of more than 2^34 values was created, though every peer refuses its schedules. `--cores 3000000000` ended in the runtime's `procresize: invalid arg`.
 
 **Cause.** Neither flag had an upper bound.

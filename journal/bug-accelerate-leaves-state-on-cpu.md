@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH
 
+**Found by** the review of `394f3b0`.
+
 `prepare` moves the model after the wrapping, which had loaded the state beside the weights as they then were. `DiLoCo` kept its starting weights there too.
 
 **The fix.** Before each check and each update, a replica looks whether a parameter has another device or layout, and then moves the state. So does `DiLoCo` with its own.

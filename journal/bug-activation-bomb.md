@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** the review of `394f3b0`.
+
 The decoder multiplied two tensors whose shapes the sender chose. And any activation or gradient that did not fit ended the trainer.
 
 **The fix.** The decoder accepts only the shapes and types that the coder makes, and no empty tensor with a vast shape. What does not decode, does not fit, or makes the answer too long costs its

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** An owner sends a member other bytes than the rest get. That member's digest differs, and it was [dropped for it](bug-one-peer-disputes-every-result.md).
 Any member could do the same to an owner, by giving it parts under two names in three steps running.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A stage whose peers were all behind NAT trained well, with guests as its owners, but the archive got none of its results or states.
 
 **Cause.** The census named only holders with an address to the archive, and only parting peers dialled it.

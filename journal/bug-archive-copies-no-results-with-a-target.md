@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** In a run with a target the archive had only whole states, so it was up to 15 steps behind, and a stage that lost its volunteers gave those up.
 
 **Cause.** A quantized result has other chunks than a plain one. The archive laid every file out plainly, and threw each chunk away for its length.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** An archive that was off for over 4,096 steps set its states aside and deleted its results. `export` then found no model.
 
 **Cause and fix.** As in [aborts-outlive-receipts](bug-aborts-outlive-receipts.md): they now go to `set-aside/too-old`, and `export` takes a model from there if there is no newer, with a warning.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Once a fetch had stalled for 20 s, each further call failed at once, though the holder was back.
 
 **Cause.** The call gave up before it had the holders dialled, and yet it renewed the stalled fetch.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 Autocast caches 16-bit copies of weights until its block ends. `cut` filled that cache with the weights that `build` had made, and the load did not clear it.
 Likewise, a loop that was all under autocast never saw an update, and autocast reached into an optimizer's own products.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A stage's peers were cut off for a minute, a newcomer was stuck, and the stage rolled back. Back again, they deleted their later states.
 
 **Cause.** A timer took silence for loss, and states of undone steps became spare like any others.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A pipeline's stage ended its round, and its keepers then left for good, or a member was revoked. The step was later stored as it had been decided.
 
 **Cause.** The conductor took the wait in the barrier for a slow write, and heeded nothing meanwhile.

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** By reading. Parts had a quarter of `--memory-mb`, but early frames had 16 MB, relayed fetches 64, a pipeline's relay 64, and each neighbour's activations 256,
 whatever that flag said. One sender could also fill the pipeline's relay alone.
 

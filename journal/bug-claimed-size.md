@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A key reported a state of 1 TB and sent nothing. The archive and each joiner took 2.4 GB for it, again and again.
 
 **Cause.** A fingerprint was allocated, and hashed, for the whole claimed size at once.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 Each replica summed the average's norm in float32. On a CPU, torch 2.11 is then off by up to 2.7e-3, which is far more than the tolerance.
 
 **The fix.** `arithmetic.norm` sums in float64, in pieces, and the factor is rounded to float32. Within an update on a CPU, it also takes over the long norms of

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a reviewer of [an earlier fix](bug-clipping-splits-cpu-from-gpu.md).
+
 Many scripts call `torch.set_float32_matmul_precision("high")` or `"medium"`. Some GPUs and CPUs then multiply with 10 or 7 bits, and others with all 23.
 Adafactor's update has a product of matrices, and so has every sketch. Either could then differ between sound replicas by far more than the tolerance.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** Where one value of a block is hundreds of times all the others, the small ones came out wrong on average. It was worse with two such values, and at every precision.
 
 **Cause.** Signs and Hadamard transforms only add and subtract, so a few large values put all the rotated ones on a lattice. The small ones then decided the signs of those at zero, and nothing else.

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** Found while attacking three coordinators for a minute. A key that left and said hello again every 0.6 s had 200 plans stored, and every peer was sent each. Rounds went on.
 
 **Cause.** Nothing bounded how often one key could change who is present.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 Its gradient was cast to float32 as it was packed. A complex activation between stages got no gradient at all.
 
 **The fix.** A trained complex parameter is declined at the wrapping, with the way round: keep it real, and view it as complex. So are a sparse embedding, and a

@@ -2,6 +2,8 @@
 
 **Refuted.** HANG, for the first two of these. The third was not tried again, nor the last at its full size.
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 - **A conductor that keeps turning and decides nothing** passes the watchdog, but not `status`: that says `stalled` once a round has lasted twice its deadline (`watch_test.go`). It is now [replaced](bug-a-hung-follower-stands-by.md) too.
 - **A hung disk.** On real processes, every `fsync` of one coordinator was held for 35 s. With three, steps went on with no gap of 2 s, whether it led or followed. A lone one stood still, and went on 3 s after its disk did.
   A follower whose disk hangs was [shown as standing by](bug-a-hung-follower-stands-by.md).

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 **Cause.** Any snapshot with a sketch had a vote.
 
 **Fix.** For a disputed state only the tie's parties and late members vote, and snapshots that were computed from a state which the peer gave and no tie has voided.

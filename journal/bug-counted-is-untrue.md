@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 The first hand-in of a step stands. The client called any reply without an error counted, also that to a second hand-in.
 
 **The fix.** The peer's reply names the request's own input as `given`, and the client compares that with `hand_in`. With a target those names are random, so after a

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 Without `Part(model=...)` nothing saw that two stages each trained a copy of one weight.
 
 **The fix.** The run's first trainer notes the modules that `build` puts together, and refuses a weight of two layers that ends up in two stages. It also refuses a tensor

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 A follower applies confirmed entries while it writes them to its log. A full disk can refuse the log and not the database.
 
 **Fix.** Such a database stands for a snapshot, and the log is continued from there. To tell it from a damaged index,

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 With coordinators 100 ms apart, 640 trainers got 43 deals in their first 20 s, and none after that.
 
 **Cause.** Each deal held one lock over a read and a write. Once the queue was as long as a call's 8 s, whoever got the lock had no time left.

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, PROMISE
 
+**Found by** a reviewer of [an earlier fix](bug-liar-swallows-microbatches.md).
+
 **How it showed.** In the pipeline's harness the first stage had two peers, one fifty times as fast as the other. If a peer of the second denied what it got, the step ended with 9 to 44 of 200 microbatches.
 If it merely died, the step took up to 89 s in place of 22.
 

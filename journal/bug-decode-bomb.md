@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, CRASH
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Reports or recipes of 1 MB of empty sub-messages took a coordinator to 2 GB in under 3 s.
 
 **Cause.** Only the encoded size was bounded. A key paid for a message, and a revoked one was refused, only once it was decoded. The conductor kept the whole last report of nine lives.

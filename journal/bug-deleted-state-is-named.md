@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** After a volunteer deleted the files in `state`, `catch_up` named a path that was not there, each time. The peer still counted among the three disks.
 
 **Cause.** It read the file through its open descriptor, and never looked at the name.

@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH
 
+**Found by** the review of `394f3b0`.
+
 No load mends the inner optimizer or its scheduler. A NaN stayed in its moments, and local steps that were taken again moved the schedule on again.
 
 **The fix.** A local step whose gradient is not finite is left out, and an inner state that has overflowed starts anew. A scheduler that is ahead of the run

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 `DiLoCo` put its starting weights back before the seal was checked, so it took any change between local steps for their work.
 
 **The fix.** It takes a fingerprint after each local step, and compares it before the next. A change is left for the seal to find, so the state is

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** In a pipeline, a replica with wrong weights was left out of its own stage's average. The activations and gradients that it had passed on counted in all the others.
 
 **Cause.** A refusal was taken for a matter of one stage.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** a reviewer of [an earlier fix](bug-lost-weights-go-on.md).
+
 [The check](bug-lost-weights-go-on.md) held only for steps that were decided after the organiser's *last* restore or forced start. It missed two kinds.
 
 - Steps between two such words. The guide has each coordinator started with `--force`, so two are usual.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 In a run that had been restored, the founder came back first, on its disk from `init`. It led alone, and the two sound
 coordinators took its empty ledger for theirs. A disk from a run's time with one coordinator even went on serving.
 

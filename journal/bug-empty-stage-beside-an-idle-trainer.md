@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** In `archive` 3200242, two stages had two peers. After a wipe-out both were put in the first, while one's trainer sat out a step with weight 0. That step never ended.
 
 **Cause.** Placement took the idle trainer for one that cannot serve, so no move mended anything. It would have worked again in the next step, but a step does not end while a stage has nobody.

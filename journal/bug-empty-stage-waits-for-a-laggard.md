@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it shows.** In a storm without microbatches, a stage lost both its peers. A plan gave it a peer of a stage that was 126 steps behind, and the next plan a newcomer.
 It then decided nothing for 105 s, until the other stage had caught up, though the newcomer was ready. It cost only time.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** a reviewer of [an earlier fix](bug-clipping-splits-cpu-from-gpu.md).
+
 The [exact norm](bug-clipping-splits-cpu-from-gpu.md) came back as a constant. A hook that went back through a sum of norms got no gradient for any tensor of over 16,384 values.
 
 **The fix.** Where a gradient is wanted, the norm is torch's own, in float64. `torch.linalg.norm` of a whole tensor is now exact too.

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** In a large stage that a plan regrouped, peers were shown their new groups' members in the last step's receipt. The average was right.
 
 **Cause.** A receipt that was sent again was cut by the seats of the open step.

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A peer beyond the first stage that was quarantined, or short of memory, kept taking microbatches, which then counted in every stage but its own.
 
 **Cause.** The wiring was kept from step to step, and nothing told the station.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** After a restore, with the archive not started again, `export` wrote a state of the lost steps and warned of nothing.
 
 **Cause.** It compared only step numbers with the ledger.

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** On a read-only mount `export` said that the archive had no whole model.
 
 **Cause.** It opened each state for writing, and passed over those that it could not open.

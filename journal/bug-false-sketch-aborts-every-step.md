@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** A replica that was on probation, and so had no microbatches, handed in a weight above 0 with a false sketch. The step aborted in every stage, and so would each one after it.
 
 **Cause.** Whether a diverged replica had done microbatches was taken on its own word.

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, HANG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** Any key could state a recipe before the first honest trainer. All honest ones were then refused, revoking the key did not help, and the run had to be made anew.
 
 **Cause.** The ledger kept the first recipe for good, with only its author's name. No seat can be asked for, since nobody is placed before there is a recipe.

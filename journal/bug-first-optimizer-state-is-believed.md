@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, WRONG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** The seat that made a stage's first state kept the organiser's weights, and added a momentum of its own. All others loaded it, and the first step then moved the weights wherever it liked.
 It could as well choose the learning rate, the schedule, the sketches' tolerance, new adapters, and any tensor that [had no digest](bug-first-weights-are-not-the-organisers.md).
 

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, WRONG
 
+**Found by** a reviewer of [an earlier fix](bug-first-weights-hijack.md).
+
 **How it showed.** A seat offered its own weights before an honest one had read the organiser's file. All others loaded them without a word.
 
 **Cause.** One peer makes the first state from the file, and nothing compared the two.

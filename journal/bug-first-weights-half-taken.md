@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 Any frozen tensor, even a mask, made a model count as adapters on a base, whose trained tensors may be missing. A tied weight
 that the file had under its other name was then missing, and started from random values.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A key with no seat called the honest first weights lost, offered some that do not exist, and fixed those. The run could never begin, even after the key was revoked.
 
 **Cause.** `lost`, `offer` and `fix` were each taken on any key's word, and nothing recorded whose.

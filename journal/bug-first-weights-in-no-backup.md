@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** A run that began with `init --weights`, and was restored before its stages had states, could not begin.
 
 **Cause.** A backup had only the token and the ledger.

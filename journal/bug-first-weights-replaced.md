@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** `lab sim --story beginning --seed 48370050`: a fetch of first weights that had given way ended late, and its file replaced the fixed ones.
 
 **Cause.** A snapshot replaced any other of its position, though at step 0 they may be different weights.

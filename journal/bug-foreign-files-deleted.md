@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** With `--dir .`, everything in `results`, `state`, `checkpoints` and `steps` was deleted without a word.
 
 **Cause.** The stores took their folders for their own, and removed what they did not know.

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 A forked child inherited the pipe whose end tells the peer to leave, and the sockets of calls under way. A child that exited normally even stopped its parent's peer.
 
 **The fix.** A child closes those as it is forked, and never stops a daemon that it did not start.

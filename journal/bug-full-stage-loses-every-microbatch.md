@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a reviewer of [an earlier fix](bug-activation-bomb.md).
+
 Since [any failure on a neighbour's activation costs only its microbatch](bug-activation-bomb.md), a module that had once taken one was never blamed again. Memory often runs out
 just after step 1, when the optimizer makes its state. Such a trainer then lost all that it was dealt for good, and as a stage's only peer it aborted every step.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 On a machine whose clock was behind, a restored ledger counted as older than the run that it was restored from, and gave way to its disks.
 
 **Fix.** The generation now follows from the epoch, which leaps beyond the backup's whatever the clock says. Two restores that do not

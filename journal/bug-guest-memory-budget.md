@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A guest of seven stages held eight times its budget.
 
 **Cause.** Each guest is a member of its own, with a store of its own. The 16 MB of early frames, and the quarter of `--disk-mb` for spilled chunks, were multiplied in the same way.

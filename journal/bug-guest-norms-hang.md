@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A guest restarted after the members had the result, and could never measure its parts again. The round was open at twice its hard end.
 
 **Cause.** The wait for its norms had no bound, and came after the round's own check of the hard end.

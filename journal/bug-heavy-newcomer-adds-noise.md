@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** A newcomer on fibre begins at 1 bit, since its uplink is unproven, and has sent most of its parts before it can be made finer.
 So [one round of 24](91-corrections.md) had an error of 0.034 in place of 0.03, with 160 s to spare.
 

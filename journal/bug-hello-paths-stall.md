@@ -2,6 +2,8 @@
 
 **Fixed.** HANG, CRASH
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Hellos of ever new lives, each with 256 paths to IDs that do not exist, stopped all stages within seconds, and the worker crashed as stuck.
 
 **Cause.** The bound on paths was for one hello, and a key can have any number of lives.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** With one of three peers' syncs delayed by 60 s, there were 11 aborts and no commit in 100 s, and no receipt named the peer.
 
 **Cause.** A keeper counted as able until it reported a failure.

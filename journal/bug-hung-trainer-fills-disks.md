@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **Cause.** Results were kept until three placed peers had saved, though one never would.
 
 **Fix.** A peer that answers, is out of the last step, and is over three steps behind is not counted on to save.

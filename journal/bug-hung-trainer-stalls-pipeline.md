@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** With one stage's trainers paused, a step had no outcome for as long as that lasted. `status` said `healthy`, or blamed a stage that was only waiting.
 
 **Cause.** [Nothing ended the step](bug-stage-without-trainers-stops-the-pipeline.md), [the dealer's patience grew with the hang](bug-hung-trainer-stretches-patience.md), and `status` excused microbatches however long they took.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** With equal shares, or as its stage's only worker, a hung trainer was waited for without end. Otherwise one more microbatch for it could make the wait 50 times the hang.
 
 **Cause.** A station's rate falls while a task is overdue, and the dealer worked its patience out from that rate.

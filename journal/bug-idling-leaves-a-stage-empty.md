@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** With nine peers of mixed uplinks for eight stages, plan after plan left one stage without any.
 
 **Cause.** Up to half of the peers could be idled, however many stages there were.

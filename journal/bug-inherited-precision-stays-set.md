@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **Cause.** An update [turns coarse products off](bug-coarse-products-reach-an-update.md), and then put back what each backend's switch had shown. One that had only inherited
 `torch.backends.fp32_precision` was then set for good. Updates and sketches were not affected.
 

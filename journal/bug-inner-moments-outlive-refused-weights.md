@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** a reviewer of [an earlier fix](bug-diloco-takes-loaded-weights.md).
+
 A replica whose weights had gone wrong was refused, and loaded the run's state. But its inner optimizer kept the moments of the local steps that it had taken
 meanwhile. Its next change, with a sound sketch, carried them into everybody's model: by 25 in a row that one process leaves at 0.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** TEST
 
+**Found by** a reviewer of [an earlier fix](bug-one-report-ends-every-step.md).
+
 **How it showed.** On 394f3b0 a pipeline could [wait for ever](bug-stage-without-trainers-stops-the-pipeline.md), and the simulator, the lab and the audit all passed it.
 
 **Cause.** A round's clock began at its first hand-in, so a stage that handed in late, or never, was in time. That excused all the others, whose own time was then their receipts' word.

@@ -2,6 +2,8 @@
 
 **Fixed.** TEST
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **Added.** The story `lies`, which found [three holes](bug-a-stranger-is-first-with-a-state.md). A hung disk now holds up saves too. `scripts/sweep` tells 90,000 fresh seeds.
 
 **Tightened.**

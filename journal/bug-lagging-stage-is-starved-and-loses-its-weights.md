@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Without microbatches, a slower stage fell over 20 steps behind. From then on all newcomers went elsewhere, and it shrank to nobody.
 
 **Cause.** A plan begins at one step in all stages, beyond the foremost. So placement refused to send anybody to a stage that would keep them waiting so long.

@@ -2,6 +2,8 @@
 
 **Open.** PROMISE, for a stage of one with no archive and no newcomer. The rest is fixed.
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** A stage that was over 20 steps behind and short of peers aborted every step until it had drawn level, once 83 in a row.
 If its trainers named no state it skipped nothing, and a peer that was moved there waited for 82 s.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Before a stage of over 256 had decided a step, a report with an empty progress and no step made the leader panic.
 
 **Cause.** The getters of a missing receipt give zeros, so that peer seemed to await it, and an excerpt was cut from nothing.

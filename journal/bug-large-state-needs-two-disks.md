@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Two volunteers left, and one came back with a whole disk that nobody could load.
 
 **Cause.** They deleted their last vouched state on a vote that only the leader's memory held.

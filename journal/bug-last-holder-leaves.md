@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **Fix.** It now stays while a newcomer is getting its state, and warns whenever no archive can take that. `revoke` warns if a peer alone has the last steps.
 Its files stay in its folder in any case, and no timer gives its steps up.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** One of two replicas was killed in the last step, and `export` gave an earlier one. So it did when a newcomer's recomputed state contradicted a replica that had been alone,
 just as the run ended (`lab sim --story archive --seed 414`, and 3303843 with `--target`). And stages without microbatches that ended at 336, 395 and 480 were exported at step 1.
 

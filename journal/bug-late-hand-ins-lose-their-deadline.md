@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a reviewer of [an earlier fix](bug-left-out-hand-in-waits.md).
+
 **How it showed.** In the simulator, steps aborted for want of weight 2 or 3 s after their first hand-in (`archive` 350, 1017, 1211 and 1499). And a stage that had missed one step,
 and whose trainers take over half a deadline from the last microbatch to the hand-in, had the next aborted before they came, and so on.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 An old order with `stay = false` arrived after a newer one, and was believed. So were its advice, its pace, its duties and its course.
 
 **Cause.** Orders of one epoch had no number.

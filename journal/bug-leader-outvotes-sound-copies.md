@@ -2,6 +2,8 @@
 
 **Fixed.** HANG, LOSS
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 The leader's manifest was believed. If its records differed, yet passed every check, the two sound copies counted as damaged, and
 `--force` kept the wrong one. etcd's own copy, and that of the best log after an outage, could spread such records too.
 

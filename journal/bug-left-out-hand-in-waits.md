@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** The hand-in of a peer that was left out as too slow was never answered if the members' trainers had died. A pipeline's stage in which nobody handed in held all the others for ever.
 
 **Cause.** Only a member's hand-in started the clock.

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** A peer said that it was very fast and had nothing waiting. It was given nearly all microbatches, and did none, in every step and in any stage.
 One that said that it was fast and full kept slow peers from being dealt any.
 

@@ -2,6 +2,8 @@
 
 **Open.** WRONG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it shows.** If a step has one member and no other machine sees its result, whatever digest it reports goes into the receipt.
 
 **What is fixed.**

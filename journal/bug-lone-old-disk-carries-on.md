@@ -2,6 +2,8 @@
 
 **Open.** LOSS, WRONG: only while every peer that saw more is away, and the disk is an image or the folder that a move left behind, or its plan names none of them
 
+**Found by** the review of `394f3b0`.
+
 Put back on a disk that was ten steps old, it gave those steps second outcomes and called itself healthy. The peers deleted the first results.
 
 **Cause.** When a peer had seen a step that the ledger lacked, the peer was blamed, whether or not the organiser had given anything up. A peer that restarted forgot what it had seen.

@@ -2,6 +2,8 @@
 
 **Open.** WRONG
 
+**Found by** a reviewer of [an earlier fix](bug-vote-lost-with-leader.md).
+
 **How it shows.** While no other replica is at work, a faulty one's gradients count. Once the results since the last agreed state are gone, its state is all that there is.
 
 **What was mended.**

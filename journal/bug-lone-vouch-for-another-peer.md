@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 **Fix.** A peer's word counts only for the present state, and only if the step that made it had no other seat. A trainer gives up a state whose snapshot a receipt refutes.
 
 **Tests.** `TestALonePeerVouchesOnlyForTheStepThatItHadToItself`, `TestAStateIsGivenUpWithTheSnapshotThatItWasLoadedFrom`.

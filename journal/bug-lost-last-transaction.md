@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 If the log had no applied transaction since its snapshot, nothing showed that a stopped member's database had lost its last ones whole.
 
 **Fix.** After a snapshot of its own, the entries before it are read from the log's files. With a copy or a restore, the file

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **Cause.** A `state` without a `history` was taken on trust as soon as its step had been decided again. And a running peer whose receipts had all been pruned was let in unchecked.
 
 **Fix.** The ledger now knows [from which epoch on](bug-lone-old-disk-carries-on.md) steps may have been decided twice. A nameless state of such a step is refused with `lost_history`,

@@ -2,6 +2,8 @@
 
 **Open.** WRONG, SECURITY
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** Where no two honest replicas save the same bytes, a member that offered other weights with the right sketch could be the one whom a joiner or the archive copied.
 
 **Cause.** A trainer's sketch is a fixed projection, so any weights can be bent to fit it.

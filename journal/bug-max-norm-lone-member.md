@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Without bounds, one member's parts could make the average NaN. With `--max-norm`, a liar could still hand in first, be left alone at the deadline, and name any result.
 
 **Cause.** Nothing was measured without a bound. With one, only the step's members measured, and a fetched result was checked only against its digest.

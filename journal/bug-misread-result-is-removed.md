@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a reviewer of [an earlier fix](bug-read-error-deletes-states.md).
+
 **How it showed.** A keeper's result was damaged while its peer was off, or was misread once. It was deleted as soon as the peer had that step's receipt, though no state contained the step.
 
 **Cause.** Other bytes than the receipt's were taken for those of an attempt that did not commit. Of a file from an earlier life that is not known.

@@ -2,6 +2,8 @@
 
 **Open.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it shows.** A member dies with its upload done, and is counted. It returns 110 steps later, and cannot get that step's bytes. At 5 GB it takes 3 steps.
 
 **Cause.** Peers keep a bounded number of results. No fix is possible: a trainer without a state needs every later result too, and a member may stay away

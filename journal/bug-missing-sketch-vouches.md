@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 **Cause.** The doubt was recorded, and its absence meant trust.
 
 **Fix.** A state that is saved with a sketch has `doubted-` in its name, and needs a record `.vouched`. Any failed read means doubt, and a state's records are removed after it.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **Cause.** A coordinator kept a stage's turn to read for 3 s after the read had failed. The peer asked each address twice, so it was told that
 another peer was reading, dropped the first error, and waited.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** In a stage that had never agreed, four trainers sent no sketch and three did. One of those three had other weights, and its gradient counted.
 
 **Cause.** So that [one key cannot stop a stage](bug-one-sketch-stops-a-stage.md), sketches were void whenever more keys handed in without one.

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** After 20 newcomers joined 20 peers, a plan idled 24, where the documents allow half.
 
 **Cause.** Untried newcomers were idled beside the slow, but not counted against the bound.

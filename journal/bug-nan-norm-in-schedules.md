@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** a reviewer of [an earlier fix](bug-padded-messages.md).
+
 **How it showed.** A member's NaN norm was sent to its stage in every schedule, and stored with the round. A negative one was not even dropped.
 
 **Cause.** The door lets any norm through, so that the conductor can drop for it.

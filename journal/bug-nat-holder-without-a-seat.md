@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A newcomer had the only seat of the open step, and the holder's seat was in the next. The holder dialled nobody, so the newcomer never got the state, and no step ended.
 [An older stall](95-three-states.md), in which the only copy was on such a peer that was then moved, looks like the same. It was not reproduced.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A parcel from a neighbour that had sent no note made the peer panic. A timing of NaN in a note put it out of work until it restarted.
 
 **Cause.** The station believed a neighbour's frames before it knew that one's life, and its figures without a check.

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Seven of eight peers were cut off and the leader died. The next step committed with 12% of the weight, where the old leader would have aborted it.
 
 **Cause.** A silent peer kept its last weight only if this leader had heard it.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** A run was restored from a backup of a few steps before. Peers and the archive had only later states, so no trainer could catch up.
 
 **Cause.** Nothing that keeps states knew of backups.

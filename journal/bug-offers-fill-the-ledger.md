@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, CRASH
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** 900 offers of first weights, each with a sketch of 1 MB and each calling the last one lost, took a coordinator to 1.75 GB of disk and 3.1 GB of memory in 19 s.
 
 **Cause.** An offer was stored as it came, as often as it came. Only reports counted against a key's bytes.

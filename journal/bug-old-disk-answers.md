@@ -2,5 +2,7 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 It is [the same bug](bug-lone-old-disk-carries-on.md), seen on real processes, and has the same fix, tests and costs.
 That fix also has a peer remember its newest plan through a restart.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** a reviewer of [an earlier fix](bug-deals-collapse.md).
+
 A trainer was given the numbers 0 to 9 twice.
 
 **Cause.** No [testimony](bug-lone-old-disk-carries-on.md) spoke of deals. And a request for a deal showed none at all, so even a disk that lacked steps dealt until a conductor had heard a report.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 After a restore, a coordinator whose token named only retired ones had nobody to ask, and the restored run did not know it.
 
 **Fix.** While a restored run lacks coordinators, its founder calls those that the backup names. Only one that has no ledger and finds none heeds that, so

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 The disk lacked only some restarts, so it claimed an epoch that the peers had left behind, or the very one that they followed.
 
 **Cause.** Epochs were taken to rise, because the ledger gives them out. Nothing noticed when they had not.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS, WRONG, SECURITY
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** It reported a made-up state for each step, without a hello, and the archive took it and pruned the true ones. Listed three times, it misled joiners.
 
 **Fix.** A key counts once, only after its hello, and votes only in a stage in which it has had a seat. Bytes that two keys saved rank above a member's, and those above

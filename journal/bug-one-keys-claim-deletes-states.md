@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS, WRONG, SECURITY
 
+**Found by** a reviewer of [an earlier fix](bug-large-state-needs-two-disks.md).
+
 **How it showed.** In a stage of one or none, any key could claim a newer state. Peers that had moved on then deleted the last true one, and the only peer its results.
 Or it called its state agreed, and newcomers preferred that to the lone member's.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** A peer with bad memory, or a liar, had every step abort after 16 attempts, though all others agreed. With a bound on norms, one false measure was enough.
 
 **Cause.** Any disagreement meant a retry, and nobody was held to account for it.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a reviewer of [an earlier fix](bug-neighbour-crashes-a-station.md).
+
 **How it showed.** A peer that said that the step was closed, or that it had taken, settled or held all microbatches, left every stage with none finished. A hand-in that came at once
 closed its stage too. It could do so in every step, and nothing named it.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** In a run whose trainers send no sketches, one key sent one. All the others were then refused in every step. If it sent two that differed, it tied with itself, and every later step aborted, also once it was revoked.
 In a stage with sketches, a key could show three that differ by a little more than the tolerance. Where a long replay widens that, they made a camp of three, which outvoted two sound replicas.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Four peers returned to a stage whose last replica had 1.5 Mbit/s, and the pipeline stood for 75 to 96 s. With a target, five joiners that shared one uplink never got in at all.
 
 **Cause.** Every fetcher took every result from that one holder, so the time grew with peers times steps.

@@ -2,6 +2,8 @@
 
 **Fixed.** STALL
 
+**Found by** a reviewer of [an earlier fix](bug-rollback-to-lost-first-weights.md).
+
 **How it showed.** `lab sim --story beginning --seed 3100127 --heavy`, and `3100323` with `--target` too. A stage had lost its state, and `status` showed no loss. With later steps, a rollback to the lost first weights would have been offered.
 
 **Cause.** Any snapshot of step 0 counted as the stage's, also one that a peer had made and the ledger had not taken.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 A replica that reloaded then handed in the gradient that it had computed on its old weights, with the sketch of the sound state.
 The sum of gradients was kept whenever the replica stood at the expected step, however it had got there. The wrapper's
 `load_state_dict` did not clear the sum of a global batch either.

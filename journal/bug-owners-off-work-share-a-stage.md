@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** In `hangs` 8400284 the three peers that could own had lost their trainers, and were all in stage 0. Stage 1 borrowed them. Stage 0 aborted every step: no peer could aggregate.
 
 **Cause.** A peer that does not hand in owns nothing in its own stage, though it can be another's guest. Placement counted it as an owner anywhere.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG, SECURITY
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A key reported the stage's true snapshot with 1 MB in an unknown field. Joiners and the archive repeated it, and their own reports were then refused for good. Padded sketches made receipts too large to store.
 
 **Cause.** Protobuf keeps the fields that it does not know, and members' messages were passed on as they came.

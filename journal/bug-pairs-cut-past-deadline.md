@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it shows.** Two peers were cut from two others, on an overloaded machine. With a deadline of 6 s, the round committed after 11.2 s with all seven members. The hard end held.
 
 **Cause.** A cut shows only after bytes have waited on it for 3 s. The slices then move, perhaps onto a pair whose cut is not yet known, and each move gives everybody the time to send again.

@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH, then LOSS
 
+**Found by** the review of `394f3b0`.
+
 etcd sent its database with no time limit, and no page is reused while it does.
 
 **Fix.** The copy is given up when a write stands still for 5 s, and is sent again later. It shares its cause and its

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a reviewer of [an earlier fix](bug-stage-without-trainers-stops-the-pipeline.md).
+
 **How it showed.** While no state was saved, a trainer that paused for a deadline could be moved to where an owner was wanted. In 26 of 240 random swarms with a paused stage, that stage lost all its peers.
 With saved states the last holder stayed, but other paused peers were moved, and would have had to fetch a new state.
 

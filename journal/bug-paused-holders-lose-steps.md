@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Three holders were paused for 10 s, or restarted on slow disks, and step 20 was given up.
 
 **Cause and fix.** As [for a cut](bug-away-holders-lose-steps.md). Besides, a peer that is still reading its results does not report that it is stuck.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 A send that timed out was taken for done, with only a part sent.
 
 **The fix.** A send waits as a read does: in ticks, asking for the peer's status. It goes on when the peer wakes, or raises `PeerGone`.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a reviewer of [an earlier fix](bug-skip-strands-trainers-without-a-state.md).
+
 **How it showed.** In the conductor's harness, without microbatches, the trainers of one stage handed in nothing while another stage made 20 steps. Their stage skipped to that one's step, and was given its peers.
 A pause does that, and so does a stage that is 20 times slower. One key's claim of a state also made a lagging stage skip. Trainers without a state must go through every step, and results
 are kept for 96 at most, so they would have been told `gone`. That last part is read from the API, and was not run.

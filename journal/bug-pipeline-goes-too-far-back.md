@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a reviewer of [an earlier fix](bug-away-holders-lose-steps.md).
+
 **How it showed.** `lab sim --story disks --seed 3101521 --target --heavy` and `--story training --seed 9 --target`, once the judge checked the step that a pipeline goes back to:
 the organiser was told that it must go further back than it had to. In `--story training --seed 3101581 --target --heavy`, `rollback --yes` also took a stage that had lost nothing back to its first weights.
 In `--story archive --seed 3200576 --heavy`, a step was offered whose result the archive had, beyond a damaged file.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** With large states, the other stages had thinned their files. A second rollback followed, often to the first weights, and each deleted sound states from the archive.
 
 **Fix.** Archives, and peers during a stall, report the spans of steps whose states they can make. A rollback goes to the newest step that every stage can reach, and

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it shows.** A key does microbatches and hands in a false sketch, so the step aborts in every stage. It shows the right one for the two steps of its probation, and begins again. No wrong gradient counts, and each receipt names it.
 
 **Cause.** [Probation](bug-false-sketch-aborts-every-step.md) was as short after the tenth refusal as after the first.

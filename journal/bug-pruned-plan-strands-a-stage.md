@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 A stage without receipts was left out when the oldest step that needs a plan was found, so it could never store its first.
 
 **Fix.** While a plan gives such a stage a peer, every plan that is in force for some step is kept. A stage without peers

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 etcd stores an alarm when a database reaches its quota. Our check knew no such entry, so all copies went into quarantine for good.
 
 **Fix.** There is no quota any more; a full disk is survived already. A ledger that has the alarm is sound, can be

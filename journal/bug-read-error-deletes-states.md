@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** With `EIO` for 2 s, or during one start, a peer deleted every state and result that it tried to read. One flipped bit did the same to a last copy.
 
 **Cause.** Nothing told a failed read from wrong bytes, and a volunteer deleted whatever it took for damaged.

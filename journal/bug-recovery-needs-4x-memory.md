@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH
 
+**Found by** the review of `394f3b0`.
+
 A founder that started alone, and a stopped member that was asked for its database, read the whole file into memory.
 The collector then let three times as much garbage pile up.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** One key was served 10,700 calls in 4 s, where 100 a second are promised.
 
 **Cause.** Its limiters were forgotten with its last connection.

@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH, SECURITY
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** `Kept` or `Want` frames of 2 MB, addressed to others, made a peer with `--memory-mb 200` hold 1.4 GB.
 
 **Cause.** Only the number of frames for each destination was bounded. Neither their size was, nor the number of destinations.

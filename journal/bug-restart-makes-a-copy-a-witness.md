@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG, SECURITY
 
+**Found by** a reviewer of [an earlier fix](bug-copy-wins-a-tie.md).
+
 **How it showed.** A joiner fetched one member's bytes, and restarted. Two keys then seemed to have saved them, so they replaced the archive's true state of that step, and `export` gave no note.
 
 **Cause.** That a state is a copy was kept in memory. The simulator kept it on disk.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Trainers with a state skipped their saves, and their peers restarted. With its first schedule each deleted all but its last results, which were the only way to the model.
 
 **Cause.** A peer took an empty `state` folder to mean that the run has no state.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 A state was loaded contiguous, while `channels_last` weights kept their strides, and a fused kernel walks both in the order of memory.
 A gradient with a layout of its own, or a layout changed after the wrapping, did the same. And torch's own load garbled strings in a state.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** `lab sim --story ties --seed 3300437`. The faulty replica was revoked, and took the only copy of a result with it. Two others had saved the true state, and then lost power. Neither was offered, and the stage stood still.
 
 **Cause.** A state votes in a tie only if it is traced to one that is vouched for, and a restart forgot that.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** the review of `394f3b0`.
+
 `restore` and `init` said to move a ledger that was in the way, and then took `ledger.old` and `ledger.new` for their
 own leftovers. The old ledger was also removed after a rename that had failed.
 

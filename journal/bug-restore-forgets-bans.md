@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 Whoever had been revoked after the backup was a member again, and a withdrawn invite enrolled new keys. A forced start could do the same.
 
 **Fix.** Each peer keeps the run's revocations and withdrawals in `bans.bin`, under a coordinator's seal, and trades them with a

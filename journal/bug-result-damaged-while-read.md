@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** Bytes of a result's file were changed between the peer's reply and the trainer's reading. `average` returned them as the step's.
 
 **Cause.** Only the peer checked the file, and before it named it.

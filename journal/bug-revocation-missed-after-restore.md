@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** the review of `394f3b0`.
+
 **Cause.** A peer took a list of the revoked only if it was longer than its last. A restore can shorten the list.
 
 **Fix.** It keeps the union of all lists. **Test.** `TestARevocationAfterARestoreReachesARunningPeer`.

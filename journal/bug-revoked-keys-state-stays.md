@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG, LOSS, SECURITY
 
+**Found by** a reviewer of [an earlier fix](bug-one-key-false-state.md).
+
 **How it showed.** Where no two replicas save the same bytes, two states from one member made the archive delete every other. After `revoke`, they were still offered first, and exported with no warning.
 
 **Cause.** Nothing recorded from whom the archive had a state.

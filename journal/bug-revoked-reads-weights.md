@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A key read the file at 250 kB a second, and so kept its stage's one turn, also after it was revoked.
 
 **Cause.** A caller was checked only as its call began. Any key could take the turn, for as long as bytes moved.

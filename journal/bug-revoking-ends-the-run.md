@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS, HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** The sound replica gave its state up to recompute, and only the revoked one had the results for that.
 
 **Fix.** Replayed results are kept as any others, and in a stage of up to three until the peer's own disk vouches for a state that contains them. A survivor that cannot

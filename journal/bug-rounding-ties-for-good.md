@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** After 40 steps without a vouched save, each recomputation added up to more than the tolerance.
 
 **Fix.** Replicas that have just recomputed may differ by one tolerance for each 16 steps of that, up to 8. A long replay is not begun again for so small a gap.

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A key enrolled as "quiet", asked again as "ada", and misbehaved under that name. `revoke ada` put the honest ada out.
 
 **Cause.** The coordinator signed the request's name, and `revoke` went by the roster's.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** A trainer saved a step again, after a mishap or a replay. Its peer deleted the state that was vouched for, which may be the last, and kept one for which nothing had spoken.
 After a kill between the two, the order of the files' names decided which was kept.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** A faulty replica trained alone, and the archive took its state. A tie took that back. When the same machine caused another tie, the state counted again: it could be offered, and `export` gave it with no warning.
 
 **Cause.** A receipt had only the last dispute's steps.

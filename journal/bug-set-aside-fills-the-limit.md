@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** States that were set aside filled `--disk-mb`. The peer was dropped from every round, and its log said nothing. So could the remains of a download of first weights that a kill had cut short.
 
 **Cause.** Nobody was told of a file that does not fit, and nothing removed those remains.

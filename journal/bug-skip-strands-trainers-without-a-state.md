@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a reviewer of [an earlier fix](bug-lagging-stage-is-starved-and-loses-its-weights.md).
+
 **How it showed.** In the conductor's harness, a sound stage of two that was 290 steps behind [skipped them](bug-lagging-stage-is-starved-and-loses-its-weights.md) for a newcomer, though its run had no state.
 Such a trainer goes on one step at a time, with a gradient for each. It would have stayed that far behind the newcomers, and results are kept for only 96 steps. It has the only copy of its weights.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 Plain SGD in 16 bits moves the weights by less than the tolerance, so a replica that skipped an update went on counting. And the seal summed
 rows, which a swap within a row leaves alone, as does an even number of changed signs in float64.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH
 
+**Found by** the review of `394f3b0`.
+
 A reply names a file, which the peer deletes a few steps later. The trainer assumed that it was still there.
 
 **The fix.** `vectors.held` opens every result and state, and holds it while it is read. One that is gone is `Unavailable`. `Replica.catch_up` bears that from any of

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** With no fault, a relay of 10 Mbit/s and activations of 4 MB lost all the microbatches of step after step.
 
 **Cause.** Nothing held a sender to its relay's speed. The relay dropped what had waited 4 s, notes too, so live neighbours counted as gone. The dealer's patience left relays out.

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** a reviewer of [an earlier fix](bug-hung-trainer-stretches-patience.md).
+
 **How it showed.** In random swarms without faults, with uplinks down to 2.5 Mbit/s and deadlines of 10 or 30 s, 5 of 1,000 steps lost microbatches. No average is wrong.
 
 **Cause.** There were four. [The limit of ten deadlines](bug-hung-trainer-stretches-patience.md) ended a step whose microbatches were still coming back. A first stage gave one up

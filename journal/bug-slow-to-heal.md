@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 A cut of 110 s was followed by 105 s without a leader.
 
 **Cause.** etcd sets `Dial` on its HTTP clients to give up silent connections, and Go ignores that as `DialContext` is set too.

@@ -2,6 +2,8 @@
 
 **Open.** WRONG
 
+**Found by** a reviewer of [an earlier fix](bug-skipped-update-looks-like-rounding.md).
+
 **How it shows.** Among machines that round differently, a replica that is off by less than the tolerance (0.1 in 16 bits) counts, until it reloads within 64 steps. Of two, the first one's state is kept.
 
 **What was mended.** A replica that has had exactly its stage's state for 16 commits says so. Such replicas round alike, so they are compared with each other with no tolerance.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 A follower notes its own snapshot and its leader's from different goroutines. If the older was noted last, the log
 seemed to have a gap after a crash. That used up the one bad disk that the ledger allows for.
 

@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH
 
+**Found by** the review of `394f3b0`.
+
 The client kept a relative path, or was given an absolute one that is too long for a socket's address.
 
 **The fix.** It keeps the absolute path. One that is too long is reached through the folder's descriptor on Linux, and by its relative path elsewhere, which is untested.

@@ -2,6 +2,8 @@
 
 **Open.** PROMISE
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it shows.** A peer whose own link would do is dropped, or the step aborts. It costs time only: the average is right for its receipt.
 
 **What is fixed.** [Cuts](bug-a-cut-costs-more-than-the-fewest.md), [a straggler that used up everybody's time](bug-straggler-past-deadline.md), [a hung disk](bug-hung-sync-aborts-every-step.md),

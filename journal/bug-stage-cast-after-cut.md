@@ -2,6 +2,8 @@
 
 **Fixed.** CRASH
 
+**Found by** the review of `394f3b0`.
+
 The stand-ins for other stages' weights kept the type that they had at the cut.
 
 **The fix.** They follow every cast of the module.

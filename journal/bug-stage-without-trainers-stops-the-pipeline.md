@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** The trainers of one stage exited or hung, and their peers lived. No step ended again, no newcomer got a seat, and an idled peer with a sound trainer stayed idled.
 
 **Cause.** Only a hand-in started a stage's clock, and the conductor took every live peer for a worker.

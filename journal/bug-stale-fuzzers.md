@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** `FuzzRead` of schedules and `FuzzCalls` failed within seconds. `FuzzHear` never had a target, bounds, sketches, guests, an archive or a large stage.
 
 **Cause.** `FuzzRead` demanded that an owner is a member and that every group is covered, which guests and excerpts have made untrue. `FuzzCalls` kept one stranger's connection, which a coordinator ends after a few kilobytes.

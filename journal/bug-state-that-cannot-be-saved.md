@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 The wrapping tried to save only the state from before the first step.
 
 **The fix.** For a class that is not torch's own, it also takes two steps with a copy, on copies of each group's smallest tensors, and tries to save that.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 `catch_up` has no step, so it never got `stopped`. It asked for an hour for steps whose holders had left.
 
 **The fix.** In a stopped run, the peer answers `stopped` wherever catching up would be `unavailable`. The message says that the model is not the last step's, and

@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** With a deadline of 6 s, one throttled or cut peer held rounds for up to 10.5 s. In the simulator, an uplink that fell unnoticed was waited for until the last call, and then everybody was dropped (`dips` 600018).
 
 **Cause.** A member got more time whenever its parts moved while the estimate of its link was still good, and kept it. Appeals then ran to that later time. A download was waited for as long as it kept moving.

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, CRASH
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** 100 connections with 260 kB of empty URIs in a second certificate took a coordinator to 2.4 GB, and a peer to 1.4 GB.
 
 **Cause.** The limit on a stranger's bytes began after the handshake. TLS parses 256 kB of certificates before it asks whose they are, and keeps them.

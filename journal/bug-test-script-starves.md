@@ -2,6 +2,8 @@
 
 **Fixed.** A fault of the tests, not of the product.
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** `.ci/run` once failed in five packages that run real swarms, while the simulator's tests held 17 GB under the race detector.
 
 **Cause.** Each of the simulator's twenty parallel tests played one story on every core, so hundreds were in memory at once.

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it shows.** In the simulator (`hangs` 5310), the run's only two owners lost their trainers for good. The other peers of their stage trained on, and each step aborted with "no peer can aggregate".
 
 **Cause.** Only a member or a guest may own. A peer that does not hand in is no member, and it cannot be a guest in the stage where it has a seat.

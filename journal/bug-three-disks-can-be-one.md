@@ -2,6 +2,8 @@
 
 **Open.** LOSS
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** A step with fewer than three members was on fewer than three disks until the archive had copied it. A stage of two lost steps with its two disks, beside a sound archive.
 
 **Fix, where the stage has a second peer or the run an archive.** A step with one or two members *deposits* its result with the archives before it commits. An archive confirms that only once it is synced,

@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** `lab sim --story ties --heavy`, seeds 5100267 and 5100295. A newcomer copied a lone replica's state, and later tied with it. Both had to recompute from the copy.
 The lone replica had deleted its own, and was offered none, since the copier had never trained. Steps aborted for good.
 

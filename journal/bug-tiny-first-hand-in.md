@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **How it showed.** With norms of 1e-4 and 1 in a first step, the second was left out as absurd, and the first set the scale for all later steps.
 
 **Cause.** Half of a stage against the other half went to the smaller, even with no history to bear that out.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS, if obeyed
 
+**Found by** the review of `394f3b0`.
+
 Mending a torn last record copies 8 MB. Without room for that, a lone coordinator called its log damaged, and advised
 emptying the folder with the only ledger and the only key.
 

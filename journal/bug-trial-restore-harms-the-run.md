@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a reviewer of [an earlier fix](bug-earlier-generation-wins.md).
+
 Both ways came with this release's fixes.
 
 - [A restored founder calls the backup's coordinators](bug-old-token-strands-a-coordinator.md). A live one whose disk had just been replaced joined the trial, if that answered first. Its peers would have followed.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
+
 **Fix.** No timer rolls back past it, and after the organiser's word it is set aside. A peer's word for a step that it had to itself now outlasts aborts, and snapshots
 vouch for each other across them. If its result is lost, a member's state is used once the organiser has revoked the step's other members, as in a tie.
 

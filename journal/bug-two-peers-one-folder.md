@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** In 11 of 150 folders more than one peer ran, each with a key of its own, pruning the same files.
 
 **Cause.** The only lock was that the socket answered.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a reviewer of [an earlier fix](bug-archive-restart-rolls-back.md).
+
 **How it showed.** The members of the lost steps were revoked, and an archive lacked those steps. The stage gave them up at once, although a second archive
 that was down had them, or a newcomer that had gone silent after or during its fetch.
 

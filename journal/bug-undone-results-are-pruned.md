@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a reviewer of [an earlier fix](bug-away-holders-lose-steps.md).
+
 **How it showed.** With large states, a keeper has most steps only as results. After a rollback it set its later states aside, and pruned those results as any others.
 
 **Fix.** A result that was synced, of a step that its stage has given up, goes to `set-aside-results` when its turn comes to be removed.

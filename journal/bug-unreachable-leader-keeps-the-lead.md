@@ -2,6 +2,8 @@
 
 **Fixed.** HANG
 
+**Found by** the review of `394f3b0`.
+
 **Cause.** Only the ledger's port decided who leads.
 
 **Fix.** Every follower peeks at the leader's first port several times a second. A leader that hears a voter on the ledger's port, but has had no peek from it for about 7 s, resigns

@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY, CRASH
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** Found while closing [decode-bomb](bug-decode-bomb.md). A caller that gives its streams no room had 100 answers of 100 kB waiting on one connection, and nothing stopped it there.
 At 100 calls a second and the receipts of a large stage, that is tens of megabytes a second.
 

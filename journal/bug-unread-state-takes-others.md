@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** An archive lets a state go while it reads it again. If advice came meanwhile, it deleted the results that lead from that state to the last backup,
 or another stage's part of the only model that could be exported. The state came back sound, and was of no use.
 

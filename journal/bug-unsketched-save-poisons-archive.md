@@ -2,6 +2,8 @@
 
 **Fixed.** SECURITY
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A peer that never counted saved any bytes without a sketch, and `export` gave them.
 
 **Fix.** Receipts say whether the stage has sketches, and such a save is then `bad_input`. Against a changed binary, see [one key](bug-one-key-false-state.md).

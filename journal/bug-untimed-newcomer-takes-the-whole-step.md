@@ -2,6 +2,8 @@
 
 **Fixed.** PROMISE
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A peer that joined the first stage without a `trial` was dealt all that could be under way, and the step lost those microbatches.
 
 **Cause.** Without a timing its station reported the rate of its link. So did one that had had no task for many steps, as its time is halved in each.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG, LOSS
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** One coordinator's records differ from the others', yet pass every checksum, as after a fault in its memory. Before they are next compared,
 which is once a minute while a majority is up, the run loses its majority. A second coordinator comes back with an empty disk, or further behind than the best log reaches.
 If the one that differs has the best log, the second copies its database. The two are then a majority, and outvote the sound one.

@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
+
 **How it showed.** Known from the code: a volunteer found damage in a state only when somebody fetched or loaded it, which may be when it is the last copy.
 
 **Cause.** Only the archive read its files back.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** Both replicas handed in while the run was paused, and the sound one left. The faulty one committed alone once it resumed.
 
 **Cause.** Nothing was heard of a paused step, not even its sketches.

@@ -2,6 +2,8 @@
 
 **Fixed.** WRONG
 
+**Found by** the review of `394f3b0`.
+
 **How it showed.** A sound replica handed in, the leader changed, and the replica was cut off. A faulty one then committed alone, and its weights could be elected.
 
 **Cause.** The ballot was only in the leader's memory. And a successor took a peer for no witness if the last step had gone without it.

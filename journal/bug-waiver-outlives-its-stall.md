@@ -2,6 +2,8 @@
 
 **Fixed.** LOSS
 
+**Found by** a reviewer of [an earlier fix](bug-away-holders-lose-steps.md).
+
 **How it showed.** In a stopped or paused run, the holder came back just as the organiser gave the word, and `rollback` said that nothing was given up. The holder's next absence gave the steps up, with no question.
 
 **Cause.** The word named steps, and stood in the ledger until another step committed.
