@@ -82,6 +82,7 @@ type stage struct {
 	// reached is the last step to which the items are known to lead, if there is a snapshot.
 	reached uint64
 	stuck   bool            // nobody gives the next result
+	cramped bool            // or there is no room for it
 	aborted map[uint64]bool // the steps that it has passed without a result
 	mislaid map[uint64]bool // the steps of snapshots that could not be read, and may come back
 
@@ -322,8 +323,9 @@ func (a *Archive) prune(s *stage) {
 	newest := s.newest()
 	neededFrom, agreed, twice := newest.GetStep(), s.newestThat((*pb.Snapshot).GetAgreed), s.newestThat((*pb.Snapshot).GetTwice)
 	isPinned, another := s.pinned(), s.newestThat(func(o *pb.Snapshot) bool { return o.Twice || (o.GivenBy != newest.GetGivenBy() && !o.Disowned) })
+	checkedFrom, isChecked := s.wayBack(newest)
 	a.remove(s, func(item *Item) bool {
-		if item.Kind != Snapshot || item.Step >= newest.GetStep() {
+		if item.Kind != Snapshot || item.Step >= newest.GetStep() || (isChecked && checkedFrom == 0 && item.Step == 0) {
 			return false
 		}
 		if !slices.ContainsFunc(s.advice.Advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, item.Snapshot) }) {
@@ -338,9 +340,8 @@ func (a *Archive) prune(s *stage) {
 	if len(a.stages) > 1 && exportStep > 0 && exportStep+mostResults >= newest.GetStep() {
 		neededFrom = min(neededFrom, exportStep) // a pipeline may roll back to any step since
 	}
-	// One replica's word is checked by recomputing it. Two may have agreed for a while after the archive's last state of theirs.
-	if agreed != nil && agreed.SizeBytes < checkpoint.LargeBytes && s.rollbacks().Results(agreed.Step, newest.Step) <= checkpoint.RecomputedSteps+mostResults {
-		neededFrom = min(neededFrom, agreed.Step)
+	if isChecked {
+		neededFrom = min(neededFrom, checkedFrom)
 	}
 	a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom && !isPinned(item.Step) })
 	a.remove(s, func(item *Item) bool { return item.Kind == Deposit && item.Step <= s.reached })
@@ -350,6 +351,15 @@ func (a *Archive) prune(s *stage) {
 		}
 	}
 	maps.DeleteFunc(s.aborted, func(step uint64, _ bool) bool { return step <= neededFrom && !isPinned(step) })
+}
+
+// wayBack returns the step from which a state would be recomputed to check one replica's word, if that is near enough.
+// The first weights count as agreed. Two replicas may have agreed for a while after the archive's last state of theirs.
+func (s *stage) wayBack(to *pb.Snapshot) (from uint64, ok bool) {
+	agreed := s.newestThat((*pb.Snapshot).GetAgreed)
+	from = agreed.GetStep()
+	return from, (agreed != nil || s.advice.Advice.Sketched) && to.GetSizeBytes() < checkpoint.LargeBytes &&
+		s.rollbacks().Results(from, to.GetStep()) <= checkpoint.RecomputedSteps+mostResults
 }
 
 // isOnlyCommon reports whether a snapshot stays just because stages that are no pipeline have no later step in common.

@@ -228,3 +228,61 @@ func TestOnlyItsOwnTieGivesBackAStateThatWasTakenBack(t *testing.T) {
 		}
 	}
 }
+
+func TestTheResultsFromTheFirstWeightsStayWhileAReplicaHasAlwaysBeenAlone(t *testing.T) {
+	for lone, keeps := range map[uint64]bool{44: true, 200: false} {
+		for _, isNamed := range []bool{false, true} {
+			a := New(member.New(1, 1, shelfStorage{}), 1, &shelf{})
+			add := func(kind Kind, s *pb.Snapshot) *Item {
+				item := a.Hold(kind, s, noFile{}, vector.NewFingerprint(a.layout(s)), nil)
+				a.Add(item)
+				return item
+			}
+			first := named('a', 0, false)
+			way := []*Item{add(Result, named('r', 1, false))}
+			if isNamed {
+				way = append(way, add(Snapshot, first))
+			}
+			add(Snapshot, named('b', lone, false))
+			a.Heed(time.Unix(1e9, 0), []*pb.ArchiveAdvice{{Advice: &pb.Advice{Goal: &pb.Position{Step: lone}, Sketched: true, Spare: []*pb.Snapshot{first}}}})
+			for _, item := range way {
+				if slices.Contains(a.Items(), item) != keeps {
+					t.Errorf("after %d lone steps, that it keeps its file of step %d is %v", lone, item.Step, !keeps)
+				}
+			}
+		}
+	}
+}
+
+func TestALoneReplicasStateWaitsForTheResultsThatCheckIt(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	for name, c := range map[string]struct {
+		change func(*stage, *pb.Snapshot)
+		waits  bool
+	}{
+		"results are missing":    {func(*stage, *pb.Snapshot) {}, true},
+		"only the last one is":   {func(s *stage, _ *pb.Snapshot) { s.reached = 28 }, true},
+		"its giver parts":        {func(s *stage, _ *pb.Snapshot) { s.advice.Parting, s.unawaitedAt = &pb.Source{}, now }, true},
+		"that has waited":        {func(s *stage, _ *pb.Snapshot) { s.advice.Parting = &pb.Source{} }, false},
+		"they have come":         {func(s *stage, _ *pb.Snapshot) { s.reached = 29 }, false},
+		"nobody gives them":      {func(s *stage, _ *pb.Snapshot) { s.stuck = true }, false},
+		"they have no room":      {func(s *stage, _ *pb.Snapshot) { s.cramped = true }, false},
+		"a second replica spoke": {func(_ *stage, lone *pb.Snapshot) { lone.Agreed = true }, false},
+		"they are too many":      {func(_ *stage, lone *pb.Snapshot) { lone.Step = 200 }, false},
+	} {
+		a, agreed := New(member.New(1, 1, shelfStorage{}), 1, &shelf{}), named('a', 10, false)
+		agreed.Agreed = true
+		a.Add(a.Hold(Snapshot, agreed, noFile{}, vector.NewFingerprint(a.layout(agreed)), nil))
+		a.Heed(now.Add(-time.Minute), []*pb.ArchiveAdvice{{Advice: &pb.Advice{Goal: &pb.Position{Step: 200}, Sketched: true}}})
+		fingerprint, whole := vector.NewFingerprint(a.layout(agreed)), vector.Set{}
+		fingerprint.Add(0, make([]byte, vector.ValueBytes))
+		whole.Add(0)
+		s, digest := a.stages[0], fingerprint.Digest()
+		lone := &pb.Snapshot{Step: 29, Digest: digest[:], SizeBytes: vector.ValueBytes}
+		c.change(s, lone)
+		s.fetching[Snapshot] = a.Hold(Snapshot, lone, noFile{}, fingerprint, whole)
+		if work, err := a.Next(now, 0); err != nil || (len(work.Seal) == 0) != c.waits {
+			t.Errorf("when %s, its work is %+v (%v)", name, work, err)
+		}
+	}
+}

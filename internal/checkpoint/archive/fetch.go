@@ -19,6 +19,8 @@ const (
 	giveUpAfter = 20 * time.Second
 	// A stage is at rest once it has stood for this much more than twice the shorter of its last two steps.
 	restsAfter = time.Second
+	// A lone replica that waits to leave is kept this long for the results that check its state.
+	partingWaits = vouchingTakes + member.StuckAfter
 )
 
 // Work is what the peer must do for one stage's copy.
@@ -36,7 +38,7 @@ type Work struct {
 func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 	s := a.stages[index]
 	for kind, item := range s.fetching {
-		if item != nil && item.copy.Result() != nil && (item.Kind != Snapshot || !s.skipsBackup(item.Snapshot)) {
+		if item != nil && item.copy.Result() != nil && (item.Kind != Snapshot || (!s.skipsBackup(item.Snapshot) && !s.skipsWayBack(now, item.Snapshot))) {
 			if work.Seal, s.fetching[kind] = append(work.Seal, item), nil; item.Kind == Snapshot {
 				s.patience.End()
 			}
@@ -46,7 +48,10 @@ func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 		return work, nil
 	}
 	s.depositFails = false
-	return work, errors.Join(a.fetchSnapshot(now, index, &work), a.fetchResult(now, s, &work), a.fetchUnvouched(now, s, &work))
+	snapshotErr, resultErr := a.fetchSnapshot(now, index, &work), a.fetchResult(now, s, &work)
+	s.cramped = resultErr != nil
+	err = errors.Join(snapshotErr, resultErr, a.fetchUnvouched(now, s, &work))
+	return work, err
 }
 
 // Learn takes the receipt that a Read has found.
@@ -121,7 +126,7 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 		}
 		s.fetching[Snapshot].holders = source.Holders
 	} else if s.fetching[Snapshot].copy.Result() != nil {
-		return nil // it waits for a backup's results
+		return nil // it waits for the results before it
 	}
 	item, patience := s.fetching[Snapshot], member.StuckAfter
 	for _, source := range slices.Concat(s.advice.Twice, s.advice.Advice.Sources) {
@@ -187,6 +192,14 @@ func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
 func (s *stage) skipsBackup(offered *pb.Snapshot) bool {
 	return s.newest() != nil && !s.stuck && s.advice.Parting == nil && offered.Step > s.reached &&
 		slices.ContainsFunc(s.backups(), func(backup *pb.Span) bool { return backup.FromStep < offered.Step && s.reached < backup.ToStep })
+}
+
+// skipsWayBack is skipsBackup for the results by which one replica's word is checked. Those who part wait only a moment.
+func (s *stage) skipsWayBack(now time.Time, offered *pb.Snapshot) bool {
+	if _, ok := s.wayBack(offered); !ok || offered.Agreed || !s.advice.Advice.Sketched || !s.hasStart() || s.stuck || s.cramped {
+		return false
+	}
+	return s.reached < offered.Step && offered.Step <= s.decided() && (s.advice.Parting == nil || now.Sub(s.unawaitedAt) < partingWaits)
 }
 
 func (s *stage) lacks(wanted *pb.Snapshot) bool {

@@ -114,7 +114,7 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 		for _, result := range h.replay.results {
 			h.member.StopFetching(result)
 		}
-		h.replay.hopeful = true
+		h.replay.hopeful, h.replay.giver = true, way.Source.Snapshot.GetGivenBy()
 		return h.fetchSnapshot(now, way.Source)
 	case way.Start == checkpoint.Disk:
 		saved := h.find(way.Source.Snapshot)

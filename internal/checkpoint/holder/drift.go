@@ -139,7 +139,8 @@ func (h *Holder) vouch(s *Snapshot, agreed, isClose bool, wordStep uint64) {
 func (h *Holder) trace(s *Snapshot) {
 	r, reached := &h.replica, max(h.trainer.GetStep(), h.replica.loadedAt)
 	s.shown = proto.CloneOf(s.shown)
-	s.shown.Traced = r.traced && !r.diverged && r.gaveUpAt < s.Step && s.Step <= checkpoint.Rollbacks(h.advice.GetRollbacks()).Next(reached)
+	mayHaveComputed := max(reached, min(r.toldUpTo, checkpoint.Rollbacks(h.advice.GetRollbacks()).Next(reached)))
+	s.shown.Traced = r.traced && !r.diverged && r.gaveUpAt < s.Step && s.Step <= mayHaveComputed
 	s.shown.Exact = r.isExact() && s.Step > r.sameAt
 	if s.shown.WordStep = h.wordStep(s.Stage); s.Step <= r.gaveUpAt {
 		s.shown.WordStep = max(s.shown.WordStep, r.gaveUpWordStep)

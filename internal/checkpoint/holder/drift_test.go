@@ -271,6 +271,7 @@ func TestTheDiskRecordsWhereASavedStateCameFrom(t *testing.T) {
 	copied.shown.Copied, copied.shown.WordStep = true, 3
 	h.Loaded(copied)
 	h.NoteTrainer(&pb.Position{Step: 3})
+	h.NoteOutcome(4)
 	save(h, 4, sketchOf(1))
 	save(h, 9, sketchOf(1))
 	if disk.of[2].GetTraced() || disk.of[9].GetTraced() {
@@ -414,5 +415,15 @@ func TestAStateOfAStepWhoseOutcomeThisPeerHasNotGivenHasNoVoteInATie(t *testing.
 	h.Loaded(save(h, 7, nil))
 	if h.CheckOrigin(&pb.Position{Step: 8}); h.mayVote() {
 		t.Error("it votes")
+	}
+}
+
+func TestASaveOfAStepWhoseOutcomeThisPeerHasNotGivenIsNotTraced(t *testing.T) {
+	for told, traced := range map[uint64]bool{7: false, 8: true} {
+		h := New(time.Unix(1e9, 0), member.New(1, 1, unanswered{}), 1, unanswered{})
+		h.Loaded(save(h, 7, nil))
+		if h.NoteOutcome(told); save(h, 8, sketchOf(1)).shown.Traced != traced {
+			t.Errorf("after the outcome of step %d, that the save of step 8 is traced is %v", told, !traced)
+		}
 	}
 }

@@ -33,6 +33,7 @@ type replay struct {
 	askAround bool           // for it, as its fetch has stalled
 	heldBytes int64          // of it, when it was last asked for
 	hopeful   bool           // somebody may yet give it, or has not been asked since a state was fetched instead
+	giver     uint64         // of that state, which is on offer no longer while it is away
 }
 
 func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
@@ -78,7 +79,9 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	}
 	holders := h.holdersOf(receipt)
 	leg, stalled := h.fetch(now, next, holders)
-	r.hopeful = stalled < lastTryTakes && slices.ContainsFunc(holders, func(id uint64) bool { return h.isAround(id) && !next.IsLackedBy(id) })
+	r.hopeful = stalled < lastTryTakes && slices.ContainsFunc(holders, func(id uint64) bool {
+		return (h.isAround(id) || h.isOnlyWitness(id, receipt)) && !next.IsLackedBy(id)
+	})
 	// The step is passed over if there is a snapshot that contains it. Only a chunk ends that, not a pause in asking.
 	held := next.HeldBytes()
 	h.stuck, r.heldBytes = stalled > member.StuckAfter || (h.stuck && held == r.heldBytes), held
@@ -102,6 +105,12 @@ func (h *Holder) isAround(id uint64) bool {
 		return seat.Id == id && (isGiver || seat.Drop.GetReason() != pb.Drop_REASON_SILENT)
 	})
 	return id != h.member.ID() && (isSeated || slices.Contains(h.Archives(), id) || slices.ContainsFunc(h.advice.Sources, holds))
+}
+
+// isOnlyWitness reports whether another peer gave the state that was fetched instead, or took a step alone.
+// It is waited for even if it is neither heard nor seated.
+func (h *Holder) isOnlyWitness(id uint64, receipt *pb.Receipt) bool {
+	return id != h.member.ID() && (id == h.replay.giver || id == receipt.LoneVoter)
 }
 
 // mayYetReplay reports whether the result that a stuck trainer waits for may still come. Its holders may only have been away.

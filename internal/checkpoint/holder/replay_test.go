@@ -80,3 +80,38 @@ func TestAReplayMakesRoomOnlyWithResultsThatOthersHaveGotPast(t *testing.T) {
 		}
 	}
 }
+
+// The states of a peer that is away are not on offer, and its seat may be gone.
+func TestAReturnerWaitsForALoneReplicaThatIsAwayAgain(t *testing.T) {
+	const me, lone, values = 1, 2, 1000
+	for _, restarted := range []bool{false, true} {
+		now := time.Unix(1e9, 0)
+		h, at := New(now, member.New(me, 1, unanswered{}), 1, &register{}), &pb.Position{Step: 10}
+		heed := func(sources ...*pb.Source) {
+			h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 45}, Sketched: true, ResultBytes: values, Sources: sources}})
+		}
+		h.NoteTrainer(at)
+		heed()
+		h.LearnFirst(&pb.FirstWeightsRequest{}, &pb.FirstWeightsReply{})
+		receipt := &pb.Receipt{Step: 11, Values: values, Digest: make([]byte, len(vector.Digest{})), Members: []*pb.Receipt_Member{{Id: lone}}}
+		if h.Learn(receipt); restarted { // it has only the receipt to go by
+			receipt.LoneVoter = lone
+		} else {
+			word := save(New(now, member.New(lone, 1, unanswered{}), 1, unanswered{}), 44, nil).Snapshot
+			word.GivenBy, h.stuck = lone, true
+			heed(&pb.Source{Snapshot: word, Holders: []*pb.Source_Holder{{Id: lone}}})
+			testkit.Must(h.Next(now, at))
+			h.abandonFetch()
+			h.stuck = false
+		}
+		save(h, 44, nil).shown.Copied = true
+		heed()
+		began := now
+		for testkit.Must(h.Next(now, at)).Move != Load {
+			now = now.Add(100 * time.Millisecond)
+		}
+		if waited := now.Sub(began); waited < lastTryTakes || waited > lastTryTakes+time.Second {
+			t.Errorf("restarted is %v, and it loads that one's word after %v", restarted, waited)
+		}
+	}
+}

@@ -141,6 +141,7 @@ func (p *peer) seal(whole *holder.Snapshot) {
 // apply is the optimizer's step. The average is nil if the step was aborted.
 func (t *trainer) apply(receipt *pb.Receipt, average []byte, save bool) {
 	p, w := t.peer, t.peer.w
+	p.holder.NoteOutcome(receipt.Step)
 	t.stepModel(receipt.Step, average)
 	save = save || (average != nil && checkpoint.WantsSave(receipt, p.id))
 	if saved := t.model; save && !w.befalls(w.saveless) {
