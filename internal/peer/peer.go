@@ -181,8 +181,8 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.mesh.Source = p.config.Bind
 	p.mesh.Limit(p.config.UpLimit, p.config.DownLimit)
 	p.lines = control.NewLines(work, &p.running, p.config.Bind, p.credentials, p.knownCoordinators(), p.obey)
+	p.noteReading(true) // before anybody can ask for a result
 	p.running.Go(func() { p.mesh.Serve(listener) })
-	p.noteReading(true)
 	p.running.Go(func() {
 		p.restore(work, kept)
 		p.noteReading(false)

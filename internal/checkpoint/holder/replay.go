@@ -108,9 +108,10 @@ func (h *Holder) isAround(id uint64) bool {
 }
 
 // isOnlyWitness reports whether another peer gave the state that was fetched instead, or took a step alone.
-// It is waited for even if it is neither heard nor seated.
+// It is waited for even if it is neither heard nor seated, but not while others go on: each of their states would renew the wait.
 func (h *Holder) isOnlyWitness(id uint64, receipt *pb.Receipt) bool {
-	return id != h.member.ID() && (id == h.replay.giver || id == receipt.LoneVoter)
+	isAnothers := func(s *pb.Source) bool { return s.Snapshot.GetGivenBy() != id && s.Snapshot.GetStep() >= receipt.Step }
+	return id != h.member.ID() && (id == h.replay.giver || (id == receipt.LoneVoter && !slices.ContainsFunc(h.advice.Sources, isAnothers)))
 }
 
 // mayYetReplay reports whether the result that a stuck trainer waits for may still come. Its holders may only have been away.
