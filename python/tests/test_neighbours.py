@@ -1,5 +1,6 @@
 """What a pipeline's neighbour sends costs one microbatch at most, and a few times its size in memory."""
 
+import contextlib
 import threading
 import time
 
@@ -161,3 +162,39 @@ def test_a_step_aborts_if_a_change_amid_its_microbatches_makes_a_backward_pass_f
 
     together(train, peers)
     assert [(r.step, r.stage) for r in swarm.receipts() if "on other weights" in (r.aborted or "")] == [(3, 0)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-changed-replica-dies-unchecked.md")
+def test_a_step_aborts_if_a_replica_whose_weights_changed_dies_before_it_checks(swarm_of, together, monkeypatch):
+    swarm, *_ = swarm_of(None, stages=2, microbatches=16, activation_bytes=1000, placement="random", sharing="equal")
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
+    mishap, steps, victim, verify = threading.Lock(), {}, threading.local(), Replica.verify
+
+    def die_or_verify(replica):
+        if hasattr(victim, "peer"):
+            victim.peer.daemon.kill()
+            raise SystemExit
+        return verify(replica)
+
+    def train(peer):
+        def build(stage):
+            def spoil(module, _):
+                time.sleep(0.03)  # so that both replicas get some
+                if stage == 1 and steps.get(peer) == 2 and mishap.acquire(blocking=False):
+                    module.weight.data[0, 0], victim.peer = 30, peer
+
+            module = nn.Linear(4, 4)
+            module.register_forward_pre_hook(spoil)
+            return Part(module, torch.optim.SGD(module.parameters()))
+
+        peer.wait_for(peers=2)
+        stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
+        with contextlib.suppress(SystemExit):
+            while stage.steps < 3:
+                steps[peer] = stage.steps
+                stage.step()
+
+    monkeypatch.setattr(Replica, "verify", die_or_verify)
+    together(train, peers)
+    why = [r.aborted or "" for r in swarm.receipts() if r.step == 3]
+    assert any("on other weights" in reason for reason in why), why
