@@ -20,4 +20,4 @@ The first fix wrote a schedule that peers refuse if an attendant fell silent wit
 **Attacked** by somebody else, with changes of leader and several groups: [attendants were missed](bug-attendants-are-missed.md).
 
 **The changed judge was checked** by somebody who did not write it, by reading. The audit's `slices_cover` admits one kind of owner that it did not at `4ce75f1`, as this fix needs: a dropped peer that the receipt names as a `reserve`,
-and that is out only for its trainer. It is as strict for every other owner, and for gaps, overlaps and zero throughput. It takes the receipt's word that a reserve was needed, as it does for a guest. Only the simulator judges that.
+and that is out only for its trainer. It is as strict for every other owner, and for gaps, overlaps and zero throughput. It takes the receipt's word that a reserve was needed, as it does for a guest. Only the simulator judges that. The audit's swarm `guests` passes with it.

@@ -166,7 +166,8 @@ def test_a_step_aborts_if_a_change_amid_its_microbatches_makes_a_backward_pass_f
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-changed-replica-dies-unchecked.md")
 def test_a_step_aborts_if_a_replica_whose_weights_changed_dies_before_it_checks(swarm_of, together, monkeypatch):
-    swarm, *_ = swarm_of(None, stages=2, microbatches=16, activation_bytes=1000, placement="random", sharing="equal")
+    settings = {"stages": 2, "microbatches": 16, "activation_bytes": 1000, "placement": "random", "sharing": "equal"}
+    swarm, *_ = swarm_of(None, deadline="15s", **settings)  # the step may wait that long for the weight of the dead
     peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
     mishap, steps, victim, verify = threading.Lock(), {}, threading.local(), Replica.verify
 
