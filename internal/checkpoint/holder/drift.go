@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -177,6 +178,25 @@ func (h *Holder) review() {
 	for _, s := range h.saved {
 		h.reviewDoubts(s)
 	}
+	h.replica.diverged = h.replica.diverged || slices.ContainsFunc(h.saved, h.dissentsUnheard)
+}
+
+// dissentsUnheard reports whether a snapshot goes against a lone replica, and has no vote only for want of a trace, as when
+// the trainer has outlived its peer. The trainer then recomputes its state, provided that it need copy nobody's to do so.
+func (h *Holder) dissentsUnheard(s *Snapshot) bool {
+	r, at, goal := &h.replica, h.trainer, h.advice.GetGoal()
+	if r.traced || at == nil || goal == nil || at.Stage != goal.Stage || s.Stage != at.Stage || s.Step > at.Step || s.loads != r.loads {
+		return false
+	}
+	isStart := func(from *Snapshot) bool {
+		isKept := from.Step >= h.advice.SafeStep && goal.Step < from.Step+cmp.Or(h.advice.MostResults, checkpoint.RecomputedSteps)
+		return from.Stage == s.Stage && from.Step < s.Step && isKept && checkpoint.IsAgreed(from.shown) && !h.advice.Dispute.Voids(from.shown)
+	}
+	isSettled := func(later *Snapshot) bool {
+		return later.Stage == s.Stage && later.Step > s.Step && checkpoint.IsVouched(later.shown)
+	}
+	return s.shown.Contradicted && !checkpoint.IsVouched(s.shown) && s.contradictedBy != h.member.ID() && drift.Check(s.shown.Sketch) == nil &&
+		slices.ContainsFunc(h.saved, isStart) && !slices.ContainsFunc(h.saved, isSettled)
 }
 
 // reviewDissent has a follower recompute once a tie has refused it, as the other party does.

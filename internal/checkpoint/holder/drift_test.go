@@ -427,3 +427,34 @@ func TestASaveOfAStepWhoseOutcomeThisPeerHasNotGivenIsNotTraced(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerWhosePeerHasRestartedRecomputesSoThatItsDissentIsHeard(t *testing.T) {
+	for name, c := range map[string]struct {
+		lone       float32
+		safeStep   uint64
+		recomputes bool
+	}{
+		"the lone replica agrees":  {1, 14, false},
+		"the lone replica differs": {2, 14, true},
+		"the results are gone":     {2, 18, false},
+	} {
+		now := time.Unix(1e9, 0)
+		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+		agreed := save(h, 14, nil)
+		agreed.shown.Agreed = true
+		h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 21}, SafeStep: c.safeStep, Sketched: true}})
+		h.NoteTrainer(&pb.Position{Step: 20})
+		save(h, 20, sketchOf(1))
+		h.Learn(&pb.Receipt{Step: 21, LoneSketch: sketchOf(c.lone), LoneVoter: 2})
+		if standing := h.Standing(now); (standing.Trainer == nil) != c.recomputes {
+			t.Errorf("%s, and its standing is %v", name, standing)
+		}
+		h.Loaded(agreed)
+		h.NoteTrainer(&pb.Position{Step: 21})
+		save(h, 21, sketchOf(1))
+		h.Learn(&pb.Receipt{Step: 22, LoneSketch: sketchOf(c.lone), LoneVoter: 2})
+		if standing := h.Standing(now); standing.Trainer == nil || standing.Dissents != (c.lone != 1) {
+			t.Errorf("%s, and once it has recomputed its standing is %v", name, standing)
+		}
+	}
+}
