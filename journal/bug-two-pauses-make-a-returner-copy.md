@@ -11,6 +11,10 @@ After 3 s the returner loaded the copy, though every result was still there.
 
 **Fix.** It remembers the giver. It also waits for the replica that the receipt names as that step's lone voter, which it knows after a restart too. Neither needs a seat.
 
+**Also.** With kills for pauses, two runs of nine still copied. The fetch struck those whom it could not reach from the very list by which the returner then judged who might answer. It now has its own.
+
+**What failed.** Waiting for the lone voter while others offer later states: each of those renewed the wait (`TestADissentTiesNobodyWhoHasNotCopiedThatWord`).
+
 **Test.** `TestAReturnerWaitsForALoneReplicaThatIsAwayAgain`.
 
 **Cost.** Where that replica has gone for good and nobody else has the result, a returner waits 17 s more before it loads the copy.

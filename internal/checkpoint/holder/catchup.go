@@ -200,6 +200,7 @@ func (h *Holder) fetch(now time.Time, wanted *member.Copy, holders []uint64) (Le
 	for _, id := range holders {
 		h.member.Seek(now, id)
 	}
-	asked, stalled := h.member.FetchCopy(now, wanted, slices.DeleteFunc(holders, func(id uint64) bool { return !h.host.CanReach(h.member.WayTo(id)) }))
+	reachable := slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return !h.host.CanReach(h.member.WayTo(id)) })
+	asked, stalled := h.member.FetchCopy(now, wanted, reachable)
 	return Leg{Move: Fetch, Asked: asked}, stalled
 }

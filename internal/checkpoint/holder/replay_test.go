@@ -81,12 +81,16 @@ func TestAReplayMakesRoomOnlyWithResultsThatOthersHaveGotPast(t *testing.T) {
 	}
 }
 
-// The states of a peer that is away are not on offer, and its seat may be gone.
+type cutOff struct{ *register }
+
+func (cutOff) CanReach(uint64) bool { return false }
+
+// The states of a peer that is away are not on offer, and its seat and address may be gone.
 func TestAReturnerWaitsForALoneReplicaThatIsAwayAgain(t *testing.T) {
 	const me, lone, values = 1, 2, 1000
 	for _, restarted := range []bool{false, true} {
 		now := time.Unix(1e9, 0)
-		h, at := New(now, member.New(me, 1, unanswered{}), 1, &register{}), &pb.Position{Step: 10}
+		h, at := New(now, member.New(me, 1, unanswered{}), 1, cutOff{&register{}}), &pb.Position{Step: 10}
 		heed := func(sources ...*pb.Source) {
 			h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 45}, Sketched: true, ResultBytes: values, Sources: sources}})
 		}
@@ -98,7 +102,7 @@ func TestAReturnerWaitsForALoneReplicaThatIsAwayAgain(t *testing.T) {
 			receipt.LoneVoter = lone
 		} else {
 			word := save(New(now, member.New(lone, 1, unanswered{}), 1, unanswered{}), 44, nil).Snapshot
-			word.GivenBy, h.stuck = lone, true
+			word.GivenBy, h.stuck, receipt.LoneVoter = lone, true, 3 // the giver has copied that one
 			heed(&pb.Source{Snapshot: word, Holders: []*pb.Source_Holder{{Id: lone}}})
 			testkit.Must(h.Next(now, at))
 			h.abandonFetch()
