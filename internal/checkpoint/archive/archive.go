@@ -357,9 +357,12 @@ func (a *Archive) prune(s *stage) {
 // The first weights count as agreed. Two replicas may have agreed for a while after the archive's last state of theirs.
 func (s *stage) wayBack(to *pb.Snapshot) (from uint64, ok bool) {
 	agreed := s.newestThat((*pb.Snapshot).GetAgreed)
-	from = agreed.GetStep()
-	return from, (agreed != nil || s.advice.Advice.Sketched) && to.GetSizeBytes() < checkpoint.LargeBytes &&
-		s.rollbacks().Results(from, to.GetStep()) <= checkpoint.RecomputedSteps+mostResults
+	return agreed.GetStep(), (agreed != nil || s.advice.Advice.Sketched) && s.isNear(agreed.GetStep(), to.GetStep(), to.GetSizeBytes())
+}
+
+// isNear reports whether a state of some size is worth all the results between two steps.
+func (s *stage) isNear(from, to, sizeBytes uint64) bool {
+	return sizeBytes < checkpoint.LargeBytes && s.rollbacks().Results(from, to) <= checkpoint.RecomputedSteps+mostResults
 }
 
 // isOnlyCommon reports whether a snapshot stays just because stages that are no pipeline have no later step in common.
@@ -391,9 +394,13 @@ func (s *stage) pinned() func(step uint64) bool {
 }
 
 // wayTo begins with the last snapshot up to a backup that is not in doubt, if there is one.
+// A later tie may take one replica's word back, so it begins with the last agreed state instead, if that is near.
 func (s *stage) wayTo(backup *pb.Span) *pb.Span {
-	var start, doubted uint64
+	var start, doubted, sizeBytes uint64
 	for _, item := range s.items {
+		if item.Kind == Snapshot {
+			sizeBytes = max(sizeBytes, item.SizeBytes)
+		}
 		switch {
 		case item.Kind != Snapshot || item.Step > backup.GetFromStep():
 		case s.voids(item) || checkpoint.IsDisowned(item.Snapshot):
@@ -411,6 +418,10 @@ func (s *stage) wayTo(backup *pb.Span) *pb.Span {
 	}
 	if s.find(Snapshot, 0) == nil {
 		start = cmp.Or(start, doubted, backup.GetFromStep()) // it may have gone on to a later snapshot before it heard
+	}
+	agreed := s.newestThat(func(o *pb.Snapshot) bool { return o.Agreed && o.Step <= backup.GetFromStep() }).GetStep()
+	if s.advice.Advice.GetSketched() && s.isNear(agreed, backup.GetFromStep(), sizeBytes) {
+		start = min(start, agreed)
 	}
 	return &pb.Span{FromStep: start, ToStep: backup.GetToStep()}
 }

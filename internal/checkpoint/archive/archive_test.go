@@ -286,3 +286,14 @@ func TestALoneReplicasStateWaitsForTheResultsThatCheckIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWayToABackupOnOneReplicasWordBeginsWithAnAgreedState(t *testing.T) {
+	for _, c := range []struct{ agreedAt, backup, want uint64 }{{10, 45, 10}, {44, 45, 44}, {90, 45, 0}, {10, 200, 43}} {
+		agreed := named('a', c.agreedAt, false)
+		agreed.Agreed = true
+		s := &stage{advice: &pb.ArchiveAdvice{Advice: &pb.Advice{Sketched: true}}, items: []*Item{{Snapshot: agreed}, {Snapshot: named('b', 43, false)}}}
+		if way := s.wayTo(&pb.Span{FromStep: c.backup, ToStep: c.backup}); way.FromStep != c.want {
+			t.Errorf("in the case %+v, the way is %v", c, way)
+		}
+	}
+}

@@ -41,6 +41,8 @@ type replica struct {
 	dissentsIn uint64
 	// loadedAt is the step from which the trainer has computed the state, and checkedAt the last of which its snapshots tell nothing new.
 	loadedAt, checkedAt uint64
+	// comparedAt is the last step at which one of its snapshots was held against the stage's state, and had not diverged.
+	comparedAt uint64
 	// gaveUpAt is how far the trainer had come before that. Its snapshots up to there may be of either state.
 	gaveUpAt, gaveUpWordStep uint64
 	// sameAt is the last step at which the state was the reference itself.
@@ -221,6 +223,9 @@ func (h *Holder) refutes(s *Snapshot) bool {
 	at, r, gap := h.trainer, &h.replica, drift.Between(s.shown.Sketch, elected.Sketch)
 	// One that may be of a state which it has given up says nothing once a later receipt has borne out the new one.
 	trainerMadeIt := at != nil && at.Stage == s.Stage && s.loads == r.loads && max(r.loadedAt, min(r.gaveUpAt, r.checkedAt)) < s.Step && s.Step <= at.Step
+	if trainerMadeIt && !s.shown.Copied && !gap.Diverged() {
+		r.comparedAt = max(r.comparedAt, s.Step)
+	}
 	switch {
 	case (s.shown.Exact || (r.slipped && trainerMadeIt)) && !gap.None() && !gap.Diverged(): // it stays in doubt
 	case !gap.Drifted(): // or those who load it could outvote the replicas that it has drifted from
@@ -421,6 +426,11 @@ func (h *Holder) isRefreshing() bool {
 	return h.replica.drifted && h.fetching != nil && checkpoint.Same(h.fetching.Snapshot, h.replica.fresh)
 }
 
+// mayTake is false for one replica's word until the trainer has shown a state of that step or a later one that bears it out.
+func (r *replica) mayTake(fresh *pb.Snapshot) bool {
+	return checkpoint.IsAgreed(fresh) || fresh.Step <= max(r.checkedAt, r.comparedAt)
+}
+
 // refresh returns the next leg of a reload that ends a drift, if the trainer has one to make.
 func (h *Holder) refresh(now time.Time, at *pb.Position) (leg Leg, due bool, err error) {
 	r, rollbacks := &h.replica, checkpoint.Rollbacks(h.advice.Rollbacks)
@@ -428,7 +438,7 @@ func (h *Holder) refresh(now time.Time, at *pb.Position) (leg Leg, due bool, err
 		r.resumeAt, r.fresh = 0, nil
 		return Leg{}, false, nil
 	}
-	if fresh := h.find(r.fresh); fresh != nil && r.drifted && fresh.Stage == at.Stage {
+	if fresh := h.find(r.fresh); fresh != nil && r.drifted && fresh.Stage == at.Stage && r.mayTake(fresh.shown) {
 		return Leg{Move: Load, Snapshot: fresh, Result: fresh.Result()}, true, nil
 	}
 	if at.Step < r.resumeAt { // its own later snapshots are nearer, but have drifted

@@ -458,3 +458,31 @@ func TestAFollowerWhosePeerHasRestartedRecomputesSoThatItsDissentIsHeard(t *test
 		}
 	}
 }
+
+func TestADriftedReplicaLoadsOneReplicasWordOnlyOnceItsOwnStateHasBorneThatOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		shows         *pb.Sketch
+		agreed, loads bool
+	}{
+		"has shown nothing":    {},
+		"has shown another":    {shows: sketchOf(2)},
+		"has shown a near one": {shows: sketchOf(1.0005), loads: true},
+		"is offered two words": {agreed: true, loads: true},
+	} {
+		now, at := time.Unix(1e9, 0), &pb.Position{Step: 37}
+		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+		h.Loaded(save(h, 10, nil))
+		fresh := save(h, 36, nil)
+		fresh.shown.Agreed, fresh.shown.Copied = c.agreed, true
+		h.NoteTrainer(at)
+		h.Heed(&pb.Order{Advice: &pb.Advice{Goal: at, Sketched: true}})
+		h.replica.drifted, h.replica.fresh = true, fresh.Snapshot
+		if c.shows != nil {
+			save(h, 37, c.shows)
+			h.Learn(&pb.Receipt{Step: 38, Sketch: sketchOf(1), LoneVoter: 2})
+		}
+		if leg, _ := h.Next(now, at); (leg.Move == Load) != c.loads {
+			t.Errorf("it %s, and its leg is %+v", name, leg)
+		}
+	}
+}
