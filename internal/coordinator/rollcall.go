@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -99,8 +101,12 @@ func (c *Coordinator) openRollCall(ctx context.Context, forced bool) error {
 	r.roll, r.glance.NewestPlan = newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(plan.StagesByPeer())), c.isRevoked)), plan.GetVersion()
 	r.roll.isCopy = c.ledger.IsCopy()
 	for stage, shown := range r.glance.Stages {
-		if _, shown.Step, err = c.progress(ctx, uint32(stage)); err != nil {
+		last, err := c.ledger.LastReceipt(ctx, uint32(stage))
+		if err != nil && !errors.Is(err, records.ErrUndecided) {
 			return err
+		}
+		if shown.Step = last.GetStep() + 1; last.GetStateful() || last.GetSketched() {
+			r.glance.Archive = &pb.ArchiveGlance{} // There is a state, and no archive is known to have it.
 		}
 	}
 	return nil

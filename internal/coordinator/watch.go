@@ -197,6 +197,7 @@ func (w *watcher) WithRecord(use func(*observe.Record)) {
 func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
+	overview.InTouch = overview.InTouch && w.rollCall.whyWaiting() == ""         // Such a copy answers nobody.
 	if hasGlanced := len(overview.Stages) > 0; hasGlanced && !overview.InTouch { // The last conductor's word is out of date.
 		for i, c := range overview.Coordinators {
 			if overview.Coordinators[i].State = observe.Missing; w.ledger.IsSound(c.Address) {

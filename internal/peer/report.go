@@ -172,13 +172,13 @@ func (p *Peer) part() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.leaving, p.wantedAt = true, time.Now()
-	p.state.Part(p.isWilling())
-	defer p.state.Part(false)
 	ring(p.reportBell)
 	if !p.awaitAdvice() {
 		p.log.Warn("no conductor has said whether the archive has this peer's state, which may be the last copy. " + keepFolder)
 		return
 	}
+	p.state.Part(p.isWilling()) // only now, or it might be let go for the older states that it has read first
+	defer p.state.Part(false)
 	if ring(p.reportBell); p.state.IsParting() {
 		p.log.Info("leaving as soon as the run's archive, or a newcomer, has what it needs from this peer; interrupt again to leave at once")
 	}
@@ -197,6 +197,8 @@ func (p *Peer) part() {
 	}
 	if p.state.IsUnarchived() {
 		p.log.Warn("no archive can take this peer's state, which may be the last copy. " + keepFolder)
+	} else if p.unread.Load() > 0 || p.state.doubted > 0 {
+		p.log.Warn("this peer has a file that it could not read, which may be the last copy. " + keepFolder)
 	}
 }
 
@@ -207,6 +209,8 @@ func (p *Peer) isForsaken() bool {
 	heardAt := p.lines.LastHeardAt()
 	if p.lines.News().LedgerIsOld {
 		heardAt = p.lines.LastOrderAt()
+	} else if heardAt.IsZero() {
+		heardAt = p.state.openedAt
 	}
 	return time.Since(heardAt) > partingSilence
 }

@@ -23,7 +23,8 @@ import (
 // holdings are what a peer has of the stages' states.
 type holdings struct {
 	*holder.Holder
-	store checkpointstore.Store
+	store    checkpointstore.Store
+	openedAt time.Time
 	// The files of an earlier life are first traced in the ledger, and then checked against their digests.
 	traced  chan struct{}
 	checked bool
@@ -42,7 +43,7 @@ func (p *Peer) openSnapshots() []*checkpointstore.File {
 	p.state = holdings{
 		Holder: holder.New(time.Now(), p.member, vector.ChunkValues, host{p}),
 		store:  checkpointstore.Store{Dir: dir, Quota: p.results.Quota, Doubted: p.doubtSnapshot}, traced: make(chan struct{}),
-		forged: map[uint32]forgery{},
+		forged: map[uint32]forgery{}, openedAt: time.Now(),
 	}
 	files := p.state.store.Files()
 	p.state.checked, p.state.unadvised = len(files) == 0, len(files) > 0

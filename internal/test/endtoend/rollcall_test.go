@@ -116,6 +116,25 @@ func TestACoordinatorStaysReadyWhileNoPeerAnswersItsRoll(t *testing.T) {
 	s.awaitOverview("it still ready", conducts)
 }
 
+func TestACopyThatWaitsForItsPeersIsNotReady(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, all := s.coordinate(s.founder), s.add(1)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+	stop()
+	s.stopAll(all)
+	s.founder = s.copyFoundersFiles()
+	s.coordinate(s.founder)
+	var o observe.Overview
+	testkit.Eventually(t, "the run stalled", func() bool {
+		return local.GetJSON(s.ctx, s.adminSocket(), page.OverviewPath, &o) == nil && s.countLines("files are a copy") > 0 &&
+			strings.Contains(strings.Join(o.Health.Concerns, " "), "files are a copy")
+	})
+	if o.InTouch || o.Coordinators[0].State != observe.StandingBy {
+		t.Errorf("it is %s, and in touch: %v", o.Coordinators[0].State, o.InTouch)
+	}
+}
+
 func TestALeaderThatHasLostItsFollowersShowsThemAsMissing(t *testing.T) {
 	s := newRun(t, oneGroup, func(settings *pb.Settings) { settings.Coordinators = 3 })
 	all, stops := []ledger.Config{s.founder}, []func(){s.coordinate(s.founder)}

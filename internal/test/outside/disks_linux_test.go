@@ -143,3 +143,18 @@ func TestABackupWarnsOfTheArchiveThoughItsLeaderHasHeardNobodyWithAState(t *test
 		t.Errorf("it prints %q", printed)
 	}
 }
+
+func TestABackupWarnsOfTheArchiveWhileItsCoordinatorAwaitsItsPeers(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada := s.join("ada", 1)
+	s.wantCommit(ada)
+	s.saveState(ada)
+	s.awaitStatus("The run has no archive")
+	s.wantCommit(ada)
+	killAll(ada.process, s.coordinator)
+	s.start((*exec.Cmd).Start, "coordinator", "--dir=run")
+	s.awaitStatus("conducting")
+	if printed := testkit.Must(s.command("backup", "--dir=run", "backup.zip").CombinedOutput()); !strings.Contains(string(printed), "Warning: no archive") {
+		t.Errorf("it prints %q", printed)
+	}
+}

@@ -1,0 +1,70 @@
+package peer
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+// partInTheBackground returns once the peer has begun to leave.
+func partInTheBackground(t *testing.T, p *Peer) (left chan struct{}) {
+	left = make(chan struct{})
+	go func() { p.part(); close(left) }()
+	testkit.Eventually(t, "it leave", func() bool { return p.nextReport().Leaving })
+	return left
+}
+
+func (p *Peer) nextReport() *pb.Report {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.newReport(time.Now())
+}
+
+func (p *Peer) hearStay(stay, checked bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.heed(&pb.Order{Stay: &stay})
+	p.state.checked = checked
+}
+
+// The conductor would let it go if the archive has the older states, which are read first.
+func TestAPeerAsksToBeLetGoOnlyOnceItHasReadAllItsStates(t *testing.T) {
+	p, _ := peerWithAState(t)
+	p.examine(t.Context(), p.openSnapshots()[0], false, p.restoreSnapshot)
+	p.hearStay(true, false)
+	left := partInTheBackground(t, p)
+	if standing := p.nextReport().Standing; len(standing.Saved) != 1 || standing.Parting {
+		t.Errorf("it is still reading, and reports %v", standing)
+	}
+	p.hearStay(true, true)
+	testkit.Eventually(t, "it part", func() bool { return p.nextReport().Standing.Parting })
+	p.hearStay(false, true)
+	<-left
+}
+
+func TestAPeerThatHasJustRestartedWaitsForACoordinatorBeforeItLeaves(t *testing.T) {
+	p, _ := peerWithAState(t)
+	defer p.openSnapshots()[0].Close()
+	left := partInTheBackground(t, p)
+	select {
+	case <-left:
+		t.Error("it has given up at once")
+	case <-time.After(200 * time.Millisecond):
+	}
+	p.hearStay(false, true)
+	<-left
+}
+
+func TestAPeerThatLeavesWithAFileUnreadSaysToKeepItsFolder(t *testing.T) {
+	p, log := isolatedPeer(t), new(strings.Builder)
+	p.log = slog.New(slog.NewTextHandler(log, nil))
+	p.unread.Add(1)
+	p.part()
+	if said := log.String(); !strings.Contains(said, keepFolder) {
+		t.Errorf("it says %q", said)
+	}
+}
