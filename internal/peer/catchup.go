@@ -89,6 +89,9 @@ func (c *call) awaitLeg() (leg holder.Leg, reading member.Reading, err error) {
 		if leg, err = c.state.Next(now, position(c.State)); leg.Move == holder.Fetch {
 			c.connect(now, leg.Asked)
 		}
+		if errors.Is(err, holder.ErrNoFirst) && c.askedAt.IsZero() { // A revocation may have undone them since.
+			leg.Move, err = holder.Ask, nil
+		}
 		if leg.Result != nil {
 			reading = leg.Result.Reading()
 		}

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ import (
 // First weights count as lost once nobody has offered them for this long. It only saves work: the ledger lets no
 // others take their place after anything has been computed on them.
 const lostAfter = 5 * time.Second
+
+// ErrNoFirst comes with the request that would show if the ledger still names those weights.
+var ErrNoFirst = errors.New("no peer that answers has the first weights")
 
 // An origin is what a peer knows of the first weights of one stage.
 type origin struct {
@@ -120,8 +124,9 @@ func (h *Holder) begin(now time.Time, way checkpoint.Way, goal *pb.Position) (Le
 		o.lost = o.First.Fixed
 		return initialise, true, nil // even if they are fixed: the same file or seed may give the same bytes
 	}
-	return Leg{}, true, fmt.Errorf("no peer that answers has the first weights of stage %d, which %s made, or a later state; "+
-		"bring back the stage's peers with their disks, and ask again, or create a new run", goal.Stage, o.First.Author)
+	return Leg{Request: ask.Request}, true, fmt.Errorf("%w of stage %d, which %s made, or a later state; "+
+		"bring back the stage's peers with their disks, and ask again. If they are gone for good, the organiser must revoke "+
+		"all who have handed in, or create a new run if a step has committed", ErrNoFirst, goal.Stage, o.First.Author)
 }
 
 // A Clearance says whether a trainer may compute on its state.

@@ -134,6 +134,58 @@ func TestRevokingAKeyUndoesItsFirstWeights(t *testing.T) {
 	s.admit(ada)
 }
 
+// begin has a volunteer make or fetch first weights.
+func (s *swarm) begin(v *volunteer, file string) error {
+	testkit.Must(v.CheckRecipe(s.ctx, trainer.Recipe{Tensors: []trainer.Tensor{{Name: "w", Shape: []uint64{values}}}, Settings: map[string]string{"lr": "1"}}))
+	for {
+		reply, err := v.CatchUp(s.ctx)
+		if err != nil || reply.Current {
+			return err
+		}
+		if v.State, v.History = (&trainer.State{}), reply.History; reply.Save {
+			testkit.Check(s, v.Save(s.ctx, file))
+		}
+	}
+}
+
+// fixFirstWeightsAndLeave has ada hand in to a run that is paused before its first step. It returns other weights than hers.
+func (s *swarm) fixFirstWeightsAndLeave() (others string) {
+	ada, file := s.join("ada", 1), weightsFile(s.T, values)
+	s.say("pause", "--dir=run")
+	testkit.Check(s, s.begin(ada, file))
+	s.handIn(ada)
+	testkit.Check(s, ada.Process.Signal(os.Interrupt))
+	ada.awaitLine(s.T, "msg=left")
+	s.say("resume", "--dir=run")
+	data := testkit.Must(os.ReadFile(file))
+	data[len(data)-1] = 0x3f
+	testkit.Check(s, os.WriteFile(file, data, 0o600))
+	return file
+}
+
+func TestFirstWeightsOutlastAMakerThatLeavesBeforeTheFirstStep(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "first-weights-leave-with-their-maker", "no peer that answers has the first weights")
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=2s")
+	s.startArchive("0")
+	s.awaitStatus("rchive")
+	others := s.fixFirstWeightsAndLeave()
+	testkit.Check(t, s.begin(s.join("ben", 2), others))
+}
+
+func TestRevokingTheMakerOfLostFirstWeightsFreesAPeerThatHasGivenUp(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=2s")
+	others := s.fixFirstWeightsAndLeave()
+	ben := s.join("ben", 2)
+	if err := s.begin(ben, others); err == nil || !strings.Contains(err.Error(), "must revoke") {
+		t.Fatal("it is told: ", err)
+	}
+	s.say("revoke", "--dir=run", "ada")
+	testkit.Check(t, s.begin(ben, others))
+	s.admit(ben)
+}
+
 func TestRevokingAKeyUndoesItsRecipe(t *testing.T) {
 	t.Parallel()
 	s := newQuietSiege(t, "--values=0")
