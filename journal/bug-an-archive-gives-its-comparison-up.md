@@ -8,7 +8,7 @@
 
 **Cause.** An archive must go on fetching results, and the bytes may be the last copy. So it did not wait for silent savers, and for 20 s at most for slow ones. It then took the question for settled.
 
-**Fix.** It keeps the file as soon as before, but the comparison stays open for as long as that is its newest state of the stage. If two savers then agree against the file, it is set aside, its giver is named, and theirs is fetched.
+**Fix.** It keeps the file as soon as before, but the comparison stays open for as long as that is its newest state of the stage, or [a backup's](bug-an-expelled-forgery-leaves-a-backup-bare.md). If two savers then agree against the file, it is set aside, its giver is named, and theirs is fetched.
 
 **Test.** `TestAnArchiveGivesUpAForgeryOnceTheHonestSaversAreBack`.
 

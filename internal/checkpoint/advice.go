@@ -61,6 +61,9 @@ func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 		first = own.find(standing.First) // the ledger vouches for it, however few hold it
 	}
 	begun := own.find(standing.Fetching)
+	if forged := standing.Fetching; begun == nil && forged.GetCompare() && slices.Contains(standing.Forgers, forged.GivenBy) {
+		begun = own.trustedAt(forged.Step)
+	}
 	if begun != nil && !IsVouched(begun.Snapshot) {
 		begun = nil
 	}

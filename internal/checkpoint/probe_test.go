@@ -189,3 +189,16 @@ func TestAMuteSaverIsNotAwaitedIfItsAnswerCouldChangeNothing(t *testing.T) {
 		t.Errorf("the finding is %v", findings)
 	}
 }
+
+func TestWhoeverStillNamesAForgeryIsOfferedOtherBytesOfItsStep(t *testing.T) {
+	peers, accuser, last := unlike(), holder(4), &pb.Receipt{Step: 16, Sketched: true}
+	for _, p := range peers {
+		p.Standing.Saved = append(p.Standing.Saved, snapshot(0, 16, "later"))
+	}
+	forged := snapshot(0, 10, "third")
+	forged.Compare, forged.GivenBy = true, 3
+	accuser.Standing.Forgers, accuser.Standing.Fetching = []uint64{3}, forged
+	if digests := offered(last, accuser.Standing, append(peers, accuser)...); !slices.Equal(digests, []string{"one", "later"}) {
+		t.Errorf("it is offered %v", digests)
+	}
+}

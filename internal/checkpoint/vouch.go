@@ -501,7 +501,7 @@ func (s *stock) isFresher(source, than *pb.Source) bool {
 // A fetch that has brought nothing, from holders that nobody can dial, may never begin, and so binds nobody.
 func (s *stock) fresh(standing *pb.Standing) (best *pb.Source) {
 	begun := s.find(standing.GetFetching())
-	if begun != nil && begun.Snapshot.Close && (begun.Holders[0].Address != "" || standing.FetchedBytes > 0) {
+	if begun != nil && begun.Snapshot.Close && !s.dispute.Voids(begun.Snapshot) && (begun.Holders[0].Address != "" || standing.FetchedBytes > 0) {
 		return begun
 	}
 	for _, source := range s.sources {

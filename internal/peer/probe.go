@@ -81,12 +81,13 @@ func (a *archivist) compare(c *call, item *archive.Item) (forged bool, open *own
 	return finding.GetForged(), nil, err
 }
 
-// compareOn waits for the savers for as long as an item is its stage's newest state, and sets it aside if it is forged.
+// compareOn waits for the savers for as long as an item is its stage's newest state or a backup's, and sets it aside if it is forged.
 func (a *archivist) compareOn(c *call, item *archive.Item, own *ownProbe) {
-	finding, _ := c.awaitFinding(own, func(time.Time, *pb.Probe) bool { return !a.copies.IsNewest(item) })
-	if c.endProbe(own, finding); finding.GetForged() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
+	finding, _ := c.awaitFinding(own, func(time.Time, *pb.Probe) bool { return !a.copies.CountsOn(item) })
+	defer c.endProbe(own, finding) // last, so that no report lets the savers' files go
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if finding.GetForged() {
 		a.copies.Expel(item)
 	}
 }

@@ -87,6 +87,7 @@ type stage struct {
 	mislaid map[uint64]bool // the steps of snapshots that could not be read, and may come back
 
 	pulse
+	expelled     *expulsion
 	patience     checkpoint.Patience
 	unawaitedAt  time.Time // when no peer last waited to leave
 	depositFails bool      // nobody gives the deposit, or the first snapshot
@@ -204,6 +205,8 @@ func (a *Archive) Report() *pb.ArchiveReport {
 		}
 		if item := s.fetching[Snapshot]; item != nil {
 			standing.Fetching, standing.FetchedBytes = item.Snapshot, uint64(item.copy.HeldBytes())
+		} else if s.expelled != nil {
+			standing.Fetching = s.expelled.forged // so that the savers keep that step, and theirs is offered
 		}
 		if s.depositFails {
 			report.FailingDeposits = append(report.FailingDeposits, uint32(index))

@@ -297,3 +297,48 @@ func TestTheWayToABackupOnOneReplicasWordBeginsWithAnAgreedState(t *testing.T) {
 		}
 	}
 }
+
+func TestAForgerysStepIsFetchedAgain(t *testing.T) {
+	a, now := New(member.New(1, 1, shelfStorage{}), 1, &shelf{}), time.Unix(1e9, 0)
+	heed := func(offered ...*pb.Snapshot) {
+		advice := &pb.Advice{Goal: &pb.Position{Step: 16}}
+		for _, s := range offered {
+			advice.Sources = append(advice.Sources, &pb.Source{Snapshot: s})
+		}
+		a.Heed(now, []*pb.ArchiveAdvice{{Advice: advice}})
+	}
+	fingerprint, whole := vector.NewFingerprint(vector.Layout{Values: 1, ChunkValues: 1}), vector.Set{}
+	fingerprint.Add(0, make([]byte, vector.ValueBytes))
+	whole.Add(0)
+	digest := fingerprint.Digest()
+	forged := a.Hold(Snapshot, &pb.Snapshot{Step: 10, Digest: digest[:], SizeBytes: vector.ValueBytes}, noFile{}, fingerprint, whole)
+	a.Add(forged)
+	heed()
+	a.Expel(forged)
+	honest, later := named('h', 10, false), named('l', 16, false)
+	if heed(later); a.chooseSnapshot(now, 0) != nil || a.Report().Stages[0].Fetching != forged.Snapshot {
+		t.Error("it does not ask for the forgery's step")
+	}
+	if heed(later, honest); a.chooseSnapshot(now, 0).GetSnapshot() != honest {
+		t.Error("it does not take the honest state of that step")
+	}
+	a.Add(forged)
+	a.Expel(forged)
+	heed(later)
+	if a.chooseSnapshot(now, 0); a.chooseSnapshot(now.Add(2*replacingTakes), 0).GetSnapshot() != later {
+		t.Error("it waits for good for a step that nobody offers")
+	}
+}
+
+func TestTheComparisonOfABackupsStateOutlastsALaterState(t *testing.T) {
+	for _, backup := range []*pb.Span{nil, {FromStep: 10, ToStep: 10}} {
+		a := New(member.New(1, 1, shelfStorage{}), 1, &shelf{})
+		for _, s := range []*pb.Snapshot{named('a', 9, false), named('b', 25, false)} {
+			a.Add(a.Hold(Snapshot, s, noFile{}, vector.NewFingerprint(a.layout(s)), nil))
+		}
+		a.Heed(time.Unix(1e9, 0), []*pb.ArchiveAdvice{{Advice: &pb.Advice{Goal: &pb.Position{Step: 25}}, BackedUp: backup}})
+		if a.CountsOn(a.Items()[0]) != (backup != nil) {
+			t.Errorf("with the backup %v, that it goes on is %v", backup, backup == nil)
+		}
+	}
+}

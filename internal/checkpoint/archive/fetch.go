@@ -153,6 +153,9 @@ func (s *stage) isOffered(at *pb.Snapshot) bool {
 // keep a snapshot only while somebody fetches it. A stage takes one of its own only where no target serves it.
 func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
 	s := a.stages[index]
+	if source, due := s.replacement(now); due {
+		return source
+	}
 	for _, twice := range s.advice.Twice {
 		if held := s.find(Snapshot, twice.Snapshot.GetStep()); held != nil && held.Step == s.newest().GetStep() && s.lacks(twice.Snapshot) {
 			return twice

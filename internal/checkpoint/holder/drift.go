@@ -404,7 +404,7 @@ func (h *Holder) keepAfter(safeStep uint64) uint64 {
 // Tick goes on with the fetch that ends a drift, beside the trainer's work. It returns the peers to connect to.
 func (h *Holder) Tick(now time.Time) (asked []uint64) {
 	source := h.advice.GetFresh()
-	if !h.replica.drifted || source.GetSnapshot() == nil || h.find(h.replica.fresh) != nil {
+	if !h.replica.drifted || source.GetSnapshot() == nil || h.find(h.replica.fresh) != nil || h.advice.Dispute.Voids(source.Snapshot) {
 		return nil
 	}
 	if h.fetching != nil && !h.isRefreshing() {
@@ -437,6 +437,9 @@ func (h *Holder) refresh(now time.Time, at *pb.Position) (leg Leg, due bool, err
 	if at == nil || r.diverged || h.stuck || at.Stage != h.advice.Goal.Stage || rollbacks.Undid(max(at.Step, r.resumeAt)) {
 		r.resumeAt, r.fresh = 0, nil
 		return Leg{}, false, nil
+	}
+	if fresh := h.find(r.fresh); fresh != nil && h.advice.Dispute.Voids(fresh.shown) {
+		r.fresh = nil // a tie has taken it back since it was offered
 	}
 	if fresh := h.find(r.fresh); fresh != nil && r.drifted && fresh.Stage == at.Stage && r.mayTake(fresh.shown) {
 		return Leg{Move: Load, Snapshot: fresh, Result: fresh.Result()}, true, nil

@@ -486,3 +486,17 @@ func TestADriftedReplicaLoadsOneReplicasWordOnlyOnceItsOwnStateHasBorneThatOut(t
 		}
 	}
 }
+
+func TestAStateThatATieHasTakenBackEndsNoDrift(t *testing.T) {
+	now, at := time.Unix(1e9, 0), &pb.Position{Step: 37}
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.Loaded(save(h, 10, nil))
+	fresh := save(h, 36, nil).Snapshot
+	h.NoteTrainer(at)
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: at, Dispute: &pb.Dispute{AfterStep: 10, BeforeStep: 38}, Fresh: &pb.Source{Snapshot: fresh}}})
+	h.replica.drifted, h.replica.fresh, h.replica.checkedAt = true, fresh, 37
+	leg, _ := h.Next(now, at)
+	if h.Tick(now); leg.Move == Load || h.replica.fresh != nil {
+		t.Errorf("its leg is %+v, and it waits to load %v", leg, h.replica.fresh)
+	}
+}
