@@ -46,3 +46,19 @@ func TestACopyOfARestoredFolderThatHasNotYetRunIsACopy(t *testing.T) {
 		t.Error("the copy passes for the original")
 	}
 }
+
+func TestAFolderThatIsPutBackJustAfterAPoliteStopIsACopy(t *testing.T) {
+	t.Parallel()
+	n := newRun(t, 1)[0]
+	path := filepath.Join(n.config.Dir, BirthmarkFile)
+	old := testkit.Must(os.ReadFile(path))
+	n.Close()
+	n.Ledger = nil
+	if (&folder{dir: n.config.Dir}).isCopy() {
+		t.Fatal("the original counts as a copy")
+	}
+	testkit.Check(t, os.WriteFile(path, old, 0o600))
+	if !(&folder{dir: n.config.Dir}).isCopy() {
+		t.Error("it passes for the original")
+	}
+}

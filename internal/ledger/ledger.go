@@ -145,6 +145,7 @@ func (l *Ledger) Close() {
 	_ = l.client.Close() // It has no connection, and always reports that it was cancelled.
 	handOver(l.server)
 	l.replica.close()
+	l.renewBirthmark()
 	l.noteLeader()
 }
 
