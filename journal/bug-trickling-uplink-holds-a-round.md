@@ -18,7 +18,10 @@ So a peer whose upload lagged behind the deadline's pace just before it fell sil
 **Rerun.** Of 50 falls, 49 took under 6.4 s and one 7.0.
 With [a change that was not kept](bug-fallen-downlink-costs-an-owner-the-round.md), one fall of 10 took 8.7 s after its slices had moved late. That change gave it until 8.0 s, and the rest was not traced.
 
-**Tests.** `TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn`, `TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain` and `TestAStragglerThatIsWronglyPresumedGoneIsOutASecondAfterTheDeadline`.
+**Attacked** by another tester: one round still took 9.1 s, in one of eight runs of the script. A move of its slices had given the straggler time, so it was let back in after the deadline.
+One whose upload has lagged in the round now does not return from a silence after the deadline. A scripted test shows that; the real case is too rare to have been rerun to any purpose.
+
+**Tests.** `TestAStragglerThatIsSilentAtTheDeadlineIsNotLetBackInAfterIt`, `TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn`, `TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain` and `TestAStragglerThatIsWronglyPresumedGoneIsOutASecondAfterTheDeadline`.
 
 **Cost.** A sound peer that is silent for 3 to 4.5 s just before the deadline is left out if its upload is unfinished then, where it was waited for.
 So is one that has a shorter hiccup just after its upload has lagged.

@@ -546,6 +546,28 @@ func TestAStragglerThatWasDroppedAsSilentIsGivenNoTimeForItsOwnReturn(t *testing
 	s.checkStragglerIsOut(slow, trickling(slow, 30))
 }
 
+func TestAStragglerThatIsSilentAtTheDeadlineIsNotLetBackInAfterIt(t *testing.T) {
+	const slow = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	behind := func(int) *pb.Progress {
+		return &pb.Progress{ResultsMissing: scriptedChunks, Flows: []*pb.Progress_Flow{{Seat: slow, PartsMissing: scriptedChunks / 10}}}
+	}
+	s.play(scriptedDeadline-1500*time.Millisecond, behind)
+	s.putOff(s.seats[slow], s.now.Add(3500*time.Millisecond)) // as a move of its slices does
+	s.play(3*paceEvery, behind)
+	s.peers[slow].dead = true
+	s.play(1500*time.Millisecond, behind)
+	if s.seats[slow].isMember() {
+		t.Fatal("it is not presumed gone")
+	}
+	s.peers[slow].dead = false
+	for range 3 {
+		if s.play(paceEvery, behind); s.seats[slow].isMember() {
+			t.Fatalf("it is a member again after %v", s.elapsed(s.now))
+		}
+	}
+}
+
 func TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain(t *testing.T) {
 	const slow = 3
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)

@@ -43,7 +43,7 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	case !s.round.IsTimed():
 		return true
 	case seat.hadHiccup():
-		return true
+		return s.elapsed(now) <= s.deadline || !seat.trailedAt.After(s.round.StartedAt()) // a straggler's time is up
 	case s.isAppealing(now, seat):
 		return s.canMeetDeadline(seat) && !seat.IsQuiet(now) && (seat.cuts == 0 || s.isCutOnlyFromOutsiders(seat))
 	case s.awaitsReturn(now, seat), reason == pb.Drop_REASON_CUT_OFF && s.isCutOnlyFromOutsiders(seat):
