@@ -11,3 +11,6 @@
 **What was tried.** Nothing yet. To ignore such a dissent could leave a wrong state vouched for, which is worse than a lost step.
 
 **Test.** `TestADissentFromAWordThatItsGiverHasSinceRecomputedTiesNobody`.
+
+**Also.** `ties` 77100011 looks like the same bug, and has not been traced: a faulty replica trains one step alone and is outvoted, and two steps later the two sound ones are tied
+(`TestADissentFromAWordThatTwoReplicasHaveSinceOutvotedTiesNobody`).
