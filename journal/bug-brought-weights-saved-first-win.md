@@ -13,3 +13,5 @@
 **Test.** `TestASaveOfAStepWhoseOutcomeThisPeerHasNotGivenIsNotTraced`. The simulator's trainers and `TestTheDiskRecordsWhereASavedStateCameFrom` now note each outcome, as the real peer does.
 
 **Cost.** None.
+
+**Checked** by somebody else: the simulator's trainer and two tests now tell the holder of an outcome, as a real peer does. No expectation changed, so they are as strict.
