@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 import torch
+import transformers
 
 import optimizers
 import swarmweave
@@ -95,3 +96,32 @@ def test_the_organisers_factor_scales_its_own_update_and_no_other(name, before):
 
     (whole, after), scaled = changes(1), changes(0.25)
     torch.testing.assert_close(scaled, (whole / 4, after), atol=0, rtol=0.02)
+
+
+def share_of_a_quartered_update(make):
+    def change(factor):
+        model = torch.nn.Linear(4, 4, bias=False)
+        torch.nn.init.ones_(model.weight)
+        model.weight.grad = torch.ones(4, 4)
+        Part(model, make(model.parameters())).update(factor)
+        return (model.weight.detach() - 1).norm().item()
+
+    return change(0.25) / change(1)
+
+
+def test_the_organisers_factor_reaches_an_optimizer_that_has_no_rate():
+    assert share_of_a_quartered_update(transformers.Adafactor) == pytest.approx(0.25, rel=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-an-unread-rate-misses-the-factor.md")
+def test_the_organisers_factor_reaches_an_optimizer_that_does_not_read_its_rate():
+    class Stubborn(torch.optim.Optimizer):
+        def __init__(self, parameters):
+            super().__init__(parameters, {"lr": 0.1})
+
+        @torch.no_grad()
+        def step(self):
+            for weight in self.param_groups[0]["params"]:
+                weight -= self.state[weight].setdefault("rate", self.defaults["lr"]) * weight.grad
+
+    assert share_of_a_quartered_update(Stubborn) == pytest.approx(0.25, rel=0.01)

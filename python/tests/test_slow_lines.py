@@ -319,3 +319,47 @@ def test_a_refused_change_does_not_come_back_through_the_inner_momentum(swarm_of
 
     assert max(together(train, peers)) < 2
     assert 1 <= sum(receipt.count < 3 for receipt in swarm.receipts()) <= 2
+
+
+def test_a_spike_that_splits_the_first_step_does_not_come_back_through_the_inner_momentum(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben")
+    samples = itertools.count()
+
+    def wrap(peer):
+        model = nn.Linear(4, 4)
+        inner = torch.optim.SGD(model.parameters(), lr=0.01, momentum=0.9)
+        return model, DiLoCo(peer, model, inner, torch.optim.SGD(model.parameters(), lr=0.7), local_steps=4)
+
+    def train(model, optimizer, spikes):
+        while optimizer.steps < LAST:
+            optimizer.zero_grad()
+            (loss_of(model, next(samples)) * (spikes.pop() if spikes else 1)).backward()
+            optimizer.step()
+        return model.weight.abs().max()
+
+    assert max(together(train, *zip(*together(wrap, peers), strict=True), [[1e6], []])) < 2
+
+
+@pytest.mark.parametrize("is_scheduler_new", [True, False])
+def test_a_second_run_has_the_inner_settings_that_the_script_has_given_since_the_first(swarm_of, is_scheduler_new):
+    def wrap(peer, inner, scheduler):
+        return DiLoCo(peer, model, inner, torch.optim.SGD(model.parameters(), lr=0.7), scheduler, local_steps=2)
+
+    def set_up(rate):
+        inner = torch.optim.SGD(model.parameters(), lr=rate)
+        return inner, torch.optim.lr_scheduler.ExponentialLR(inner, 0.5)
+
+    model = nn.Linear(4, 4)
+    inner, scheduler = set_up(0.1)
+    _, ada, ben = swarm_of(None, "ada", "ben")
+    optimizer = wrap(ada, inner, scheduler)
+    loss_of(model, 0).backward()
+    optimizer.step()
+    wrap(ben, inner, scheduler)  # what training has changed is no other recipe
+
+    inner.param_groups[0].update(lr=1e-4, initial_lr=1e-4)
+    _, cai, dan = swarm_of(None, "cai", "dan")
+    wrap(cai, inner, torch.optim.lr_scheduler.ExponentialLR(inner, 0.5) if is_scheduler_new else scheduler)
+    assert inner.param_groups[0]["lr"] == 1e-4
+    if is_scheduler_new:
+        wrap(dan, *set_up(1e-4))

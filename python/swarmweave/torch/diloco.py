@@ -64,6 +64,9 @@ class DiLoCo(Wrapper):
             raise Error(
                 f"only the inner optimizer has {own[0]}, so it would never be averaged: give the outer one it too"
             )
+        self._id = peer.status().id
+        if recipe.forget_if_set_anew(self._local, self._id) and scheduler:
+            _beginnings.pop(scheduler, None)
         described = recipe.describe(self._local, 0, saved=False)["settings"]
         settings = {
             f"inner.{name}": text for name, text in described.items() if not name.startswith(("config", "adapters"))
@@ -125,7 +128,7 @@ class DiLoCo(Wrapper):
             self._left = seal.fingerprint(self._weights)
         else:
             log.warning("a gradient has a NaN or an infinity, so its local step is left out")
-            self._schedule()
+        self._schedule()
 
     def _go_back(self) -> None:
         """Undoes the local steps, bit for bit, and leaves what they changed as the gradient."""
@@ -162,6 +165,7 @@ class DiLoCo(Wrapper):
             with warnings.catch_warnings(action="ignore"):  # torch takes a joiner's haste for a mistake
                 self._local.scheduler.step()
             self._scheduled += 1
+        recipe.note_left(self._local, self._id, recipe.dials(self._local))
 
     def _rewind(self) -> None:
         self._scheduled = 0

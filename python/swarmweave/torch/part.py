@@ -200,7 +200,8 @@ class Part:
 @contextlib.contextmanager
 def rates_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[None]:
     """Scales the learning rates for one update. The scheduler and the saved state never see it."""
-    if factor != 1 and isinstance(optimizer, torch.optim.Rprop | torch.optim.ASGD):
+    has_no_rate = all(group.get("lr") is None for group in optimizer.param_groups)
+    if factor != 1 and (has_no_rate or isinstance(optimizer, torch.optim.Rprop | torch.optim.ASGD)):
         with _changes_times(optimizer, factor):
             yield
         return
@@ -218,17 +219,18 @@ def rates_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[Non
 def _changes_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[None]:
     """Scales what an update changes, within the script's hooks. It is for optimizers whose rates are in their state."""
     before: list[tuple[torch.Tensor, torch.Tensor, float]] = []
+    has_mean = isinstance(optimizer, torch.optim.ASGD)
 
     def note(*_: Any) -> None:
         used = [weight for weight in checkpoint.parameters_of(optimizer) if weight.grad is not None]
-        before[:] = [(w, w.detach().clone(), float(optimizer.state[w].get("mu", 1))) for w in used]
+        before[:] = [(w, w.detach().clone(), float(optimizer.state[w].get("mu", 1) if has_mean else 1)) for w in used]
 
     @torch.no_grad()
     def scale(*_: Any) -> None:
         for weight, old, share in before:
             more = (weight - old) * (factor - 1)
             weight.add_(more)
-            if "ax" in optimizer.state[weight]:  # ASGD's mean of the weights has that share of the new ones
+            if has_mean:  # ASGD's mean of the weights has that share of the new ones
                 optimizer.state[weight]["ax"].add_(more, alpha=share)
 
     with optimizer.register_step_pre_hook(note), optimizer.register_step_post_hook(scale) as last:

@@ -100,14 +100,16 @@ def note_left(part: Part, peer_id: str, settled: Dials) -> None:
     _left[part.optimizer] = peer_id, part.scheduler and weakref.ref(part.scheduler), settled.settings
 
 
-def forget_if_set_anew(part: Part, peer_id: str) -> None:
-    """What a script has set since another peer's run is the beginning of this one's."""
+def forget_if_set_anew(part: Part, peer_id: str) -> bool:
+    """What a script has set since another peer's run is the beginning of this one's. Returns whether it has set any."""
     if not (left := _left.get(part.optimizer)) or left[0] == peer_id:
-        return
-    if (left[1] and left[1]()) is not part.scheduler or left[2] != dials(part).settings:
-        del _left[part.optimizer]
-        _first_settings.pop(part.optimizer, None)
-        part.beginning().note_settings(part.optimizer, part.scheduler)
+        return False
+    if (left[1] and left[1]()) is part.scheduler and left[2] == dials(part).settings:
+        return False
+    del _left[part.optimizer]
+    _first_settings.pop(part.optimizer, None)
+    part.beginning().note_settings(part.optimizer, part.scheduler)
+    return True
 
 
 def describe_changed(part: Part, stage: int, settled: Dials) -> Json:

@@ -27,6 +27,8 @@ log = logging.getLogger("swarmweave")
 # A state that is changed before this many hand-ins in a row is changed by the training loop, and no reload will help.
 MOST_RELOADS = 3
 LATE_HOOK = "register the hook before you wrap the optimizer, or the steps that it has replayed would lack it"
+# An abort with these words has refused the hand-ins of one half of the stage, and cannot tell of which.
+SPLIT = "hand-ins are far larger than the rest"
 # What catching up mends, in whichever call it comes.
 MENDABLE = (Aborted, Dropped, Gone, Stale, Unavailable)
 
@@ -255,6 +257,7 @@ class Replica:
         if receipt.rolled_back_to is not None:
             log.warning("step %d: %s", receipt.step, receipt.aborted)
         self.doubts += any((drop.id, drop.reason) == (self._id, "bad_input") for drop in receipt.dropped)
+        self.doubts += SPLIT in receipt.aborted
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
