@@ -12,4 +12,4 @@
 
 **Test.** `TestAMuteSaverIsNotAwaitedIfItsAnswerCouldChangeNothing`.
 
-**Cost.** None. If one saver's sketch does differ from the file's, a joiner still waits for the second saver for as long as that has its seat, since the file may be forged. Its log then says to revoke peers that hang, but not which.
+**Cost.** None. If one saver's sketch does differ from the file's, [a joiner still waits](bug-a-mute-saver-leaves-a-dispute-open.md) for the second saver for as long as that has its seat, since the file may be forged. Its log then says to revoke peers that hang, but not which.

@@ -12,4 +12,4 @@
 
 **Test.** Python: `test_a_refused_change_does_not_come_back_through_the_inner_momentum`.
 
-**Cost.** That peer's inner optimizer starts anew. A step that aborts without naming anybody, as a first one that is split in halves does, renews nothing.
+**Cost.** That peer's inner optimizer starts anew. A first step that is split in halves names nobody, and took [another fix](bug-a-split-step-keeps-the-spike.md).

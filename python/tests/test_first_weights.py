@@ -443,3 +443,32 @@ def test_trained_adapters_are_taken_as_peft_saves_them(swarm_of, tmp_path, kind)
     _, ada = swarm_of(None, "ada", weights=tmp_path)
     wrap(ada, model := adapted(llama(), **kind))
     torch.testing.assert_close(model.state_dict(), given.state_dict())
+
+
+@pytest.mark.parametrize("way", ["add_adapter", "named like a module"])
+def test_trained_adapters_are_taken_however_they_were_added(swarm_of, tmp_path, way):
+    import peft
+
+    def adapt(base):
+        config = peft.LoraConfig(target_modules=["q_proj", "v_proj"])
+        if way != "add_adapter":
+            return peft.get_peft_model(base, config, adapter_name="model")
+        base.add_adapter(config)
+        return base
+
+    (base := llama()).save_pretrained(tmp_path / "base")
+    for parameter in (given := adapt(base)).parameters():
+        if parameter.requires_grad:
+            nn.init.normal_(parameter)
+    given.save_pretrained(tmp_path / "adapters")
+    (file,) = tmp_path.rglob("adapter_model.safetensors")
+    file.rename(tmp_path / "base" / file.name)
+    _, ada = swarm_of(None, "ada", weights=tmp_path / "base")
+    wrap(ada, model := adapt(llama()))
+    torch.testing.assert_close(model.state_dict(), given.state_dict())
+
+
+def test_the_weights_of_a_criterion_have_the_models_names():
+    model = nn.ModuleDict({"body": nn.Linear(4, 4), "head": nn.Linear(4, 4)})
+    part = Part(model["body"], torch.optim.SGD(model.parameters()), model=model)
+    assert list(part.weights()) == list(model.state_dict())

@@ -125,3 +125,30 @@ def test_the_organisers_factor_reaches_an_optimizer_that_does_not_read_its_rate(
                 weight -= self.state[weight].setdefault("rate", self.defaults["lr"]) * weight.grad
 
     assert share_of_a_quartered_update(Stubborn) == pytest.approx(0.25, rel=0.01)
+
+
+def after_a_hook_that_sets(key, change, factor):
+    model = torch.nn.Linear(4, 4)
+    group = (adam := torch.optim.Adam(model.parameters(), betas=(0.9, 0.9999))).param_groups[0]
+    adam.register_step_post_hook(lambda *_: group.update({key: change(group[key])}))
+    Part(model, adam).update(factor)
+    return group[key]
+
+
+def test_the_betas_that_a_hook_sets_stay_and_the_others_are_not_left_rounded():
+    assert after_a_hook_that_sets("betas", lambda _: (0.5, 0.95), 1) == (0.5, 0.95)
+    assert after_a_hook_that_sets("betas", lambda betas: (0.5, betas[1]), 1) == (0.5, 0.9999)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-a-factor-undoes-a-hooks-rate.md")
+def test_the_rate_that_a_hook_sets_stays_beside_the_organisers_factor():
+    assert after_a_hook_that_sets("lr", lambda _: 0.125, 0.5) == 0.125
+
+
+def test_the_organisers_factor_counts_once_if_a_step_calls_its_parents():
+    class Child(torch.optim.Rprop):
+        def step(self):
+            super().step()
+
+    for kind in (torch.optim.Rprop, Child):  # torch gives a class's step its hooks when the first of it is made
+        assert share_of_a_quartered_update(kind) == pytest.approx(0.25, rel=0.01)

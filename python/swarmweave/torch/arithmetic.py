@@ -50,14 +50,15 @@ def updating(weights: list[torch.Tensor]) -> Iterator[None]:
 def common_betas(optimizer: torch.optim.Optimizer) -> Iterator[None]:
     """Rounds a beta that is very near 1 to float32 for one update, as some kernels would. Nothing else sees that."""
     own = [(group, group["betas"]) for group in optimizer.param_groups if type(group.get("betas")) in (tuple, list)]
-    changed = [(group, betas) for group, betas in own if any(_common(beta) is not beta for beta in betas)]
-    for group, betas in changed:
-        group["betas"] = type(betas)(map(_common, betas))
+    changed = [(g, betas, [*map(_common, betas)]) for g, betas in own if any(_common(b) is not b for b in betas)]
+    for group, betas, rounded in changed:
+        group["betas"] = type(betas)(rounded)
     try:
         yield
     finally:
-        for group, betas in changed:
-            group["betas"] = betas
+        for group, betas, rounded in changed:  # what a hook has set meanwhile stays
+            originals = dict(zip(map(id, rounded), betas, strict=True))
+            group["betas"] = type(betas)(originals.get(id(beta), beta) for beta in group["betas"])
 
 
 def _common(beta: Any) -> Any:

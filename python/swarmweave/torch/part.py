@@ -43,7 +43,9 @@ class Part:
         self.model_names = set() if model is self.module else set(in_model.values())  # those of a larger model
         self._names = {name: in_model.get(id(tensor), name) for name, tensor in _tensors(self.module)}
         named = (self.module if model is None else model).named_parameters(remove_duplicate=False)
-        own = {id(parameter) for parameter in self.module.parameters()}
+        optimized = [id(parameter) for parameter in checkpoint.parameters_of(self.optimizer)]
+        self._in_model = {p: in_model[p] for p in optimized if p in in_model}  # the module lacks a criterion's
+        own = {*map(id, self.module.parameters()), *optimized}
         self._all_names = [(name, id(parameter)) for name, parameter in named if id(parameter) in own]
         modules = [*([] if model is None else model.modules()), *self.module.modules()]
         self.config: Any = next((module.config for module in modules if hasattr(module, "config")), None)
@@ -63,7 +65,8 @@ class Part:
         """Names all parameters, frozen ones too, and persistent buffers. The optimizer's come first, in its order."""
         own = {id(tensor): (self._names.get(name, name), tensor) for name, tensor in _tensors(self.module)}
         optimized = [p for group in self.optimizer.param_groups for p in group["params"]]
-        return dict([*(own.pop(id(p), (f"parameter {i}", p)) for i, p in enumerate(optimized)), *own.values()])
+        first = [own.pop(id(p), (self._in_model.get(id(p), f"parameter {i}"), p)) for i, p in enumerate(optimized)]
+        return dict([*first, *own.values()])
 
     def tied_names(self) -> dict[str, list[str]]:
         """Gives the other names of each weight that several layers share."""
@@ -232,6 +235,7 @@ def _changes_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[
             weight.add_(more)
             if has_mean:  # ASGD's mean of the weights has that share of the new ones
                 optimizer.state[weight]["ax"].add_(more, alpha=share)
+        before.clear()  # hooks run twice if a subclass's step calls its parent's
 
     with optimizer.register_step_pre_hook(note), optimizer.register_step_post_hook(scale) as last:
         optimizer._optimizer_step_post_hooks.move_to_end(last.id, last=False)  # type: ignore[attr-defined]

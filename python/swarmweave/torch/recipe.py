@@ -23,6 +23,8 @@ Settings = dict[str, str]
 NOT_SETTINGS = {"params", *SWITCHES}
 # What PEFT and torch.compile add to the names of a model's tensors.
 WRAPPERS = re.compile(r"\b(base_model\.model|base_layer|original_module|modules_to_save\.\w+|_orig_mod)\.")
+# PEFT's file has this before each name, even if the model has not, as after the `add_adapter` of transformers.
+PEFTS_PREFIX = "base_model.model."
 # These keys of a Hugging Face configuration do not change what a model computes in training.
 NOT_CONFIG = {"architectures", "dtype", "torch_dtype", "transformers_version", "use_cache", "return_dict"}
 # These of PEFT's settings change what the same adapters compute.
@@ -62,7 +64,9 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
     trained, tied = part.parameters(), _tied_names(part)
     bases = {name: WRAPPERS.sub("", name) for name in part.weights() if WRAPPERS.search(name)}
     for name, saved_as in _names_in_pefts_file(part).items():  # these come before the base model's
-        tied[name], bases[name] = tied.get(name, set()) | {bases.get(name, saved_as)}, saved_as
+        tied[name] = tied.get(name, set()) | {bases.get(name, saved_as)}
+        bases[name] = PEFTS_PREFIX + saved_as.removeprefix(PEFTS_PREFIX)
+        tied[name] |= {saved_as} - {bases[name]}
     tensors = [
         {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
         | ({"base_name": bases[name]} if name in bases else {})
@@ -91,7 +95,8 @@ def _names_in_pefts_file(part: Part) -> dict[str, str]:
     """`save_pretrained` leaves the adapter's own name out of its tensors'."""
     if len(part.adapters) != 1:
         return {}
-    own = re.compile(rf"(\.modules_to_save)?\.{re.escape(min(part.adapters))}(?=\.|$)")
+    adapter = re.escape(min(part.adapters))  # a module may have that name too
+    own = re.compile(rf"\.modules_to_save\.{adapter}(?=\.)|\.{adapter}(?=(\.[^.]+)?$)")
     names = {name: own.sub("", name).replace("_orig_mod.", "") for name in part.weights() if own.search(name)}
     return {name: saved.replace("magnitude_vector.weight", "magnitude_vector") for name, saved in names.items()}
 
