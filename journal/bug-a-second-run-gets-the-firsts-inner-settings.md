@@ -2,7 +2,7 @@
 
 **Fixed.** WRONG
 
-**Found by** the author of [that fix](bug-a-second-run-gets-the-firsts-settings.md), by reading. A test then showed it.
+**Found by** the author of [that fix](bug-a-second-run-gets-the-firsts-settings.md), by reading. A tester of the clients showed it on real processes.
 
 **How it showed.** A script gave its inner optimizer a rate of 0.0001 for a new run. The recipe said 0.1, so a new trainer with 0.0001 was refused. With the same scheduler, the rate itself went back to 0.1.
 

@@ -12,4 +12,4 @@
 
 **Test.** Python: `test_a_state_that_may_be_of_the_scripts_own_weights_is_declined`.
 
-**Cost.** True constants are declined too where they cannot be told from such values, as an eager Adagrad's zeros for zeroed biases. Such volunteers need the organiser's file.
+**Cost.** True constants are declined too where they cannot be told from such values, as another library's eager zeros for zeroed biases. Such volunteers need the organiser's file.

@@ -148,7 +148,13 @@ class Peer:
         return self._await(lambda status: status.ready and status.stage_peers >= peers, f"{peers} peers in its stage")
 
     def placed(self) -> Status:
-        """Waits until the peer has a stage."""
+        """Waits until the peer has a stage. The tensors of the next `average` are taken to be for that."""
+        status = self._placed()
+        if status.stage != self._stage and all(average.done() for average in self._pending):
+            self._stage, self._next_step, self._unanswered = status.stage, 0, {}
+        return status
+
+    def _placed(self) -> Status:
         return self._await(lambda status: status.joined, "a place in the run")
 
     def average(
@@ -197,7 +203,7 @@ class Peer:
         if weight == 0:
             yield {}
             return
-        self._values = self._values or self.placed().values
+        self._values = self._values or self._placed().values
         vector = self._spare_inputs.pop() if self._spare_inputs else vectors.Input(self._values, self._alignment)
         vector.fill(tensors)
         loss = loss if loss is not None and abs(loss) < LARGEST_LOSS else None  # nor a NaN
@@ -210,7 +216,7 @@ class Peer:
 
     @functools.cached_property
     def _alignment(self) -> int:
-        return self.placed().alignment
+        return self._placed().alignment
 
     def _prepare(
         self, tensors: Tensors, weight: float, out: Tensors | None, step: int
@@ -246,7 +252,7 @@ class Peer:
             if run.stages > 1:
                 raise WrongRecipe("a run of several stages that only averages must be created with --values")
             self.check_recipe({"stage": 0, "tensors": vectors.shapes(tensors)})
-        if (stage := self.placed().stage) != meant and meant is not None:
+        if (stage := self._placed().stage) != meant and meant is not None:
             raise self._moved()
         recipe = {"stage": stage, "tensors": vectors.shapes(tensors)}
         if recipe != self._checked_shapes:

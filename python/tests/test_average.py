@@ -125,3 +125,15 @@ def test_values_for_one_stage_never_count_in_another(swarm_of, together):
 
     outcomes = together(train, peers)
     assert all(len(set(outcome)) == 1 for outcome in outcomes if outcome), outcomes
+
+
+def test_a_trainer_that_has_asked_for_its_new_stage_is_not_told_that_it_is_stale(swarm_of, together):
+    swarm, *_ = swarm_of(3, stages=2, placement="random")
+    peers = [swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) for name in ("ada", "ben")]
+
+    def average_after_a_move(peer):
+        peer._stage, peer._next_step = 1 - peer.wait_for().stage, 7  # as the other stage would have left them
+        average = peer.average(np.full(3, peer.placed().stage, np.float32))
+        return average.receipt.step, average.tensors[0] - average.receipt.stage
+
+    assert together(average_after_a_move, peers) == [(1, 0), (1, 0)]

@@ -472,3 +472,11 @@ def test_the_weights_of_a_criterion_have_the_models_names():
     model = nn.ModuleDict({"body": nn.Linear(4, 4), "head": nn.Linear(4, 4)})
     part = Part(model["body"], torch.optim.SGD(model.parameters()), model=model)
     assert list(part.weights()) == list(model.state_dict())
+
+
+def test_adagrads_sum_is_not_taken_for_a_copy_of_the_weights(swarm_of, tmp_path):
+    safetensors.torch.save_model(given := nn.Embedding(4, 4), tmp_path / "model.safetensors")
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    model = nn.Embedding(4, 4)
+    Optimizer(ada, model, adagrad := torch.optim.Adagrad(model.parameters(), initial_accumulator_value=0.5))
+    assert model.weight.equal(given.weight) and adagrad.state[model.weight]["sum"].eq(0.5).all()

@@ -168,7 +168,8 @@ def _unclear(optimizer: torch.optim.Optimizer) -> list[tuple[torch.Tensor, str, 
     """Lists what looks constant, but may follow from the weights: a copy of ones does, and so does a norm."""
     spreads = {weight: Spread.of(weight) for weight, state in optimizer.state.items() if state and _has_values(weight)}
     unclear = []
-    for key in {key for weight in spreads for key in optimizer.state[weight]} - {"step"}:
+    known = {"step", "sum"} if type(optimizer) is torch.optim.Adagrad else {"step"}
+    for key in {key for weight in spreads for key in optimizer.state[weight]} - known:
         values = {w: v for w in spreads if isinstance(v := optimizer.state[w].get(key), float | torch.Tensor)}
         found = [Spread.of(tensor) for v in values.values() if _has_values(tensor := torch.as_tensor(v))]
         if any(spread.least != spread.most for spread in found):
