@@ -12,5 +12,7 @@
 
 **Tests.** `TestNoStrangersStateIsLoadedWhileAMemberOnlySleeps`, and `TestAStrangersStateIsTheLastResortOnlyOnceTheSilentMembersAreRevoked`.
 The second replaces one that demanded the offer as soon as the member had no seat, which is this bug. It now forbids that, and demands the offer after a revocation.
+Somebody who did not write it has checked that, and finds it as strict: the inputs and the seated case are the same, and it still demands both an offer and a refusal.
+The offer that it no longer demands is the cost below.
 
 **Cost.** A stage whose only state is an honest newcomer's waits for the organiser. `rollback` may offer to give that state up, and `status` says to revoke the missing members first.
