@@ -271,6 +271,7 @@ func (s *stock) compareTrust(a, b *pb.Source) int {
 		cmp.Compare(a.Snapshot.Step, b.Snapshot.Step),
 		s.compareWork(a, b),
 		cmp.Compare(closeness(a.Snapshot), closeness(b.Snapshot)),
+		cmp.Compare(s.presence(a), s.presence(b)),
 		cmp.Compare(len(a.Holders), len(b.Holders)))
 }
 
@@ -283,6 +284,14 @@ func (s *stock) compareWork(a, b *pb.Source) int {
 		return 1
 	}
 	return cmp.Compare(work(a), work(b))
+}
+
+// presence puts last the bytes of a peer that sat the last step out, as its running statistics may be old too.
+func (s *stock) presence(source *pb.Source) int {
+	if s.members[source.Snapshot.GivenBy] || source.Snapshot.Twice {
+		return 1
+	}
+	return 0
 }
 
 // comparability puts one key's bytes last if too few others have saved that step for a probe to tell.

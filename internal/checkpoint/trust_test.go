@@ -441,3 +441,15 @@ func TestAStagesOnlySeatIsNotBelievedTwiceForOneStep(t *testing.T) {
 		}
 	}
 }
+
+// A peer whose trainer was away is no member, and its running statistics are as old as an idle member's.
+func TestAWorkersStateIsOfferedBeforeThatOfAPeerThatSatTheStepOut(t *testing.T) {
+	for _, c := range [][2]uint64{{1, 2}, {2, 1}} {
+		worker, absent := trained(holder(c[0], snapshot(0, 10, "worker"))), holder(c[1], snapshot(0, 10, "absent"))
+		absent.CountedIn = &pb.Position{Step: 9}
+		last := &pb.Receipt{Step: 10, Members: []*pb.Receipt_Member{{Id: worker.ID, Weight: 1}}}
+		if digests := offered(last, &pb.Standing{}, worker, absent); !slices.Equal(digests, []string{"worker"}) {
+			t.Errorf("if the worker is peer %d, the offer is %v", worker.ID, digests)
+		}
+	}
+}

@@ -67,7 +67,7 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 			s.deposit().standstill = standstill{}
 			return false
 		}
-		if heard = true; s.canDeposit(archive.Archive, isAlone, isGiven, mayHaveFailed) {
+		if heard = true; s.canDeposit(now, archive.Archive, isAlone, isGiven, mayHaveFailed) {
 			able, progress = true, progress+s.progressOf(archive.Archive)
 		}
 	}
@@ -136,12 +136,12 @@ func (s *stage) makesFirst() bool {
 }
 
 // canDeposit reports whether an archive has a copy of the stage, or is given a state to begin one with, and knows of nothing in its way.
-func (s *stage) canDeposit(archive *pb.ArchiveReport, evenIfBehind, isGiven, mayHaveFailed bool) bool {
+func (s *stage) canDeposit(now time.Time, archive *pb.ArchiveReport, evenIfBehind, isGiven, mayHaveFailed bool) bool {
 	if archive.Trouble.GetWriteError() != "" {
 		return false
 	}
-	if s.index >= len(archive.Stages) { // it has just started, and is reading its disk
-		return evenIfBehind
+	if s.index >= len(archive.Stages) { // it has just started, and is reading its disk, or has had no conductor to advise it
+		return evenIfBehind || now.Sub(s.bornAt) < commit.SilentAfter
 	}
 	standing, fails := archive.Stages[s.index], slices.Contains(archive.FailingDeposits, uint32(s.index))
 	if standing.Trainer == nil {

@@ -234,3 +234,23 @@ func TestNoArchiveHoldsALoneMemberPastTheDeadline(t *testing.T) {
 		t.Error("it waits for the archive past the deadline:", took)
 	}
 }
+
+// An archive names no stages until a conductor has answered it, which none does before there is a recipe.
+func TestTwoMembersWaitForAnArchiveThatANewConductorHasYetToAdvise(t *testing.T) {
+	advisedAfter := func(long time.Duration) func(time.Duration, *pb.ArchiveReport, *pb.Snapshot) bool {
+		return func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
+			if since < long {
+				report.Stages = nil
+			} else if offer != nil {
+				report.Deposits = []*pb.Snapshot{offer}
+			}
+			return true
+		}
+	}
+	if _, has := playBeside(t, 2, 20, advisedAfter(2*time.Second)); !has {
+		t.Error("a step commits to two disks, though the archive would have had it in a moment")
+	}
+	if took, _ := playBeside(t, 2, 20, advisedAfter(time.Hour)); took > 4*time.Second {
+		t.Errorf("they wait %v for one that goes on reading its disk", took)
+	}
+}
