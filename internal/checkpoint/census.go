@@ -288,7 +288,7 @@ func (s *stock) compareWork(a, b *pb.Source) int {
 
 // presence puts last the bytes of a peer that sat the last step out, as its running statistics may be old too.
 func (s *stock) presence(source *pb.Source) int {
-	if s.members[source.Snapshot.GivenBy] || source.Snapshot.Twice {
+	if _, isMember := s.idle[source.Snapshot.GivenBy]; isMember || source.Snapshot.Twice {
 		return 1
 	}
 	return 0

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -340,5 +341,38 @@ func TestTheComparisonOfABackupsStateOutlastsALaterState(t *testing.T) {
 		if a.CountsOn(a.Items()[0]) != (backup != nil) {
 			t.Errorf("with the backup %v, that it goes on is %v", backup, backup == nil)
 		}
+	}
+}
+
+func TestAnArchiveThatStartsBesideALoneFirstReplicaTakesTheResultsThatCheckIt(t *testing.T) {
+	startLate(t, true)
+}
+
+func TestAnArchiveThatStartsLateTakesThemAlsoWhereTheLedgerNamesTheFirstWeights(t *testing.T) {
+	testkit.KnownBug(t, "late-archive-lacks-the-first-weights", "it begins with one replica's word")
+	startLate(t, false)
+}
+
+// startLate gives an empty archive a lone replica's state of step 29, and wants it to ask for the result of step 1.
+func startLate(t *testing.T, makesFirst bool) {
+	now, a := time.Unix(1e9, 0), New(member.New(1, 1, shelfStorage{}), 1, &shelf{})
+	fingerprint, whole := vector.NewFingerprint(a.layout(named('a', 29, false))), vector.Set{}
+	fingerprint.Add(0, make([]byte, vector.ValueBytes))
+	whole.Add(0)
+	digest := fingerprint.Digest()
+	lone := &pb.Snapshot{Step: 29, Digest: digest[:], SizeBytes: vector.ValueBytes}
+	advice := &pb.Advice{Goal: &pb.Position{Step: 30}, Sketched: true, Sources: []*pb.Source{{Snapshot: lone}}}
+	a.Heed(now, []*pb.ArchiveAdvice{{Advice: advice, MakesFirst: makesFirst}})
+	a.stages[0].fetching[Snapshot] = a.Hold(Snapshot, lone, noFile{}, fingerprint, whole)
+	work := testkit.Must(a.Next(now, 0))
+	for _, item := range work.Seal {
+		a.Add(item)
+	}
+	if work = testkit.Must(a.Next(now, 0)); work.Read != 1 {
+		t.Errorf("it begins with one replica's word, and goes on to the result of step %d", work.Read)
+	}
+	a.Miss(0)
+	if work = testkit.Must(a.Next(now, 0)); len(work.Seal)+len(a.Items()) != 1 {
+		t.Error("it does not take the state, though the way to it is gone")
 	}
 }

@@ -50,10 +50,13 @@ func (s *stage) leadsTo(result *pb.Snapshot) bool {
 func (s *stage) hasStart() bool { return s.newest() != nil || s.startsBare() }
 
 // startsBare reports whether the copy is only results, which apply to the first weights that every trainer makes.
-// It begins so only for a deposit.
+// It begins so only for a deposit, or to check the first state that it fetches, if that is one replica's word.
 func (s *stage) startsBare() bool {
 	if !s.advice.GetMakesFirst() || len(s.mislaid) > 0 || slices.ContainsFunc(s.items, func(item *Item) bool { return item.Kind == Snapshot }) {
 		return false
+	}
+	if first := s.fetching[Snapshot]; first != nil && first.Step > 0 && !first.Agreed && s.advice.Advice.Sketched && s.isNear(0, first.Step, first.SizeBytes) {
+		return true
 	}
 	isResult := func(item *Item) bool { return item.Kind != Unvouched }
 	return (s.advice.First != nil && s.advice.First.Snapshot == nil) || slices.ContainsFunc(s.items, isResult)
