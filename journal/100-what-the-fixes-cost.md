@@ -22,13 +22,15 @@ In every run that ended, every round committed, and every average was right to t
 - [The leader of 10,000](bug-a-crowd-is-never-placed.md) takes 6.2 to 6.6 GB, where it once took 4.5.
 - [Coding and decoding](bug-coder-is-biased-beside-a-spike.md) take about a quarter longer, and a [heavy newcomer](bug-heavy-newcomer-adds-noise.md) uploads its first bits twice.
 - A pipeline's step [waits for one more write to the ledger](bug-an-unheard-replica-taints-a-pipeline.md), an estimated 0.1 s.
-- The PyTorch client's checks, whose fingerprint now reads its tensors twice, have not been timed again.
+- The PyTorch client's checks, whose fingerprint now reads its tensors twice, have not been timed again. Nor has `attrition-80`.
 
 ## Availability
 
 - A stage whose holders are really gone [waits for the organiser](bug-away-holders-lose-steps.md), and a pipeline waits with it.
 - A ledger that a peer shows to be old [decides nothing](bug-lone-old-disk-carries-on.md) until it has the right disk, or the organiser says `--force`.
   After an outage the coordinators first wait up to 10 s for their peers, and [a copied folder](bug-a-copied-folder-passes-for-the-original.md) waits for all of them.
+- A stage whose only state is a newcomer's [waits until its silent members are revoked](bug-a-stranger-outwaits-a-sleeping-member.md).
+- A peer that has restarted [can take a minute to stop](bug-restarted-peer-leaves-in-a-roll-call.md).
 - Steps of one or two members [wait for the archive](bug-steps-wait-for-the-archive.md), and [`backup` waits for it](bug-backup-the-archive-cannot-serve.md) too.
 - [The deadline is kept](bug-straggler-past-deadline.md), so more slow peers are dropped: 30 in place of 24 in 40 `dips` stories, on an early version of the fix.
 - A pipeline loses a step for each replica that diverges or [stands still for a deadline](bug-paused-trainer-splits-the-stages.md), and a run that restarts with under half of a stage [loses one](bug-new-leader-commits-a-remnant.md).
@@ -39,7 +41,7 @@ In every run that ended, every round committed, and every average was right to t
 ## Trainers
 
 Some things that trained wrongly are now errors: [a hook that is added after the wrapping](bug-late-post-hook-is-not-replayed.md), [a relative `input`](bug-relative-input-is-another-file.md),
-and [stages that share a name](bug-stages-with-one-name-share-first-weights.md) in a run with `--weights`. A stage in 16 bits [takes four more bytes a value](bug-bfloat16-stage-loses-microbatches-in-its-sum.md).
+and [stages that share a name](bug-stages-with-one-name-share-first-weights.md) in a run with `--weights`. `Peer.average` can raise `Stale` after a move. A stage in 16 bits [takes four more bytes a value](bug-bfloat16-stage-loses-microbatches-in-its-sum.md).
 
 ## Disks
 

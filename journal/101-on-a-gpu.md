@@ -12,4 +12,4 @@ They cover torch's optimizers and their kernels, mixed precision, CPUs beside GP
 
 The bugs: [a fused kernel tied sound replicas](bug-a-fused-kernel-ties-sound-replicas.md), and [a save broke a graph's capture](bug-a-save-breaks-a-graphs-capture.md).
 
-Not tried: GPUs of different kinds in one stage, any other maker's, and a model of real size.
+Later changes to the package have not run on a GPU. Not tried: GPUs of different kinds in one stage, any other maker's, and a model of real size.

@@ -5,14 +5,20 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
+- [A rate that a step's hook sets is undone while the organiser's factor is not 1](bug-a-factor-undoes-a-hooks-rate.md)
 - [A late dissent can tie two replicas that are both sound by then](bug-a-late-dissent-ties-sound-replicas.md)
+- [A joiner waits for a mute saver if the only other one differs from its file](bug-a-mute-saver-leaves-a-dispute-open.md)
 - [A retry can give slices to an owner whose uplink was only guessed, and end late](bug-a-retry-trusts-a-guessed-uplink.md)
 - [A tie stalls its stage while a returner on a slow line recomputes](bug-a-tie-waits-for-a-slow-line.md)
+- [An optimizer that does not read its rate ignores the organiser's factor](bug-an-unread-rate-misses-the-factor.md)
+- [The other stages apply the microbatches of a replica whose weights change amid them, if it dies before it checks](bug-changed-replica-dies-unchecked.md)
 - [With no coordinator to ask, `export` misses a tie that the archive was off for](bug-export-misses-a-tie.md)
 - [An owner whose downlink falls to a trickle can be dropped for its upload](bug-fallen-downlink-costs-an-owner-the-round.md)
 - [The first trainer picks the values of new adapters](bug-first-trainer-picks-the-adapters.md)
+- [The first weights leave with their maker before the first step, and the run cannot begin](bug-first-weights-leave-with-their-maker.md)
 - [An idle peer's running statistics are taken if no worker has saved that step](bug-idle-peers-statistics-are-taken.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
+- [An archive that is started late cannot check a lone first volunteer, if the ledger names the first weights](bug-late-archive-lacks-the-first-weights.md)
 - [A lone member waits for a slow archive past the deadline](bug-lone-member-waits-past-the-deadline.md)
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
 - [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
@@ -32,7 +38,9 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A state that a tie had taken back counted again once the ledger forgot that tie](bug-a-forgotten-tie-gives-a-state-back.md)
 - [The archive could let a backup's state go while the backup was being written](bug-a-slow-backup-misses-its-state.md)
 - [A tie could have a pipeline offered a rollback past a whole model that the archive had](bug-a-tie-takes-a-pipeline-too-far-back.md)
+- [A later tie made a sound backup useless](bug-a-tie-voids-a-sound-backup.md)
 - [Aborts pushed out the receipts that led from the archive's state](bug-aborts-outlive-receipts.md)
+- [A backup counted on a state that the archive then found forged](bug-an-expelled-forgery-leaves-a-backup-bare.md)
 - [The archive copied nothing of a stage behind NAT](bug-archive-cannot-copy-from-nat.md)
 - [With a target, the archive copied no result](bug-archive-copies-no-results-with-a-target.md)
 - [An archive that was off for long had nothing to export](bug-archive-off-for-long.md)
@@ -40,6 +48,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A cut alone gave up steps that were committed and saved](bug-away-holders-lose-steps.md)
 - [For a backup that was made in a tie, the archive kept the faulty state and deleted the true one](bug-backup-in-a-tie-pins-the-faulty-state.md)
 - [After a change of leader, `backup` did not warn that no archive had its steps](bug-backup-is-silent-after-a-restart.md)
+- [`backup` gave no warning while a restarted coordinator waited for its peers](bug-backup-is-silent-in-a-roll-call.md)
 - [A backup of damaged first weights was passed off as good](bug-backup-of-damaged-first-weights.md)
 - [A backup could have a step that the archive never got, and take the last good one's place](bug-backup-the-archive-cannot-serve.md)
 - [A verdict that waited for the other stages committed on no disk, or with a revoked peer](bug-barrier-holds-a-stale-verdict.md)
@@ -60,6 +69,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lone coordinator on an old disk answered, after all its peers had restarted](bug-old-disk-answers.md)
 - [One key that never trained replaced the archive's model](bug-one-key-false-state.md)
 - [One key's claim had others delete their states, or load its own](bug-one-keys-claim-deletes-states.md)
+- [Step 1 of a stage of two did not wait for an archive that the conductor had yet to advise](bug-pair-does-not-wait-for-a-new-conductors-archive.md)
 - [A script that paused was moved to another stage, with the only weights of its own](bug-paused-holder-is-moved.md)
 - [Holders that were paused, or still reading their disks, lost committed steps](bug-paused-holders-lose-steps.md)
 - [A stage without a state went on without its paused trainers, which had the only weights](bug-paused-trainers-without-a-state-are-left-behind.md)
@@ -69,6 +79,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A read that failed for a moment deleted sound states and results](bug-read-error-deletes-states.md)
 - [A restart before the first save deleted results](bug-restart-before-first-save.md)
 - [A restart deleted results that no state contained](bug-restart-prunes-unsaved-results.md)
+- [A restarted peer was let go before it had read its newest state](bug-restarted-peer-is-let-go-half-read.md)
 - [A peer that had restarted left during a roll call, with the only copy of a state and no warning](bug-restarted-peer-leaves-in-a-roll-call.md)
 - [`restore` deleted a ledger that had been moved to `ledger.old`](bug-restore-deletes-ledger-old.md)
 - [A tie never ended though the true state was there](bug-revoking-ends-the-run.md)
@@ -90,17 +101,25 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 ## Fixed: wrong answers
 
 - [A criterion's weights got the sum of their gradients](bug-a-criterions-weights-get-the-sum.md)
+- [A head that the loss calls lost its names](bug-a-criterions-weights-have-no-names.md)
 - [A lone replica's wrong weights counted though a follower had found them wrong](bug-a-dissent-from-far-behind-is-ignored.md)
 - [A joiner that rounded differently gave up checking a lone replica](bug-a-drift-ends-a-recomputation.md)
+- [A returner that had drifted gave its true state up for a lone replica's wrong one](bug-a-drifted-returner-copies-the-mishap.md)
+- [The betas that a hook set were undone](bug-a-hooks-betas-are-undone.md)
 - [A tie was recomputed from one side's own state](bug-a-mishap-ties-for-ever.md)
 - [A pause of the honest savers let a forged state through to a joiner](bug-a-pause-lets-a-forgery-through.md)
 - [A pause of a lone replica made a returner copy its wrong state](bug-a-pause-makes-a-returner-copy.md)
+- [A follower whose peer had restarted never dissented again](bug-a-restarted-follower-is-never-heard.md)
+- [A second run with local steps got the first one's inner settings](bug-a-second-run-gets-the-firsts-inner-settings.md)
 - [A second run got the first one's rate and schedule](bug-a-second-run-gets-the-firsts-settings.md)
 - [A lone replica that computed a step twice outvoted the copy of its first, true state](bug-a-second-word-outvotes-the-first.md)
+- [A spike that split the first step came back through the inner momentum](bug-a-split-step-keeps-the-spike.md)
 - [A key that never trained still gave joiners and the archive its own weights](bug-a-stranger-is-first-with-a-state.md)
 - [A stranger's forged state was loaded once a sleeping member had lost its seat](bug-a-stranger-outwaits-a-sleeping-member.md)
 - [A stranger made its own state the last resort by saying that it was stuck](bug-a-stranger-says-that-it-is-stuck.md)
+- [A state that a tie had taken back was given to end a drift](bug-a-voided-state-ends-a-drift.md)
 - [A run that began from an export lost the moments of a weight whose name ends in `settings`](bug-a-weight-called-settings-loses-its-moments.md)
+- [Idle peers that sat the last step out gave the export their statistics](bug-absent-idlers-give-their-statistics.md)
 - [With adapters, a trained copy of a tied head began with random values](bug-adapters-head-starts-random-if-tied.md)
 - [Adapters that were computed from a random base spoilt the organiser's model](bug-adapters-of-another-base.md)
 - [Adapters of another scale passed for the run's](bug-adapters-of-another-scale.md)
@@ -108,10 +127,12 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A pipeline's export could mix steps, if its folder did not say that it was one](bug-an-old-pipeline-is-exported-apart.md)
 - [A diverged replica's microbatches counted in the other stages if no leader heard its sketch](bug-an-unheard-replica-taints-a-pipeline.md)
 - [The archive deleted the results that would have checked a lone replica](bug-archive-drops-the-way-back.md)
+- [The archive skipped results that would have checked a lone replica](bug-archive-skips-the-way-back.md)
 - [A lone member's result could be committed without its witness](bug-attendants-are-missed.md)
 - [Under autocast, a stage computed with random weights after a load](bug-autocast-keeps-weights-from-before-load.md)
 - [A backup of a kept folder held another ledger](bug-backup-saves-another-ledger.md)
 - [A stage in bfloat16 lost most of many microbatches](bug-bfloat16-stage-loses-microbatches-in-its-sum.md)
+- [Weights that a new trainer saved before it called `catch_up` could win a tie](bug-brought-weights-saved-first-win.md)
 - [Weights that a trainer brought along could win a tie](bug-brought-weights-win-a-tie.md)
 - [A wrapped model lost an export's optimizer state](bug-compiled-model-loses-an-exports-moments.md)
 - [The imaginary part of a complex parameter was never trained](bug-complex-parameters.md)
@@ -132,6 +153,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A change in place amid the microbatches spoilt the later stages' gradients](bug-in-place-change-taints-a-pipeline.md)
 - [With local steps, the momentum of refused weights reached the run](bug-inner-moments-outlive-refused-weights.md)
 - [An interrupt left a gathered gradient half summed](bug-interrupt-spoils-a-gathered-gradient.md)
+- [An archive that was started late took a lone first volunteer's state without the results that check it](bug-late-archive-skips-the-way-back.md)
 - [A hook that came after the wrapping was missing from replayed steps](bug-late-post-hook-is-not-replayed.md)
 - [LayerDrop could skip the start or the end of a stage](bug-layerdrop-skips-a-stages-ends.md)
 - [A refused change came back through the inner momentum](bug-local-steps-let-a-refused-spike-in.md)
@@ -141,6 +163,8 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A diverged state passed for vouched once its sketch's file was missing or unreadable](bug-missing-sketch-vouches.md)
 - [Trainers without sketches could switch off the comparison of those with them](bug-mixed-clients-void-sketches.md)
 - [After a move, one stage's values counted in another](bug-moved-values-count-in-another-stage.md)
+- [An optimizer without a rate ignored the organiser's factor](bug-no-rate-no-factor.md)
+- [The archive deleted the results that would have checked a stage's first volunteer](bug-no-way-back-to-the-first-weights.md)
 - [A lone coordinator on an old disk dealt the same samples again](bug-old-disk-deals-again.md)
 - [A ledger that was known to be old was still listed, and backed up, as if it were current](bug-old-ledger-still-lists.md)
 - [With an older torch, a loaded NAdam or ASGD state was rounded](bug-older-torch-rounds-loaded-state.md)
@@ -165,7 +189,9 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A peer that had been stuck in one stage let a stranger's state into another](bug-stuck-outlives-a-move.md)
 - [A tiny first hand-in put its sound partner out for good](bug-tiny-first-hand-in.md)
 - [Trained adapters were passed over as PEFT saves them](bug-trained-adapters-are-passed-over.md)
+- [Trained adapters were passed over after `add_adapter`](bug-transformers-adapters-are-passed-over.md)
 - [In a tie, the sound replica was given the faulty one's state](bug-two-lone-words-in-a-tie.md)
+- [A second pause of a lone replica made a returner copy its wrong state](bug-two-pauses-make-a-returner-copy.md)
 - [After an outage, a ledger that differs could be copied without a vote](bug-unvouched-copy-after-an-outage.md)
 - [A sound replica's vote was ignored during a pause](bug-vote-ignored-in-a-pause.md)
 - [A sound replica's vote was lost with its leader](bug-vote-lost-with-leader.md)
@@ -315,6 +341,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A peer with too slow an uplink is told a speed, but no deadline](bug-a-slow-uplink-is-told-no-deadline.md)
 - [A leader that is short of processor time stops its rounds' clocks](bug-a-starved-leader-stops-its-clock.md)
 - [A lone member's step waited to its last call for an archive that would never take it](bug-a-step-waits-for-an-archive-that-never-begins.md)
+- [A coordinator on a copy passed `/readyz` while it refused all calls](bug-a-waiting-copy-is-ready.md)
 - [The archive deleted no result once stages had drifted apart](bug-archive-hoards-when-stages-drift.md)
 - [The coder was slightly biased beside a spike](bug-coder-is-biased-beside-a-spike.md)
 - [A leader that had lost both followers showed them as standing by, and itself as missing](bug-dead-followers-stand-by.md)
@@ -334,12 +361,15 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [One missed wait could rule a peer out for good](bug-one-missed-wait-rules-a-peer-out.md)
 - [Peers that returned to one slow replica each fetched everything from it](bug-one-slow-replica.md)
 - [Cuts or throttles that are found one by one hold a round past its deadline](bug-pairs-cut-past-deadline.md)
+- [torch's own Adagrad was declined for a false reason](bug-plain-adagrad-is-declined.md)
 - [A key got a fresh allowance each time that it dialled](bug-redial-resets-limits.md)
+- [A restarted peer that had yet to hear a coordinator gave up at once when it was stopped](bug-restarted-peer-waits-for-no-coordinator.md)
 - [A coordinator that waited for its peers called itself missing, and not ready](bug-roll-call-fails-readyz.md)
 - [Behind a slow relay nearly every microbatch was lost](bug-slow-relay-loses-every-microbatch.md)
 - [A very slow step loses microbatches, though nothing has failed](bug-slow-step-is-cut-short.md)
 - [Sound replicas could be refused after a long time without an agreed state](bug-sound-replicas-are-refused.md)
 - [Two fuzz targets failed on stale assertions, and one knew too little of the protocol](bug-stale-fuzzers.md)
+- [A trainer that had asked for its stage was told `Stale`](bug-stale-though-it-asked.md)
 - [An optimizer whose step made an unsavable state failed after the recipe was fixed](bug-state-that-cannot-be-saved.md)
 - [`status` and the Go client could not reach a peer in a deep folder](bug-status-fails-in-a-deep-folder.md)
 - [Steps waited for the archive where that made no third disk](bug-steps-wait-for-the-archive.md)
@@ -351,6 +381,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Fixed: tests and scripts
 
+- [A step that a changed replica had spoilt was said to have only weights of 0](bug-a-spoilt-step-is-blamed-on-its-weights-of-0.md)
 - [The benchmarks' script failed in a fresh clone](bug-benchmarks-need-a-tag.md)
 - [No judge limited a round's wait for the other stages](bug-judges-excuse-the-wait-for-other-stages.md)
 - [The simulator had no key that lies about states, and its judge still gave way](bug-judges-miss-a-forger-and-give-way.md)
