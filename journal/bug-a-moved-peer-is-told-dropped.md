@@ -13,3 +13,5 @@
 **Test.** `TestALateHandInOnAnotherStagesStateIsStale`.
 
 **Cost.** None.
+
+**Also.** A later check of the promises, on real processes, saw `wrong_step` where the step was ahead of the new stage's. That is `stale` too now, and the test has both. Nobody else has attacked this part.

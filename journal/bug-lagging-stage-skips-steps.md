@@ -28,3 +28,5 @@ Two older tests demanded the skip, and now demand that the newcomers are seated.
 **Attacked** by somebody else, with that story and with changes of leader while plans are stored. Interim seats were replaced,
 and a peer waited for a stage whose weights were all 0 (`TestAPeerDoesNotWaitForALaggingStageWhoseWeightsAreAllZero`).
 For the stage of one, a plan that begins sooner for a peer of another stage was weighed and not built: its trainer would be asked for step numbers that it has had, and `result` could not tell the two apart.
+
+**Seen again** in a storm that had an archive: a stage skipped 190 steps, beginning while the archive restarted for 9 s.

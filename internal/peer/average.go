@@ -24,7 +24,7 @@ func (c *call) average() (trainer.Reply, error) {
 	if missed, err := c.awaitSeat(); err != nil {
 		return trainer.Reply{}, err
 	} else if missed != nil {
-		if err := c.checkStageOf(missed); err != nil {
+		if err := c.checkStageOf(missed.Stage); err != nil {
 			return trainer.Reply{}, err
 		}
 		return trainer.Reply{Receipt: view.Receipt(missed)}, c.leftOut(missed)

@@ -165,6 +165,9 @@ func (c *call) awaitStep() (layout vector.Layout, err error) {
 		if s == nil || informedAt.IsZero() || now.Sub(c.pacedAt) > control.SeekAfter {
 			informedAt = now
 		} else if now.Sub(informedAt) > catchUpPatience {
+			if err := c.checkStageOf(s.Stage); err != nil {
+				return false, err
+			}
 			return false, failure(trainer.CodeWrongStep, "the stage is at step %d, not %d: steps go up by one, and status names the next", s.Step, c.Step)
 		}
 		return false, nil

@@ -39,7 +39,7 @@ func (c *call) awaitOutcome(handIn string) (trainer.Reply, error) {
 	if c.State != nil && receipt.Rollback() != nil { // shown an abort, the trainer would keep the steps that are given up
 		return reply, failure(trainer.CodeStale, "%s: catch up", receipt.Aborted)
 	}
-	if err := c.checkStageOf(receipt); err != nil {
+	if err := c.checkStageOf(receipt.Stage); err != nil {
 		return reply, err
 	}
 	reply.Receipt = view.Receipt(receipt)
@@ -68,12 +68,12 @@ func (p *Peer) memberOf(receipt *pb.Receipt) *pb.Receipt_Member {
 	return nil
 }
 
-// checkStageOf refuses a hand-in that was computed for another stage than has decided the step for this peer.
-func (c *call) checkStageOf(receipt *pb.Receipt) error {
-	if c.Op != trainer.OpAverage || c.State == nil || c.State.Stage == int(receipt.Stage) {
+// checkStageOf refuses a hand-in that was computed for another stage than the one that has its step for this peer.
+func (c *call) checkStageOf(stage uint32) error {
+	if c.Op != trainer.OpAverage || c.State == nil || c.State.Stage == int(stage) {
 		return nil
 	}
-	return failure(trainer.CodeStale, "this peer has been moved to stage %d: catch up, and compute the step again", receipt.Stage)
+	return failure(trainer.CodeStale, "this peer has been moved to stage %d: catch up, and compute the step again", stage)
 }
 
 // leftOut says why a committed receipt does not count this peer.

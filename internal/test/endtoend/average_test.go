@@ -154,6 +154,18 @@ func TestALateHandInOnAnotherStagesStateIsStale(t *testing.T) {
 	})
 	joiner.State = &trainer.State{Stage: 1 - status.Stage}
 	s.wantRefusal(s.handIn(joiner, 1, gradient(), 1), trainer.CodeStale, "moved", "catch up")
+
+	ahead := slices.DeleteFunc(slices.Clone(s.volunteers), func(v *volunteer) bool {
+		return testkit.Must(v.Status(s.ctx)).Stage == status.Stage
+	})
+	for step := uint64(2); step <= 4; step++ {
+		for _, h := range s.handInAll(step, ahead) {
+			<-h.answered
+			testkit.Check(t, h.err)
+		}
+	}
+	joiner.State.Step = 4
+	s.wantRefusal(s.handIn(joiner, 5, gradient(), 1), trainer.CodeStale, "moved", "catch up")
 }
 
 // Reading 5 GB takes longer than a dropped trainer may be kept waiting. Had this input been read, it would be refused.
