@@ -26,8 +26,9 @@ def make_network():
 
 
 class Machine(Program):
-    def __init__(self, name, number, disks, out, disk_mb):
+    def __init__(self, name, number, disks, out, disk_mb, file_copies=False):
         super().__init__(name, disks / name / "d", out / f"{name}.log")
+        self.file_copies = file_copies
         self.disk, self.ip, self.mac = disks / name, f"10.0.0.{number}", f"02:00:00:00:00:{number:02x}"
         self.disk.mkdir()
         sh("mount", "-t", "tmpfs", "-o", f"size={disk_mb}m", "tmpfs", self.disk)
@@ -64,6 +65,8 @@ class Machine(Program):
         shutil.rmtree(self.dir, ignore_errors=True)
         if image:
             sh("cp", "-a", image, self.dir)
+            if not self.file_copies:  # By this mark a ledger tells a copy of its files. An image leaves it no clue.
+                (self.dir / "ledger/birthmark").unlink(missing_ok=True)
 
     @contextlib.contextmanager
     def full_disk(self):

@@ -27,6 +27,7 @@ class Settings:
     link_share: float = 1  # of the usual limits on the peers' links
     in_step: bool = False  # no stage runs far ahead of another, even without microbatches
     large: bool = False  # its coordinators take a stage of five for a large one
+    file_copies: bool = False  # its old disks are copies of the files, and not images
     build: str = ""  # "heavy" or "spoiler", of build-liar, in place of the real one
     task_s: float = 0.005  # a pass of one microbatch
     dialable: tuple = ()  # if it names any peers, by number, all others are behind NAT

@@ -49,7 +49,7 @@ class Swarm:
         return sh(*machine.enter, self.binary, *words, "--dir", machine.dir)
 
     def add_machine(self, name, disk_mb):
-        self.machines.append(Machine(name, next(self.numbers), self.disks, self.out, disk_mb))
+        self.machines.append(Machine(name, next(self.numbers), self.disks, self.out, disk_mb, self.settings.file_copies))
         return self.machines[-1]
 
     def found(self):

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/internal/ledger"
 )
 
 func (r *Rig) oldFolder(host int) string { return r.folder(host) + ".old" }
@@ -34,12 +35,21 @@ func (r *Rig) swapDisk(host int, disk scenario.Disk) error {
 	}
 	err := os.RemoveAll(r.folder(host))
 	if disk == scenario.DiskOld {
-		err = errors.Join(err, copyFolder(r.oldFolder(host), r.folder(host)))
+		err = errors.Join(err, copyFolder(r.oldFolder(host), r.folder(host)), r.passForAnImage(host))
 	}
 	if err != nil {
 		return fmt.Errorf("give %s an %s disk: %w", r.Cast[host].Name, disk, err)
 	}
 	return nil
+}
+
+// passForAnImage makes the first old disk of a run's coordinators, and every second one after it, an image of a whole
+// disk, which cannot tell that it was put back. The others stay copies of the files, which can.
+func (r *Rig) passForAnImage(host int) error {
+	if host >= len(r.Scenario.CoordinatorSites) || r.oldLedgers.Add(1)%2 == 0 {
+		return nil
+	}
+	return os.RemoveAll(filepath.Join(r.folder(host), ledger.BirthmarkFile))
 }
 
 // discardDisk frees the folder of a peer that will never start again. Under heavy churn those would fill the machine.

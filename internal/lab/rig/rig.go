@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/cast"
@@ -49,6 +50,8 @@ type Rig struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
+
+	oldLedgers atomic.Int64 // how often a coordinator was given an old disk
 
 	mu      sync.Mutex
 	invite  string

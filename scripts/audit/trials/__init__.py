@@ -68,6 +68,7 @@ SWARMS = {
     "slow-deaths": (Settings(peers=12, group_max=4, link_share=0.1), [deaths.attrition]),
     "plans": (Settings(stages=2, peers=6), [plans.plans_change, plans.a_stage_empties, plans.mayhem]),
     "three": (Settings(peers=5), [coordinators.leader_sleeps, *BAD_DISKS]),
+    "three-copied": (Settings(peers=5, file_copies=True), BAD_DISKS),
     "five": (Settings(peers=5, coordinators=5), BAD_DISKS),
     "rot": (
         Settings(peers=5),
