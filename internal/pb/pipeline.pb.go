@@ -130,7 +130,9 @@ type Course struct {
 	// It is to take no microbatches: it lacks the memory, or its gradient would not count.
 	Excused bool `protobuf:"varint,15,opt,name=excused,proto3" json:"excused,omitempty"`
 	// The showing whose sketch would outlive this conductor. A trainer that has shown one is given no task before that.
-	Cleared       uint64 `protobuf:"fixed64,16,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	Cleared uint64 `protobuf:"fixed64,16,opt,name=cleared,proto3" json:"cleared,omitempty"`
+	// The stage's hand-ins come with sketches, so a trainer must show one to be given tasks.
+	Sketched      bool `protobuf:"varint,17,opt,name=sketched,proto3" json:"sketched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *Course) GetCleared() uint64 {
 	return 0
 }
 
+func (x *Course) GetSketched() bool {
+	if x != nil {
+		return x.Sketched
+	}
+	return false
+}
+
 // A Shift is a peer's account of its part in a step's pipeline.
 type Shift struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +317,9 @@ type Shift struct {
 	// Tells that sitting from the peer's others, in any life.
 	Showing uint64 `protobuf:"fixed64,16,opt,name=showing,proto3" json:"showing,omitempty"`
 	// If the microbatches ended while backward passes waited for its trainer: the longest that one task was overdue.
-	StoodStillS   float32 `protobuf:"fixed32,17,opt,name=stood_still_s,json=stoodStillS,proto3" json:"stood_still_s,omitempty"`
+	StoodStillS float32 `protobuf:"fixed32,17,opt,name=stood_still_s,json=stoodStillS,proto3" json:"stood_still_s,omitempty"`
+	// The neighbour at which it first gave up microbatches, which later stages may count. Its own ID if its trainer left amid them.
+	LostAt        uint64 `protobuf:"fixed64,18,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +469,13 @@ func (x *Shift) GetShowing() uint64 {
 func (x *Shift) GetStoodStillS() float32 {
 	if x != nil {
 		return x.StoodStillS
+	}
+	return 0
+}
+
+func (x *Shift) GetLostAt() uint64 {
+	if x != nil {
+		return x.LostAt
 	}
 	return 0
 }
@@ -903,7 +921,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
-	"\x04ring\x18\x05 \x01(\bR\x04ring\"\x90\x05\n" +
+	"\x04ring\x18\x05 \x01(\bR\x04ring\"\xac\x05\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -921,7 +939,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\breleased\x18\r \x01(\bR\breleased\x12\x14\n" +
 	"\x05leads\x18\x0e \x01(\bR\x05leads\x12\x18\n" +
 	"\aexcused\x18\x0f \x01(\bR\aexcused\x12\x18\n" +
-	"\acleared\x18\x10 \x01(\x06R\acleared\x1aq\n" +
+	"\acleared\x18\x10 \x01(\x06R\acleared\x12\x1a\n" +
+	"\bsketched\x18\x11 \x01(\bR\bsketched\x1aq\n" +
 	"\tNeighbour\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\x06R\x03hop\x12\x1f\n" +
@@ -930,7 +949,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\xaf\x04\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\xc8\x04\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -949,7 +968,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\asenders\x18\x0e \x03(\v2\x1b.swarmweave.v1.Shift.SenderR\asenders\x12-\n" +
 	"\x06sketch\x18\x0f \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
 	"\ashowing\x18\x10 \x01(\x06R\ashowing\x12\"\n" +
-	"\rstood_still_s\x18\x11 \x01(\x02R\vstoodStillS\x1a<\n" +
+	"\rstood_still_s\x18\x11 \x01(\x02R\vstoodStillS\x12\x17\n" +
+	"\alost_at\x18\x12 \x01(\x06R\x06lostAt\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +

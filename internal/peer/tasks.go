@@ -143,6 +143,9 @@ func (w *workbench) sit() (seated bool, err error) {
 		if w.State != nil && w.State.Stage != int(course.Stage) {
 			return false, failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", course.Stage)
 		}
+		if course.Sketched && sketchOf(w.Sketch) == nil {
+			return false, failure(trainer.CodeBadRequest, "this stage's trainers send sketches of their weights: send yours with `pipeline` too, as with `average`")
+		}
 		if seated = w.station.Sit(now, w.State != nil); !seated {
 			return false, failure(trainer.CodeUnavailable, "another trainer works on this peer's microbatches: stop it, or give this one a peer of its own")
 		}

@@ -150,6 +150,7 @@ func New(now time.Time, config Config) *Conductor {
 
 // Drain returns, once, all that is to be done.
 func (c *Conductor) Drain() Output {
+	c.refuseSplit(c.tickedAt)
 	out := c.shared.out
 	c.shared.out = Output{}
 	for _, dispatch := range out.Orders {

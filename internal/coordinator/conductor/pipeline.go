@@ -58,7 +58,7 @@ func (c *Conductor) runPipeline(now time.Time) {
 		}
 		for _, seat := range s.seats {
 			peer := c.describe(now, seat.volunteer)
-			peer.Away = seat.isAway()
+			peer.Away, seat.stint.wasAway = seat.isAway(), seat.stint.wasAway || (wasRunning && !peer.Present)
 			stages[i] = append(stages[i], peer)
 		}
 		s.excuseStrays(stages[i])
@@ -98,6 +98,7 @@ func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
 }
 
 // excuseStrays keeps microbatches from the replicas that are on probation, unless nobody else could do them.
+// Those with the least of it left then work.
 func (s *stage) excuseStrays(peers []dealer.Peer) {
 	defer func() {
 		for i, seat := range s.seats {
@@ -108,13 +109,14 @@ func (s *stage) excuseStrays(peers []dealer.Peer) {
 			}
 		}
 	}()
+	least := math.MaxInt
 	for i, seat := range s.seats {
-		if seat.probation == 0 && seat.isMember() && peers[i].Present && peers[i].TakesMicrobatches() {
-			for i, seat := range s.seats {
-				peers[i].Excused = peers[i].Excused || seat.probation > 0
-			}
-			return
+		if seat.isMember() && peers[i].Present && peers[i].TakesMicrobatches() {
+			least = min(least, seat.probation)
 		}
+	}
+	for i, seat := range s.seats {
+		peers[i].Excused = peers[i].Excused || seat.probation > least
 	}
 }
 
@@ -129,9 +131,14 @@ func (c *Conductor) courseOf(v *volunteer) *pb.Course {
 	}
 	course := c.dealer.Course(v.id)
 	if course != nil && v.seat != nil && v.seat.stage.isAt(course.Plan, course.Step) {
-		course.Cleared = v.seat.cleared
+		course.Cleared, course.Sketched = v.seat.cleared, v.seat.stage.demandsSketches()
 	}
 	return course
+}
+
+// demandsSketches is true once a hand-in without a sketch would be refused, whatever a single key has shown.
+func (s *stage) demandsSketches() bool {
+	return s.last.GetSketched() && (s.last.IsAgreed() || s.last.AgreedStep > 0)
 }
 
 // isPiping reports whether the step's microbatches have begun, or may have under an earlier conductor.

@@ -30,6 +30,7 @@ type script struct {
 	outcome *pb.Receipt
 
 	ledgerIsDown bool
+	drained      func(Output)
 }
 
 type scriptedPeer struct {
@@ -94,6 +95,9 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 		}
 		s.Tick(s.now)
 		out := s.Drain()
+		if s.drained != nil {
+			s.drained(out)
+		}
 		for _, dispatch := range out.Orders {
 			if int(dispatch.To) <= len(s.peers) {
 				s.peers[dispatch.To-1].obey(dispatch.Order)

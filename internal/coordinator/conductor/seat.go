@@ -67,6 +67,7 @@ type seat struct {
 	cutAt        time.Time     // since when it has been cut from others
 
 	showing, cleared uint64 // see taint.go
+	stint            stint
 
 	pace     *pb.Pace
 	sent     uint64 // the serial of the last schedule sent

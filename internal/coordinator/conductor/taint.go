@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -24,9 +25,17 @@ type workings struct {
 
 // noteWorking takes the sketch of any report as it arrives, as one of a later life may overtake it.
 func (v *volunteer) noteWorking(life uint64, shift *pb.Shift) {
-	if seat := v.seat; seat != nil && shift.GetSketch() != nil && seat.stage.isAt(shift.Plan, shift.Step) && drift.Check(shift.Sketch) == nil {
+	seat := v.seat
+	if seat == nil || shift == nil || !seat.stage.isAt(shift.Plan, shift.Step) {
+		return
+	}
+	shows := shift.Sketch != nil && drift.Check(shift.Sketch) == nil
+	if shows {
 		seat.stage.workings.note(seat, life, shift.Sketch)
 		seat.showing = shift.Showing
+	}
+	if shift.Load.GetTaken() > 0 && !seat.wasExcused() {
+		seat.stint.life, seat.stint.unshown = cmp.Or(seat.stint.life, life), seat.stint.unshown || !shows
 	}
 }
 
@@ -102,8 +111,18 @@ func (s *stage) whyTainted() string {
 			return fmt.Sprintf("%s did microbatches on other weights than its stage's, which spoils every stage's gradient: "+
 				"it reloads; if that recurs, check its training loop and its hardware", seat.name)
 		}
+		if s.workedUnchecked(seat) {
+			return fmt.Sprintf("%s did microbatches on weights that nobody could check: have its trainer send its sketch with `pipeline` too", seat.name)
+		}
 	}
 	return ""
+}
+
+// workedUnchecked reports whether a seat is out, and has shown no sketch of the state on which it did microbatches, where
+// others have. Once two replicas have agreed on one, its peer gives such a trainer no tasks.
+func (s *stage) workedUnchecked(seat *seat) bool {
+	isOut := (!seat.isMember() && s.ballot.sketches[seat] == nil) || seat.stint.life != seat.last.GetLife()
+	return seat.stint.unshown && isOut && s.ballot.winner != nil && len(s.workings.bySeat[seat]) == 0 && !seat.wasExcused()
 }
 
 func (s *stage) hasSpoilt(seat *seat) bool {
@@ -113,9 +132,7 @@ func (s *stage) hasSpoilt(seat *seat) bool {
 // stoodStill reports whether a member's trainer stopped for so long that the microbatches were ended without its backward passes.
 // The later stages have counted those, and cannot take them out again. A patience is a deadline at least, and may begin before the pause.
 func (s *seat) stoodStill() bool {
-	shift := s.last.GetShift()
-	return s.stage.isPipelined() && s.isMember() && s.Known() && !s.wasExcused() && s.stage.isAt(shift.GetPlan(), shift.GetStep()) &&
-		float64(shift.GetStoodStillS()) > s.stage.deadline.Seconds()/2
+	return s.stage.isPipelined() && s.isMember() && s.Known() && !s.wasExcused() && float64(s.shift().GetStoodStillS()) > s.stage.deadline.Seconds()/2
 }
 
 // whyUneven says why the stages have counted different microbatches though a receipt would not show it, or is empty.
@@ -123,6 +140,9 @@ func (s *stage) whyUneven() string {
 	if i := slices.IndexFunc(s.seats, (*seat).stoodStill); i >= 0 {
 		return fmt.Sprintf("the trainer of %s stood still for %.0f s, so the stages have counted different microbatches: "+
 			"if that recurs, find out what holds it up, or set a longer deadline", s.seats[i].name, s.seats[i].last.Shift.StoodStillS)
+	}
+	if i := slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.stint.hasSplit != "" }); i >= 0 {
+		return s.seats[i].stint.hasSplit
 	}
 	return ""
 }

@@ -66,7 +66,7 @@ func (t *trainee) compute(round round, handIn *history.Event) (time.Time, string
 func (t *trainee) work(step uint64) history.Event {
 	stage := &stageModel{trainee: t, step: step, kept: map[uint64]bool{}}
 	client := t.client
-	client.State = t.model.at
+	client.State, client.Sketch = t.model.at, t.sketch()
 	tally, err := client.Pipeline(t.ctx, step, t.unlessIdle(stage.pass))
 	stage.Lost = tally.Lost
 	event := history.Event{

@@ -193,6 +193,9 @@ func (s *Station) HasTask() bool {
 
 // Rise ends the trainer's sitting. What it had begun is gone with it.
 func (s *Station) Rise() Tally {
+	if s.desk.worked && s.desk.serves(s.course) && !s.IsOver(s.desk.step) {
+		s.lostAt = s.id
+	}
 	for _, m := range slices.Clone(s.held) {
 		switch {
 		case m.phase == forward || m.phase == returning:

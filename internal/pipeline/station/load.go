@@ -17,7 +17,7 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 	if s.course != nil {
 		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
 		shift.Early, shift.Link, shift.Sketch = s.early, float32(s.access.link()), s.sketch
-		shift.StoodStillS = float32(s.stoodStillS)
+		shift.StoodStillS, shift.LostAt = float32(s.stoodStillS), s.lostAt
 		if s.sketch != nil {
 			shift.Showing = s.showing()
 		}

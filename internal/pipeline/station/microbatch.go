@@ -127,8 +127,16 @@ func (s *Station) withdraw(n *neighbour, gone bool) {
 		case !m.parcel.exposed:
 			m.reroute()
 		case gone:
+			s.noteLossAt(m)
 			s.lose(m)
 		}
+	}
+}
+
+// noteLossAt is for a microbatch that the station gives up by itself, and not on its neighbour's word.
+func (s *Station) noteLossAt(m *microbatch) {
+	if s.lostAt == 0 && m.to != nil && m.parcel.exposed {
+		s.lostAt = m.to.id
 	}
 }
 

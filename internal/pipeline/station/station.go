@@ -54,6 +54,7 @@ type shift struct {
 	taken, lost, settled int
 	takenAgain           int // for their loss, in the first stage of a ring
 	stoodStillS          float64
+	lostAt               uint64 // see pb.Shift
 }
 
 // New returns a station that has heard nothing yet. Life tells this start of the peer from any other.
@@ -153,6 +154,7 @@ func (s *Station) Close() {
 		s.stoodStillS = s.desk.stoodS
 	}
 	for _, m := range slices.Clone(s.held) {
+		s.noteLossAt(m)
 		s.lose(m)
 	}
 	s.closed, s.neighbours = true, nil

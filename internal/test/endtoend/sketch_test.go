@@ -56,3 +56,25 @@ func TestAStepAbortsIfAReplicaWithOtherWeightsDoesMicrobatchesAndHandsNothingIn(
 	}
 	trainers.Wait()
 }
+
+func TestATrainerThatShowsNoSketchGetsNoMicrobatchesOnceItsStageHasOne(t *testing.T) {
+	s := newSwarm(t, oneGroup, func(s *pb.Settings) { s.Pipeline = &pb.Pipeline{Microbatches: 4, ActivationBytes: 100} })
+	volunteers := s.add(2)
+	s.settle()
+	pass := func(string, trainer.Task, []byte) []byte { return nil }
+	var trainers sync.WaitGroup
+	for _, v := range volunteers {
+		v.State, v.Sketch = &trainer.State{}, []trainer.SketchPart{{Name: "weights", Values: []float32{1}}}
+		trainers.Go(func() {
+			h := s.handIn(v, 1, gradient(), float64(testkit.Must(v.Pipeline(s.ctx, 1, pass)).Finished))
+			if <-h.answered; h.err != nil {
+				t.Errorf("%s: %v", v.config.Name, h.err)
+			}
+		})
+	}
+	trainers.Wait()
+	v := volunteers[0]
+	v.State, v.Sketch = &trainer.State{Step: 1}, nil
+	_, err := v.Pipeline(s.ctx, 2, pass)
+	s.wantAdvice(err, "sketches", "with `pipeline` too")
+}

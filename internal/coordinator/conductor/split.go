@@ -1,0 +1,101 @@
+package conductor
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// No stage can take a microbatch out of its sum. So if one has lost some that another has counted, the step aborts,
+// unless a peer that had any has died or is left out: in a large swarm, nearly every step has such a one.
+// Whoever may be the cause is put on probation, so that no key can have every step aborted.
+
+// A stint is what this conductor has seen of a seat during the microbatches.
+type stint struct {
+	life     uint64 // in which it first had one, or 0
+	unshown  bool   // it had one without showing a sketch
+	wasAway  bool
+	hasSplit string // why the stages' counts differ, if this seat may be the cause
+}
+
+// shift is the peer's account of the open step, or nil.
+func (s *seat) shift() *pb.Shift {
+	if shift := s.last.GetShift(); s.stage.isAt(shift.GetPlan(), shift.GetStep()) {
+		return shift
+	}
+	return nil
+}
+
+// refuseSplit looks at a step's verdicts once all are in, before the last leaves for the barrier.
+// It takes back those of the stages that are to abort instead.
+func (c *Conductor) refuseSplit(now time.Time) {
+	out := &c.shared.out
+	if !c.isPipelined() || len(out.Receipts) == 0 || slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.decided || s.verdict.Aborted != "" }) {
+		return
+	}
+	const rounding = 1e-6
+	least, most := math.Inf(1), 0.0
+	for _, s := range c.stages {
+		weight := s.verdict.Totals().Weight
+		least, most = min(least, weight), max(most, weight)
+		if slices.ContainsFunc(s.seats, (*seat).tookWorkAway) {
+			return
+		}
+	}
+	if most-least <= rounding*most {
+		return
+	}
+	suspects, cause := c.whoSplit()
+	for _, seat := range suspects {
+		s := seat.stage
+		seat.stint.hasSplit = fmt.Sprintf("the stages have counted different microbatches, of weight %g and %g, as %s", least, most, cause)
+		if s.decided {
+			out.Receipts = slices.DeleteFunc(out.Receipts, func(r *pb.Receipt) bool { return r == s.verdict })
+			s.withdraw(now)
+		}
+	}
+}
+
+// tookWorkAway reports whether microbatches have gone with a peer that has died or is left out.
+func (s *seat) tookWorkAway() bool {
+	if s.stint.life != 0 && s.stint.life != s.last.GetLife() {
+		return true
+	}
+	return !s.isMember() && (s.stint.life != 0 || s.didMicrobatches())
+}
+
+// whoSplit finds those who own up to a loss, or were seen to be away. Or else it takes both ends of the last path
+// on which microbatches were given up, as either may lie.
+func (c *Conductor) whoSplit() (suspects []*seat, cause string) {
+	worked := func(seat *seat) bool { return seat != nil && seat.isMember() && !seat.wasExcused() }
+	var ends []*seat
+	for _, s := range c.stages {
+		for _, own := range s.seats {
+			shift := own.shift()
+			next := c.stages[(s.index+1)%len(c.stages)].seatOf[shift.GetLostAt()]
+			switch {
+			case !worked(own):
+			case shift.GetLostAt() == own.id || (shift.GetSettled() > 0 && own.Weight() == 0):
+				suspects, cause = append(suspects, own), fmt.Sprintf("the trainer of %s began the step anew: if that recurs, find out what interrupts it", own.name)
+			case own.stint.wasAway && shift.GetLost() > 0:
+				suspects, cause = append(suspects, own), own.describeAbsence()
+			case !worked(next):
+			case next.stint.wasAway:
+				suspects, cause = append(suspects, next), next.describeAbsence()
+			default:
+				ends = []*seat{own, next}
+			}
+		}
+	}
+	if suspects == nil && ends != nil {
+		return ends, fmt.Sprintf("%s waited in vain for %s: if that recurs, check the path between them, or set a longer deadline", ends[0].name, ends[1].name)
+	}
+	return suspects, cause
+}
+
+func (s *seat) describeAbsence() string {
+	return s.name + " was silent for a while: if that recurs, check its line, and whether its machine sleeps"
+}
