@@ -101,6 +101,7 @@ type Conductor struct {
 	largeStateBytes uint64
 	census          checkpoint.Census
 	archives        checkpoint.Archives
+	archivedAt      time.Time // see watchArchives
 	deposits        []deposit // by stage
 	losses          checkpoint.Losses
 	countedAt       time.Time
@@ -252,6 +253,7 @@ func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
 	c.reconsider(now)
 	c.takeCensus(now)
+	c.watchArchives(now)
 	c.beginTick(now)
 	c.estimate(now)
 	c.poolMortality()

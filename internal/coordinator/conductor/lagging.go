@@ -117,7 +117,7 @@ func (c *Conductor) noteLags(now time.Time, survey *Survey, present []*volunteer
 	known := whereabouts{}
 	for i, v := range present {
 		peer := &survey.swarm.Peers[i]
-		peer.Dispensable = v.last.GetStanding() == nil || c.archives.CanTake(now)
+		peer.Dispensable = v.last.GetStanding() == nil || c.countsOnArchive(now)
 		stage, isPlaced := c.stageByID[v.id]
 		if isPlaced && (v.seat != nil || c.skipsTo[stage] > c.stages[stage].step || !c.stages[stage].isFarFromSeating(v)) {
 			continue
@@ -131,6 +131,21 @@ func (c *Conductor) noteLags(now time.Time, survey *Survey, present []*volunteer
 			survey.start = survey.start.Without(v.id)
 		}
 	}
+}
+
+// An archive that is silent for less than this may only be restarting, with its machine.
+const archiveAwaitedFor = 5 * time.Minute
+
+// watchArchives notes when there last was an archive that could keep a stage's state.
+func (c *Conductor) watchArchives(now time.Time) {
+	hadOne := func(s *stage) bool { return s.lastBeforeTerm.GetDeposited() }
+	if c.archives.CanTake(now) || (c.archivedAt.IsZero() && slices.ContainsFunc(c.stages, hadOne)) {
+		c.archivedAt = now
+	}
+}
+
+func (c *Conductor) countsOnArchive(now time.Time) bool {
+	return now.Sub(c.archivedAt) < archiveAwaitedFor
 }
 
 // skipToPlan is the last resort of a stage that no newcomer comes to, and that has nobody at work with any weight, or its
@@ -168,5 +183,6 @@ func (s *stage) needsSkip(now time.Time) bool {
 		!slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.absence(now) == nil && seat.mayHaveTheOnlyWeights() })
 	comesSoon := func(v *volunteer) bool { return !s.isFarFromSeating(v) }
 	hasWeight := slices.ContainsFunc(s.seats, func(seat *seat) bool { return atWork(seat) && !seat.weightless })
-	return (staying <= 1 || !hasWeight) && hasState && len(coming) > 0 && !slices.ContainsFunc(coming, comesSoon)
+	isExposed := staying == 0 || (staying == 1 && !s.countsOnArchive(now))
+	return (isExposed || !hasWeight) && hasState && len(coming) > 0 && !slices.ContainsFunc(coming, comesSoon)
 }

@@ -79,3 +79,35 @@ func TestAPeerDoesNotWaitForALaggingStageWhoseWeightsAreAllZero(t *testing.T) {
 		t.Errorf("after the steps %v, the stages have %v and %v", p.steps, p.present(0), p.present(1))
 	}
 }
+
+func TestALaggingStageOfOneSkipsNoStepWhileItsArchiveRestarts(t *testing.T) {
+	for _, leaderChanges := range []bool{false, true} {
+		p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6}, []uint64{7})
+		p.giveStates(1, 7)
+		p.reports[99] = &pb.Report{Life: 1, Archive: &pb.ArchiveReport{}}
+		p.pass(t, 2*time.Second)
+		if delete(p.reports, 99); leaderChanges {
+			p.takeOver(&pb.Receipt{Step: 75, Plan: 1}, &pb.Receipt{Stage: 1, Step: 10, Plan: 1, Deposited: true})
+		}
+		if p.pass(t, 2*time.Minute); p.steps[1] != 10 || len(p.present(0)) != 6 {
+			t.Fatalf("with a new leader: %v, after the steps %v, the first stage has %v", leaderChanges, p.steps, p.present(0))
+		}
+		if p.pass(t, 4*time.Minute); len(p.present(1)) < 2 {
+			t.Errorf("with a new leader: %v, the archive is gone for good, and the lagging stage still has %v", leaderChanges, p.present(1))
+		}
+	}
+}
+
+// The plan was made before the archive was started.
+func TestALaggingStageOfOneSkipsToNoPlanOnceItHasAnArchive(t *testing.T) {
+	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6}, []uint64{7})
+	p.giveStates(1, 7)
+	p.isSlow = true
+	p.pass(t, 35*time.Second)
+	p.reports[99], p.isSlow = &pb.Report{Life: 1, Archive: &pb.ArchiveReport{}}, false
+	p.pass(t, time.Second)
+	p.PlanStored(p.now)
+	if p.pass(t, 45*time.Second); p.steps[1] != 10 || len(p.present(0)) != 6 {
+		t.Errorf("after the steps %v, the first stage has %v", p.steps, p.present(0))
+	}
+}

@@ -109,6 +109,7 @@ type parade struct {
 	orders  map[uint64]*pb.Order // the latest
 	handsIn func(id uint64) bool // no bytes follow, so its steps abort
 	plan    *pb.Plan
+	epoch   uint64
 	isSlow  bool     // its ledger does not answer for a plan
 	steps   []uint64 // by stage, the last that is decided
 }
@@ -121,11 +122,16 @@ func newParade(steps []uint64, stages ...[]uint64) *parade {
 		last = append(last, &pb.Receipt{Stage: uint32(stage), Step: steps[stage], Plan: 1})
 		p.join(ids...)
 	}
+	p.takeOver(last...)
+	return p
+}
+
+func (p *parade) takeOver(last ...*pb.Receipt) {
+	p.epoch++
 	p.Conductor = conductor.New(p.now, conductor.Config{
 		Settings:    &pb.Settings{Values: 1000, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: 5000},
-		ChunkValues: vector.ChunkValues, Epoch: 1, Log: slog.New(slog.DiscardHandler), Plans: []*pb.Plan{p.plan}, LastReceipts: last,
+		ChunkValues: vector.ChunkValues, Epoch: p.epoch, Log: slog.New(slog.DiscardHandler), Plans: []*pb.Plan{p.plan}, LastReceipts: last,
 	})
-	return p
 }
 
 func (p *parade) join(ids ...uint64) {
