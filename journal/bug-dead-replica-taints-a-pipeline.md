@@ -16,4 +16,4 @@ The round record keeps each distinct sketch for the next leader.
 **Tests.** `TestTheMicrobatchesOfAReplicaThatDiesBeforeItsHandInAreJudgedByItsSketch`, `TestAStepAbortsIfAReplicaWithOtherWeightsDoesMicrobatchesAndHandsNothingIn` and `test_a_stage_shows_its_sketch_before_its_microbatches`.
 
 **Cost.** New fields, `Shift.sketch` and `Membership.workings`. Each report during the microbatches has the sketch, of 1 kB at most, and the ledger gets one more write in a step.
-A trainer that sends no sketch with `pipeline` is still judged only by its hand-in. A sketch that no leader heard was [another bug](bug-an-unheard-replica-taints-a-pipeline.md).
+A trainer that sends no sketch with `pipeline` [is now refused](bug-unsketched-microbatches-count.md). A sketch that no leader heard was [another bug](bug-an-unheard-replica-taints-a-pipeline.md).

@@ -29,4 +29,7 @@ Two older tests demanded the skip, and now demand that the newcomers are seated.
 and a peer waited for a stage whose weights were all 0 (`TestAPeerDoesNotWaitForALaggingStageWhoseWeightsAreAllZero`).
 For the stage of one, a plan that begins sooner for a peer of another stage was weighed and not built: its trainer would be asked for step numbers that it has had, and `result` could not tell the two apart.
 
-**Seen again** in a storm that had an archive: a stage skipped 190 steps, beginning while the archive restarted for 9 s.
+**Seen again** in a storm that had an archive: a stage skipped 190 steps, beginning while the archive restarted for 9 s. That is fixed.
+An archive now counts for 5 minutes after it was last heard, and for a new leader if a last receipt says that it had the result. Nor does a stage of one skip to a plan that was made before its archive came.
+Tests: `TestALaggingStageOfOneSkipsNoStepWhileItsArchiveRestarts` and `TestALaggingStageOfOneSkipsToNoPlanOnceItHasAnArchive`.
+The cost is that, when an archive goes for good, such a stage's newest steps stay on one disk for 5 minutes longer. A leader that takes over after a step has committed without the archive does not wait for it.

@@ -13,7 +13,6 @@ The key is put on probation, as a diverged one is, so it cannot abort step after
 
 **What lost.** To wait for it lets a hung trainer hold every step. To drop it loses more microbatches. A later stage cannot take one out of its sum.
 To abort whenever the stages' weights differ would abort every step for one bad path, or for one key that swallows a microbatch, with nobody to blame.
-So microbatches that are lost between two peers that both come back in time still count only in the later stages, as after a death.
 
 **Tests.** `TestAStepAbortsIfAMembersTrainerStoodStillUntilItsMicrobatchesWereEnded`, `TestAKeyThatAlwaysClaimsToHaveStoodStillAbortsFewSteps` and
 `TestATrainerWhosePauseLeavesTheStagesWithDifferentMicrobatchesIsReported`. The last replaces a marked test that demanded equal counts of the stations, which no fix can give.
@@ -21,7 +20,7 @@ So microbatches that are lost between two peers that both come back in time stil
 **Cost.** A new field, `Shift.stood_still_s`. Such a pause costs its step, and the trainer gets no microbatches in the next two, or twice as many each time.
 A stage's only trainer that stands still so in every step stops the run, and the receipts say why.
 
-**Attacked** by somebody else: a paused machine and an interrupted trainer [still split the stages](bug-paused-machine-splits-the-stages.md).
+**Attacked** by somebody else: a paused machine and an interrupted trainer [still split the stages, which is now fixed](bug-paused-machine-splits-the-stages.md).
 
 **The replaced test was checked** by somebody who did not write it. For the old test's fault, the new ones together are as strict: one fails if the peer does not report, and another if the conductor does not abort.
-None of them demands equal counts after any other fault. The marked test of that open bug does.
+None of them demands equal counts after any other fault. The tests of that later fix do.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
@@ -159,6 +160,21 @@ func TestALiarThatDripsHoldsAStepForTenDeadlinesInAll(t *testing.T) {
 		return payload
 	}
 	if tookS := s.run(); tookS > 20*deadline.Seconds() {
+		t.Errorf("the step took %.0f s", tookS)
+	}
+}
+
+// No other peer has been timed yet, as in a run's first step, and the trainers of the last stage never come.
+func TestOnePeersWordForItsSpeedIsNotTakenForThatOfTheUntimed(t *testing.T) {
+	s := even(t, &pb.Pipeline{Microbatches: 24, ActivationBytes: 1000}, 3, peer{up: 1e7, down: 1e7, computeS: 0.3})
+	for _, p := range slices.Concat(s.stages...) {
+		p.station = station.New(p.id, p.life)
+		if p.stage > 0 {
+			p.trainerAt = s.now.Add(time.Hour)
+		}
+	}
+	s.stages[0][0].lie = func(shift *pb.Shift) { shift.ComputeS = 1e9 }
+	if tookS := s.run(); tookS > 4*deadline.Seconds() {
 		t.Errorf("the step took %.0f s", tookS)
 	}
 }

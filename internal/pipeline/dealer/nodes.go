@@ -79,15 +79,15 @@ func positiveOr(figure float32, otherwise float64) float64 {
 	return otherwise
 }
 
-// meanComputeS is that of the peers that have been timed.
+// meanComputeS is that of the peers that have been timed, but for the slowest: its word may be as high as it likes.
 func meanComputeS(stages [][]Peer) float64 {
-	var sumS, timed float64
+	var sumS, slowestS, timed float64
 	for _, p := range slices.Concat(stages...) {
 		if computeS := p.Shift.GetComputeS(); pipeline.IsPositive(computeS) {
-			sumS, timed = sumS+float64(computeS), timed+1
+			sumS, slowestS, timed = sumS+min(slowestS, float64(computeS)), max(slowestS, float64(computeS)), timed+1
 		}
 	}
-	return sumS / max(1, timed)
+	return sumS / max(1, timed-1)
 }
 
 // level holds a stage to the rate of its slowest peer that takes microbatches.
