@@ -66,7 +66,13 @@ func (c *Conductor) reconsider(now time.Time) {
 // withdraw lets the round go on from where it was decided. The wait does not count on its clock.
 func (s *stage) withdraw(now time.Time) {
 	s.log.Info("reopened", "stage", s.index, "step", s.step, "revoked", s.hasRevoked)
-	s.share(func(all *shared) { all.out.Withdrawn = append(all.out.Withdrawn, uint32(s.index)) })
+	s.share(func(all *shared) {
+		if i := slices.Index(all.out.Receipts, s.verdict); i >= 0 { // it has yet to leave
+			all.out.Receipts = slices.Delete(all.out.Receipts, i, i+1)
+		} else {
+			all.out.Withdrawn = append(all.out.Withdrawn, uint32(s.index))
+		}
+	})
 	s.decided, s.verdict = false, nil
 	s.round.Reopen(now, s.took)
 	s.reprieve(now)

@@ -32,8 +32,7 @@ func (s *seat) shift() *pb.Shift {
 // refuseSplit looks at a step's verdicts once all are in, before the last leaves for the barrier.
 // It takes back those of the stages that are to abort instead.
 func (c *Conductor) refuseSplit(now time.Time) {
-	out := &c.shared.out
-	if !c.isPipelined() || len(out.Receipts) == 0 || slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.decided || s.verdict.Aborted != "" }) {
+	if !c.isPipelined() || len(c.shared.out.Receipts) == 0 || slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.decided || s.verdict.Aborted != "" }) {
 		return
 	}
 	const rounding = 1e-6
@@ -53,7 +52,6 @@ func (c *Conductor) refuseSplit(now time.Time) {
 		s := seat.stage
 		seat.stint.hasSplit = fmt.Sprintf("the stages have counted different microbatches, of weight %g and %g, as %s", least, most, cause)
 		if s.decided {
-			out.Receipts = slices.DeleteFunc(out.Receipts, func(r *pb.Receipt) bool { return r == s.verdict })
 			s.withdraw(now)
 		}
 	}
