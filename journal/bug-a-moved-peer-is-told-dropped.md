@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Also.** A later check of the promises, on real processes, saw `wrong_step` where the step was ahead of the new stage's. That is `stale` too now, and the test has both. Nobody else has attacked this part.
+**Also.** A later check of the promises, on real processes, saw `wrong_step` where the step was ahead of the new stage's. That is `stale` too now, and the test has both.
+Another check, on real processes, found both still so for a hand-in that names a `stage` and no `state`. That is `stale` now as well, and in the test.

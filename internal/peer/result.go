@@ -70,7 +70,11 @@ func (p *Peer) memberOf(receipt *pb.Receipt) *pb.Receipt_Member {
 
 // checkStageOf refuses a hand-in that was computed for another stage than the one that has its step for this peer.
 func (c *call) checkStageOf(stage uint32) error {
-	if c.Op != trainer.OpAverage || c.State == nil || c.State.Stage == int(stage) {
+	meant := c.Stage
+	if c.State != nil {
+		meant = new(uint32(c.State.Stage))
+	}
+	if c.Op != trainer.OpAverage || meant == nil || *meant == stage {
 		return nil
 	}
 	return failure(trainer.CodeStale, "this peer has been moved to stage %d: catch up, and compute the step again", stage)

@@ -1,6 +1,7 @@
 package endtoend_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -166,6 +167,16 @@ func TestALateHandInOnAnotherStagesStateIsStale(t *testing.T) {
 	}
 	joiner.State.Step = 4
 	s.wantRefusal(s.handIn(joiner, 5, gradient(), 1), trainer.CodeStale, "moved", "catch up")
+
+	for _, step := range []uint64{1, 5} { // a trainer without a state names only its stage
+		conn := testkit.Must(net.Dial("unix", joiner.Socket))
+		testkit.Check(t, json.NewEncoder(conn).Encode(trainer.Request{Op: trainer.OpAverage, Step: step, Stage: new(uint32(1 - status.Stage))}))
+		var reply trainer.Reply
+		testkit.Check(t, json.NewDecoder(conn).Decode(&reply))
+		if conn.Close(); reply.Error == nil || reply.Error.Code != trainer.CodeStale {
+			t.Errorf("for step %d it is told %+v", step, reply.Error)
+		}
+	}
 }
 
 // Reading 5 GB takes longer than a dropped trainer may be kept waiting. Had this input been read, it would be refused.
