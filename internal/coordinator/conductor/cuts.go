@@ -36,7 +36,9 @@ func (s *stage) sparingTheLastOwner(severed []int) []int {
 			others = append(others, seat.index)
 		}
 	}
-	if 2*len(others) > s.count((*seat).works)+1 {
+	// Cuts are found one by one, so one that has gone for them already may be on the owner's side.
+	reached := s.count(func(seat *seat) bool { return (seat.works() || seat.cutOff != nil) && !s.areCut(seat, owners[0]) })
+	if reached < len(others) {
 		return severed
 	}
 	return others

@@ -107,6 +107,28 @@ func TestACutBetweenTwoPairsCostsOnlyOnePair(t *testing.T) {
 	}
 }
 
+// The step cannot commit either way, but the other two have done nothing wrong.
+func TestAnOnlyOwnerThatIsCutFromBothOthersIsBlamedInTheirPlace(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.peers[1].address, s.peers[2].address = "", ""
+	for _, p := range s.peers {
+		p.traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds())}
+	}
+	wanting := func(seat int) *pb.Progress {
+		p := waiting(seat)
+		if seat == 0 {
+			p.Flows = []*pb.Progress_Flow{{Seat: 1, PartsMissing: 1}, {Seat: 2, PartsMissing: 1}}
+		}
+		return p
+	}
+	s.play(time.Second, wanting)
+	s.peers[0].traffic.Neighbours = []*pb.Traffic_Neighbour{{Id: s.seats[1].id, Unheard: true}, {Id: s.seats[2].id, Unheard: true}}
+	s.play(scriptedHardEnd, wanting)
+	if dropped := s.outcome.GetDropped(); len(dropped) != 1 || dropped[0].Id != s.seats[0].id {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
 // A cut shows only once bytes have waited on it, so each new layout finds the next.
 func TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink/10, fastLink/10, fastLink/10)
