@@ -153,7 +153,7 @@ func (a *Archives) Glance(now time.Time, census Census, losses *Losses) *pb.Arch
 	for _, id := range slices.Sorted(maps.Keys(a.heard)) {
 		h := a.heard[id]
 		archive := &pb.ArchiveGlance_Archive{
-			Id: id, Reachable: h.Address != "", Silent: h.isSilent(now), ExportStep: h.Archive.ExportStep, Trouble: h.Archive.Trouble,
+			Id: id, Reachable: h.Address != "", Silent: h.isSilent(now), ExportStep: h.Archive.ExportStep, Trouble: h.Archive.Trouble, Firm: h.Archive.Firm,
 		}
 		for _, standing := range h.Archive.Stages {
 			if standing.Trainer != nil {

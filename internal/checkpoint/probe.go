@@ -66,8 +66,9 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 		if tensorsAlike && probe.AgeMs > uint64(settingsTake.Milliseconds()) {
 			awaited = false
 		}
-		if forged = forged || tensorsForged; alike || forged || !awaited {
-			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged})
+		mayBearOut := p.Archive && toCome > 0 && !tensorsAlike // one saver shows no forgery, but is enough for a backup
+		if forged = forged || tensorsForged; alike || forged || !(awaited || mayBearOut) {
+			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged, Alike: tensorsAlike && !forged})
 		} else if p.Archive && !isSoon { // it has results to fetch meanwhile
 			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Provisional: true})
 		}

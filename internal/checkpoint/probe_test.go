@@ -50,6 +50,22 @@ func TestBytesAreForgedOnlyIfTwoOtherSaversAgreeAgainstThem(t *testing.T) {
 	}
 }
 
+func TestAnArchiveGoesOnAskingTheOnlyOtherSaverUntilThatBearsAStateOut(t *testing.T) {
+	for answer, want := range map[float32]string{0: "true false", 1: "false true", 2: "false false"} { // provisional, and alike
+		peers, archive := unlike()[1:], holder(4)
+		fetched := checkpoint.WithSketch(peers[1].Standing.Saved[0], nil)
+		fetched.GivenBy, archive.Archive, archive.Stage = 3, true, -1
+		archive.Standing.Probe = &pb.Probe{Snapshot: fetched, Seed: 77, Sketch: unvouched("", 1).Sketch, AgeMs: 1e4}
+		if standing := peers[0].Standing; answer != 0 {
+			standing.Answers = []*pb.Probe{{Snapshot: standing.Saved[0], Seed: 77, Sketch: unvouched("", answer).Sketch}}
+		}
+		_, findings := checkpoint.Take(append(peers, archive), []*pb.Receipt{{Step: 10, Sketched: true}}).Probes(4)
+		if len(findings) != 1 || findings[0].Forged || fmt.Sprint(findings[0].Provisional, findings[0].Alike) != want {
+			t.Errorf("with the answer %v, the finding is %v", answer, findings)
+		}
+	}
+}
+
 func TestAPeersWordAgainstAForgerCountsOnlyForItself(t *testing.T) {
 	last, accuser := &pb.Receipt{Step: 10, Sketched: true}, holder(4)
 	accuser.Standing.Forgers = []uint64{3}

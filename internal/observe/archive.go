@@ -25,6 +25,8 @@ type Archive struct {
 	ExportStep *uint64 `json:"export_step,omitempty"`
 	// Spans are the first and last steps of each stretch whose states it can make, by stage.
 	Spans map[uint32][][2]uint64 `json:"spans,omitempty"`
+	// FirmSpans are those that rest on no one volunteer's word.
+	FirmSpans map[uint32][][2]uint64 `json:"firm_spans,omitempty"`
 	// Text says all that in a sentence. Warning is empty unless the organiser should act.
 	Text    string `json:"text"`
 	Warning string `json:"warning,omitempty"`
@@ -54,10 +56,8 @@ func (r *Record) archive(now time.Time) *Archive {
 
 func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive) *Archive {
 	stages := r.glance.Stages
-	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep, Spans: map[uint32][][2]uint64{}}
-	for _, span := range shown.Spans {
-		a.Spans[span.Stage] = append(a.Spans[span.Stage], [2]uint64{span.FromStep, span.ToStep})
-	}
+	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep}
+	a.Spans, a.FirmSpans = byStage(shown.Spans), byStage(shown.Firm)
 	for index, stage := range stages {
 		var step uint64
 		if i := slices.IndexFunc(shown.Copies, func(at *pb.Position) bool { return int(at.Stage) == index }); i >= 0 {
@@ -90,6 +90,14 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 		a.Warning = "Nothing can dial the archive, so no volunteer could go on from it: open its port."
 	}
 	return a
+}
+
+func byStage(spans []*pb.Span) map[uint32][][2]uint64 {
+	all := map[uint32][][2]uint64{}
+	for _, span := range spans {
+		all[span.Stage] = append(all[span.Stage], [2]uint64{span.FromStep, span.ToStep})
+	}
+	return all
 }
 
 // secondsSinceNext is how long a stage has been beyond a step, as far as the record reaches back.

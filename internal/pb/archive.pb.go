@@ -34,7 +34,9 @@ type ArchiveReport struct {
 	Deposits        []*Snapshot `protobuf:"bytes,140,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	FailingDeposits []uint32    `protobuf:"varint,141,rep,packed,name=failing_deposits,json=failingDeposits,proto3" json:"failing_deposits,omitempty"`
 	// Grows with every chunk that it writes, and every file that it reads at its start.
-	WorkDone      uint64 `protobuf:"varint,142,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
+	WorkDone uint64 `protobuf:"varint,142,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
+	// The steps whose states it can make without taking one volunteer's word.
+	Firm          []*Span `protobuf:"bytes,150,rep,name=firm,proto3" json:"firm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *ArchiveReport) GetWorkDone() uint64 {
 		return x.WorkDone
 	}
 	return 0
+}
+
+func (x *ArchiveReport) GetFirm() []*Span {
+	if x != nil {
+		return x.Firm
+	}
+	return nil
 }
 
 // DiskTrouble is what an archive knows to be wrong with its disk.
@@ -407,7 +416,9 @@ type ArchiveGlance_Archive struct {
 	ExportStep *uint64      `protobuf:"varint,5,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
 	Trouble    *DiskTrouble `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// The steps whose states it can make.
-	Spans         []*Span `protobuf:"bytes,140,rep,name=spans,proto3" json:"spans,omitempty"`
+	Spans []*Span `protobuf:"bytes,140,rep,name=spans,proto3" json:"spans,omitempty"`
+	// Those that it can make without taking one volunteer's word.
+	Firm          []*Span `protobuf:"bytes,150,rep,name=firm,proto3" json:"firm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +498,13 @@ func (x *ArchiveGlance_Archive) GetTrouble() *DiskTrouble {
 func (x *ArchiveGlance_Archive) GetSpans() []*Span {
 	if x != nil {
 		return x.Spans
+	}
+	return nil
+}
+
+func (x *ArchiveGlance_Archive) GetFirm() []*Span {
+	if x != nil {
+		return x.Firm
 	}
 	return nil
 }
@@ -664,7 +682,7 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xac\x02\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xd6\x02\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
@@ -672,7 +690,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\atrouble\x18\x03 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x124\n" +
 	"\bdeposits\x18\x8c\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\bdeposits\x12*\n" +
 	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDeposits\x12\x1c\n" +
-	"\twork_done\x18\x8e\x01 \x01(\x04R\bworkDoneB\x0e\n" +
+	"\twork_done\x18\x8e\x01 \x01(\x04R\bworkDone\x12(\n" +
+	"\x04firm\x18\x96\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x04firmB\x0e\n" +
 	"\f_export_step\"v\n" +
 	"\vDiskTrouble\x12\x1f\n" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +
@@ -696,11 +715,11 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\tpipelined\x18\x8f\x01 \x01(\bR\tpipelined\x12,\n" +
 	"\x05first\x18\x91\x01 \x01(\v2\x15.swarmweave.v1.SourceR\x05first\x12 \n" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
-	"makesFirst\"\xce\x06\n" +
+	"makesFirst\"\xf8\x06\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
-	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x1a\x98\x02\n" +
+	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x1a\xc2\x02\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +
@@ -709,7 +728,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vexport_step\x18\x05 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01\x124\n" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x12*\n" +
-	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spansB\x0e\n" +
+	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12(\n" +
+	"\x04firm\x18\x96\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x04firmB\x0e\n" +
 	"\f_export_step\x1a\x90\x02\n" +
 	"\x04Loss\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12\x1c\n" +
@@ -750,10 +770,10 @@ var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*ArchiveGlance_LastHolder)(nil), // 6: swarmweave.v1.ArchiveGlance.LastHolder
 	(*Standing)(nil),                 // 7: swarmweave.v1.Standing
 	(*Snapshot)(nil),                 // 8: swarmweave.v1.Snapshot
-	(*Advice)(nil),                   // 9: swarmweave.v1.Advice
-	(*Source)(nil),                   // 10: swarmweave.v1.Source
-	(*Source_Holder)(nil),            // 11: swarmweave.v1.Source.Holder
-	(*Span)(nil),                     // 12: swarmweave.v1.Span
+	(*Span)(nil),                     // 9: swarmweave.v1.Span
+	(*Advice)(nil),                   // 10: swarmweave.v1.Advice
+	(*Source)(nil),                   // 11: swarmweave.v1.Source
+	(*Source_Holder)(nil),            // 12: swarmweave.v1.Source.Holder
 	(*Position)(nil),                 // 13: swarmweave.v1.Position
 	(*Waiver)(nil),                   // 14: swarmweave.v1.Waiver
 }
@@ -761,29 +781,31 @@ var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	7,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
 	1,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
 	8,  // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
-	9,  // 3: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
-	10, // 4: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
-	11, // 5: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
-	10, // 6: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
-	10, // 7: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
-	12, // 8: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
-	12, // 9: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
-	10, // 10: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
-	10, // 11: swarmweave.v1.ArchiveAdvice.last:type_name -> swarmweave.v1.Source
-	10, // 12: swarmweave.v1.ArchiveAdvice.first:type_name -> swarmweave.v1.Source
-	4,  // 13: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	5,  // 14: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	6,  // 15: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	13, // 16: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	1,  // 17: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	12, // 18: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
-	13, // 19: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	14, // 20: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 3: swarmweave.v1.ArchiveReport.firm:type_name -> swarmweave.v1.Span
+	10, // 4: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
+	11, // 5: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
+	12, // 6: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
+	11, // 7: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
+	11, // 8: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
+	9,  // 9: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
+	9,  // 10: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
+	11, // 11: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
+	11, // 12: swarmweave.v1.ArchiveAdvice.last:type_name -> swarmweave.v1.Source
+	11, // 13: swarmweave.v1.ArchiveAdvice.first:type_name -> swarmweave.v1.Source
+	4,  // 14: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	5,  // 15: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	6,  // 16: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	13, // 17: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	1,  // 18: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	9,  // 19: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	9,  // 20: swarmweave.v1.ArchiveGlance.Archive.firm:type_name -> swarmweave.v1.Span
+	13, // 21: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	14, // 22: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }

@@ -437,7 +437,9 @@ type Snapshot struct {
 	// Its trainer was exact when it saved it: see Standing.
 	Exact bool `protobuf:"varint,71,opt,name=exact,proto3" json:"exact,omitempty"`
 	// An archive's own note that a tie has taken it back, which outlasts the ledger's: that dispute's before_step, or 0.
-	VoidedBy      uint64 `protobuf:"varint,147,opt,name=voided_by,json=voidedBy,proto3" json:"voided_by,omitempty"`
+	VoidedBy uint64 `protobuf:"varint,147,opt,name=voided_by,json=voidedBy,proto3" json:"voided_by,omitempty"`
+	// An archive's own note that its probe has found another key's state to be like it.
+	Alike         bool `protobuf:"varint,150,opt,name=alike,proto3" json:"alike,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *Snapshot) GetVoidedBy() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetAlike() bool {
+	if x != nil {
+		return x.Alike
+	}
+	return false
+}
+
 // A Probe compares a file that has been fetched with those that others have saved of the same step.
 type Probe struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -618,7 +627,9 @@ type Probe struct {
 	// Only in a finding: two others have one state, and this is not it.
 	Forged bool `protobuf:"varint,5,opt,name=forged,proto3" json:"forged,omitempty"`
 	// Only in an archive's finding: savers that are silent may yet show a forgery. It keeps the file, and goes on asking.
-	Provisional   bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	Provisional bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// Only in a finding: another saver has that state.
+	Alike         bool `protobuf:"varint,150,opt,name=alike,proto3" json:"alike,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +702,13 @@ func (x *Probe) GetForged() bool {
 func (x *Probe) GetProvisional() bool {
 	if x != nil {
 		return x.Provisional
+	}
+	return false
+}
+
+func (x *Probe) GetAlike() bool {
+	if x != nil {
+		return x.Alike
 	}
 	return false
 }
@@ -1351,7 +1369,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\x8f\x04\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xa6\x04\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1373,14 +1391,16 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\tword_step\x18E \x01(\x04R\bwordStep\x12\x18\n" +
 	"\acompare\x18F \x01(\bR\acompare\x12\x14\n" +
 	"\x05exact\x18G \x01(\bR\x05exact\x12\x1c\n" +
-	"\tvoided_by\x18\x93\x01 \x01(\x04R\bvoidedBy\"\xd0\x01\n" +
+	"\tvoided_by\x18\x93\x01 \x01(\x04R\bvoidedBy\x12\x15\n" +
+	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\"\xe7\x01\n" +
 	"\x05Probe\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
 	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12\x16\n" +
 	"\x06forged\x18\x05 \x01(\bR\x06forged\x12 \n" +
-	"\vprovisional\x18\x06 \x01(\bR\vprovisional\"\xa0\a\n" +
+	"\vprovisional\x18\x06 \x01(\bR\vprovisional\x12\x15\n" +
+	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\"\xa0\a\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +

@@ -263,12 +263,13 @@ func (a *archivist) recordDispute(stage uint32, recorded *pb.Advice) *pb.Advice 
 // seal syncs an item. Reading its receipt also puts its step among those that the archive has seen.
 func (a *archivist) seal(c *call, item *archive.Item) error {
 	var traceErr error
+	isAlike := false
 	if item.Kind != archive.Deposit {
 		traceErr = history.Trace(history.MarkOf(item.Snapshot), c.readHistory)
 	}
 	if traceErr == nil {
-		forged, open, err := a.compare(c, item)
-		if forged || err != nil {
+		finding, open, err := a.compare(c, item)
+		if isAlike = finding.GetAlike(); finding.GetForged() || err != nil {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			a.copies.Reject(item)
@@ -285,7 +286,10 @@ func (a *archivist) seal(c *call, item *archive.Item) error {
 		a.copies.Drop(item)
 		return err
 	}
-	if a.copies.Add(item); item.Kind == archive.Snapshot {
+	if a.copies.Add(item); isAlike {
+		a.copies.NoteAlike(item)
+	}
+	if item.Kind == archive.Snapshot {
 		a.log.Info("archived a state", "stage", item.Stage, "step", item.Step, "bytes", item.SizeBytes)
 	} else if item.Kind == archive.Unvouched {
 		a.log.Info("kept a state that nothing has borne out yet", "stage", item.Stage, "step", item.Step, "from", identity.FormatID(item.GivenBy))

@@ -68,17 +68,17 @@ func (c *call) isForged(file *checkpointstore.File) (forged bool, err error) {
 
 // compare is isForged for an archive, which has results to fetch, and may have the last copy. If the savers take too long,
 // it returns the probe, which is still open: see compareOn.
-func (a *archivist) compare(c *call, item *archive.Item) (forged bool, open *ownProbe, err error) {
+func (a *archivist) compare(c *call, item *archive.Item) (final *pb.Probe, open *ownProbe, err error) {
 	if item.Kind != archive.Snapshot || !item.Compare {
-		return false, nil, nil
+		return nil, nil, nil
 	}
 	own := c.beginProbe(item.File.(archivedFile).File)
 	finding, err := c.awaitFinding(own, func(now time.Time, provisional *pb.Probe) bool { return provisional != nil || own.isLate(now) })
 	if finding == nil && err == nil {
-		return false, own, nil
+		return nil, own, nil
 	}
 	c.endProbe(own, finding)
-	return finding.GetForged(), nil, err
+	return finding, nil, err
 }
 
 // compareOn waits for the savers for as long as an item is its stage's newest state or a backup's, and sets it aside if it is forged.
@@ -89,6 +89,8 @@ func (a *archivist) compareOn(c *call, item *archive.Item, own *ownProbe) {
 	defer a.mu.Unlock()
 	if finding.GetForged() {
 		a.copies.Expel(item)
+	} else if finding.GetAlike() {
+		a.copies.NoteAlike(item)
 	}
 }
 

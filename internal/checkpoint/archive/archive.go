@@ -211,7 +211,7 @@ func (a *Archive) Report() *pb.ArchiveReport {
 		if s.depositFails {
 			report.FailingDeposits = append(report.FailingDeposits, uint32(index))
 		}
-		report.Stages = append(report.Stages, standing)
+		report.Stages, report.Firm = append(report.Stages, standing), append(report.Firm, s.firmSpans(uint32(index))...)
 	}
 	if step, ok := a.exportStep(); ok {
 		report.ExportStep = &step
@@ -425,6 +425,10 @@ func (s *stage) wayTo(backup *pb.Span) *pb.Span {
 	agreed := s.newestThat(func(o *pb.Snapshot) bool { return o.Agreed && o.Step <= backup.GetFromStep() }).GetStep()
 	if s.advice.Advice.GetSketched() && s.isNear(agreed, backup.GetFromStep(), sizeBytes) {
 		start = min(start, agreed)
+	}
+	firm := s.newestThat(func(o *pb.Snapshot) bool { return isFirm(o) && o.Step <= backup.GetFromStep() })
+	if s.advice.Advice.GetSketched() && (firm != nil || s.advice.MakesFirst) && backup.GetFromStep() <= firm.GetStep()+firmSteps {
+		start = min(start, firm.GetStep())
 	}
 	return &pb.Span{FromStep: start, ToStep: backup.GetToStep()}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -374,5 +375,39 @@ func startLate(t *testing.T, makesFirst bool) {
 	a.Miss(0)
 	if work = testkit.Must(a.Next(now, 0)); len(work.Seal)+len(a.Items()) != 1 {
 		t.Error("it does not take the state, though the way to it is gone")
+	}
+}
+
+// The archive has a state of step 10, a later one, and all results between. A backup is made at the later one's step.
+func TestWhichWaysABackupCanCountOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		step   uint64
+		change func(older, later *pb.Snapshot)
+		from   uint64 // or 0, if it can count on none
+	}{
+		"two keys' bytes":           {200, func(_, later *pb.Snapshot) { later.Agreed, later.Twice = true, true }, 200},
+		"bytes like another key's":  {200, func(_, later *pb.Snapshot) { later.Agreed, later.Alike = true, true }, 200},
+		"one key's bytes":           {40, func(_, later *pb.Snapshot) { later.Agreed = true }, 0},
+		"a word that can be redone": {40, func(_, _ *pb.Snapshot) {}, 10},
+		"the same, if it is large":  {40, func(_, later *pb.Snapshot) { later.SizeBytes = checkpoint.LargeBytes }, 10},
+		"a word of too many steps":  {200, func(_, _ *pb.Snapshot) {}, 0},
+		"a word on one key's bytes": {40, func(older, _ *pb.Snapshot) { older.Twice = false }, 0},
+	} {
+		older, later := named('a', 10, true), named('b', c.step, false)
+		older.Agreed = true
+		c.change(older, later)
+		s := &stage{advice: &pb.ArchiveAdvice{Advice: &pb.Advice{Sketched: true}}, items: []*Item{{Snapshot: older}, {Snapshot: later}}}
+		for step := older.Step + 1; step <= c.step; step++ {
+			s.items = append(s.items, &Item{Kind: Result, Snapshot: named('r', step, false)})
+		}
+		var from uint64
+		for _, span := range s.firmSpans(0) {
+			if span.FromStep <= c.step && c.step <= span.ToStep {
+				from = max(from, span.FromStep)
+			}
+		}
+		if kept := s.wayTo(&pb.Span{FromStep: c.step, ToStep: c.step}); from != c.from || (from > 0 && kept.FromStep != from) {
+			t.Errorf("with %s, the firm way begins with step %d, and %v is kept", name, from, kept)
+		}
 	}
 }

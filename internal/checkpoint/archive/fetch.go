@@ -243,7 +243,8 @@ func isLasting(s *pb.Snapshot) bool { return s.GetStep() > 0 && checkpoint.IsVou
 
 func (a *Archive) begin(s *stage, kind Kind, wanted *pb.Snapshot) error {
 	wanted = proto.CloneOf(wanted)
-	wanted.VoidedBy = 0 // on nobody else's word
+	wanted.VoidedBy, wanted.Alike = 0, false // on nobody else's word
+	wanted.Compare = wanted.Compare || (kind == Snapshot && isUnchecked(wanted))
 	file, err := a.host.NewFile(kind, wanted)
 	if err != nil {
 		return err

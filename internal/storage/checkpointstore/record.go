@@ -28,6 +28,7 @@ const (
 	vouchedRecord = ".vouched"
 	agreedRecord  = ".agreed"
 	twiceRecord   = ".twice"
+	alikeRecord   = ".alike"
 	revokedRecord = ".revoked"
 	tracedRecord  = ".traced"
 	wordRecord    = ".word"
@@ -66,6 +67,7 @@ func (f *File) readRecords(s *pb.Snapshot) {
 	neverDoubted := errors.Is(err, os.ErrNotExist) && !strings.Contains(filepath.Base(f.Name()), doubtedInName)
 	if neverDoubted || f.hasRecord(vouchedRecord) {
 		s.Agreed, s.Twice, s.Disowned = f.hasRecord(agreedRecord), f.hasRecord(twiceRecord), f.hasRecord(revokedRecord)
+		s.Alike = f.hasRecord(alikeRecord)
 	} else if s.Sketch = (&pb.Sketch{}); err != nil || proto.Unmarshal(encoded, s.Sketch) != nil {
 		s.Sketch = &pb.Sketch{}
 	}
@@ -109,7 +111,7 @@ func (f *File) note(as *pb.Snapshot) error {
 	if !as.Traced {
 		os.Remove(f.recordPath(tracedRecord))
 	}
-	for ending, holds := range map[string]bool{agreedRecord: as.Agreed, twiceRecord: as.Twice, revokedRecord: as.Disowned, tracedRecord: as.Traced} {
+	for ending, holds := range map[string]bool{agreedRecord: as.Agreed, twiceRecord: as.Twice, alikeRecord: as.Alike, revokedRecord: as.Disowned, tracedRecord: as.Traced} {
 		if holds && os.MkdirAll(f.recordsDir(), 0o700) == nil {
 			_ = os.WriteFile(f.recordPath(ending), nil, 0o600)
 		}
@@ -124,7 +126,7 @@ func (f *File) remove() {
 	if os.Remove(f.Name()) != nil || !hasRecords || (f.hasRecord(sketchRecord) && atomicfile.SyncDir(filepath.Dir(f.Name())) != nil) {
 		return
 	}
-	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord, revokedRecord, tracedRecord, wordRecord, voidedRecord} {
+	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord, alikeRecord, revokedRecord, tracedRecord, wordRecord, voidedRecord} {
 		os.Remove(f.recordPath(ending))
 	}
 }
