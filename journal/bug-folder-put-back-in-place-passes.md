@@ -14,6 +14,6 @@
 
 **Cost.** A small synced write every 10 s, whose temporary file a copy of a running folder may see vanish. A restored folder that is then moved to another file system needs its peers or `--force`, as any other.
 
-**Limits.** A copy that is put back in place still passes if the coordinator was killed within 10 s of its making, and has not started since. Where the mark holds an inode's number and no time of birth, the number may come round again. The folder that a move leaves behind is no copy. All three are cases of [the open bug](bug-lone-old-disk-carries-on.md).
+**Limits.** A copy that is put back in place still passes if the coordinator was killed within 10 s of its making, and has not started since. Where the mark holds an inode's number and no time of birth, the number may come round again. The folder that a move leaves behind is no copy, [but mostly waits too](bug-a-folder-left-behind-carries-on.md). All three are cases of [the open bug](bug-lone-old-disk-carries-on.md).
 
 **Attacked** by another tester, on real processes: a copy of the last 10 s passed after a polite stop too. The renewal at a stop mends that.

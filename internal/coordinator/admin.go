@@ -75,7 +75,7 @@ func asJSON[T any](read func(context.Context) (T, error)) http.HandlerFunc {
 }
 
 func (c *Coordinator) status(context.Context) (Status, error) {
-	status := Status{Address: c.ledger.Address(), Voters: c.ledger.Voters(), OutOfDate: c.outOfDate()}
+	status := Status{Address: c.ledger.Address(), Voters: c.ledger.Voters(), OutOfDate: cmp.Or(c.outOfDate(), c.rollCall.whyWaiting())}
 	status.Leading = isClosed(c.rollCall.overdue) && (c.awaitsRecipe() || c.ledger.Leads() && !isClosed(c.rollCall.over))
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -36,6 +36,9 @@ type roll struct {
 	absent map[identity.ID]bool // of the ledger's newest plan
 	// A ledger that is a copy may well be old, so it waits for them all, however long they take.
 	isCopy bool
+	// One that has been off for long may be an image, or have been left behind. It waits for most of them.
+	isStale bool
+	known   int
 	// Until the first peer is heard, all may be cut off.
 	begun            bool
 	sinceFirst, open time.Duration
@@ -46,7 +49,13 @@ func newRoll(known []identity.ID) roll {
 	for _, id := range known {
 		r.absent[id] = true
 	}
+	r.known = len(r.absent)
 	return r
+}
+
+// lacksWitnesses reports whether no time ends the wait, but only more peers.
+func (r *roll) lacksWitnesses() bool {
+	return len(r.absent) > 0 && (r.isCopy || r.isStale && 2*len(r.absent) >= r.known)
 }
 
 func (r *roll) hear(id identity.ID) {
@@ -60,7 +69,7 @@ func (r *roll) look(passed time.Duration) (over, overdue bool) {
 	if r.open += passed; r.begun {
 		r.sinceFirst += passed
 	}
-	over = r.sinceFirst > longestRollCall && !r.isCopy || len(r.absent) == 0 && r.sinceFirst > leastRollCall
+	over = r.sinceFirst > longestRollCall && !r.lacksWitnesses() || len(r.absent) == 0 && r.sinceFirst > leastRollCall
 	return over, over || r.open > longestRollCall
 }
 
@@ -70,9 +79,12 @@ type rollCall struct {
 	glance        *pb.Glance // what to show meanwhile
 	// relieved is set once another coordinator is seen to conduct.
 	relieved atomic.Bool
+	// lastEpoch is the ledger's, or endless if it has other coordinators, which may claim more.
+	lastEpoch uint64
 
-	mu   sync.Mutex
-	roll roll
+	mu       sync.Mutex
+	roll     roll
+	hasEnded bool // a moment before over is closed
 }
 
 func isClosed(channel <-chan struct{}) bool {
@@ -99,7 +111,12 @@ func (c *Coordinator) openRollCall(ctx context.Context, forced bool) error {
 		return err
 	}
 	r.roll, r.glance.NewestPlan = newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(plan.StagesByPeer())), c.isRevoked)), plan.GetVersion()
-	r.roll.isCopy = c.ledger.IsCopy()
+	r.roll.isCopy, r.roll.isStale, r.lastEpoch = c.ledger.IsCopy(), c.ledger.IsStale(), math.MaxUint64
+	if c.ledger.Voters() == 1 {
+		if r.lastEpoch, err = c.ledger.LastEpoch(ctx); err != nil {
+			return err
+		}
+	}
 	for stage, shown := range r.glance.Stages {
 		last, err := c.ledger.LastReceipt(ctx, uint32(stage))
 		if err != nil && !errors.Is(err, records.ErrUndecided) {
@@ -114,11 +131,13 @@ func (c *Coordinator) openRollCall(ctx context.Context, forced bool) error {
 
 // callTheRoll returns when the roll call is over, or ctx ends.
 func (c *Coordinator) callTheRoll(ctx context.Context) {
+	hasSaidWhy := false
 	for r := &c.rollCall; !isClosed(r.over) && ctx.Err() == nil; {
 		time.Sleep(surveyEvery)
 		r.mu.Lock()
 		over, overdue := r.roll.look(surveyEvery)
 		absent := len(r.roll.absent)
+		r.hasEnded = over
 		r.mu.Unlock()
 		if over && absent > 0 {
 			c.log.Warn("going on without some peers' word that this ledger is up to date; if it is not, the run stops when one returns", "absent", absent)
@@ -130,23 +149,40 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 			close(r.over)
 		}
 		if (over || overdue) && !isClosed(r.overdue) {
-			if close(r.overdue); !over && r.roll.isCopy {
-				c.log.Error(r.whyWaiting())
-			}
+			close(r.overdue)
+		}
+		if why := r.whyWaiting(); why != "" && !hasSaidWhy {
+			c.log.Error(why)
+			hasSaidWhy = true
 		}
 	}
 }
 
-// whyWaiting is what to tell the organiser of a copy whose peers are overdue, or empty.
+// whyWaiting is what to tell the organiser while peers are overdue that the ledger cannot do without, or empty.
 func (r *rollCall) whyWaiting() string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.roll.isCopy || !isClosed(r.overdue) || isClosed(r.over) {
+	if !isClosed(r.overdue) || isClosed(r.over) || !(r.roll.isCopy || r.roll.lacksWitnesses()) {
 		return ""
 	}
-	return fmt.Sprintf("The ledger's files are a copy, and may be out of date, so nothing is decided until all the peers of its last plan "+
-		"have called: %d have not. Start them, or start the coordinator on the folder that it last ran on. If this is the newest "+
-		"that is left, start it once with --force, which gives up all that it may lack.", len(r.roll.absent))
+	what, whom := "The ledger has been off for over a minute", "most"
+	if r.roll.isCopy {
+		what, whom = "The ledger's files are a copy, or were left behind by one", "all"
+	}
+	return fmt.Sprintf("%s, and may be out of date, so nothing is decided until %s of the peers of its last plan "+
+		"have called: %d of %d have not. Start them, or start the coordinator on the folder that it last ran on. If this is the newest "+
+		"that is left, start it once with --force, which gives up all that it may lack.", what, whom, len(r.roll.absent), r.roll.known)
+}
+
+// whyRefusing is whyWaiting, for a copy. One that is only stale answers the organiser, whose run may have ended long ago.
+func (r *rollCall) whyRefusing() string {
+	r.mu.Lock()
+	isCopy := r.roll.isCopy
+	r.mu.Unlock()
+	if !isCopy {
+		return ""
+	}
+	return r.whyWaiting()
 }
 
 // answerRoll counts a peer as heard once the ledger has all that it shows. Failing that, its next report tries again.
@@ -156,11 +192,18 @@ func (c *Coordinator) answerRoll(ctx context.Context, s *session, report *pb.Rep
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	if s.answeredRoll = c.answerTo(ctx, c.believe(report.Testimonies)) == nil; s.answeredRoll {
-		c.rollCall.mu.Lock()
-		defer c.rollCall.mu.Unlock()
-		c.rollCall.roll.hear(s.id)
+	sealed, r := c.believe(report.Testimonies), &c.rollCall
+	if s.answeredRoll = c.answerTo(ctx, sealed) == nil; !s.answeredRoll {
+		return
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	// This peer may have seen no more of a term that the ledger lacks than its beginning.
+	if !r.hasEnded && !r.roll.isCopy && slices.ContainsFunc(sealed, func(t *pb.Testimony) bool { return t.Term != 0 && t.Epoch > r.lastEpoch }) {
+		r.roll.isCopy = true
+		_ = c.ledger.Disown() // or else only a restart forgets it
+	}
+	r.roll.hear(s.id)
 }
 
 // awaitRollCall returns when a caller may be answered.
@@ -171,7 +214,7 @@ func (c *Coordinator) awaitRollCall(ctx context.Context, isPeer bool) error {
 	}
 	select {
 	case <-until:
-		if why := c.rollCall.whyWaiting(); why != "" {
+		if why := c.rollCall.whyRefusing(); why != "" {
 			return status.Error(codes.Unavailable, why)
 		}
 		return nil

@@ -35,6 +35,15 @@ func TestWhenARollCallEnds(t *testing.T) {
 	r.hear(2)
 	want(surveyEvery, true, true)
 
+	r = newRoll([]identity.ID{1, 2, 3, 4})
+	r.isStale = true
+	r.hear(1)
+	r.hear(2)
+	r.hear(5)
+	want(time.Hour, false, true)
+	r.hear(3)
+	want(surveyEvery, true, true)
+
 	r = newRoll(nil)
 	want(leastRollCall, false, false)
 	want(surveyEvery, true, true)

@@ -89,7 +89,7 @@ func (c *Coordinator) outOfDate() string {
 	if lacks := c.credence.record.Load().GetLacks(); lacks != nil {
 		return whyOld(lacks)
 	}
-	return c.rollCall.whyWaiting()
+	return c.rollCall.whyRefusing()
 }
 
 func whyOld(lacks *pb.Testimony) string {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"runtime/debug"
 	"slices"
@@ -197,7 +198,7 @@ func (w *watcher) WithRecord(use func(*observe.Record)) {
 func (w *watcher) Overview() (overview observe.Overview) {
 	coordinators := w.ledger.Coordinators()
 	w.WithRecord(func(r *observe.Record) { overview = r.Overview(time.Now(), coordinators) })
-	overview.InTouch = overview.InTouch && w.rollCall.whyWaiting() == ""         // Such a copy answers nobody.
+	overview.InTouch = overview.InTouch && w.rollCall.whyWaiting() == ""         // It seats nobody.
 	if hasGlanced := len(overview.Stages) > 0; hasGlanced && !overview.InTouch { // The last conductor's word is out of date.
 		for i, c := range overview.Coordinators {
 			if overview.Coordinators[i].State = observe.Missing; w.ledger.IsSound(c.Address) {
@@ -211,7 +212,7 @@ func (w *watcher) Overview() (overview observe.Overview) {
 	if overview.InTouch && w.ledger.Settings().Values == 0 {
 		overview.Health = observe.AwaitingRecipe()
 	}
-	if why := w.outOfDate(); why != "" {
+	if why := cmp.Or(w.outOfDate(), w.rollCall.whyWaiting()); why != "" {
 		overview.Health = observe.Health{Verdict: observe.Stalled, Concerns: []string{why}}
 	}
 	return overview

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
@@ -13,7 +14,14 @@ import (
 // put back. One file holds its own time of birth, which a copy does not share. An image of the whole disk does.
 // The file is made anew now and then, so that a copy which is put back over it does not fit its birth either.
 
-const birthmarkRenewal = 10 * time.Second
+// An image keeps the mark's date too, as does a folder that was left behind while the run went on from a copy.
+// So a mark's age is the most that such a ledger can lack.
+
+const (
+	birthmarkRenewal = 10 * time.Second
+	// A lone coordinator that has been off for no longer than this has only been restarted.
+	longestRestart = time.Minute
+)
 
 // BirthmarkFile is that file, within a coordinator's folder.
 var BirthmarkFile = filepath.Join("ledger", "birthmark")
@@ -22,6 +30,10 @@ var BirthmarkFile = filepath.Join("ledger", "birthmark")
 func (f *folder) isCopy() bool {
 	f.marking.Lock()
 	defer f.marking.Unlock()
+	return f.isMarkWrong()
+}
+
+func (f *folder) isMarkWrong() bool {
 	path := filepath.Join(f.dir, BirthmarkFile)
 	mark, err := os.ReadFile(path)
 	if err != nil {
@@ -31,9 +43,19 @@ func (f *folder) isCopy() bool {
 	return err != nil || birth != string(mark)
 }
 
+// isStale is false for a ledger that has no mark. It is true too if the clock has gone back.
+func (f *folder) isStale() bool {
+	info, err := os.Stat(filepath.Join(f.dir, BirthmarkFile))
+	return err == nil && time.Since(info.ModTime()).Abs() > longestRestart
+}
+
 func (f *folder) writeBirthmark() error {
 	f.marking.Lock()
 	defer f.marking.Unlock()
+	return f.markAnew()
+}
+
+func (f *folder) markAnew() error {
 	path := filepath.Join(f.dir, BirthmarkFile)
 	unfinished := path + ".new"
 	_ = os.Remove(unfinished) // A crash may have left one.
@@ -54,16 +76,29 @@ func (f *folder) writeBirthmark() error {
 // IsCopy says whether the ledger's files have been copied since they were last known to be up to date.
 func (l *Ledger) IsCopy() bool { return l.folder.isCopy() }
 
+// IsStale says whether a lone ledger has been off for so long that the run may have gone on elsewhere, until it is adopted.
+func (l *Ledger) IsStale() bool { return l.stale.Load() }
+
 // Adopt notes that these files are up to date, so that a copy of them will know itself for one.
 func (l *Ledger) Adopt() {
+	l.stale.Store(false)
 	if err := l.folder.writeBirthmark(); err != nil {
 		l.replica.log.Warn("could not mark the ledger as the original; check the disk and its free space", "error", err)
 	}
 }
 
-// renewBirthmark leaves a copy a copy. If it fails, the last mark stays.
+// Disown notes that the run has gone on from other files, so that these count as a copy until they are adopted.
+func (l *Ledger) Disown() error {
+	l.folder.marking.Lock()
+	defer l.folder.marking.Unlock()
+	return atomicfile.Write(filepath.Join(l.folder.dir, BirthmarkFile), strings.NewReader(""))
+}
+
+// renewBirthmark leaves a copy a copy, and a stale one stale. If it fails, the last mark stays.
 func (l *Ledger) renewBirthmark() {
-	if !l.IsCopy() {
-		_ = l.folder.writeBirthmark()
+	l.folder.marking.Lock()
+	defer l.folder.marking.Unlock()
+	if !l.folder.isMarkWrong() && !l.IsStale() {
+		_ = l.folder.markAnew()
 	}
 }

@@ -52,6 +52,7 @@ type Ledger struct {
 	stop       context.CancelFunc
 	background sync.WaitGroup
 	resigning  atomic.Bool
+	stale      atomic.Bool
 
 	mu     sync.Mutex
 	leader string
@@ -70,6 +71,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
+	isStale := folder.isStale() // before a start that may be slow
 	replica, err := openReplica(folder, config)
 	if err != nil {
 		return nil, err
@@ -82,6 +84,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	replica.formed.Store(replica.generation.Load())
 	running, stop := context.WithCancel(context.Background())
 	l := &Ledger{folder: folder, replica: replica, server: server, client: v3client.New(server), stop: stop}
+	l.stale.Store(isStale)
 	l.leadership, l.endLeadership = context.WithCancel(context.Background())
 	l.keepInTouch(running)
 	l.disarm(ctx)
@@ -92,7 +95,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 		}
 		return nil, err
 	}
-	if l.Voters() > 1 || !l.IsCopy() { // Only its peers can speak for a lone copy.
+	if l.Voters() > 1 || !(l.IsCopy() || l.IsStale()) { // Only its peers can speak for a lone one.
 		l.Adopt()
 	}
 	l.every(running, birthmarkRenewal, l.renewBirthmark)

@@ -73,3 +73,12 @@ func (t *Term) Outbid(ctx context.Context, lost uint64) error {
 		[]clientv3.Op{clientv3.OpPut(epochKey, number(max(t.Epoch, lost)+epochLeap))}, nil)
 	return err
 }
+
+// LastEpoch returns that of the last Term, or a later one that was leapt to.
+func (b *Book) LastEpoch(ctx context.Context) (uint64, error) {
+	found, err := b.store.Read(ctx, clientv3.OpGet(epochKey))
+	if err != nil {
+		return 0, err
+	}
+	return numberIn(found.Value(0)), nil
+}

@@ -534,6 +534,78 @@ func TestAFolderThatHasMovedIsTheOriginalOnceItIsVouchedFor(t *testing.T) {
 	}
 }
 
+// age dates a stopped coordinator's folder back, as if it had been off for an hour.
+func (s *swarm) age(config ledger.Config) {
+	then := time.Now().Add(-time.Hour)
+	testkit.Check(s, os.Chtimes(filepath.Join(config.Dir, ledger.BirthmarkFile), then, then))
+}
+
+// wantNoSeat waits until the coordinator says so many times why it waits, which is when another would have gone on.
+func (s *swarm) wantNoSeat(v *volunteer, why string, times int) {
+	s.Helper()
+	testkit.Eventually(s, "the organiser told", func() bool {
+		if status, _ := v.Status(s.ctx); status.Joined {
+			s.Fatalf("%s has been seated by a coordinator on an old disk", v.config.Name)
+		}
+		return s.countLines(why) == times
+	})
+	time.Sleep(3 * time.Second)
+	if status, _ := v.Status(s.ctx); status.Joined {
+		s.Fatalf("%s has been seated by a coordinator on an old disk", v.config.Name)
+	}
+}
+
+// The folder that is left behind has its own mark, and that mark's date. So has an image of a whole disk.
+func TestAFolderThatAMoveHasLeftBehindWaitsForAWitness(t *testing.T) {
+	for why, forced := range map[string]bool{"has been off for over a minute": true, "were left behind": false} {
+		t.Run(why, func(t *testing.T) {
+			s := newRun(t, oneGroup)
+			stop, all := s.coordinate(s.founder), s.add(2)
+			s.settle()
+			s.wantAverage(s.handInAll(1, all)...)
+			stop()
+			moved, unaware, witness := s.copyFoundersFiles(), all[0], all[1]
+			before := unaware.termFiled()
+			if moved.Force = forced; forced {
+				unaware.stop()
+				s.age(s.founder)
+			}
+			stop = s.coordinate(moved)
+			if !forced {
+				testkit.Eventually(t, "the new term followed", func() bool { return unaware.termFiled().GetEpoch() > before.GetEpoch() })
+				unaware.stop()
+			}
+			s.wantAverage(s.handInAll(2, all[1:])...)
+			stop()
+			witness.stop()
+
+			stop = s.coordinate(s.founder)
+			s.start(unaware)
+			s.wantNoSeat(unaware, why, 1)
+			stop() // It does not forget.
+			testkit.Check(t, os.Remove(filepath.Join(unaware.config.Dir, "seen.bin")))
+			unaware.stop()
+			s.coordinate(s.founder)
+			s.start(unaware)
+			s.wantNoSeat(unaware, why, 2)
+			s.start(witness)
+			s.wantStandstill(witness)
+		})
+	}
+}
+
+func TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithMostOfItsPeers(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, all := s.coordinate(s.founder), s.add(3)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+	stop()
+	all[2].stop()
+	s.age(s.founder)
+	s.coordinate(s.founder)
+	s.wantAverage(s.handInAll(2, all[:2])...)
+}
+
 func TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway(t *testing.T) {
 	testkit.KnownBug(t, "lone-old-disk-carries-on", "step 2 has a second outcome")
 	_, again, _ := secondOutcome(t, 1, true)
