@@ -125,6 +125,7 @@ func (a *archivist) keep(ctx context.Context) {
 			a.restoreFile(ctx, kind, file, false)
 		}
 	}
+	a.noteReading(false)
 	a.running.Go(func() { a.scrub(ctx) })
 	stages := 0
 	for ; stages == 0 && ctx.Err() == nil; sleep(ctx, linePoll) {
@@ -155,7 +156,7 @@ func (a *archivist) keep(ctx context.Context) {
 func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *checkpointstore.File, doubted bool) {
 	a.examine(ctx, file, doubted, func(file *checkpointstore.File, contents checkpointstore.Contents) {
 		switch {
-		case !contents.Sound && contents.Sealed:
+		case !contents.Sound && (contents.Sealed || doubted):
 			a.setDamagedAside(kind, file)
 		case !contents.Sound || (file.Seal() != nil && !contents.Sealed): // one that was sealed before stays, though the disk is full
 			a.log.Info("removing a file that is half fetched", "path", file.Name())

@@ -184,8 +184,9 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.noteReading(true) // before anybody can ask for a result
 	p.running.Go(func() { p.mesh.Serve(listener) })
 	p.running.Go(func() {
-		p.restore(work, kept)
-		p.noteReading(false)
+		if p.restore(work, kept); p.archivist == nil { // which has files of its own to read
+			p.noteReading(false)
+		}
 	})
 
 	p.running.Go(func() { p.fileDossier(work) })

@@ -127,6 +127,18 @@ type Model struct {
 	HasLater bool
 	// Untrusted are the states for which Choice.Trust would be needed, unless the model has later ones.
 	Untrusted []*pb.Snapshot
+
+	found inspections
+}
+
+// Inspections are what files were found to have. Each is read once.
+type inspections map[*checkpointstore.File]checkpointstore.Contents
+
+func (i inspections) of(file *checkpointstore.File) checkpointstore.Contents {
+	if _, ok := i[file]; !ok {
+		i[file] = file.Inspect()
+	}
+	return i[file]
 }
 
 // IsApart reports whether the snapshots are of several steps.
@@ -143,6 +155,8 @@ type Choice struct {
 	// Revoked is what the ledger says, if it has answered. So are the stages' Disputes, or else what the folder says.
 	Revoked  []uint64
 	Disputes []*pb.Dispute
+	// Firm passes over every state that is revocable.
+	Firm bool
 }
 
 // Doubt says why a state may be wrong, or is empty.
@@ -154,8 +168,15 @@ func (c Choice) Doubt(s *pb.Snapshot) string {
 		return "from a volunteer that has been revoked"
 	case int(s.Stage) < len(c.Disputes) && (c.Disputes[s.Stage].Voids(s) || c.Disputes[s.Stage].HasForgotten(s)):
 		return "from a replica that another has since contradicted"
+	case c.Firm && IsRevocable(s):
+		return "that rests on one volunteer's word"
 	}
 	return ""
+}
+
+// IsRevocable reports whether the ledger could have taken a state back: by a tie, or by revoking the only key that has shown such bytes.
+func IsRevocable(s *pb.Snapshot) bool {
+	return (!s.Agreed && s.WordStep > 0) || (!s.Twice && !s.Alike)
 }
 
 // Model returns the newest whose snapshots all have their digests. It only reads.
@@ -181,11 +202,12 @@ func (s Store) Choose(choice Choice) (Model, error) {
 	}
 	slices.SortStableFunc(files, func(a, b *checkpointstore.File) int { return cmp.Compare(b.Snapshot.Step, a.Snapshot.Step) })
 	trusted, untrusted := choice.sift(files)
-	model, flaws := newestModel(trusted, stages)
+	found := inspections{}
+	model, flaws := newestModel(trusted, stages, found)
 	if s.isIndependent() {
 		// Stages that drift apart soon have no step in common, so the last that they had may be from the very start.
 		const mostLost = 2 * checkpoint.SaveEvery
-		latest, own := latestModel(trusted, stages, model)
+		latest, own := latestModel(trusted, stages, found)
 		if model.HasLater = latest.IsApart(); model.HasLater && (choice.Latest || latest.Step > model.Step+mostLost) {
 			model, flaws = latest, own
 		}
@@ -218,6 +240,7 @@ func (s Store) Choose(choice Choice) (Model, error) {
 		return Model{}, errors.New("the archive has no step of which it holds every stage's state, whole and undamaged: " +
 			cmp.Or(model.Damage, "keep it running beside the run, until `swarmweave status` names a step to export"))
 	}
+	model.found = found
 	return model, nil
 }
 
@@ -246,19 +269,15 @@ func (c Choice) DescribeUntrusted(s *pb.Snapshot) string {
 		"To export it on that volunteer's word, add --trust %016x", s.Stage, s.Step, c.Doubt(s), s.GivenBy)
 }
 
-// latestModel reads files, the newest first, until it has one of every stage. Those of the known model are sound.
-func latestModel(files []*checkpointstore.File, stages int, known Model) (model Model, flaws []flaw) {
+// latestModel reads files, the newest first, until it has one of every stage.
+func latestModel(files []*checkpointstore.File, stages int, found inspections) (model Model, flaws []flaw) {
 	model.Stages = make([]*checkpointstore.File, stages)
 	for _, file := range files {
 		s := file.Snapshot
 		if int(s.Stage) >= stages || model.Stages[s.Stage] != nil {
 			continue
 		}
-		contents := checkpointstore.Contents{Sound: true}
-		if !slices.Contains(known.Stages, file) {
-			contents = file.Inspect()
-		}
-		if contents.Sound {
+		if contents := found.of(file); contents.Sound {
 			model.Stages[s.Stage], model.Step = file, s.Step
 		} else if (contents.Sealed || contents.Err != nil) && !errors.Is(contents.Err, os.ErrNotExist) {
 			flaws = append(flaws, flaw{s, contents.Err})
@@ -286,10 +305,10 @@ func (s Store) describe(f flaw) string {
 }
 
 // newestModel reads files, the newest first, until it has every stage's of one step.
-func newestModel(files []*checkpointstore.File, stages int) (_ Model, flaws []flaw) {
+func newestModel(files []*checkpointstore.File, stages int, found inspections) (_ Model, flaws []flaw) {
 	var model Model
 	for _, file := range files {
-		s, contents := file.Snapshot, file.Inspect()
+		s, contents := file.Snapshot, found.of(file)
 		if model.Stages == nil || s.Step != model.Step {
 			model = Model{Step: s.Step, Stages: make([]*checkpointstore.File, stages)}
 		}

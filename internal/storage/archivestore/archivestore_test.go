@@ -184,3 +184,20 @@ func TestStagesThatEndedALittleApartAreExportedSoOnRequest(t *testing.T) {
 		t.Errorf("the export is\n%s", got)
 	}
 }
+
+func TestAStateThatIsDamagedAfterItsCheckIsNotExported(t *testing.T) {
+	for name, damage := range map[string]func([]byte) []byte{
+		"a bit flips": func(data []byte) []byte { data[len(data)-1] ^= 1; return data },
+		"it is cut":   func(data []byte) []byte { return data[:len(data)-1] },
+	} {
+		a, dir := newArchive(t), t.TempDir()
+		a.save(0, 1, "a")
+		path := a.save(1, 1, "b")
+		model := testkit.Must(a.Model())
+		testkit.Check(t, os.WriteFile(path, damage(testkit.Must(os.ReadFile(path))), 0o600))
+		if err := model.Export(dir); err == nil || len(testkit.Must(os.ReadDir(dir))) > 0 {
+			t.Errorf("when %s, the export gives %v", name, err)
+		}
+		model.Close()
+	}
+}

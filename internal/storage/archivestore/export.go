@@ -41,7 +41,9 @@ func (m Model) Export(dir string) error {
 		err = atomicfile.Write(filepath.Join(dir, OptimizerFile), training.Encode())
 	}
 	if err == nil { // it comes last, so that an export which has it is whole
-		err = atomicfile.Write(filepath.Join(dir, ModelFile), weights.Encode())
+		if err = atomicfile.Write(filepath.Join(dir, ModelFile), weights.Encode()); err != nil {
+			os.Remove(filepath.Join(dir, OptimizerFile))
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("cannot write the export (check the folder and its free space): %w", err)
@@ -54,7 +56,7 @@ func (m Model) join() (weights, training safetensors.File, err error) {
 	weights.Metadata, training.Metadata = map[string]string{"format": "pt", "step": step}, map[string]string{"format": "pt", "step": step}
 	stageOf := map[string]int{}
 	for stage, snapshot := range m.Stages {
-		state, err := safetensors.Read(snapshot.File, int64(snapshot.Snapshot.SizeBytes))
+		state, err := safetensors.Read(snapshot.Checked(m.found[snapshot]), int64(snapshot.Snapshot.SizeBytes))
 		if err != nil {
 			return weights, training, fmt.Errorf("the state of stage %d is no safetensors file (%w): "+
 				"read the files of step %d in %s with the run's own trainer", stage, err, snapshot.Snapshot.Step, filepath.Dir(snapshot.Name()))

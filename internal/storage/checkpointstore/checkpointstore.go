@@ -165,7 +165,7 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 	}
 	f := newFile(file, s)
 	f.store, f.path = v, file.Name()
-	unsealedBytes := f.size() + int64(checksumBytes*f.Layout.Chunks()) // from the start, or half a save would look damaged
+	unsealedBytes := f.unsealedSize() // from the start, or half a save would look damaged
 	if err := errors.Join(f.writeRecords(), v.Quota.Grow(file, unsealedBytes), f.Truncate(unsealedBytes)); err != nil {
 		f.Remove()
 		return nil, err
@@ -241,6 +241,8 @@ func (f *File) fill(input io.Reader) (Contents, error) {
 
 func (f *File) size() int64 { return int64(f.Snapshot.SizeBytes) }
 
+func (f *File) unsealedSize() int64 { return f.size() + int64(checksumBytes*f.Layout.Chunks()) }
+
 // ReadAt reads the snapshot, and zeros past its end.
 func (f *File) ReadAt(b []byte, offset int64) (int, error) {
 	within := min(int64(len(b)), f.size()-offset)
@@ -281,9 +283,9 @@ func (f *File) Inspect() Contents {
 	if c.Err = cmp.Or(f.unopened, err); c.Err != nil {
 		return c
 	}
-	if c.Sealed = info.Size() > 0 && info.Size() <= f.size(); !c.Sealed { // an empty one has only just been made
+	if c.Sealed = info.Size() > 0 && info.Size() != f.unsealedSize(); !c.Sealed { // an empty one has only just been made
 		c.Err = f.readWritten(&c)
-	} else if info.Size() == f.size() {
+	} else if info.Size() >= f.size() { // Seal cuts off what a fault has added
 		if c.Fingerprint, c.Err = vector.Scan(f, f.Layout, func(int, []byte) error { return nil }); c.Err == nil {
 			c.Chunks.AddRange(0, f.Layout.Chunks())
 		}
@@ -326,7 +328,42 @@ func (f *File) ReadsBack() bool {
 	}
 	defer file.Close()
 	uncache(file)
-	return newFile(file, f.Snapshot).Inspect().Sound
+	info, err := file.Stat()
+	return err == nil && info.Size() == f.size() && newFile(file, f.Snapshot).Inspect().Sound
+}
+
+// Checked reads a file that has been found sound, and fails rather than give other bytes than it had then.
+func (f *File) Checked(found Contents) io.ReaderAt {
+	return &checkedFile{File: f, fingerprint: found.Fingerprint, chunk: -1}
+}
+
+// A checkedFile keeps the last chunk that it has read. It is not safe for concurrent use.
+type checkedFile struct {
+	*File
+	fingerprint vector.Fingerprint
+	chunk       int
+	data        []byte
+}
+
+func (c *checkedFile) ReadAt(b []byte, offset int64) (n int, _ error) {
+	for n < len(b) {
+		at := offset + int64(n)
+		if at >= c.size() {
+			return n, io.EOF
+		}
+		if chunk := int(at / c.Layout.Offset(1)); chunk != c.chunk {
+			c.chunk, c.data = -1, make([]byte, c.Layout.Size(chunk))
+			if _, err := c.File.ReadAt(c.data, c.Layout.Offset(chunk)); err != nil {
+				return n, fmt.Errorf("%s can no longer be read: %s", c.Name(), err.Error()) // an early end must not pass for the tensor's
+			}
+			if !c.fingerprint.Has(chunk, c.data) {
+				return n, fmt.Errorf("%s has changed since it was checked, so the archive's disk is failing", c.Name())
+			}
+			c.chunk = chunk
+		}
+		n += copy(b[n:], c.data[at-c.Layout.Offset(c.chunk):])
+	}
+	return n, nil
 }
 
 // Name is the file's path.

@@ -7,6 +7,8 @@ import (
 	"math"
 	"net"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -168,4 +170,43 @@ func TestAPartOfNaNsIsLeftOutWithoutAnyBound(t *testing.T) {
 	if _, err := hers(); err == nil {
 		t.Error("she was not told")
 	}
+}
+
+// A lackCounter counts the answers that deny having a file.
+type lackCounter struct {
+	resultServer
+	lacks atomic.Int32
+}
+
+func (l *lackCounter) Receive(_ uint64, f wire.Frame) {
+	if f.Kind == wire.Lack {
+		l.lacks.Add(1)
+	}
+}
+
+// It cannot finish reading its folder while no coordinator answers. A joiner that is told no would copy a lone replica's state.
+func TestAnArchiveThatIsStillReadingItsFolderSaysOfNothingThatItLacksIt(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, archive := s.archiveLoneWord()
+	killAll(ada.process, archive, s.coordinator)
+	address := testkit.CoordinatorAddress(t)
+	_, port, _ := net.SplitHostPort(address)
+	s.start((*exec.Cmd).Start, "archive", "--dir=archive", "--port="+port, s.say("invite", "--dir=run", "--coordinator"))
+	asker, id := &lackCounter{}, testkit.Must(identity.Load(filepath.Join(s.dir, "archive"))).ID
+	mesh := link.New(s.ctx, testkit.Must(identity.Load(filepath.Join(s.dir, "ada"))), asker)
+	ask := func() {
+		mesh.Tend(time.Now(), map[uint64]link.Wish{id: {Address: address, Lanes: 1}})
+		mesh.Post(id, wire.Frame{Kind: wire.Want, Step: 1, Name: 7})
+	}
+	testkit.Eventually(t, "a connection", func() bool { ask(); return mesh.IsConnected(id) })
+	for range 20 {
+		ask()
+		time.Sleep(100 * time.Millisecond)
+	}
+	if asker.lacks.Load() > 0 {
+		t.Error("it says that it lacks a result")
+	}
+	s.start((*exec.Cmd).Start, "coordinator", "--dir=run", "--force")
+	testkit.Eventually(t, "an answer once it knows", func() bool { ask(); return asker.lacks.Load() > 0 })
 }
