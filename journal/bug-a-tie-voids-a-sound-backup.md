@@ -14,4 +14,4 @@
 
 **Cost.** Such a backup keeps up to 128 results, and the states among them, on the archive's disk.
 
-**What stays.** After more lone steps than that, or with a state of 256 MiB, only `export --trust` gives a state that a tie has taken back.
+**Since then.** A backup that has no such way [fails](bug-backup-passes-on-one-word.md).

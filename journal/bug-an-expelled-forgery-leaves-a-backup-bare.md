@@ -18,4 +18,4 @@ The comparison of a backup's state stays open until it has a finding.
 
 **What failed.** Having `backup` wait for the finding: the paused savers lost their seats before it gave up, which ends the comparison, so it still gave no warning.
 
-**What stays.** If the savers lose their seats or their files first, or the archive is restarted, the backup rests on one key's bytes: see [the open bug](bug-lying-member-feeds-joiners.md).
+**Since then.** A backup [fails](bug-backup-passes-on-one-word.md) unless the comparison has found another key's state to be alike. That needs no saver to keep its seat.

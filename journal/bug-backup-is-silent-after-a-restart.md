@@ -8,8 +8,8 @@
 
 **Cause.** A leader that had heard nobody with a state took the run for one that has none.
 
-**Fix.** Receipts say that a stage has had a saved state, from then on.
+**Fix.** Receipts say that a stage has had a saved state, from then on. At first that only brought a warning back, which is no fix. Now [`backup` fails](bug-backup-passes-without-its-weights.md).
 
-**Test.** `TestABackupWarnsOfTheArchiveThoughItsLeaderHasHeardNobodyWithAState`.
+**Test.** `TestABackupFailsWithoutAnArchiveThoughItsLeaderHasHeardNobodyWithAState`.
 
-**Cost.** Protocol: a field of the receipt. Both warn in the moment before the archive has found a new leader. A run of an older release whose trainers send no sketches is covered only from its next receipt.
+**Cost.** Protocol: a field of the receipt. `backup` fails and `status` warns in the moment before the archive has found a new leader. A run of an older release whose trainers send no sketches is covered only from its next receipt.

@@ -9,6 +9,7 @@
 **Cause.** [The file was added to backups](bug-first-weights-in-no-backup.md) as it was. Only a coordinator that served it checked it.
 
 **Fix.** `backup` checks the file against the digest in the ledger that it has just saved. If they differ it keeps the backup, whose ledger is sound, but fails, and says what to do.
+That is more than a message: it exits with an error, and the archive keeps the last backup's state. Nothing can mend the file, so no other outcome is right. It [now checks the backup's own bytes](bug-backup-is-not-read-back.md).
 
 **Test.** `TestABackupOfDamagedFirstWeightsIsNotPassedOffAsGood`.
 

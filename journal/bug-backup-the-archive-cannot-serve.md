@@ -10,7 +10,7 @@
 
 **Fix.** The archive counts on no state that would take it past a backup's steps until it has their results, or nobody gives those, or the state's holders are leaving.
 `backup` waits until an archive shows that it can make its steps, and only then replaces the last backup's entry. If none does, it warns and leaves them reserved beside that entry, for an archive that comes back.
-So it also warns in a run that has states and no archive.
+So it also warns in a run that has states and no archive. It has since come to [fail](bug-backup-passes-without-its-weights.md) wherever it warned.
 
 **Tests.** `TestABackupThatIsMadeWhileTheArchiveIsAwaySaysSoAndLosesNothing`, `TestACopyThatIsBehindSkipsNoStepOfABackupThatItCanStillGet`.
 

@@ -1,16 +1,20 @@
-# With no coordinator to ask, `export` misses a tie that the archive was off for
+# With no coordinator to ask, `export` missed a tie that the archive was off for
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a reviewer of [the archive's record of ties](bug-export-offline-gives-a-voided-state.md), by reading. The test below then showed it.
 
-**How it shows.** A replica goes wrong while it is alone, and the archive takes its state and stops. Another replica returns and ties with it. All coordinators are shut down, and `export` gives the state that the tie took back.
+**How it showed.** A replica goes wrong while it is alone, and the archive takes its state and stops. Another replica returns and ties with it. All coordinators are shut down, and `export` gave the state that the tie took back.
+It missed a revocation in the same way.
 
-**What was done.** `export` now warns of just that, for each state that no second replica has borne out, and says to start a coordinator. With one, it passes the state over.
+**Cause.** The archive's folder was taken for all that there is to know. But it is the same whether or not a tie came after the archive stopped.
 
-**No fix is possible** that keeps the export's promise to work without the archive and the coordinators. Take two runs that are alike until the archive stops. In one the lone replica is sound, and nobody returns. In the other it is not, and there is a tie.
-The archive's folder, which is all that `export` has, is the same in both, as far as anything can check. It must give that state in the first, and must not in the second.
+**Fix.** If no coordinator answers, `export` refuses a model with a state that the ledger could have taken back: one that no second replica has computed, or whose bytes no second key has shown or [matched](bug-backup-passes-on-one-word.md).
+The error gives three ways on: start a coordinator, `--trust nobody` for the last model that two have borne out, or `--trust archive` for this one.
 
-To refuse in both, unless given `--trust`, was not built: every run with a stage of one would meet that with no fault at all, and the organiser would know no more than the warning tells. It is one more way in which [a lone replica is believed](bug-lone-replica-is-believed.md).
+**Tests.** `TestAnExportWithNoCoordinatorPassesOverAStateThatATieTookBackWhileTheArchiveWasOff`, `TestAnExportWithNoCoordinatorPassesOverAKeyThatWasRevokedWhileTheArchiveWasOff`.
 
-**Test**, expected to fail: `TestAnExportWithNoCoordinatorPassesOverAStateThatATieTookBackWhileTheArchiveWasOff`.
+**Cost.** A run with a stage of one needs a coordinator or that word to export, with no fault at all. So does one whose replicas differ in rounding, if its archive is of an earlier build.
+
+**What failed.** A warning, which left the wrong weights in the folder. To fall back on the last agreed model unasked was not built: it may be thousands of steps old, and a script would take it for the run's result.
+Nor does the error name the volunteer's ID, since `--trust ID` also takes states that a known tie has taken back.

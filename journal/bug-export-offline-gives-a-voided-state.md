@@ -12,6 +12,6 @@
 
 **Test.** `TestAnExportWithNoCoordinatorPassesOverAStateThatATieHasTakenBack`.
 
-**Cost.** Format: that file. An archive that was off during the tie [cannot know of it](bug-export-misses-a-tie.md).
+**Cost.** Format: that file. An archive that was off during the tie cannot know of it, so `export` [then refuses](bug-export-misses-a-tie.md).
 
 **Attacked** by somebody else: [a restore made the archive forget the tie](bug-a-forgotten-tie-gives-a-state-back.md).

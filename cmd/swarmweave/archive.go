@@ -53,8 +53,14 @@ type exportCommand struct {
 	Latest bool `help:"Take each stage's newest state, though their steps differ. Not for a pipeline."`
 	// Off by default, as a lone replica that is wrong looks just like one that is right. It gains the last steps of a run whose
 	// other replica died. Give it when you trust that machine. The gain was not measured (journal/bug-last-step-needs-two.md).
-	Trust []string `placeholder:"ID" help:"Take this volunteer's word for a state that no second replica has borne out, also if it has been revoked."`
+	Trust []string `placeholder:"ID" help:"Take this volunteer's word for a state that no second replica has borne out, also if it has been revoked. With no coordinator to ask, 'archive' takes it that no tie or revocation has come since the archive last ran, and 'nobody' takes only states that two have borne out."`
 }
+
+// What --trust takes beside IDs.
+const (
+	trustNobody  = "nobody"
+	trustArchive = "archive"
+)
 
 func (c exportCommand) Run(ctx context.Context) error {
 	store := archivestore.Store{Dir: c.Dir}
@@ -62,8 +68,11 @@ func (c exportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	choice := archivestore.Choice{Latest: c.Latest, Disputes: disputes}
+	choice := archivestore.Choice{Latest: c.Latest, Disputes: disputes, Firm: slices.Contains(c.Trust, trustNobody)}
 	for _, text := range c.Trust {
+		if text == trustNobody || text == trustArchive {
+			continue
+		}
 		id, err := strconv.ParseUint(text, 16, 64)
 		if err != nil {
 			return fmt.Errorf("%q is no volunteer's ID: give --trust what an export without it names", text)
@@ -88,18 +97,17 @@ func (c exportCommand) Run(ctx context.Context) error {
 		defer model.Close()
 		verdict, unanswered = peer.Judge(ctx, c.Dir, model.Snapshots())
 	}
+	if unanswered != nil && !slices.Contains(c.Trust, trustArchive) {
+		if err := checkUnjudged(model, choice, unanswered); err != nil {
+			return err
+		}
+	}
 	if err := model.Export(c.To); err != nil {
 		return err
 	}
 	c.describe(model, choice)
 	if unanswered != nil {
 		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", unanswered)
-		for _, s := range model.Snapshots() {
-			if !s.Agreed && s.WordStep > 0 {
-				fmt.Printf("Warning: no second replica has borne out stage %d's state, and a tie may have taken it back while the archive was off. "+
-					"Start a coordinator, and export again, to be sure.\n", s.Stage)
-			}
-		}
 	}
 	snapshots, traces := model.Snapshots(), observe.TraceWarnings(model.Step, verdict.Traces)
 	behind := observe.ExportWarnings(model.Step, verdict.Last)
@@ -114,6 +122,18 @@ func (c exportCommand) Run(ctx context.Context) error {
 	}
 	for _, note := range observe.OneWordNotes(snapshots) {
 		fmt.Println("Note:", note)
+	}
+	return nil
+}
+
+// checkUnjudged refuses a model that a tie or a revocation may have taken back while the archive was off.
+func checkUnjudged(model archivestore.Model, choice archivestore.Choice, unanswered error) error {
+	for _, s := range model.Snapshots() {
+		if archivestore.IsRevocable(s) && !slices.Contains(choice.Trust, s.GivenBy) {
+			return fmt.Errorf("stage %d's state of step %d rests on one volunteer's word, and no coordinator answers that could say if a tie or a revocation "+
+				"has taken that back (%w). Start a coordinator, and export again. For the last model that two volunteers have borne out, add --trust %s. "+
+				"If you know that neither has come since the archive last ran, add --trust %s", s.Stage, s.Step, unanswered, trustNobody, trustArchive)
+		}
 	}
 	return nil
 }

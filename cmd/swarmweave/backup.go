@@ -16,6 +16,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/observe/page"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -23,8 +24,12 @@ import (
 type backupCommand struct {
 	File string `arg:"" type:"path" help:"The file to create."`
 	Dir  string `required:"" type:"path" help:"A coordinator's folder. It may be running."`
+	// Off by default, as a job that runs by the clock reads no warnings. Give it in a run that has no archive, or a stage of one,
+	// and keep weights of your own (journal/bug-backup-passes-without-its-weights.md).
+	BestEffort bool `help:"Succeed, with a warning, even if no archive has the weights of its last step, or has only one volunteer's word for them."`
 
 	reserved map[uint32][2]uint64
+	hasState bool // as a conductor has said
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
@@ -40,21 +45,41 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if askCoordinator(ctx, c.Dir, "/status", &status) == nil && status.OutOfDate != "" {
 		return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup. %s", c.File, status.OutOfDate)
 	}
-	if err := ledger.CheckFirstWeights(c.Dir, c.File); err != nil {
-		return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup, as its first weights fail their check (%w): "+
-			"put a sound copy of them into %s, and back it up again", c.File, err, c.Dir)
+	needs, err := ledger.CheckBackup(c.File)
+	if err != nil {
+		return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup, as it fails its check (%w). "+
+			"See to that, and back the run up again", c.File, err)
 	}
 	if unpinned = cmp.Or(unpinned, unasked); unpinned == nil { // last of all, as the backup before then loses its states
 		unpinned = c.pin(ctx, before, after)
 	}
-	if unpinned != nil {
-		fmt.Fprintf(os.Stderr, "Warning: no archive is known to keep the weights of this backup's last step (%v). Keep the backup before, "+
-			"and make another once `status` says that the archive is up to date, or keep a copy of the weights yourself.\n", unpinned)
-	}
 	if !current {
 		fmt.Fprintln(os.Stderr, "The coordinator did not answer, so this is what its disk holds. Another's may hold more.")
 	}
+	if unpinned != nil || len(after) == 0 {
+		if err := c.checkWeights(needs, unpinned); err != nil && !c.BestEffort {
+			return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup, as %w. "+
+				"If you keep the weights yourself, or trust those that there are, add --best-effort", c.File, err)
+		} else if err != nil {
+			fmt.Fprintf(os.Stderr, "Warning: %v.\n", err)
+		}
+	}
 	fmt.Fprintf(os.Stderr, "Saved %s. Keep it private: it holds the run's secret key.\n", c.File)
+	return nil
+}
+
+var errOneWord = errors.New("it has only one volunteer's word for them, which may be false, or be taken back by a tie")
+
+// checkWeights is for a backup whose steps no archive is known to keep. It fails unless the run can do without.
+func (c *backupCommand) checkWeights(needs ledger.Needs, unpinned error) error {
+	switch {
+	case errors.Is(unpinned, errOneWord):
+		return fmt.Errorf("no archive is known to keep sound weights of its last step (%w). Back the run up again once each stage has had two volunteers at work", unpinned)
+	case unpinned != nil && (needs.State || c.hasState):
+		return fmt.Errorf("no archive is known to keep the weights of its last step (%w). Back the run up again once `status` says that the archive is up to date", unpinned)
+	case needs.FirstWeights:
+		return fmt.Errorf("it lacks the run's first weights. Copy %s into %s from the folder in which the run was made, and back it up again", firstweights.FileName, c.Dir)
+	}
 	return nil
 }
 
@@ -71,11 +96,11 @@ func (c *backupCommand) lastSteps(ctx context.Context) (steps, error) {
 // steps has a number for each stage.
 type steps = map[uint32]uint64
 
-// between returns each stage's span, as a change of the controls has it.
+// between returns each stage's span, as a change of the controls has it. A stage may have had no step before.
 func between(from, to steps) map[uint32][2]uint64 {
 	spans := map[uint32][2]uint64{}
-	for stage, step := range from {
-		spans[stage] = [2]uint64{step, to[stage]}
+	for stage, step := range to {
+		spans[stage] = [2]uint64{from[stage], step}
 	}
 	return spans
 }
@@ -116,7 +141,7 @@ func (c *backupCommand) release(ctx context.Context) {
 // pin has the archives keep the way to the backup's last steps. That replaces the backup's before only if one has those steps.
 // If not, they stay reserved, as an archive may yet get them.
 func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
-	if len(before) == 0 {
+	if len(after) == 0 {
 		return nil
 	}
 	own, reserved := between(before, after), c.reserved
@@ -124,26 +149,27 @@ func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
 	c.reserved = nil
 	archived, why := c.awaitArchive(ctx, own)
 	for stage, span := range reserved {
-		if why == nil && after[stage] > span[1] {
-			why = errors.New("the run went on too fast; pause it, and back it up again")
+		if (archived || why == nil) && after[stage] > span[1] {
+			archived, why = false, errors.New("the run went on too fast; pause it first")
 		}
 	}
-	if archived && why == nil {
+	if archived {
 		change.BackedUp, change.BackingUp = own, nil
 	}
 	return cmp.Or(c.change(ctx, change), why)
 }
 
 // awaitArchive waits while an archive may be on its way to some steps. In a run without a state it has no error.
+// With the organiser's word, they count as archived even though they come with errOneWord.
 func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]uint64) (archived bool, _ error) {
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		var overview observe.Overview
 		if err := askCoordinator(ctx, c.Dir, page.OverviewPath, &overview); err != nil {
 			return false, err
 		}
-		archive, isBehind := overview.Archive, false
+		archive, isBehind, isFirm := overview.Archive, false, true
 		isLate := time.Since(began).Seconds() > max(askPatience.Seconds(), overview.DeadlineS)
-		switch {
+		switch c.hasState = c.hasState || archive != nil; {
 		case !overview.InTouch && !isLate:
 			continue
 		case !overview.InTouch:
@@ -154,17 +180,23 @@ func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]u
 			return false, errors.New("none answers that has a copy of every stage")
 		}
 		for stage, steps := range wanted {
-			if slices.ContainsFunc(archive.Spans[stage], func(has [2]uint64) bool { return has[0] <= steps[0] && steps[1] <= has[1] }) {
+			covers := func(has [2]uint64) bool { return has[0] <= steps[0] && steps[1] <= has[1] }
+			if slices.ContainsFunc(archive.FirmSpans[stage], covers) {
+				continue
+			}
+			if isFirm = false; slices.ContainsFunc(archive.Spans[stage], covers) {
 				continue
 			}
 			if isBehind = true; slices.ContainsFunc(archive.Spans[stage], func(has [2]uint64) bool { return has[1] >= steps[1] }) {
 				return false, errors.New("the archive has had to skip it")
 			}
 		}
-		if !isBehind {
+		switch {
+		case isFirm:
 			return true, nil
-		}
-		if isLate {
+		case !isBehind && (time.Since(began) > askPatience || c.BestEffort): // until then, a second key may yet speak
+			return c.BestEffort, errOneWord
+		case isLate:
 			return false, errors.New("the archive is still behind")
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -66,4 +67,35 @@ func TestABackupOfDamagedFirstWeightsIsNotPassedOffAsGood(t *testing.T) {
 		t.Errorf("the backup gave %v", err)
 	}
 	testkit.Must(os.Stat(backup.File)) // Its ledger is sound.
+
+	testkit.Check(t, os.Remove(path)) // as in any coordinator's folder but the first
+	backup = &backupCommand{File: filepath.Join(t.TempDir(), "bare.zip"), Dir: dir}
+	if err := backup.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "lacks the run's first weights") {
+		t.Errorf("without them, the backup gave %v", err)
+	}
+}
+
+// The folder's file is a pipe, whose first reader gets a flipped bit. Any later one finds a sound file.
+func TestABackupIsCheckedAsItWasWritten(t *testing.T) {
+	dir, given := t.TempDir(), filepath.Join(t.TempDir(), "given.safetensors")
+	tensor := safetensors.Tensor{Name: "a", Type: "F32", Shape: []uint64{1}, Data: io.NewSectionReader(strings.NewReader("abcd"), 0, 4)}
+	testkit.Check(t, atomicfile.Write(given, safetensors.File{Tensors: []safetensors.Tensor{tensor}}.Encode()))
+	create := &initCommand{Dir: dir, Address: testkit.CoordinatorAddress(t), Weights: given}
+	testkit.Check(t, create.create(&pb.Settings{Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
+	path, sound := filepath.Join(dir, firstweights.FileName), filepath.Join(dir, "sound")
+	data := testkit.Must(os.ReadFile(path))
+	data[len(data)-1] ^= 1
+	testkit.Check(t, os.Rename(path, sound))
+	if err := exec.Command("mkfifo", path).Run(); err != nil {
+		t.Skip("this system makes no pipes")
+	}
+	go func() {
+		pipe := testkit.Must(os.OpenFile(path, os.O_WRONLY, 0))
+		defer pipe.Close()
+		testkit.Must(pipe.Write(data))
+		_ = os.Rename(sound, path)
+	}()
+	if err := (&backupCommand{File: filepath.Join(t.TempDir(), "backup.zip"), Dir: dir}).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "is damaged") {
+		t.Errorf("the backup gave %v", err)
+	}
 }

@@ -49,11 +49,11 @@ func (c Change) pinned(old *pb.Controls) []*pb.Span {
 	return spans(all)
 }
 
-// IsOvertaken reports whether the controls that came of a change keep only a later backup than the one which it names.
+// IsOvertaken reports whether the controls that came of a change keep another backup's steps, and not all of the one which it names.
 func (c Change) IsOvertaken(after *pb.Controls) bool {
 	return slices.ContainsFunc(after.GetBackedUp(), func(kept *pb.Span) bool {
 		own, isNamed := c.BackedUp[kept.Stage]
-		return isNamed && kept.FromStep > own[0]
+		return isNamed && (kept.FromStep > own[0] || kept.ToStep < own[1])
 	})
 }
 

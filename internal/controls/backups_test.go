@@ -42,3 +42,16 @@ func TestBackupsThatAreMadeAtOnceKeepEachOthersSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupWhoseReservationWasPushedOutIsToldThatItsLastStepsAreNotKept(t *testing.T) {
+	span := func(from, to uint64) map[uint32][2]uint64 { return map[uint32][2]uint64{0: {from, to}} }
+	now := controls.Change{BackingUp: span(11, 43)}.After(controls.Change{BackedUp: span(10, 12)}.After(nil))
+	for step := range uint64(8) {
+		now = controls.Change{BackingUp: span(20+step, 52+step)}.After(now)
+	}
+	ends := controls.Change{BackedUp: span(11, 14), Releases: span(11, 43)}
+	now = ends.After(now)
+	if pinned, _ := controls.Pins(now, 0); pinned.ToStep < 14 && !ends.IsOvertaken(now) {
+		t.Errorf("it is not told, though only %v is kept", pinned)
+	}
+}

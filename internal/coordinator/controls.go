@@ -48,7 +48,7 @@ func (c *Coordinator) changeControls(ctx context.Context, change controls.Change
 	}
 	c.log.Info("the organiser changed the controls", "controls", stored)
 	if change.IsOvertaken(stored) {
-		return 0, errors.New("a backup of a much later step was made meanwhile, and has its place")
+		return 0, errors.New("other backups were made meanwhile, and have its place")
 	}
 	if len(change.BackingUp) == 0 && len(change.BackedUp)+len(change.Releases) > 0 { // the archives keep those steps already
 		return 0, nil

@@ -3,7 +3,9 @@ package ledger
 import (
 	"archive/zip"
 	"bufio"
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -159,45 +161,69 @@ func addFirstWeights(archive *zip.Writer, dir string) error {
 	return err
 }
 
-// CheckFirstWeights fails if dir has first weights that are not those of the run in its backup at path.
-func CheckFirstWeights(dir, path string) error {
-	if _, err := os.Stat(filepath.Join(dir, firstweights.FileName)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	settings, err := settingsInBackup(path)
-	if err != nil || settings.Weights == nil {
-		return err
-	}
-	weights, err := firstweights.Load(dir, settings.Weights, io.Discard)
-	if err == nil {
-		weights.Close()
-	}
-	return err
+// Needs are what a run that is restored from a backup must find elsewhere.
+type Needs struct {
+	// State is a stage's, after its last step. FirstWeights are those that the run was made with.
+	State, FirstWeights bool
 }
 
-// settingsInBackup unpacks the database beside the backup, as a restore would.
-func settingsInBackup(path string) (settings *pb.Settings, err error) {
+// CheckBackup reads all of the backup at path. It unpacks the database beside it, as a restore would.
+func CheckBackup(path string) (needs Needs, err error) {
 	archive, err := zip.OpenReader(path)
 	if err != nil {
-		return nil, err
+		return needs, err
 	}
 	defer archive.Close()
+	if _, err := fs.ReadFile(archive, tokenFile); err != nil {
+		return needs, err
+	}
 	database, err := archive.Open(databaseFile)
 	if err != nil {
-		return nil, err
+		return needs, err
 	}
 	defer database.Close()
 	scratch, err := os.MkdirTemp(filepath.Dir(path), ".backup")
 	if err != nil {
-		return nil, err
+		return needs, err
 	}
 	defer os.RemoveAll(scratch)
+	var settings *pb.Settings
 	f := &folder{dir: scratch, address: "127.0.0.1:7300", authority: identity.NewAuthority()} // nothing listens there
 	err = f.found(database, 1, func(d records.Database) (generation uint64, err error) {
-		settings, err = records.ReadSettings(d.Get)
+		if settings, err = records.ReadSettings(d.Get); err == nil {
+			needs.State, err = records.HasState(d, settings.Stages)
+		}
 		return firstGeneration, err
 	})
-	return settings, err
+	if err != nil || settings.Weights == nil {
+		return needs, err
+	}
+	err = checkFirstWeights(archive, settings.Weights, scratch)
+	if needs.FirstWeights = errors.Is(err, fs.ErrNotExist); needs.FirstWeights || err == nil {
+		return needs, nil
+	}
+	return needs, fmt.Errorf("%w: put a sound copy of the first weights into the coordinator's folder", err)
+}
+
+// checkFirstWeights unpacks them only if they are not byte for byte as `init` wrote them.
+func checkFirstWeights(archive fs.FS, wanted *pb.WeightsFile, scratch string) error {
+	file, err := archive.Open(firstweights.FileName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hash := sha256.New()
+	if _, err := io.Copy(hash, file); err != nil || bytes.Equal(hash.Sum(nil), wanted.Sha256) {
+		return err
+	}
+	if err := restoreFirstWeights(archive, scratch); err != nil {
+		return err
+	}
+	weights, err := firstweights.Load(scratch, wanted, io.Discard)
+	if err == nil {
+		weights.Close()
+	}
+	return err
 }
 
 // restoreFirstWeights leaves alone any that the folder has.

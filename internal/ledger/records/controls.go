@@ -51,3 +51,24 @@ func pinBackup(database Database, stages uint32) error {
 	database.Put(controlsKey, encoded)
 	return err
 }
+
+// HasState reports whether the last receipt of any stage says that its trainers have a state.
+func HasState(database Database, stages uint32) (bool, error) {
+	for stage := range stages {
+		next, err := database.Get(earliestKey(stage))
+		if err != nil {
+			return false, err
+		}
+		if numberIn(next) == 0 {
+			continue
+		}
+		stored, err := database.Get(receiptKey(stage, numberIn(next)-1))
+		if err != nil {
+			return false, err
+		}
+		if last, err := decode[pb.Receipt](stored); err != nil || last.Stateful || last.Sketched {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

@@ -352,9 +352,7 @@ func TestABackupThatIsMadeWhileTheArchiveIsAwaySaysSoAndLosesNothing(t *testing.
 	s.awaitStatus("The archive does not answer")
 	s.wantCommit(ada)
 	s.wantCommit(ada)
-	if printed := backUp("second.zip"); !strings.Contains(printed, "Warning: no archive") {
-		t.Errorf("without the archive it prints %q", printed)
-	}
+	s.wantRefusal("no archive is known", "backup", "--dir=run", "second.zip")
 	advance()
 	<-archive.exited
 	s.startArchive("0")

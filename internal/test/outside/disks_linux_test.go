@@ -92,16 +92,33 @@ func TestARestoreGivesNoStateBackThatALaterTieHadTaken(t *testing.T) {
 }
 
 func TestAnExportWithNoCoordinatorPassesOverAStateThatATieTookBackWhileTheArchiveWasOff(t *testing.T) {
-	testkit.KnownBug(t, "export-misses-a-tie", "it exports a state that a tie has taken back")
 	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=5s")
 	ada, archive := s.archiveLoneWord()
 	killAll(archive)
 	killAll(s.tieWith(ada).process, ada.process, s.coordinator)
-	printed, err := s.command("export", "--dir=archive", "model").CombinedOutput()
-	if err == nil && strings.Contains(string(printed), "a tie may have taken it back") {
-		t.Error("it exports a state that a tie has taken back, with only a warning")
-	} else if err == nil {
-		t.Errorf("it does not even warn: %q", printed)
+	s.wantRefusal("add --trust archive", "export", "--dir=archive", "model")
+	s.wantRefusal("no step of which", "export", "--dir=archive", "--trust=nobody", "model")
+	s.say("export", "--dir=archive", "--trust=archive", "model") // as if there had been no tie
+}
+
+func TestAnExportWithNoCoordinatorPassesOverAKeyThatWasRevokedWhileTheArchiveWasOff(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, ben, archive := s.join("ada", 1), s.join("ben", 2), s.startArchive("0")
+	s.admit(ada, ben)
+	s.saveState(ada, ben)
+	testkit.Eventually(t, "two keys' word in the archive's folder", func() bool {
+		return testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "*", "*.twice"))) != nil
+	})
+	s.wantCommit(ada, ben)
+	s.saveState(ben)
+	s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	killAll(archive)
+	s.say("revoke", "--dir=run", "ben")
+	killAll(s.coordinator)
+	s.wantRefusal("add --trust nobody", "export", "--dir=archive", "model")
+	if printed := s.say("export", "--dir=archive", "--trust=nobody", "model"); !strings.Contains(printed, fmt.Sprintf("state after step %d to", s.step-1)) {
+		t.Errorf("it prints %q", printed)
 	}
 }
 
@@ -128,7 +145,7 @@ func TestABackupThatFailsLeavesTheLastOneItsState(t *testing.T) {
 	}
 }
 
-func TestABackupWarnsOfTheArchiveThoughItsLeaderHasHeardNobodyWithAState(t *testing.T) {
+func TestABackupFailsWithoutAnArchiveThoughItsLeaderHasHeardNobodyWithAState(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada := s.join("ada", 1)
@@ -139,12 +156,10 @@ func TestABackupWarnsOfTheArchiveThoughItsLeaderHasHeardNobodyWithAState(t *test
 	killAll(ada.process, s.coordinator)
 	s.start((*exec.Cmd).Start, "coordinator", "--dir=run")
 	s.join("ben", 2)
-	if printed := testkit.Must(s.command("backup", "--dir=run", "backup.zip").CombinedOutput()); !strings.Contains(string(printed), "Warning: no archive") {
-		t.Errorf("it prints %q", printed)
-	}
+	s.wantRefusal("no archive is known", "backup", "--dir=run", "backup.zip")
 }
 
-func TestABackupWarnsOfTheArchiveWhileItsCoordinatorAwaitsItsPeers(t *testing.T) {
+func TestABackupFailsWithoutAnArchiveWhileItsCoordinatorAwaitsItsPeers(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada := s.join("ada", 1)
 	s.wantCommit(ada)
@@ -154,7 +169,70 @@ func TestABackupWarnsOfTheArchiveWhileItsCoordinatorAwaitsItsPeers(t *testing.T)
 	killAll(ada.process, s.coordinator)
 	s.start((*exec.Cmd).Start, "coordinator", "--dir=run")
 	s.awaitStatus("conducting")
-	if printed := testkit.Must(s.command("backup", "--dir=run", "backup.zip").CombinedOutput()); !strings.Contains(string(printed), "Warning: no archive") {
-		t.Errorf("it prints %q", printed)
+	s.wantRefusal("no archive is known", "backup", "--dir=run", "backup.zip")
+}
+
+// wantNoBackup wants one to fail, but to save the ledger, and to pass with a warning on the organiser's word.
+func (s *swarm) wantNoBackup(why, name string) {
+	s.Helper()
+	s.wantRefusal(why, "backup", "--dir=run", name)
+	testkit.Must(os.Stat(filepath.Join(s.dir, name)))
+	printed, err := s.command("backup", "--dir=run", "--best-effort", "another-"+name).CombinedOutput()
+	if err != nil || !strings.Contains(string(printed), "Warning: "+why) {
+		s.Errorf("with --best-effort it prints %q (%v)", printed, err)
+	}
+}
+
+func TestABackupOfAStoppedCoordinatorFailsOnlyIfItsRunHasAState(t *testing.T) {
+	t.Parallel()
+	for _, hasState := range []bool{false, true} {
+		s := newSwarm(t, testkit.CoordinatorAddress(t))
+		ada := s.join("ada", 1)
+		if s.wantCommit(ada); hasState {
+			s.saveState(ada)
+			s.awaitStatus("The run has no archive")
+		}
+		s.wantCommit(ada)
+		if killAll(ada.process, s.coordinator); hasState {
+			s.wantNoBackup("no archive is known", "backup.zip")
+		} else {
+			s.say("backup", "--dir=run", "backup.zip")
+		}
+	}
+}
+
+// The archive starts too late for the results that lead to the lone replica's state, so a tie would leave no way to it.
+func TestABackupFailsIfATieCouldTakeItsWeightsBack(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada := s.join("ada", 1)
+	ada.Sketch, ada.State = []trainer.SketchPart{{Name: "weights", Values: []float32{1}}}, &trainer.State{}
+	s.saveState()
+	for range 130 {
+		s.wantCommit(ada)
+		ada.State = &trainer.State{Step: s.step}
+	}
+	testkit.Check(t, ada.Save(s.ctx, filepath.Join(s.dir, "state")))
+	s.startArchive("0")
+	s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	s.wantNoBackup("no archive is known to keep sound weights", "backup.zip")
+}
+
+func TestAnArchivedStateWhoseLengthIsDamagedIsNotTakenForHalfFetched(t *testing.T) {
+	for name, size := range map[string]func(int64) int64{"grown": func(old int64) int64 { return old + 512 }, "emptied": func(int64) int64 { return 0 }} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSwarm(t, testkit.CoordinatorAddress(t))
+			ada, _ := s.archiveLoneWord()
+			killAll(ada.process)
+			path := testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "checkpoints", "stage-0-step-1-*")))[0]
+			old := testkit.Must(os.Stat(path)).Size()
+			if testkit.Check(t, os.Truncate(path, size(old))); name == "emptied" {
+				s.awaitStatus("has damaged 1 file")
+				return
+			}
+			testkit.Eventually(t, "the file mended", func() bool { return testkit.Must(os.Stat(path)).Size() == old })
+			s.say("export", "--dir=archive", "model")
+		})
 	}
 }

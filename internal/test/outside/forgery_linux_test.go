@@ -129,3 +129,32 @@ func TestAStateThatIsWithheldKeepsNeitherAJoinerNorTheArchiveOut(t *testing.T) {
 		t.Error("neither has named her")
 	}
 }
+
+func TestABackupFailsIfItsWeightsMayBeForged(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	honest, saved := s.forge()
+	killAll(honest[0].process, honest[1].process)
+	s.startArchive("0")
+	s.awaitStatus(fmt.Sprintf("export would be of step %d.", saved))
+	s.wantNoBackup("no archive is known to keep sound weights", "backup.zip")
+}
+
+// No two volunteers save the same bytes, so only the archive's probe can bear a state out.
+func TestTwoUnlikeVolunteersAreEnoughForABackupAndForAnExportWithNoCoordinator(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, ben := s.join("ada", 1), s.join("ben", 2)
+	s.admit(ada, ben)
+	for _, v := range []*volunteer{ada, ben} {
+		v.State, v.Sketch = &trainer.State{Step: s.step}, []trainer.SketchPart{{Name: "weights", Tolerance: 0.01, Values: []float32{1}}}
+	}
+	s.wantCommit(ada, ben)
+	s.saveWeights(ada, 0.999999)
+	s.saveWeights(ben, 1.000001)
+	archive := s.startArchive("0")
+	s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	s.say("backup", "--dir=run", "backup.zip")
+	killAll(archive, s.coordinator)
+	s.say("export", "--dir=archive", "model")
+}

@@ -115,7 +115,7 @@ def losing_steps(s, loss):
 
 def restore(s):
     host, backup = s.coordinators[1], s.disks / f"backup-{len(s.histories)}.zip"
-    s.run(host, "backup", backup)
+    s.run(host, "backup", backup, "--best-effort")  # these runs have no archive
 
     def go_back():
         s.run(host, "restore", backup, "--address", f"{host.ip}:7300", "--coordinators", len(s.coordinators))
