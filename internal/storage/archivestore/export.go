@@ -57,7 +57,9 @@ func (m Model) join() (weights, training safetensors.File, err error) {
 	stageOf := map[string]int{}
 	for stage, snapshot := range m.Stages {
 		state, err := safetensors.Read(snapshot.Checked(m.found[snapshot]), int64(snapshot.Snapshot.SizeBytes))
-		if err != nil {
+		if err != nil && !snapshot.Inspect().Sound {
+			return weights, training, fmt.Errorf("%s has changed since it was checked: check the archive's disk, and export again", snapshot.Name())
+		} else if err != nil {
 			return weights, training, fmt.Errorf("the state of stage %d is no safetensors file (%w): "+
 				"read the files of step %d in %s with the run's own trainer", stage, err, snapshot.Snapshot.Step, filepath.Dir(snapshot.Name()))
 		}
