@@ -67,7 +67,7 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 			awaited = false
 		}
 		mayBearOut := p.Archive && toCome > 0 && !tensorsAlike // one saver shows no forgery, but is enough for a backup
-		if forged = forged || tensorsForged; alike || forged || !(awaited || mayBearOut) {
+		if forged = forged || tensorsForged; alike || forged || (!awaited && !mayBearOut) {
 			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged, Alike: tensorsAlike && !forged})
 		} else if p.Archive && !isSoon { // it has results to fetch meanwhile
 			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Provisional: true})

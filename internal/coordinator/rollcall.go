@@ -162,7 +162,7 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 func (r *rollCall) whyWaiting() string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !isClosed(r.overdue) || isClosed(r.over) || !(r.roll.isCopy || r.roll.lacksWitnesses()) {
+	if !isClosed(r.overdue) || isClosed(r.over) || (!r.roll.isCopy && !r.roll.lacksWitnesses()) {
 		return ""
 	}
 	what, whom := "The ledger has been off for over a minute", "most"

@@ -95,7 +95,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 		}
 		return nil, err
 	}
-	if l.Voters() > 1 || !(l.IsCopy() || l.IsStale()) { // Only its peers can speak for a lone one.
+	if l.Voters() > 1 || (!l.IsCopy() && !l.IsStale()) { // Only its peers can speak for a lone one.
 		l.Adopt()
 	}
 	l.every(running, birthmarkRenewal, l.renewBirthmark)

@@ -290,9 +290,10 @@ func (a *archivist) seal(c *call, item *archive.Item) error {
 	if a.copies.Add(item); isAlike {
 		a.copies.NoteAlike(item)
 	}
-	if item.Kind == archive.Snapshot {
+	switch item.Kind {
+	case archive.Snapshot:
 		a.log.Info("archived a state", "stage", item.Stage, "step", item.Step, "bytes", item.SizeBytes)
-	} else if item.Kind == archive.Unvouched {
+	case archive.Unvouched:
 		a.log.Info("kept a state that nothing has borne out yet", "stage", item.Stage, "step", item.Step, "from", identity.FormatID(item.GivenBy))
 	}
 	ring(a.reportBell)
