@@ -8,7 +8,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // lacking is the progress of peers that wait for one member's parts.
@@ -595,15 +594,24 @@ func TestAStragglerThatIsWronglyPresumedGoneIsOutASecondAfterTheDeadline(t *test
 	s.checkStragglerIsOut(slow, trickling(slow, 30))
 }
 
+// Its acknowledgements share that downlink, so its parts arrive only once that has been nearly empty for some round trips.
 func TestAnOwnerWhoseDownlinkAloneFallsKeepsItsPlace(t *testing.T) {
-	testkit.KnownBug(t, "fallen-downlink-costs-an-owner-the-round", "its upload did not finish")
-	const fallen = 3
+	const fallen, left = 3, slowLink / 5
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
 	s.play(time.Second, lacking(fallen))
-	s.squeeze(3, fallen, fastLink/30)
+	s.squeeze(3, fallen, left)
 	s.relieve(s.seats[fallen])
-	s.play(scriptedDeadline+time.Second/2-s.elapsed(s.now), lacking(fallen)) // the schedule that moves its slices waits on that downlink
-	if s.play(scriptedHardEnd, s.holding); !s.hasMember(fallen) {
-		t.Errorf("its drop is %v", s.seats[fallen].drop)
+	for emptyFor := time.Duration(0); emptyFor < commit.RoundTrips && s.seats[fallen].isMember(); emptyFor += paceEvery {
+		s.play(paceEvery, lacking(fallen))
+		offered := 0.0
+		for _, f := range s.seats[fallen].flows {
+			offered += f.back.rate
+		}
+		if offered > left/10 {
+			emptyFor = -paceEvery
+		}
+	}
+	if s.play(scriptedHardEnd, s.holding); !s.hasMember(fallen) || s.took > scriptedDeadline {
+		t.Errorf("its drop is %v, after %v", s.seats[fallen].drop, s.took)
 	}
 }

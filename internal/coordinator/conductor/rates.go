@@ -157,8 +157,22 @@ func (s *stage) allowances(now time.Time, links links) []float64 {
 			least = s.leastRate(way(i % 2))
 		}
 		allowances[i] = max(allowances[i], least) * s.partOf(seat, way(i%2))
+		if way(i%2) == inbound && s.needsQuiet(now, seat) {
+			allowances[i] *= sliver
+		}
 	}
 	return allowances
+}
+
+// A downlink that has fallen is left empty for this long at most. It may have recovered meanwhile.
+const quietFor = 5 * time.Second
+
+// needsQuiet reports whether a member must upload what it has owned, as its downlink has fallen to a trickle. Its handshakes
+// and acknowledgements would wait behind any results, and only its upload decides whether it counts.
+func (s *stage) needsQuiet(now time.Time, seat *seat) bool {
+	down := s.down(seat)
+	trickles := down.Cause == bandwidth.Fallen && down.Likely < s.neededRate(inbound)
+	return trickles && seat.wasLightened && seat.isActive() && seat.owed > 0 && now.Sub(s.disturbedAt) < quietFor && !s.owns(seat)
 }
 
 // leastRate is what the deadline needs of a link, and enough more for it to prove that.
