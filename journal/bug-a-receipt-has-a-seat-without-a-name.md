@@ -10,4 +10,7 @@
 
 **Fix.** It takes those of the dropped too. This costs nothing.
 
-**Test.** `TestANewLeaderNamesTheSeatsThatItNeverHears`.
+**Attacked** by a later check of the promises, on real processes. A seat that no receipt had yet, or that a lagging stage's plan kept after the conductor had forgotten it, was still nameless.
+The coordinator now looks such a seat up in the roster before it stores the receipt. That costs one read for each, and 0.25 s at most in all.
+
+**Tests.** `TestANewLeaderNamesTheSeatsThatItNeverHears` and `TestAReceiptNamesASeatThatNoLeaderHasHeardSinceItWasPlaced`.

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -48,6 +50,26 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	}
 	certificate, err := c.authority.SignPeer(who.PublicKey, name)
 	return &pb.EnrolReply{Certificate: certificate}, err
+}
+
+// named gives the seats that the conductor has never heard, or has forgotten, their names from the roster.
+// No receipt waits long for that. It changes copies, as the conductor still reads its verdicts.
+func (c *Coordinator) named(ctx context.Context, receipts []*pb.Receipt) []*pb.Receipt {
+	const patience = 250 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	receipts = slices.Clone(receipts)
+	for i, receipt := range receipts {
+		if slices.ContainsFunc(receipt.Dropped, func(drop *pb.Drop) bool { return drop.Name == "" }) {
+			receipts[i] = proto.CloneOf(receipt)
+		}
+		for _, drop := range receipts[i].Dropped {
+			if drop.Name == "" && ctx.Err() == nil {
+				drop.Name, _ = c.ledger.NameOf(ctx, drop.Id) // the next receipt tries again
+			}
+		}
+	}
+	return receipts
 }
 
 // Revoke is for those who hold the run's key, and can therefore make a coordinator's certificate.

@@ -228,6 +228,7 @@ func (c *Coordinator) record(t *term, record *pb.RoundRecord) {
 // commit stores receipts together, and only then lets the conductor announce them.
 func (c *Coordinator) commit(t *term, receipts []*pb.Receipt) {
 	began := time.Now()
+	receipts = c.named(t.ctx, receipts)
 	if !c.store(t, func(ctx context.Context) error { return t.ledger.Commit(ctx, receipts...) }) {
 		return
 	}

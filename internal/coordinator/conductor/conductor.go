@@ -328,6 +328,11 @@ func (c *Conductor) Resume(now time.Time) {
 
 // close tells the stage's peers of its receipt, and opens the next step.
 func (s *stage) close(now time.Time, receipt *pb.Receipt) {
+	for _, drop := range receipt.Dropped {
+		if seat := s.seatOf[drop.Id]; seat != nil {
+			seat.name = cmp.Or(seat.name, drop.Name) // the roster's
+		}
+	}
 	for _, seat := range s.seats {
 		seat.learnFrom(receipt)
 		s.noteGain(seat)

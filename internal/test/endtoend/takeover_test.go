@@ -47,3 +47,25 @@ func TestAfterTheCloseALeadersDeathChangesNothing(t *testing.T) {
 	}
 	s.wantResult(last.reply, receipt, encode(weightedMean(counted).gradient))
 }
+
+func TestAReceiptNamesASeatThatNoLeaderHasHeardSinceItWasPlaced(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stopLeader := s.coordinate(s.founder)
+	all := s.add(3)
+	s.settle()
+	stopLeader()
+	for _, v := range all {
+		v.stop()
+	}
+	s.coordinate(s.founder)
+	s.start(all[0])
+	s.start(all[1])
+	for _, v := range all[:2] {
+		testkit.Eventually(t, "a seat", func() bool { status, err := v.Status(s.ctx); return err == nil && status.Joined })
+	}
+	h := s.handInAll(1, all[:2])[0]
+	<-h.answered
+	if testkit.Check(t, h.err); len(h.reply.Receipt.Dropped) != 1 || h.reply.Receipt.Dropped[0].Name != all[2].config.Name {
+		t.Errorf("the receipt drops %+v", h.reply.Receipt.Dropped)
+	}
+}
