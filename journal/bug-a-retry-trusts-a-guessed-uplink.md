@@ -8,6 +8,7 @@
 
 **Cause.** Some of the straggler's slices go to an owner whose uplink has never been full. It is guessed to be 40 times as fast as it is, and needs about 2.7 s for its share.
 
-**What is left to try.** Nothing was built. A repair could count only on rates that links have proven, but would then shun every fast link that has had little to do.
+**What failed.** A repair after the deadline counted an uplink that had never been full only for what it had carried. This seed then ended 2.1 s late and passed, but others ended later, as fast links that had had little to do were shunned.
+Of 2,400 fresh seeds, 13 rounds were over 2 s late with it, and 12 without. It was not kept. Counting twice what had been carried did not mend even this seed.
 
 **Test.** `TestARetryOnAnUplinkThatWasNeverFullEndsInTime` is expected to fail.

@@ -24,7 +24,7 @@ type openRound struct {
 func (d dawdling) look(passed, deadline time.Duration, glance *pb.Glance) (overdue bool) {
 	for i, stage := range glance.Stages {
 		round := d[i]
-		if round.step != stage.Step || stage.ElapsedMs == nil || stage.PipingMs != nil || stage.Early || stage.Decided {
+		if round.step != stage.Step || stage.ElapsedMs == nil || stage.PipingMs != nil || stage.Early || stage.Unheard || stage.Decided {
 			round = openRound{step: stage.Step}
 		} else {
 			round.lasted += passed

@@ -121,3 +121,13 @@ func TestAConductorThatLeavesARoundOpenIsReplacedAndTheStepDecided(t *testing.T)
 		})
 	}
 }
+
+func TestNoConductorIsReplacedForARoundOfWhichItHearsNoPeer(t *testing.T) {
+	for _, unheard := range []bool{false, true} {
+		glance := &pb.Glance{Stages: []*pb.Glance_Stage{{Step: 7, ElapsedMs: new(uint32(500)), Unheard: unheard}}}
+		d := dawdling{}
+		if d.look(time.Second, time.Second, glance); d.look(time.Hour, time.Second, glance) == unheard {
+			t.Errorf("it hears no peer: %v, and the round has lasted %v", unheard, d[0].lasted)
+		}
+	}
+}

@@ -602,6 +602,8 @@ type Glance_Stage struct {
 	Rehearsing bool                   `protobuf:"varint,4,opt,name=rehearsing,proto3" json:"rehearsing,omitempty"`
 	// Since the first hand-in, if there has been one.
 	ElapsedMs *uint32 `protobuf:"varint,5,opt,name=elapsed_ms,json=elapsedMs,proto3,oneof" json:"elapsed_ms,omitempty"`
+	// This leader has yet to hear any of its peers, so that clock stands still.
+	Unheard bool `protobuf:"varint,180,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// Since the step's microbatches began, while they run.
 	PipingMs *uint32        `protobuf:"varint,6,opt,name=piping_ms,json=pipingMs,proto3,oneof" json:"piping_ms,omitempty"`
 	Seats    []*Glance_Seat `protobuf:"bytes,7,rep,name=seats,proto3" json:"seats,omitempty"`
@@ -684,6 +686,13 @@ func (x *Glance_Stage) GetElapsedMs() uint32 {
 	return 0
 }
 
+func (x *Glance_Stage) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
+}
+
 func (x *Glance_Stage) GetPipingMs() uint32 {
 	if x != nil && x.PipingMs != nil {
 		return *x.PipingMs
@@ -746,7 +755,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xed\x0e\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x88\x0f\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -801,7 +810,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\x0eleast_target_s\x18\x04 \x01(\x02R\fleastTargetS\x1ab\n" +
 	"\x04Port\x12*\n" +
 	"\x02up\x18\x01 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x02up\x12.\n" +
-	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\xe8\x03\n" +
+	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\x83\x04\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x18\n" +
@@ -810,7 +819,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"rehearsing\x18\x04 \x01(\bR\n" +
 	"rehearsing\x12\"\n" +
 	"\n" +
-	"elapsed_ms\x18\x05 \x01(\rH\x00R\telapsedMs\x88\x01\x01\x12 \n" +
+	"elapsed_ms\x18\x05 \x01(\rH\x00R\telapsedMs\x88\x01\x01\x12\x19\n" +
+	"\aunheard\x18\xb4\x01 \x01(\bR\aunheard\x12 \n" +
 	"\tpiping_ms\x18\x06 \x01(\rH\x01R\bpipingMs\x88\x01\x01\x120\n" +
 	"\x05seats\x18\a \x03(\v2\x1a.swarmweave.v1.Glance.SeatR\x05seats\x12,\n" +
 	"\x06slices\x18\b \x03(\v2\x14.swarmweave.v1.SliceR\x06slices\x120\n" +

@@ -106,8 +106,28 @@ func (s *stage) hasTimeToMove(now time.Time) bool {
 // reprieve gives every member the time to say how far it has come.
 func (s *stage) reprieve(now time.Time) {
 	s.round.OutOfTouch(now)
+	s.reprievedAt = now
 	for _, seat := range s.peers {
 		seat.download.restart()
+	}
+}
+
+// hasMissedDeadline reports whether a seat that is heard had not handed in when its time was up. A reprieve is for saying
+// what was done in time, and not for doing it late.
+func (s *stage) hasMissedDeadline(now time.Time, seat *seat) bool {
+	if seat.Known() {
+		now = seat.handedInAt
+	}
+	return s.round.IsTimed() && s.elapsed(now) > s.deadline+seat.allowance
+}
+
+// dropTheAbsent ends the reprieve of the members that have since answered a new schedule, and have no hand-in.
+func (s *stage) dropTheAbsent(now time.Time) {
+	for _, seat := range s.seats {
+		hasAnswered := seat.last.GetEpoch() == s.epoch && seat.last.GetSerial() == s.schedule.GetSerial() && !s.announcedAt.Before(s.reprievedAt)
+		if seat.isActive() && !seat.Known() && hasAnswered && s.hasMissedDeadline(now, seat) && s.round.Drop(now, seat.index, s.round.HardEnd()) {
+			s.noteAbsent(now, seat)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // lacking is the progress of peers that wait for one member's parts.
@@ -613,5 +614,52 @@ func TestAnOwnerWhoseDownlinkAloneFallsKeepsItsPlace(t *testing.T) {
 	}
 	if s.play(scriptedHardEnd, s.holding); !s.hasMember(fallen) || s.took > scriptedDeadline {
 		t.Errorf("its drop is %v, after %v", s.seats[fallen].drop, s.took)
+	}
+}
+
+func TestALateRepairKeepsNoRoundWaitingForADownloadTwoSecondsPastTheDeadline(t *testing.T) {
+	const slow = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline-4*time.Second, waiting)
+	s.peers[4].dead = true
+	s.play(4*time.Second, waiting)
+	missing := uint32(scriptedChunks)
+	s.play(scriptedHardEnd, func(seat int) *pb.Progress {
+		if seat == slow {
+			missing -= 2 // faster than the deadline asks
+			return &pb.Progress{ResultsMissing: missing}
+		}
+		return s.holding(seat)
+	})
+	if !s.hasMember(slow) || s.took > scriptedDeadline+2*time.Second {
+		t.Errorf("after %v, the outcome is %v", s.took, s.outcome)
+	}
+}
+
+// A member that is sound must send the parts of their slices again.
+func TestARoundEndsSoonAfterItsDeadlineThoughOwnersAreLostAroundThen(t *testing.T) {
+	testkit.KnownBug(t, "repairs-run-past-the-deadline", "it is undecided")
+	const sound = 3
+	s := newScript(t, fastLink, fastLink, fastLink, slowLink)
+	s.peers[sound].address = ""
+	s.play(scriptedDeadline-4*time.Second, waiting)
+	s.peers[2].dead = true
+	s.play(2*time.Second, waiting)
+	s.peers[1].dead = true
+	if s.play(4500*time.Millisecond, trickling(sound, 50)); s.outcome == nil && s.seats[sound].isMember() {
+		t.Errorf("it is undecided after %v", s.elapsed(s.now))
+	}
+}
+
+func TestTheClockOfARoundThatAnOutsiderStartsRunsFromItsHandIn(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.peers[0].idle, s.peers[1].idle = true, true
+	s.play(time.Second, waiting)
+	s.seats[1].absent = true
+	s.play(time.Second, waiting)
+	s.peers[1].idle, s.peers[1].handedInAt = false, s.now
+	s.Hear(s.now, Arrival{ID: 2, Report: s.peers[1].report(s.now, nil)})
+	if s.Tick(s.now.Add(paceEvery)); !s.round.StartedAt().Equal(s.now) {
+		t.Errorf("it begins %v later", s.round.StartedAt().Sub(s.now))
 	}
 }

@@ -79,7 +79,7 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt(), Rehearsing: s.rehearsing(), Decided: s.decided, Slices: s.schedule.GetSlices()}
 	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.round.StartedAt()).Milliseconds())) }
 	if s.started() {
-		glance.ElapsedMs, glance.Early = new(intoRound(now)), s.isEarly()
+		glance.ElapsedMs, glance.Early, glance.Unheard = new(intoRound(now)), s.isEarly(), s.recovering && s.legacy.reachedAt.IsZero()
 	}
 	portOf := map[int]uint32{}
 	for _, seat := range s.peers {

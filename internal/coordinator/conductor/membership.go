@@ -23,12 +23,8 @@ func (s *stage) review(now time.Time) {
 		switch seat := s.peers[drop.Member]; {
 		case seat.gone != nil:
 			s.noteDrop(now, seat, seat.gone)
-		case drop.Cause == commit.NoHandIn && seat.wasBehind && s.isNewToStage(seat):
-			seat.absent = true
-			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_CATCHING_UP, "it is new to the stage, and could not fetch its state and hand in within the deadline of %v", s.deadline))
 		case drop.Cause == commit.NoHandIn:
-			seat.absent = true
-			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_NO_HAND_IN, "it did not hand in within the deadline of %v", s.deadline))
+			s.noteAbsent(now, seat)
 		case drop.Cause == commit.Late:
 			s.noteSlow(now, seat)
 		case seat.progress.GetDiskFailed():
@@ -39,6 +35,15 @@ func (s *stage) review(now time.Time) {
 			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_TOO_SLOW, "too few peers can keep the result, and its download did not finish in time"))
 		}
 	}
+}
+
+// noteAbsent records that a member was dropped for want of a hand-in.
+func (s *stage) noteAbsent(now time.Time, seat *seat) {
+	why := seat.dropped(pb.Drop_REASON_NO_HAND_IN, "it did not hand in within the deadline of %v", s.deadline)
+	if seat.absent = true; seat.wasBehind && s.isNewToStage(seat) {
+		why = seat.dropped(pb.Drop_REASON_CATCHING_UP, "it is new to the stage, and could not fetch its state and hand in within the deadline of %v", s.deadline)
+	}
+	s.noteDrop(now, seat, why)
 }
 
 func (s *seat) presence(now time.Time) commit.Presence {

@@ -42,6 +42,8 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 		return false
 	case !s.round.IsTimed():
 		return true
+	case s.hasMissedDeadline(now, seat):
+		return false
 	case seat.hadHiccup():
 		return s.elapsed(now) <= s.deadline || !seat.trailedAt.After(s.round.StartedAt()) // a straggler's time is up
 	case s.isAppealing(now, seat):

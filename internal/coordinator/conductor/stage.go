@@ -69,6 +69,7 @@ type attempt struct {
 	firstHandInAt time.Time // when it was heard of
 	firstHeldAt   time.Time // since when some member has held the whole result
 	retriedAt     time.Time
+	reprievedAt   time.Time
 	disturbedAt   time.Time // when, since the first hand-in, slices last moved or an attempt was given up
 	ripeAt        time.Time // since when the attempt's result could be committed, but for the guests' norms
 	decided       bool      // a verdict is out, and nothing changes unless that is withdrawn
@@ -178,6 +179,7 @@ func (s *stage) tick(now time.Time) {
 	}
 	if s.started() {
 		s.allowTime(now)
+		s.dropTheAbsent(now)
 		s.blameIntakes(now)
 		s.blameUploads(now)
 		s.blameDownloads(now)
@@ -261,7 +263,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 		}
 	}
 	s.ballot.note(seat, h)
-	seat.handedInAt = now.Add(-time.Duration(h.AgeMs) * time.Millisecond)
+	seat.handedInAt = seat.ReportedAt.Add(-time.Duration(h.AgeMs) * time.Millisecond)
 	if seat.isMember() {
 		s.startFor(now, seat)
 	}

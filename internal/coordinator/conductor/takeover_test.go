@@ -175,3 +175,36 @@ func TestANewLeaderNamesTheSeatsThatItNeverHears(t *testing.T) {
 		t.Errorf("the receipt drops %v", dropped)
 	}
 }
+
+func TestANewLeaderWaitsPastTheDeadlineForNobodyWhoHasNotHandedIn(t *testing.T) {
+	const late = 3
+	for _, wasDropped := range []bool{false, true} {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		s.peers[late].idle, s.peers[late].dead = true, wasDropped
+		s.play(scriptedDeadline, waiting)
+		if wasDropped {
+			s.play(2*time.Second, waiting)
+		}
+		s.peers[late].dead = false
+		s.takeOver()
+		for passed := paceEvery; passed <= time.Second; passed += paceEvery {
+			if s.play(paceEvery, waiting); s.seats[late].isMember() && !s.recovering && (wasDropped || passed == time.Second) {
+				t.Fatalf("it was dropped as silent: %v, and after %v it is a member", wasDropped, s.elapsed(s.now))
+			}
+		}
+	}
+}
+
+func TestAGlanceSaysThatAnInheritedRoundsClockStandsStillUntilAPeerIsHeard(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.play(2*time.Second, waiting)
+	s.peers[0].dead, s.peers[1].dead = true, true
+	s.takeOver()
+	if s.play(4*scriptedHardEnd, waiting); s.outcome == nil && !s.glance(s.now).Unheard {
+		t.Errorf("the round is open, and shown as %v", s.glance(s.now))
+	}
+	s.peers[0].dead = false
+	if s.play(paceEvery, waiting); s.glance(s.now).Unheard {
+		t.Error("its peer is still said to be unheard")
+	}
+}
