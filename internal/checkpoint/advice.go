@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -70,6 +71,8 @@ func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 	agreed := own.agreed
 	if offer != nil && IsAgreed(offer.Snapshot) {
 		agreed = nil
+	} else if agreed != nil && agreed.Snapshot.Step == 0 { // its holders may have others of that step too
+		agreed = cmp.Or(own.find(standing.First), agreed)
 	}
 	for _, source := range slices.Compact([]*pb.Source{begun, offer, first, agreed}) {
 		if source != nil {

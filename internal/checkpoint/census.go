@@ -159,7 +159,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	s.votedStep = s.safeOn(held, copies)
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()
-	s.detain(held)
+	s.detain(held, peers)
 	s.noteHandOver(peers)
 	for _, source := range s.sources {
 		if at := source.Snapshot; s.leadsOn(at) {

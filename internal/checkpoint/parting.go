@@ -10,7 +10,7 @@ import (
 // So a peer first parts. It is out of the rounds, but its snapshots still vote and are served, until it is let go.
 
 // isNeeded reports whether a parting peer has a newer snapshot than would be left without all who part.
-// An archive's copy is enough, and so are two peers that stay, can be dialled, and are vouched for,
+// An archive's copy is enough once it has what would check it, and so are two peers that stay, can be dialled, and are vouched for,
 // unless fewer keys stand for their bytes.
 func (s *stock) isNeeded(parting holding, held []holding) bool {
 	staying := map[uint64]bool{}
@@ -18,7 +18,7 @@ func (s *stock) isNeeded(parting holding, held []holding) bool {
 		switch {
 		case h.Step < parting.Step || h.holder.Standing.Parting:
 		case h.holder.Archive:
-			if better := s.betterThan(h.Snapshot); IsVouched(h.Snapshot) && (better == nil || Same(better.Snapshot, h.Snapshot)) {
+			if better := s.betterThan(h.Snapshot); IsVouched(h.Snapshot) && !h.holder.Standing.Mending && (better == nil || Same(better.Snapshot, h.Snapshot)) {
 				return false
 			}
 		case h.holder.Address != "" && IsVouched(h.Snapshot) && s.ranks[s.find(h.Snapshot)] >= s.ranks[s.find(parting.Snapshot)]:
@@ -29,9 +29,10 @@ func (s *stock) isNeeded(parting holding, held []holding) bool {
 }
 
 // detain notes the parting peers that an archive needs, and what it should take from them.
-func (s *stock) detain(held []holding) {
+func (s *stock) detain(held []holding, peers []Peer) {
 	for _, h := range held {
-		if h.Step == 0 || !h.holder.Standing.Parting || !s.isNeeded(h, held) {
+		isFirstFor := func(p Peer) bool { return p.Archive && Same(p.Standing.First, h.Snapshot) && p.Standing.Trainer == nil }
+		if !h.holder.Standing.Parting || (h.Step == 0 && !slices.ContainsFunc(peers, isFirstFor)) || !s.isNeeded(h, held) {
 			continue
 		}
 		s.detained = append(s.detained, h.holder.ID)

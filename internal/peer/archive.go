@@ -17,6 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -231,6 +232,9 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 		a.mu.Unlock()
 
 		c := &call{Peer: a.Peer, ctx: ctx, began: now}
+		if work.AskFirst {
+			a.askFirst(ctx, stage)
+		}
 		for _, item := range work.Seal {
 			err = errors.Join(err, a.seal(c, item))
 		}
@@ -298,6 +302,21 @@ func (a *archivist) seal(c *call, item *archive.Item) error {
 	}
 	ring(a.reportBell)
 	return nil
+}
+
+func (a *archivist) askFirst(ctx context.Context, stage uint32) {
+	client := a.lines.Client()
+	if client == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, control.RedialAfter)
+	defer cancel()
+	if reply, err := client.AgreeOnFirstWeights(ctx, &pb.FirstWeightsRequest{Stage: stage}); err == nil {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.copies.LearnFirst(stage, reply)
+		ring(a.reportBell)
+	}
 }
 
 // read reports whether the ledger gave a step's receipt.

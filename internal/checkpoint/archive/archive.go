@@ -87,6 +87,8 @@ type stage struct {
 	mislaid map[uint64]bool // the steps of snapshots that could not be read, and may come back
 
 	pulse
+	origin       origin
+	back         mending
 	expelled     *expulsion
 	patience     checkpoint.Patience
 	unawaitedAt  time.Time // when no peer last waited to leave
@@ -181,7 +183,7 @@ func (a *Archive) Report() *pb.ArchiveReport {
 		}
 	}
 	for index, s := range a.stages {
-		standing := &pb.Standing{Stuck: s.stuck, PassedOver: s.patience.PassedOver}
+		standing := &pb.Standing{Stuck: s.stuck, PassedOver: s.patience.PassedOver, First: s.origin.GetFirst().GetSnapshot(), Mending: s.isMending()}
 		for _, item := range s.items {
 			if item.Kind == Deposit && s.leadsTo(item.Snapshot) {
 				report.Deposits = append(report.Deposits, item.Snapshot)

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ type Work struct {
 	Seal []*Item
 	// Read is a step whose receipt should be given to Learn or Miss, or 0.
 	Read uint64
+	// AskFirst says to ask the ledger about the stage's first weights, and call LearnFirst if it answers.
+	AskFirst bool
 }
 
 // Next takes one stage's copy as far as it can go now. Fetches go on only while it is called.
@@ -44,26 +47,46 @@ func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 			}
 		}
 	}
+	if item := s.back.item; item != nil && item.copy.Result() != nil {
+		work.Seal, s.back.item = append(work.Seal, item), nil
+	}
 	if len(work.Seal) > 0 {
 		return work, nil
 	}
-	s.depositFails = false
+	s.depositFails, s.back.reading, work.AskFirst = false, false, s.asksFirst(now)
 	snapshotErr, resultErr := a.fetchSnapshot(now, index, &work), a.fetchResult(now, s, &work)
 	s.cramped = resultErr != nil
-	err = errors.Join(snapshotErr, resultErr, a.fetchUnvouched(now, s, &work))
+	err = errors.Join(snapshotErr, resultErr, a.fetchUnvouched(now, s, &work), a.mend(now, s, &work))
 	return work, err
 }
 
 // Learn takes the receipt that a Read has found.
 func (a *Archive) Learn(receipt *pb.Receipt) {
 	s := a.stages[receipt.Stage]
-	if s.receipt = receipt; receipt.Aborted != "" && receipt.Rollback() == nil {
+	if receipt.Step <= s.reached {
+		s.back.receipt = receipt
+	} else {
+		s.receipt = receipt
+	}
+	if receipt.Aborted != "" && receipt.Rollback() == nil {
 		s.aborted[receipt.Step] = true
 	}
 }
 
 // Miss says that the ledger no longer has the receipt that a Read asked for. A newer snapshot then bridges the gap.
-func (a *Archive) Miss(stage uint32) { a.stages[stage].stuck = true }
+func (a *Archive) Miss(stage uint32) {
+	if s := a.stages[stage]; s.back.reading {
+		_, s.back.missed = s.lacksOnWayBack()
+	} else {
+		s.stuck = true
+	}
+}
+
+// resultOf names the result of a commit.
+func (a *Archive) resultOf(r *pb.Receipt) *pb.Snapshot {
+	layout := allreduce.LayoutOf(r, a.chunkValues)
+	return &pb.Snapshot{Stage: r.Stage, Step: r.Step, Digest: r.Digest, SizeBytes: uint64(layout.Bytes()), History: r.History, ResultBits: uint32(layout.Bits)}
+}
 
 // fetchResult moves on past the steps that need nothing, and asks for the result of the first that does.
 func (a *Archive) fetchResult(now time.Time, s *stage, work *Work) error {
@@ -76,8 +99,7 @@ func (a *Archive) fetchResult(now time.Time, s *stage, work *Work) error {
 		work.Read = step
 		return nil
 	}
-	r, layout := s.receipt, allreduce.LayoutOf(s.receipt, a.chunkValues)
-	named := &pb.Snapshot{Stage: r.Stage, Step: r.Step, Digest: r.Digest, SizeBytes: uint64(layout.Bytes()), History: r.History, ResultBits: uint32(layout.Bits)}
+	named := a.resultOf(s.receipt)
 	if deposit := s.deposit(named); deposit != nil {
 		if err := a.commit(deposit, named); err != nil {
 			return err
@@ -187,7 +209,7 @@ func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
 	if first := s.advice.First; first.GetSnapshot() != nil && s.newest() == nil {
 		return first
 	}
-	return s.dueLast(now, true)
+	return cmp.Or(s.dueLast(now, true), s.dueFirst())
 }
 
 // skipsBackup reports whether a snapshot would take the copy past results that a backup needs, and that peers still give.
@@ -238,18 +260,28 @@ func (s *stage) needs(offered *pb.Snapshot) bool {
 }
 
 // isLasting reports whether a snapshot is sure to be the stage's. The archive's copy will vouch for it, so the stage
-// must have done so first. One of step 0 may be replaced before the run begins, so it is taken only beside a deposit.
+// must have done so first. One of step 0 may be replaced before the run begins, so see first.go for those.
 func isLasting(s *pb.Snapshot) bool { return s.GetStep() > 0 && checkpoint.IsVouched(s) }
 
-func (a *Archive) begin(s *stage, kind Kind, wanted *pb.Snapshot) error {
+func (a *Archive) newItem(kind Kind, wanted *pb.Snapshot) (*Item, error) {
 	wanted = proto.CloneOf(wanted)
 	wanted.VoidedBy, wanted.Alike = 0, false // on nobody else's word
 	wanted.Compare = wanted.Compare || (kind == Snapshot && isUnchecked(wanted))
 	file, err := a.host.NewFile(kind, wanted)
 	if err != nil {
+		return nil, err
+	}
+	return a.Hold(kind, wanted, file, vector.NewFingerprint(a.layout(wanted)), nil), nil
+}
+
+func (a *Archive) begin(s *stage, kind Kind, wanted *pb.Snapshot) error {
+	if s.back.item != nil && s.back.item.has(wanted) {
+		a.abandonMending(s)
+	}
+	item, err := a.newItem(kind, wanted)
+	if err != nil {
 		return err
 	}
-	item := a.Hold(kind, wanted, file, vector.NewFingerprint(a.layout(wanted)), nil)
 	if kind == Deposit {
 		kind = Result
 	}

@@ -160,10 +160,10 @@ func (h *Holder) Clear(at *pb.Position, start uint64, waited time.Duration) Clea
 	return Clearance{Request: request}
 }
 
-// isSafe reports whether enough of the stage's members hold its first weights.
+// isSafe reports whether enough of the stage's members hold its first weights. An archive is one more disk.
 func (h *Holder) isSafe(first *pb.Snapshot) bool {
-	members := h.member.Schedule().CountMembers()
+	disks := h.member.Schedule().CountMembers() + min(1, len(h.advice.GetArchives()))
 	return slices.ContainsFunc(h.advice.GetSources(), func(source *pb.Source) bool {
-		return checkpoint.Same(source.Snapshot, first) && len(source.Holders) >= min(checkpoint.SafeCopies, members)
+		return checkpoint.Same(source.Snapshot, first) && len(source.Holders) >= min(checkpoint.SafeCopies, disks)
 	})
 }

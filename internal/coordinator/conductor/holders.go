@@ -8,7 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// HasHolder reports whether a peer that answers has a snapshot on its disk.
+// HasHolder reports whether a peer or an archive that answers has a snapshot on its disk.
 func (c *Conductor) HasHolder(now time.Time, snapshot *pb.Snapshot) bool {
 	isIt := func(saved *pb.Snapshot) bool { return checkpoint.Same(saved, snapshot) }
 	for _, v := range c.volunteers {
@@ -16,5 +16,5 @@ func (c *Conductor) HasHolder(now time.Time, snapshot *pb.Snapshot) bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(c.archives.Peers(now), func(p checkpoint.Peer) bool { return slices.ContainsFunc(p.Standing.Saved, isIt) })
 }

@@ -165,7 +165,6 @@ func (s *swarm) fixFirstWeightsAndLeave() (others string) {
 
 func TestFirstWeightsOutlastAMakerThatLeavesBeforeTheFirstStep(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "first-weights-leave-with-their-maker", "no peer that answers has the first weights")
 	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=2s")
 	s.startArchive("0")
 	s.awaitStatus("rchive")

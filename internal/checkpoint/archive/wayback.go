@@ -1,0 +1,95 @@
+package archive
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// One replica's word is checked by recomputing it from the last agreed state. A copy may have had to begin or go on
+// without that state or some results since. It then fetches them afterwards, for as long as they are near.
+
+// A disk that had no room for the way back is left to the newer steps for this long.
+const crampedFor = time.Minute
+
+// A mending is the fetch of what the way back lacks.
+type mending struct {
+	item    *Item
+	receipt *pb.Receipt
+	reading bool   // the last Read was its own
+	missed  uint64 // a step whose receipt is gone
+	fails   bool   // nobody gives the item, or it has no room
+	retryAt time.Time
+}
+
+// lacksOnWayBack returns the first thing that is missing: a state to start from, or else a result's step, or neither.
+func (s *stage) lacksOnWayBack() (start *pb.Source, step uint64) {
+	newest := s.newest()
+	if !s.advice.GetAdvice().GetSketched() || newest.GetStep() == 0 || newest.Agreed {
+		return nil, 0
+	}
+	held := s.newestThat(checkpoint.IsAgreed)
+	for _, source := range s.advice.Advice.Sources {
+		at := source.Snapshot
+		isBetter := at != nil && checkpoint.IsAgreed(at) && (held == nil || at.Step > held.Step) && (at.Step > 0 || s.mayBeFirst(at))
+		if isBetter && at.Step < newest.Step && s.lacks(at) && s.isNear(at.Step, newest.Step, newest.SizeBytes) {
+			return source, 0
+		}
+	}
+	from, ok := s.wayBack(newest)
+	if !ok || (held == nil && !s.advice.MakesFirst) {
+		return nil, 0
+	}
+	if to := s.span(&Item{Snapshot: &pb.Snapshot{Step: from}}).ToStep; to < newest.Step && to+1 != s.back.missed {
+		return nil, to + 1
+	}
+	return nil, 0
+}
+
+// isMending reports whether a peer that leaves should wait, as it may be giving the way back.
+func (s *stage) isMending() bool {
+	start, step := s.lacksOnWayBack()
+	return (start != nil || step > 0) && !s.back.fails && !s.cramped
+}
+
+func (a *Archive) mend(now time.Time, s *stage, work *Work) error {
+	b, kind, holders := &s.back, Result, s.advice.Peers
+	var wanted *pb.Snapshot
+	switch start, step := s.lacksOnWayBack(); {
+	case start != nil:
+		if start.Snapshot.Step > 0 || s.isFirst(start.Snapshot) {
+			kind, wanted, holders = Snapshot, start.Snapshot, start.Holders
+		}
+	case step == 0:
+		b.fails = false
+	case b.receipt.GetStep() != step && work.Read == 0:
+		work.Read, b.reading = step, true
+	case b.receipt.GetStep() == step && b.receipt.Aborted == "":
+		wanted = a.resultOf(b.receipt)
+	}
+	if b.item != nil && (wanted == nil || !b.item.has(wanted)) {
+		a.abandonMending(s)
+	}
+	if wanted == nil || (b.item == nil && (s.cramped || now.Before(b.retryAt))) ||
+		slices.ContainsFunc(s.fetching[:], func(item *Item) bool { return item != nil && item.has(wanted) }) {
+		return nil
+	}
+	if b.item == nil {
+		item, err := a.newItem(kind, wanted)
+		if b.item = item; err != nil {
+			b.fails, b.retryAt = true, now.Add(crampedFor)
+			return err
+		}
+	}
+	b.item.holders = holders
+	b.fails = a.ask(now, b.item, work) > member.StuckAfter
+	return nil
+}
+
+func (a *Archive) abandonMending(s *stage) {
+	a.Drop(s.back.item)
+	s.back.item = nil
+}
