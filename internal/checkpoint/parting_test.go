@@ -39,3 +39,27 @@ func TestTheOrganiserIsShownWhoAloneHasTheLastSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaverStaysUntilTheArchiveHasWhatItCannotGetElsewhere(t *testing.T) {
+	first, last := snapshot(0, 0, "first"), snapshot(0, 10, "last")
+	for name, c := range map[string]struct {
+		held    *pb.Snapshot
+		archive *pb.Standing
+		stays   bool
+	}{
+		"lacks the first weights": {first, &pb.Standing{First: first}, true},
+		"has them":                {first, &pb.Standing{First: first, Saved: []*pb.Snapshot{first}, Trainer: &pb.Position{}}, false},
+		"wants others":            {first, &pb.Standing{First: snapshot(0, 0, "others")}, false},
+		"is given the way back":   {last, &pb.Standing{Saved: []*pb.Snapshot{last}, Mending: true}, true},
+		"has all that it needs":   {last, &pb.Standing{Saved: []*pb.Snapshot{last}}, false},
+	} {
+		var archives checkpoint.Archives
+		now, leaver := time.Unix(1e9, 0), trained(holder(1, c.held))
+		leaver.Standing.Parting = true
+		archives.Hear(now, 9, &pb.Report{Life: 1, Archive: &pb.ArchiveReport{Stages: []*pb.Standing{c.archive}}}, checkpoint.Census{}, resultBytes)
+		census := checkpoint.Take(append(archives.Peers(now), leaver), []*pb.Receipt{{Step: c.held.Step}})
+		if *archives.Stay(now, 1, census) != c.stays {
+			t.Errorf("the archive %s, and staying is %v", name, !c.stays)
+		}
+	}
+}

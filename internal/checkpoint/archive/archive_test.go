@@ -346,16 +346,6 @@ func TestTheComparisonOfABackupsStateOutlastsALaterState(t *testing.T) {
 }
 
 func TestAnArchiveThatStartsBesideALoneFirstReplicaTakesTheResultsThatCheckIt(t *testing.T) {
-	startLate(t, true)
-}
-
-func TestAnArchiveThatStartsLateTakesThemAlsoWhereTheLedgerNamesTheFirstWeights(t *testing.T) {
-	testkit.KnownBug(t, "late-archive-lacks-the-first-weights", "it begins with one replica's word")
-	startLate(t, false)
-}
-
-// startLate gives an empty archive a lone replica's state of step 29, and wants it to ask for the result of step 1.
-func startLate(t *testing.T, makesFirst bool) {
 	now, a := time.Unix(1e9, 0), New(member.New(1, 1, shelfStorage{}), 1, &shelf{})
 	fingerprint, whole := vector.NewFingerprint(a.layout(named('a', 29, false))), vector.Set{}
 	fingerprint.Add(0, make([]byte, vector.ValueBytes))
@@ -363,7 +353,7 @@ func startLate(t *testing.T, makesFirst bool) {
 	digest := fingerprint.Digest()
 	lone := &pb.Snapshot{Step: 29, Digest: digest[:], SizeBytes: vector.ValueBytes}
 	advice := &pb.Advice{Goal: &pb.Position{Step: 30}, Sketched: true, Sources: []*pb.Source{{Snapshot: lone}}}
-	a.Heed(now, []*pb.ArchiveAdvice{{Advice: advice, MakesFirst: makesFirst}})
+	a.Heed(now, []*pb.ArchiveAdvice{{Advice: advice, MakesFirst: true}})
 	a.stages[0].fetching[Snapshot] = a.Hold(Snapshot, lone, noFile{}, fingerprint, whole)
 	work := testkit.Must(a.Next(now, 0))
 	for _, item := range work.Seal {
