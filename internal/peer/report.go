@@ -177,6 +177,11 @@ func (p *Peer) part() {
 		p.log.Warn("no conductor has said whether the archive has this peer's state, which may be the last copy. " + keepFolder)
 		return
 	}
+	for began := time.Now(); p.isWilling() && !p.isForsaken() && p.state.Lingers(time.Since(began)); {
+		p.mu.Unlock()
+		time.Sleep(linePoll)
+		p.mu.Lock()
+	}
 	p.state.Part(p.isWilling()) // only now, or it might be let go for the older states that it has read first
 	defer p.state.Part(false)
 	if ring(p.reportBell); p.state.IsParting() {

@@ -180,25 +180,29 @@ func (h *Holder) review() {
 	for _, s := range h.saved {
 		h.reviewDoubts(s)
 	}
-	h.replica.diverged = h.replica.diverged || slices.ContainsFunc(h.saved, h.dissentsUnheard)
+	h.replica.diverged = h.replica.diverged || slices.ContainsFunc(h.saved, func(s *Snapshot) bool { return h.differsUntraced(s) && h.mayRecompute(s) })
 }
 
-// dissentsUnheard reports whether a snapshot goes against a lone replica, and has no vote only for want of a trace, as when
-// the trainer has outlived its peer. The trainer then recomputes its state, provided that it need copy nobody's to do so.
-func (h *Holder) dissentsUnheard(s *Snapshot) bool {
+// mayRecompute reports whether the trainer can come to a snapshot's step again, and on to its stage, without copying anybody.
+func (h *Holder) mayRecompute(s *Snapshot) bool {
+	return slices.ContainsFunc(h.saved, func(from *Snapshot) bool {
+		isKept := from.Step >= h.advice.SafeStep && h.advice.Goal.Step < from.Step+cmp.Or(h.advice.MostResults, checkpoint.RecomputedSteps)
+		return from.Stage == s.Stage && from.Step < s.Step && isKept && checkpoint.IsAgreed(from.shown) && !h.advice.Dispute.Voids(from.shown)
+	})
+}
+
+// differsUntraced reports whether a snapshot goes against a lone replica, and may be of weights that the trainer has brought,
+// as when it has outlived its peer. It then recomputes its state if it can. If not, it dissents, as its hand-in would.
+func (h *Holder) differsUntraced(s *Snapshot) bool {
 	r, at, goal := &h.replica, h.trainer, h.advice.GetGoal()
 	if r.traced || at == nil || goal == nil || at.Stage != goal.Stage || s.Stage != at.Stage || s.Step > at.Step || s.loads != r.loads {
 		return false
-	}
-	isStart := func(from *Snapshot) bool {
-		isKept := from.Step >= h.advice.SafeStep && goal.Step < from.Step+cmp.Or(h.advice.MostResults, checkpoint.RecomputedSteps)
-		return from.Stage == s.Stage && from.Step < s.Step && isKept && checkpoint.IsAgreed(from.shown) && !h.advice.Dispute.Voids(from.shown)
 	}
 	isSettled := func(later *Snapshot) bool {
 		return later.Stage == s.Stage && later.Step > s.Step && checkpoint.IsVouched(later.shown)
 	}
 	return s.shown.Contradicted && !checkpoint.IsVouched(s.shown) && s.contradictedBy != h.member.ID() && drift.Check(s.shown.Sketch) == nil &&
-		slices.ContainsFunc(h.saved, isStart) && !slices.ContainsFunc(h.saved, isSettled)
+		!slices.ContainsFunc(h.saved, isSettled)
 }
 
 // reviewDissent has a follower recompute once a tie has refused it, as the other party does.
@@ -266,6 +270,9 @@ func (h *Holder) reviewDoubts(s *Snapshot) {
 	case h.isContradicted(s.shown) != s.shown.Contradicted:
 		s.shown = proto.CloneOf(s.shown)
 		s.shown.Contradicted, s.contradictedBy = !s.shown.Contradicted, h.receiptOf(s.Stage, s.Step+1).GetLoneVoter()
+		if lone := h.receiptOf(s.Stage, s.Step+1).LoneWord(); lone != nil && drift.Check(s.shown.Sketch) == nil {
+			s.isPastRounding = h.replica.hasDiverged(drift.Between(s.shown.Sketch, lone), s.Step)
+		}
 	}
 }
 

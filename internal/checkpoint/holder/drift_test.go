@@ -500,3 +500,18 @@ func TestAStateThatATieHasTakenBackEndsNoDrift(t *testing.T) {
 		t.Errorf("its leg is %+v, and it waits to load %v", leg, h.replica.fresh)
 	}
 }
+
+func TestARestartedFollowerThatCannotRecomputeDissentsAsItIs(t *testing.T) {
+	for lone, dissents := range map[float32]bool{1: false, 1.004: false, 2: true} {
+		now := time.Unix(1e9, 0)
+		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+		save(h, 14, nil).shown.Agreed = true
+		h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 201}, SafeStep: 14, Sketched: true}})
+		h.NoteTrainer(&pb.Position{Step: 192})
+		save(h, 192, sketchOf(1))
+		h.Learn(&pb.Receipt{Step: 193, LoneSketch: sketchOf(lone), LoneVoter: 2})
+		if standing := h.Standing(now); standing.Trainer == nil || standing.Dissents != dissents {
+			t.Errorf("beside the weight %v, its standing is %v", lone, standing)
+		}
+	}
+}

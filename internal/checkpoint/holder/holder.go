@@ -14,6 +14,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
+// An archive that has started takes less than this to reach the conductor, and the news of it a peer.
+const archiveIsHeardIn = 2 * time.Second
+
 // A Host is the peer that a holder is part of.
 type Host interface {
 	// NewSnapshot and NewResult return an empty file to fetch into.
@@ -35,6 +38,7 @@ type Snapshot struct {
 	shown          *pb.Snapshot // as it is reported, with what has become known of it
 	loads          int          // how many states its peer had given the trainer when it came
 	contradictedBy uint64       // a lone replica, or 0
+	isPastRounding bool         // it differs from that one by more than a long replay explains
 	undoubted      *pb.Snapshot // as it was vouched for, while it is in doubt
 }
 
@@ -62,6 +66,7 @@ type Holder struct {
 	movedAfter uint64
 	stay       bool // as the conductor last said
 	unarchived bool // likewise
+	unsure     bool // it could not say yet
 	parting    bool
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
 	madeIn map[uint64]uint32
@@ -190,7 +195,8 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 		if at := standing.Trainer; h.follows(at) && s.Stage == at.Stage && s.Step+1 >= at.Step {
 			standing.Follows = true
 		}
-		if s.loads == h.replica.loads && h.replica.dissentsBy(s.shown, standing.Trainer) && h.mayArriveFrom(s.Step) {
+		dissents := h.replica.dissentsBy(s.shown, standing.Trainer) || (standing.Trainer != nil && s.isPastRounding && s.Step > h.replica.checkedAt && h.differsUntraced(s))
+		if s.loads == h.replica.loads && dissents && h.mayArriveFrom(s.Step) {
 			standing.Dissents, standing.DissentsFrom = true, cmp.Or(s.contradictedBy, standing.DissentsFrom)
 			h.replica.dissentsIn = cmp.Or(h.replica.dissentsIn, max(s.Step, h.advice.GetGoal().GetStep())+1)
 		}
@@ -257,7 +263,7 @@ func (h *Holder) Heed(order *pb.Order) bool {
 		}
 		maps.DeleteFunc(h.madeIn, func(step uint64, _ uint32) bool { return step+1 < s.Step })
 	}
-	if order.Stay != nil {
+	if h.unsure = order.Stay == nil; !h.unsure {
 		h.stay, h.unarchived = *order.Stay, order.Unarchived
 	}
 	advice := order.Advice
@@ -285,6 +291,11 @@ func (h *Holder) Part(willing bool) { h.parting = willing }
 
 // IsParting reports whether it is willing, and has not been let go.
 func (h *Holder) IsParting() bool { return h.parting && h.stay && len(h.saved) > 0 }
+
+// Lingers reports whether a peer that was stopped so long ago should not part yet. An archive may have just come back.
+func (h *Holder) Lingers(since time.Duration) bool {
+	return !h.stay && len(h.saved) > 0 && (since < archiveIsHeardIn || (h.unsure && since < 3*archiveIsHeardIn))
+}
 
 // IsUnarchived reports whether the peer has a state, and no archive can take it.
 func (h *Holder) IsUnarchived() bool { return h.unarchived && len(h.saved) > 0 }

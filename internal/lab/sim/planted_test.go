@@ -257,7 +257,7 @@ var plantedBeginningBugs = []plantedBug{
 		{"../checkpoint/recipe/first.go", " || checkpoint.Same(request.Lost, kept.Snapshot))", ")"},
 	}},
 	{"first weights are fixed while one disk has them", []edit{
-		{"../checkpoint/holder/first.go", ">= min(checkpoint.SafeCopies, members)", ">= min(1, members)"},
+		{"../checkpoint/holder/first.go", ">= min(checkpoint.SafeCopies, disks)", ">= min(1, disks)"},
 	}},
 }
 

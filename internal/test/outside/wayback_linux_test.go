@@ -53,3 +53,17 @@ func TestFirstWeightsReachTheArchiveBeforeTheyAreFixed(t *testing.T) {
 		t.Errorf("it is given the state %+v", reply.State)
 	}
 }
+
+func TestAPeerThatIsStoppedAsTheArchiveStartsHandsItsStateOver(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada := s.join("ada", 1)
+	ada.State = &trainer.State{}
+	s.wantCommit(ada)
+	s.saveState(ada)
+	archive := s.startArchive("0")
+	archive.awaitLine(t, "msg=started")
+	testkit.Check(t, ada.Process.Signal(os.Interrupt))
+	ada.awaitLine(t, "msg=left")
+	s.say("export", "--dir=archive", "model")
+}
