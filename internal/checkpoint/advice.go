@@ -117,7 +117,8 @@ func (c Census) isWanted(saved *pb.Snapshot) bool {
 	isFetchedOrCompared := func(s *pb.Snapshot) bool {
 		return Same(s, saved) || (s.Compare && s.Stage == saved.Stage && s.Step == saved.Step)
 	}
-	return Same(saved, stock.offer.GetSnapshot()) || stock.isLastAgreed(saved) || Same(saved, stock.copied) || Same(saved, stock.common.GetSnapshot()) ||
+	isRival := func(s *pb.Snapshot) bool { return isFetchedOrCompared(s) && !Same(s, saved) }
+	return slices.ContainsFunc(c.compared, isRival) || Same(saved, stock.offer.GetSnapshot()) || stock.isLastAgreed(saved) || Same(saved, stock.copied) || Same(saved, stock.common.GetSnapshot()) ||
 		(stock.drifting && Same(saved, stock.fresh(nil).GetSnapshot())) || slices.ContainsFunc(c.fetching, isFetchedOrCompared)
 }
 

@@ -46,6 +46,7 @@ type Census struct {
 	peers    []Peer
 	stages   []stock
 	fetching []*pb.Snapshot
+	compared []*pb.Snapshot // by an archive that has them, and so needs only other bytes of their steps
 	parting  []uint64
 	stalled  bool
 	// asked and findings are probes, by peer.
@@ -103,8 +104,11 @@ func TakeSparing(largeBytes uint64, peers []Peer, last []*pb.Receipt) Census {
 		return cmp.Or(cmp.Compare(dialable(b.Address), dialable(a.Address)), cmp.Compare(b.Up, a.Up), cmp.Compare(a.ID, b.ID))
 	})
 	for _, p := range peers {
-		if p.Standing.Fetching != nil { // also while it is silent: it may be restarting
-			c.fetching = append(c.fetching, p.Standing.Fetching)
+		at := p.Standing.Fetching
+		if p.Archive && at.GetCompare() && slices.ContainsFunc(p.Standing.Saved, func(o *pb.Snapshot) bool { return Same(o, at) }) {
+			c.compared = append(c.compared, at)
+		} else if at != nil { // also while it is silent: it may be restarting
+			c.fetching = append(c.fetching, at)
 		}
 		if p.Standing.Parting {
 			c.parting = append(c.parting, p.ID)

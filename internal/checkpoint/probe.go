@@ -26,6 +26,8 @@ const (
 	savingTakes = 3 * time.Second
 	// Where only the settings differ from one saver's, another is given this long to say whose are right.
 	settingsTake = time.Minute
+	// Where the tensors do, a third replica is given this long to save that step, or to go past it.
+	thirdTakes = time.Minute
 )
 
 // Probes returns what a peer should sketch for others, and the findings of its own probes.
@@ -66,13 +68,51 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 		if tensorsAlike && probe.AgeMs > uint64(settingsTake.Milliseconds()) {
 			awaited = false
 		}
-		mayBearOut := p.Archive && toCome > 0 && !tensorsAlike // one saver shows no forgery, but is enough for a backup
-		if forged = forged || tensorsForged; alike || forged || (!awaited && !mayBearOut) {
-			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged, Alike: tensorsAlike && !forged})
+		undecided, isComparable := false, drift.Check(probe.Sketch) == nil && !tensorsAlike && len(answers) < vouchers
+		if isComparable && len(answers) == 1 && !awaited {
+			undecided, isSoon, awaited = s.hopeForThird(c.peers, p)
+		}
+		awaited = awaited || (p.Archive && isComparable) // those who have lost their seats may be back
+		if forged = forged || tensorsForged; alike || forged || undecided || !awaited {
+			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged, Undecided: undecided, Alike: tensorsAlike && !forged})
 		} else if p.Archive && !isSoon { // it has results to fetch meanwhile
 			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Provisional: true})
 		}
 	}
+}
+
+// hopeForThird is for a file that differs from that of the only other saver. It says whether a third replica, which does save,
+// has gone past that step, may save it in a moment, or may do either later.
+func (s *stock) hopeForThird(peers []Peer, prober Peer) (hasPassed, isSoon, isAwaited bool) {
+	at := prober.Standing.Probe.Snapshot
+	for _, p := range peers {
+		savesNear := func(within uint64) bool {
+			return slices.ContainsFunc(p.Standing.Saved, func(o *pb.Snapshot) bool {
+				return o.Stage == at.Stage && !o.Copied && o.Step <= at.Step+within && at.Step <= o.Step+within
+			})
+		}
+		switch {
+		case p.ID == at.GivenBy || p.ID == prober.ID || !s.maySave(p) || savesNear(0) || (!p.IsUnheard && !savesNear(recentSteps)):
+		case p.Silent:
+			isAwaited = true
+		case p.furthest(s.stage, s.rollbacks) > at.Step:
+			hasPassed = true
+		case prober.Standing.Probe.AgeMs < uint64(thirdTakes.Milliseconds()):
+			isSoon, isAwaited = true, true
+		}
+	}
+	return hasPassed, isSoon, isAwaited
+}
+
+// maySave reports whether a peer has lately trained in the stage, and may go on. A silent one may while it has its seat.
+func (s *stock) maySave(p Peer) bool {
+	switch {
+	case p.Stage != s.stage || !s.hasCounted(p) || p.Revoked || p.HasLeft || p.Standing.Parting:
+		return false
+	case p.Silent:
+		return true
+	}
+	return !p.Standing.Stuck && p.Standing.Trainer != nil
 }
 
 // weigh finds a file forged only if two others are alike. Trainers whose states never are, or which save no tensors, must go on.
@@ -117,14 +157,19 @@ func (s *stock) saversOf(step uint64, but ...uint64) (savers []holding) {
 
 // countAbsentSavers counts the silent who still have their seats, and may have other bytes of a snapshot's step. A pause
 // must not let a forgery through. It is 0 if one of them has saved the same bytes.
-func (s *stock) countAbsentSavers(at *pb.Snapshot) (count int) {
+func (s *stock) countAbsentSavers(at *pb.Snapshot) int {
+	return s.countAbsent(at, func(p Peer) bool { return p.IsUnheard })
+}
+
+// countAbsent is countAbsentSavers, with a say in which count of those that show no state of that step.
+func (s *stock) countAbsent(at *pb.Snapshot, mayCount func(Peer) bool) (count int) {
 	for _, p := range s.absent {
 		i := slices.IndexFunc(p.Standing.Saved, func(o *pb.Snapshot) bool { return o.Stage == at.Stage && o.Step == at.Step && !o.Copied })
 		switch {
 		case p.ID == at.GivenBy:
 		case i >= 0 && Same(p.Standing.Saved[i], at):
 			return 0
-		case i >= 0 || p.IsUnheard:
+		case i >= 0 || mayCount(p):
 			count++
 		}
 	}
@@ -161,7 +206,7 @@ func (s *stock) noteUncheckable() {
 func (s *stock) withhold(peers []Peer) {
 	var able []uint64
 	for _, p := range peers {
-		if s.members[p.ID] && p.Stage == s.stage && !p.Silent && !p.Standing.Parting && !p.Standing.Stuck && p.Standing.Trainer != nil {
+		if s.maySave(p) {
 			able = append(able, p.ID)
 		}
 	}
@@ -171,7 +216,7 @@ func (s *stock) withhold(peers []Peer) {
 		if slices.Contains(able, at.GivenBy) {
 			others--
 		}
-		return s.uncheckable[source] && others >= vouchers && len(s.saversOf(at.Step, at.GivenBy)) == 0
+		return s.uncheckable[source] && others >= vouchers && len(s.saversOf(at.Step, at.GivenBy)) == 0 && s.countAbsentSavers(at) < vouchers
 	}
 	shared, isAny := s.safeStep, false
 	for _, source := range s.sources {
@@ -180,7 +225,11 @@ func (s *stock) withhold(peers []Peer) {
 		}
 	}
 	s.sources = slices.DeleteFunc(slices.Clone(s.sources), func(source *pb.Source) bool {
-		return isAny && IsVouched(source.Snapshot) && source.Snapshot.Step > shared && isAlone(source)
+		isWithheld := isAny && IsVouched(source.Snapshot) && source.Snapshot.Step > shared && isAlone(source)
+		if isWithheld {
+			s.furthest = max(s.furthest, source.Snapshot.Step) // so that no rollback is offered
+		}
+		return isWithheld
 	})
 }
 

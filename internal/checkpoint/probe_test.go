@@ -51,7 +51,7 @@ func TestBytesAreForgedOnlyIfTwoOtherSaversAgreeAgainstThem(t *testing.T) {
 }
 
 func TestAnArchiveGoesOnAskingTheOnlyOtherSaverUntilThatBearsAStateOut(t *testing.T) {
-	for answer, want := range map[float32]string{0: "true false", 1: "false true", 2: "false false"} { // provisional, and alike
+	for answer, want := range map[float32]string{0: "true false", 1: "false true", 2: "true false"} { // provisional, and alike
 		peers, archive := unlike()[1:], holder(4)
 		fetched := checkpoint.WithSketch(peers[1].Standing.Saved[0], nil)
 		fetched.GivenBy, archive.Archive, archive.Stage = 3, true, -1
@@ -216,5 +216,70 @@ func TestWhoeverStillNamesAForgeryIsOfferedOtherBytesOfItsStep(t *testing.T) {
 	accuser.Standing.Forgers, accuser.Standing.Fetching = []uint64{3}, forged
 	if digests := offered(last, accuser.Standing, append(peers, accuser)...); !slices.Equal(digests, []string{"one", "later"}) {
 		t.Errorf("it is offered %v", digests)
+	}
+}
+
+func TestAPauseOfOtherMembersPutsNoUncheckableStateOnOffer(t *testing.T) {
+	for name, c := range map[string]struct {
+		change  func(*checkpoint.Peer)
+		offered bool
+	}{
+		"is paused":         {func(p *checkpoint.Peer) { p.Silent = true }, false},
+		"is just back":      {func(*checkpoint.Peer) {}, false},
+		"has left":          {func(p *checkpoint.Peer) { p.Silent, p.HasLeft = true, true }, true},
+		"has lost its seat": {func(p *checkpoint.Peer) { p.Silent, p.Stage = true, -1 }, true},
+	} {
+		peers, last := unlike(), &pb.Receipt{Step: 11, Sketched: true, Members: []*pb.Receipt_Member{{Id: 2}, {Id: 3}}}
+		peers[2].Standing.Saved = append(peers[2].Standing.Saved, snapshot(0, 11, "alone"))
+		c.change(&peers[0])
+		stuck := &pb.Standing{Stuck: true, Trainer: &pb.Position{Step: 10}}
+		if digests := offered(last, stuck, peers...); slices.Contains(digests, "alone") != c.offered {
+			t.Errorf("a member %s, and the offer is %v", name, digests)
+		}
+	}
+}
+
+// findingOf is what a fetcher of the third peer's state is told, once the first has answered with other weights.
+func findingOf(fetcher checkpoint.Peer, ageMs uint64, peers []checkpoint.Peer) string {
+	fetched := snapshot(0, 10, "third")
+	fetched.GivenBy, fetcher.Standing.Probe = 3, &pb.Probe{Snapshot: fetched, Seed: 77, Sketch: unvouched("", 1).Sketch, AgeMs: ageMs}
+	peers[0].Standing.Answers = []*pb.Probe{{Snapshot: peers[0].Standing.Saved[0], Seed: 77, Sketch: unvouched("", 2).Sketch}}
+	switch _, findings := checkpoint.Take(append(peers, fetcher), []*pb.Receipt{{Step: 11, Sketched: true}}).Probes(fetcher.ID); {
+	case len(findings) == 0:
+		return "waits"
+	case findings[0].Undecided:
+		return "takes another"
+	case findings[0].Provisional:
+		return "asks on"
+	}
+	return "takes it"
+}
+
+func TestAStateThatItsOnlyOtherSaverContradictsIsNotTakenWhileAThirdCanTell(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*checkpoint.Peer)
+		ageMs  uint64
+		want   string
+	}{
+		"has gone on":       {func(p *checkpoint.Peer) { p.Standing.Trainer.Step = 11 }, 5e3, "takes another"},
+		"may still save":    {func(*checkpoint.Peer) {}, 5e3, "waits"},
+		"stands still":      {func(*checkpoint.Peer) {}, 1e6, "takes it"},
+		"is paused":         {func(p *checkpoint.Peer) { p.Silent = true }, 1e6, "waits"},
+		"never saves":       {func(p *checkpoint.Peer) { p.Standing.Trainer.Step, p.Standing.Saved = 11, nil }, 5e3, "takes it"},
+		"has lost its seat": {func(p *checkpoint.Peer) { p.Silent, p.Stage = true, -1 }, 5e3, "takes it"},
+	} {
+		peers := unlike()
+		peers[1].Standing.Saved[0].Step = 9
+		if c.change(&peers[1]); findingOf(holder(4), c.ageMs, peers) != c.want {
+			t.Errorf("the third %s, and it is not so that the joiner %s", name, c.want)
+		}
+	}
+}
+
+func TestAnArchiveAsksOnThoughASaverHasLostItsSeat(t *testing.T) {
+	peers := unlike()
+	peers[1].Silent, peers[1].Stage = true, -1
+	if got := findingOf(checkpoint.Peer{ID: 9, Stage: -1, Archive: true, Standing: &pb.Standing{}}, 1e6, peers); got != "asks on" {
+		t.Error("it", got)
 	}
 }

@@ -453,3 +453,19 @@ func TestAWorkersStateIsOfferedBeforeThatOfAPeerThatSatTheStepOut(t *testing.T) 
 		}
 	}
 }
+
+func TestAPauseOrRestartOfATiesSurvivorSparesNoneOfItsWord(t *testing.T) {
+	own := snapshot(0, 9, "own")
+	for name, change := range map[string]func(*checkpoint.Peer){
+		"is paused":           func(p *checkpoint.Peer) { p.Silent = true },
+		"has lost its seat":   func(p *checkpoint.Peer) { p.Silent, p.Stage = true, -1 },
+		"is reading its disk": func(p *checkpoint.Peer) { p.Standing.Unread, p.Standing.Saved = true, p.Standing.Saved[1:] },
+	} {
+		survivor, last := holder(1, agreed(3), own), tiedAt11()
+		survivor.Standing.LacksStep = 2
+		change(&survivor)
+		if dispute, _ := checkpoint.Take([]checkpoint.Peer{survivor, revoked(2)}, []*pb.Receipt{last}).Dispute(last); !dispute.Voids(own) {
+			t.Errorf("it %s, and the dispute is %v", name, dispute)
+		}
+	}
+}

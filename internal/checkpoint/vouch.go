@@ -98,10 +98,11 @@ func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 	}
 	after := last.Dispute.SharedStep // the disks may no longer show it
 	isOneSide := len(parties) == 1 || !slices.ContainsFunc(parties, func(p Peer) bool { return !slices.Contains(last.Dispute.Side, p.ID) })
+	hasWon := len(parties) > 0 && len(parties) < len(last.Tie) && isOneSide
 	switch {
-	case isAnyUnheard:
+	case isAnyUnheard || (hasWon && s.mayHaveMore(parties)):
 		after = max(after, last.Dispute.AfterStep)
-	case len(parties) > 0 && len(parties) < len(last.Tie) && isOneSide:
+	case hasWon:
 		after = s.oldestWayOn(parties, peers, last.Dispute)
 	default:
 		after = max(after, s.sharedWord(parties, last.Dispute))
@@ -109,6 +110,15 @@ func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 	narrowed := last.NextDispute(max(after, last.AgreedStep), last.Dispute.BeforeStep)
 	narrowed.Side, narrowed.SharedStep = last.Dispute.Side, last.Dispute.SharedStep
 	return narrowed
+}
+
+// mayHaveMore reports whether the survivors of a tie may have older states than they can give just now. A dispute never
+// widens again, so a pause or a restart must not narrow it.
+func (s *stock) mayHaveMore(survivors []Peer) bool {
+	const readingTakesMs = 60_000 // after that, its disk is more likely failing
+	return !slices.ContainsFunc(survivors, func(p Peer) bool { return !p.Silent }) || slices.ContainsFunc(survivors, func(p Peer) bool {
+		return (p.Silent && p.Stage == s.stage && !p.HasLeft) || (!p.Silent && p.Standing.Unread && p.Standing.AgeMs < readingTakesMs)
+	})
 }
 
 // lacks is the last step whose result a peer has sought in vain on its way to the tied stage's state, or 0.
@@ -429,7 +439,7 @@ func (s *stock) rank(held []holding, peers []Peer, last *pb.Receipt) {
 		at = source.Snapshot
 		at.Twice, at.Close = s.ranks[source] == ofTwoKeys || archived[source].GetTwice(), at.Close && s.isCredible(source)
 		at.GivenBy, at.Disowned, at.Copied = giver, false, false
-		witnesses := members + s.countAbsentSavers(at)
+		witnesses := members + s.countAbsent(at, func(p Peer) bool { return p.IsUnheard || s.hasCounted(p) })
 		at.Compare = s.sketched && witnesses >= vouchers && !at.Twice && at.Step > 0 &&
 			(witnesses > vouchers || !slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == giver && s.hasCounted(p) }))
 		if s.sketched && !IsAgreed(at) {

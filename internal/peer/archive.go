@@ -148,6 +148,7 @@ func (a *archivist) keep(ctx context.Context) {
 			a.log.Warn("`export --latest` will not work until the archive is started again; check its disk", "error", err)
 		}
 	}
+	a.compareAgain(ctx)
 	for stage := range uint32(stages) {
 		a.running.Go(func() { a.copyStage(ctx, stage) })
 	}
@@ -177,6 +178,7 @@ func (a *archivist) restoreSound(ctx context.Context, kind archive.Kind, file *c
 	case err == nil:
 		a.mu.Lock()
 		defer a.mu.Unlock()
+		file.Snapshot.Compare = kind == archive.Snapshot && file.Snapshot.Step > 0 && !file.Snapshot.Twice // see compareAgain
 		a.copies.Add(a.copies.Hold(kind, file.Snapshot, archivedFile{file, a}, contents.Fingerprint, contents.Chunks))
 	case !isOffHistory(err): // the archive is stopping
 	case errors.Is(err, history.ErrTooOld):
@@ -274,7 +276,7 @@ func (a *archivist) seal(c *call, item *archive.Item) error {
 	}
 	if traceErr == nil {
 		finding, open, err := a.compare(c, item)
-		if isAlike = finding.GetAlike(); finding.GetForged() || err != nil {
+		if isAlike = finding.GetAlike(); finding.GetForged() || finding.GetUndecided() || err != nil {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			a.copies.Reject(item)

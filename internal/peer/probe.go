@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
@@ -46,6 +47,7 @@ func sketchFile(file *checkpointstore.File, seed uint64) *pb.Sketch {
 }
 
 // isForged compares a file that has arrived whole, if its giver's word is all that there is for it.
+// One that a later step can better tell of passes for forged too, but its giver is not blamed.
 func (c *call) isForged(file *checkpointstore.File) (forged bool, err error) {
 	at := file.Snapshot
 	if !at.Compare {
@@ -63,7 +65,7 @@ func (c *call) isForged(file *checkpointstore.File) (forged bool, err error) {
 		return false
 	})
 	c.endProbe(own, finding)
-	return finding.GetForged(), err
+	return finding.GetForged() || finding.GetUndecided(), err
 }
 
 // compare is isForged for an archive, which has results to fetch, and may have the last copy. If the savers take too long,
@@ -91,6 +93,17 @@ func (a *archivist) compareOn(c *call, item *archive.Item, own *ownProbe) {
 		a.copies.Expel(item)
 	} else if finding.GetAlike() {
 		a.copies.NoteAlike(item)
+	}
+}
+
+// compareAgain is for the states of an earlier life, which may have ended before their comparisons did.
+func (a *archivist) compareAgain(ctx context.Context) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, item := range a.copies.Uncompared() {
+		a.running.Go(func() {
+			a.compareOn(&call{Peer: a.Peer, ctx: ctx, began: time.Now()}, item, a.beginProbe(item.File.(archivedFile).File))
+		})
 	}
 }
 
@@ -140,6 +153,9 @@ func (p *Peer) endProbe(own *ownProbe, finding *pb.Probe) {
 			s.forgers = slices.Concat(s.forgers[max(0, len(s.forgers)+1-checkpoint.MostProbes):], []uint64{at.GivenBy})
 		}
 		ring(p.reportBell)
+	} else if finding.GetUndecided() {
+		p.log.Warn("two volunteers have saved unlike states of one step, and no third has; if that recurs, check their training loops",
+			"stage", at.Stage, "step", at.Step)
 	}
 }
 

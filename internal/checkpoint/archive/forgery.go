@@ -24,6 +24,13 @@ func (a *Archive) CountsOn(item *Item) bool {
 	return slices.Contains(s.items, item) && (item.Step >= s.newest().GetStep() || s.pinned()(item.Step))
 }
 
+// Uncompared lists the snapshots that it counts on, and for whose bytes it has one key's word.
+func (a *Archive) Uncompared() []*Item {
+	return slices.DeleteFunc(a.Items(), func(item *Item) bool {
+		return !item.Compare || item.Twice || !a.stages[item.Stage].advice.GetAdvice().GetSketched() || !a.CountsOn(item)
+	})
+}
+
 // Expel sets a snapshot aside that has proved forged since it was added.
 func (a *Archive) Expel(forged *Item) {
 	if s := a.stages[forged.Stage]; slices.Contains(s.items, forged) {

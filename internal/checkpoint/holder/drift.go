@@ -35,6 +35,8 @@ type replica struct {
 	loads  int
 	// sharedAt is the last step at which it was close to another replica's state.
 	sharedAt uint64
+	// agreedAt is the last step at which a receipt showed it to be two replicas' state.
+	agreedAt uint64
 	// refusedIn is the last step that refused it.
 	refusedIn uint64
 	// dissentsIn is the next step that may refuse it for a dissent, though it shows no sketch there, or 0.
@@ -284,6 +286,9 @@ func (h *Holder) isContradicted(s *pb.Snapshot) bool {
 		return gap.Diverged() && (!r.traced || r.hasDiverged(gap, s.Step))
 	}
 	var vouchedAt uint64
+	if r := &h.replica; r.gaveUpAt < s.Step && r.agreedAt <= s.Step && h.trainer.GetStage() == s.Stage {
+		vouchedAt = r.agreedAt // whatever contradicted it before then was wrong
+	}
 	for _, earlier := range h.saved {
 		if earlier.Stage == s.Stage && earlier.Step < s.Step && checkpoint.IsVouched(earlier.shown) {
 			vouchedAt = max(vouchedAt, earlier.Step)
@@ -346,6 +351,7 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 		r.doubtSource()
 	} else if receipt.IsAgreed() {
 		r.source, r.wordStep = nil, min(r.wordStep, receipt.WordStep) // it no longer matters whose word that was
+		r.agreedAt = r.sketchedAt.Step
 	}
 	r.checkedAt, r.sketch, r.loaded = r.sketchedAt.Step, nil, nil
 }

@@ -515,3 +515,20 @@ func TestARestartedFollowerThatCannotRecomputeDissentsAsItIs(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerThatTwoReplicasHaveBorneOutDissentsNoMore(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	h.member.Follow(now, &pb.Schedule{Serial: 1, Step: 3, Values: 1000, Seats: []*pb.Seat{{Id: 1}}})
+	h.Loaded(nil)
+	h.NoteTrainer(&pb.Position{Step: 1})
+	save(h, 1, sketchOf(1))
+	h.Learn(&pb.Receipt{Step: 2, LoneSketch: sketchOf(2), LoneVoter: 2})
+	h.Bind(&pb.Position{Step: 2}, sketchOf(3))
+	h.Learn(&pb.Receipt{Step: 3, Sketch: sketchOf(3)})
+	h.NoteTrainer(&pb.Position{Step: 3})
+	save(h, 3, sketchOf(4))
+	if standing := h.Standing(now); standing.Dissents {
+		t.Errorf("its standing is %v", standing)
+	}
+}

@@ -203,7 +203,6 @@ func TestNoStrangersStateIsLoadedWhileAMemberOnlySleeps(t *testing.T) {
 }
 
 func TestADissentFromAWordThatTwoReplicasHaveSinceOutvotedTiesNobody(t *testing.T) {
-	testkit.KnownBug(t, "a-late-dissent-ties-sound-replicas", "whose weights are the stage's")
 	if v := Run(77100011, nil, Ties).Violation; v != nil {
 		t.Error(v)
 	}

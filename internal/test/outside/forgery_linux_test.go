@@ -81,6 +81,15 @@ func TestAPauseOfTheHonestSaversLetsNoForgeryThrough(t *testing.T) {
 }
 
 func TestAnArchiveGivesUpAForgeryOnceTheHonestSaversAreBack(t *testing.T) {
+	outlastAPause(t, false)
+}
+
+func TestAnArchiveThatIsRestartedGoesOnComparing(t *testing.T) {
+	t.Parallel()
+	outlastAPause(t, true)
+}
+
+func outlastAPause(t *testing.T, restarts bool) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	honest, saved := s.forge()
 	for _, v := range honest {
@@ -88,10 +97,15 @@ func TestAnArchiveGivesUpAForgeryOnceTheHonestSaversAreBack(t *testing.T) {
 	}
 	archive, isWhole := s.startArchive("0"), fmt.Sprintf("export would be of step %d.", saved)
 	s.awaitStatus(isWhole)
+	states := 2
+	if restarts {
+		killAll(archive)
+		archive, states = s.startArchive("0"), 1
+	}
 	for _, v := range honest {
 		v.signal(syscall.SIGCONT)
 	}
-	testkit.Eventually(t, "another state in the archive", func() bool { return strings.Count(archive.logged(), "archived a state") > 1 })
+	testkit.Eventually(t, "another state in the archive", func() bool { return strings.Count(archive.logged(), "archived a state") >= states })
 	s.awaitStatus(isWhole)
 	s.say("export", "--dir=archive", "model")
 	s.wantUnforged("the export", filepath.Join(s.dir, "model", "model.safetensors"))
