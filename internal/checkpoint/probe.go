@@ -93,8 +93,8 @@ func (s *stock) hopeForThird(peers []Peer, prober Peer) (hasPassed, isSoon, isAw
 		}
 		switch {
 		case p.ID == at.GivenBy || p.ID == prober.ID || !s.maySave(p) || savesNear(0) || (!p.IsUnheard && !savesNear(recentSteps)):
-		case p.Silent:
-			isAwaited = true
+		case p.Silent: // an archive that waits keeps the file, and would export it
+			hasPassed, isAwaited = hasPassed || prober.Archive, true
 		case p.furthest(s.stage, s.rollbacks) > at.Step:
 			hasPassed = true
 		case prober.Standing.Probe.AgeMs < uint64(thirdTakes.Milliseconds()):
@@ -106,13 +106,7 @@ func (s *stock) hopeForThird(peers []Peer, prober Peer) (hasPassed, isSoon, isAw
 
 // maySave reports whether a peer has lately trained in the stage, and may go on. A silent one may while it has its seat.
 func (s *stock) maySave(p Peer) bool {
-	switch {
-	case p.Stage != s.stage || !s.hasCounted(p) || p.Revoked || p.HasLeft || p.Standing.Parting:
-		return false
-	case p.Silent:
-		return true
-	}
-	return !p.Standing.Stuck && p.Standing.Trainer != nil
+	return p.Stage == s.stage && s.hasCounted(p) && !p.Revoked && !p.HasLeft && !p.Standing.Parting && (p.Silent || !p.Standing.Stuck)
 }
 
 // weigh finds a file forged only if two others are alike. Trainers whose states never are, or which save no tensors, must go on.

@@ -225,6 +225,7 @@ func TestAPauseOfOtherMembersPutsNoUncheckableStateOnOffer(t *testing.T) {
 		offered bool
 	}{
 		"is paused":         {func(p *checkpoint.Peer) { p.Silent = true }, false},
+		"has restarted":     {func(p *checkpoint.Peer) { p.Standing.Trainer = nil }, false},
 		"is just back":      {func(*checkpoint.Peer) {}, false},
 		"has left":          {func(p *checkpoint.Peer) { p.Silent, p.HasLeft = true, true }, true},
 		"has lost its seat": {func(p *checkpoint.Peer) { p.Silent, p.Stage = true, -1 }, true},
@@ -276,10 +277,12 @@ func TestAStateThatItsOnlyOtherSaverContradictsIsNotTakenWhileAThirdCanTell(t *t
 	}
 }
 
-func TestAnArchiveAsksOnThoughASaverHasLostItsSeat(t *testing.T) {
-	peers := unlike()
-	peers[1].Silent, peers[1].Stage = true, -1
-	if got := findingOf(checkpoint.Peer{ID: 9, Stage: -1, Archive: true, Standing: &pb.Standing{}}, 1e6, peers); got != "asks on" {
-		t.Error("it", got)
+func TestAnArchiveSettlesNoDisputeWhileAThirdIsAway(t *testing.T) {
+	for stage, want := range map[int]string{0: "takes another", -1: "asks on"} {
+		peers := unlike()
+		peers[1].Silent, peers[1].Stage, peers[1].Standing.Saved[0].Step = true, stage, 9
+		if got := findingOf(checkpoint.Peer{ID: 9, Stage: -1, Archive: true, Standing: &pb.Standing{}}, 1e6, peers); got != want {
+			t.Errorf("the third is placed in stage %d, and it %s", stage, got)
+		}
 	}
 }
