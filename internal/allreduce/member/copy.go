@@ -13,7 +13,9 @@ import (
 // came. It is fetched and served as a committed result is, but stays until it is dropped.
 type Copy struct {
 	Outcome
-	inflow inflow
+	// IsReplayed marks a step's result, which is read again after a failed read. The others' files are Doubters.
+	IsReplayed bool
+	inflow     inflow
 }
 
 // AddCopy takes the file for the vector with this step and digest. It has the given chunks already.

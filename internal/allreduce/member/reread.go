@@ -1,8 +1,10 @@
 package member
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -14,15 +16,33 @@ type Rereading struct {
 	found  []int
 }
 
+// spoilt lists the kept results that have lost chunks, with the copies that are replayed.
+func (m *Member) spoilt() (all []*Result) {
+	for _, r := range m.cache.results {
+		if r.isSpoilt() {
+			all = append(all, r)
+		}
+	}
+	for _, c := range m.cache.copies {
+		if c.IsReplayed && c.result.isSpoilt() {
+			all = append(all, c.result)
+		}
+	}
+	return all
+}
+
 // HasSpoilt reports whether a kept result has lost chunks.
-func (m *Member) HasSpoilt() bool { return slices.ContainsFunc(m.cache.results, (*Result).isSpoilt) }
+func (m *Member) HasSpoilt() bool { return len(m.spoilt()) > 0 }
+
+// MayReread reports whether that is so of a receipt's.
+func (m *Member) MayReread(receipt *pb.Receipt) bool {
+	return slices.ContainsFunc(m.spoilt(), func(r *Result) bool { return r.step == receipt.Step && bytes.Equal(r.digest[:], receipt.Digest) })
+}
 
 // Rereadings returns one for each kept result that is spoilt. Run it, and then End it.
 func (m *Member) Rereadings() (all []*Rereading) {
-	for _, r := range m.cache.results {
-		if r.isSpoilt() {
-			all = append(all, &Rereading{result: r, source: r.Reading().source, have: slices.Clone(r.have)})
-		}
+	for _, r := range m.spoilt() {
+		all = append(all, &Rereading{result: r, source: r.Reading().source, have: slices.Clone(r.have)})
 	}
 	return all
 }

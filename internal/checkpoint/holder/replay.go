@@ -79,9 +79,8 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	}
 	holders := h.holdersOf(receipt)
 	leg, stalled := h.fetch(now, next, holders)
-	r.hopeful = stalled < lastTryTakes && slices.ContainsFunc(holders, func(id uint64) bool {
-		return (h.isAround(id) || h.isOnlyWitness(id, receipt)) && !next.IsLackedBy(id)
-	})
+	mayGive := func(id uint64) bool { return (h.isAround(id) || h.isOnlyWitness(id, receipt)) && !next.IsLackedBy(id) }
+	r.hopeful = stalled < lastTryTakes && (slices.ContainsFunc(holders, mayGive) || h.member.MayReread(receipt))
 	// The step is passed over if there is a snapshot that contains it. Only a chunk ends that, not a pause in asking.
 	held := next.HeldBytes()
 	h.stuck, r.heldBytes = stalled > member.StuckAfter || (h.stuck && held == r.heldBytes), held
@@ -140,10 +139,10 @@ func (h *Holder) keptElsewhere() uint64 {
 	return step
 }
 
-// dropReplayed removes the results that the replay has passed, up to a step, and any that are not whole.
+// dropReplayed removes the results that the replay has passed, up to a step, and any that never were whole.
 func (h *Holder) dropReplayed(upTo uint64) {
 	h.replay.replayed = slices.DeleteFunc(h.replay.replayed, func(c *member.Copy) bool {
-		if c.Result() != nil && c.Receipt.Step > upTo {
+		if c.Receipt.Step > upTo && (c.Result() != nil || h.member.MayReread(c.Receipt)) {
 			return false
 		}
 		h.member.DropCopy(c)
@@ -196,7 +195,7 @@ func (h *Holder) copyOf(receipt *pb.Receipt) (*member.Copy, error) {
 		return nil, err
 	}
 	c := h.member.AddCopy(receipt.Step, vector.Digest(receipt.Digest), file, layout, vector.NewFingerprint(layout), nil)
-	h.replay.results = append(h.replay.results, c)
+	c.IsReplayed, h.replay.results = true, append(h.replay.results, c)
 	return c, nil
 }
 
