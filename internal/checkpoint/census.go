@@ -37,8 +37,10 @@ type Peer struct {
 	Silent    bool
 	// A silent peer may have said that it leaves, or nothing at all to this conductor.
 	HasLeft, IsUnheard bool
-	Archive            bool
-	Standing           *pb.Standing
+	// IsLongGone is of one that has been silent for longer than a pause or a restart takes.
+	IsLongGone bool
+	Archive    bool
+	Standing   *pb.Standing
 }
 
 // A Census says who holds what. The zero value is that of a run without state.

@@ -226,6 +226,7 @@ func TestAPauseOfOtherMembersPutsNoUncheckableStateOnOffer(t *testing.T) {
 	}{
 		"is paused":         {func(p *checkpoint.Peer) { p.Silent = true }, false},
 		"has restarted":     {func(p *checkpoint.Peer) { p.Standing.Trainer = nil }, false},
+		"is long gone":      {func(p *checkpoint.Peer) { p.Silent, p.IsLongGone = true, true }, true},
 		"is just back":      {func(*checkpoint.Peer) {}, false},
 		"has left":          {func(p *checkpoint.Peer) { p.Silent, p.HasLeft = true, true }, true},
 		"has lost its seat": {func(p *checkpoint.Peer) { p.Silent, p.Stage = true, -1 }, true},

@@ -117,7 +117,7 @@ func (s *stock) narrow(peers []Peer, last *pb.Receipt) *pb.Dispute {
 func (s *stock) mayHaveMore(survivors []Peer) bool {
 	const readingTakesMs = 60_000 // after that, its disk is more likely failing
 	return !slices.ContainsFunc(survivors, func(p Peer) bool { return !p.Silent }) || slices.ContainsFunc(survivors, func(p Peer) bool {
-		return (p.Silent && p.Stage == s.stage && !p.HasLeft) || (!p.Silent && p.Standing.Unread && p.Standing.AgeMs < readingTakesMs)
+		return (p.Silent && p.Stage == s.stage && !p.HasLeft && !p.IsLongGone) || (!p.Silent && p.Standing.Unread && p.Standing.AgeMs < readingTakesMs)
 	})
 }
 
@@ -439,7 +439,7 @@ func (s *stock) rank(held []holding, peers []Peer, last *pb.Receipt) {
 		at = source.Snapshot
 		at.Twice, at.Close = s.ranks[source] == ofTwoKeys || archived[source].GetTwice(), at.Close && s.isCredible(source)
 		at.GivenBy, at.Disowned, at.Copied = giver, false, false
-		witnesses := members + s.countAbsent(at, func(p Peer) bool { return p.IsUnheard || s.hasCounted(p) })
+		witnesses := members + s.countAbsent(at, func(p Peer) bool { return p.IsUnheard || s.maySave(p) })
 		at.Compare = s.sketched && witnesses >= vouchers && !at.Twice && at.Step > 0 &&
 			(witnesses > vouchers || !slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == giver && s.hasCounted(p) }))
 		if s.sketched && !IsAgreed(at) {

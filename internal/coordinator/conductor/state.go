@@ -54,14 +54,14 @@ func (c *Conductor) takeCensus(now time.Time) {
 		peers = append(peers, checkpoint.Peer{
 			ID: v.id, Name: v.name, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now),
 			Standing: c.standingToCount(now, v), SeatedIn: v.past.seatedIn, CountedIn: v.past.countedIn, Revoked: v.revoked, HasLeft: v.last.Leaving,
-			HasOnlySeat: v.seat != nil && len(v.seat.stage.seats) == 1 && v.seat.stage.index == stage,
+			IsLongGone: now.Sub(v.ReportedAt) > forgetAfter, HasOnlySeat: v.seat != nil && len(v.seat.stage.seats) == 1 && v.seat.stage.index == stage,
 		})
 	}
 	last := make([]*pb.Receipt, len(c.stages))
 	for i, s := range c.stages {
 		last[i] = s.last
 	}
-	peers = slices.Concat(peers, c.archives.Peers(now), c.unheardReplicas())
+	peers = slices.Concat(peers, c.archives.Peers(now), c.unheardReplicas(now))
 	peers = append(peers, c.revokedWitnesses(peers)...)
 	c.census = checkpoint.TakeSparing(c.largeStateBytes, peers, last) // which sorts them, so that the orders below go out in the same sequence each time
 	c.archives.Watch(now, c.census)
@@ -75,10 +75,12 @@ func (c *Conductor) takeCensus(now time.Time) {
 
 // unheardReplicas lists the placed peers whose standing is unknown, as it is to a new conductor.
 // Without them, a stage of several would pass for a stage of one, for which one copy is enough.
-func (c *Conductor) unheardReplicas() (peers []checkpoint.Peer) {
+func (c *Conductor) unheardReplicas(now time.Time) (peers []checkpoint.Peer) {
 	for id, stage := range c.stageByID {
 		if v := c.volunteers[id]; v == nil || v.hasUnknownState() {
-			peers = append(peers, checkpoint.Peer{ID: id, Stage: stage, Silent: true, IsUnheard: true, Revoked: c.revoked[id], Standing: &pb.Standing{}})
+			peers = append(peers, checkpoint.Peer{
+				ID: id, Stage: stage, Silent: true, IsUnheard: true, IsLongGone: now.Sub(c.bornAt) > forgetAfter, Revoked: c.revoked[id], Standing: &pb.Standing{},
+			})
 		}
 	}
 	return peers
