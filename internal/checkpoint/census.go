@@ -64,6 +64,7 @@ type stock struct {
 	sources     []*pb.Source // each with all its holders, the best first
 	ranks       map[*pb.Source]int
 	uncheckable map[*pb.Source]bool
+	withheld    []*pb.Snapshot
 	membersHave uint64       // the last step that a late member who answers has
 	agreed      *pb.Source   // the newest that rests on two replicas' word, if it is worth recomputing from
 	doubted     []*pb.Source // by any of their holders

@@ -72,6 +72,7 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 		if isComparable && len(answers) == 1 && !awaited {
 			undecided, isSoon, awaited = s.hopeForThird(c.peers, p)
 		}
+		undecided = undecided || (isComparable && !awaited && slices.ContainsFunc(s.withheld, func(o *pb.Snapshot) bool { return Same(o, probe.Snapshot) }))
 		awaited = awaited || (p.Archive && isComparable) // those who have lost their seats may be back
 		if forged = forged || tensorsForged; alike || forged || undecided || !awaited {
 			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged, Undecided: undecided, Alike: tensorsAlike && !forged})
@@ -221,6 +222,7 @@ func (s *stock) withhold(peers []Peer) {
 	s.sources = slices.DeleteFunc(slices.Clone(s.sources), func(source *pb.Source) bool {
 		isWithheld := isAny && IsVouched(source.Snapshot) && source.Snapshot.Step > shared && isAlone(source)
 		if isWithheld {
+			s.withheld = append(s.withheld, source.Snapshot)
 			s.furthest = max(s.furthest, source.Snapshot.Step) // so that no rollback is offered
 		}
 		return isWithheld

@@ -287,3 +287,12 @@ func TestAnArchiveSettlesNoDisputeWhileAThirdIsAway(t *testing.T) {
 		}
 	}
 }
+
+func TestAFetchedStateWhoseOtherSaversHaveGoneIsNotKeptWhileOthersCanSave(t *testing.T) {
+	peers, joiner, alone := unlike(), holder(4), snapshot(0, 11, "alone")
+	alone.GivenBy, peers[2].Standing.Saved = 3, append(peers[2].Standing.Saved, alone)
+	joiner.Standing.Probe = &pb.Probe{Snapshot: alone, Seed: 77, Sketch: unvouched("", 1).Sketch, AgeMs: 5e3}
+	if _, findings := checkpoint.Take(append(peers, joiner), []*pb.Receipt{{Step: 11, Sketched: true}}).Probes(4); len(findings) != 1 || !findings[0].Undecided {
+		t.Errorf("the finding is %v", findings)
+	}
+}

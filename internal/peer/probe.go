@@ -154,7 +154,7 @@ func (p *Peer) endProbe(own *ownProbe, finding *pb.Probe) {
 		}
 		ring(p.reportBell)
 	} else if finding.GetUndecided() {
-		p.log.Warn("two volunteers have saved unlike states of one step, and no third has; if that recurs, check their training loops",
+		p.log.Warn("no other volunteer's save bears a fetched state out, so a later one is taken; if that recurs, check the training loops",
 			"stage", at.Stage, "step", at.Step)
 	}
 }

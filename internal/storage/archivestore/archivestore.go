@@ -254,6 +254,9 @@ func (c Choice) sift(files []*checkpointstore.File) (trusted []*checkpointstore.
 		if s.Step == 0 { // only the ledger can tell that these are the first weights
 			continue
 		}
+		if s.GivenBy != 0 && !s.Twice && file.IsUnsealed() && !slices.Contains(c.Trust, s.GivenBy) { // it may be found forged in a moment
+			continue
+		}
 		if c.Doubt(s) != "" && !slices.Contains(c.Trust, s.GivenBy) {
 			untrusted = append(untrusted, s)
 		} else if !slices.ContainsFunc(trusted, isRival) {

@@ -294,6 +294,12 @@ func (f *File) Inspect() Contents {
 	return c
 }
 
+// IsUnsealed reports whether a file has the length of one that is still being fetched or checked.
+func (f *File) IsUnsealed() bool {
+	info, err := f.Stat()
+	return err == nil && info.Size() == f.size()+int64(checksumBytes*f.Layout.Chunks())
+}
+
 // readWritten finds the chunks of an unsealed file that fit their checksums. It reads none that was never written.
 func (f *File) readWritten(c *Contents) error {
 	checksums := bufio.NewReader(io.NewSectionReader(f.File, f.size(), int64(checksumBytes*f.Layout.Chunks())))
