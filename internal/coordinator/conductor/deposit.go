@@ -72,8 +72,9 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 		}
 	}
 	able = able && !s.deposit().outlasts(now, s.step, progress)
-	// The last leader's archive needs a moment to find this one.
-	if isExpected := !heard && s.lastBeforeTerm.GetDeposited() && now.Sub(s.bornAt) < commit.SilentAfter; !able && !isExpected {
+	// An archive needs a moment to find a new conductor. The last receipt need not show that there is one.
+	mayHaveOne := s.lastBeforeTerm.GetDeposited() || (isAlone && s.seatOf[commitment.Members[0].Id].last.GetStanding() != nil && s.elapsed(now) < s.deadline)
+	if isExpected := !heard && mayHaveOne && now.Sub(s.bornAt) < commit.SilentAfter; !able && !isExpected {
 		return false
 	}
 	if !isOffered {

@@ -254,3 +254,22 @@ func TestTwoMembersWaitForAnArchiveThatANewConductorHasYetToAdvise(t *testing.T)
 		t.Errorf("they wait %v for one that goes on reading its disk", took)
 	}
 }
+
+func TestALoneMemberWithAStateWaitsAMomentForAnArchiveThatNoReceiptShows(t *testing.T) {
+	for _, hasArchive := range []bool{true, false} {
+		s := newScript(t, fastLink)
+		s.config.LastReceipts, s.peers[0].standing = []*pb.Receipt{{Step: 20}}, &pb.Standing{Trainer: &pb.Position{Step: 20}}
+		s.takeOver()
+		began := s.now
+		for number := uint64(1); s.outcome == nil && s.now.Sub(began) < 4*time.Second; number++ {
+			if offer := s.offer().GetSnapshot(); hasArchive && offer != nil && s.now.Sub(began) >= 2*time.Second {
+				report := &pb.ArchiveReport{Stages: []*pb.Standing{{Trainer: &pb.Position{Step: 20}}}, Deposits: []*pb.Snapshot{offer}}
+				s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
+			}
+			s.play(paceEvery, s.holding)
+		}
+		if len(s.outcome.GetMembers()) != 1 || s.outcome.Deposited != hasArchive {
+			t.Errorf("that there is an archive is %v, and the outcome is %v", hasArchive, s.outcome)
+		}
+	}
+}
