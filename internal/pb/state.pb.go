@@ -629,7 +629,9 @@ type Probe struct {
 	// Only in an archive's finding: savers that are silent may yet show a forgery. It keeps the file, and goes on asking.
 	Provisional bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// Only in a finding: another saver has that state.
-	Alike         bool `protobuf:"varint,150,opt,name=alike,proto3" json:"alike,omitempty"`
+	Alike bool `protobuf:"varint,150,opt,name=alike,proto3" json:"alike,omitempty"`
+	// Only in a finding: no other saver bears it out, too few could show a forgery, and more will save a later step.
+	Undecided     bool `protobuf:"varint,160,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +715,13 @@ func (x *Probe) GetAlike() bool {
 	return false
 }
 
+func (x *Probe) GetUndecided() bool {
+	if x != nil {
+		return x.Undecided
+	}
+	return false
+}
+
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -764,7 +773,9 @@ type Standing struct {
 	// The results that it has, at the same times. Those that it has not checked against a receipt may be other ones.
 	Results []*Position `protobuf:"bytes,69,rep,name=results,proto3" json:"results,omitempty"`
 	// The run records no first weights, so every trainer can make its stage's.
-	MakesFirst    bool `protobuf:"varint,76,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
+	MakesFirst bool `protobuf:"varint,76,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
+	// An archive is still being given what would check its newest state, which is one replica's word.
+	Mending       bool `protobuf:"varint,160,opt,name=mending,proto3" json:"mending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +988,13 @@ func (x *Standing) GetResults() []*Position {
 func (x *Standing) GetMakesFirst() bool {
 	if x != nil {
 		return x.MakesFirst
+	}
+	return false
+}
+
+func (x *Standing) GetMending() bool {
+	if x != nil {
+		return x.Mending
 	}
 	return false
 }
@@ -1392,7 +1410,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\acompare\x18F \x01(\bR\acompare\x12\x14\n" +
 	"\x05exact\x18G \x01(\bR\x05exact\x12\x1c\n" +
 	"\tvoided_by\x18\x93\x01 \x01(\x04R\bvoidedBy\x12\x15\n" +
-	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\"\xe7\x01\n" +
+	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\"\x86\x02\n" +
 	"\x05Probe\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
@@ -1400,7 +1418,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12\x16\n" +
 	"\x06forged\x18\x05 \x01(\bR\x06forged\x12 \n" +
 	"\vprovisional\x18\x06 \x01(\bR\vprovisional\x12\x15\n" +
-	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\"\xa0\a\n" +
+	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\x12\x1d\n" +
+	"\tundecided\x18\xa0\x01 \x01(\bR\tundecided\"\xbb\a\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1431,7 +1450,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x121\n" +
 	"\aresults\x18E \x03(\v2\x17.swarmweave.v1.PositionR\aresults\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +
-	"makesFirst\"\xdd\x01\n" +
+	"makesFirst\x12\x19\n" +
+	"\amending\x18\xa0\x01 \x01(\bR\amending\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +

@@ -27,7 +27,7 @@ func (a *Archive) CountsOn(item *Item) bool {
 // Uncompared lists the snapshots that it counts on, and for whose bytes it has one key's word.
 func (a *Archive) Uncompared() []*Item {
 	return slices.DeleteFunc(a.Items(), func(item *Item) bool {
-		return !item.Compare || item.Twice || !a.stages[item.Stage].advice.GetAdvice().GetSketched() || !a.CountsOn(item)
+		return !item.Compare || item.Twice || item.Alike || !a.stages[item.Stage].advice.GetAdvice().GetSketched() || !a.CountsOn(item)
 	})
 }
 
