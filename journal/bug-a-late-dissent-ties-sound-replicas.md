@@ -8,9 +8,9 @@
 
 **Cause**, by the story alone. The follower dissents from the wrong word of that earlier step, and nothing tells the conductor that its giver no longer rests on it.
 
-**What was tried.** Nothing yet. To ignore such a dissent could leave a wrong state vouched for, which is worse than a lost step.
+**Why it stays.** That tie is the only thing that takes the wrong word back: its state may be in the archive, or on a copier's disk. To ignore the dissent would leave it vouched for, which is worse than a lost step.
+To take the word back without a tie, the conductor would have to know that its giver has recomputed since. That has not been built.
 
 **Test.** `TestADissentFromAWordThatItsGiverHasSinceRecomputedTiesNobody`.
 
-**Also.** `ties` 77100011 looks like the same bug, and has not been traced: a faulty replica trains one step alone and is outvoted, and two steps later the two sound ones are tied
-(`TestADissentFromAWordThatTwoReplicasHaveSinceOutvotedTiesNobody`).
+`ties` 77100011 looked like this bug, and was [another](bug-a-borne-out-follower-still-dissents.md).

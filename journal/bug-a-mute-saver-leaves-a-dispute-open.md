@@ -10,4 +10,6 @@
 
 **Test.** `TestASaverThatAnswersNoProbeDoesNotKeepAJoinerOutForGood`, marked as expected to fail.
 
-**Left.** A time limit would let a forgery through while an honest saver hangs, which is worse. To unseat a saver that stays mute would end it, and has not been tried.
+**No fix is possible** that gives no wrong state. In one run the giver forges, and the third is honest, but its read hangs. In another the third is mute on purpose, and the two honest states are unlike, as some trainers' always are.
+All messages are the same for as long as that lasts. A time limit, or unseating the third, ends the wait in both, and so has the joiner train on the forgery in the first. To fetch other steps meets the same dispute.
+The organiser can tell the two apart, and the joiner's log says to revoke.

@@ -14,4 +14,6 @@
 
 **Cost.** One replay from the last agreed state, and a tie that comes a save later.
 
-**What stays.** If the results since that state may be gone, the trainer keeps its own and is not heard until it hands in, as it would otherwise be given the other's: see [a lone replica is believed](bug-lone-replica-is-believed.md).
+**If the results since that state may be gone**, recomputing would give the trainer the other's state. At first it kept its own, and was not heard until it handed in.
+It now dissents as it is, provided that the difference is more than a long replay explains (`TestARestartedFollowerThatCannotRecomputeDissentsAsItIs`).
+So a trainer that has brought wrong weights can tie a lone replica by a save, as it could by a hand-in.

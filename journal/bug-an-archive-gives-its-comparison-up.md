@@ -14,4 +14,4 @@
 
 **Cost.** Protocol: `Probe.provisional`. The savers keep that step while the comparison is open.
 
-**What stays.** Until the savers answer, `export` gives the file, with its note on one key's word. The comparison ends if they lose their seats first, or the archive is restarted: see [the open bug](bug-lying-member-feeds-joiners.md).
+**What stays.** Until the savers answer, `export` gives the file, with its note on one key's word. The comparison [outlasts their seats, and the archive's restart](bug-a-pause-offers-an-unchecked-state.md).

@@ -15,5 +15,5 @@ Once that replica had gone, the next volunteer could not recompute, and was give
 
 **Cost.** An archive that is behind fetches up to 128 results that it used to skip, and has that state safe only afterwards. A lone replica that leaves waits up to 5 s more.
 
-**What stays.** It takes the state without them if nobody gives a result for 3 s, if it has no room for one, or if the replica has waited those 5 s to leave, since the state may be the last copy.
-Only that replica's own disk then has them: see [a lone replica is believed](bug-lone-replica-is-believed.md).
+It takes the state without them if nobody gives a result for 3 s, if it has no room for one, or if the replica has waited those 5 s to leave, since the state may be the last copy.
+It then [fetches them afterwards](bug-archive-never-mends-the-way-back.md).

@@ -9,7 +9,7 @@
 **Cause.** An empty archive began with results alone only beside a deposit. Otherwise it began with the state on offer, and never asked for what came before.
 
 **Fix.** Where every trainer makes the first weights, it also begins so while the first state that it fetches is one replica's word, within 128 steps of the start. That state waits for the results as any other does, and no longer once nobody gives them or they have no room.
-Where the ledger names the first weights, [the bug is open](bug-late-archive-lacks-the-first-weights.md).
+Where the ledger names the first weights, [it fetches those too](bug-late-archive-lacks-the-first-weights.md).
 
 **Test.** `TestAnArchiveThatStartsBesideALoneFirstReplicaTakesTheResultsThatCheckIt`.
 

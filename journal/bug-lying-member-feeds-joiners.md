@@ -35,7 +35,8 @@ named each member's last agreed bytes, and a tied member took no others from a k
 for one step, with the sketch that the receipts show, and the bytes that it then names are its own. To name only the lone member's bytes would strand every honest returner that rounds differently.
 That is the case of two savers again, so the change was dropped. It would also have left a tie standing whose true state only a bystander has.
 
-**What stays besides.** An archive that is restarted does not compare a state again that it has kept while its savers were away. If just one other member has saved a step, its state is taken.
-The simulator makes no probes, so only scripted tests and three on real processes hold them.
+**What stays besides** is that same case, as [a pause, a restart or a single other saver no longer helps a forger](bug-a-pause-offers-an-unchecked-state.md). The second honest member has then been silent for 30 s, saves nothing, or has stood still for a minute without saving that step.
+To wait for it longer would keep the last state of a run from its archive whenever a member has died.
+The simulator makes no probes, so only scripted tests and four on real processes hold them.
 
 **Tests.** `TestOneMembersBytesAreNotCopiedWhileAnotherMemberHasOthers`, `TestATiedMemberIsNotGivenTheOtherPartysBytesOnThatOnesWord`.

@@ -30,6 +30,13 @@ const (
 	thirdTakes = time.Minute
 )
 
+// Compared returns a copy of a snapshot that has the savers of its step keep theirs, while it is named as being fetched.
+func Compared(s *pb.Snapshot) *pb.Snapshot {
+	s = proto.CloneOf(s)
+	s.Compare = true
+	return s
+}
+
 // Probes returns what a peer should sketch for others, and the findings of its own probes.
 func (c Census) Probes(id uint64) (asked, findings []*pb.Probe) { return c.asked[id], c.findings[id] }
 

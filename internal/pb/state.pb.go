@@ -775,7 +775,9 @@ type Standing struct {
 	// The run records no first weights, so every trainer can make its stage's.
 	MakesFirst bool `protobuf:"varint,76,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
 	// An archive is still being given what would check its newest state, which is one replica's word.
-	Mending       bool `protobuf:"varint,160,opt,name=mending,proto3" json:"mending,omitempty"`
+	Mending bool `protobuf:"varint,160,opt,name=mending,proto3" json:"mending,omitempty"`
+	// A conductor has told the peer of an archive, which the next may not have heard yet.
+	KnowsArchive  bool `protobuf:"varint,161,opt,name=knows_archive,json=knowsArchive,proto3" json:"knows_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +997,13 @@ func (x *Standing) GetMakesFirst() bool {
 func (x *Standing) GetMending() bool {
 	if x != nil {
 		return x.Mending
+	}
+	return false
+}
+
+func (x *Standing) GetKnowsArchive() bool {
+	if x != nil {
+		return x.KnowsArchive
 	}
 	return false
 }
@@ -1419,7 +1428,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06forged\x18\x05 \x01(\bR\x06forged\x12 \n" +
 	"\vprovisional\x18\x06 \x01(\bR\vprovisional\x12\x15\n" +
 	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\x12\x1d\n" +
-	"\tundecided\x18\xa0\x01 \x01(\bR\tundecided\"\xbb\a\n" +
+	"\tundecided\x18\xa0\x01 \x01(\bR\tundecided\"\xe1\a\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1451,7 +1460,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\aresults\x18E \x03(\v2\x17.swarmweave.v1.PositionR\aresults\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +
 	"makesFirst\x12\x19\n" +
-	"\amending\x18\xa0\x01 \x01(\bR\amending\"\xdd\x01\n" +
+	"\amending\x18\xa0\x01 \x01(\bR\amending\x12$\n" +
+	"\rknows_archive\x18\xa1\x01 \x01(\bR\fknowsArchive\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +

@@ -178,7 +178,6 @@ func (a *archivist) restoreSound(ctx context.Context, kind archive.Kind, file *c
 	case err == nil:
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		file.Snapshot.Compare = kind == archive.Snapshot && file.Snapshot.Step > 0 && !file.Snapshot.Twice // see compareAgain
 		a.copies.Add(a.copies.Hold(kind, file.Snapshot, archivedFile{file, a}, contents.Fingerprint, contents.Chunks))
 	case !isOffHistory(err): // the archive is stopping
 	case errors.Is(err, history.ErrTooOld):

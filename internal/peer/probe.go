@@ -114,7 +114,7 @@ func (o *ownProbe) isLate(now time.Time) bool {
 func (p *Peer) beginProbe(file *checkpointstore.File) *ownProbe {
 	var seed [8]byte
 	rand.Read(seed[:])
-	own := &ownProbe{snapshot: file.Snapshot, seed: binary.LittleEndian.Uint64(seed[:])}
+	own := &ownProbe{snapshot: checkpoint.Compared(file.Snapshot), seed: binary.LittleEndian.Uint64(seed[:])}
 	p.mu.Lock()
 	p.probing.own = append(p.probing.own, own)
 	p.mu.Unlock()

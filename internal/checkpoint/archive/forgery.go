@@ -27,7 +27,7 @@ func (a *Archive) CountsOn(item *Item) bool {
 // Uncompared lists the snapshots that it counts on, and for whose bytes it has one key's word.
 func (a *Archive) Uncompared() []*Item {
 	return slices.DeleteFunc(a.Items(), func(item *Item) bool {
-		return !item.Compare || item.Twice || item.Alike || !a.stages[item.Stage].advice.GetAdvice().GetSketched() || !a.CountsOn(item)
+		return item.Kind != Snapshot || item.Step == 0 || item.Twice || item.Alike || !a.stages[item.Stage].advice.GetAdvice().GetSketched() || !a.CountsOn(item)
 	})
 }
 
@@ -35,6 +35,7 @@ func (a *Archive) Uncompared() []*Item {
 func (a *Archive) Expel(forged *Item) {
 	if s := a.stages[forged.Stage]; slices.Contains(s.items, forged) {
 		a.host.SetUndoneAside(forged)
+		forged.Snapshot = checkpoint.Compared(forged.Snapshot)
 		a.discard(s, func(item *Item) bool { return item == forged })
 		a.target, s.expelled = nil, &expulsion{forged: forged.Snapshot}
 		if s.fetching[Snapshot] != nil {

@@ -56,18 +56,19 @@ type Holder struct {
 	replay   replay
 	advice   *pb.Advice
 
-	trainer    *pb.Position
-	replica    replica
-	detour     detour
-	idleSince  *pb.Position // the first state on which the trainer could have trained, since it last handed in
-	stuck      bool
-	lacksStep  uint64 // see pb.Standing
-	reading    bool
-	movedAfter uint64
-	stay       bool // as the conductor last said
-	unarchived bool // likewise
-	unsure     bool // it could not say yet
-	parting    bool
+	trainer      *pb.Position
+	replica      replica
+	detour       detour
+	idleSince    *pb.Position // the first state on which the trainer could have trained, since it last handed in
+	stuck        bool
+	lacksStep    uint64 // see pb.Standing
+	reading      bool
+	movedAfter   uint64
+	stay         bool // as the conductor last said
+	unarchived   bool // likewise
+	unsure       bool // it could not say yet
+	parting      bool
+	knowsArchive bool
 	// madeIn has the stage for which each step's hand-in was computed, if the trainer said.
 	madeIn map[uint64]uint32
 
@@ -201,7 +202,7 @@ func (h *Holder) Standing(now time.Time) *pb.Standing {
 			h.replica.dissentsIn = cmp.Or(h.replica.dissentsIn, max(s.Step, h.advice.GetGoal().GetStep())+1)
 		}
 	}
-	standing.PassedOver = h.patience.PassedOver
+	standing.PassedOver, standing.KnowsArchive = h.patience.PassedOver, h.knowsArchive
 	if s := h.fetching; s != nil {
 		standing.Fetching, standing.FetchedBytes = s.Snapshot, uint64(s.HeldBytes())
 	}
@@ -270,7 +271,7 @@ func (h *Holder) Heed(order *pb.Order) bool {
 	if advice.GetGoal() == nil {
 		return false
 	}
-	h.advice = advice
+	h.advice, h.knowsArchive = advice, h.knowsArchive || len(advice.Archives) > 0
 	h.adoptAgreement()
 	h.member.KeepAfter(h.keepAfter(advice.SafeStep))
 	h.dropReplayed(advice.SafeStep)

@@ -72,8 +72,8 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 		}
 	}
 	able = able && !s.deposit().outlasts(now, s.step, progress)
-	// An archive needs a moment to find a new conductor. The last receipt need not show that there is one.
-	mayHaveOne := s.lastBeforeTerm.GetDeposited() || (isAlone && s.seatOf[commitment.Members[0].Id].last.GetStanding() != nil && s.elapsed(now) < s.deadline)
+	// The last leader's archive needs a moment to find this one. No abort shows that there is one, nor a step of three.
+	mayHaveOne := s.lastBeforeTerm.GetDeposited() || slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding().GetKnowsArchive() })
 	if isExpected := !heard && mayHaveOne && now.Sub(s.bornAt) < commit.SilentAfter; !able && !isExpected {
 		return false
 	}

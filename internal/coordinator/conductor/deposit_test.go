@@ -255,10 +255,10 @@ func TestTwoMembersWaitForAnArchiveThatANewConductorHasYetToAdvise(t *testing.T)
 	}
 }
 
-func TestALoneMemberWithAStateWaitsAMomentForAnArchiveThatNoReceiptShows(t *testing.T) {
+func TestALoneMemberWaitsAMomentForAnArchiveThatNoReceiptShows(t *testing.T) {
 	for _, hasArchive := range []bool{true, false} {
 		s := newScript(t, fastLink)
-		s.config.LastReceipts, s.peers[0].standing = []*pb.Receipt{{Step: 20}}, &pb.Standing{Trainer: &pb.Position{Step: 20}}
+		s.config.LastReceipts, s.peers[0].standing = []*pb.Receipt{{Step: 20}}, &pb.Standing{Trainer: &pb.Position{Step: 20}, KnowsArchive: true}
 		s.takeOver()
 		began := s.now
 		for number := uint64(1); s.outcome == nil && s.now.Sub(began) < 4*time.Second; number++ {
