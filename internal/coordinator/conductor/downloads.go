@@ -45,10 +45,10 @@ func (s *stage) blameDownloads(now time.Time) {
 	settled := s.round.IsSettled()
 	watching := settled || (!s.isStale() && s.elapsed(now) > min(s.deadline/2, s.deadline-commit.RoundTrips) && s.areOwnersReady(now))
 	isKept := func(seat *seat) bool { return seat.isActive() && seat.progress.GetOnDisk() }
-	// Once enough disks have the result, a repair is an excuse for one second only.
+	// Once enough disks have the result, a repair or a new leader is an excuse for one second only.
 	isOverdue := s.elapsed(now) > s.deadline+commit.RoundTrips*3/4 && s.count(isKept) >= commit.Copies
 	isOver := func(seat *seat) bool { // however fast it is. Only a late repair is an excuse, and none for a link that has fallen.
-		isExcused := s.elapsed(s.disturbedAt) > s.deadline/2 && !hasJustFallen(s.down(seat)) && !isOverdue
+		isExcused := s.elapsed(s.disturbedAt) > s.deadline/2 && !hasJustFallen(s.down(seat))
 		return s.elapsed(now) > s.deadline+commit.RoundTrips/4 && !isExcused
 	}
 	isFresh := settled && !s.wasSettled && s.elapsed(now) < s.deadline // a wait for an owner is not held against a member
@@ -56,6 +56,8 @@ func (s *stage) blameDownloads(now time.Time) {
 	var overdue []*seat
 	for _, seat := range s.seats {
 		switch d := &seat.download; {
+		case isOverdue && seat.isActive() && !seat.holds():
+			d.lagging = true
 		case !watching || isFresh || (!seat.isActive() && (!settled || !seat.attends())) || seat.IsQuiet(now) || seat.holds():
 			d.restart()
 		case seat.progress == nil && now.Sub(s.announcedAt) < commit.RoundTrips: // it has yet to say what it holds

@@ -208,3 +208,20 @@ func TestAGlanceSaysThatAnInheritedRoundsClockStandsStillUntilAPeerIsHeard(t *te
 		t.Error("its peer is still said to be unheard")
 	}
 }
+
+func TestANewLeaderWaitsForNoWordOnADownloadLongPastTheDeadline(t *testing.T) {
+	const unheard = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline, waiting)
+	s.config.Record.Clocks[0].ElapsedMs = uint32(scriptedDeadline.Milliseconds()) // the last leader was held up
+	s.takeOver()
+	s.play(scriptedHardEnd, func(seat int) *pb.Progress {
+		if seat == unheard {
+			return nil
+		}
+		return s.holding(seat)
+	})
+	if !s.hasMember(unheard) || s.took > scriptedDeadline+2*time.Second {
+		t.Errorf("after %v, the outcome is %v", s.took, s.outcome)
+	}
+}
