@@ -16,7 +16,7 @@ import (
 )
 
 type archiveFlags struct {
-	Dir string `default:"swarmweave-archive" type:"path" help:"The archive's folder. Allow room for 8 states and 96 vectors of each stage."`
+	Dir string `default:"swarmweave-archive" type:"path" help:"The archive's folder. Allow room for 8 states and 96 vectors of each stage, and three times that for states under 256 MiB."`
 }
 
 type archiveCommand struct {

@@ -109,6 +109,7 @@ func (a *archivist) summary() *pb.ArchiveReport {
 
 func (a *archivist) heed(now time.Time, order *pb.Order) {
 	if a.restored && len(order.ArchiveAdvice) > 0 {
+		a.copies.NoteFull(a.disk.isFailing())
 		a.copies.Heed(now, order.ArchiveAdvice)
 		a.announce()
 	}

@@ -83,6 +83,7 @@ type stage struct {
 	reached uint64
 	stuck   bool            // nobody gives the next result
 	cramped bool            // or there is no room for it
+	full    bool            // some write has lately failed
 	aborted map[uint64]bool // the steps that it has passed without a result
 	mislaid map[uint64]bool // the steps of snapshots that could not be read, and may come back
 
@@ -171,6 +172,13 @@ func (a *Archive) Condemn(damaged *Item) {
 func (a *Archive) Mislay(kind Kind, unread *pb.Snapshot) {
 	if kind == Snapshot {
 		a.stage(unread.Stage).mislaid[unread.Step] = true
+	}
+}
+
+// NoteFull says whether writes have lately failed. The archive then keeps nothing that it could only free by writing more.
+func (a *Archive) NoteFull(full bool) {
+	for _, s := range a.stages {
+		s.full = full
 	}
 }
 
@@ -329,6 +337,9 @@ func (a *Archive) prune(s *stage) {
 	neededFrom, agreed, twice := newest.GetStep(), s.newestThat((*pb.Snapshot).GetAgreed), s.newestThat((*pb.Snapshot).GetTwice)
 	isPinned, another := s.pinned(), s.newestThat(func(o *pb.Snapshot) bool { return o.Twice || (o.GivenBy != newest.GetGivenBy() && !o.Disowned) })
 	checkedFrom, isChecked := s.wayBack(newest)
+	if s.full { // the newer state that would end the way back has no room
+		isChecked = isChecked && s.isNear(checkedFrom, s.goal(), newest.GetSizeBytes())
+	}
 	a.remove(s, func(item *Item) bool {
 		if item.Kind != Snapshot || item.Step >= newest.GetStep() || (isChecked && checkedFrom == 0 && item.Step == 0) {
 			return false
@@ -380,11 +391,16 @@ func (s *stage) isOnlyCommon(item *Item) bool {
 }
 
 // backups are the steps at which the last backup may end, and any that are being made.
+// Most of those have failed, so on a full disk only the newest counts.
 func (s *stage) backups() []*pb.Span {
-	if s.advice.BackedUp == nil {
-		return s.advice.BackingUp
+	reserved := s.advice.BackingUp
+	if s.full {
+		reserved = reserved[max(len(reserved), 1)-1:]
 	}
-	return append(slices.Clip(s.advice.BackingUp), s.advice.BackedUp)
+	if s.advice.BackedUp == nil {
+		return reserved
+	}
+	return append(slices.Clip(reserved), s.advice.BackedUp)
 }
 
 // pinned tells the steps from whose items the run could go on if one of its backups were restored.

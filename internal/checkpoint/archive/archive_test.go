@@ -401,3 +401,31 @@ func TestWhichWaysABackupCanCountOn(t *testing.T) {
 		}
 	}
 }
+
+// Its newest state is a lone replica's, of step 113.
+func TestAFullArchiveFreesWhatOnlyANewerStateWouldHaveFreed(t *testing.T) {
+	span := func(step uint64) *pb.Span { return &pb.Span{FromStep: step, ToStep: step} }
+	for name, c := range map[string]struct {
+		full, keeps bool
+		goal        uint64
+		advice      *pb.ArchiveAdvice
+	}{
+		"there is room":                 {false, true, 400, &pb.ArchiveAdvice{}},
+		"the way back is still of use":  {true, true, 120, &pb.ArchiveAdvice{}},
+		"it is not":                     {true, false, 400, &pb.ArchiveAdvice{}},
+		"the last backup needs it":      {true, true, 400, &pb.ArchiveAdvice{BackedUp: span(50)}},
+		"one that is being made does":   {true, true, 400, &pb.ArchiveAdvice{BackingUp: []*pb.Span{span(50)}}},
+		"only one that has failed does": {true, false, 400, &pb.ArchiveAdvice{BackingUp: []*pb.Span{span(50), span(400)}}},
+	} {
+		a := New(member.New(1, 1, shelfStorage{}), 1, &shelf{})
+		lone, first := named('a', 113, false), named('r', 1, false)
+		result := a.Hold(Result, first, noFile{}, vector.NewFingerprint(a.layout(first)), nil)
+		a.Add(result)
+		a.Add(a.Hold(Snapshot, lone, noFile{}, vector.NewFingerprint(a.layout(lone)), nil))
+		c.advice.Advice = &pb.Advice{Goal: &pb.Position{Step: c.goal}, Sketched: true}
+		a.NoteFull(c.full)
+		if a.Heed(time.Unix(1e9, 0), []*pb.ArchiveAdvice{c.advice}); slices.Contains(a.Items(), result) != c.keeps {
+			t.Errorf("when %s, that it keeps the first result is %v", name, !c.keeps)
+		}
+	}
+}
