@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"regexp"
 	"strings"
 )
 
@@ -21,7 +22,7 @@ func ExplainCrash(dir, report string, log *slog.Logger) bool {
 	stack, _, _ := strings.Cut(stacks, "\n\n")
 	reason, _, _ = strings.Cut(strings.TrimPrefix(reason, "panic: "), "\n")
 	// The files may look sound by now: a read can fail only once, and the page may since have been freed.
-	if usesStorage(stack) || strings.HasPrefix(reason, ErrDamaged.Error()) {
+	if usesStorage(stack) || failedFile.MatchString(reason) || strings.HasPrefix(reason, ErrDamaged.Error()) {
 		err = fmt.Errorf("the ledger's files could not be read or written (%s), perhaps for lack of space", reason)
 	}
 	if _, _, damage := verifyStopped(f.dataDir()); errors.Is(damage, ErrDamaged) && f.hasLedger() {
@@ -32,6 +33,9 @@ func ExplainCrash(dir, report string, log *slog.Logger) bool {
 	}
 	return err != nil
 }
+
+// failedFile fits etcd's panics over a read or write that has returned an error. Its storage is then no longer on the stack.
+var failedFile = regexp.MustCompile(`^failed to (save|sync|open|read|repair|release|purge|create) (Raft )?(WAL|wal|snap|hard state)`)
 
 func usesStorage(stack string) bool {
 	return strings.Contains(stack, "\ngo.etcd.io/bbolt") || strings.Contains(stack, "\ngo.etcd.io/etcd/server/v3/storage/")

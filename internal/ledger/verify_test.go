@@ -373,6 +373,11 @@ func TestOnlyTheLedgersFilesExplainACrash(t *testing.T) {
 	if !ExplainCrash(n.config.Dir, "fatal error: fault\n"+inStorage+elsewhere, log) {
 		t.Error("a read that failed once was taken for a bug")
 	}
+	for _, reason := range []string{"failed to save snapshot", "failed to read WAL, cannot be repaired"} {
+		if !ExplainCrash(n.config.Dir, "panic: "+reason+"\n"+elsewhere, log) {
+			t.Errorf("%q, as on a full disk, was taken for a bug", reason)
+		}
+	}
 	if n.replace("digest of 9", "digest of 8"); !ExplainCrash(n.config.Dir, "", log) {
 		t.Error("damage was taken for a bug")
 	}
