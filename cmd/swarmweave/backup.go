@@ -56,7 +56,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if !current {
 		fmt.Fprintln(os.Stderr, "The coordinator did not answer, so this is what its disk holds. Another's may hold more.")
 	}
-	if unpinned != nil || len(after) == 0 {
+	if unpinned != nil || len(after) == 0 { // or else an archive has its steps
 		if err := c.checkWeights(needs, unpinned); err != nil && !c.BestEffort {
 			return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup, as %w. "+
 				"If you keep the weights yourself, or trust those that there are, add --best-effort", c.File, err)
@@ -149,7 +149,7 @@ func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
 	c.reserved = nil
 	archived, why := c.awaitArchive(ctx, own)
 	for stage, span := range reserved {
-		if (archived || why == nil) && after[stage] > span[1] {
+		if archived && after[stage] > span[1] {
 			archived, why = false, errors.New("the run went on too fast; pause it first")
 		}
 	}
@@ -159,7 +159,7 @@ func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
 	return cmp.Or(c.change(ctx, change), why)
 }
 
-// awaitArchive waits while an archive may be on its way to some steps. In a run without a state it has no error.
+// awaitArchive waits while an archive may be on its way to some steps.
 // With the organiser's word, they count as archived even though they come with errOneWord.
 func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]uint64) (archived bool, _ error) {
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
@@ -174,9 +174,7 @@ func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]u
 			continue
 		case !overview.InTouch:
 			return false, errors.New("no coordinator conducts")
-		case archive == nil:
-			return false, nil
-		case !archive.Running || !archive.Whole:
+		case archive == nil || !archive.Running || !archive.Whole:
 			return false, errors.New("none answers that has a copy of every stage")
 		}
 		for stage, steps := range wanted {

@@ -99,3 +99,30 @@ func TestABackupIsCheckedAsItWasWritten(t *testing.T) {
 		t.Errorf("the backup gave %v", err)
 	}
 }
+
+// Its receipts do not say whether the trainers have a state, and no peer has called that could.
+func TestABackupOfAnOlderReleasesStepsIsNotTakenForOneWithoutAState(t *testing.T) {
+	dir := testkit.Must(os.MkdirTemp("", "old-")) // t.TempDir may be too long for a socket
+	defer os.RemoveAll(dir)
+	config := ledger.Config{Dir: dir, Address: testkit.CoordinatorAddress(t), Log: slog.New(slog.DiscardHandler)}
+	testkit.Check(t, ledger.Init(dir, config.Address, &pb.Settings{Values: 10, Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
+	l := testkit.Must(ledger.Open(t.Context(), config))
+	term := testkit.Must(l.Claim(t.Context()))
+	testkit.Check(t, term.PutPlan(t.Context(), &pb.Plan{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{{}}}))
+	for step := range uint64(2) {
+		testkit.Check(t, term.Commit(t.Context(), &pb.Receipt{Step: step + 1, Plan: 1, Epoch: term.Epoch, Digest: make([]byte, 32)}))
+	}
+	l.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	defer testkit.Must(ledger.LockFolder(config))()
+	go func() { ended <- coordinator.Run(ctx, config) }()
+	defer func() {
+		stop()
+		testkit.Check(t, <-ended)
+	}()
+	testkit.Eventually(t, "the coordinator up", func() bool { return askCoordinator(ctx, dir, "/status", new(any)) == nil })
+	if err := (&backupCommand{File: filepath.Join(dir, "backup.zip"), Dir: dir}).Run(ctx); err == nil || !strings.Contains(err.Error(), "no archive is known") {
+		t.Errorf("the backup gave %v", err)
+	}
+}

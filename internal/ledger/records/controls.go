@@ -52,7 +52,7 @@ func pinBackup(database Database, stages uint32) error {
 	return err
 }
 
-// HasState reports whether the last receipt of any stage says that its trainers have a state.
+// HasState reports whether the last receipt of any stage says that its trainers have a state, or cannot say.
 func HasState(database Database, stages uint32) (bool, error) {
 	for stage := range stages {
 		next, err := database.Get(earliestKey(stage))
@@ -66,9 +66,15 @@ func HasState(database Database, stages uint32) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		if last, err := decode[pb.Receipt](stored); err != nil || last.Stateful || last.Sketched {
+		if last, err := decode[pb.Receipt](stored); err != nil || mayHaveState(last) {
 			return err == nil, err
 		}
 	}
 	return false, nil
+}
+
+// mayHaveState is true too of a receipt of an older release, which does not say. Those name no keepers of the commit before.
+func mayHaveState(r *pb.Receipt) bool {
+	isOld := len(r.KeepersBefore) == 0 && r.Step > r.AbortsBefore+1
+	return r.Stateful || r.Sketched || r.Sketch != nil || r.LoneSketch != nil || isOld
 }
