@@ -438,7 +438,12 @@ func (s *stage) wayTo(backup *pb.Span) *pb.Span {
 		}
 	}
 	if s.find(Snapshot, 0) == nil {
-		start = cmp.Or(start, doubted, backup.GetFromStep()) // it may have gone on to a later snapshot before it heard
+		start = cmp.Or(start, doubted) // with neither, its state may be too old to trace until the backup is restored
+	}
+	for step := range s.mislaid { // which may be the firm one
+		if s.advice.Advice.GetSketched() && step < start && backup.GetFromStep() <= step+firmSteps {
+			start = step
+		}
 	}
 	agreed := s.newestThat(func(o *pb.Snapshot) bool { return o.Agreed && o.Step <= backup.GetFromStep() }).GetStep()
 	if s.advice.Advice.GetSketched() && s.isNear(agreed, backup.GetFromStep(), sizeBytes) {

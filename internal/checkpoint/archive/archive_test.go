@@ -429,3 +429,15 @@ func TestAFullArchiveFreesWhatOnlyANewerStateWouldHaveFreed(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWayToABackupStaysThoughItsStateIsTooOldToTrace(t *testing.T) {
+	backup := &pb.Span{FromStep: 1027, ToStep: 1027}
+	s := &stage{advice: &pb.ArchiveAdvice{Advice: &pb.Advice{}}, items: []*Item{{Snapshot: named('a', 5000, false)}}}
+	if way := s.wayTo(backup); way.FromStep > 1020 {
+		t.Errorf("with no state before it, the way is %v", way)
+	}
+	s.advice.Advice.Sketched, s.mislaid, s.items = true, map[uint64]bool{1001: true}, append(s.items, &Item{Snapshot: named('b', 1025, false)})
+	if way := s.wayTo(backup); way.FromStep != 1001 {
+		t.Errorf("with only one replica's word before it, the way is %v", way)
+	}
+}
