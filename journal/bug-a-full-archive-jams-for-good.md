@@ -13,4 +13,4 @@ The advice is three times as large for states under 256 MiB.
 
 **Test.** `TestAFullArchiveFreesWhatOnlyANewerStateWouldHaveFreed`.
 
-**Cost.** A disk that is full for a moment costs failed backups their states. On a disk that is too small, nothing new is copied until that way is of no more use, and `status` says to free some space.
+**Cost.** A disk that is full for a moment costs failed backups their states. On a disk that is too small, nothing new is copied until that way is of no more use, or for good if the last backup needs it, and `status` says to free some space.

@@ -108,7 +108,7 @@ func TestABackupOfAnOlderReleasesStepsIsNotTakenForOneWithoutAState(t *testing.T
 	testkit.Check(t, ledger.Init(dir, config.Address, &pb.Settings{Values: 10, Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
 	l := testkit.Must(ledger.Open(t.Context(), config))
 	term := testkit.Must(l.Claim(t.Context()))
-	testkit.Check(t, term.PutPlan(t.Context(), &pb.Plan{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{{}}}))
+	testkit.Check(t, term.StorePlan(t.Context(), &pb.Plan{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{{}}}))
 	for step := range uint64(2) {
 		testkit.Check(t, term.Commit(t.Context(), &pb.Receipt{Step: step + 1, Plan: 1, Epoch: term.Epoch, Digest: make([]byte, 32)}))
 	}

@@ -49,9 +49,23 @@ func (a *Archives) Hear(now time.Time, id uint64, report *pb.Report, census Cens
 			if twice := s.betterThan(saved); twice != nil {
 				all[stage].Twice = append(all[stage].Twice, shortlist(twice))
 			}
+			if !saved.Opposed && s.isOpposed(saved, census.peers) {
+				all[stage].Opposed = append(all[stage].Opposed, saved)
+			}
 		}
 	}
 	return all
+}
+
+// isOpposed reports whether a replica has recomputed steps that a snapshot has on another's word, and has differed from that one.
+// If the other has gone there is no tie, and only an export is kept from the snapshot.
+func (s *stock) isOpposed(archived *pb.Snapshot, peers []Peer) bool {
+	goesAgainst := func(own *pb.Snapshot) bool {
+		return own.Contradicted && own.Traced && int(own.Stage) == s.stage && own.WordStep < archived.Step && own.Step > s.agreedStep
+	}
+	return !IsAgreed(archived) && archived.Step > s.agreedStep && slices.ContainsFunc(peers, func(p Peer) bool {
+		return !p.Archive && !p.Silent && !p.Revoked && p.ID != archived.GivenBy && s.hasSeated(p) && slices.ContainsFunc(p.Standing.Saved, goesAgainst)
+	})
 }
 
 // Heard yields the last reports of the archives that have made one lately, in the order of their IDs.
@@ -154,6 +168,7 @@ func (a *Archives) Glance(now time.Time, census Census, losses *Losses) *pb.Arch
 		h := a.heard[id]
 		archive := &pb.ArchiveGlance_Archive{
 			Id: id, Reachable: h.Address != "", Silent: h.isSilent(now), ExportStep: h.Archive.ExportStep, Trouble: h.Archive.Trouble, Firm: h.Archive.Firm,
+			Doubt: h.Archive.Doubt,
 		}
 		for _, standing := range h.Archive.Stages {
 			if standing.Trainer != nil {

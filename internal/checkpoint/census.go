@@ -80,6 +80,7 @@ type stock struct {
 	sketched    bool
 	dispute     *pb.Dispute
 	disputed    uint64 // the last step in which replicas differed and none won
+	agreedStep  uint64
 	drifting    bool   // a replica waits for a fresh snapshot
 	absent      []Peer // placed there and silent, though they may come back
 	hasSilent   bool   // a peer that is placed there
@@ -127,7 +128,7 @@ func TakeSparing(largeBytes uint64, peers []Peer, last []*pb.Receipt) Census {
 }
 
 func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s stock) {
-	s.largeBytes = largeBytes
+	s.largeBytes, s.agreedStep = largeBytes, last.GetAgreedStep()
 	s.stage, s.decided, s.rollbacks, s.reach = stage, last.GetStep(), last.GetRollbacks(), takeReach(peers, stage, last)
 	s.changedAt, s.sketched, s.disputed = s.decided-min(s.decided, last.Aborts()), last.GetSketched(), last.GetDisputedStep()
 	for _, p := range peers {

@@ -57,6 +57,9 @@ func (r *Record) archive(now time.Time) *Archive {
 func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive) *Archive {
 	stages := r.glance.Stages
 	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep}
+	if shown.Doubt != nil {
+		a.ExportStep = shown.Doubt.SoundStep
+	}
 	a.Spans, a.FirmSpans = byStage(shown.Spans), byStage(shown.Firm)
 	for index, stage := range stages {
 		var step uint64
@@ -76,7 +79,7 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	default:
 		a.Text = fmt.Sprintf("The archive's copy is of step %d, which is %s and %s old.", a.Step, counted(int(a.StepsBehind), "step"), Duration(a.AgeS))
 	}
-	if isApart := a.ExportStep == nil || a.Step > *a.ExportStep+4*checkpoint.SaveEvery; a.Whole && isApart && r.settings.GetPipeline().GetMicrobatches() == 0 && len(stages) > 1 {
+	if isApart := shown.ExportStep == nil || a.Step > *shown.ExportStep+4*checkpoint.SaveEvery; a.Whole && isApart && r.settings.GetPipeline().GetMicrobatches() == 0 && len(stages) > 1 {
 		a.Text += " The stages are apart: `export --latest` takes each one's newest state."
 	} else if a.ExportStep != nil {
 		a.Text += fmt.Sprintf(" An export would be of step %d.", *a.ExportStep)
@@ -86,6 +89,9 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 		a.Warning = "The archive does not answer, so new steps are only on the volunteers' disks: start it again."
 	case a.StepsBehind > checkpoint.SaveEvery:
 		a.Warning = fmt.Sprintf("The archive is %d steps behind: check its log, its link and its disk.", a.StepsBehind)
+	case shown.Doubt != nil:
+		a.Warning = fmt.Sprintf("The archive's model of step %d has a state from a volunteer that was revoked or contradicted, so an export passes it over. "+
+			"Have other volunteers of that stage keep their folders, and run until this ends.", shown.GetExportStep())
 	case !shown.Reachable && a.Whole:
 		a.Warning = "Nothing can dial the archive, so no volunteer could go on from it: open its port."
 	}

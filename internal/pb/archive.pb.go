@@ -36,7 +36,8 @@ type ArchiveReport struct {
 	// Grows with every chunk that it writes, and every file that it reads at its start.
 	WorkDone uint64 `protobuf:"varint,142,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
 	// The steps whose states it can make without taking one volunteer's word.
-	Firm          []*Span `protobuf:"bytes,150,rep,name=firm,proto3" json:"firm,omitempty"`
+	Firm          []*Span      `protobuf:"bytes,150,rep,name=firm,proto3" json:"firm,omitempty"`
+	Doubt         *ExportDoubt `protobuf:"bytes,151,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +121,58 @@ func (x *ArchiveReport) GetFirm() []*Span {
 	return nil
 }
 
+func (x *ArchiveReport) GetDoubt() *ExportDoubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
+// An ExportDoubt says that an export would pass the states of export_step over, and which it would take instead.
+type ExportDoubt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SoundStep     *uint64                `protobuf:"varint,1,opt,name=sound_step,json=soundStep,proto3,oneof" json:"sound_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportDoubt) Reset() {
+	*x = ExportDoubt{}
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportDoubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportDoubt) ProtoMessage() {}
+
+func (x *ExportDoubt) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportDoubt.ProtoReflect.Descriptor instead.
+func (*ExportDoubt) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExportDoubt) GetSoundStep() uint64 {
+	if x != nil && x.SoundStep != nil {
+		return *x.SoundStep
+	}
+	return 0
+}
+
 // DiskTrouble is what an archive knows to be wrong with its disk.
 type DiskTrouble struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -134,7 +187,7 @@ type DiskTrouble struct {
 
 func (x *DiskTrouble) Reset() {
 	*x = DiskTrouble{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +199,7 @@ func (x *DiskTrouble) String() string {
 func (*DiskTrouble) ProtoMessage() {}
 
 func (x *DiskTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +212,7 @@ func (x *DiskTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskTrouble.ProtoReflect.Descriptor instead.
 func (*DiskTrouble) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DiskTrouble) GetWriteError() string {
@@ -212,14 +265,16 @@ type ArchiveAdvice struct {
 	// Beside a deposit, while no later state is offered: its members' first weights. It is empty if every trainer makes those.
 	First *Source `protobuf:"bytes,145,opt,name=first,proto3" json:"first,omitempty"`
 	// The ledger names no first weights of the stage, so its results from step 1 on are a copy by themselves.
-	MakesFirst    bool `protobuf:"varint,146,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
+	MakesFirst bool `protobuf:"varint,146,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
+	// Its snapshots on one replica's word that another's recomputed state goes against.
+	Opposed       []*Snapshot `protobuf:"bytes,150,rep,name=opposed,proto3" json:"opposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveAdvice) Reset() {
 	*x = ArchiveAdvice{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +286,7 @@ func (x *ArchiveAdvice) String() string {
 func (*ArchiveAdvice) ProtoMessage() {}
 
 func (x *ArchiveAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +299,7 @@ func (x *ArchiveAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveAdvice.ProtoReflect.Descriptor instead.
 func (*ArchiveAdvice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveAdvice) GetAdvice() *Advice {
@@ -345,6 +400,13 @@ func (x *ArchiveAdvice) GetMakesFirst() bool {
 	return false
 }
 
+func (x *ArchiveAdvice) GetOpposed() []*Snapshot {
+	if x != nil {
+		return x.Opposed
+	}
+	return nil
+}
+
 // An ArchiveGlance shows those who watch how safe the stages' states are. A run without state has none.
 type ArchiveGlance struct {
 	state         protoimpl.MessageState      `protogen:"open.v1"`
@@ -357,7 +419,7 @@ type ArchiveGlance struct {
 
 func (x *ArchiveGlance) Reset() {
 	*x = ArchiveGlance{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +431,7 @@ func (x *ArchiveGlance) String() string {
 func (*ArchiveGlance) ProtoMessage() {}
 
 func (x *ArchiveGlance) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +444,7 @@ func (x *ArchiveGlance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveGlance) GetArchives() []*ArchiveGlance_Archive {
@@ -418,14 +480,15 @@ type ArchiveGlance_Archive struct {
 	// The steps whose states it can make.
 	Spans []*Span `protobuf:"bytes,140,rep,name=spans,proto3" json:"spans,omitempty"`
 	// Those that it can make without taking one volunteer's word.
-	Firm          []*Span `protobuf:"bytes,150,rep,name=firm,proto3" json:"firm,omitempty"`
+	Firm          []*Span      `protobuf:"bytes,150,rep,name=firm,proto3" json:"firm,omitempty"`
+	Doubt         *ExportDoubt `protobuf:"bytes,151,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveGlance_Archive) Reset() {
 	*x = ArchiveGlance_Archive{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +500,7 @@ func (x *ArchiveGlance_Archive) String() string {
 func (*ArchiveGlance_Archive) ProtoMessage() {}
 
 func (x *ArchiveGlance_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +513,7 @@ func (x *ArchiveGlance_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_Archive.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_Archive) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 0}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *ArchiveGlance_Archive) GetId() uint64 {
@@ -509,6 +572,13 @@ func (x *ArchiveGlance_Archive) GetFirm() []*Span {
 	return nil
 }
 
+func (x *ArchiveGlance_Archive) GetDoubt() *ExportDoubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
 // A Loss is a stage whose trainers cannot get beyond a step.
 type ArchiveGlance_Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -533,7 +603,7 @@ type ArchiveGlance_Loss struct {
 
 func (x *ArchiveGlance_Loss) Reset() {
 	*x = ArchiveGlance_Loss{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +615,7 @@ func (x *ArchiveGlance_Loss) String() string {
 func (*ArchiveGlance_Loss) ProtoMessage() {}
 
 func (x *ArchiveGlance_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +628,7 @@ func (x *ArchiveGlance_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_Loss.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_Loss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 1}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *ArchiveGlance_Loss) GetAt() *Position {
@@ -629,7 +699,7 @@ type ArchiveGlance_LastHolder struct {
 
 func (x *ArchiveGlance_LastHolder) Reset() {
 	*x = ArchiveGlance_LastHolder{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +711,7 @@ func (x *ArchiveGlance_LastHolder) String() string {
 func (*ArchiveGlance_LastHolder) ProtoMessage() {}
 
 func (x *ArchiveGlance_LastHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +724,7 @@ func (x *ArchiveGlance_LastHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_LastHolder.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_LastHolder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 2}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 2}
 }
 
 func (x *ArchiveGlance_LastHolder) GetStage() uint32 {
@@ -682,7 +752,7 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xd6\x02\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\x89\x03\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
@@ -691,13 +761,18 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\bdeposits\x18\x8c\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\bdeposits\x12*\n" +
 	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDeposits\x12\x1c\n" +
 	"\twork_done\x18\x8e\x01 \x01(\x04R\bworkDone\x12(\n" +
-	"\x04firm\x18\x96\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x04firmB\x0e\n" +
-	"\f_export_step\"v\n" +
+	"\x04firm\x18\x96\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x04firm\x121\n" +
+	"\x05doubt\x18\x97\x01 \x01(\v2\x1a.swarmweave.v1.ExportDoubtR\x05doubtB\x0e\n" +
+	"\f_export_step\"@\n" +
+	"\vExportDoubt\x12\"\n" +
+	"\n" +
+	"sound_step\x18\x01 \x01(\x04H\x00R\tsoundStep\x88\x01\x01B\r\n" +
+	"\v_sound_step\"v\n" +
 	"\vDiskTrouble\x12\x1f\n" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +
 	"writeError\x12#\n" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
-	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\xe8\x04\n" +
+	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\x9c\x05\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
@@ -715,11 +790,12 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\tpipelined\x18\x8f\x01 \x01(\bR\tpipelined\x12,\n" +
 	"\x05first\x18\x91\x01 \x01(\v2\x15.swarmweave.v1.SourceR\x05first\x12 \n" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
-	"makesFirst\"\xf8\x06\n" +
+	"makesFirst\x122\n" +
+	"\aopposed\x18\x96\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\aopposed\"\xab\a\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
-	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x1a\xc2\x02\n" +
+	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x1a\xf5\x02\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +
@@ -729,7 +805,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"exportStep\x88\x01\x01\x124\n" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x12*\n" +
 	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12(\n" +
-	"\x04firm\x18\x96\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x04firmB\x0e\n" +
+	"\x04firm\x18\x96\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x04firm\x121\n" +
+	"\x05doubt\x18\x97\x01 \x01(\v2\x1a.swarmweave.v1.ExportDoubtR\x05doubtB\x0e\n" +
 	"\f_export_step\x1a\x90\x02\n" +
 	"\x04Loss\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12\x1c\n" +
@@ -759,53 +836,57 @@ func file_swarmweave_v1_archive_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_archive_proto_rawDescData
 }
 
-var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*ArchiveReport)(nil),            // 0: swarmweave.v1.ArchiveReport
-	(*DiskTrouble)(nil),              // 1: swarmweave.v1.DiskTrouble
-	(*ArchiveAdvice)(nil),            // 2: swarmweave.v1.ArchiveAdvice
-	(*ArchiveGlance)(nil),            // 3: swarmweave.v1.ArchiveGlance
-	(*ArchiveGlance_Archive)(nil),    // 4: swarmweave.v1.ArchiveGlance.Archive
-	(*ArchiveGlance_Loss)(nil),       // 5: swarmweave.v1.ArchiveGlance.Loss
-	(*ArchiveGlance_LastHolder)(nil), // 6: swarmweave.v1.ArchiveGlance.LastHolder
-	(*Standing)(nil),                 // 7: swarmweave.v1.Standing
-	(*Snapshot)(nil),                 // 8: swarmweave.v1.Snapshot
-	(*Span)(nil),                     // 9: swarmweave.v1.Span
-	(*Advice)(nil),                   // 10: swarmweave.v1.Advice
-	(*Source)(nil),                   // 11: swarmweave.v1.Source
-	(*Source_Holder)(nil),            // 12: swarmweave.v1.Source.Holder
-	(*Position)(nil),                 // 13: swarmweave.v1.Position
-	(*Waiver)(nil),                   // 14: swarmweave.v1.Waiver
+	(*ExportDoubt)(nil),              // 1: swarmweave.v1.ExportDoubt
+	(*DiskTrouble)(nil),              // 2: swarmweave.v1.DiskTrouble
+	(*ArchiveAdvice)(nil),            // 3: swarmweave.v1.ArchiveAdvice
+	(*ArchiveGlance)(nil),            // 4: swarmweave.v1.ArchiveGlance
+	(*ArchiveGlance_Archive)(nil),    // 5: swarmweave.v1.ArchiveGlance.Archive
+	(*ArchiveGlance_Loss)(nil),       // 6: swarmweave.v1.ArchiveGlance.Loss
+	(*ArchiveGlance_LastHolder)(nil), // 7: swarmweave.v1.ArchiveGlance.LastHolder
+	(*Standing)(nil),                 // 8: swarmweave.v1.Standing
+	(*Snapshot)(nil),                 // 9: swarmweave.v1.Snapshot
+	(*Span)(nil),                     // 10: swarmweave.v1.Span
+	(*Advice)(nil),                   // 11: swarmweave.v1.Advice
+	(*Source)(nil),                   // 12: swarmweave.v1.Source
+	(*Source_Holder)(nil),            // 13: swarmweave.v1.Source.Holder
+	(*Position)(nil),                 // 14: swarmweave.v1.Position
+	(*Waiver)(nil),                   // 15: swarmweave.v1.Waiver
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
-	7,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
-	1,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
-	8,  // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
-	9,  // 3: swarmweave.v1.ArchiveReport.firm:type_name -> swarmweave.v1.Span
-	10, // 4: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
-	11, // 5: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
-	12, // 6: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
-	11, // 7: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
-	11, // 8: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
-	9,  // 9: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
-	9,  // 10: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
-	11, // 11: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
-	11, // 12: swarmweave.v1.ArchiveAdvice.last:type_name -> swarmweave.v1.Source
-	11, // 13: swarmweave.v1.ArchiveAdvice.first:type_name -> swarmweave.v1.Source
-	4,  // 14: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	5,  // 15: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	6,  // 16: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	13, // 17: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	1,  // 18: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	9,  // 19: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
-	9,  // 20: swarmweave.v1.ArchiveGlance.Archive.firm:type_name -> swarmweave.v1.Span
-	13, // 21: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	14, // 22: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	8,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
+	2,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
+	9,  // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
+	10, // 3: swarmweave.v1.ArchiveReport.firm:type_name -> swarmweave.v1.Span
+	1,  // 4: swarmweave.v1.ArchiveReport.doubt:type_name -> swarmweave.v1.ExportDoubt
+	11, // 5: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
+	12, // 6: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
+	13, // 7: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
+	12, // 8: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
+	12, // 9: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
+	10, // 10: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
+	10, // 11: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
+	12, // 12: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
+	12, // 13: swarmweave.v1.ArchiveAdvice.last:type_name -> swarmweave.v1.Source
+	12, // 14: swarmweave.v1.ArchiveAdvice.first:type_name -> swarmweave.v1.Source
+	9,  // 15: swarmweave.v1.ArchiveAdvice.opposed:type_name -> swarmweave.v1.Snapshot
+	5,  // 16: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	6,  // 17: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	7,  // 18: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	14, // 19: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	2,  // 20: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	10, // 21: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	10, // 22: swarmweave.v1.ArchiveGlance.Archive.firm:type_name -> swarmweave.v1.Span
+	1,  // 23: swarmweave.v1.ArchiveGlance.Archive.doubt:type_name -> swarmweave.v1.ExportDoubt
+	14, // 24: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	15, // 25: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }
@@ -815,14 +896,15 @@ func file_swarmweave_v1_archive_proto_init() {
 	}
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
-	file_swarmweave_v1_archive_proto_msgTypes[4].OneofWrappers = []any{}
+	file_swarmweave_v1_archive_proto_msgTypes[1].OneofWrappers = []any{}
+	file_swarmweave_v1_archive_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_archive_proto_rawDesc), len(file_swarmweave_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

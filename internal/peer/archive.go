@@ -202,7 +202,7 @@ func (a *archivist) recallTooOld(ctx context.Context, kind archive.Kind) {
 	files := a.storeOf(a.store.TooOld(), kind).Files()
 	slices.SortFunc(files, func(a, b *checkpointstore.File) int { return cmp.Compare(b.Snapshot.Step, a.Snapshot.Step) })
 	stillTooOld := map[uint32]bool{} // by stage, from the newest that is
-	defer func() { // A backup may need the later files, which are still traced.
+	defer func() {                   // A backup may need the later files, which are still traced.
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		for _, left := range a.storeOf(a.store.TooOld(), kind).List() {

@@ -224,7 +224,7 @@ func (a *Archive) Report() *pb.ArchiveReport {
 		report.Stages, report.Firm = append(report.Stages, standing), append(report.Firm, s.firmSpans(uint32(index))...)
 	}
 	if step, ok := a.exportStep(); ok {
-		report.ExportStep = &step
+		report.ExportStep, report.Doubt = &step, a.doubtOf(step)
 	}
 	return report
 }
@@ -264,6 +264,11 @@ func (a *Archive) review(s *stage) {
 		if item.Kind == Snapshot && !item.Disowned && slices.Contains(s.advice.Revoked, item.GivenBy) {
 			item.Snapshot = proto.CloneOf(item.Snapshot)
 			item.Disowned = true
+			a.host.Vouch(item.File, item.Snapshot)
+		}
+		if item.Kind == Snapshot && !item.Opposed && slices.ContainsFunc(s.advice.Opposed, func(o *pb.Snapshot) bool { return checkpoint.Same(o, item.Snapshot) }) {
+			item.Snapshot = proto.CloneOf(item.Snapshot)
+			item.Opposed = true
 			a.host.Vouch(item.File, item.Snapshot)
 		}
 	}
@@ -492,6 +497,25 @@ func (a *Archive) exportStep() (step uint64, ok bool) {
 		}
 	}
 	return step, ok
+}
+
+// doubtOf is nil if an export would take the newest model.
+func (a *Archive) doubtOf(newest uint64) *pb.ExportDoubt {
+	doubt := &pb.ExportDoubt{}
+	for _, item := range a.stages[0].items {
+		lacks := func(s *stage) bool {
+			return s.newestThat(func(o *pb.Snapshot) bool {
+				return o.Step == item.Step && !checkpoint.IsDisowned(o) && (o.Agreed || !o.Opposed)
+			}) == nil
+		}
+		if item.Kind == Snapshot && item.Step > doubt.GetSoundStep() && !slices.ContainsFunc(a.stages[:a.Stages()], lacks) {
+			doubt.SoundStep = new(item.Step)
+		}
+	}
+	if doubt.GetSoundStep() == newest {
+		return nil
+	}
+	return doubt
 }
 
 // span says which states a snapshot leads to.

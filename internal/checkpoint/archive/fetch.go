@@ -265,7 +265,7 @@ func isLasting(s *pb.Snapshot) bool { return s.GetStep() > 0 && checkpoint.IsVou
 
 func (a *Archive) newItem(kind Kind, wanted *pb.Snapshot) (*Item, error) {
 	wanted = proto.CloneOf(wanted)
-	wanted.VoidedBy, wanted.Alike = 0, false // on nobody else's word
+	wanted.VoidedBy, wanted.Alike, wanted.Opposed = 0, false, false // on nobody else's word
 	wanted.Compare = wanted.Compare || (kind == Snapshot && isUnchecked(wanted))
 	file, err := a.host.NewFile(kind, wanted)
 	if err != nil {

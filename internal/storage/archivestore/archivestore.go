@@ -166,7 +166,7 @@ func (c Choice) Doubt(s *pb.Snapshot) string {
 		return "that no second replica has borne out"
 	case checkpoint.IsDisowned(s) || (!s.Twice && slices.Contains(c.Revoked, s.GivenBy)):
 		return "from a volunteer that has been revoked"
-	case int(s.Stage) < len(c.Disputes) && (c.Disputes[s.Stage].Voids(s) || c.Disputes[s.Stage].HasForgotten(s)):
+	case s.Opposed && !s.Agreed, int(s.Stage) < len(c.Disputes) && (c.Disputes[s.Stage].Voids(s) || c.Disputes[s.Stage].HasForgotten(s)):
 		return "from a replica that another has since contradicted"
 	case c.Firm && IsRevocable(s):
 		return "that rests on one volunteer's word"
@@ -176,7 +176,7 @@ func (c Choice) Doubt(s *pb.Snapshot) string {
 
 // IsRevocable reports whether the ledger could have taken a state back: by a tie, or by revoking the only key that has shown such bytes.
 func IsRevocable(s *pb.Snapshot) bool {
-	return (!s.Agreed && s.WordStep > 0) || (!s.Twice && !s.Alike)
+	return (!s.Agreed && s.WordStep > 0) || !s.Twice
 }
 
 // Model returns the newest whose snapshots all have their digests. It only reads.

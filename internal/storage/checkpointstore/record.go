@@ -29,6 +29,7 @@ const (
 	agreedRecord  = ".agreed"
 	twiceRecord   = ".twice"
 	alikeRecord   = ".alike"
+	opposedRecord = ".opposed"
 	revokedRecord = ".revoked"
 	tracedRecord  = ".traced"
 	wordRecord    = ".word"
@@ -67,7 +68,7 @@ func (f *File) readRecords(s *pb.Snapshot) {
 	neverDoubted := errors.Is(err, os.ErrNotExist) && !strings.Contains(filepath.Base(f.Name()), doubtedInName)
 	if neverDoubted || f.hasRecord(vouchedRecord) {
 		s.Agreed, s.Twice, s.Disowned = f.hasRecord(agreedRecord), f.hasRecord(twiceRecord), f.hasRecord(revokedRecord)
-		s.Alike = f.hasRecord(alikeRecord)
+		s.Alike, s.Opposed = f.hasRecord(alikeRecord), f.hasRecord(opposedRecord)
 	} else if s.Sketch = (&pb.Sketch{}); err != nil || proto.Unmarshal(encoded, s.Sketch) != nil {
 		s.Sketch = &pb.Sketch{}
 	}
@@ -111,7 +112,9 @@ func (f *File) note(as *pb.Snapshot) error {
 	if !as.Traced {
 		os.Remove(f.recordPath(tracedRecord))
 	}
-	for ending, holds := range map[string]bool{agreedRecord: as.Agreed, twiceRecord: as.Twice, alikeRecord: as.Alike, revokedRecord: as.Disowned, tracedRecord: as.Traced} {
+	for ending, holds := range map[string]bool{
+		agreedRecord: as.Agreed, twiceRecord: as.Twice, alikeRecord: as.Alike, opposedRecord: as.Opposed, revokedRecord: as.Disowned, tracedRecord: as.Traced,
+	} {
 		if holds && os.MkdirAll(f.recordsDir(), 0o700) == nil {
 			_ = os.WriteFile(f.recordPath(ending), nil, 0o600)
 		}
@@ -126,7 +129,7 @@ func (f *File) remove() {
 	if os.Remove(f.Name()) != nil || !hasRecords || (f.hasRecord(sketchRecord) && atomicfile.SyncDir(filepath.Dir(f.Name())) != nil) {
 		return
 	}
-	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord, alikeRecord, revokedRecord, tracedRecord, wordRecord, voidedRecord} {
+	for _, ending := range []string{sketchRecord, vouchedRecord, agreedRecord, twiceRecord, alikeRecord, opposedRecord, revokedRecord, tracedRecord, wordRecord, voidedRecord} {
 		os.Remove(f.recordPath(ending))
 	}
 }

@@ -236,3 +236,37 @@ func TestAnArchivedStateWhoseLengthIsDamagedIsNotTakenForHalfFetched(t *testing.
 		})
 	}
 }
+
+func TestStatusPromisesNoExportOfARevokedKeysState(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.archiveLoneWord()
+	s.say("revoke", "--dir=run", "ada")
+	s.awaitStatus("an export passes it over")
+	if printed := s.say("status", "--dir=run"); strings.Contains(printed, "export would be") {
+		t.Errorf("it prints %q", printed)
+	}
+}
+
+// The joiner's trainer computes other weights than the lone replica had, and saves them on its way. The two never meet, so there is no tie.
+func TestAnExportPassesOverADepartedReplicasStateThatAJoinerHasRecomputedOtherwise(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, _ := s.archiveLoneWord()
+	s.wantCommit(ada)
+	killAll(ada.process)
+	ben := s.join("ben", 2)
+	for ben.State == nil || ben.State.Step < 1 {
+		if reply := testkit.Must(ben.CatchUp(s.ctx)); reply.State != nil {
+			ben.State, ben.History = &trainer.State{Step: reply.State.Step}, reply.History
+		} else {
+			ben.State, ben.History = &trainer.State{Step: reply.Receipt.Step}, reply.Receipt.History
+		}
+	}
+	saver := ben.Client
+	saver.Sketch = []trainer.SketchPart{{Name: "weights", Values: []float32{2}}}
+	testkit.Check(t, saver.Save(s.ctx, weightsFile(t, values)))
+	s.reach(ben)
+	s.awaitStatus("an export passes it over")
+	s.wantRefusal("so it may be wrong", "export", "--dir=archive", "model")
+}

@@ -155,7 +155,7 @@ func TestABackupFailsIfItsWeightsMayBeForged(t *testing.T) {
 }
 
 // No two volunteers save the same bytes, so only the archive's probe can bear a state out.
-func TestTwoUnlikeVolunteersAreEnoughForABackupAndForAnExportWithNoCoordinator(t *testing.T) {
+func TestTwoUnlikeVolunteersAreEnoughForABackup(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada, ben := s.join("ada", 1), s.join("ben", 2)
@@ -166,9 +166,7 @@ func TestTwoUnlikeVolunteersAreEnoughForABackupAndForAnExportWithNoCoordinator(t
 	s.wantCommit(ada, ben)
 	s.saveWeights(ada, 0.999999)
 	s.saveWeights(ben, 1.000001)
-	archive := s.startArchive("0")
+	s.startArchive("0")
 	s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
 	s.say("backup", "--dir=run", "backup.zip")
-	killAll(archive, s.coordinator)
-	s.say("export", "--dir=archive", "model")
 }
