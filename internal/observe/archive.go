@@ -130,9 +130,14 @@ func (r *Record) archiveStrains() (strains []string) {
 			continue
 		}
 		outlook := "It has replaced what it needs. Check the disk, and then delete the folder set-aside/damaged."
-		if trouble.DamagedStep > archive.GetExportStep() {
-			outlook = fmt.Sprintf("One was a state of step %d, and no peer has replaced it yet: keep the folder set-aside/damaged, "+
-				"and have volunteers start their peers again.", trouble.DamagedStep)
+		const unreplaced = "One was %s of step %d, and no peer has replaced it yet: keep the folder set-aside/damaged, and have volunteers start their peers again."
+		switch {
+		case trouble.DamagedStep > archive.GetExportStep():
+			outlook = fmt.Sprintf(unreplaced, "a state", trouble.DamagedStep)
+		case trouble.LacksResult > 0:
+			outlook = fmt.Sprintf(unreplaced, "the result", trouble.LacksResult)
+		case trouble.LacksBackup:
+			outlook = "It has no way to the last backup's step: make a new backup, and keep the folder set-aside/damaged until that has succeeded."
 		}
 		strains = append(strains, fmt.Sprintf("The archive's disk has damaged %s. %s", counted(int(trouble.DamagedFiles), "file"), outlook))
 	}

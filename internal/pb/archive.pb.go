@@ -179,8 +179,12 @@ type DiskTrouble struct {
 	// Why it has lately failed to write.
 	WriteError string `protobuf:"bytes,1,opt,name=write_error,json=writeError,proto3" json:"write_error,omitempty"`
 	// The damaged files that it has set aside, and the newest step of the states among them.
-	DamagedFiles  uint32 `protobuf:"varint,2,opt,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`
-	DamagedStep   uint64 `protobuf:"varint,3,opt,name=damaged_step,json=damagedStep,proto3" json:"damaged_step,omitempty"`
+	DamagedFiles uint32 `protobuf:"varint,2,opt,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`
+	DamagedStep  uint64 `protobuf:"varint,3,opt,name=damaged_step,json=damagedStep,proto3" json:"damaged_step,omitempty"`
+	// The step of a damaged result without which its copy goes no further, or 0.
+	LacksResult uint64 `protobuf:"varint,150,opt,name=lacks_result,json=lacksResult,proto3" json:"lacks_result,omitempty"`
+	// Beside damaged files, it has no way to the last backup's steps.
+	LacksBackup   bool `protobuf:"varint,151,opt,name=lacks_backup,json=lacksBackup,proto3" json:"lacks_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +238,20 @@ func (x *DiskTrouble) GetDamagedStep() uint64 {
 		return x.DamagedStep
 	}
 	return 0
+}
+
+func (x *DiskTrouble) GetLacksResult() uint64 {
+	if x != nil {
+		return x.LacksResult
+	}
+	return 0
+}
+
+func (x *DiskTrouble) GetLacksBackup() bool {
+	if x != nil {
+		return x.LacksBackup
+	}
+	return false
 }
 
 // ArchiveAdvice is about one stage.
@@ -767,12 +785,14 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vExportDoubt\x12\"\n" +
 	"\n" +
 	"sound_step\x18\x01 \x01(\x04H\x00R\tsoundStep\x88\x01\x01B\r\n" +
-	"\v_sound_step\"v\n" +
+	"\v_sound_step\"\xbe\x01\n" +
 	"\vDiskTrouble\x12\x1f\n" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +
 	"writeError\x12#\n" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
-	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\"\x9c\x05\n" +
+	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\x12\"\n" +
+	"\flacks_result\x18\x96\x01 \x01(\x04R\vlacksResult\x12\"\n" +
+	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\x9c\x05\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +

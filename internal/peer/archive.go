@@ -104,6 +104,7 @@ func (a *archivist) summary() *pb.ArchiveReport {
 	}
 	report.ExportStep = a.disk.exportStep
 	report.Trouble, report.WorkDone = a.disk.trouble(), a.workDone
+	a.copies.Assess(report.Trouble, a.disk.results)
 	return report
 }
 

@@ -25,15 +25,15 @@ type diskRecord struct {
 	writeError error
 	failedAt   time.Time
 	// The files that are set aside as damaged.
-	states, others []*pb.Snapshot
-	doubtedAt      time.Time
-	exportStep     *uint64 // as last reported
+	states, results, others []*pb.Snapshot
+	doubtedAt               time.Time
+	exportStep              *uint64 // as last reported
 }
 
 func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < writeErrorLasts }
 
 func (d diskRecord) trouble() *pb.DiskTrouble {
-	trouble := &pb.DiskTrouble{DamagedFiles: uint32(len(d.states) + len(d.others))}
+	trouble := &pb.DiskTrouble{DamagedFiles: uint32(len(d.states) + len(d.results) + len(d.others))}
 	for _, s := range d.states {
 		trouble.DamagedStep = max(trouble.DamagedStep, s.Step)
 	}
@@ -88,8 +88,8 @@ func (a *archivist) scrub(ctx context.Context) {
 // countDamage goes by the folder, so that a warning outlasts a restart, and ends when somebody has cleared the files.
 func (a *archivist) countDamage() {
 	damaged := a.store.Damaged()
-	a.disk.states = damaged.Snapshots().List()
-	a.disk.others = slices.Concat(damaged.Results().List(), damaged.Deposits().List(), damaged.Unvouched().List())
+	a.disk.states, a.disk.results = damaged.Snapshots().List(), damaged.Results().List()
+	a.disk.others = slices.Concat(damaged.Deposits().List(), damaged.Unvouched().List())
 }
 
 // SetAside has the file read once more, which tells a failed read from damage.

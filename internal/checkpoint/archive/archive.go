@@ -168,6 +168,24 @@ func (a *Archive) Condemn(damaged *Item) {
 	}
 }
 
+// Assess says what the archive still lacks, given the results that it has found damaged.
+func (a *Archive) Assess(trouble *pb.DiskTrouble, damaged []*pb.Snapshot) {
+	for index, s := range a.stages[:a.Stages()] {
+		for _, result := range damaged {
+			if int(result.Stage) == index && result.Step > s.newest().GetStep() && s.find(Result, result.Step) == nil && !s.rollbacks().Undid(result.Step) {
+				trouble.LacksResult = result.Step
+			}
+		}
+		backup := s.advice.BackedUp
+		leadsThere := func(from *Item) bool {
+			return from.Kind == Snapshot && !s.voids(from) && from.Step <= backup.FromStep && backup.ToStep <= s.span(from).ToStep
+		}
+		if trouble.DamagedFiles > 0 && backup != nil && !slices.ContainsFunc(s.items, leadsThere) && (!s.advice.MakesFirst || !leadsThere(&Item{Snapshot: &pb.Snapshot{}})) {
+			trouble.LacksBackup = true
+		}
+	}
+}
+
 // Mislay notes a file that cannot be read. Nothing counts on it, but what is of use only beside it stays.
 func (a *Archive) Mislay(kind Kind, unread *pb.Snapshot) {
 	if kind == Snapshot {

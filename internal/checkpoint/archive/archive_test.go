@@ -441,3 +441,20 @@ func TestTheWayToABackupStaysThoughItsStateIsTooOldToTrace(t *testing.T) {
 		t.Errorf("with only one replica's word before it, the way is %v", way)
 	}
 }
+
+// It has the states of steps 10 and 20, and a backup is of step 12.
+func TestAnArchiveSaysWhatDamageHasCostIt(t *testing.T) {
+	for damaged, want := range map[uint64]string{11: "0 true", 13: "0 false", 21: "21 false"} {
+		s := &stage{advice: &pb.ArchiveAdvice{Advice: &pb.Advice{}, BackedUp: &pb.Span{FromStep: 12, ToStep: 12}}}
+		s.items = []*Item{{Snapshot: named('a', 10, false)}, {Snapshot: named('b', 20, false)}}
+		for step := uint64(11); step < 24; step++ {
+			if step != damaged {
+				s.items = append(s.items, &Item{Kind: Result, Snapshot: named('r', step, false)})
+			}
+		}
+		trouble := &pb.DiskTrouble{DamagedFiles: 1}
+		if (&Archive{stages: []*stage{s}}).Assess(trouble, []*pb.Snapshot{named('r', damaged, false)}); fmt.Sprint(trouble.LacksResult, trouble.LacksBackup) != want {
+			t.Errorf("without the result of step %d, it reports %v", damaged, trouble)
+		}
+	}
+}
