@@ -166,7 +166,10 @@ func TestTwoUnlikeVolunteersAreEnoughForABackup(t *testing.T) {
 	s.wantCommit(ada, ben)
 	s.saveWeights(ada, 0.999999)
 	s.saveWeights(ben, 1.000001)
-	s.startArchive("0")
+	archive := s.startArchive("0")
 	s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
 	s.say("backup", "--dir=run", "backup.zip")
+	killAll(archive, s.coordinator)
+	s.wantRefusal("add --trust archive", "export", "--dir=archive", "model") // the bytes are one key's, which may have been revoked since
+	s.say("export", "--dir=archive", "--trust=archive", "model")
 }
