@@ -439,7 +439,9 @@ type Snapshot struct {
 	// An archive's own note that a tie has taken it back, which outlasts the ledger's: that dispute's before_step, or 0.
 	VoidedBy uint64 `protobuf:"varint,147,opt,name=voided_by,json=voidedBy,proto3" json:"voided_by,omitempty"`
 	// An archive's own note that its probe has found another key's state to be like it.
-	Alike         bool `protobuf:"varint,150,opt,name=alike,proto3" json:"alike,omitempty"`
+	Alike bool `protobuf:"varint,150,opt,name=alike,proto3" json:"alike,omitempty"`
+	// An archive's own note that another replica has recomputed those steps, and come to something else.
+	Opposed       bool `protobuf:"varint,151,opt,name=opposed,proto3" json:"opposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -610,6 +612,13 @@ func (x *Snapshot) GetVoidedBy() uint64 {
 func (x *Snapshot) GetAlike() bool {
 	if x != nil {
 		return x.Alike
+	}
+	return false
+}
+
+func (x *Snapshot) GetOpposed() bool {
+	if x != nil {
+		return x.Opposed
 	}
 	return false
 }
@@ -1396,7 +1405,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xa6\x04\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xc1\x04\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1419,7 +1428,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\acompare\x18F \x01(\bR\acompare\x12\x14\n" +
 	"\x05exact\x18G \x01(\bR\x05exact\x12\x1c\n" +
 	"\tvoided_by\x18\x93\x01 \x01(\x04R\bvoidedBy\x12\x15\n" +
-	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\"\x86\x02\n" +
+	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\x12\x19\n" +
+	"\aopposed\x18\x97\x01 \x01(\bR\aopposed\"\x86\x02\n" +
 	"\x05Probe\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
