@@ -156,6 +156,7 @@ SWARMS = {
             archive.the_archive_loses_its_files,
         ],
     ),
+    "archive-troubled": (Settings(stateful=True, peers=4, archive=True), [archive.the_archive_sleeps_fills_up_and_forgets]),
     "recipe": (
         Settings(stateful=True, names_history=True, recipe=True),
         [recipe.another_learning_rate, training.late_joiners, disks.everything_dies],

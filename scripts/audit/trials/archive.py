@@ -180,3 +180,23 @@ def the_archive_loses_its_files(s):
         await_copy(s)
         wait_for("a model in the archive", lambda: "export_step" in summary(s))
         export(s)
+
+
+def the_archive_sleeps_fills_up_and_forgets(s):
+    """Steps go on meanwhile. After each it must catch up, and its export be right."""
+    await_copy(s)
+    image = s.archive.copy_disk()
+
+    @contextlib.contextmanager
+    def old_disk():
+        s.archive.kill()
+        yield
+        s.archive.swap_disk(image)
+        s.archive.start()
+
+    for fault in (s.archive.asleep, s.archive.full_disk, old_disk):
+        with fault():
+            s.await_steps(20)
+        with at_rest(s) as last:
+            wait_for(f"the archive to have step {last}", lambda last=last: summary(s).get("export_step") == last)
+            export(s)
