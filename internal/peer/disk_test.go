@@ -195,3 +195,22 @@ func TestTheCoordinatorsThatAnEarlierBuildNotedAreKnown(t *testing.T) {
 		}
 	}
 }
+
+// Its keepers may be lost by then, and a pipeline may roll back to a state that only this result leads to.
+func TestAReplayedResultIsSynced(t *testing.T) {
+	p, layout, digest := isolatedPeer(t), vector.Layout{Values: 1, ChunkValues: 1}, zeroDigest()
+	store, _, err := resultstore.Open(t.TempDir())
+	testkit.Check(t, err)
+	file := testkit.Must(store.New(7, 0, layout.Bytes()))
+	defer file.Close()
+	var whole vector.Set
+	whole.Add(0)
+	replayed := p.member.AddCopy(7, digest, file, layout, testkit.Must(vector.Scan(file, layout, func(int, []byte) error { return nil })), whole)
+	replayed.IsReplayed = true
+	p.running.Go(func() { p.watchDisk(t.Context()) })
+	testkit.Eventually(t, "the result on disk", func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return replayed.Result().OnDisk
+	})
+}

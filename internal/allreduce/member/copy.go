@@ -13,7 +13,7 @@ import (
 // came. It is fetched and served as a committed result is, but stays until it is dropped.
 type Copy struct {
 	Outcome
-	// IsReplayed marks a step's result, which is read again after a failed read. The others' files are Doubters.
+	// IsReplayed marks a step's result, which is synced, and read again after a failed read. The others' files are Doubters.
 	IsReplayed bool
 	inflow     inflow
 }
@@ -39,6 +39,16 @@ func (m *Member) DropCopy(c *Copy) {
 	if !slices.Contains(m.cache.results, c.result) {
 		c.result.discard()
 	}
+}
+
+// BeginReplayedSyncs returns the replayed results that the caller should sync. Their keepers may all be lost by now.
+func (m *Member) BeginReplayedSyncs() (due []*Result) {
+	for _, c := range m.cache.copies {
+		if r := c.Result(); r != nil && c.IsReplayed && r.BeginSync() {
+			due = append(due, r)
+		}
+	}
+	return due
 }
 
 // StopFetching takes back what was asked for a copy. A holder answers in order, so that would hold up the next fetch.

@@ -107,7 +107,7 @@ func (p *peer) tick() {
 	p.readAt = p.w.now
 	p.tendLanes()
 	p.fill(min(interval, reportIdle))
-	p.reread()
+	p.watchDisk()
 	p.member.Tick(p.clock())
 	p.holder.Tick(p.clock())
 	p.settle()

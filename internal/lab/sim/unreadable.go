@@ -90,8 +90,13 @@ func (p *peer) restoreFile(f *file) {
 	}
 }
 
-// reread and admitUnread do as in package peer.
-func (p *peer) reread() {
+// watchDisk and admitUnread do as in package peer.
+func (p *peer) watchDisk() {
+	if p.w.now >= p.unsyncedUntil {
+		for _, r := range p.member.BeginReplayedSyncs() {
+			r.EndSync(r.File.(*file).keep())
+		}
+	}
 	for _, again := range p.member.Rereadings() {
 		again.Run()
 		again.End()
