@@ -11,6 +11,6 @@ recompute is believed once all other parties are revoked. Snapshots vouch for ea
 
 **Tests.** `TestRevokingTheFaultySideEndsATie`, `TestTheSurvivorOfATieIsBelievedOnceTheOtherSideIsRevokedAndItCannotRecompute`, `TestSnapshotsVouchForEachOtherAcrossAborts`.
 
-**Cost.** Those results' room. They are not synced, and give way if the disk is full.
+**Cost.** Those results' room. They are [synced in the background](bug-replayed-results-are-not-synced.md), and give way if the disk is full.
 
 **Attacked** by somebody else, by reading, and with stories of ties on new seeds. Nothing was found.

@@ -27,6 +27,8 @@ In `archive` 3202990 a newcomer to a stage of one must recompute nine steps over
 
 **What is left.** A helper at 0.1 Mbit/s was omitted in 3 of 39 throttles, where it had been in 6. Its hand-in was not heard by the deadline.
 A peer that is moved to a stage of one recomputes its results, and can miss more than the two steps that the simulator allows (`archive` 91420120 with a target).
+Where one of those results is lost, it [asks a dead witness for 17 s](bug-two-pauses-make-a-returner-copy.md) before it loads that one's word. With a shorter deadline the step waits for it in vain, and says that it did not hand in (`disks` 8130003846 and 8130003923).
+To ask for less long would let a pause make it copy wrong weights. With a target, an owner whose uplink was [only guessed](bug-a-retry-trusts-a-guessed-uplink.md) was given half of a group's vector, and its own last part waited behind those results until the deadline (`averaging` 8131023705 `--target --large`).
 In a rough soak with seed 4127, a peer at 6.6 Mbit/s was dropped with under a second to go, after a change of leader. That was not traced.
 With a target, an uplink that fell to 0.5 to 1 Mbit/s just after its hand-in was dropped 7 times of 12, though 1 bit would have fitted. That is no regression: the same 12 faults dropped it twice at `4ce75f1`, and 8 of them did so 3 times and then never in two runs of today's code.
 The fall shows after 2.2 s, new connections take up to 1 s, and 1 bit takes 2.3 s, so such rounds end after 5.1 to 6 s of 6.
