@@ -12,4 +12,4 @@
 
 **Test.** Python: `test_the_weights_of_a_criterion_have_the_models_names`.
 
-**Cost.** Such a stage has another recipe than before. What is neither in the module nor in the optimizer is still no part of the state.
+**Cost.** Such a stage has another recipe than before. What is neither in the module nor in the optimizer is still no part of the state, and [is now refused](bug-a-loss-uses-a-weight-of-no-stage.md).

@@ -14,4 +14,4 @@
 
 **Cost.** A hook that computes a beta from the last one starts from its rounded value, on every replica alike.
 
-**Left.** [Its sibling, the rate](bug-a-factor-undoes-a-hooks-rate.md).
+**Fixed later.** [Its sibling, the rate](bug-a-factor-undoes-a-hooks-rate.md).

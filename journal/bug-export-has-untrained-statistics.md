@@ -14,4 +14,4 @@
 
 **Cost.** In such a stage one more peer may save each step, and with one worker a state rests on one key's bytes.
 
-**Left.** [An idle peer's state is still taken](bug-idle-peers-statistics-are-taken.md) if no worker's of that step is there when it is fetched. Only [averaging the statistics](51-all-that-a-state-holds.md) would end that.
+**Fixed later.** [An idle peer's state was still taken](bug-idle-peers-statistics-are-taken.md) if no worker's of that step was there when it was fetched.

@@ -20,7 +20,7 @@ A joiner recomputes the steps that one seat took alone, and so begins from the c
 
 **Tests.** Python, in `test_first_weights.py`: `test_a_run_begins_with_no_optimizer_state_that_the_organiser_did_not_give`, `test_a_forged_beginning_moves_nobody_elses_weights`, and the three after them.
 
-**Left.** The author still chooses which draw of that size the adapters are; no check can tell that from luck. An organiser who minds puts them into the file.
+**Left.** The author chose which draw of that size the adapters are, until [a later fix](bug-first-trainer-picks-the-adapters.md).
 Runs that an older release created are as before.
 
 **Cost.** About 70 bytes in the ledger for each of an export's optimizer tensors, new fields in two replies, and a pass over the trained weights at the wrapping if any are frozen.

@@ -14,4 +14,4 @@
 
 **Cost.** A copy of the weights during such an update, if the factor is not 1.
 
-**Left.** [A rate that is there but is not read](bug-an-unread-rate-misses-the-factor.md).
+**Fixed later.** [A rate that is there but is not read](bug-an-unread-rate-misses-the-factor.md).

@@ -12,4 +12,4 @@
 
 **Test.** Python: `test_the_organisers_factor_scales_its_own_update_and_no_other`, for all of torch's optimizers.
 
-**Cost.** A copy of the weights during such an update, if the factor is not 1. A stage that uses either with a factor needs all its trainers on this release. Another library's optimizer that has an `lr` [still gets the factor only through that](bug-an-unread-rate-misses-the-factor.md).
+**Cost.** A copy of the weights during such an update, if the factor is not 1. A stage that uses either with a factor needs all its trainers on this release. Another library's optimizer that has an `lr` [got the factor only through that](bug-an-unread-rate-misses-the-factor.md).

@@ -15,5 +15,4 @@ The step then aborts, as for any replica that worked on other weights.
 
 **Test.** `test_a_step_aborts_if_a_replicas_weights_change_amid_its_microbatches`.
 
-**Cost.** The step, and two steps of probation. Nobody can know of a change if the trainer [dies before it has checked](bug-changed-replica-dies-unchecked.md), or checks only after the step is decided.
-A change to a few frozen values may take 16 checks to find, as before.
+**Cost.** The step, and two steps of probation. A trainer that [died before it had checked](bug-changed-replica-dies-unchecked.md) was fixed later.

@@ -164,7 +164,6 @@ def test_a_step_aborts_if_a_change_amid_its_microbatches_makes_a_backward_pass_f
     assert [(r.step, r.stage) for r in swarm.receipts() if "on other weights" in (r.aborted or "")] == [(3, 0)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-changed-replica-dies-unchecked.md")
 def test_a_step_aborts_if_a_replica_whose_weights_changed_dies_before_it_checks(swarm_of, together, monkeypatch):
     settings = {"stages": 2, "microbatches": 16, "activation_bytes": 1000, "placement": "random", "sharing": "equal"}
     swarm, *_ = swarm_of(None, deadline="15s", **settings)  # the step may wait that long for the weight of the dead
@@ -199,3 +198,40 @@ def test_a_step_aborts_if_a_replica_whose_weights_changed_dies_before_it_checks(
     together(train, peers)
     why = [r.aborted or "" for r in swarm.receipts() if r.step == 3]
     assert any("on other weights" in reason for reason in why), why
+
+
+@pytest.mark.parametrize("name", ["weight", "bias"], ids=["trained", "frozen"])
+def test_nothing_that_changed_weights_have_computed_reaches_another_stage(swarm_of, together, name):
+    swarm, *_ = swarm_of(None, stages=2, microbatches=4, activation_bytes=1000)
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")]
+    mishap, steps, received = threading.Lock(), {}, []
+
+    def train(peer):
+        def build(stage):
+            def spoil_or_watch(module, inputs):
+                if stage == 1:
+                    received.append(inputs[0].abs().max().item())
+                elif steps[peer] == 2 and mishap.acquire(blocking=False):
+                    module.get_parameter(name).data[0] = 1000
+
+            module = nn.Linear(4, 4)
+            module.bias.requires_grad_(False)
+            module.register_forward_pre_hook(spoil_or_watch)
+            return Part(module, torch.optim.SGD(module.parameters()))
+
+        stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
+        while stage.steps < 5:
+            steps[peer] = stage.steps
+            stage.step()
+
+    together(train, peers)
+    assert mishap.locked() and max(received) < 10
+
+
+def test_a_stage_whose_weights_change_in_every_pass_ends_with_the_reason(swarm_of, together):
+    def loss(output, labels):
+        output.grad_fn.next_functions[0][0].variable.data += 1  # the bias
+        return nn.functional.mse_loss(output, labels)
+
+    _, errors = pipeline(swarm_of, together, lambda *_: (torch.zeros(2, 4), torch.ones(2, 4)), 20, loss)
+    assert sum("keeps changing" in str(error) for error in errors) == 1

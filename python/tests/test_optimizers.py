@@ -1,6 +1,7 @@
 """Every class of torch.optim trains, or is declined at the wrapping. examples/optimizers.py is the full form."""
 
 import io
+import math
 from pathlib import Path
 
 import pytest
@@ -113,7 +114,6 @@ def test_the_organisers_factor_reaches_an_optimizer_that_has_no_rate():
     assert share_of_a_quartered_update(transformers.Adafactor) == pytest.approx(0.25, rel=0.01)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-an-unread-rate-misses-the-factor.md")
 def test_the_organisers_factor_reaches_an_optimizer_that_does_not_read_its_rate():
     class Stubborn(torch.optim.Optimizer):
         def __init__(self, parameters):
@@ -140,7 +140,6 @@ def test_the_betas_that_a_hook_sets_stay_and_the_others_are_not_left_rounded():
     assert after_a_hook_that_sets("betas", lambda betas: (0.5, betas[1]), 1) == (0.5, 0.9999)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-a-factor-undoes-a-hooks-rate.md")
 def test_the_rate_that_a_hook_sets_stays_beside_the_organisers_factor():
     assert after_a_hook_that_sets("lr", lambda _: 0.125, 0.5) == 0.125
 
@@ -152,3 +151,85 @@ def test_the_organisers_factor_counts_once_if_a_step_calls_its_parents():
 
     for kind in (torch.optim.Rprop, Child):  # torch gives a class's step its hooks when the first of it is made
         assert share_of_a_quartered_update(kind) == pytest.approx(0.25, rel=0.01)
+
+
+def path_under(factors, make, prepare=lambda optimizer: None, dtype=torch.float64):
+    """Gives the weight's change in each update, under a gradient of 1, and the rate that is left."""
+    model = torch.nn.Linear(1, 1, bias=False, dtype=dtype)
+    torch.nn.init.ones_(model.weight)
+    prepare(optimizer := make(model.parameters()))
+    part, changes = Part(model, optimizer), []
+    for factor in factors:
+        before, model.weight.grad = model.weight.item(), torch.ones_like(model.weight)
+        part.update(factor)
+        changes.append(before - model.weight.item())
+    return changes, optimizer.param_groups[0]["lr"]
+
+
+class Passing(torch.optim.SGD):
+    def step(self):
+        super().step()
+
+
+RATES = {
+    "set": lambda _: 0.125,
+    "multiplied": lambda rate: rate * 0.5,
+    "bounded": lambda rate: max(rate - 0.25, 0.3),
+    "converted": lambda rate: math.sqrt(float(rate)),
+}
+
+
+@pytest.mark.parametrize("kind", [torch.optim.SGD, Passing])
+@pytest.mark.parametrize("when", ["pre", "post"])
+@pytest.mark.parametrize("name", RATES)
+def test_a_hook_leads_the_rate_as_it_would_without_a_factor(name, when, kind):
+    def path(factors):
+        def prepare(sgd):
+            group = sgd.param_groups[0]
+            getattr(sgd, f"register_step_{when}_hook")(lambda *_: group.update(lr=RATES[name](group["lr"])))
+
+        return path_under(factors, lambda weights: kind(weights, lr=0.75), prepare)
+
+    (whole, rate), (scaled, left) = path([1, 1, 1]), path([0.25, 0.5, 1])
+    assert scaled == pytest.approx([whole[0] / 4, whole[1] / 2, whole[2]])
+    assert (left, type(left)) == (rate, float)
+
+
+@pytest.mark.parametrize("way", ["product", "alpha"])
+def test_a_hook_that_decays_weights_by_the_rate_has_the_factor(way):
+    @torch.no_grad()
+    def decay(sgd, *_):
+        (weight,), rate = sgd.param_groups[0]["params"], sgd.param_groups[0]["lr"]
+        weight.mul_(1 - rate * 0.5) if way == "product" else weight.add_(weight, alpha=-rate / 2)
+
+    changes, _ = path_under([0.25], lambda w: torch.optim.SGD(w, lr=0.5), lambda sgd: sgd.register_step_pre_hook(decay))
+    assert changes == [0.125 * 0.5 + 0.125]
+
+
+class Masterful(torch.optim.Optimizer):
+    """Steps a copy in float64, by a rate of its own."""
+
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, {"lr": lr})
+
+    @torch.no_grad()
+    def step(self):
+        for weight in self.param_groups[0]["params"]:
+            weight.copy_(self.state[weight].setdefault("master", weight.double()).sub_(weight.grad / 8))
+
+
+@pytest.mark.parametrize("rate", [None, 0.1])
+def test_master_weights_do_not_bring_back_what_the_factor_has_taken(rate):
+    changes, _ = path_under([0.25, 0.5, 1], lambda weights: Masterful(weights, rate), dtype=torch.float32)
+    assert changes == [1 / 32, 1 / 16, 1 / 8]
+
+
+def test_the_factor_reaches_an_optimizer_that_sets_its_own_rate():
+    class Warming(torch.optim.SGD):
+        def step(self):
+            group = self.param_groups[0]
+            group["steps"] = group.get("steps", 0) + 1
+            group["lr"] = group["steps"] / 8
+            super().step()
+
+    assert path_under([0.25, 1], Warming) == ([1 / 32, 1 / 4], 1 / 4)

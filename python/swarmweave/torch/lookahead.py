@@ -2,9 +2,9 @@
 
 import torch
 
-from . import arithmetic
-from .part import Part, rates_times
-from .rehearsal import twin
+from . import arithmetic, factor
+from .part import Part
+from .rehearsal import twin, unread_rates
 from .seal import fingerprint
 
 
@@ -20,7 +20,8 @@ class Lookahead:
         self._others = [weight.clone() for weight in self._weights]
         part.clip()
         guesser = part.guesser or twin(part.optimizer)
-        with rates_times(guesser, learning_rate_factor), arithmetic.updating(self._weights):
+        unread = () if part.guesser else unread_rates(part)
+        with factor.applied(guesser, learning_rate_factor, unread), arithmetic.updating(self._weights):
             guesser.step()
         if not all(weight.isfinite().all() for weight in self._weights):  # or every later gradient would be NaN too
             for weight, old in zip(self._weights, self._others, strict=True):

@@ -1,16 +1,15 @@
 """A module with its optimizer: what is averaged, stepped, saved and loaded together."""
 
-import contextlib
 import hashlib
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import InitVar, dataclass
 from typing import IO, Any
 
 import torch
 
 from ..messages import Json
-from . import arithmetic, beginning, checkpoint, ties
+from . import arithmetic, beginning, checkpoint, factor, rehearsal, ties
 from .checkpoint import raw_bytes
 
 
@@ -104,17 +103,18 @@ class Part:
             return
         # As clip_grad_norm_ does. In float32 the factor is the same to the bit, in whichever order the sum was taken.
         total = torch.tensor(self.norm() if norm is None else norm, dtype=torch.float32, device="cpu")
-        if (factor := (self.max_grad_norm / (total + 1e-6)).item()) < 1:
+        if (share := (self.max_grad_norm / (total + 1e-6)).item()) < 1:
             for parameter in self.parameters().values():
                 if parameter.grad is not None:
-                    parameter.grad.mul_(factor)
+                    parameter.grad.mul_(share)
 
     def update(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
         """Clips the gradients, and steps with them."""
         self.clip(norm)
         weights = checkpoint.parameters_of(self.optimizer)
+        unread = rehearsal.unread_rates(self) if learning_rate_factor != 1 else ()
         with (
-            rates_times(self.optimizer, learning_rate_factor),
+            factor.applied(self.optimizer, learning_rate_factor, unread),
             arithmetic.common_betas(self.optimizer),
             arithmetic.updating(weights),
         ):
@@ -198,48 +198,6 @@ class Part:
             checkpoint.load_checked(file, checked, self.weights(), self.optimizer)
         self.beginning().complete(self.optimizer)
         self.arithmetic, self.idle_updates, self._places = None, 0, _places(self.optimizer)
-
-
-@contextlib.contextmanager
-def rates_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[None]:
-    """Scales the learning rates for one update. The scheduler and the saved state never see it."""
-    has_no_rate = all(group.get("lr") is None for group in optimizer.param_groups)
-    if factor != 1 and (has_no_rate or isinstance(optimizer, torch.optim.Rprop | torch.optim.ASGD)):
-        with _changes_times(optimizer, factor):
-            yield
-        return
-    rates = [(group, group["lr"]) for group in optimizer.param_groups if factor != 1 and group.get("lr")]
-    for group, rate in rates:
-        group["lr"] = rate * factor
-    try:
-        yield
-    finally:
-        for group, rate in rates:
-            group["lr"] = rate
-
-
-@contextlib.contextmanager
-def _changes_times(optimizer: torch.optim.Optimizer, factor: float) -> Iterator[None]:
-    """Scales what an update changes, within the script's hooks. It is for optimizers whose rates are in their state."""
-    before: list[tuple[torch.Tensor, torch.Tensor, float]] = []
-    has_mean = isinstance(optimizer, torch.optim.ASGD)
-
-    def note(*_: Any) -> None:
-        used = [weight for weight in checkpoint.parameters_of(optimizer) if weight.grad is not None]
-        before[:] = [(w, w.detach().clone(), float(optimizer.state[w].get("mu", 1) if has_mean else 1)) for w in used]
-
-    @torch.no_grad()
-    def scale(*_: Any) -> None:
-        for weight, old, share in before:
-            more = (weight - old) * (factor - 1)
-            weight.add_(more)
-            if has_mean:  # ASGD's mean of the weights has that share of the new ones
-                optimizer.state[weight]["ax"].add_(more, alpha=share)
-        before.clear()  # hooks run twice if a subclass's step calls its parent's
-
-    with optimizer.register_step_pre_hook(note), optimizer.register_step_post_hook(scale) as last:
-        optimizer._optimizer_step_post_hooks.move_to_end(last.id, last=False)  # type: ignore[attr-defined]
-        yield
 
 
 def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:

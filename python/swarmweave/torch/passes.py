@@ -108,7 +108,6 @@ class Passes:
         for lost in task.get("forget", []):
             self._kept.pop(lost, None)
         microbatch, last = task["microbatch"], task["stage"] == task["stages"] - 1
-        has_loss = last and not task.get("ring")
         held_out = self._job.held_out and self._job.held_out(self._work.step, microbatch)
         try:
             with _trusting_nothing():
@@ -117,7 +116,7 @@ class Passes:
                 raise _Unfit
             with evaluating(self._module) if held_out else torch.enable_grad():
                 if event == "forward":
-                    answer = self._forward(microbatch, given, has_loss)
+                    answer = self._forward(microbatch, given, _has_loss(task))
                 elif event == "backward":
                     answer = self._backward(microbatch, given, last)
                 else:
@@ -126,10 +125,14 @@ class Passes:
                 output = self._encode(answer, task.get("most_bytes", math.inf))
         except _Unfit as unfit:
             self._give_up(microbatch, event, unfit.__cause__)
-            ends_here = has_loss if event == "forward" else event == "backward" and self._work.stage == 0
-            return b"" if ends_here else activations.encode({LOST: torch.empty(0, dtype=torch.uint8)}, None)
+            return self.lose(event, task)
         self.fitted |= bool(data)
         return output
+
+    def lose(self, event: str, task: Json) -> bytes:
+        """The answer that has the other stages leave a task's microbatch out."""
+        ends_here = _has_loss(task) if event == "forward" else event == "backward" and self._work.stage == 0
+        return b"" if ends_here else activations.encode({LOST: torch.empty(0, dtype=torch.uint8)}, None)
 
     def leave_mean(self) -> None:
         """Makes the gradients the weighted mean of the microbatches'."""
@@ -243,6 +246,10 @@ class Passes:
             # A microbatch visits the first stage of a ring twice, and perhaps not the same peer.
             self.weight += weight / 2 if isinstance(self._module, Ends) else weight
         return {name: x.grad for name, x in inputs.items() if x.grad is not None} | {LOSS: loss}
+
+
+def _has_loss(task: Json) -> bool:
+    return bool(task["stage"] == task["stages"] - 1 and not task.get("ring"))
 
 
 def _check(loss: torch.Tensor, gradients: Tensors, outputs: Tensors) -> None:

@@ -60,6 +60,7 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
         _check_usable(part)
         if saved:
             rehearsal.check_state(part)
+            rehearsal.unread_rates(part)  # now, as every trainer has its optimizer as it was built
         _first_settings[part.optimizer] = dict(_settings(part))
     trained, tied = part.parameters(), _tied_names(part)
     bases = {name: WRAPPERS.sub("", name) for name in part.weights() if WRAPPERS.search(name)}

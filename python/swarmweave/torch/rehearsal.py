@@ -1,20 +1,29 @@
 """Steps that are taken by a copy of an optimizer, and so leave no trace in it."""
 
+from __future__ import annotations
+
 import collections
 import contextlib
 import copy
 import os
 import warnings
+import weakref
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import torch
 
 from ..errors import Error
-from . import checkpoint
-from .part import Part
+from . import arithmetic, checkpoint
+
+if TYPE_CHECKING:
+    from .part import Part
 
 STEPS = 2
+# A group's rate counts as unread if a quarter of it alters an update by less than this share.
+RATE, LEAST_SHARE = 2.0**-6, 0.05
+
+_unread: weakref.WeakKeyDictionary[torch.optim.Optimizer, set[int]] = weakref.WeakKeyDictionary()
 
 
 def twin(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer:
@@ -54,7 +63,54 @@ def check_first_state(part: Part) -> None:
             ) from error
 
 
+def unread_rates(part: Part) -> set[int]:
+    """Finds the groups whose update does not follow their rate. It uses values that are the same for every trainer."""
+    if part.optimizer not in _unread:
+        found: set[int] = set()
+        if not type(part.optimizer).__module__.startswith("torch."):
+            with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+                for index, (whole, less) in enumerate(zip(_changes(part, 1), _changes(part, 0.25), strict=True)):
+                    if arithmetic.norm(map(torch.sub, whole, less)) < LEAST_SHARE * arithmetic.norm(whole):
+                        found.add(index)
+        _unread[part.optimizer] = found
+    return _unread[part.optimizer]
+
+
+def _changes(part: Part, factor: float) -> list[list[torch.Tensor]]:
+    """How each group moves in a step at `factor` times its rate, after some at the whole rate."""
+    weights, optimizer, _ = _small_copy(part)
+    groups = optimizer.param_groups
+    for weight in weights.values():
+        weight.detach().copy_(_pattern(weight, 0) / 16)
+    for step, share in enumerate([*[1] * STEPS, factor], 1):
+        before = [[weight.detach().clone() for weight in group["params"]] for group in groups]
+        for group in (group for group in groups if group.get("lr") is not None):
+            group["lr"] = group["lr"] * 0 + RATE * share  # it may be a tensor
+        for weight in weights.values():
+            weight.grad = torch.empty_like(weight).copy_(_pattern(weight, step))
+        optimizer.step()
+    return [
+        [weight.detach() - old for weight, old in zip(group["params"], olds, strict=True)]
+        for group, olds in zip(groups, before, strict=True)
+    ]
+
+
+def _pattern(like: torch.Tensor, index: int) -> torch.Tensor:
+    return torch.arange(1, like.numel() + 1).remainder_(1021).add_(index * 7).sin().view(like.shape)
+
+
 def _rehearse(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, Any]:
+    weights, optimizer, scheduler = _small_copy(part)
+    for _ in range(STEPS):
+        for weight in weights.values():
+            weight.grad = torch.ones_like(weight)
+        optimizer.step()
+        if scheduler:
+            scheduler.step()
+    return weights, optimizer, scheduler
+
+
+def _small_copy(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, Any]:
     names, original = {id(weight): name for name, weight in part.parameters().items()}, part.optimizer
     stand_ins: dict[int, Any] = {id(weight): weight.new_empty(0) for weight in part.weights().values()}
     weights: checkpoint.Tensors = {}
@@ -68,12 +124,6 @@ def _rehearse(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, An
     state = {p: original.state[p] for group in groups for p in group["params"] if p in original.state}
     optimizer = _copy(original, stand_ins, param_groups=groups, state=collections.defaultdict(dict, state))
     scheduler = copy.deepcopy(part.scheduler, stand_ins | {id(original): optimizer})
-    for _ in range(STEPS):
-        for weight in weights.values():
-            weight.grad = torch.ones_like(weight)
-        optimizer.step()
-        if scheduler:
-            scheduler.step()
     return weights, optimizer, scheduler
 
 

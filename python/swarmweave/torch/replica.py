@@ -69,6 +69,7 @@ class Replica:
         self._hooks: list[int] = []  # likewise
         self._patience = Patience(peer.client)
         self._reloads = 0
+        self._may_change_in_passes = False  # so a hand-in of no microbatches does not show that the changes are over
         self._has_passed_on = False  # other stages have what it computed for the next step
         self._left_out = False  # of the last step. A load for mere rounding follows one that counted.
 
@@ -87,14 +88,24 @@ class Replica:
         """Makes a request that names the state and its history, so that the peer can refuse one of a lost step."""
         return self.peer.client.call(op, do, **request, **(self.state.fields() if self.state else {}))
 
-    def work(self, do: Pass) -> None:
-        """Does the next step's microbatches."""
+    def work(self, do: Pass, lose: Callable[[str, Json], bytes]) -> None:
+        """Does the next step's microbatches. If the weights change meanwhile, it loses the rest and its state."""
+        changed = None
 
-        def do_and_note(event: str, task: Json, data: bytearray) -> bytes:
+        def do_and_check(event: str, task: Json, data: bytearray) -> bytes:
+            nonlocal changed
             self._has_passed_on = True
-            return do(event, task, data)
+            if not changed:
+                output = do(event, task, data)
+                if not output or not (changed := self._seal.check_output()):  # it may not live to say so later
+                    return output
+            return lose(event, task)
 
-        self.call("pipeline", do_and_note, step=self.next_step, sketch=self._seal.sketch)
+        try:
+            self.call("pipeline", do_and_check, step=self.next_step, sketch=self._seal.sketch)
+        finally:
+            self._may_change_in_passes |= bool(changed)
+            self._give_up_if(changed)
 
     def _disown(self) -> None:
         """Has the step abort in every stage, by a sketch that is like no other, however slight the change was."""
@@ -132,6 +143,7 @@ class Replica:
 
         Catch up before the next gradient is computed.
         """
+        self._may_change_in_passes &= weight == 0
         return self._conclude(lambda: self._pack(weight, loss)())
 
     def begin(self, weight: float, loss: float | None) -> None:
@@ -160,7 +172,7 @@ class Replica:
         try:
             self.verify()
             if self.state:
-                self._reloads, self._left_out = 0, False
+                self._reloads, self._left_out = self._reloads if self._may_change_in_passes else 0, False
                 return self._apply(average())
         except MENDABLE as error:
             self.tolerate(error)

@@ -13,7 +13,7 @@ from . import sketch
 from .checkpoint import raw_bytes
 from .part import Part
 
-FROZEN = "a frozen weight or a buffer"
+FROZEN, TRAINED = "a frozen weight or a buffer", "a weight or the optimizer's state"
 ROW_BYTES = 4096
 WHOLE = slice(None)
 # Frozen weights may be a hundred times the rest, so a step reads only one of these, which each cross every tensor.
@@ -60,9 +60,15 @@ class Seal:
         if fingerprint(self._part.frozen(), rows) != expected:
             return FROZEN
         if _fingerprints(kinds := sketch.kinds(self._part)) != self._trained:
-            return "a weight or the optimizer's state"
+            return TRAINED
         self._kinds = kinds  # the same values, but perhaps on another device
         return None
+
+    def check_output(self) -> str | None:
+        """Reads all that a pass computes with, before another stage is given what it has computed."""
+        if fingerprint(self._part.frozen()) != self._frozen:
+            return FROZEN
+        return TRAINED if fingerprint(self._part.parameters().values()) != self._trained[0] else None
 
     def check_save(self) -> str | None:
         """Reads what `check_step` does not, before others can be given it."""

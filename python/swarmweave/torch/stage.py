@@ -112,7 +112,7 @@ class Stage:
         passes = Passes(self._job, self.part.module, work, self.part.parameters().values())
         self.part.optimizer.zero_grad()
         try:
-            replica.work(passes.do)
+            replica.work(passes.do, passes.lose)
             self._check_fit(passes, state.stage)
         except MENDABLE as error:
             replica.tolerate(error)
@@ -120,9 +120,12 @@ class Stage:
             replica.catch_up()
             return work
         except Exception:
-            replica.verify()  # a changed weight makes a backward pass fail, and other stages have what it computed
+            if not replica.state:  # its weights keep changing
+                raise
+            replica.verify()  # a changed weight makes a backward pass fail
             if replica.state:
                 raise
+        if not replica.state:
             replica.catch_up()
             return work
         passes.leave_mean()
