@@ -158,7 +158,6 @@ def test_an_export_has_the_statistics_of_a_peer_that_has_computed(swarm_of, toge
     assert exported(swarm, tmp_path, 16)["1.num_batches_tracked"] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-peers-statistics-are-taken.md")
 def test_an_export_has_trained_statistics_though_no_worker_has_saved_its_step(swarm_of, together, tmp_path):
     swarm, worker, *idlers = swarm_of(None, "ada", "ben", "cai")
     swarm.add_archive()
@@ -173,6 +172,83 @@ def test_an_export_has_trained_statistics_though_no_worker_has_saved_its_step(sw
 
     together(work_or_idle, optimizers)
     assert exported(swarm, tmp_path, 16)["1.running_mean"].any()
+
+
+def wide_normed():
+    """Its channels differ in size by a factor of a million, and one lies a hundred deviations from 0."""
+    return nn.Sequential(nn.BatchNorm1d(256), nn.Linear(256, 1))
+
+
+SIZES, CENTRES = torch.logspace(-2, 4, 256), torch.linspace(-2, 2, 256).index_fill(0, torch.tensor(7), 100)
+
+
+def saved_by(optimizer):
+    optimizer.part.save(file := io.BytesIO())
+    return safetensors.torch.load(file.getvalue())
+
+
+def work(optimizer, steps, *, weight=1, after_batch=lambda norm: None):
+    model = optimizer.part.module
+    while optimizer.steps < steps:
+        optimizer.zero_grad()
+        if weight:
+            model((torch.randn(512, 256) + CENTRES) * SIZES).square().mean().backward()
+            after_batch(model[0])
+        optimizer.step(weight=weight)
+
+
+def assert_near(state, norm):
+    assert ((state["0.running_mean"] - norm.running_mean).abs() / norm.running_var.sqrt()).max() < 0.5
+    assert (state["0.running_var"] / norm.running_var).log().abs().max() < 0.2
+
+
+def test_an_idle_peer_saves_the_workers_statistics_and_goes_on_from_them(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben")
+    worker, idler = optimizers = together(wrap, peers, [wide_normed(), wide_normed()])
+    together(lambda optimizer: work(optimizer, 30, weight=int(optimizer is worker)), optimizers)
+    assert_near(saved_by(idler), worker.part.module[0])
+    together(work, optimizers, [31, 31])
+    assert_near(idler.part.module.state_dict(), worker.part.module[0])
+
+
+@pytest.mark.parametrize("lie", [-1e9, 3.9])
+def test_a_liar_moves_no_statistics_that_a_peer_computes_with(swarm_of, together, lie):
+    _, *peers = swarm_of(None, "ada", "ben", "eve")
+    models = [wide_normed().eval() for _ in peers]  # so they are frozen
+    worker, idler, liar = optimizers = together(wrap, peers, models)
+    liar.part.estimates[0].to_average = lambda: torch.full([5 * 128], lie).index_fill(0, torch.tensor(127), 1)
+    together(lambda optimizer: work(optimizer, 10, weight=int(optimizer is not idler)), optimizers)
+    saved = saved_by(idler)["0.running_var"]
+    assert saved.eq(1).all() if lie < 0 else saved.isfinite().all() and saved.min() > 0
+    together(work, optimizers, [11] * 3)
+    assert all(model[0].running_var.eq(1).all() for model in models)
+    assert worker.part.estimates[0].to_average().eq(0).all()
+
+
+def test_a_statistic_that_has_overflowed_is_neither_saved_nor_kept(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    work(optimizer := wrap(ada, model := wide_normed()), 10)
+    model[0].running_var[3] = torch.inf
+    assert saved_by(optimizer)["0.running_var"].isfinite().all()
+    work(optimizer, 11)
+    assert model[0].running_var.isfinite().all()
+
+
+class Centred(nn.Linear):
+    def __init__(self):
+        super().__init__(256, 1)
+        self.register_buffer("centre", torch.zeros(256))
+
+    def forward(self, x):
+        return super().forward(x - self.centre.lerp_(x.mean(0), 0.1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-peers-own-buffers-are-taken.md")
+def test_an_idle_peer_saves_the_workers_statistics_of_a_home_made_layer(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben")
+    worker, idler = together(wrap, peers, [Centred(), Centred()])
+    together(lambda do: do(), [lambda: train(worker, 2), lambda: [idler.step(weight=0) for _ in range(2)]])
+    assert saved_by(idler)["centre"].any()
 
 
 def test_trainers_that_have_only_loaded_their_statistics_do_not_vouch_for_each_others(swarm_of):

@@ -9,7 +9,7 @@ from typing import IO, Any
 import torch
 
 from ..messages import Json
-from . import arithmetic, beginning, checkpoint, factor, rehearsal, ties
+from . import arithmetic, beginning, checkpoint, factor, norms, rehearsal, ties
 from .checkpoint import raw_bytes
 
 
@@ -54,6 +54,7 @@ class Part:
         self.arithmetic: str | None = None
         self.idle_updates = 0  # those that touched no weight. It is saved too.
         self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
+        self.estimates = norms.of(self.module)
         self._places = _places(self.optimizer)
         self.max_grad_norm: float | None = None
         self.settings: dict[str, object] = {}  # whatever else the recipe is to hold
@@ -171,7 +172,9 @@ class Part:
         if self.is_idle and self.statistics():
             # Idle peers have the same old statistics. As the same bytes, theirs would be preferred to a worker's.
             notes["idle"] = secrets.token_hex(8)
-        return checkpoint.begin_save(file, self.weights(), self.optimizer, self.scheduler, notes)
+        newer = {buffer: value for estimate in self.estimates for buffer, value in estimate.to_save().items()}
+        weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
+        return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes)
 
     def load(self, path: str) -> None:
         notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)

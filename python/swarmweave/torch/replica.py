@@ -254,6 +254,8 @@ class Replica:
                 self.part.load(path)
             if path and (checked or reply.get("save")):
                 rehearsal.check_first_state(self.part)
+        for estimate in self.part.estimates:
+            estimate.begin()
         self.part.optimizer.zero_grad()
         torch.clear_autocast_cache()  # it has 16-bit copies of the weights from before
         if reply.get("save"):

@@ -1,0 +1,94 @@
+"""Estimates the members' running statistics from the results, for a peer whose own have missed steps.
+
+Each member sends how far its own are from the estimate, in units that are alike for all channels, as the coding's error
+is a share of a block's largest value. Any member can mislead that, so it only ever replaces statistics
+that are outdated or have overflowed.
+"""
+
+import math
+from typing import Any
+
+import torch
+
+# The coding's. A block of zeros is coded exactly, and a lone value to about 1%.
+BLOCK = 128
+# An estimate forgets this share of itself in a step, so peers that began with different ones come to agree.
+LEAK = 1 / 16
+# The farthest that an estimate moves in a step: in the logarithm of a variance, and for a mean in about its deviation.
+MOST_CHANGE = 4.0
+# A peer that computes again begins from the estimate if it has missed this many more steps than it has computed since.
+MOST_MISSED = 8
+
+
+def of(module: torch.nn.Module) -> list["Estimate"]:
+    norms = [m for m in module.modules() if isinstance(m, torch.nn.modules.batchnorm._NormBase)]
+    return [Estimate(norm) for norm in norms if norm.running_mean is not None and norm.running_var is not None]
+
+
+class Estimate:
+    """Follows one of torch's norm layers. Its rows are the mean and the variance's logarithm."""
+
+    def __init__(self, norm: Any) -> None:
+        self._norm, self._eps = norm, max(norm.eps, 1e-12)
+        self.blocks = 1 + math.ceil(2 * norm.running_mean.numel() / BLOCK)  # the first has a mark
+        self._missed, self._has_moved, self._is_outdated = 0, False, False
+
+    def begin(self) -> None:
+        """Follows a load."""
+        self._seen = self._own()
+        self._estimate = self._coded(self._seen).nan_to_num(0, 0, 0)
+        self._missed, self._has_moved, self._is_outdated = 0, False, False
+
+    def to_average(self) -> torch.Tensor:
+        """All zeros unless this peer has moved the statistics, so a frozen layer has no estimate."""
+        values, own = torch.zeros(self.blocks * BLOCK, dtype=torch.float32), self._own()
+        self._has_moved = not own.equal(self._seen)
+        if self._has_moved and (self._missed > MOST_MISSED or not own.isfinite().all()):
+            for buffer, estimate in self._buffers().items():
+                buffer.data.copy_(estimate)
+            self._missed, own = 0, self._own()
+        self._seen, (origin, unit) = own, self._frame()
+        change = (self._coded(own) - origin) / unit
+        if self._has_moved and change.isfinite().all():
+            values[BLOCK - 1] = 1
+            values[BLOCK : BLOCK + change.numel()] = change.clamp(-MOST_CHANGE, MOST_CHANGE).flatten()
+        return values
+
+    def follow(self, average: torch.Tensor) -> None:
+        """Takes a step's average. What no honest members could have sent is passed over."""
+        has_moved, self._has_moved = self._has_moved, False
+        if has_moved:
+            self._missed, self._is_outdated = max(0, self._missed - 1), False
+        share, (origin, unit) = average[BLOCK - 1].item(), self._frame()
+        change = average[BLOCK : BLOCK + origin.numel()].view_as(origin).cpu() / share
+        if 0 < share < 2 and change.abs().max() < 2 * MOST_CHANGE:  # the coding adds a little
+            self._estimate = (origin + unit * change.clamp(-MOST_CHANGE, MOST_CHANGE)).clamp(-1e38, 1e38)
+            if not has_moved:
+                self._missed, self._is_outdated = self._missed + 1, True
+
+    def to_save(self) -> dict[torch.Tensor, torch.Tensor]:
+        """What a state has in the place of the layer's buffers."""
+        has_overflowed = hasattr(self, "_seen") and self._seen.isfinite().all() and not self._own().isfinite().all()
+        return self._buffers() if self._is_outdated or has_overflowed else {}
+
+    def _buffers(self) -> dict[torch.Tensor, torch.Tensor]:
+        norm, (mean, logarithm) = self._norm, self._estimate
+        values = {norm.running_mean: mean, norm.running_var: (logarithm.exp() - self._eps).clamp(min=0)}
+        buffers = {
+            b: v.clamp(-torch.finfo(b.dtype).max, torch.finfo(b.dtype).max).to(b.dtype) for b, v in values.items()
+        }
+        if (count := norm.num_batches_tracked) is not None:
+            buffers[count] = count + self._missed
+        return buffers
+
+    def _own(self) -> torch.Tensor:
+        return torch.stack([self._norm.running_mean, self._norm.running_var]).detach().cpu().double()
+
+    def _coded(self, own: torch.Tensor) -> torch.Tensor:
+        return torch.stack([own[0], (own[1] + self._eps).log()])
+
+    def _frame(self) -> tuple[torch.Tensor, torch.Tensor]:
+        """Where a change is measured from, and in what."""
+        mean, logarithm = self._estimate
+        unit = torch.stack([(logarithm / 2).exp() + mean.abs() * LEAK, torch.ones_like(mean)])
+        return self._estimate * (1 - LEAK), unit
