@@ -12,7 +12,7 @@ from torch import nn
 import swarmweave
 from swarmweave import daemon
 from swarmweave.client import Patience
-from swarmweave.torch import Optimizer, Part, recipe
+from swarmweave.torch import Optimizer, Part, draws, recipe
 from swarmweave.torch.beginning import Spread
 
 
@@ -400,7 +400,6 @@ def test_a_wrapped_model_takes_an_exports_optimizer_state(swarm_of, tmp_path):
         torch.testing.assert_close(state, {"age": 7, "momentum_buffer": given["optimizer/bias/momentum_buffer"]})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-first-trainer-picks-the-adapters.md")
 def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, tmp_path):
     safetensors.torch.save_model(nn.Linear(32, 32), tmp_path / "model.safetensors")
     _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
@@ -411,6 +410,52 @@ def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, 
             wrap(mallory, Adapted())
         wrap(ada, model)
     assert not model.down.equal(chosen)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16])
+@pytest.mark.parametrize("kind", [True, "gaussian"])
+def test_loras_first_values_are_the_same_whoever_comes_first(swarm_of, tmp_path, kind, dtype):
+    import peft
+
+    def new_model():
+        config = peft.LoraConfig(r=8, target_modules=["0"], init_lora_weights=kind)
+        return peft.get_peft_model(nn.Sequential(nn.Linear(256, 256)), config).to(dtype)
+
+    safetensors.torch.save_model(nn.Sequential(nn.Linear(256, 256)), tmp_path / "model.safetensors")
+    _, *peers = swarm_of(None, "ada", "ben", weights=tmp_path)
+    alone = new_model().base_model.model[0].lora_A.default.weight
+    ada, ben = (wrap(peer, new_model()).part.parameters() for peer in peers)
+    name = min(ada)
+    draws.redraw(name, alone)
+    assert ada[name].equal(ben[name])
+    torch.testing.assert_close(ada[name], alone, rtol=0.1, atol=0)
+
+
+@pytest.mark.parametrize("build", [nn.init.orthogonal_, nn.init.eye_, lambda w: nn.init.uniform_(w, 0, 0.05)])
+def test_adapters_that_a_script_has_built_with_care_are_not_drawn_again(build):
+    down, up = build(torch.empty(8, 256)), torch.zeros(256, 8)
+    assert not draws.replaceable({"down": down.bfloat16(), "up": up}, surely=False)
+
+
+def test_nor_are_trained_ones():
+    tensors = {f"{layer}.lora_A.default.weight": torch.randn(8, 256) for layer in "qv"}
+    tensors |= {"q.lora_B.default.weight": torch.randn(256, 8), "v.lora_B.default.weight": torch.zeros(256, 8)}
+    assert list(draws.replaceable(tensors, surely=False)) == ["v.lora_A.default.weight"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-first-trainer-picks-other-new-tensors.md")
+def test_the_first_trainer_does_not_choose_the_values_of_a_new_head(swarm_of, tmp_path):
+    def new_model():
+        return nn.Sequential(nn.Linear(32, 32).requires_grad_(False), nn.Linear(32, 4))
+
+    safetensors.torch.save_model(new_model()[:1], tmp_path / "model.safetensors")
+    _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
+    chosen, model = torch.linspace(-0.15, 0.15, 32).expand(4, 32), new_model()
+    with contextlib.suppress(swarmweave.Error):
+        with forging(lambda part: part.module[1].weight.detach().copy_(chosen)):
+            wrap(mallory, new_model())
+        wrap(ada, model)
+    assert not model[1].weight.equal(chosen)
 
 
 def test_a_second_run_has_the_settings_that_the_script_has_given_since_the_first(swarm_of, tmp_path):

@@ -1,4 +1,5 @@
 import collections
+import contextlib
 import threading
 import time
 
@@ -118,3 +119,13 @@ def test_a_criterions_weight_gets_the_mean_of_its_gradients(swarm_of):
     while not stage.step().receipt:
         pass
     assert scale.grad.item() == 1
+
+
+@pytest.mark.parametrize("is_given", [False, True])
+def test_a_loss_that_uses_a_frozen_head_of_the_model_needs_it_in_the_stage(swarm_of, is_given):
+    _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
+    body, head = model = torch.nn.Sequential(torch.nn.Linear(4, 4), torch.nn.Linear(4, 4).requires_grad_(False))
+    part = Part(body, torch.optim.SGD((model if is_given else body).parameters()), model=model)
+    stage = Stage(ada, lambda _: part, lambda *_: (torch.ones(2, 4),) * 2, lambda x, y: (head(x) - y).square().mean())
+    with contextlib.nullcontext() if is_given else pytest.raises(swarmweave.Error, match=r"the loss uses 1\.weight"):
+        assert stage.step().microbatches

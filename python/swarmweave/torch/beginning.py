@@ -12,7 +12,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from ..errors import Error
 from ..messages import Json
-from . import arithmetic
+from . import arithmetic, draws
 from .checkpoint import SWITCHES, Tensors
 
 # Two honest draws of so many values, or more, differ in size by less than this factor.
@@ -59,6 +59,7 @@ class Beginning:
         self._unclear = _unclear(optimizer) if self._makers else []
         self.state_keys = {key for state in optimizer.state.values() for key in state}
         self._spreads = {name: Spread.of(weight) for name, weight in trained.items() if _has_values(weight)}
+        self._drawn = draws.replaceable(trained, surely=True)
         self._base = {name: (w.dtype, arithmetic.norm([w])) for name, w in base.items() if _has_values(w)}
 
     def note_settings(self, optimizer: torch.optim.Optimizer, scheduler: LRScheduler | None) -> None:
@@ -101,10 +102,15 @@ class Beginning:
 
     def check_new(self, file: Any, checked: Json, *, has_begun: bool) -> None:
         """Refuses adapters that this script could not have made. Once the run has begun, its own may be trained."""
-        self.check_base(file, checked["tensors"])
-        for name in sorted(self._spreads.keys() & set(file.keys()) - set(checked["tensors"])):
+        self.check_base(file, given := set(checked["tensors"]))
+        for name in sorted(self._spreads.keys() & set(file.keys()) - given):
             own, theirs = self._spreads[name], file.get_tensor(name)
-            if not _has_values(theirs) or not own.admits(Spread.of(theirs), theirs.numel(), may_be_trained=has_begun):
+            is_drawn = bool(self._drawn.get(name, set()) - given)
+            if not (
+                _has_values(theirs)
+                and own.admits(Spread.of(theirs), theirs.numel(), may_be_trained=has_begun and not is_drawn)
+                and (not is_drawn or draws.is_redrawn(name, theirs))
+            ):
                 raise Error(
                     f'{checked["author"]} has begun "{name}", which the organiser\'s weights lack, with other values '
                     "than this script makes. Wrap the model as it was made, and put trained adapters into the "

@@ -61,7 +61,7 @@ class Estimate:
             self._missed, self._is_outdated = max(0, self._missed - 1), False
         share, (origin, unit) = average[BLOCK - 1].item(), self._frame()
         change = average[BLOCK : BLOCK + origin.numel()].view_as(origin).cpu() / share
-        if 0 < share < 2 and change.abs().max() < 2 * MOST_CHANGE:  # the coding adds a little
+        if 0 < share < 2 and change.square().mean().sqrt() < 2 * MOST_CHANGE:  # the coding adds to it
             self._estimate = (origin + unit * change.clamp(-MOST_CHANGE, MOST_CHANGE)).clamp(-1e38, 1e38)
             if not has_moved:
                 self._missed, self._is_outdated = self._missed + 1, True

@@ -9,7 +9,7 @@ from typing import IO, Any
 import torch
 
 from ..messages import Json
-from . import arithmetic, beginning, checkpoint, factor, norms, rehearsal, ties
+from . import arithmetic, beginning, checkpoint, draws, factor, norms, rehearsal, ties
 from .checkpoint import raw_bytes
 
 
@@ -45,6 +45,8 @@ class Part:
         optimized = [id(parameter) for parameter in checkpoint.parameters_of(self.optimizer)]
         self._in_model = {p: in_model[p] for p in optimized if p in in_model}  # the module lacks a criterion's
         own = {*map(id, self.module.parameters()), *optimized}
+        others = () if model is None else model.named_parameters()
+        self.outsiders = ties.Outsiders((name, parameter) for name, parameter in others if id(parameter) not in own)
         self._all_names = [(name, id(parameter)) for name, parameter in named if id(parameter) in own]
         modules = [*([] if model is None else model.modules()), *self.module.modules()]
         self.config: Any = next((module.config for module in modules if hasattr(module, "config")), None)
@@ -190,8 +192,11 @@ class Part:
     def make_first(self, path: str) -> None:
         """Loads the organiser's file, which may lack adapters."""
         with checkpoint.opened(path) as file:
-            self.beginning().check_base(file, file.keys())
+            self.beginning().check_base(file, given := set(file.keys()))
         self.load(path)
+        new = {name: weight for name, weight in self.parameters().items() if name not in given}
+        for name in draws.replaceable(new, surely=False):
+            draws.redraw(name, new[name])
         self.beginning().complete(self.optimizer)
 
     def load_first(self, path: str, checked: Json, *, has_begun: bool) -> None:

@@ -80,7 +80,14 @@ class Stage:
 
         self._fitted: set[int] = set()  # the stages whose module has taken an activation here
         self._unfit_steps = self._full_steps = 0
-        self._job = Job(batch, loss, held_out, codec, most_graphs)
+
+        def watched_loss(output: Any, labels: torch.Tensor) -> Any:
+            with self.part.outsiders.watching():
+                value = loss(output, labels)
+            self.part.outsiders.clear()
+            return value
+
+        self._job = Job(batch, watched_loss, held_out, codec, most_graphs)
         if missing := peer.check_recipe().missing:  # the first trainer gives the whole recipe, one part at a time
             peer.check_recipe(*map(describe, missing, itertools.repeat(ties.Owners())))
         self._replica = Replica(peer, build_part)

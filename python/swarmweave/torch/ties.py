@@ -5,8 +5,11 @@ import contextlib
 import itertools
 import threading
 from collections.abc import Iterable, Iterator
+from typing import Any
 
 import torch
+from torch.overrides import TorchFunctionMode
+from torch.utils._pytree import tree_leaves
 from torch.utils.weak import WeakIdKeyDictionary
 
 from ..errors import Error
@@ -40,6 +43,28 @@ def watching() -> Iterator[Places]:
         yield places
     finally:
         del _watched.places
+
+
+class Outsiders(TorchFunctionMode):
+    """Refuses a loss that computes with a weight of the model that its stage lacks, which no load would ever reach."""
+
+    def __init__(self, weights: Iterable[tuple[str, torch.Tensor]]) -> None:
+        super().__init__()
+        self._names = WeakIdKeyDictionary({weight: name for name, weight in weights})
+
+    def watching(self) -> contextlib.AbstractContextManager[Any]:
+        return self if self._names else contextlib.nullcontext()
+
+    def clear(self) -> None:
+        """One loss is enough to watch."""
+        self._names.clear()
+
+    def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = func(*args, **(kwargs or {}))
+        for weight in tree_leaves((args, kwargs)) if torch.is_tensor(result) else ():
+            if torch.is_tensor(weight) and weight in self._names:
+                raise Error(f"the loss uses {self._names[weight]}, which this stage lacks: give it to its optimizer")
+        return result
 
 
 class Owners:
