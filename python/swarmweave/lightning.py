@@ -39,6 +39,7 @@ class Callback(lightning.Callback):
     ) -> None:
         self._method = Method(global_batch, overlap, local_steps, outer)
         self.peer, self._samples, self._loss = peer, 0, 0.0
+        self._batch_size = 0
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
@@ -65,15 +66,16 @@ class Callback(lightning.Callback):
         self._follow(trainer)
 
     def on_train_batch_start(self, trainer: lightning.Trainer, module: Any, batch: Any, *_: Any) -> None:
-        self._samples += extract_batch_size(batch)
+        self._batch_size = extract_batch_size(batch)
 
     def on_before_backward(self, trainer: lightning.Trainer, module: Any, loss: torch.Tensor) -> None:
         """The loss comes divided by the number of batches in a step, and multiplied by any scaler's scale."""
+        self._samples += self._batch_size  # only now, as `training_step` may skip a batch
         scaler = getattr(trainer.precision_plugin, "scaler", None)
         self._loss += loss.item() / (scaler.get_scale() if scaler else 1)
 
     def on_before_optimizer_step(self, *_: Any) -> None:
-        self.optimizer.loss, self._loss = self._loss, 0.0
+        self.optimizer.loss, self._loss = self._loss if self._samples else None, 0.0
         self.optimizer.weight, self._samples = self._samples, 0
 
     def on_train_batch_end(self, trainer: lightning.Trainer, *_: Any) -> None:

@@ -156,3 +156,31 @@ def test_lightning_clips_the_average_by_value_and_declines_a_schedule_of_epochs(
     with pytest.raises(Error, match='"interval": "step"'):
         fit(Module("epoch"))
     assert fit(Module("step")) == fit(Module("step")) == [-2, -1]  # the second comes when the run is over
+
+
+def test_a_batch_that_lightning_skips_has_no_weight(swarm_of):
+    import lightning
+
+    from swarmweave.lightning import Callback
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.weight = torch.nn.Parameter(torch.zeros(2))
+
+        def training_step(self, batch, batch_idx):
+            return None if batch_idx in (1, 2, 3) else (self.weight * batch).sum()
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    swarm, ada = swarm_of(None, "ada")
+    quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False, "accelerator": "cpu"}
+    trainer = lightning.Trainer(max_steps=3, accumulate_grad_batches=2, callbacks=[Callback(ada)], **quiet)
+    trainer.fit(Module(), torch.utils.data.DataLoader(torch.ones(60, 2), 5))
+    assert [receipt.weight for receipt in swarm.receipts()] == [5, 0, 10]
+
+
+def test_the_guides_loop_for_accelerate_tests_the_step_before_it_takes_one():
+    guide = (Path(__file__).parents[2] / "docs" / "frameworks.md").read_text()
+    assert guide.index("if swarm.steps >=") < guide.index("with accelerator.accumulate")

@@ -5,6 +5,7 @@ import math
 from pathlib import Path
 
 import pytest
+import safetensors.torch
 import torch
 import transformers
 
@@ -233,3 +234,53 @@ def test_the_factor_reaches_an_optimizer_that_sets_its_own_rate():
             super().step()
 
     assert path_under([0.25, 1], Warming) == ([1 / 32, 1 / 4], 1 / 4)
+
+
+class Tallying(torch.optim.Optimizer):
+    """Counts its steps in its state, as MADGRAD does, and beside it, as StableSPAM does."""
+
+    def __init__(self, parameters, places):
+        super().__init__(parameters, {"lr": 0.1})
+        self.places, self.total = places, 0
+
+    @torch.no_grad()
+    def step(self):
+        if "within" in self.places:
+            self.state.setdefault("k", torch.zeros(1)).add_(1)
+        self.total += "beside" in self.places
+        for weight in self.param_groups[0]["params"]:
+            weight.sub_(weight.grad / (self.state.get("k", 0) + self.total))
+
+    def state_dict(self):
+        return super().state_dict() | ({"total": self.total} if "beside" in self.places else {})
+
+    def load_state_dict(self, saved):
+        super().load_state_dict(saved)
+        self.total = saved.get("total", 0)
+
+
+@pytest.mark.parametrize("places", ["within", "beside", "within and beside"])
+def test_what_an_optimizer_keeps_for_no_weight_is_saved_and_begins_anew_with_first_weights(tmp_path, places):
+    first, late = (Part(model := torch.nn.Linear(2, 2), Tallying(model.parameters(), places)) for _ in range(2))
+    assert recipe.describe(first, 0) == recipe.describe(late, 0)
+    beginning, fresh = first.beginning(), saved(first)
+    safetensors.torch.save_model(first.module, tmp_path / "first")
+    train(first, 3)
+    (tmp_path / "state").write_bytes(saved(first))
+    late.load(str(tmp_path / "state"))
+    for part in first, late:
+        train(part, 3)
+    assert saved(late) == saved(first)
+    beginning.restore(first.optimizer, None)
+    first.make_first(str(tmp_path / "first"))
+    assert saved(first) == fresh
+
+
+@pytest.mark.filterwarnings("ignore:optimizer contains a parameter group with duplicate")
+def test_a_weight_that_is_listed_twice_and_a_state_of_another_form_are_declined():
+    model = torch.nn.Linear(2, 2)
+    with pytest.raises(swarmweave.Error, match="lists a weight twice"):
+        recipe.describe(Part(model, torch.optim.SGD([model.weight, *model.parameters()])), 0)
+    (sgd := torch.optim.SGD(model.parameters())).state_dict = lambda: {"base_optimizer": {}}
+    with pytest.raises(swarmweave.Error, match="lacks torch's"):
+        recipe.describe(Part(model, sgd), 0)

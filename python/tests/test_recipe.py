@@ -1,10 +1,14 @@
 """A run trains one model: each way of differing ends in the right model, or in an error that says what differs."""
 
+import copy
+import enum
+import logging
 import os
 import signal
 import subprocess
 import sys
 import time
+import types
 
 import pytest
 import safetensors.torch
@@ -369,3 +373,24 @@ def test_schedules_are_compared_by_their_values_and_kernels_are_not_compared():
         return recipe.describe(part, 0)["settings"]
 
     assert settings(100) == settings(100, fused=True) != settings(101)
+
+
+Activation = enum.Enum("Activation", ["RELU", "TANH"])
+
+
+@pytest.mark.parametrize(
+    ("one", "other"),
+    [
+        tuple(Activation),
+        ({"q", "k"}, {"q", "v"}),
+        (torch.float32, torch.bfloat16),
+        (types.SimpleNamespace(heads=[2]), types.SimpleNamespace(heads=[4])),
+    ],
+    ids=["enum", "set", "type", "object"],
+)
+def test_a_configurations_values_are_compared_whatever_their_kind(one, other):
+    def described(value, name):
+        (model := torch.nn.Linear(2, 2)).config = types.SimpleNamespace(value=value, log=logging.getLogger(name))
+        return recipe.describe(Part(model, torch.optim.SGD(model.parameters())), 0)
+
+    assert described(one, "ada") == described(copy.deepcopy(one), "ben") != described(other, "ada")

@@ -8,7 +8,7 @@ import torch
 from torch import nn
 
 from swarmweave.torch import activations
-from swarmweave.torch.passes import Job, Passes, Work
+from swarmweave.torch.passes import Job, Passes, Work, evaluating
 
 CPU = torch.device("cpu")
 
@@ -53,3 +53,17 @@ def test_a_module_that_cannot_repeat_a_pass_loses_those_microbatches_and_then_ke
         counted, sent = passes_of(module := Scaled(lambda _: next(own)), job)
         assert counted == want
         torch.testing.assert_close((module.weight * module.weight.grad).sum(), sent)
+
+
+def test_an_evaluation_ends_by_each_layers_own_train_and_leaves_frozen_ones_frozen():
+    class Merging(torch.nn.Module):
+        def train(self, mode=True):
+            self.is_merged = not mode
+            return super().train(mode)
+
+    model = torch.nn.Sequential(Merging(), Merging().eval(), torch.nn.Sequential(Merging()).eval())
+    model[2][0].train()
+    with evaluating(model):
+        assert model[0].is_merged
+    assert [module.training for module in model.modules()] == [True, True, False, False, True]
+    assert [layer.is_merged for layer in (model[0], model[1], model[2][0])] == [False, True, False]

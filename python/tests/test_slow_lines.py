@@ -9,6 +9,7 @@ import threading
 import time
 
 import pytest
+import safetensors.torch
 import torch
 from torch import nn
 
@@ -363,3 +364,42 @@ def test_a_second_run_has_the_inner_settings_that_the_script_has_given_since_the
     assert inner.param_groups[0]["lr"] == 1e-4
     if is_scheduler_new:
         wrap(dan, *set_up(1e-4))
+
+
+@pytest.mark.parametrize("by", ["hand", "scheduler"])
+def test_an_inner_rate_that_the_loop_changes_is_refused(swarm_of, by):
+    _, ada = swarm_of(None, "ada")
+    inner, outer, scheduler = diloco_optimizers(model := new_model())
+    optimizer = DiLoCo(ada, model, inner, outer, scheduler, local_steps=3)
+    loss_of(model, 0).backward()
+    optimizer.step()
+    scheduler.step() if by == "scheduler" else optimizer.param_groups[0].update(lr=2.0)
+    with pytest.raises(swarmweave.WrongRecipe, match=r"inner\..*set by hand"):
+        optimizer.step()
+
+
+class Mastered(torch.optim.SGD):
+    """Steps copies of the weights, which it makes as it is built or in its first step."""
+
+    def __init__(self, parameters, is_eager):
+        super().__init__(parameters, lr=0.01)
+        for weight in self.param_groups[0]["params"] if is_eager else []:
+            self.state[weight]["master"] = weight.detach().clone()
+
+    @torch.no_grad()
+    def step(self):
+        for weight in self.param_groups[0]["params"]:
+            weight.copy_(self.state[weight].setdefault("master", weight.clone()).sub_(weight.grad, alpha=0.01))
+
+
+@pytest.mark.parametrize("is_eager", [False, True])
+def test_an_inner_optimizers_master_weights_follow_the_runs(swarm_of, tmp_path, is_eager):
+    safetensors.torch.save_model(given := nn.Linear(4, 4), tmp_path / "model.safetensors")
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    outer = torch.optim.SGD((model := nn.Linear(4, 4)).parameters(), lr=0.5)
+    optimizer = DiLoCo(ada, model, Mastered(model.parameters(), is_eager), outer, local_steps=2)
+    while optimizer.steps < 3:
+        for weight in model.parameters():
+            weight.grad = torch.ones_like(weight)
+        optimizer.step()
+    torch.testing.assert_close(model.weight, given.weight - 0.03)

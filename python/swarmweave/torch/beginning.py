@@ -12,7 +12,7 @@ from torch.optim.lr_scheduler import LRScheduler
 
 from ..errors import Error
 from ..messages import Json
-from . import arithmetic, draws
+from . import arithmetic, checkpoint, draws
 from .checkpoint import SWITCHES, Tensors
 
 # Two honest draws of so many values, or more, differ in size by less than this factor.
@@ -57,7 +57,8 @@ class Beginning:
         self.note_settings(optimizer, scheduler)
         self._makers = _makers(optimizer)
         self._unclear = _unclear(optimizer) if self._makers else []
-        self.state_keys = {key for state in optimizer.state.values() for key in state}
+        self.state_keys = {key for state in _states(optimizer).values() for key in state}
+        self._rest = copy.deepcopy(checkpoint.rest_of(optimizer.state_dict()))
         self._spreads = {name: Spread.of(weight) for name, weight in trained.items() if _has_values(weight)}
         self._drawn = draws.replaceable(trained, surely=True)
         self._base = {name: (w.dtype, arithmetic.norm([w])) for name, w in base.items() if _has_values(w)}
@@ -74,6 +75,8 @@ class Beginning:
             group.update(first)
         if scheduler and schedule:
             scheduler.load_state_dict(schedule)
+        if checkpoint.rest_of(saved := optimizer.state_dict()) != {"state": {}}:
+            checkpoint.place_state(optimizer, checkpoint.with_rest(saved, copy.deepcopy(self._rest)))
 
     def complete(self, optimizer: torch.optim.Optimizer) -> None:
         """Gives back the state that the optimizer was built with, where first weights have brought none."""
@@ -146,7 +149,7 @@ Maker = Callable[[torch.Tensor], Any]
 
 def _makers(optimizer: torch.optim.Optimizer) -> list[tuple[torch.Tensor, dict[str, Maker]]]:
     """Says how to make a state of constants and copies of the weights. Any other is taken for a trained one."""
-    entries = [(weight, key, value) for weight, state in optimizer.state.items() for key, value in state.items()]
+    entries = [(weight, key, value) for weight, state in _states(optimizer).items() for key, value in state.items()]
     varying = {key for _, key, value in entries if torch.is_tensor(value) and (value != value.flatten()[:1]).any()}
     if any(key == "step" and value != 0 for _, key, value in entries) or not all(
         torch.is_tensor(value) and value.equal(weight.to(value)) for weight, key, value in entries if key in varying
@@ -165,14 +168,16 @@ def _makers(optimizer: torch.optim.Optimizer) -> list[tuple[torch.Tensor, dict[s
 
     return [
         (w, {key: maker(w, key, value) for key, value in state.items()})
-        for w, state in optimizer.state.items()
+        for w, state in _states(optimizer).items()
         if state
     ]
 
 
 def _unclear(optimizer: torch.optim.Optimizer) -> list[tuple[torch.Tensor, str, Spread]]:
     """Lists what looks constant, but may follow from the weights: a copy of ones does, and so does a norm."""
-    spreads = {weight: Spread.of(weight) for weight, state in optimizer.state.items() if state and _has_values(weight)}
+    spreads = {
+        weight: Spread.of(weight) for weight, state in _states(optimizer).items() if state and _has_values(weight)
+    }
     unclear = []
     known = {"step", "sum"} if type(optimizer) is torch.optim.Adagrad else {"step"}
     for key in {key for weight in spreads for key in optimizer.state[weight]} - known:
@@ -185,6 +190,10 @@ def _unclear(optimizer: torch.optim.Optimizer) -> list[tuple[torch.Tensor, str, 
         if len(constants) > 1 or (constants and len(kinds | ({(0, 0)} if constants == {0} else set())) == 1):
             unclear += [(weight, key, spreads[weight]) for weight in values]
     return unclear
+
+
+def _states(optimizer: torch.optim.Optimizer) -> dict[torch.Tensor, dict[str, Any]]:
+    return {weight: state for weight, state in optimizer.state.items() if torch.is_tensor(weight)}
 
 
 def _has_values(tensor: torch.Tensor) -> bool:

@@ -59,13 +59,15 @@ def begin_save(
         for group in saved["param_groups"]
     ]
     others: dict[str, dict[str, Any]] = {}
-    for index, state in saved["state"].items():
+    for index, state in _of_weights(saved).items():
         for key, value in state.items():
             if isinstance(value, torch.Tensor):
                 tensors[f"optimizer/{names[index]}/{key}"] = value
             else:
                 others.setdefault(names[index], {})[key] = value
     training = {"optimizer": {"groups": groups, "state": others, **notes}}
+    if (rest := rest_of(saved)) != {"state": {}}:
+        training["optimizer"]["rest"] = rest
     if scheduler:
         training["scheduler"] = scheduler.state_dict()
     metadata = {
@@ -75,6 +77,20 @@ def begin_save(
     places = _write_header(file, tensors, metadata)
     _write(file, places, weights)
     return lambda: _write(file, places, {name: tensor for name, tensor in tensors.items() if name not in weights})
+
+
+def rest_of(saved: dict[str, Any]) -> dict[str, Any]:
+    """What an optimizer's `state_dict` has beside its groups and its weights' states, such as a count of its steps."""
+    own = {key: value for key, value in saved["state"].items() if not isinstance(key, int)}
+    return {key: value for key, value in saved.items() if key != "param_groups"} | {"state": own}
+
+
+def with_rest(saved: dict[str, Any], rest: dict[str, Any]) -> dict[str, Any]:
+    return rest | {"state": _of_weights(saved) | rest["state"], "param_groups": saved["param_groups"]}
+
+
+def _of_weights(saved: dict[str, Any]) -> dict[int, Any]:
+    return {key: value for key, value in saved["state"].items() if isinstance(key, int)}
 
 
 def opened(path: str) -> Any:
@@ -96,7 +112,9 @@ def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRSchedul
         _load_optimizer(file, file.keys(), training.get("optimizer", {}), optimizer, _names_in(optimizer, weights))
         if scheduler and "scheduler" in training:
             scheduler.load_state_dict(training["scheduler"])
-    return {key: value for key, value in training.get("optimizer", {}).items() if key not in ("groups", "state")}
+    return {
+        key: value for key, value in training.get("optimizer", {}).items() if key not in ("groups", "state", "rest")
+    }
 
 
 def load_checked(file: Any, checked: Json, weights: Tensors, optimizer: Optimizer) -> None:
@@ -116,11 +134,11 @@ def place_state(optimizer: Optimizer, saved: dict[str, Any], *, convert: bool = 
     torch alone would garble strings, and most releases would round the float32 scalars of NAdam and ASGD.
     """
     parameters, state, plain = parameters_of(optimizer), {}, {}
-    for index, values in saved["state"].items():
+    for index, values in _of_weights(saved).items():
         state[index] = tree_map_only(torch.Tensor, functools.partial(_beside, parameters[index]), values)
         plain[index] = {key: v for key, v in state[index].items() if isinstance(v, torch.Tensor | Number | None)}
     with getattr(torch.optim, "preserve_state_dtype_on_load", contextlib.nullcontext)(not convert):
-        optimizer.load_state_dict(saved | {"state": plain})
+        optimizer.load_state_dict(with_rest(saved | {"state": plain}, rest_of(saved)))
     for index, values in state.items():
         loaded = optimizer.state[parameters[index]]
         for key, value in values.items():
@@ -210,7 +228,8 @@ def _on_the_way(tensor: torch.Tensor, weight: torch.Tensor) -> torch.Tensor:
 def _load_optimizer(file: Any, keys: list[str], saved: dict[str, Any], optimizer: Optimizer, names: list[str]) -> None:
     indices = {name: index for index, name in enumerate(names)}
     state = {indices[name]: values for name, values in saved.get("state", {}).items()}
-    parameters = parameters_of(optimizer)
+    parameters, rest = parameters_of(optimizer), rest_of(optimizer.state_dict())
+    rest = saved.get("rest", rest | {"state": {}} if "groups" in saved else rest)
     optimizer.state.clear()  # or the device would need room for two
     for tensor in keys:
         name, _, key = tensor.removeprefix("optimizer/").rpartition("/")
@@ -229,7 +248,8 @@ def _load_optimizer(file: Any, keys: list[str], saved: dict[str, Any], optimizer
         ours | {key: _where(ours.get(key), value) for key, value in theirs.items()}
         for ours, theirs in zip(own, groups or own, strict=True)
     ]
-    place_state(optimizer, {"state": state, "param_groups": merged}, convert=not groups)  # without, it is another run's
+    loaded = with_rest({"state": state, "param_groups": merged}, rest)
+    place_state(optimizer, loaded, convert=not groups)  # without, it is another run's
 
 
 def _where(ours: Any, theirs: Any) -> Any:

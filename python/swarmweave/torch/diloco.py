@@ -13,7 +13,7 @@ from torch.utils._pytree import tree_leaves
 from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer
-from . import arithmetic, checkpoint, recipe, seal
+from . import arithmetic, checkpoint, factor, recipe, seal
 from .optimizer import Optimizer
 from .part import Part
 from .wrapper import Wrapper
@@ -37,6 +37,8 @@ class DiLoCo(Wrapper):
     _gathered: float  # their weight
     _start: list[torch.Tensor]  # the weights that they began from
     _left: bytes  # the fingerprint of the weights as the last of them left them
+    _settled: recipe.Dials  # likewise, of the inner optimizer
+    _masters: set[str]  # the keys under which it keeps copies of the weights
 
     def __init__(
         self,
@@ -72,11 +74,18 @@ class DiLoCo(Wrapper):
             f"inner.{name}": text for name, text in described.items() if not name.startswith(("config", "adapters"))
         }
         settings["local_steps"] = local_steps
+        self._first_masters = self._masters = _masters(inner)
+        if self._masters and all(weight.eq(weight.flatten()[:1]).all() for weight in self._local.parameters().values()):
+            raise Error(
+                f'the "{min(self._masters)}" of {type(inner).__name__} may be a constant or a copy of the weights: '
+                "have it make that in its first step"
+            )
         self._outer = Optimizer(peer, model, outer, overlap_until=overlap_until, settings=settings)
         self._weights = list(self._outer.part.parameters().values())
         # With overlap a peer goes on from its own change, which learns better than an outer step on that.
         self._outer.part.guesser = torch.optim.SGD(self._weights, lr=1)
-        self._new_inner_state, self._doubts = copy.deepcopy(inner.state_dict()["state"]), self._outer.doubts
+        self._new_inner_state = copy.deepcopy({k: v for k, v in inner.state_dict().items() if k != "param_groups"})
+        self._doubts = self._outer.doubts
         if scheduler:
             groups = [{key: value for key, value in group.items() if key != "params"} for group in inner.param_groups]
             _beginnings.setdefault(scheduler, copy.deepcopy((scheduler.state_dict(), groups)))
@@ -98,6 +107,8 @@ class DiLoCo(Wrapper):
         return (self.next_step - 1) * self._local_steps + self._taken
 
     def _step(self, weight: float, loss: float | None) -> Receipt | None:
+        if recipe.dials(self._local).settings != self._settled.settings:
+            self._peer.check_recipe(recipe.describe_changed(self._outer.part, 0, self._settled, self._local))
         if seal.fingerprint(self._weights) != self._left:
             # The change is left in place, for the outer optimizer to find and to mend as it does any other.
             self._outer.load_state_dict({})
@@ -124,6 +135,8 @@ class DiLoCo(Wrapper):
             self._local.place_state()
         if math.isfinite(norm := self._local.norm()):
             self._local.update(norm=norm)
+            if not self._gathered:
+                self._masters = _masters(self._local.optimizer)
             self._scheduled, self._gathered = self._scheduled + 1, self._gathered + weight
             self._left = seal.fingerprint(self._weights)
         else:
@@ -145,6 +158,9 @@ class DiLoCo(Wrapper):
         torch.clear_autocast_cache()
         self._outer.zero_grad()
         self._renew_if_spoilt()
+        for weight in checkpoint.parameters_of(self._local.optimizer):  # or its next step would undo the outer one
+            for key in self._masters & (state := self._local.optimizer.state.get(weight, {})).keys():
+                state[key].detach().copy_(weight.detach())
         self._schedule()
 
     def _renew_if_spoilt(self) -> None:
@@ -155,7 +171,8 @@ class DiLoCo(Wrapper):
         if doubted or not math.isfinite(arithmetic.norm(tensor for tensor in state if tensor.is_floating_point())):
             why = "of other weights or a refused change" if doubted else "not finite"
             log.warning("the inner optimizer's state is %s, so it starts anew", why)
-            checkpoint.place_state(inner, inner.state_dict() | {"state": copy.deepcopy(self._new_inner_state)})
+            checkpoint.place_state(inner, inner.state_dict() | copy.deepcopy(self._new_inner_state))
+            self._masters = self._first_masters
 
     def _schedule(self) -> None:
         """Brings the scheduler to the run's place, which is an earlier one if a step must be taken again."""
@@ -165,7 +182,8 @@ class DiLoCo(Wrapper):
             with warnings.catch_warnings(action="ignore"):  # torch takes a joiner's haste for a mistake
                 self._local.scheduler.step()
             self._scheduled += 1
-        recipe.note_left(self._local, self._id, recipe.dials(self._local))
+        self._settled = recipe.dials(self._local)
+        recipe.note_left(self._local, self._id, self._settled)
 
     def _rewind(self) -> None:
         self._scheduled = 0
@@ -174,3 +192,10 @@ class DiLoCo(Wrapper):
             scheduler.load_state_dict(state)
             for group, first in zip(self._local.optimizer.param_groups, groups, strict=True):
                 group.update(first)
+
+
+def _masters(inner: torch.optim.Optimizer) -> set[str]:
+    """The keys under which every weight's state that has them holds a copy of it. torch's own classes step none."""
+    weights = [] if type(inner).__module__.startswith("torch.") else checkpoint.parameters_of(inner)
+    copies = [(set(inner.state.get(weight, {})), set(factor.masters(inner, weight))) for weight in weights]
+    return {key for _, keys in copies for key in keys} - {key for own, keys in copies for key in own - keys}

@@ -66,20 +66,20 @@ def _rate_times(group: Group, factor: float) -> Iterator[None]:
 def _changes_times(optimizer: torch.optim.Optimizer, weight: torch.Tensor, factor: float) -> Iterator[None]:
     """Scales a weight's change, and that of a master copy, from which the next update would bring the rest back."""
     old, state = weight.detach().clone(), dict(optimizer.state.get(weight, {}))
-    olds = {key: value.clone() for key, value in _masters(optimizer, weight).items()}
+    olds = {key: value.clone() for key, value in masters(optimizer, weight).items()}
     share = float(state.get("mu", 1)) if isinstance(optimizer, torch.optim.ASGD) else 0
     yield
     with torch.no_grad():
-        masters, more = _masters(optimizer, weight), (weight - old) * (factor - 1)
+        copies, more = masters(optimizer, weight), (weight - old) * (factor - 1)
         if share and "ax" in optimizer.state.get(weight, {}):  # ASGD's mean has that share of the new weights
             optimizer.state[weight]["ax"].add_(more, alpha=share)
         weight.add_(more)
-        for key, master in masters.items():
+        for key, master in copies.items():
             if key in olds or key not in state:
                 weight.copy_(master.add_((master - olds.get(key, old)) * (factor - 1)))
 
 
-def _masters(optimizer: torch.optim.Optimizer, weight: torch.Tensor) -> dict[str, torch.Tensor]:
+def masters(optimizer: torch.optim.Optimizer, weight: torch.Tensor) -> dict[str, torch.Tensor]:
     """Finds the tensors in a weight's state that round to it."""
     state = {} if isinstance(optimizer, KEEP_RATES) else optimizer.state.get(weight, {})
     floats = {key: value for key, value in state.items() if torch.is_tensor(value) and value.is_floating_point()}

@@ -279,14 +279,15 @@ def _call(function: Callable[[Activation], Any], inputs: Tensors) -> Any:
 @contextlib.contextmanager
 def evaluating(module: torch.nn.Module) -> Iterator[None]:
     """Computes without dropout and without gradients, and leaves each submodule in the mode that it had."""
-    training = [submodule for submodule in module.modules() if submodule.training]
+    modes = [(submodule, submodule.training) for submodule in module.modules()]
     try:
         with _without_gradients():
             module.eval()
             yield
     finally:
-        for submodule in training:
-            submodule.training = True
+        for submodule, training in modes:  # parents come first
+            if submodule.training != training:
+                submodule.train(training)  # a layer may undo here what its `eval` has merged or cached
 
 
 @contextlib.contextmanager

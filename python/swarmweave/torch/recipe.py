@@ -1,6 +1,7 @@
 """Puts a part into the words of a recipe, which the coordinators compare with the run's."""
 
 import dataclasses
+import enum
 import functools
 import hashlib
 import inspect
@@ -15,7 +16,7 @@ import torch
 from ..errors import Error
 from ..messages import Json
 from . import rehearsal, usage
-from .checkpoint import SWITCHES
+from .checkpoint import SWITCHES, parameters_of
 from .part import Ends, Part
 
 Settings = dict[str, str]
@@ -118,11 +119,12 @@ def forget_if_set_anew(part: Part, peer_id: str) -> bool:
     return True
 
 
-def describe_changed(part: Part, stage: int, settled: Dials) -> Json:
-    """The recipe of a part that has been changed by hand, with the change as a setting that no run has."""
+def describe_changed(part: Part, stage: int, settled: Dials, inner: Part | None = None) -> Json:
+    """The recipe of a part that, or whose `inner` one, was changed by hand. The change is a setting that no run has."""
+    advice = "set by hand; pass a scheduler to the wrapper, and do not step it yourself"
     changed = {
-        name: f"{value} (set by hand; pass a scheduler to the wrapper, and do not step it yourself)"
-        for name, value in dials(part).settings.items()
+        f"inner.{name}" if inner else name: f"{value} ({advice})"
+        for name, value in dials(inner or part).settings.items()
         if value != settled.settings.get(name)
     }
     described = describe(part, stage)
@@ -138,6 +140,13 @@ def _check_usable(part: Part) -> None:
                 f"{type(stepper).__name__}.step needs {' and '.join(needed)}, but a step must follow from the average "
                 "alone, so that every peer takes the same one: choose a class that needs nothing else"
             )
+    if len({*map(id, listed := parameters_of(part.optimizer))}) < len(listed):  # kernels differ in what they make of it
+        raise Error("the optimizer lists a weight twice, and would step it twice: give it dict.fromkeys(parameters)")
+    if not {"state", "param_groups"} <= part.optimizer.state_dict().keys():
+        raise Error(
+            f'the state_dict of {type(part.optimizer).__name__} lacks torch\'s "state" and "param_groups", so it '
+            "cannot be saved under the weights' names: choose a class that has them"
+        )
     if isinstance(part.optimizer, torch.optim.SparseAdam):
         raise Error("SparseAdam needs sparse gradients, but an average is dense: use Adam, and sparse=False")
     sparse = {id(m.weight) for m in part.module.modules() if isinstance(m, EMBEDDINGS) and m.sparse}
@@ -215,8 +224,32 @@ def _text(value: Any) -> str:
             return str(value)
         case list() | tuple():
             return f"[{', '.join(map(_text, value))}]"
+        case enum.Enum() | torch.dtype():
+            return f"{type(value).__name__}.{value.name}" if isinstance(value, enum.Enum) else str(value)
+        case set() | frozenset():
+            return _text(sorted(map(_text, value)))
         case Mapping():
             return _text(sorted(value.items(), key=repr))
         case functools.partial():
             return _text([value.func, value.args, value.keywords])
+    if _is_record(value):
+        return f"{type(value).__name__}{_text(_public(value))}"
     return _text(value.tolist()) if hasattr(value, "tolist") else getattr(value, "__name__", type(value).__name__)
+
+
+def _is_record(value: Any, depth: int = 3) -> bool:
+    """Whether an object holds only settings. One with handles, such as a logger, differs from process to process."""
+
+    def is_setting(item: Any, depth: int) -> bool:
+        if isinstance(item, Mapping | list | tuple | set | frozenset):
+            items = item.values() if isinstance(item, Mapping) else item
+            return depth > 0 and all(is_setting(inner, depth - 1) for inner in items)
+        is_plain = item is None or callable(item) or isinstance(item, int | float | str | enum.Enum | torch.dtype)
+        return is_plain or _is_record(item, depth - 1)
+
+    fields = {} if callable(value) or hasattr(value, "__name__") or depth <= 0 else _public(value)
+    return bool(fields) and all(is_setting(field, depth) for field in fields.values())
+
+
+def _public(value: Any) -> dict[str, Any]:
+    return {key: field for key, field in getattr(value, "__dict__", {}).items() if not key.startswith("_")}

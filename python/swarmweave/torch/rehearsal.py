@@ -122,6 +122,7 @@ def _small_copy(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, 
         for parameter in smallest:
             weights[names[id(parameter)]] = stand_ins[id(parameter)] = torch.nn.Parameter(parameter.detach().clone())
     state = {p: original.state[p] for group in groups for p in group["params"] if p in original.state}
+    state |= {key: value for key, value in original.state.items() if not torch.is_tensor(key)}
     optimizer = _copy(original, stand_ins, param_groups=groups, state=collections.defaultdict(dict, state))
     scheduler = copy.deepcopy(part.scheduler, stand_ins | {id(original): optimizer})
     return weights, optimizer, scheduler
