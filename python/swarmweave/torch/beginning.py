@@ -106,13 +106,14 @@ class Beginning:
     def check_new(self, file: Any, checked: Json, *, has_begun: bool) -> None:
         """Refuses adapters that this script could not have made. Once the run has begun, its own may be trained."""
         self.check_base(file, given := set(checked["tensors"]))
-        for name in sorted(self._spreads.keys() & set(file.keys()) - given):
+        drawn = {name for name, zeros in self._drawn.items() if zeros - given}
+        new = self._spreads.keys() & set(file.keys()) - given
+        for name in [*sorted(new - drawn), *sorted(new & drawn)]:  # a draw is not repeated if its other half is wrong
             own, theirs = self._spreads[name], file.get_tensor(name)
-            is_drawn = bool(self._drawn.get(name, set()) - given)
             if not (
                 _has_values(theirs)
-                and own.admits(Spread.of(theirs), theirs.numel(), may_be_trained=has_begun and not is_drawn)
-                and (not is_drawn or draws.is_redrawn(name, theirs))
+                and own.admits(Spread.of(theirs), theirs.numel(), may_be_trained=has_begun and name not in drawn)
+                and (name not in drawn or draws.is_redrawn(name, theirs))
             ):
                 raise Error(
                     f'{checked["author"]} has begun "{name}", which the organiser\'s weights lack, with other values '
