@@ -490,6 +490,30 @@ def test_trained_adapters_are_taken_as_peft_saves_them(swarm_of, tmp_path, kind)
     torch.testing.assert_close(model.state_dict(), given.state_dict())
 
 
+@pytest.mark.parametrize("is_trained", [False, True], ids=["new", "trained"])
+@pytest.mark.parametrize("kind", ["prompt", "prefix", "tokens"])
+def test_adapters_that_rename_the_base_begin_from_the_plain_one(swarm_of, tmp_path, kind, is_trained):
+    import peft
+
+    def adapt(base):
+        if kind == "tokens":
+            return adapted(base, trainable_token_indices=[1, 2])
+        config = peft.PromptTuningConfig if kind == "prompt" else peft.PrefixTuningConfig
+        return peft.get_peft_model(copy.deepcopy(base), config(task_type="CAUSAL_LM", num_virtual_tokens=16))
+
+    (base := llama(tie_word_embeddings=is_trained)).save_pretrained(tmp_path)
+    given = adapt(base)
+    if is_trained:
+        for parameter in (parameter for parameter in given.parameters() if parameter.requires_grad):
+            nn.init.normal_(parameter)
+        given.save_pretrained(tmp_path)
+    _, *peers = swarm_of(None, "ada", "ben", weights=tmp_path)
+    ada, ben = (wrap(peer, adapt(llama(tie_word_embeddings=True) if is_trained else base)).part for peer in peers)
+    torch.testing.assert_close(ada.weights(), ben.weights(), rtol=0, atol=0)
+    for name, weight in ada.weights().items():
+        assert weight.equal(given.get_parameter(name)) or (weight.requires_grad and not is_trained)
+
+
 @pytest.mark.parametrize("way", ["add_adapter", "named like a module"])
 def test_trained_adapters_are_taken_however_they_were_added(swarm_of, tmp_path, way):
     import peft

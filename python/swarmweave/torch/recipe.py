@@ -23,7 +23,9 @@ Settings = dict[str, str]
 
 NOT_SETTINGS = {"params", *SWITCHES}
 # What PEFT and torch.compile add to the names of a model's tensors.
-WRAPPERS = re.compile(r"\b(base_model\.model|base_layer|original_module|modules_to_save\.\w+|_orig_mod)\.")
+WRAPPERS = re.compile(
+    r"\b(base_model\.model|base_layer|token_adapter|original_module|modules_to_save\.\w+|_orig_mod)\."
+)
 # PEFT's file has this before each name, even if the model has not, as after the `add_adapter` of transformers.
 PEFTS_PREFIX = "base_model.model."
 # These keys of a Hugging Face configuration do not change what a model computes in training.
@@ -64,10 +66,10 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
             rehearsal.unread_rates(part)  # now, as every trainer has its optimizer as it was built
         _first_settings[part.optimizer] = dict(_settings(part))
     trained, tied = part.parameters(), _tied_names(part)
-    bases = {name: WRAPPERS.sub("", name) for name in part.weights() if WRAPPERS.search(name)}
+    bases = {name: base for name in part.weights() if (base := _unwrapped(part, name)) != name}
     for name, saved_as in _names_in_pefts_file(part).items():  # these come before the base model's
         tied[name] = tied.get(name, set()) | {bases.get(name, saved_as)}
-        bases[name] = PEFTS_PREFIX + saved_as.removeprefix(PEFTS_PREFIX)
+        bases[name] = saved_as if _has_prompt(part) else PEFTS_PREFIX + saved_as.removeprefix(PEFTS_PREFIX)
         tied[name] |= {saved_as} - {bases[name]}
     tensors = [
         {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
@@ -82,14 +84,23 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
     return described | {"ring": isinstance(part.module, Ends)}
 
 
+def _has_prompt(part: Part) -> bool:
+    return any(getattr(config, "is_prompt_learning", False) for config in part.adapters.values())
+
+
+def _unwrapped(part: Part, name: str) -> str:
+    """Beside a prompt, PEFT's `base_model` is the model itself, so a `model` that follows is part of the name."""
+    return WRAPPERS.sub("", name.replace("base_model.", "", 1) if _has_prompt(part) else name)
+
+
 def _tied_names(part: Part) -> dict[str, set[str]]:
     """PEFT's copy of a tied weight is tied to nothing, but a file may have it under any name of the original."""
-    tied = {name: {*others, *(WRAPPERS.sub("", n) for n in others)} for name, others in part.tied_names().items()}
+    tied = {name: {*others, *(_unwrapped(part, n) for n in others)} for name, others in part.tied_names().items()}
     originals: dict[str, set[str]] = {}
     for name, others in part.tied_names().items():
-        names = {WRAPPERS.sub("", n) for n in (name, *others)}
+        names = {_unwrapped(part, n) for n in (name, *others)}
         originals |= dict.fromkeys(names, names)
-    copies = {name: WRAPPERS.sub("", name) for name in part.weights().keys() - tied.keys()}
+    copies = {name: _unwrapped(part, name) for name in part.weights().keys() - tied.keys()}
     return tied | {name: originals[base] - {base} for name, base in copies.items() if base in originals}
 
 
@@ -100,6 +111,9 @@ def _names_in_pefts_file(part: Part) -> dict[str, str]:
     adapter = re.escape(min(part.adapters))  # a module may have that name too
     own = re.compile(rf"\.modules_to_save\.{adapter}(?=\.)|\.{adapter}(?=(\.[^.]+)?$)")
     names = {name: own.sub("", name).replace("_orig_mod.", "") for name in part.weights() if own.search(name)}
+    prompt = [name for name in part.weights() if re.search(rf"\bprompt_encoder\.{adapter}\.", name)]
+    if len(prompt) == 1:  # of an encoder with more layers, the file has only the output
+        names[prompt[0]] = "prompt_embeddings"
     return {name: saved.replace("magnitude_vector.weight", "magnitude_vector") for name, saved in names.items()}
 
 
