@@ -141,8 +141,11 @@ func (s *stage) blameUploads(now time.Time) {
 }
 
 // isTheOnlyStraggler reports whether a member sends too slowly, while the owners have had the parts of several others.
+// One that has only just caught up is no witness for them: an owner's slow downlink may take its senders in turn.
 func (s *stage) isTheOnlyStraggler(now time.Time, member *seat) bool {
-	isDone := func(other *seat) bool { return other.isActive() && other.Known() && other.owed == 0 }
+	isDone := func(other *seat) bool {
+		return other.isActive() && other.Known() && other.owed == 0 && now.Sub(other.trailedAt) > commit.RoundTrips
+	}
 	done := s.count(isDone)
 	return done >= 2 && done+1 == s.count((*seat).isActive) && member.upload.lagging
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
@@ -662,4 +663,39 @@ func TestTheClockOfARoundThatAnOutsiderStartsRunsFromItsHandIn(t *testing.T) {
 	if s.Tick(s.now.Add(paceEvery)); !s.round.StartedAt().Equal(s.now) {
 		t.Errorf("it begins %v later", s.round.StartedAt().Sub(s.now))
 	}
+}
+
+func TestAnOldLimitOfASharedLinkMakesNobodyLate(t *testing.T) {
+	const behind = 1
+	s := newScript(t, fastLink, fastLink)
+	s.peers[behind].address = ""
+	s.play(time.Second, waiting)
+	for _, isFull := range []bool{false, true} {
+		links, slow := s.links(), bandwidth.Link{Likely: 100, Pace: 100, Limited: true, Full: isFull, Cause: bandwidth.Shared}
+		links.Shared[behind] = links.add(slow, slow)
+		s.setRates(s.now, links, s.demand(s.now, links, s.flows))
+		if rate := s.seats[behind].flowTo(0).rate; (rate >= s.neededRate(outbound)) == isFull {
+			t.Errorf("if being full is %v, it may send %.0f bytes a second, and needs %.0f", isFull, rate, s.neededRate(outbound))
+		}
+	}
+}
+
+// Its downlink takes one sender's parts just by the deadline, and none of the other's.
+func TestAnOwnerThatTakesItsSendersInTurnCostsTheLastNothing(t *testing.T) {
+	const owner, first, last = 0, 1, 2
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.config.Settings.DeadlineMs = 4000
+	s.takeOver()
+	s.play(5*time.Second, func(seat int) *pb.Progress {
+		p := waiting(seat)
+		if seat == owner && s.owns(s.seats[owner]) {
+			p.Flows = []*pb.Progress_Flow{{Seat: last, PartsMissing: 30}}
+			if !s.started() || s.elapsed(s.now) < s.deadline-time.Second/2 {
+				p.Flows = append(p.Flows, &pb.Progress_Flow{Seat: first, PartsMissing: 1})
+			}
+		}
+		return p
+	})
+	s.play(time.Second, s.holding)
+	s.checkAllCount()
 }

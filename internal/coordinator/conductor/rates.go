@@ -161,7 +161,27 @@ func (s *stage) allowances(now time.Time, links links) []float64 {
 			allowances[i] *= sliver
 		}
 	}
+	for i, least := range s.leastSharedRates(links) {
+		if link := links.all[i]; link.Cause == bandwidth.Shared && !link.Full {
+			allowances[i] = max(allowances[i], least)
+		}
+	}
 	return allowances
+}
+
+// leastSharedRates are what the deadline needs of the links behind the peers' own. A stage has only its part of a shared
+// link, and so may never fill one enough for a limit that has gone to be tried.
+func (s *stage) leastSharedRates(links links) []float64 {
+	if !s.started() || len(links.all) == 2*len(s.peers) {
+		return nil
+	}
+	rates, room := make([]float64, len(links.all)), new([forecast.MostCrossed]int)
+	for _, f := range s.flows {
+		for _, link := range links.Crossed(room, f.from, f.to)[2:] {
+			rates[link] += leastMargin * s.flowBytes(f) / s.deadline.Seconds()
+		}
+	}
+	return rates
 }
 
 // A downlink that has fallen is left empty for this long at most. It may have recovered meanwhile.
@@ -176,10 +196,9 @@ func (s *stage) needsQuiet(now time.Time, seat *seat) bool {
 }
 
 // leastRate is what the deadline needs of a link, and enough more for it to prove that.
-func (s *stage) leastRate(way way) float64 {
-	const margin = 1.25
-	return margin * s.neededRate(way)
-}
+func (s *stage) leastRate(way way) float64 { return leastMargin * s.neededRate(way) }
+
+const leastMargin = 1.25
 
 // isTried reports whether a link is being probed, or is a newcomer's.
 func (s *stage) isTried(now time.Time, link int) bool {
