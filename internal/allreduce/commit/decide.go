@@ -113,6 +113,7 @@ func (r *Round) compareDigests(last *peer) Decision {
 			p.disputes, p.contradicts, last = p.disputes+1, true, p
 		}
 	}
+	r.split = 2*most <= holders
 	return r.disagree(last)
 }
 

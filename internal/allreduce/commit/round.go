@@ -64,6 +64,7 @@ type Round struct {
 	retrying        bool
 	named           bool // the attempt's first schedule had every hand-in, so no member can pass two off on its owners
 	disagreements   int
+	split           bool // its results differ, and none has a majority
 }
 
 type peer struct {
@@ -140,6 +141,9 @@ func (p Peer) Served() bool { return p.round.peers[p.index].served }
 // Attempt counts from 1.
 func (r *Round) Attempt() uint32 { return r.attempt }
 
+// IsSplit reports whether the attempt is being given up for results of which none has a majority.
+func (r *Round) IsSplit() bool { return r.split }
+
 // Disagreements counts the attempts that were given up because results differed.
 func (r *Round) Disagreements() int { return r.disagreements }
 
@@ -162,7 +166,7 @@ func (r *Round) Announce(now time.Time, owners, mirrors []allreduce.Slice) {
 			r.excuse(p, now) // the last attempt's results may have stood in for parts that it now owes
 		}
 	}
-	r.retrying, r.pieces = false, allreduce.Overlay(owners, mirrors)
+	r.retrying, r.split, r.pieces = false, false, allreduce.Overlay(owners, mirrors)
 }
 
 // retry gives up the attempt's results.

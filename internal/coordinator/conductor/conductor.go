@@ -340,7 +340,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 			s.order(seat.volunteer, now, &pb.Order{Receipt: s.receiptFor(seat, receipt)})
 		}
 	}
-	s.closeInquiries(receipt)
+	s.closeInquiry(receipt)
 	const startsKept = 4
 	s.last, s.lastSeatOf, s.recentStarts[s.step] = receipt, s.seatOf, s.round.StartedAt()
 	delete(s.recentStarts, s.step-startsKept)

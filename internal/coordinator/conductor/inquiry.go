@@ -10,105 +10,96 @@ import (
 // between them. So they are kept apart. The owners are benched, half at a time, which costs nobody its place, and the
 // member is to blame only if it disputes whoever owns.
 
-// An inquiry is into one member's disputes.
+// An inquiry is into who spoils a stage's results. There is one for all disputes, since one peer can bring about anybody's.
 type inquiry struct {
-	id uint64
-	// suspects have owned in every attempt that it has disputed, once it is narrowed.
+	// Once it is narrowed, each of the suspects has owned in every spoilt attempt, or has alone disputed it.
 	suspects, benched []uint64
 	narrowed          bool
-	// The last attempt in which it contradicted the others.
-	step    uint64
-	attempt uint32
+	step              uint64 // the last in which it got further
 }
 
-func (q *inquiry) isOpen() bool { return !q.narrowed || len(q.suspects) > 0 }
-
-// clearBenched takes it that the benched are not the cause, or that the stage cannot do without them. The others are next.
+// clearBenched takes it that the stage cannot do without the benched. The others are next.
 func (q *inquiry) clearBenched() {
 	q.suspects = slices.DeleteFunc(slices.Clone(q.suspects), func(id uint64) bool { return slices.Contains(q.benched, id) })
 	q.benched = q.suspects
 }
 
-func (s *stage) inquiryInto(seat *seat) *inquiry {
-	if i := slices.IndexFunc(s.inquiries, func(q *inquiry) bool { return q.id == seat.id }); i >= 0 {
-		return s.inquiries[i]
-	}
-	return nil
-}
-
-// inquest is the oldest open inquiry, or nil. Only its bench is in force.
-func (s *stage) inquest() *inquiry {
-	if i := slices.IndexFunc(s.inquiries, (*inquiry).isOpen); i >= 0 {
-		return s.inquiries[i]
-	}
-	return nil
-}
-
 // isInDispute reports whether results must come from their owners alone, so that it is known who can have spoilt them.
-func (s *stage) isInDispute() bool { return s.inquest() != nil || s.round.Disagreements() > 0 }
+func (s *stage) isInDispute() bool { return s.inquiry != nil || s.round.Disagreements() > 0 }
 
 func (s *seat) isBenched() bool {
-	q := s.stage.inquest()
-	return q != nil && slices.Contains(q.benched, s.id)
+	return s.stage.inquiry != nil && slices.Contains(s.stage.inquiry.benched, s.id)
 }
 
 // isAtFault reports whether no one owner can have caused a member's disputes.
-func (s *stage) isAtFault(seat *seat) bool {
-	q := s.inquiryInto(seat)
-	return q != nil && !q.isOpen()
-}
+func (s *stage) isAtFault(seat *seat) bool { return slices.Contains(s.culprits, seat.id) }
 
 // inquire takes the disputes of the attempt that is being given up, and sees to it that the bench leaves an owner.
 func (s *stage) inquire() {
-	inForce := s.inquest()
+	var disputers []uint64
 	for _, seat := range s.seats {
-		if !seat.Contradicts() {
-			continue
-		}
-		q := s.inquiryInto(seat)
-		tells := q != nil || s.round.Disagreements() > 1 // before that, anybody may have sent it results
-		if q == nil {
-			q = &inquiry{id: seat.id}
-			s.inquiries = append(s.inquiries, q)
-		}
-		if q.step != s.step || q.attempt != s.round.Attempt() {
-			if q.step, q.attempt = s.step, s.round.Attempt(); tells {
-				s.narrow(q, q == inForce)
-			}
+		if seat.Contradicts() && !s.isAtFault(seat) {
+			disputers = append(disputers, seat.id)
 		}
 	}
-	for q := s.inquest(); q != nil && len(q.benched) > 0 && !slices.ContainsFunc(s.peers, s.mayOwn); q = s.inquest() {
-		q.clearBenched()
+	if (len(disputers) > 0 || s.round.IsSplit()) && s.inquiredIn != s.round.Attempt() {
+		s.inquiredIn = s.round.Attempt()
+		tells := s.inquiry != nil || s.round.Disagreements() > 1 // before that, anybody may have sent results
+		if s.inquiry == nil {
+			s.inquiry = &inquiry{step: s.step}
+		}
+		if tells {
+			s.narrow(disputers)
+		}
+	}
+	for s.inquiry != nil && len(s.inquiry.benched) > 0 && !slices.ContainsFunc(s.peers, s.mayOwn) {
+		s.inquiry.clearBenched()
 	}
 }
 
-// narrow keeps the suspects that owned in the disputed attempt. Every other one is benched first, and then the rest.
-func (s *stage) narrow(q *inquiry, wasInForce bool) {
-	var suspects, half []uint64
-	for _, owner := range s.peers {
-		if owner.Served() && owner.id != q.id && (!q.narrowed || slices.Contains(q.suspects, owner.id)) {
-			if suspects = append(suspects, owner.id); len(suspects)%2 == 1 {
-				half = append(half, owner.id)
+// narrow keeps the suspects that can have spoilt the attempt. Every other owner is benched first, and then all that are left.
+func (s *stage) narrow(disputers []uint64) {
+	q := s.inquiry
+	var owners, alone, half []uint64
+	for _, peer := range s.peers {
+		switch {
+		case q.narrowed && !slices.Contains(q.suspects, peer.id):
+		case len(disputers) == 1 && peer.id == disputers[0]:
+			alone = disputers
+		case peer.Served():
+			if owners = append(owners, peer.id); len(owners)%2 == 1 {
+				half = append(half, peer.id)
 			}
 		}
 	}
-	if q.narrowed && wasInForce {
-		half = suspects
+	if len(owners) == 0 {
+		if s.culprits, s.inquiry = append(s.culprits, disputers...), nil; alone != nil {
+			s.relieve(s.seatOf[alone[0]]) // or it could go back to spoiling others' results
+		}
+		return
 	}
-	q.suspects, q.benched, q.narrowed = suspects, half, true
-	if len(suspects) > 0 {
-		s.log.Info("some owners are benched, to find who spoils a member's results", "stage", s.index, "step", s.step, "member", s.seatOf[q.id].name, "benched", len(half))
+	suspects := slices.Concat(owners, alone)
+	if len(suspects) != len(q.suspects) {
+		q.step = s.step
 	}
+	if q.benched = suspects; !q.narrowed {
+		q.benched = half
+	} else if !slices.ContainsFunc(s.peers, s.mayOwn) {
+		q.benched = owners
+	}
+	q.suspects, q.narrowed = suspects, true
+	s.log.Info("some owners are benched, to find who spoils the results", "stage", s.index, "step", s.step, "suspects", len(suspects), "benched", len(q.benched))
 }
 
-// closeInquiries ends those whose member has disputed nothing in a step that has committed. One that is at fault stays
-// so until it has been in such a step.
-func (s *stage) closeInquiries(receipt *pb.Receipt) {
-	if q := s.inquest(); q != nil && q.step != s.step && receipt.Aborted != "" {
+// closeInquiry ends it with a step that has committed and shown nothing new. A member that is at fault stays so until
+// it has disputed nothing in such a step.
+func (s *stage) closeInquiry(receipt *pb.Receipt) {
+	switch q := s.inquiry; {
+	case q == nil || q.step == s.step:
+	case receipt.Aborted == "":
+		s.inquiry = nil
+	default:
 		q.clearBenched()
 	}
-	s.inquiries = slices.DeleteFunc(s.inquiries, func(q *inquiry) bool {
-		seat := s.seatOf[q.id]
-		return seat == nil || (receipt.Aborted == "" && q.step != s.step && (q.isOpen() || seat.disputed == 0))
-	})
+	s.culprits = slices.DeleteFunc(s.culprits, func(id uint64) bool { return s.seatOf[id] == nil || s.seatOf[id].disputed == 0 })
 }

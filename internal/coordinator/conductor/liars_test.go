@@ -129,6 +129,41 @@ func TestNoOwnerCanFrameAMemberInAnyStep(t *testing.T) {
 	}
 }
 
+// Its victims each get bytes of their own, and it may report a false digest itself.
+func TestNoOwnerAbortsAStepHoweverItSpoilsResults(t *testing.T) {
+	const victim = 2
+	for name, spoils := range map[string]func(s *script, liar, seat int) bool{
+		"everybody's": func(s *script, liar, seat int) bool { return seat != liar && s.owns(s.seats[liar]) },
+		"another's each time": func(s *script, liar, seat int) bool {
+			return seat == victim+int(s.round.Attempt())%(len(s.seats)-victim) && s.owns(s.seats[liar])
+		},
+		"one's and its own": func(s *script, liar, seat int) bool { return seat == liar || (seat == victim && s.owns(s.seats[liar])) },
+		"one's, or else its own": func(s *script, liar, seat int) bool {
+			return seat == map[bool]int{true: victim, false: liar}[s.owns(s.seats[liar])]
+		},
+	} {
+		for _, size := range []int{4, 5, 16} {
+			for liar := range victim {
+				s := newScript(t, slices.Repeat([]float32{fastLink}, size)...)
+				for range 3 {
+					s.play(time.Second, waiting)
+					s.play(scriptedHardEnd, func(seat int) *pb.Progress {
+						p := s.holding(seat)
+						if spoils(s, liar, seat) {
+							p.Digest[seat]++
+						}
+						return p
+					})
+					r := s.nextStep()
+					if r.Aborted != "" || slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool { return d.Id != uint64(liar+1) }) {
+						t.Errorf("seat %d of %d spoils %s, and step %d drops %v and ends with %q", liar, size, name, r.Step, r.Dropped, r.Aborted)
+					}
+				}
+			}
+		}
+	}
+}
+
 // It gives an owner parts under two names, before the conductor has said which counts.
 func TestNoMemberCanFrameAnOwnerWithTwoHandIns(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)

@@ -104,8 +104,8 @@ const mostDisputes = 3
 // of the stage does, the fault is rather with an owner that they share, which must not get to choose a few to commit with.
 func (s *stage) blameDisputes(now time.Time) {
 	s.inquire()
-	disputers := s.count(func(seat *seat) bool { return seat.Disputes() >= mostDisputes })
-	others := s.count(func(seat *seat) bool { return seat.Disputes() < mostDisputes && seat.isActive() })
+	isDisputer := func(seat *seat) bool { return seat.Disputes() >= mostDisputes && s.isAtFault(seat) }
+	disputers, others := s.count(isDisputer), s.count(func(seat *seat) bool { return !isDisputer(seat) && seat.isActive() })
 	for _, odd := range s.peers {
 		switch {
 		case odd.Disputes() < mostDisputes || !odd.works() || !s.round.IsRetrying() || others <= max(1, disputers):

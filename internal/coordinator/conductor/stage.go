@@ -32,7 +32,8 @@ type stage struct {
 	wantsGuests    bool              // more owners would gain it time, or did in its last step
 	firstBurdens   map[uint64]burden // by ID, as its last round began
 	lastBeforeTerm *pb.Receipt       // all that this conductor knows of a peer that it has yet to hear
-	inquiries      []*inquiry
+	inquiry        *inquiry
+	culprits       []uint64 // those whom inquiries have found at fault
 	rehearsal
 
 	attempt
@@ -54,8 +55,9 @@ type attempt struct {
 	legacy   legacy
 	recorded recorded
 
-	lacksQuorum bool // its members are too little of the stage
-	remeasured  bool // a result over the bound on norms has been reduced again
+	lacksQuorum bool   // its members are too little of the stage
+	remeasured  bool   // a result over the bound on norms has been reduced again
+	inquiredIn  uint32 // the last attempt whose disputes were taken
 
 	slices      []allreduce.Slice // by group, then by chunk
 	mirrors     []allreduce.Slice // likewise, with the mirror as owner
