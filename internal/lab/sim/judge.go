@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -60,7 +61,8 @@ type judge struct {
 	finestResult map[stepKey]uint32 // in bits, of all that were announced
 	updated      map[update]model
 	acknowledged map[acknowledgement]bool
-	sentParts    map[sentPart]bool
+	sentParts    map[sentPart][]uint64 // to whom
+	firstEpochs  map[uint64]uint64     // by step, the earliest under which a part was sent
 	synced       []copyOnDisk
 	rotted       map[*file]bool
 	origins      map[handInKey]*call
@@ -108,7 +110,8 @@ type acknowledgement struct{ id, plan, step uint64 }
 func newJudge(w *world) judge {
 	return judge{
 		w: w, copiedAt: map[uint64]uint64{}, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, updated: map[update]model{}, acknowledged: map[acknowledgement]bool{},
-		sentParts: map[sentPart]bool{}, rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
+		sentParts: map[sentPart][]uint64{}, firstEpochs: map[uint64]uint64{},
+		rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
@@ -261,10 +264,13 @@ func (j *judge) sent(p *peer, to uint64, f wire.Frame) {
 	if j.w.hasTarget { // its rounds are long enough for slices and codings to change for speed's sake
 		part.to, part.coding = to, f.Coding
 	}
-	if j.sentParts[part] && j.w.tally.Takeovers > 0 {
+	j.firstEpochs[f.Step] = min(cmp.Or(j.firstEpochs[f.Step], followed.Epoch), followed.Epoch)
+	owners := j.sentParts[part]
+	isResliced := j.firstEpochs[f.Step] == followed.Epoch && !slices.Contains(owners, to) // by the only leader that this round has had
+	if len(owners) > 0 && !isResliced && j.w.tally.Takeovers > 0 {
 		j.violate(nothingTwice, "%s sends chunk %d of step %d again", p.name, f.Chunk, f.Step)
 	}
-	j.sentParts[part] = true
+	j.sentParts[part] = append(owners, to)
 }
 
 // told checks the receipt that a trainer is shown.
