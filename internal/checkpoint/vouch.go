@@ -278,7 +278,7 @@ func (s *stock) vouchByVote(held []holding, last *pb.Receipt) {
 			byState[state] = append(byState[state], &held[i])
 		}
 	}
-	for _, all := range byState {
+	for state, all := range byState {
 		savers := map[uint64]bool{}
 		var voters []*holding
 		for _, h := range all {
@@ -295,7 +295,7 @@ func (s *stock) vouchByVote(held []holding, last *pb.Receipt) {
 		for _, h := range voters {
 			votes = append(votes, h.Sketch)
 		}
-		if camps := drift.Camps(votes); len(camps) > 0 && len(camps[0]) >= max(vouchers, len(last.GetTie())/2+1) && 2*len(camps[0]) > len(savers) {
+		if camps := drift.Camps(drift.Loosened(votes, slackAfter(last, state))); len(camps) > 0 && len(camps[0]) >= max(vouchers, len(last.GetTie())/2+1) && 2*len(camps[0]) > len(savers) {
 			var words Words
 			for _, i := range camps[0] {
 				words = append(words, voters[i].WordStep)
@@ -310,6 +310,14 @@ func (s *stock) vouchByVote(held []holding, last *pb.Receipt) {
 			}
 		}
 	}
+}
+
+// slackAfter is for the states of a step. Replicas that it has let in after a long replay are as far apart after it.
+func slackAfter(last *pb.Receipt, step uint64) float32 {
+	if step != last.GetAgreedStep()+1 || len(last.GetTie()) > 0 {
+		return 1
+	}
+	return min(last.GetSpread()+drift.DriftedBeyond, MostSlack)
 }
 
 // mayHaveSlipped is true of an exact replica's snapshot that is like no other, though another should be.

@@ -198,3 +198,21 @@ func TestAReplicaThatHasDriftedIsOfferedTwoKeysBytesBeforeOneKeys(t *testing.T) 
 		}
 	}
 }
+
+func TestLastStatesMayDifferByAsMuchAsTheLastStepHasAllowed(t *testing.T) {
+	for name, c := range map[string]struct {
+		last    *pb.Receipt
+		other   float32
+		offered bool
+	}{
+		"as far apart as before": {&pb.Receipt{Step: 10, AgreedStep: 9, Spread: 2.4}, 1.025, true},
+		"further":                {&pb.Receipt{Step: 10, AgreedStep: 9, Spread: 2.4}, 1.03, false},
+		"close before":           {&pb.Receipt{Step: 10, AgreedStep: 9, Spread: 0.5}, 1.011, false},
+		"apart only long ago":    {&pb.Receipt{Step: 10, AgreedStep: 5, Spread: 2.4}, 1.025, false},
+	} {
+		digests := offered(c.last, &pb.Standing{}, trained(holder(1, unvouched("a", 1))), trained(holder(2, unvouched("b", c.other))))
+		if (digests != nil) != c.offered {
+			t.Errorf("%s: %v are offered", name, digests)
+		}
+	}
+}

@@ -22,6 +22,9 @@ const (
 // ReplaceAfter is how many steps a replica may differ from the reference, however little, before it reloads.
 const ReplaceAfter = 64
 
+// DriftedBeyond is the share of a tolerance that rounding takes many steps to reach.
+const DriftedBeyond = 1.0 / 8
+
 // A Gap is the distance between two sketches, in the part where it is largest.
 type Gap struct {
 	Part string
@@ -34,7 +37,7 @@ func (g Gap) Diverged() bool { return g.Tolerances > 1 }
 
 // Drifted reports whether rounding has added up to so much that the replica should reload. That leaves it
 // plenty of steps in which to fetch a checkpoint before it would be refused.
-func (g Gap) Drifted() bool { return g.Tolerances > 1.0/8 }
+func (g Gap) Drifted() bool { return g.Tolerances > DriftedBeyond }
 
 // Close reports whether two states are so near that a joiner may begin with either.
 func (g Gap) Close() bool { return g.Tolerances <= 1.0/32 }

@@ -207,3 +207,10 @@ func TestADissentFromAWordThatTwoReplicasHaveSinceOutvotedTiesNobody(t *testing.
 		t.Error(v)
 	}
 }
+
+func TestARunEndsWithItsLastStateThoughALongReplayHasLeftItsReplicasApart(t *testing.T) {
+	t.Parallel()
+	if v := Run(910098, nil, Disks).Violation; v != nil {
+		t.Error(v)
+	}
+}
