@@ -257,9 +257,11 @@ func (x *Membership) GetWorkings() []*Camp {
 
 // A Camp is the replicas whose sketches agree.
 type Camp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sketch        *Sketch                `protobuf:"bytes,1,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	Voters        []*Volunteer           `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sketch *Sketch                `protobuf:"bytes,1,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Voters []*Volunteer           `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
+	// By voter: the word step of the state that it voted by.
+	WordSteps     []uint64 `protobuf:"varint,3,rep,packed,name=word_steps,json=wordSteps,proto3" json:"word_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *Camp) GetVoters() []*Volunteer {
 	return nil
 }
 
+func (x *Camp) GetWordSteps() []uint64 {
+	if x != nil {
+		return x.WordSteps
+	}
+	return nil
+}
+
 var File_swarmweave_v1_record_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_record_proto_rawDesc = "" +
@@ -332,10 +341,12 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12%\n" +
 	"\x0eagreeing_seats\x18\x04 \x01(\fR\ragreeingSeats\x12)\n" +
 	"\x05camps\x18\x05 \x03(\v2\x13.swarmweave.v1.CampR\x05camps\x12/\n" +
-	"\bworkings\x18\x06 \x03(\v2\x13.swarmweave.v1.CampR\bworkings\"g\n" +
+	"\bworkings\x18\x06 \x03(\v2\x13.swarmweave.v1.CampR\bworkings\"\x86\x01\n" +
 	"\x04Camp\x12-\n" +
 	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
-	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06votersB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06voters\x12\x1d\n" +
+	"\n" +
+	"word_steps\x18\x03 \x03(\x04R\twordStepsB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_record_proto_rawDescOnce sync.Once

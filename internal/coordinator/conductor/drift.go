@@ -34,6 +34,8 @@ type ballot struct {
 type testimony struct {
 	*volunteer
 	sketch *pb.Sketch
+	// wordStep is that state's. The peer may have another by the count, or be gone.
+	wordStep uint64
 }
 
 // note takes a sketch from a report at once, as the peer may have restarted by the next count.
@@ -45,12 +47,12 @@ func (b *ballot) note(from *seat, h *pb.HandIn) {
 		b.sketches, b.lives = map[*seat]*pb.Sketch{}, map[*seat]uint64{}
 	}
 	b.sketches[from], b.lives[from], b.news = h.Sketch, from.last.Life, true
-	b.testify(from.volunteer, h.Sketch)
+	b.testify(from.volunteer, h.Sketch, from.last.GetStanding())
 }
 
 // testify takes a peer's first sketch as a vote, whatever becomes of the hand-in that it came with. So it does the first
 // that differs: a replica that has restarted and recomputed its state may contradict itself.
-func (b *ballot) testify(from *volunteer, sketch *pb.Sketch) {
+func (b *ballot) testify(from *volunteer, sketch *pb.Sketch, standing *pb.Standing) {
 	if sketch == nil || drift.Check(sketch) != nil {
 		return
 	}
@@ -62,13 +64,13 @@ func (b *ballot) testify(from *volunteer, sketch *pb.Sketch) {
 			}
 		}
 	}
-	b.earliest, b.news = append(b.earliest, testimony{from, sketch}), true
+	b.earliest, b.news = append(b.earliest, testimony{from, sketch, standing.GetWordStep()}), true
 }
 
 // testify takes the sketch of any report as it arrives. One of a later life may have overtaken it, or be about to.
 func (v *volunteer) testify(report *pb.Report) {
 	if seat := v.seat; seat != nil && !seat.stage.decided && report.Step == seat.stage.step && int(report.Stage) == seat.stage.index {
-		seat.stage.ballot.testify(v, report.HandIn.GetSketch())
+		seat.stage.ballot.testify(v, report.HandIn.GetSketch(), report.Standing)
 	}
 }
 
@@ -217,16 +219,26 @@ func (b *ballot) setSlippedApart() {
 	}
 }
 
-// wordsOf says on whose word each of a camp's states rests. Where a voter no longer says, it is as before.
+// wordsOf says on whose word each of a camp's states rests. Where a voter no longer says, it is at least as before.
 func (s *stage) wordsOf(camp drift.Camp) (words checkpoint.Words) {
 	for _, vote := range camp {
+		word := s.last.GetWordStep()
 		if standing := s.ballot.voters[vote].last.GetStanding(); standing.GetTrainer() != nil {
-			words = append(words, min(standing.GetWordStep(), s.step))
-		} else {
-			words = append(words, s.last.GetWordStep())
+			word = standing.GetWordStep()
 		}
+		words = append(words, min(max(word, s.ballot.wordStepOf(vote)), s.step))
 	}
 	return words
+}
+
+// wordStepOf is what a voter said when it first showed that state.
+func (b *ballot) wordStepOf(vote int) uint64 {
+	for _, t := range b.earliest {
+		if t.id == b.voters[vote].id && !drift.Between(t.sketch, b.votes[vote]).Diverged() {
+			return t.wordStep
+		}
+	}
+	return 0
 }
 
 // isOpposed reports whether one voice is heard against that of the winners. Against several that share it, that takes
@@ -350,6 +362,7 @@ func (s *stage) hearFollowers() {
 		for _, saved := range standing.Saved {
 			if int(saved.Stage) == s.index && saved.Step+1 == s.step && drift.Check(saved.Sketch) == nil {
 				b.presume(seat, saved.Sketch)
+				b.testify(seat.volunteer, saved.Sketch, standing)
 			}
 		}
 	}

@@ -148,6 +148,7 @@ func (b *ballot) messages() (camps []*pb.Camp) {
 		m := &pb.Camp{Sketch: drift.Reference(b.votes, camp)}
 		for _, vote := range camp {
 			m.Voters = append(m.Voters, &pb.Volunteer{Id: b.voters[vote].id, Name: b.voters[vote].name})
+			m.WordSteps = append(m.WordSteps, b.wordStepOf(vote))
 		}
 		camps = append(camps, m)
 	}

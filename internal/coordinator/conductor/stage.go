@@ -246,7 +246,7 @@ func (s *stage) hear(now time.Time, seat *seat) {
 
 func (s *stage) noteHandIn(now time.Time, seat *seat) {
 	if offer := seat.offer(); controls.Halts(s.plan) || (seat.Known() && !seat.hasNamed(offer)) {
-		s.ballot.testify(seat.volunteer, offer.GetSketch()) // the hand-in cannot count, but its sketch does
+		s.ballot.testify(seat.volunteer, offer.GetSketch(), seat.last.GetStanding()) // the hand-in cannot count, but its sketch does
 	}
 	h := seat.handIn()
 	named := allreduce.Contribution{HandIn: h.GetId(), Weight: h.GetWeight()}

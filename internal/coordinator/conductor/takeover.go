@@ -54,10 +54,14 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 func (s *stage) inheritVotes(camps []*pb.Camp) {
 	b := &s.ballot
 	for _, camp := range camps {
-		for _, was := range camp.Voters {
+		for i, was := range camp.Voters {
 			voter := cmp.Or(s.volunteers[was.Id], &volunteer{id: was.Id})
 			voter.name = was.Name
-			b.earliest, b.news = append(b.earliest, testimony{voter, camp.Sketch}), true
+			shown := testimony{volunteer: voter, sketch: camp.Sketch}
+			if i < len(camp.WordSteps) {
+				shown.wordStep = camp.WordSteps[i]
+			}
+			b.earliest, b.news = append(b.earliest, shown), true
 		}
 	}
 }

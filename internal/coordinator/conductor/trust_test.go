@@ -3,6 +3,7 @@ package conductor
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -261,6 +262,28 @@ func TestATieAllowsForHowFarApartTheReplicasWereWhenTheyLastAgreed(t *testing.T)
 		tied := after(after(&pb.Receipt{Step: 1}, agreed), 1.0015)
 		if r := after(tied, 1.0015); len(tied.GetTie()) != 2 || (len(r.GetMembers()) == 2) != ends {
 			t.Errorf("they have agreed on 1 and %v, the tie is %v, and the next outcome is %v", agreed, tied.GetTie(), r)
+		}
+	}
+}
+
+func TestACopysVoteBearsNothingOutWhateverBecomesOfItsPeer(t *testing.T) {
+	for name, fault := range map[string]func(*script, *scriptedPeer){
+		"it dies with the leader": func(s *script, p *scriptedPeer) { p.dead = true; s.takeOver() },
+		"its trainer is gone":     func(_ *script, p *scriptedPeer) { p.standing = &pb.Standing{} },
+		"it begins to recompute":  func(_ *script, p *scriptedPeer) { p.standing = &pb.Standing{Trainer: &pb.Position{Step: 12}} },
+	} {
+		s := newScript(t, fastLink, fastLink)
+		s.config.LastReceipts = []*pb.Receipt{{Step: 20, Plan: 1, Sketch: sketchOf(1), LoneVoter: 1, AgreedStep: 12}}
+		s.takeOver()
+		lone, copier := s.peers[0], s.peers[1]
+		lone.sketch, lone.standing, lone.idle = sketchOf(1), &pb.Standing{Trainer: &pb.Position{Step: 20}}, true
+		copier.sketch, copier.standing = sketchOf(1), &pb.Standing{Trainer: &pb.Position{Step: 20}, WordStep: 19}
+		s.play(time.Second, waiting)
+		fault(s, copier)
+		s.play(2*paceEvery, waiting)
+		lone.idle = false
+		if s.play(2*scriptedDeadline, s.holding); s.outcome.GetStep() != 21 || s.outcome.IsAgreed() || s.outcome.AgreedStep != 12 {
+			t.Errorf("%s, and the outcome is %v", name, s.outcome)
 		}
 	}
 }
