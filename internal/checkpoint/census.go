@@ -41,6 +41,8 @@ type Peer struct {
 	IsLongGone bool
 	Archive    bool
 	Standing   *pb.Standing
+	// Heirlooms count as a member's bytes if it has them: see heirs.go.
+	Heirlooms []*pb.Snapshot
 }
 
 // A Census says who holds what. The zero value is that of a run without state.

@@ -225,15 +225,11 @@ func (c Census) Given(last *pb.Receipt) []*pb.Snapshot {
 	const most = 4
 	s, given := c.stock(last.Stage), last.Given
 	isGivers := func(h holding) bool { return Same(h.Snapshot, s.copied) && !h.Copied && s.hasCounted(h.holder) }
-	if isGiven(s.copied, last) || !slices.ContainsFunc(s.held, isGivers) {
+	if hasSame(given, s.copied) || !slices.ContainsFunc(s.held, isGivers) {
 		return given
 	}
 	named := &pb.Snapshot{Stage: last.Stage, Step: s.copied.Step, History: s.copied.History, SizeBytes: s.copied.SizeBytes, Digest: s.copied.Digest}
 	return append(slices.Clip(given[max(0, len(given)+1-most):]), named)
-}
-
-func isGiven(s *pb.Snapshot, last *pb.Receipt) bool {
-	return slices.ContainsFunc(last.GetGiven(), func(given *pb.Snapshot) bool { return Same(given, s) })
 }
 
 // Root is the step up to which a peer's state rests on one replica's word, or 0. The standing may be nil.
@@ -411,7 +407,7 @@ func (s *stock) rank(held []holding, peers []Peer, last *pb.Receipt) {
 	savers, archived, disowned := map[*pb.Source][]uint64{}, map[*pb.Source]*pb.Snapshot{}, map[*pb.Source]bool{}
 	for _, h := range held {
 		source := s.find(h.Snapshot)
-		if h.holder.Archive || s.hasCounted(h.holder) || isGiven(h.Snapshot, last) {
+		if h.holder.Archive || s.hasCounted(h.holder) || hasSame(last.GetGiven(), h.Snapshot) || hasSame(h.holder.Heirlooms, h.Snapshot) {
 			s.ranks[source] = ofAMember
 		}
 		switch {

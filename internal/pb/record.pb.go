@@ -178,7 +178,9 @@ type Membership struct {
 	// The step's votes so far, under whatever plan. Until the round's clock runs, the schedule names only its plan, stage and step.
 	Camps []*Camp `protobuf:"bytes,5,rep,name=camps,proto3" json:"camps,omitempty"`
 	// The states on which its microbatches were done under that plan, each with the first replica to show it.
-	Workings      []*Camp `protobuf:"bytes,6,rep,name=workings,proto3" json:"workings,omitempty"`
+	Workings []*Camp `protobuf:"bytes,6,rep,name=workings,proto3" json:"workings,omitempty"`
+	// Members' states that newcomers have copied. They count as a member's after it has gone.
+	Heirlooms     []*Snapshot `protobuf:"bytes,20,rep,name=heirlooms,proto3" json:"heirlooms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,13 @@ func (x *Membership) GetWorkings() []*Camp {
 	return nil
 }
 
+func (x *Membership) GetHeirlooms() []*Snapshot {
+	if x != nil {
+		return x.Heirlooms
+	}
+	return nil
+}
+
 // A Camp is the replicas whose sketches agree.
 type Camp struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -321,7 +330,7 @@ var File_swarmweave_v1_record_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/record.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/control.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1aswarmweave/v1/sketch.proto\"\x90\x01\n" +
+	"\x1aswarmweave/v1/record.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/control.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\x90\x01\n" +
 	"\vRoundRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x06clocks\x18\x02 \x03(\v2\x14.swarmweave.v1.ClockR\x06clocks\x12;\n" +
@@ -333,7 +342,7 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\rR\telapsedMs\x12\x1d\n" +
 	"\n" +
-	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\x8b\x02\n" +
+	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\xc2\x02\n" +
 	"\n" +
 	"Membership\x123\n" +
 	"\bschedule\x18\x01 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12\x16\n" +
@@ -341,7 +350,8 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12%\n" +
 	"\x0eagreeing_seats\x18\x04 \x01(\fR\ragreeingSeats\x12)\n" +
 	"\x05camps\x18\x05 \x03(\v2\x13.swarmweave.v1.CampR\x05camps\x12/\n" +
-	"\bworkings\x18\x06 \x03(\v2\x13.swarmweave.v1.CampR\bworkings\"\x86\x01\n" +
+	"\bworkings\x18\x06 \x03(\v2\x13.swarmweave.v1.CampR\bworkings\x125\n" +
+	"\theirlooms\x18\x14 \x03(\v2\x17.swarmweave.v1.SnapshotR\theirlooms\"\x86\x01\n" +
 	"\x04Camp\x12-\n" +
 	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
 	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06voters\x12\x1d\n" +
@@ -368,7 +378,8 @@ var file_swarmweave_v1_record_proto_goTypes = []any{
 	(*Camp)(nil),        // 3: swarmweave.v1.Camp
 	(*Schedule)(nil),    // 4: swarmweave.v1.Schedule
 	(*Sketch)(nil),      // 5: swarmweave.v1.Sketch
-	(*Volunteer)(nil),   // 6: swarmweave.v1.Volunteer
+	(*Snapshot)(nil),    // 6: swarmweave.v1.Snapshot
+	(*Volunteer)(nil),   // 7: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_record_proto_depIdxs = []int32{
 	1, // 0: swarmweave.v1.RoundRecord.clocks:type_name -> swarmweave.v1.Clock
@@ -377,13 +388,14 @@ var file_swarmweave_v1_record_proto_depIdxs = []int32{
 	5, // 3: swarmweave.v1.Membership.sketch:type_name -> swarmweave.v1.Sketch
 	3, // 4: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
 	3, // 5: swarmweave.v1.Membership.workings:type_name -> swarmweave.v1.Camp
-	5, // 6: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
-	6, // 7: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 6: swarmweave.v1.Membership.heirlooms:type_name -> swarmweave.v1.Snapshot
+	5, // 7: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
+	7, // 8: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_record_proto_init() }
@@ -394,6 +406,7 @@ func file_swarmweave_v1_record_proto_init() {
 	file_swarmweave_v1_control_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
+	file_swarmweave_v1_state_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -26,11 +27,12 @@ type recorder struct {
 
 // recorded is what has been sent to the ledger of a round's membership.
 type recorded struct {
-	fixedIn  uint64 // the serial of the schedule, if the membership is fixed
-	gone     int    // how many members cannot say again what they handed in
-	camps    int
-	workings int
-	votes    int // up to recordedVotes
+	fixedIn   uint64 // the serial of the schedule, if the membership is fixed
+	gone      int    // how many members cannot say again what they handed in
+	camps     int
+	workings  int
+	votes     int // up to recordedVotes
+	heirlooms int // their serial, while the run is halted. Otherwise they go with other news.
 }
 
 // The first votes of a step are news each. Later ones are when they form a camp, or else go with other news.
@@ -107,6 +109,9 @@ func (s *stage) toRecord() (news recorded) {
 	}
 	s.countVotes()
 	news.workings = len(s.workings.distinct)
+	if controls.Halts(s.plan) {
+		news.heirlooms = s.heirlooms.serial
+	}
 	if news.camps, news.votes = len(s.ballot.camps), min(len(s.ballot.votes), recordedVotes); !s.round.IsTimed() {
 		return news
 	}
@@ -120,13 +125,14 @@ func (s *stage) toRecord() (news recorded) {
 func (s *stage) membership() *pb.Membership {
 	if !s.round.IsTimed() {
 		schedule := &pb.Schedule{Plan: s.plan.GetVersion(), Stage: uint32(s.index), Step: s.step}
-		return &pb.Membership{Schedule: schedule, Camps: s.ballot.messages(), Workings: s.workings.distinct}
+		return &pb.Membership{Schedule: schedule, Camps: s.ballot.messages(), Workings: s.workings.distinct, Heirlooms: s.heirlooms.known}
 	}
 	schedule := s.schedule
 	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: s.ballot.messages(), Workings: s.workings.distinct, Schedule: &pb.Schedule{
 		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
 		Values: schedule.Values, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors,
 	}}
+	m.Heirlooms = s.heirlooms.known
 	for _, seat := range s.peers {
 		m.Schedule.Seats = append(m.Schedule.Seats, seat.message())
 	}

@@ -34,6 +34,7 @@ type stage struct {
 	lastBeforeTerm *pb.Receipt       // all that this conductor knows of a peer that it has yet to hear
 	inquiry        *inquiry
 	culprits       []uint64 // those whom inquiries have found at fault
+	heirlooms      heirlooms
 	rehearsal
 
 	attempt

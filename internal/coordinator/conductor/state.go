@@ -41,6 +41,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 	}
 	c.countedAt = now
 	c.notePasts()
+	heirlooms := c.allHeirlooms()
 	var peers []checkpoint.Peer
 	for _, v := range c.volunteers {
 		if v.last.GetStanding() == nil {
@@ -54,7 +55,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		peers = append(peers, checkpoint.Peer{
 			ID: v.id, Name: v.name, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now),
 			Standing: c.standingToCount(now, v), SeatedIn: v.past.seatedIn, CountedIn: v.past.countedIn, Revoked: v.revoked, HasLeft: v.last.Leaving,
-			IsLongGone: now.Sub(v.ReportedAt) > forgetAfter, HasOnlySeat: v.seat != nil && len(v.seat.stage.seats) == 1 && v.seat.stage.index == stage,
+			Heirlooms: heirlooms, IsLongGone: now.Sub(v.ReportedAt) > forgetAfter, HasOnlySeat: v.seat != nil && len(v.seat.stage.seats) == 1 && v.seat.stage.index == stage,
 		})
 	}
 	last := make([]*pb.Receipt, len(c.stages))
@@ -65,6 +66,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 	peers = append(peers, c.revokedWitnesses(peers)...)
 	c.census = checkpoint.TakeSparing(c.largeStateBytes, peers, last) // which sorts them, so that the orders below go out in the same sequence each time
 	c.archives.Watch(now, c.census)
+	c.noteHeirlooms()
 	c.losses.Watch(now, c.census, &c.archives, c.revoked, c.stages[0].deadline)
 	for _, peer := range peers {
 		if v := c.volunteers[peer.ID]; !peer.Archive && v != nil && v.last.GetStanding() != nil {
@@ -229,7 +231,10 @@ func (s *stage) earnsChance(seat *seat, waited bool) bool {
 		p.expectedAt = s.openedAt
 		return false
 	}
-	if !p.behind || p.reached == was || s.openedAt.Sub(p.expectedAt) < 2*s.deadline<<min(p.chances, mostDoublings) {
+	if p.reached == was || s.openedAt.Sub(p.expectedAt) < 2*s.deadline<<min(p.chances, mostDoublings) {
+		return false
+	}
+	if !p.behind && s.lag(seat.volunteer, s.position()).StateBytes == 0 { // a state may weigh less than a result
 		return false
 	}
 	p.chances++

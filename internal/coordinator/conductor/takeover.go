@@ -42,6 +42,9 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 		if s.isOwn(m.Schedule) {
 			s.legacy.membership = m
 		}
+		if int(m.Schedule.GetStage()) == s.index {
+			s.heirlooms = heirlooms{known: m.Heirlooms, serial: len(m.Heirlooms)}
+		}
 		if int(m.Schedule.GetStage()) == s.index && m.Schedule.GetStep() == s.step {
 			if s.inheritVotes(m.Camps); s.isAt(m.Schedule.Plan, m.Schedule.Step) {
 				s.inheritWorkings(m.Workings)

@@ -49,6 +49,30 @@ func (c *Conductor) notePasts() {
 	}
 }
 
+// heirlooms are the members' states that a stage's newcomers have copied.
+type heirlooms struct {
+	known  []*pb.Snapshot
+	serial int // changes with each new one
+}
+
+// noteHeirlooms takes a new census.
+func (c *Conductor) noteHeirlooms() {
+	for _, s := range c.stages {
+		known, isNews := c.census.Heirlooms(uint32(s.index), s.heirlooms.known)
+		if isNews {
+			s.heirlooms.serial++
+		}
+		s.heirlooms.known = slices.DeleteFunc(known, func(at *pb.Snapshot) bool { return c.revoked[at.GivenBy] })
+	}
+}
+
+func (c *Conductor) allHeirlooms() (all []*pb.Snapshot) {
+	for _, s := range c.stages {
+		all = append(all, s.heirlooms.known...)
+	}
+	return all
+}
+
 // revokedWitnesses lists the revoked among the last steps' members and the parties to ties, unless they are known already.
 func (c *Conductor) revokedWitnesses(known []checkpoint.Peer) (peers []checkpoint.Peer) {
 	add := func(id uint64) {
