@@ -200,7 +200,7 @@ var plantedLongBugs = []plantedBug{
 		{"member/cache.go", " || step > a.keepAfter", ""},
 	}},
 	{"a replica that rounds differently never reloads", []edit{
-		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1.0/8", "return false"},
+		{"../checkpoint/drift/sketch.go", "return g.Tolerances > DriftedBeyond", "return false"},
 	}},
 }
 
