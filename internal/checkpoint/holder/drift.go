@@ -330,6 +330,10 @@ func (r *replica) judge(receipt *pb.Receipt, id uint64) {
 	}
 	if receipt.Sketch == nil || (!receipt.IsAgreed() && drift.Between(r.sketch, receipt.Sketch).Diverged()) {
 		r.diverged, r.sketch = r.diverged || drift.WasRefused(receipt, id), nil
+		// A replica and its copies have outvoted it. No tie takes back the word that it came from, and it would load that for ever.
+		if receipt.Sketch != nil && r.refusedIn == receipt.Step && r.loaded != nil && !checkpoint.IsAgreed(r.loaded.shown) {
+			r.doubtSource()
+		}
 		return
 	}
 	gap := drift.Between(r.sketch, receipt.Sketch)

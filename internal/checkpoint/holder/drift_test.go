@@ -532,3 +532,22 @@ func TestAFollowerThatTwoReplicasHaveBorneOutDissentsNoMore(t *testing.T) {
 		t.Errorf("its standing is %v", standing)
 	}
 }
+
+func TestAReplicaThatCopiesHaveOutvotedDoubtsTheWordThatItCameFrom(t *testing.T) {
+	for name, c := range map[string]struct {
+		elected          *pb.Sketch
+		isAgreed, doubts bool
+	}{"outvoted": {sketchOf(2), false, true}, "tied": {nil, false, false}, "from an agreed state": {sketchOf(2), true, false}} {
+		now := time.Unix(1e9, 0)
+		h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+		h.member.Follow(now, &pb.Schedule{Serial: 1, Step: 3, Values: 1000, Seats: []*pb.Seat{{Id: 1}}})
+		source := save(h, 2, nil)
+		source.shown = checkpoint.Vouched(source.shown, c.isAgreed)
+		h.Loaded(source)
+		h.Bind(&pb.Position{Step: 2}, sketchOf(1))
+		h.Learn(&pb.Receipt{Step: 3, Sketch: c.elected, LoneVoter: 2, Dropped: []*pb.Drop{{Id: 1, Reason: pb.Drop_REASON_DIVERGED}}})
+		if shown := h.Standing(now).Saved[0]; checkpoint.IsVouched(shown) == c.doubts {
+			t.Errorf("%s, it shows %v", name, shown)
+		}
+	}
+}
