@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
@@ -101,13 +102,14 @@ func (s *stage) explore(now time.Time, links links) {
 	}
 	var waiting []int
 	shortOfOwners := s.wantsGuests || slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool { return s.isWeak(links, slice.Owner) })
+	mayRetry := s.mayRetryAtDeadline(now)
 	known := make([]float64, 2*len(s.peers))
 	for i, link := range links.all[:len(known)] {
 		seat, way := s.peers[i/2], way(i%2)
 		if !seat.works() || link.Full {
 			continue
 		}
-		p, useful := &seat.probes[way], s.usefulRate(links, seat, way, shortOfOwners)
+		p, useful := &seat.probes[way], s.usefulRate(links, seat, way, shortOfOwners || (mayRetry && way == outbound && seat.Known()))
 		switch age := now.Sub(p.hopeAt); {
 		case link.Cause == bandwidth.Fallen && s.spare(links, i) > link.Likely/2:
 			s.fill(now, seat, way, link.Pace) // it may be back at any moment
@@ -124,6 +126,14 @@ func (s *stage) explore(now time.Time, links links) {
 			p.rest = min(max(firstRest, 3*p.rest), longestRest)
 		}
 	}
+}
+
+// mayRetryAtDeadline reports whether the round has long waited for a trainer. Its links are idle, and it will have
+// no time to find out which owners are slow. A peer that is catching up may need those links.
+func (s *stage) mayRetryAtDeadline(now time.Time) bool {
+	isAwaited := func(seat *seat) bool { return seat.State() == commit.Expected }
+	isFetching := func(seat *seat) bool { return isAwaited(seat) && (seat.pursuit.behind || seat.mayBeFetching()) }
+	return s.elapsed(now) > s.deadline/2 && slices.ContainsFunc(s.seats, isAwaited) && !slices.ContainsFunc(s.seats, isFetching)
 }
 
 // isWeak reports whether a peer's own vector takes a good part of the round. As an owner it has no room for a bad spell.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 var (
@@ -280,7 +279,6 @@ func BenchmarkSeed(b *testing.B) {
 }
 
 func TestARetryOnAnUplinkThatWasNeverFullEndsInTime(t *testing.T) {
-	testkit.KnownBug(t, "a-retry-trusts-a-guessed-uplink", "its deadline and its faults allow")
 	if v := Run(21097, nil, Averaging.WithTarget().AsLarge()).Violation; v != nil {
 		t.Error(v)
 	}
