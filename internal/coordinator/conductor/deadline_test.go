@@ -453,6 +453,38 @@ func TestAnOwnerWhoseReportsAreStuckBehindItsResultsIsRelieved(t *testing.T) {
 	}
 }
 
+// Now and then an old report gets through, by which it still lacks parts.
+func TestAnOwnerThatIsNeitherHeardNorSilentIsRelievedByTheDeadline(t *testing.T) {
+	for _, gap := range []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond} {
+		s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+		s.play(time.Second, waiting)
+		for at := time.Duration(0); at < scriptedDeadline*3/4 && s.owns(s.seats[0]); at += paceEvery {
+			s.peers[0].dead, s.seats[0].OverheardAt = at%gap != 0, s.now
+			s.play(paceEvery, func(seat int) *pb.Progress {
+				if seat == 0 {
+					return lacking(1)(seat)
+				}
+				return waitingFor(0)
+			})
+		}
+		if s.owns(s.seats[0]) {
+			t.Errorf("with a report every %v, it still owns", gap)
+		}
+	}
+}
+
+func TestAHiccupCostsNoOwnerItsSlices(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(scriptedDeadline/2, waiting)
+	for _, spell := range []time.Duration{1750 * time.Millisecond, 1500 * time.Millisecond} {
+		s.peers[0].dead = !s.peers[0].dead
+		s.play(spell, func(int) *pb.Progress { return waitingFor(0) })
+	}
+	if s.seats[0].relieved {
+		t.Error("it is relieved")
+	}
+}
+
 func TestAWaitForAnOwnerIsNotHeldAgainstADownload(t *testing.T) {
 	const last = 3
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -42,6 +43,9 @@ func (d *transfer) isOverdue(now time.Time, missing int, perChunk time.Duration)
 // blameDownloads finds the downloads that are too slow to wait for. While too few hold the result for a commit, the
 // cause may be an owner, which loses its slices once the deadline has passed, or sooner if that is plain.
 func (s *stage) blameDownloads(now time.Time) {
+	for _, seat := range s.peers {
+		seat.falter.note(now, seat.IsQuiet(now))
+	}
 	settled := s.round.IsSettled()
 	watching := settled || (!s.isStale() && s.elapsed(now) > min(s.deadline/2, s.deadline-commit.RoundTrips) && s.areOwnersReady(now))
 	isKept := func(seat *seat) bool { return seat.isActive() && seat.progress.GetOnDisk() }
@@ -127,13 +131,30 @@ func (s *stage) awaitedBy(seat *seat) int {
 }
 
 // areOwnersReady reports whether every owner is at work and has all its parts, so that results should be flowing.
-// An owner that nobody hears is about to be found gone, or to come back. The last word of one that others hear may be old.
+// An owner that nobody hears is about to be found gone, or to come back, unless it keeps faltering. Its last word is then old,
+// and so is that of one that only others hear.
 func (s *stage) areOwnersReady(now time.Time) bool {
 	return len(s.slices) > 0 && !slices.ContainsFunc(s.slices, func(slice allreduce.Slice) bool {
 		owner := s.peers[slice.Owner]
 		isBehind := !owner.IsQuiet(now) && (owner.progress == nil || owner.owing)
-		return !s.mayOwn(owner) || owner.IsUnheard(now) || isBehind || (owner.isMember() && !owner.Known())
+		isExcused := (owner.IsUnheard(now) || isBehind) && !owner.falter.outlastsHiccup()
+		return !s.mayOwn(owner) || isExcused || (owner.isMember() && !owner.Known())
 	})
+}
+
+// A falter is a time in which a peer has been quiet again and again, as when its reports wait behind its own results.
+type falter struct{ from, to time.Time }
+
+func (f *falter) note(now time.Time, isQuiet bool) {
+	if isQuiet {
+		f.from, f.to = cmp.Or(f.from, now), now
+	} else if now.Sub(f.to) > commit.SilentAfter {
+		*f = falter{}
+	}
+}
+
+func (f *falter) outlastsHiccup() bool {
+	return f.to.Sub(f.from) > commit.RoundTrips-commit.QuietAfter+paceEvery
 }
 
 // lateDownloads goes by what members lack, since a sender's buffers can hold all that it has sent. While any means

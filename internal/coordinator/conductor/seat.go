@@ -58,13 +58,14 @@ type seat struct {
 	blamedAt     time.Time     // when the planner last thought about doing without it as an owner
 	wasLightened bool          // it has lost slices because its link had fallen
 	returnedAt   time.Time     // when it was let back in after a silence that was no mere hiccup
-	trailedAt    time.Time     // when its upload last lagged, though the peer was heard
-	declinedAt   time.Time     // when the planner last thought about letting it in
-	wasBehind    bool          // in the round, it has lacked more than the last result
-	isNewcomer   bool          // it was left out for having no trainer yet
-	doomedAt     time.Time     // since when it has looked unable to make the deadline
-	cuts         int           // from how many peers it is cut
-	cutAt        time.Time     // since when it has been cut from others
+	falter       falter
+	trailedAt    time.Time // when its upload last lagged, though the peer was heard
+	declinedAt   time.Time // when the planner last thought about letting it in
+	wasBehind    bool      // in the round, it has lacked more than the last result
+	isNewcomer   bool      // it was left out for having no trainer yet
+	doomedAt     time.Time // since when it has looked unable to make the deadline
+	cuts         int       // from how many peers it is cut
+	cutAt        time.Time // since when it has been cut from others
 
 	showing, cleared uint64 // see taint.go
 	stint            stint
