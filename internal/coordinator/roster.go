@@ -78,8 +78,11 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 		return nil, err
 	}
 	volunteer, err := c.ledger.Volunteer(ctx, request.Peer)
-	if err == nil && volunteer.Name == request.Peer {
-		err = c.checkNamesakes(volunteer)
+	if id, isHere := c.connectedAs(request.Peer); isHere && errors.Is(err, records.ErrUnknownName) {
+		volunteer = &pb.Volunteer{Id: id}
+		err = c.checkNamesakes(id, request.Peer)
+	} else if err == nil && volunteer.Name == request.Peer {
+		err = c.checkNamesakes(volunteer.Id, volunteer.Name)
 	}
 	if errors.Is(err, records.ErrNoSuchPeer) {
 		return nil, status.Error(codes.NotFound, err.Error())
@@ -93,14 +96,26 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 	return volunteer, err
 }
 
-// checkNamesakes looks among those that are connected, since the roster forgets and a certificate does not.
-func (c *Coordinator) checkNamesakes(volunteer *pb.Volunteer) error {
+// connectedAs finds a peer by the name in its certificate. It may have enrolled after the backup that the roster is from.
+func (c *Coordinator) connectedAs(name string) (id identity.ID, isHere bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for s := range c.sessions {
-		if s.name == volunteer.Name && s.id != volunteer.Id {
+		if s.name == name {
+			return s.id, true
+		}
+	}
+	return 0, false
+}
+
+// checkNamesakes looks among those that are connected, since the roster forgets and a certificate does not.
+func (c *Coordinator) checkNamesakes(id identity.ID, name string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for s := range c.sessions {
+		if s.name == name && s.id != id {
 			return fmt.Errorf("%w: %s and %s are both called %q; give an ID from `swarmweave peers`",
-				records.ErrNoSuchPeer, identity.FormatID(volunteer.Id), identity.FormatID(s.id), s.name)
+				records.ErrNoSuchPeer, identity.FormatID(id), identity.FormatID(s.id), s.name)
 		}
 	}
 	return nil

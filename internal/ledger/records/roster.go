@@ -85,6 +85,9 @@ func (b *Book) NameOf(ctx context.Context, id identity.ID) (string, error) {
 // ErrNoSuchPeer means that the roster does not have exactly one such peer.
 var ErrNoSuchPeer = errors.New("cannot tell which peer is meant")
 
+// ErrUnknownName is the case of ErrNoSuchPeer in which it has none.
+var ErrUnknownName = fmt.Errorf("%w: 0 are called", ErrNoSuchPeer)
+
 // Volunteer finds a peer in the roster by its ID, or by a name that no other has. The roster forgets, and a
 // certificate does not expire, so any ID will do: of one that is not in the roster, only the ID is filled in.
 func (b *Book) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer, error) {
@@ -105,7 +108,10 @@ func (b *Book) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer, e
 	if id, err := strconv.ParseUint(idOrName, 16, 64); err == nil && len(ids) == 0 && idOrName == identity.FormatID(id) {
 		return &pb.Volunteer{Id: id}, nil
 	}
-	if len(ids) != 1 {
+	if len(ids) == 0 {
+		return nil, fmt.Errorf("%w %q; give an ID from `swarmweave peers`", ErrUnknownName, idOrName)
+	}
+	if len(ids) > 1 {
 		return nil, fmt.Errorf("%w: %d are called %q %v; give an ID from `swarmweave peers`", ErrNoSuchPeer, len(ids), idOrName, ids)
 	}
 	return named, nil

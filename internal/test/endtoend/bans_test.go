@@ -51,3 +51,21 @@ func TestBansOutliveARestore(t *testing.T) {
 		t.Errorf("the revoked peer ended with %v", err)
 	}
 }
+
+func TestAPeerThatEnrolledAfterTheBackupIsRevokedByName(t *testing.T) {
+	s := newRun(t, oneGroup)
+	stop, backup := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip")
+	s.add(1)
+	s.settle()
+	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
+	late := s.add(1)[0]
+	s.settle()
+	stop()
+	s.founder.Dir += "-restored"
+	testkit.Check(t, ledger.Restore(backup, s.founder.Dir, s.founder.Address, 1))
+	s.coordinate(s.founder)
+	testkit.Eventually(t, "it revoked", func() bool {
+		_, err := coordinator.Revoke(s.ctx, s.token, &pb.RevokeRequest{Peer: late.config.Name})
+		return err == nil
+	})
+}

@@ -72,6 +72,7 @@ func TestARevokedPeer(t *testing.T) {
 	_, err := s.call(s.key.DialCoordinator()).Revoke(s.ctx, &pb.RevokeRequest{Peer: "ada"})
 	s.wantCode(err, codes.PermissionDenied)
 	s.wantRefusal("0 are called", "revoke", "--dir=run", "nobody")
+	s.wantRefusal("no invite was withdrawn", "revoke", "--dir=run", "--and-its-invite", "00000000000000ff")
 	cyd := s.join("cyd", 3) // with three others to keep the result, a member that merely died would still count
 	s.admit(s.ada, s.ben, s.mallory, cyd)
 

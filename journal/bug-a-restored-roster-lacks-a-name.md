@@ -1,0 +1,15 @@
+# After a restore, a volunteer could not be revoked by its name
+
+**Fixed.** MINOR
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A volunteer that had enrolled after the backup trained on and was listed by `peers`, but `revoke NAME` said that nobody was called so. `revoke ID --and-its-invite` withdrew no invite, and exited with 0.
+
+**Cause.** Its certificate is still good, so it never enrols again, and names were looked up in the roster alone.
+
+**Fix.** A name that the roster lacks is looked for among those who are connected. If the invite is not known, the peer is revoked, and the command says so and fails.
+
+**Tests.** `TestAPeerThatEnrolledAfterTheBackupIsRevokedByName` and `TestARevokedPeer`.
+
+**Cost.** None. Such a peer's invite is lost with the ledger. Its owner can return once with a new key, and revoking that one withdraws it.
