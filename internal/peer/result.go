@@ -128,6 +128,7 @@ func (c *call) awaitResult(receipt *pb.Receipt) (string, error) {
 			var err error
 			if result, err = c.fetch(now); result != nil {
 				reading = result.Reading()
+				c.member.Lend(now, result)
 			}
 			return result != nil, err
 		})

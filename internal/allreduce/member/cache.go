@@ -36,6 +36,8 @@ type cache struct {
 	budgetBytes   int64    // for the results that are kept for others
 	mostSteps     uint64   // likewise, or 0
 	followed      []uint64 // the last few steps that the member was in
+	lent          *Result  // the last that a trainer was given, while it may have yet to open it
+	lentAt        time.Time
 }
 
 // An Outcome is a decided step.
@@ -151,6 +153,11 @@ func (m *Member) KeepWithin(budgetBytes int64) {
 // KeepAtMost does the same by their number. With 0 there is no such limit.
 func (m *Member) KeepAtMost(steps uint64) { m.cache.mostSteps = min(steps, keptSteps) }
 
+// Lend keeps a result that a trainer is about to be given. A peer that wakes up goes through many steps in a moment.
+func (m *Member) Lend(now time.Time, r *Result) { m.cache.lent, m.cache.lentAt = r, now }
+
+const lentFor = 10 * time.Second
+
 // prune bounds the cache. A result that is being fetched, or was lately, stays. So do those of the member's
 // own last steps: after a move to a stage that is ahead they look old, but its trainer has yet to read them.
 func (a *cache) prune() {
@@ -167,7 +174,7 @@ func (a *cache) prune() {
 		if r.step+1 < now {
 			r.dropDecoding() // no trainer has come for it
 		}
-		if r.restored && a.keepsRestored {
+		if r == a.lent || (r.restored && a.keepsRestored) {
 			return false
 		}
 		if r.OnDisk || r.wasOnDisk {
@@ -207,6 +214,9 @@ func (a *cache) receive(now time.Time, from uint64, f wire.Frame) {
 }
 
 func (a *cache) tick(now time.Time) {
+	if now.Sub(a.lentAt) > lentFor {
+		a.lent = nil
+	}
 	maps.DeleteFunc(a.wanted, func(_ uint64, requests []*request) bool {
 		return now.Sub(requests[len(requests)-1].madeAt) > requestLease
 	})
