@@ -7,7 +7,7 @@
 **How it shows.** A peer whose own link would do is dropped, or the step aborts. It costs time only: the average is right for its receipt.
 
 **What is fixed.** [Cuts](bug-a-cut-costs-more-than-the-fewest.md), [a straggler that used up everybody's time](bug-straggler-past-deadline.md), [a hung disk](bug-hung-sync-aborts-every-step.md),
-[an owner that is moving](bug-a-moved-owner-owns-nowhere.md), [a starved leader](bug-a-starved-leader-stops-its-clock.md), and these:
+[an owner that is moving](bug-a-moved-owner-owns-nowhere.md), [an old limit of a site](bug-an-old-limit-of-a-site-makes-a-peer-late.md), [a slow owner's last sender](bug-an-owners-last-sender-is-blamed.md), [a faltering owner](bug-a-faltering-owner-holds-a-round.md), [a starved leader](bug-a-starved-leader-stops-its-clock.md), and these:
 
 | Seen in | Cause | Test |
 | --- | --- | --- |
@@ -36,6 +36,10 @@ Flushing the stale bytes also when the fall is seen only after the recoding drop
 
 Three rough soaks of 32 peers and 30 minutes, on a machine that was 81% busy, aborted no round and broke no promise. Seed 9 omitted nobody, seed 7 a peer in 2 rounds, and seed 60633 in 4.
 One was a helper at 0.2 Mbit/s. In the other five a household's upload had just begun on a slow line, of which the peer got less than the deadline needs. Three of those were steps in a row in which it had to catch up. They were not mended.
+
+Three more ran side by side on a machine that was 86% busy, with a load of up to 280. Seed 9 omitted nobody. Seed 7 omitted a peer in 3 of 233 rounds, and seed 31877 in 11 of 224, most of them beside a household's upload.
+Each of those two aborted one round, in the same half minute of the worst load. So it is not shown that a rough soak leaves no sound peer out.
+In `averaging` 108724 the only owner's downlink falls to a trickle, and a sender that gets nothing through is taken to have a slow uplink itself.
 
 **No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.
 The step must end without them, or break the hard end. Copies cannot prevent that, as their holders can be the next to go.
