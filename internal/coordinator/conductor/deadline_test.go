@@ -731,3 +731,23 @@ func TestAnOwnerThatTakesItsSendersInTurnCostsTheLastNothing(t *testing.T) {
 	s.play(time.Second, s.holding)
 	s.checkAllCount()
 }
+
+func TestResultsOfSlicesThatHaveMovedHoldUpNoParts(t *testing.T) {
+	const shedding, to = 3, 0
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(time.Second, lacking(shedding))
+	s.peers[shedding].traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds())}
+	for _, other := range s.seats[:shedding] {
+		s.peers[shedding].traffic.Neighbours = append(s.peers[shedding].traffic.Neighbours, &pb.Traffic_Neighbour{
+			Id: other.id, OfferedBytes: fastLink / 4, DeliveredBytes: fastLink / 15, WaitedMs: 2000,
+		})
+	}
+	s.play(2*time.Second, lacking(shedding))
+	if up := s.up(s.seats[shedding]); !up.Full || hasJustFallen(up) || s.flushes(shedding, to) {
+		t.Fatalf("the estimate is %+v, and the pace %v", up, s.seats[shedding].pace)
+	}
+	s.seats[shedding].full = true // so its slices move
+	if s.play(time.Second, lacking(shedding)); s.owns(s.seats[shedding]) || !s.flushes(shedding, to) {
+		t.Errorf("the owners are %v, and the pace is %v", s.owners(), s.seats[shedding].pace)
+	}
+}

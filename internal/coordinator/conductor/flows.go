@@ -209,7 +209,8 @@ func (s *stage) flushClogged(now time.Time, added *addedFlows) {
 // deadline is not: it would take seconds over the handshakes.
 func (s *stage) needsFlush(now time.Time, seat *seat, way way) bool {
 	link, wasFilled := s.access(seat, way), now.Sub(seat.probes[way].filledAt) < 2*probeFor
-	return seat.flush || (link.Collapsed && wasFilled && link.Likely > s.neededRate(way))
+	hasShed := way == outbound && seat.owed > 0 && now.Sub(seat.shedAt) < commit.RoundTrips
+	return seat.flush || ((hasShed || (link.Collapsed && wasFilled)) && link.Likely > s.neededRate(way))
 }
 
 // between finds a flow, or adds it. They come in pairs, as whichever end can dial must know of the other.

@@ -59,6 +59,7 @@ type seat struct {
 	wasLightened bool          // it has lost slices because its link had fallen
 	returnedAt   time.Time     // when it was let back in after a silence that was no mere hiccup
 	falter       falter
+	shedAt       time.Time // when it last lost slices with a full uplink, so that their results may be in its parts' way
 	trailedAt    time.Time // when its upload last lagged, though the peer was heard
 	declinedAt   time.Time // when the planner last thought about letting it in
 	wasBehind    bool      // in the round, it has lacked more than the last result

@@ -110,6 +110,9 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 			if (hasJustFallen(s.down(seat)) || hasJustFallen(s.up(seat))) && chunksOf(seat, s.slices) < chunksOf(seat, was) {
 				seat.flush, seat.wasLightened = true, true // seconds of its line are taken up by the bytes of slices that it no longer owns
 			}
+			if s.up(seat).Full && chunksOf(seat, s.slices) < chunksOf(seat, was) {
+				seat.shedAt = now
+			}
 		}
 	}
 	// A group that had no member or no owner at the first hand-in has its first slices only now.
