@@ -12,6 +12,6 @@
 
 **Tests.** `TestAnOwnerThatIsNeitherHeardNorSilentIsRelievedByTheDeadline` and `TestAHiccupCostsNoOwnerItsSlices`.
 
-**Rerun.** RERUN
+**Rerun.** Of 16 falls, on an overloaded machine, none aborted and none cost another peer its place. 14 took under 7.2 s, and [two](bug-repairs-run-past-the-deadline.md) 8.0 and 8.2.
 
 **Cost.** An owner with two hiccups in a row, late in a round, may lose its slices.

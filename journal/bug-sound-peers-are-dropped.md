@@ -7,7 +7,7 @@
 **How it shows.** A peer whose own link would do is dropped, or the step aborts. It costs time only: the average is right for its receipt.
 
 **What is fixed.** [Cuts](bug-a-cut-costs-more-than-the-fewest.md), [a straggler that used up everybody's time](bug-straggler-past-deadline.md), [a hung disk](bug-hung-sync-aborts-every-step.md),
-[an owner that is moving](bug-a-moved-owner-owns-nowhere.md), [an old limit of a site](bug-an-old-limit-of-a-site-makes-a-peer-late.md), [a slow owner's last sender](bug-an-owners-last-sender-is-blamed.md), [a faltering owner](bug-a-faltering-owner-holds-a-round.md), [a starved leader](bug-a-starved-leader-stops-its-clock.md), and these:
+[an owner that is moving](bug-a-moved-owner-owns-nowhere.md), [an old limit of a site](bug-an-old-limit-of-a-site-makes-a-peer-late.md), [a slow owner's last sender](bug-an-owners-last-sender-is-blamed.md), [a faltering owner](bug-a-faltering-owner-holds-a-round.md), [stale results](bug-stale-results-hold-up-a-members-parts.md), [a flow without a rate](bug-a-large-stage-gives-a-flow-no-rate.md), [a starved leader](bug-a-starved-leader-stops-its-clock.md), and these:
 
 | Seen in | Cause | Test |
 | --- | --- | --- |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -739,7 +740,7 @@ func TestResultsOfSlicesThatHaveMovedHoldUpNoParts(t *testing.T) {
 	s.peers[shedding].traffic = &pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds())}
 	for _, other := range s.seats[:shedding] {
 		s.peers[shedding].traffic.Neighbours = append(s.peers[shedding].traffic.Neighbours, &pb.Traffic_Neighbour{
-			Id: other.id, OfferedBytes: fastLink / 4, DeliveredBytes: fastLink / 15, WaitedMs: 2000,
+			Id: other.id, OfferedBytes: fastLink / 4, DeliveredBytes: fastLink / 16, WaitedMs: 2000,
 		})
 	}
 	s.play(2*time.Second, lacking(shedding))
@@ -749,5 +750,19 @@ func TestResultsOfSlicesThatHaveMovedHoldUpNoParts(t *testing.T) {
 	s.seats[shedding].full = true // so its slices move
 	if s.play(time.Second, lacking(shedding)); s.owns(s.seats[shedding]) || !s.flushes(shedding, to) {
 		t.Errorf("the owners are %v, and the pace is %v", s.owners(), s.seats[shedding].pace)
+	}
+}
+
+func TestNoFlowOfALargeStageStandsStillBetweenTwoFullLinks(t *testing.T) {
+	const from, to = 0, 1
+	s := newScript(t, slices.Repeat([]float32{fastLink}, 6)...)
+	s.config.LargeStage = 5
+	s.takeOver()
+	s.play(time.Second, lacking(from))
+	links, full := s.links(), bandwidth.Link{Likely: 1000, Pace: 1000, Limited: true, Full: true}
+	links.all[forecast.Uplink(from)], links.all[forecast.Downlink(to)] = full, full
+	s.setRates(s.now, links, s.demand(s.now, links, s.flows))
+	if f := s.seats[from].flowTo(to); !f.named || f.rate < full.Pace/100 {
+		t.Errorf("the flow is %+v", f)
 	}
 }

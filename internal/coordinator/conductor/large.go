@@ -93,7 +93,10 @@ func (s *stage) level(now time.Time, p *pacing, demand []bandwidth.Flow) (needs 
 			needs, f.rate = append(needs, want{f, f.rate, f.rate}), 0
 			continue
 		}
-		for _, link := range demand[i].Links {
+		// Of an overfull uplink it takes only its part, or nothing would be left for the named flows.
+		up := demand[i].Links[0]
+		p.Used[up] += f.rate * min(1, p.Capacities[up]/max(1, wanted[up]))
+		for _, link := range demand[i].Links[1:] {
 			p.Used[link] += f.rate
 		}
 	}
