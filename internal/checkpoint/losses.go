@@ -17,6 +17,8 @@ const (
 	mostUnread = 64
 	// The organiser is shown this many of the peers that a stage waits for.
 	mostAwaited = 8
+	// A claim that comes in the midst of a stall has its own time. A key could otherwise make one after another.
+	mostClaims = 4
 )
 
 // Losses are the stages whose trainers cannot reach their states. The zero value has none.
@@ -66,6 +68,8 @@ type loss struct {
 	step             uint64 // beyond which nobody can get
 	decided          uint64
 	since, claimedAt time.Time
+	isClaimed        bool
+	claims           int
 	// What the receipts after that step show. A pipeline may have to go further back, and so reads some earlier ones too.
 	readAfter  uint64
 	aborted    map[uint64]bool
@@ -103,7 +107,11 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 		l.byStage[stage], lost.decided, lost.shown, lost.isCertain = lost, s.decided, nil, false
 		// A trainer that claims a later step has been asked to save it. It may be dead, or only computing.
 		// Nor is its word taken while the silent, who could contradict it, have their seats.
-		if s.hasSilent {
+		isNewClaim := s.furthest > step && !lost.isClaimed && lost.claims < mostClaims
+		if lost.isClaimed = s.furthest > step; isNewClaim {
+			lost.claims++
+		}
+		if s.hasSilent || isNewClaim {
 			lost.claimedAt = now
 		}
 		if s.furthest > step && now.Sub(lost.claimedAt) < 2*deadline {

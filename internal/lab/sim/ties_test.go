@@ -214,3 +214,10 @@ func TestARunEndsWithItsLastStateThoughALongReplayHasLeftItsReplicasApart(t *tes
 		t.Error(v)
 	}
 }
+
+func TestTheLastHolderOfAStalledStageIsGivenTimeWhenItWakes(t *testing.T) {
+	t.Parallel()
+	if v := Run(930013, nil, Disks.AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
