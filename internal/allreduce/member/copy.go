@@ -74,6 +74,23 @@ func (c *Copy) IsLackedBy(id uint64) bool {
 	return c.fetch != nil && slices.ContainsFunc(c.fetch.holders, func(h *holder) bool { return h.id == id && h.lacks })
 }
 
+// AskFirst puts the holders that are heard ahead of the others, until each has been asked.
+// Every dead one in the line would hold a small result up for holderPatience.
+func (c *Copy) AskFirst(isHeard func(id uint64) bool) {
+	if c.fetch == nil || !slices.ContainsFunc(c.fetch.holders, func(h *holder) bool { return h.heardAt.IsZero() && isHeard(h.id) }) {
+		return
+	}
+	var heard, others []*holder
+	for _, h := range c.fetch.holders {
+		if h.given > 0 || isHeard(h.id) {
+			heard = append(heard, h)
+		} else {
+			others = append(others, h)
+		}
+	}
+	c.fetch.holders = append(heard, others...)
+}
+
 // FetchCopy is Fetch for a copy. The holders may change from call to call; the best come first.
 func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []uint64, stalled time.Duration) {
 	if c.Result() != nil {

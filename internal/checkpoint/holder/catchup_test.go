@@ -210,3 +210,22 @@ func TestAPeerThatWasStuckInOneStageIsNotStuckAtTheSameStepOfAnother(t *testing.
 		t.Error("it says that it is stuck")
 	}
 }
+
+// The result may be with it, and each newer state that comes meanwhile begins the wait anew.
+func TestAReplayAsksAPeerThatIsHeardBeforeAStepsManyDeadMembers(t *testing.T) {
+	const me, living, dead = 1, 2, 14
+	began, m, at := time.Unix(1e9, 0), member.New(me, 1, unanswered{}), &pb.Position{Step: 10}
+	h, receipt := New(began, m, 1, &register{}), &pb.Receipt{Step: 11, Values: 1, Digest: make([]byte, len(vector.Digest{}))}
+	for id := uint64(living + dead); id >= living; id-- {
+		receipt.Members = append(receipt.Members, &pb.Receipt_Member{Id: id})
+	}
+	older := &pb.Source{Snapshot: &pb.Snapshot{Step: 5, SizeBytes: 1000}, Holders: []*pb.Source_Holder{{Id: living}}}
+	h.NoteTrainer(at)
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 45}, ResultBytes: 1, Sources: []*pb.Source{older}}})
+	h.Learn(receipt)
+	for now := began; !slices.Contains(testkit.Must(h.Next(now, at)).Asked, living); now = now.Add(100 * time.Millisecond) {
+		if now.Sub(began) > 2*member.StuckAfter {
+			t.Fatal("it has only asked the dead")
+		}
+	}
+}

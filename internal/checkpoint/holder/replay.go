@@ -78,8 +78,12 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		r.next, r.askAround = next, false
 	}
 	holders := h.holdersOf(receipt)
+	isAwaited := func(id uint64) bool { return h.isAround(id) || h.isOnlyWitness(id, receipt) }
+	if r.askAround {
+		next.AskFirst(isAwaited)
+	}
 	leg, stalled := h.fetch(now, next, holders)
-	mayGive := func(id uint64) bool { return (h.isAround(id) || h.isOnlyWitness(id, receipt)) && !next.IsLackedBy(id) }
+	mayGive := func(id uint64) bool { return isAwaited(id) && !next.IsLackedBy(id) }
 	r.hopeful = stalled < lastTryTakes && (slices.ContainsFunc(holders, mayGive) || h.member.MayReread(receipt))
 	// The step is passed over if there is a snapshot that contains it. Only a chunk ends that, not a pause in asking.
 	held := next.HeldBytes()
