@@ -8,7 +8,7 @@
 
 **Cause.** The supervisor took a crash for one of the files only if etcd's storage was on the stack. In these, the write has already returned its error.
 
-**Fix.** It knows etcd's words for a failed read or write too, says that space may be lacking, and starts the worker again. If the disk is still full, that exits with a plain error.
+**Fix.** It knows etcd's words for a failed read or write too, says that space may be lacking, and starts the worker again. If the disk is still full, that [waits for room](bug-a-full-disk-ends-a-coordinator.md).
 
 **Test.** `TestOnlyTheLedgersFilesExplainACrash`.
 

@@ -10,6 +10,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/coordinator/watchdog"
@@ -51,6 +52,7 @@ type Coordinator struct {
 func Run(ctx context.Context, config ledger.Config) error { return run(ctx, config, time.Now) }
 
 func run(ctx context.Context, config ledger.Config, clock func() time.Time) error {
+	var warnedAt time.Time
 	for ctx.Err() == nil {
 		l, err := ledger.Open(ctx, config)
 		if err == nil {
@@ -58,11 +60,20 @@ func run(ctx context.Context, config ledger.Config, clock func() time.Time) erro
 				err = nil // opening it again replaces the copy
 			}
 			l.Close()
+			config.Force = false // it is the operator's word for one outage
 		}
-		if err != nil && ctx.Err() == nil {
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			if time.Since(warnedAt) > time.Minute {
+				warnedAt = time.Now()
+				config.Log.Error("this coordinator answers nobody until its disk has room; free some", "error", err)
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(time.Second):
+			}
+		} else if err != nil && ctx.Err() == nil {
 			return err
 		}
-		config.Force = false // it is the operator's word for one outage
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/test/testkit/smalldisk"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -269,4 +270,19 @@ func TestAnExportPassesOverADepartedReplicasStateThatAJoinerHasRecomputedOtherwi
 	s.reach(ben)
 	s.awaitStatus("an export passes it over")
 	s.wantRefusal("so it may be wrong", "export", "--dir=archive", "model")
+}
+
+func TestACoordinatorThatStartsOnAFullDiskGoesOnOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	disk := smalldisk.New(t, 160<<20)
+	dir := "--dir=" + filepath.Join(disk, "run")
+	s := newRun(t, testkit.CoordinatorAddress(t), dir)
+	s.coordinator = s.start((*exec.Cmd).Start, "coordinator", dir)
+	ada := s.join("ada", 1)
+	s.wantCommit(ada)
+	free := smalldisk.Fill(t, disk)
+	killAll(s.coordinator)
+	s.start((*exec.Cmd).Start, "coordinator", dir).awaitLine(t, "until its disk has room")
+	free()
+	s.wantCommit(ada)
 }
