@@ -44,7 +44,8 @@ func (a *Archives) Hear(now time.Time, id uint64, report *pb.Report, census Cens
 		}
 		advice := census.advise(standing, &pb.Position{Stage: uint32(stage), Step: s.decided}, resultBytes)
 		all = append(all, &pb.ArchiveAdvice{Advice: advice, Common: s.common, Peers: s.peers, Parting: s.parting})
-		all[stage].Last, all[stage].Awaited = census.lastOf(&s), len(s.detained) > 0
+		all[stage].Last, all[stage].Replayed = census.lastOf(&s)
+		all[stage].Awaited = len(s.detained) > 0
 		for _, saved := range standing.Saved {
 			if twice := s.betterThan(saved); twice != nil {
 				all[stage].Twice = append(all[stage].Twice, shortlist(twice))

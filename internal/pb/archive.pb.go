@@ -285,7 +285,9 @@ type ArchiveAdvice struct {
 	// The ledger names no first weights of the stage, so its results from step 1 on are a copy by themselves.
 	MakesFirst bool `protobuf:"varint,146,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
 	// Its snapshots on one replica's word that another's recomputed state goes against.
-	Opposed       []*Snapshot `protobuf:"bytes,150,rep,name=opposed,proto3" json:"opposed,omitempty"`
+	Opposed []*Snapshot `protobuf:"bytes,150,rep,name=opposed,proto3" json:"opposed,omitempty"`
+	// Those of the last that newcomers agree on, though none has trained. One counts once a probe finds it like another's.
+	Replayed      []*Source `protobuf:"bytes,155,rep,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *ArchiveAdvice) GetMakesFirst() bool {
 func (x *ArchiveAdvice) GetOpposed() []*Snapshot {
 	if x != nil {
 		return x.Opposed
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetReplayed() []*Source {
+	if x != nil {
+		return x.Replayed
 	}
 	return nil
 }
@@ -792,7 +801,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
 	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\x12\"\n" +
 	"\flacks_result\x18\x96\x01 \x01(\x04R\vlacksResult\x12\"\n" +
-	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\x9c\x05\n" +
+	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xd0\x05\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
@@ -811,7 +820,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x05first\x18\x91\x01 \x01(\v2\x15.swarmweave.v1.SourceR\x05first\x12 \n" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
 	"makesFirst\x122\n" +
-	"\aopposed\x18\x96\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\aopposed\"\xab\a\n" +
+	"\aopposed\x18\x96\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\aopposed\x122\n" +
+	"\breplayed\x18\x9b\x01 \x03(\v2\x15.swarmweave.v1.SourceR\breplayed\"\xab\a\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -892,21 +902,22 @@ var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	12, // 13: swarmweave.v1.ArchiveAdvice.last:type_name -> swarmweave.v1.Source
 	12, // 14: swarmweave.v1.ArchiveAdvice.first:type_name -> swarmweave.v1.Source
 	9,  // 15: swarmweave.v1.ArchiveAdvice.opposed:type_name -> swarmweave.v1.Snapshot
-	5,  // 16: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	6,  // 17: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	7,  // 18: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	14, // 19: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	2,  // 20: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	10, // 21: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
-	10, // 22: swarmweave.v1.ArchiveGlance.Archive.firm:type_name -> swarmweave.v1.Span
-	1,  // 23: swarmweave.v1.ArchiveGlance.Archive.doubt:type_name -> swarmweave.v1.ExportDoubt
-	14, // 24: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	15, // 25: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	12, // 16: swarmweave.v1.ArchiveAdvice.replayed:type_name -> swarmweave.v1.Source
+	5,  // 17: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	6,  // 18: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	7,  // 19: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	14, // 20: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	2,  // 21: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	10, // 22: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	10, // 23: swarmweave.v1.ArchiveGlance.Archive.firm:type_name -> swarmweave.v1.Span
+	1,  // 24: swarmweave.v1.ArchiveGlance.Archive.doubt:type_name -> swarmweave.v1.ExportDoubt
+	14, // 25: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	15, // 26: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }

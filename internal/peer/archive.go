@@ -245,6 +245,9 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 		if work.AskFirst {
 			a.askFirst(ctx, stage)
 		}
+		if work.Try != nil {
+			a.running.Go(func() { a.try(&call{Peer: a.Peer, ctx: ctx, began: now}, work.Try) })
+		}
 		for _, item := range work.Seal {
 			err = errors.Join(err, a.seal(c, item))
 		}

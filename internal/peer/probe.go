@@ -96,6 +96,17 @@ func (a *archivist) compareOn(c *call, item *archive.Item, own *ownProbe) {
 	}
 }
 
+// try compares a state that newcomers have replayed with what the others have saved.
+func (a *archivist) try(c *call, item *archive.Item) {
+	own := c.beginProbe(item.File.(archivedFile).File)
+	finding, _ := c.awaitFinding(own, func(time.Time, *pb.Probe) bool { return !a.copies.IsOnTrial(item) })
+	c.endProbe(own, finding)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.copies.EndTrial(item, finding)
+	a.announce()
+}
+
 // compareAgain is for the states of an earlier life, which may have ended before their comparisons did.
 func (a *archivist) compareAgain(ctx context.Context) {
 	a.mu.Lock()

@@ -60,6 +60,7 @@ type Item struct {
 	copy    *member.Copy
 	holders []*pb.Source_Holder
 	askAll  bool // its fetch has stalled, so holders behind NAT are spared no longer
+	trial   trial
 }
 
 // An Archive is not safe for concurrent use, nor for use beside its member.

@@ -32,6 +32,8 @@ type Work struct {
 	Seal []*Item
 	// Read is a step whose receipt should be given to Learn or Miss, or 0.
 	Read uint64
+	// Try is an unvouched state to probe for as long as it IsOnTrial, or nil. EndTrial must follow.
+	Try *Item
 	// AskFirst says to ask the ledger about the stage's first weights, and call LearnFirst if it answers.
 	AskFirst bool
 }
@@ -54,6 +56,7 @@ func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 		return work, nil
 	}
 	s.depositFails, s.back.reading, work.AskFirst = false, false, s.asksFirst(now)
+	work.Try = s.beginTrial()
 	snapshotErr, resultErr := a.fetchSnapshot(now, index, &work), a.fetchResult(now, s, &work)
 	s.cramped = resultErr != nil
 	err = errors.Join(snapshotErr, resultErr, a.fetchUnvouched(now, s, &work), a.mend(now, s, &work))
@@ -151,7 +154,7 @@ func (a *Archive) fetchSnapshot(now time.Time, index uint32, work *Work) error {
 		return nil // it waits for the results before it
 	}
 	item, patience := s.fetching[Snapshot], member.StuckAfter
-	for _, source := range slices.Concat(s.advice.Twice, s.advice.Advice.Sources) {
+	for _, source := range slices.Concat(s.advice.Twice, s.advice.Replayed, s.advice.Advice.Sources) {
 		if checkpoint.Same(source.Snapshot, item.Snapshot) {
 			item.holders, patience = source.Holders, giveUpAfter
 		}
@@ -209,7 +212,7 @@ func (a *Archive) chooseSnapshot(now time.Time, index uint32) *pb.Source {
 	if first := s.advice.First; first.GetSnapshot() != nil && s.newest() == nil {
 		return first
 	}
-	return cmp.Or(s.dueLast(now, true), s.dueFirst())
+	return cmp.Or(s.borneOut(), s.dueLast(now, true), s.dueFirst())
 }
 
 // skipsBackup reports whether a snapshot would take the copy past results that a backup needs, and that peers still give.

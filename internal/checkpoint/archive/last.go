@@ -99,3 +99,66 @@ func (s *stage) outlives(unvouched *Item) bool {
 	}
 	return later >= checkpoint.MostUnvouched
 }
+
+// Newcomers that replay a deserted stage's last steps may agree on their sketches, but anybody can make those, and unlike
+// machines save other bytes. So such a state is first kept apart, and is taken as the stage's once a probe has borne it out.
+type trial int
+
+const (
+	untried trial = iota
+	onTrial
+	passed
+	failed
+)
+
+// replayed returns the offer of an unvouched item as a state that newcomers agree on, or nil.
+func (s *stage) replayed(item *Item) *pb.Source {
+	for _, source := range s.advice.Replayed {
+		if item.Kind == Unvouched && item.Step > s.newest().GetStep() && checkpoint.Same(source.GetSnapshot(), item.Snapshot) {
+			return source
+		}
+	}
+	return nil
+}
+
+// beginTrial tries one at a time, as a report has one probe for each stage.
+func (s *stage) beginTrial() *Item {
+	if len(s.advice.Replayed) == 0 || s.borneOut() != nil || slices.ContainsFunc(s.items, func(item *Item) bool { return item.trial == onTrial }) {
+		return nil
+	}
+	for _, item := range s.items {
+		if item.trial == untried && s.replayed(item) != nil {
+			item.trial = onTrial
+			return item
+		}
+	}
+	return nil
+}
+
+// IsOnTrial reports whether a probe of the item is still of use.
+func (a *Archive) IsOnTrial(item *Item) bool {
+	s := a.stages[item.Stage]
+	return slices.Contains(s.items, item) && s.replayed(item) != nil
+}
+
+// EndTrial takes the probe's finding. With none, the item may be tried again.
+func (*Archive) EndTrial(item *Item, finding *pb.Probe) {
+	switch {
+	case finding == nil:
+		item.trial = untried
+	case finding.Alike:
+		item.trial = passed
+	default:
+		item.trial = failed
+	}
+}
+
+// borneOut returns the offer of a state that has passed its trial, or nil.
+func (s *stage) borneOut() *pb.Source {
+	for _, item := range s.items {
+		if item.trial == passed && s.replayed(item) != nil {
+			return s.replayed(item)
+		}
+	}
+	return nil
+}

@@ -173,3 +173,55 @@ func TestTwoUnlikeVolunteersAreEnoughForABackup(t *testing.T) {
 	s.wantRefusal("add --trust archive", "export", "--dir=archive", "model") // the bytes are one key's, which may have been revoked since
 	s.say("export", "--dir=archive", "--trust=archive", "model")
 }
+
+// desert leaves an archive with the result of a step whose state nobody has saved, and has newcomers replay it.
+// They show the same sketch, and each saves its own weights.
+func (s *swarm) desert(weights ...float32) (newcomers []*volunteer, archive *process) {
+	ada, ben, archive := s.join("ada", 1), s.join("ben", 2), s.startArchive("0")
+	s.admit(ada, ben)
+	for _, v := range []*volunteer{ada, ben} {
+		v.State, v.Sketch = &trainer.State{Step: s.step}, []trainer.SketchPart{{Name: "weights", Tolerance: 0.01, Values: []float32{1}}}
+	}
+	s.wantCommit(ada, ben)
+	for _, v := range []*volunteer{ada, ben} {
+		s.saveWeights(v, 2)
+		v.State = &trainer.State{Step: s.step}
+	}
+	s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+	s.wantCommit(ada, ben)
+	s.awaitStatus(fmt.Sprintf("up to date, at step %d.", s.step))
+	killAll(ada.process, ben.process)
+	for i := range weights {
+		newcomers = append(newcomers, s.join(fmt.Sprint("new", i), float32(2+i)))
+		s.reach(newcomers[i])
+		newcomers[i].Sketch = ada.Sketch
+	}
+	for i, v := range newcomers {
+		s.saveWeights(v, weights[i])
+	}
+	return newcomers, archive
+}
+
+func TestTheLastStepIsExportedThoughTheNewcomersThatReplayItRoundDifferently(t *testing.T) {
+	t.Parallel()
+	for _, weights := range [][]float32{{0.999999, 1.000001}, {forged, 0.999999, 1.000001}} {
+		s := newSwarm(t, testkit.CoordinatorAddress(t))
+		s.desert(weights...)
+		s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
+		s.say("export", "--dir=archive", "model")
+		s.wantUnforged("the export", filepath.Join(s.dir, "model", "model.safetensors"))
+	}
+}
+
+func TestTwoNewcomersStatesThatShareOnlyASketchAreKeptButNotExported(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	newcomers, archive := s.desert(forged, 1)
+	testkit.Eventually(t, "both states in the archive", func() bool { return strings.Count(archive.logged(), "kept a state") >= 2 })
+	time.Sleep(5 * time.Second) // for a probe
+	if logged := archive.logged(); strings.Contains(logged, fmt.Sprintf(`"archived a state" stage=0 step=%d `, s.step)) {
+		t.Errorf("the archive logs %s", logged)
+	}
+	s.say("export", "--dir=archive", "--trust="+newcomers[1].id, "model")
+	s.wantUnforged("the export", filepath.Join(s.dir, "model", "model.safetensors"))
+}
