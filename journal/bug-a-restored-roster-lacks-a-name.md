@@ -8,8 +8,8 @@
 
 **Cause.** Its certificate is still good, so it never enrols again, and names were looked up in the roster alone.
 
-**Fix.** A name that the roster lacks is looked for among those who are connected. If the invite is not known, the peer is revoked, and the command says so and fails.
+**Fix.** A name that the roster lacks is looked for among those who are connected, and a peer's certificate names its invite. If the invite is still not known, the peer is revoked, and the command says so and fails.
 
-**Tests.** `TestAPeerThatEnrolledAfterTheBackupIsRevokedByName` and `TestARevokedPeer`.
+**Tests.** `TestAPeerThatEnrolledAfterTheBackupIsRevokedByName`, `TestAVolunteerThatARestoreHasForgottenIsRevokedByNameWithItsInvite` and `TestARevokedPeer`.
 
-**Cost.** None. Such a peer's invite is lost with the ledger. Its owner can return once with a new key, and revoking that one withdraws it.
+**Cost.** Format: the invite's number is in the certificate's subject, so peers can see who shares one. If such a peer is away or has an older certificate, its owner can return once with a new key, and revoking that one withdraws it.

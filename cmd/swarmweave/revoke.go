@@ -33,12 +33,12 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if revoked.Name == "" && c.AndItsInvite {
-		return fmt.Errorf("%s is revoked, but no invite was withdrawn, as the roster does not have it, or no longer: "+
-			"check the ID, or repeat this for a peer that comes with the same invite", identity.FormatID(revoked.Id))
+	if c.AndItsInvite && revoked.Ticket == 0 {
+		return fmt.Errorf("%s is revoked, but no invite was withdrawn, as the roster does not have that peer, or no longer. Check the ID. "+
+			"If its owner returns with a new key, revoke that with --and-its-invite", c.Peer)
 	}
 	if revoked.Name == "" {
-		fmt.Fprintf(os.Stderr, "Revoked %s. The roster does not have it, or no longer: check the ID.\n", identity.FormatID(revoked.Id))
+		fmt.Fprintf(os.Stderr, "Revoked %s. The roster does not have it, or no longer: check the ID.\n", c.Peer)
 		return nil
 	}
 	fmt.Fprintf(os.Stderr, "Revoked %s (%s).\n", revoked.Name, identity.FormatID(revoked.Id))

@@ -1,9 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -44,11 +44,11 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	} else if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	name, err := c.ledger.NameOf(ctx, who.ID) // not the request's: a key that asks again keeps its name
+	first, err := c.ledger.Enrolment(ctx, who.ID) // not the request's: a key that asks again keeps its name
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	certificate, err := c.authority.SignPeer(who.PublicKey, name)
+	certificate, err := c.authority.SignPeer(who.PublicKey, first.Name, first.Ticket)
 	return &pb.EnrolReply{Certificate: certificate}, err
 }
 
@@ -65,7 +65,8 @@ func (c *Coordinator) named(ctx context.Context, receipts []*pb.Receipt) []*pb.R
 		}
 		for _, drop := range receipts[i].Dropped {
 			if drop.Name == "" && ctx.Err() == nil {
-				drop.Name, _ = c.ledger.NameOf(ctx, drop.Id) // the next receipt tries again
+				enrolled, _ := c.ledger.Enrolment(ctx, drop.Id) // the next receipt tries again
+				drop.Name = enrolled.GetName()
 			}
 		}
 	}
@@ -77,17 +78,11 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 	if _, err := c.client(ctx, identity.Coordinator); err != nil {
 		return nil, err
 	}
-	volunteer, err := c.ledger.Volunteer(ctx, request.Peer)
-	if id, isHere := c.connectedAs(request.Peer); isHere && errors.Is(err, records.ErrUnknownName) {
-		volunteer = &pb.Volunteer{Id: id}
-		err = c.checkNamesakes(id, request.Peer)
-	} else if err == nil && volunteer.Name == request.Peer {
-		err = c.checkNamesakes(volunteer.Id, volunteer.Name)
-	}
+	volunteer, err := c.ledger.Volunteer(ctx, request.Peer, c.connected()...)
 	if errors.Is(err, records.ErrNoSuchPeer) {
 		return nil, status.Error(codes.NotFound, err.Error())
 	}
-	if err == nil && request.AndItsInvite && volunteer.Name != "" {
+	if err == nil && request.AndItsInvite && volunteer.Ticket != 0 {
 		err = c.ledger.Withdraw(ctx, volunteer.Ticket)
 	}
 	if err == nil {
@@ -96,29 +91,18 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 	return volunteer, err
 }
 
-// connectedAs finds a peer by the name in its certificate. It may have enrolled after the backup that the roster is from.
-func (c *Coordinator) connectedAs(name string) (id identity.ID, isHere bool) {
+// connected lists the volunteers as their certificates show them. Those behind a relay come last, as it passes no ticket on.
+func (c *Coordinator) connected() []*pb.Volunteer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var all []*pb.Volunteer
 	for s := range c.sessions {
-		if s.name == name {
-			return s.id, true
+		if s.name != identity.ArchiveName {
+			all = append(all, &pb.Volunteer{Id: s.id, Name: s.name, Ticket: s.ticket})
 		}
 	}
-	return 0, false
-}
-
-// checkNamesakes looks among those that are connected, since the roster forgets and a certificate does not.
-func (c *Coordinator) checkNamesakes(id identity.ID, name string) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for s := range c.sessions {
-		if s.name == name && s.id != id {
-			return fmt.Errorf("%w: %s and %s are both called %q; give an ID from `swarmweave peers`",
-				records.ErrNoSuchPeer, identity.FormatID(id), identity.FormatID(s.id), s.name)
-		}
-	}
-	return nil
+	slices.SortFunc(all, func(a, b *pb.Volunteer) int { return cmp.Compare(b.Ticket, a.Ticket) })
+	return all
 }
 
 // applyRevocation puts a revoked peer out of this coordinator and its rounds. The next heartbeat tells the other peers.

@@ -21,6 +21,7 @@ import (
 type session struct {
 	id      uint64
 	name    string
+	ticket  uint64
 	relayed bool // the stream is another coordinator's, on the peer's behalf
 	orders  *control.Mailbox[pb.Order]
 	end     context.CancelCauseFunc
@@ -42,7 +43,7 @@ func (c *Coordinator) newSession(ctx context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{id: who.ID, name: who.Name, relayed: who.Role == identity.Coordinator, orders: control.NewMailbox(control.MergeOrders)}
+	s := &session{id: who.ID, name: who.Name, ticket: who.Ticket, relayed: who.Role == identity.Coordinator, orders: control.NewMailbox(control.MergeOrders)}
 	if s.relayed {
 		ids, names := metadata.ValueFromIncomingContext(ctx, peerIDHeader), metadata.ValueFromIncomingContext(ctx, peerNameHeader)
 		if len(ids) != 1 || len(names) != 1 {

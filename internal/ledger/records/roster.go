@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -72,32 +73,31 @@ func whyNotEnrolled(result Outcome, volunteer *pb.Volunteer, ticket identity.Tic
 	return fmt.Errorf("%w: the invite's %d uses are spent; ask the run's organiser for a new one", ErrRefused, ticket.MaxUses)
 }
 
-// NameOf returns the name under which a key first enrolled.
-func (b *Book) NameOf(ctx context.Context, id identity.ID) (string, error) {
+// Enrolment returns a key's first, which is empty if the roster does not have it.
+func (b *Book) Enrolment(ctx context.Context, id identity.ID) (*pb.Volunteer, error) {
 	found, err := b.store.Read(ctx, clientv3.OpGet(volunteerKey(id)))
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	volunteer, err := decode[pb.Volunteer](found.Value(0))
-	return volunteer.GetName(), err
+	return decode[pb.Volunteer](found.Value(0))
 }
 
 // ErrNoSuchPeer means that the roster does not have exactly one such peer.
 var ErrNoSuchPeer = errors.New("cannot tell which peer is meant")
 
-// ErrUnknownName is the case of ErrNoSuchPeer in which it has none.
-var ErrUnknownName = fmt.Errorf("%w: 0 are called", ErrNoSuchPeer)
-
-// Volunteer finds a peer in the roster by its ID, or by a name that no other has. The roster forgets, and a
-// certificate does not expire, so any ID will do: of one that is not in the roster, only the ID is filled in.
-func (b *Book) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer, error) {
+// Volunteer finds a peer by its ID, or by a name that no other has. The roster forgets, and a certificate does not expire,
+// so it looks among those that are connected too, and any ID will do: of one that is unknown, only the ID is filled in.
+func (b *Book) Volunteer(ctx context.Context, idOrName string, connected ...*pb.Volunteer) (*pb.Volunteer, error) {
 	roster, err := readAll[pb.Volunteer](ctx, b, volunteerKey(0), clientv3.GetPrefixRangeEnd(volunteerPrefix))
 	if err != nil {
 		return nil, err
 	}
 	var named *pb.Volunteer
 	var ids []string
-	for _, volunteer := range roster {
+	for _, volunteer := range append(roster, connected...) {
+		if slices.Contains(ids, identity.FormatID(volunteer.Id)) {
+			continue
+		}
 		switch idOrName {
 		case identity.FormatID(volunteer.Id):
 			return volunteer, nil
@@ -108,10 +108,7 @@ func (b *Book) Volunteer(ctx context.Context, idOrName string) (*pb.Volunteer, e
 	if id, err := strconv.ParseUint(idOrName, 16, 64); err == nil && len(ids) == 0 && idOrName == identity.FormatID(id) {
 		return &pb.Volunteer{Id: id}, nil
 	}
-	if len(ids) == 0 {
-		return nil, fmt.Errorf("%w %q; give an ID from `swarmweave peers`", ErrUnknownName, idOrName)
-	}
-	if len(ids) > 1 {
+	if len(ids) != 1 {
 		return nil, fmt.Errorf("%w: %d are called %q %v; give an ID from `swarmweave peers`", ErrNoSuchPeer, len(ids), idOrName, ids)
 	}
 	return named, nil

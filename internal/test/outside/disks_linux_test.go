@@ -286,3 +286,17 @@ func TestACoordinatorThatStartsOnAFullDiskGoesOnOnceThereIsRoom(t *testing.T) {
 	free()
 	s.wantCommit(ada)
 }
+
+func TestAVolunteerThatARestoreHasForgottenIsRevokedByNameWithItsInvite(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada := s.join("ada", 1)
+	s.say("backup", "--dir=run", "backup.zip")
+	ben := s.join("ben", 2)
+	killAll(ada.process, ben.process, s.coordinator)
+	s.say("restore", "--dir=restored", "--address="+s.address, "backup.zip")
+	s.start((*exec.Cmd).Start, "coordinator", "--dir=restored")
+	s.join("ben", 2)
+	s.say("revoke", "--dir=restored", "--and-its-invite", "ben")
+	s.wantRefusal("the invite was withdrawn", "peer", "--dir=disguise", "--port=0", s.invite)
+}

@@ -10,6 +10,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"strconv"
 )
 
 // An Authority signs a run's certificates and tickets. Whoever holds it is a coordinator.
@@ -27,15 +28,17 @@ func newKey() ed25519.PrivateKey {
 // Pin returns what peers know the run by.
 func (a *Authority) Pin() Pin { return Pin(publicKey(a.key)) }
 
-// SignPeer returns the certificate that makes the holder of key a peer of the run.
-func (a *Authority) SignPeer(key ed25519.PublicKey, name string) ([]byte, error) {
+// SignPeer returns the certificate that makes the holder of key a peer of the run. It names the invite's ticket, as the roster may forget that.
+func (a *Authority) SignPeer(key ed25519.PublicKey, name string, ticket uint64) ([]byte, error) {
 	if len(key) != ed25519.PublicKeySize {
 		return nil, errors.New("a peer's key must be ed25519")
 	}
 	if err := CheckName(name); err != nil {
 		return nil, err
 	}
-	return certify(a.key, key, Peer, name)
+	certificate := template(key, Peer, name)
+	certificate.Subject.SerialNumber = strconv.FormatUint(ticket, 16)
+	return x509.CreateCertificate(nil, certificate, &x509.Certificate{}, key, a.key)
 }
 
 // SignArchive returns the certificate that makes the holder of key an archive of the run.

@@ -48,6 +48,7 @@ type Party struct {
 	PublicKey ed25519.PublicKey
 	ID        ID
 	Name      string // Only peers have one.
+	Ticket    uint64 // The ID of the invite with which a peer enrolled, or 0 if its certificate does not say.
 }
 
 // A Pin is the public key of a run's authority.
@@ -63,6 +64,7 @@ func (p Pin) party(certificate *x509.Certificate) (Party, error) {
 	roles := certificate.Subject.OrganizationalUnit
 	if len(roles) == 1 && ed25519.Verify(p[:], certificate.RawTBSCertificate, certificate.Signature) {
 		party.Role, party.Name = Role(roles[0]), certificate.Subject.CommonName
+		party.Ticket, _ = strconv.ParseUint(certificate.Subject.SerialNumber, 16, 64)
 	}
 	return party, nil
 }
