@@ -55,9 +55,12 @@ func (s Store) Damaged() Store { return Store{filepath.Join(s.Dir, "set-aside", 
 // TooOld is laid out so too, and has the files that the ledger's receipts no longer reach back to. They can still be exported.
 func (s Store) TooOld() Store { return Store{filepath.Join(s.Dir, "set-aside", "too-old")} }
 
+// Lost is laid out so too, and has the files of steps that a restore or a forced start has lost. Another restore may bring those back.
+func (s Store) Lost() Store { return Store{filepath.Join(s.Dir, "set-aside", "lost")} }
+
 // SetStages records how many the run has. If that is known already, it works on a full disk too.
 func (s Store) SetStages(stages int) error {
-	known, err := s.Stages()
+	known, err := s.recordedStages()
 	if known == stages {
 		return nil
 	} else if errors.Is(err, strconv.ErrSyntax) {
@@ -106,8 +109,21 @@ func (s Store) Disputes() (all []*pb.Dispute, _ error) {
 	return all, err
 }
 
-// Stages fails if the folder is no archive's.
+// Stages fails if the folder is no archive's. The record has no checksum, so it is not believed against a later stage's file.
 func (s Store) Stages() (int, error) {
+	stages, err := s.recordedStages()
+	if err != nil {
+		return 0, err
+	}
+	for _, folder := range []Store{s, s.TooOld(), s.Damaged(), s.Lost()} {
+		for _, file := range slices.Concat(folder.Snapshots().List(), folder.Results().List(), folder.Unvouched().List()) {
+			stages = max(stages, int(file.Stage)+1)
+		}
+	}
+	return stages, nil
+}
+
+func (s Store) recordedStages() (int, error) {
 	text, err := os.ReadFile(filepath.Join(s.Dir, stagesFile))
 	stages, parseErr := strconv.Atoi(string(text))
 	if err = cmp.Or(err, parseErr); err != nil {

@@ -201,3 +201,14 @@ func TestAStateThatIsDamagedAfterItsCheckIsNotExported(t *testing.T) {
 		model.Close()
 	}
 }
+
+func TestADamagedCountOfStagesLeavesNoneOutOfAnExport(t *testing.T) {
+	a := newArchive(t)
+	a.save(0, 16, "embed")
+	a.save(1, 16, "head")
+	a.save(0, 32, "embed")
+	testkit.Check(t, os.WriteFile(filepath.Join(a.Dir, "stages.txt"), []byte("1"), 0o600))
+	if got, err := a.export(t.TempDir()); err != nil || !strings.HasPrefix(got, "embed=0@16 head=1@16") {
+		t.Errorf("it exports %q (%v)", got, err)
+	}
+}
