@@ -119,6 +119,7 @@ func (a *archivist) heed(now time.Time, order *pb.Order) {
 // keep copies every stage until ctx ends.
 func (a *archivist) keep(ctx context.Context) {
 	for _, kind := range archive.Kinds {
+		a.recallLost(ctx, kind)
 		a.recallTooOld(ctx, kind)
 		for _, file := range a.storeOf(a.store, kind).Files() {
 			a.mu.Lock()
@@ -190,10 +191,24 @@ func (a *archivist) restoreSound(ctx context.Context, kind archive.Kind, file *c
 }
 
 func (a *archivist) setLostAside(kind archive.Kind, file *checkpointstore.File, why error) {
-	if kind != archive.Result {
-		a.setAside(file, why)
-	} else {
-		a.setAsideIn(filepath.Join(a.store.Dir, asideFolder, "steps"), file, why)
+	a.setAsideIn(a.storeOf(a.store.Lost(), kind).Dir, file, why)
+}
+
+// recallLost takes back the files whose steps the ledger has again, as when a later backup is restored after an earlier.
+func (a *archivist) recallLost(ctx context.Context, kind archive.Kind) {
+	for _, file := range a.storeOf(a.store.Lost(), kind).Files() {
+		if file.Close(); a.trace(ctx, file.Snapshot) == nil {
+			a.takeBack(kind, file)
+		}
+		a.mu.Lock()
+		a.workDone++
+		a.mu.Unlock()
+	}
+}
+
+func (a *archivist) takeBack(kind archive.Kind, file *checkpointstore.File) {
+	if path, err := file.SetAside(a.storeOf(a.store, kind).Dir); err != nil {
+		a.log.Warn("could not take back a file that the run can use again; check the disk", "path", path, "error", err)
 	}
 }
 
@@ -220,9 +235,7 @@ func (a *archivist) recallTooOld(ctx context.Context, kind archive.Kind) {
 		case err != nil:
 			stillTooOld[file.Snapshot.Stage] = true
 		default:
-			if path, err := file.SetAside(a.storeOf(a.store, kind).Dir); err != nil {
-				a.log.Warn("could not take back a file that the run can use again; check the disk", "path", path, "error", err)
-			}
+			a.takeBack(kind, file)
 		}
 	}
 }

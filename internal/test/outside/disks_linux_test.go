@@ -300,3 +300,28 @@ func TestAVolunteerThatARestoreHasForgottenIsRevokedByNameWithItsInvite(t *testi
 	s.say("revoke", "--dir=restored", "--and-its-invite", "ben")
 	s.wantRefusal("the invite was withdrawn", "peer", "--dir=disguise", "--port=0", s.invite)
 }
+
+func TestTheLastBackupStillWorksAfterAnEarlierOneHasBeenRestored(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, archive := s.join("ada", 1), s.startArchive("0")
+	s.say("backup", "--dir=run", "earlier.zip")
+	s.wantCommit(ada)
+	s.saveState(ada)
+	s.awaitStatus("export would be of step 1.")
+	ada.State = &trainer.State{Step: s.step}
+	s.wantCommit(ada)
+	s.say("backup", "--dir=run", "last.zip")
+	killAll(ada.process)
+	for _, backup := range []string{"earlier", "last"} {
+		killAll(archive, s.coordinator)
+		s.say("restore", "--dir="+backup, "--address="+s.address, backup+".zip")
+		s.coordinator, archive = s.start((*exec.Cmd).Start, "coordinator", "--dir="+backup), s.startArchive("0")
+		if backup == "earlier" {
+			testkit.Eventually(t, "the state and the result set aside", func() bool {
+				return testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "*", "stage-0-step-[12]-*[0-9]"))) == nil
+			})
+		}
+	}
+	s.reach(s.join("ben", 2))
+}
