@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -113,7 +114,8 @@ func (c caller) announce(ctx context.Context, addresses []string, path string) {
 func (c caller) survey(ctx context.Context, addresses []string) (leader *report, reports []report) {
 	for answer := range c.callAll(ctx, addresses, reportPath) {
 		r, err := decodeReport(answer)
-		if err != nil {
+		isHeard := func(other report) bool { return other.Address == r.Address }
+		if err != nil || r.Address == c.from || slices.ContainsFunc(reports, isHeard) { // Two names may lead to one coordinator.
 			continue
 		}
 		if r.Leader == r.Address {

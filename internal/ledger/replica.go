@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -124,7 +125,10 @@ func listenAddress(address string) string {
 
 func (rep *replica) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+announcePath, rep.handle(func(http.ResponseWriter, *http.Request) error { return nil }))
+	mux.Handle("POST "+announcePath, rep.handle(func(w http.ResponseWriter, _ *http.Request) error {
+		_, err := io.WriteString(w, rep.from)
+		return err
+	}))
 	mux.HandleFunc("POST "+summonPath, rep.serveSummons)
 	mux.Handle("POST "+reportPath, rep.handle(rep.serveReport))
 	mux.Handle("POST "+fencePath, rep.handle(rep.serveFence))

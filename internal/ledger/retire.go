@@ -38,7 +38,9 @@ func Retire(ctx context.Context, dir, address string) error {
 }
 
 func (rep *replica) serveRetire(_ http.ResponseWriter, request *http.Request) error {
-	if _, answers := <-rep.callAll(request.Context(), []string{request.Header.Get(fromHeader)}, announcePath); answers {
+	address := request.Header.Get(fromHeader)
+	answer, answers := <-rep.callAll(request.Context(), []string{address}, announcePath)
+	if answers && (len(answer) == 0 || string(answer) == address) { // Its name may lead to its successor by now. An earlier build does not say who it is.
 		return errors.New("that coordinator is running, and would join again at once: stop it for good first")
 	}
 	_, err := rep.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, retiree *membership.Member) error {

@@ -59,3 +59,18 @@ func TestRetiringLeavesMostOfARunsCoordinators(t *testing.T) {
 		return strings.Contains(err.Error(), "must keep at least 3")
 	})
 }
+
+func TestRetiringACoordinatorWhoseAddressLeadsToItsSuccessor(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	leader, others, term := lead(nodes)
+	commit(t, term, 0, 3)
+	stays, old := others[0], others[1].config.Address
+	others[1].kill()
+	successor := newNode(t, testkit.Must(ReadToken(stays.config.Dir)).Encode())
+	successor.config.Address = strings.Replace(old, "127.0.0.1", "localhost", 1)
+	open(successor)
+	eventually(t, "it retired", func() bool { return Retire(t.Context(), stays.config.Dir, old) == nil })
+	awaitVoters([]*node{leader, stays, successor})
+	wantSteps(t, 3, leader, stays, successor)
+}
