@@ -159,6 +159,13 @@ func TestATieWithAReturnerOnASlowLineEndsInTime(t *testing.T) {
 	}
 }
 
+func TestARollbackGivesUpNoStepThatAMovedPeerHasReplayed(t *testing.T) {
+	testkit.KnownBug(t, "a-moved-peers-results-are-not-found", "though every stage can reach step")
+	if v := Run(8155004296, nil, Ring).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
 func TestATieAfterAStateWasFetchedInVainEndsOnTheTrueWeights(t *testing.T) {
 	if v := Run(1799217999606, nil, Ties.AsHeavy()).Violation; v != nil {
 		t.Error(v)
