@@ -7,6 +7,7 @@ import itertools
 import random
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 import safetensors.torch
@@ -14,8 +15,8 @@ import torch
 from torch import nn
 
 import swarmweave
-from swarmweave.torch import DiLoCo, Optimizer
-from swarmweave.torch.batch import Pace
+from swarmweave.torch import DiLoCo, Optimizer, batch
+from swarmweave.torch.batch import Gatherer, Pace
 
 LAST = 14
 SAMPLES = torch.randn(10_000, 2, 4, generator=torch.Generator().manual_seed(0))
@@ -172,6 +173,68 @@ def test_the_pace_finds_the_global_batch_again_when_half_the_peers_leave(seed):
         for pace, *_ in present:
             pace.follow(average, total, result_at=0)
     assert totals[2:6] + totals[7:] == pytest.approx([target] * 9, rel=0.02)
+
+
+class Alike:
+    """Stands for a replica, its peer and its clock, in a stage of 8 peers that all do the same."""
+
+    under_way, loads, false_guesses, state, values, bits, up_mbit, stage_peers = None, 0, 0, True, 0, 32, 0, 8
+
+    def __init__(self, monkeypatch):
+        self.peer, self.part = self, SimpleNamespace(parameters=dict)
+        self.now, self.begun, self.totals, self.lie = 0, False, [], None
+        monkeypatch.setattr(batch, "time", SimpleNamespace(monotonic=lambda: self.now))
+        self.gatherer = Gatherer(self, 800, 0)
+
+    @property
+    def next_step(self):
+        return len(self.totals) + 1
+
+    def status(self):
+        return SimpleNamespace(**vars(Alike) | vars(self) | {"step": self.next_step})
+
+    def current(self):
+        return SimpleNamespace(step=len(self.totals))
+
+    def catch_up(self):
+        pass
+
+    def step(self, weight, _):
+        self.totals.append(8 * weight)
+        self.answered_at, self.part.figures, self.lie = self.now, self.lie or self.part.figures, None
+        return SimpleNamespace(weight=8 * weight)
+
+    def compute(self, seconds):
+        self.now += seconds
+        return self.gatherer.step(1, None)
+
+    def train(self, until):
+        while len(self.totals) < until:
+            self.compute(0.125)
+
+
+@pytest.mark.parametrize("after", [0, 3], ids=["the first batch", "an evaluation"])
+def test_a_pause_between_batches_leaves_the_global_batch_as_it_is(monkeypatch, after):
+    (swarm := Alike(monkeypatch)).train(until=after)
+    swarm.compute(600)
+    swarm.train(until=8)
+    assert swarm.totals == pytest.approx([800] * 8, rel=0.02)
+
+
+@pytest.mark.parametrize(("pause_s", "is_late"), [(8, False), (600, True)])
+def test_a_peer_that_has_paused_alone_hands_in_with_the_others(monkeypatch, pause_s, is_late):
+    (swarm := Alike(monkeypatch)).train(until=3)
+    due_at, swarm.begun = swarm.now + 12.5, True
+    assert bool(swarm.compute(pause_s)) == is_late
+    swarm.train(until=4)
+    assert is_late or swarm.now == pytest.approx(due_at, abs=0.5)
+
+
+def test_a_wrong_figure_stretches_only_the_next_step(monkeypatch):
+    (swarm := Alike(monkeypatch)).train(until=3)
+    swarm.lie = [1, 1e9]
+    swarm.train(until=8)
+    assert swarm.totals[5:] == pytest.approx([800] * 3, rel=0.05)
 
 
 def diloco_optimizers(model):

@@ -1,5 +1,6 @@
 """Gathers a peer's batches into hand-ins: for a global batch, and for computing while a round is under way."""
 
+import collections
 import math
 import time
 import warnings
@@ -11,6 +12,9 @@ import torch
 from ..messages import Receipt, Status
 from .passes import Loss, mean_loss
 from .replica import Replica
+
+# A batch that takes over so many times the upper quartile of the recent ones has had a pause, as for an evaluation.
+LONGEST, RECENT = 4, 9
 
 
 class Pace:
@@ -27,9 +31,14 @@ class Pace:
         self._span_s: float | None = None
         self.due_at: float | None = None
 
-    def figures(self, compute_s: float, upload_s: float) -> list[float]:
-        """The first is this peer's speed over its weight, so its weighted average is the same of the whole swarm."""
-        return [1 / compute_s, compute_s + upload_s if self._span_s is None else self._span_s]
+    def figures(self, compute_s: float, upload_s: float, *, is_full: bool = False) -> list[float]:
+        """The first is this peer's speed over its weight, so its weighted average is the same of the whole swarm.
+
+        The second is the span that it has used. One that `is_full` has stopped before the end of it.
+        """
+        taken_s = compute_s + upload_s
+        span_s = taken_s if self._span_s is None else self._span_s
+        return [1 / compute_s, min(span_s, taken_s) if is_full else span_s]
 
     def follow(self, figures: list[float], total_weight: float, result_at: float) -> None:
         """Lengthens the last step by the time in which the swarm would have computed what that lacked."""
@@ -54,6 +63,7 @@ class Gatherer:
         self._resumed_at = time.monotonic()
         # Of the last hand-in: when it was, how long its upload should take, and how long an answer took.
         self._given_at = self._upload_s = self._answer_s = 0.0
+        self._recent_s: collections.deque[float] = collections.deque(maxlen=RECENT)
         self._purpose: tuple[int, ...] | None = None  # of the sums. It is None while they are being changed.
         self._clear()
 
@@ -64,11 +74,12 @@ class Gatherer:
             return self._conclude(lambda: None)
         self._drop_if_outdated()
         self._add(weight, loss, batch_s)
+        batch_s = self._without_pauses_s([batch_s])  # what to expect of the next
         if replica.under_way:
             futures.wait([replica.under_way], timeout=self._patience_s(batch_s))
         if replica.under_way and (replica.under_way.done() or self._is_full()):
             receipt = self._conclude(replica.finish)
-        if self._compute_s and not replica.under_way and self._is_due(status := replica.peer.status(), batch_s):
+        if self._batches_s and not replica.under_way and self._is_due(status := replica.peer.status(), batch_s):
             total, loss = self._give(status)
             if replica.next_step < self._overlap_until:
                 replica.begin(total, loss)
@@ -79,6 +90,10 @@ class Gatherer:
 
     def _is_full(self) -> bool:
         return not self._pace or self._weight >= self._pace.target
+
+    def _without_pauses_s(self, batches_s: list[float]) -> float:
+        usual_s = sorted(self._recent_s)[(len(self._recent_s) - 1) * 3 // 4]
+        return sum(batch_s if batch_s <= LONGEST * usual_s else usual_s for batch_s in batches_s)
 
     def _patience_s(self, batch_s: float) -> float:
         """How long to wait for the average, since another batch would make the next hand-in late for everybody."""
@@ -93,7 +108,9 @@ class Gatherer:
         if self._pace.due_at is None:
             # To go first would start the deadline for those who know when the step is due. In the first, nobody does.
             return status.begun or (status.step == 1 and self._weight * status.stage_peers >= self._pace.target)
-        return time.monotonic() + batch_s + _upload_s(status) > self._pace.due_at
+        late_s = time.monotonic() + batch_s + _upload_s(status) - self._pace.due_at
+        # If nobody has begun, the others have paused too, and all make up for it.
+        return late_s > 0 and (status.begun or late_s > sum(self._batches_s) - self._without_pauses_s(self._batches_s))
 
     def _conclude(self, decide: Callable[[], Receipt | None]) -> Receipt | None:
         step = self._replica.current().step + 1
@@ -117,7 +134,8 @@ class Gatherer:
     def _clear(self) -> None:
         self._sums: dict[str, torch.Tensor] = {}
         self._losses: list[Loss] = []
-        self._weight = self._compute_s = 0.0
+        self._batches_s: list[float] = []
+        self._weight = 0.0
 
     def _add(self, weight: float, loss: float | None, batch_s: float) -> None:
         if self._pace and weight > self._pace.target:
@@ -126,7 +144,9 @@ class Gatherer:
             )
         purpose, self._purpose = self._purpose, None
         self._losses += [] if loss is None else [Loss(loss, weight)]
-        self._weight, self._compute_s = self._weight + weight, self._compute_s + batch_s
+        self._weight += weight
+        self._batches_s.append(batch_s)
+        self._recent_s.append(batch_s)
         for name, parameter in self._replica.part.parameters().items():
             if weight and parameter.grad is not None:
                 if name not in self._sums:
@@ -143,7 +163,10 @@ class Gatherer:
         self._given_at, self._upload_s = time.monotonic(), _upload_s(status)
         if self._pace:
             overlaps = self._replica.next_step < self._overlap_until  # then an upload takes no time from computing
-            part.figures = self._pace.figures(self._compute_s, 0 if overlaps else self._upload_s)
+            upload_s = 0 if overlaps else self._upload_s
+            part.figures = self._pace.figures(
+                self._without_pauses_s(self._batches_s), upload_s, is_full=self._is_full()
+            )
         self._clear()
         return weight, loss
 
