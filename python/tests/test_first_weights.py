@@ -12,7 +12,7 @@ from torch import nn
 import swarmweave
 from swarmweave import daemon
 from swarmweave.client import Patience
-from swarmweave.torch import Optimizer, Part, draws, recipe
+from swarmweave.torch import Optimizer, Part, causal_lm, draws, recipe
 from swarmweave.torch.beginning import Spread
 
 
@@ -285,6 +285,41 @@ def test_adapters_of_any_kind_may_be_in_the_organisers_file(swarm_of, tmp_path):
     safetensors.torch.save_model(given := adapted(llama(), init_lora_weights="pissa"), tmp_path / "model.safetensors")
     _, ada = swarm_of(None, "ada", weights=tmp_path)
     wrap(ada, model := adapted(llama(), init_lora_weights="pissa"))
+    torch.testing.assert_close(model.state_dict(), given.state_dict())
+
+
+def of_kind(kind, trained):
+    import transformers
+
+    sizes = {"hidden_size": 16, "intermediate_size": 8, "num_hidden_layers": 2, "num_attention_heads": 2}
+    config = transformers.AutoConfig.for_model(kind, vocab_size=999, num_key_value_heads=2, **sizes)
+    model = transformers.AutoModelForCausalLM.from_config(config)
+    for name, parameter in model.named_parameters():
+        parameter.requires_grad_(trained in name)
+    return model
+
+
+@pytest.mark.parametrize("way", ["head", "adapters", "stage"])
+def test_a_tensor_that_transformers_saves_under_another_name_is_the_organisers(swarm_of, tmp_path, way):
+    import peft
+
+    (given := of_kind("gpt_neox", "")).save_pretrained(tmp_path)
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    model = base = of_kind("gpt_neox", "lm_head")
+    if way == "adapters":
+        model = peft.get_peft_model(base, peft.LoraConfig(modules_to_save=["lm_head"]))
+    wrap(ada, causal_lm.cut(base, 0, 1) if way == "stage" else model)
+    assert base.lm_head.weight.equal(given.lm_head.weight)
+
+
+@pytest.mark.parametrize("trained", ["q_proj", "experts"])
+def test_tensors_that_transformers_saves_in_pieces_are_declined_with_a_remedy_that_works(swarm_of, tmp_path, trained):
+    given, model = of_kind("mixtral", ""), of_kind("mixtral", trained)
+    given.save_pretrained(tmp_path / "pieces")
+    given.save_pretrained(tmp_path / "whole", save_original_format=False)
+    with pytest.raises(swarmweave.Error, match="save_original_format=False"):
+        wrap(swarm_of(None, "ada", weights=tmp_path / "pieces")[1], model)
+    wrap(swarm_of(None, "ada", weights=tmp_path / "whole")[1], model)
     torch.testing.assert_close(model.state_dict(), given.state_dict())
 
 

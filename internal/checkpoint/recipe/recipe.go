@@ -115,7 +115,8 @@ func fitWeights(stage *pb.Recipe_Stage, file *pb.WeightsFile) error {
 		differences = append(differences, fmt.Sprintf("%.120q cannot be checked once it is converted, so the file must have it in the model's type", name))
 	}
 	if len(differences) > 0 {
-		return fmt.Errorf("%s has a model that the organiser's first weights do not fit: %s. Use the run's model, with the same names",
+		return fmt.Errorf("%s has a model that the organiser's first weights do not fit: %s. Use the run's model, with the same names. "+
+			"If transformers wrote the file, the organiser may have to save it with save_original_format=False",
 			stage.Author, list(differences))
 	}
 	return nil

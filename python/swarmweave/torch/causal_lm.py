@@ -136,6 +136,10 @@ class _Stage(nn.Module):
             if id(parameter) not in self.own
         ]
 
+    @property
+    def whole_model(self) -> nn.Module:
+        return self._anatomy.model
+
     def _apply(self, fn: Callable[[torch.Tensor], torch.Tensor], recurse: bool = True) -> Self:
         """Every move and cast comes through here. The stand-ins for the other stages' weights are cast too."""
         cast = {dtype: fn(torch.empty(0, dtype=dtype)).dtype for dtype in {dtype for *_, dtype in self._others}}

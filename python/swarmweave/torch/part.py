@@ -8,8 +8,9 @@ from typing import IO, Any
 
 import torch
 
+from ..errors import Error
 from ..messages import Json
-from . import arithmetic, beginning, checkpoint, draws, factor, norms, rehearsal, ties
+from . import arithmetic, beginning, checkpoint, draws, factor, norms, pretrained, rehearsal, ties
 from .checkpoint import raw_bytes
 
 
@@ -52,6 +53,7 @@ class Part:
         self.config: Any = next((module.config for module in modules if hasattr(module, "config")), None)
         # PEFT's configurations, by name.
         self.adapters: Json = {name: c for module in modules for name, c in getattr(module, "peft_config", {}).items()}
+        self.saved_as = pretrained.saved_as(modules, self.weights(), self.adapters)
         # The coarsest type in which any weight's first update computed. It is saved, so every replica has the same.
         self.arithmetic: str | None = None
         self.idle_updates = 0  # those that touched no weight. It is saved too.
@@ -193,8 +195,13 @@ class Part:
         """Loads the organiser's file, which may lack adapters."""
         with checkpoint.opened(path) as file:
             self.beginning().check_base(file, given := set(file.keys()))
-        self.load(path)
         new = {name: weight for name, weight in self.parameters().items() if name not in given}
+        if rearranged := [name for name in new if self.saved_as.get(name) == set()]:
+            raise Error(
+                f'the organiser\'s weights lack "{rearranged[0]}", which save_pretrained rearranges: ask for a run '
+                "from a folder that it has written with save_original_format=False"
+            )
+        self.load(path)
         for name in draws.replaceable(new, surely=False):
             draws.redraw(name, new[name])
         self.beginning().complete(self.optimizer)

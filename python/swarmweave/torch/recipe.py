@@ -18,14 +18,11 @@ from ..messages import Json
 from . import rehearsal, usage
 from .checkpoint import SWITCHES, parameters_of
 from .part import Ends, Part
+from .pretrained import WRAPPERS
 
 Settings = dict[str, str]
 
 NOT_SETTINGS = {"params", *SWITCHES}
-# What PEFT and torch.compile add to the names of a model's tensors.
-WRAPPERS = re.compile(
-    r"\b(base_model\.model|base_layer|token_adapter|original_module|modules_to_save\.\w+|_orig_mod)\."
-)
 # PEFT's file has this before each name, even if the model has not, as after the `add_adapter` of transformers.
 PEFTS_PREFIX = "base_model.model."
 # These keys of a Hugging Face configuration do not change what a model computes in training.
@@ -71,11 +68,13 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
         tied[name] = tied.get(name, set()) | {bases.get(name, saved_as)}
         bases[name] = saved_as if _has_prompt(part) else PEFTS_PREFIX + saved_as.removeprefix(PEFTS_PREFIX)
         tied[name] |= {saved_as} - {bases[name]}
+    for name, others in part.saved_as.items():
+        tied[name] = tied.get(name, set()) | others
     tensors = [
         {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
         | ({"base_name": bases[name]} if name in bases else {})
         | ({} if name in trained or isinstance(weight, torch.nn.Parameter) else {"buffer": True})
-        | ({"tied_names": sorted(tied[name])} if name in tied else {})
+        | ({"tied_names": sorted(tied[name])} if tied.get(name) else {})
         for name, weight in part.weights().items()
     ]
     others = part.settings | {"max_grad_norm": part.max_grad_norm or None}
