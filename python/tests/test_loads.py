@@ -363,3 +363,29 @@ def test_a_gathered_batch_may_have_a_tensor_for_its_weight_but_no_negative_one(s
         take_step(model, optimizer, weight=-1)
     while not optimizer.steps:
         take_step(model, optimizer, weight=torch.tensor(1), loss=torch.tensor(0.5))
+
+
+@pytest.mark.parametrize("reader", ["hook", "thread"])
+@pytest.mark.parametrize("kind", ["optimizer", "diloco", "stage"])
+def test_reading_the_steps_amid_an_update_loads_nothing(swarm_of, together, kind, reader):
+    _, ada = swarm_of(None, "ada", **({"microbatches": 1, "activation_bytes": 1000} if kind == "stage" else {}))
+    inner, shown, loads = sgd(model := new_model()), [], []
+
+    def read(_=None):
+        assert not loads
+        shown.append(wrapper.steps)
+
+    inner.register_step_post_hook(lambda *_: wrapper and (read() if reader == "hook" else together(read, [0])))
+    wrapper = None
+    if kind == "stage":
+        wrapper = Stage(ada, lambda _: Part(model, inner), lambda *_: (torch.ones(1, 1),) * 2, lambda x, _: x.sum())
+    else:
+        wrapper = (
+            Optimizer(ada, model, inner)
+            if kind == "optimizer"
+            else DiLoCo(ada, model, sgd(model), inner, local_steps=1)
+        )
+    inner.register_load_state_dict_post_hook(loads.append)
+    while wrapper.steps < 3:
+        wrapper.step() if kind == "stage" else take_step(model, wrapper)
+    assert (shown, loads) == ([0, 1, 2], [])

@@ -67,12 +67,12 @@ class Optimizer(Wrapper):
     @property
     def steps(self) -> int:
         """The swarm's steps so far, which the model contains. It can rise by more than one in a `step`."""
-        return self._replica.current().step
+        return self._replica.shown().step
 
     @property
     def next_step(self) -> int:
         """The step that the next gradient is for. With overlap, the one before it may not be in the model yet."""
-        return self._replica.next_step
+        return self.steps + (2 if self._replica.under_way else 1)
 
     @property
     def updates(self) -> int:
@@ -93,11 +93,12 @@ class Optimizer(Wrapper):
             yield
 
     def _step(self, weight: float, loss: float | None) -> Receipt | None:
-        if self._gatherer:
-            receipt = self._gatherer.step(weight, loss)
-        else:
-            receipt = self._replica.step(weight, loss)
-            self._replica.catch_up()
+        with self._replica.in_use():
+            if self._gatherer:
+                receipt = self._gatherer.step(weight, loss)
+            else:
+                receipt = self._replica.step(weight, loss)
+                self._replica.catch_up()
         hand_ins = [member.hand_in for member in receipt.listed if member.weight > 0] if receipt else []
         if len(set(hand_ins)) < len(hand_ins):
             warnings.warn("peers compute the same gradients: give each its own samples (torch.seed())", stacklevel=3)
@@ -105,7 +106,8 @@ class Optimizer(Wrapper):
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """Keeps the run's state, which no checkpoint can be ahead of. A model that was loaded gets it back too."""
-        self._replica.finish()
-        self._replica.verify()
-        self._replica.catch_up()
+        with self._replica.in_use():
+            self._replica.finish()
+            self._replica.verify()
+            self._replica.catch_up()
         self.zero_grad()  # or the next gradient would be added to the last average that was replayed

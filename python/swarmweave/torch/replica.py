@@ -2,8 +2,9 @@
 
 import contextlib
 import logging
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent import futures
 from dataclasses import dataclass
 from typing import Any
@@ -50,6 +51,7 @@ class Replica:
 
     part: Part
     _seal: Seal
+    _reached: State  # the last state that there was
 
     def __init__(self, peer: Peer, build: Callable[[int], Part]) -> None:
         self.peer, self._build, self._saver = peer, build, Saver(peer)
@@ -72,6 +74,23 @@ class Replica:
         self._may_change_in_passes = False  # so a hand-in of no microbatches does not show that the changes are over
         self._has_passed_on = False  # other stages have what it computed for the next step
         self._left_out = False  # of the last step. A load for mere rounding follows one that counted.
+        self._resting_thread: int | None = None  # the script's, between its calls
+
+    @contextlib.contextmanager
+    def in_use(self) -> Iterator[None]:
+        """Surrounds each call of the script's that may update or load."""
+        self._resting_thread = None
+        try:
+            yield
+        finally:
+            self._resting_thread = threading.get_ident()
+
+    def shown(self) -> State:
+        """Is `current` for a script. A hook or another thread may be amid an update, and so starts no load."""
+        if self.state is None and self._resting_thread == threading.get_ident():
+            with self.in_use():
+                self.current()
+        return self._reached
 
     def current(self) -> State:
         """Returns the state, after catching up if there is none."""
@@ -295,6 +314,7 @@ class Replica:
             self._saver.start(self.part, self._seal, request, may_wait=may_wait)
 
     def _reach(self, state: State) -> None:
+        self._reached = state
         self.state, self._settled, self._hooks = state, recipe.dials(self.part), self.part.hooks()
         recipe.note_left(self.part, self._id, self._settled)
         self._patience, self._has_passed_on = Patience(self.peer.client), False

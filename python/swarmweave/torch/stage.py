@@ -101,7 +101,7 @@ class Stage:
     @property
     def steps(self) -> int:
         """The swarm's steps so far, which the part contains."""
-        return self._replica.current().step
+        return self._replica.shown().step
 
     def step(self) -> Work:
         """Works on the next step's microbatches, and updates the part with the mean gradient of all its stage's.
@@ -109,7 +109,11 @@ class Stage:
         A move takes effect here, and not after the step before: that may have been the last, and the new stage's peers
         gone. If catching up passes the step that was next, there is no work, so that the caller can count again.
         """
-        replica, done = self._replica, self.steps
+        with self._replica.in_use():
+            return self._step()
+
+    def _step(self) -> Work:
+        replica, done = self._replica, self._replica.current().step
         replica.verify()
         replica.catch_up()
         state = replica.current()
