@@ -31,7 +31,7 @@ class Pace:
         self._span_s: float | None = None
         self.due_at: float | None = None
 
-    def figures(self, compute_s: float, upload_s: float, *, is_full: bool = False) -> list[float]:
+    def figures(self, compute_s: float, upload_s: float, is_full: bool = False) -> list[float]:
         """The first is this peer's speed over its weight, so its weighted average is the same of the whole swarm.
 
         The second is the span that it has used. One that `is_full` has stopped before the end of it.
@@ -164,9 +164,7 @@ class Gatherer:
         if self._pace:
             overlaps = self._replica.next_step < self._overlap_until  # then an upload takes no time from computing
             upload_s = 0 if overlaps else self._upload_s
-            part.figures = self._pace.figures(
-                self._without_pauses_s(self._batches_s), upload_s, is_full=self._is_full()
-            )
+            part.figures = self._pace.figures(self._without_pauses_s(self._batches_s), upload_s, self._is_full())
         self._clear()
         return weight, loss
 

@@ -68,8 +68,8 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
         tied[name] = tied.get(name, set()) | {bases.get(name, saved_as)}
         bases[name] = saved_as if _has_prompt(part) else PEFTS_PREFIX + saved_as.removeprefix(PEFTS_PREFIX)
         tied[name] |= {saved_as} - {bases[name]}
-    for name, others in part.saved_as.items():
-        tied[name] = tied.get(name, set()) | others
+    for name, renamed in part.saved_as.items():
+        tied[name] = tied.get(name, set()) | renamed
     tensors = [
         {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
         | ({"base_name": bases[name]} if name in bases else {})
