@@ -1,9 +1,11 @@
 """Training with Lightning. docs/frameworks.md is the guide."""
 
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import lightning
 import torch
+from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch.utilities.data import extract_batch_size
 
 from .errors import Error
@@ -65,8 +67,8 @@ class Callback(lightning.Callback):
     def on_train_start(self, trainer: lightning.Trainer, *_: Any) -> None:
         self._follow(trainer)
 
-    def on_train_batch_start(self, trainer: lightning.Trainer, module: Any, batch: Any, *_: Any) -> None:
-        self._batch_size = extract_batch_size(batch)
+    def on_train_batch_start(self, trainer: lightning.Trainer, module: Any, batch: Any, index: int) -> None:
+        self._batch_size = _samples_in(batch, trainer.train_dataloader, index)
 
     def on_before_backward(self, trainer: lightning.Trainer, module: Any, loss: torch.Tensor) -> None:
         """The loss comes divided by the number of batches in a step, and multiplied by any scaler's scale."""
@@ -85,3 +87,25 @@ class Callback(lightning.Callback):
         """Sets `global_step`, and so what `max_steps` and checkpoints go by, to the swarm's steps."""
         counts = trainer.fit_loop.epoch_loop.automatic_optimization.optim_progress.optimizer.step.total
         counts.ready = counts.completed = self.optimizer.updates
+
+
+def _samples_in(batch: Any, loader: Any, index: int) -> int:
+    """The loader's count, if the batch bears it out. Lightning's guess is the first dimension of the first tensor."""
+    batches = getattr(loader, "batch_sampler", None)
+    if size := getattr(batches, "batch_size", None):
+        samples, lengths = sized_len(getattr(batches, "sampler", None)), set(_lengths(batch))
+        left = samples - index * size if samples else size
+        for count in min(left, size), size:
+            if count > 0 and count in lengths:
+                return int(count)
+    return int(extract_batch_size(batch))
+
+
+def _lengths(item: Any) -> Iterator[int]:
+    if isinstance(item, list | tuple):
+        yield len(item)
+    if isinstance(item, Mapping | list | tuple):
+        for inner in item.values() if isinstance(item, Mapping) else item:
+            yield from _lengths(inner)
+    elif isinstance(item, torch.Tensor) and not item.is_nested:
+        yield from item.shape

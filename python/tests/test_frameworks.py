@@ -181,6 +181,30 @@ def test_a_batch_that_lightning_skips_has_no_weight(swarm_of):
     assert [receipt.weight for receipt in swarm.receipts()] == [5, 0, 10]
 
 
+@pytest.mark.parametrize("collate", [tuple, lambda images: torch.stack(images, 1)], ids=["list", "time first"])
+def test_lightning_counts_the_samples_of_a_batch_that_does_not_begin_with_them(swarm_of, collate):
+    import lightning
+
+    from swarmweave.lightning import Callback
+
+    class Module(lightning.LightningModule):
+        def __init__(self):
+            super().__init__()
+            self.weight = torch.nn.Parameter(torch.zeros(2))
+
+        def training_step(self, batch):
+            return self.weight.sum()
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters())
+
+    swarm, ada = swarm_of(None, "ada")
+    quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False, "accelerator": "cpu"}
+    loader = torch.utils.data.DataLoader(torch.ones(12, 3, 4), 7, collate_fn=lambda images: {"x": collate(images)})
+    lightning.Trainer(max_steps=3, callbacks=[Callback(ada)], **quiet).fit(Module(), loader)
+    assert [receipt.weight for receipt in swarm.receipts()] == [7, 5, 7]
+
+
 def test_the_guides_loop_for_accelerate_tests_the_step_before_it_takes_one():
     guide = (Path(__file__).parents[2] / "docs" / "frameworks.md").read_text()
     assert guide.index("if swarm.steps >=") < guide.index("with accelerator.accumulate")
