@@ -389,3 +389,54 @@ def test_reading_the_steps_amid_an_update_loads_nothing(swarm_of, together, kind
     while wrapper.steps < 3:
         wrapper.step() if kind == "stage" else take_step(model, wrapper)
     assert (shown, loads) == ([0, 1, 2], [])
+
+
+@pytest.mark.parametrize("where", ["update", "schedule"])
+def test_interrupted_local_steps_are_taken_again(swarm_of, where):
+    _, ada = swarm_of(None, "ada")
+    inner, left = sgd(model := new_model(), 0.5), [0]
+
+    class Halving(torch.optim.lr_scheduler.ExponentialLR):
+        def step(self):
+            super().step()
+            interrupt("schedule")
+
+    def interrupt(here):
+        if here == where and left[0]:
+            left[0] -= 1
+            raise KeyboardInterrupt
+
+    inner.register_step_post_hook(lambda *_: interrupt("update"))
+    optimizer, left[0] = DiLoCo(ada, model, inner, sgd(model, 1), Halving(inner, 0.5), local_steps=2), 5
+    while not optimizer.steps:
+        with contextlib.suppress(KeyboardInterrupt):
+            take_step(model, optimizer)
+    assert (left, model.weight.item()) == ([0], 0.5 * 0.75)
+
+
+class Twins(nn.Module):
+    """Autograd gives the gradients of its two weights the same memory."""
+
+    def __init__(self):
+        super().__init__()
+        self.one, self.other = nn.Parameter(torch.zeros(2)), nn.Parameter(torch.zeros(2))
+
+    def forward(self, x):
+        return x * (self.one[None] + self.other[None])
+
+
+@pytest.mark.parametrize("kind", ["optimizer", "diloco", "stage"])
+def test_gradients_that_share_memory_are_summed_and_clipped_once(swarm_of, kind):
+    _, ada = swarm_of(None, "ada", **({"microbatches": 4, "activation_bytes": 1000} if kind == "stage" else {}))
+    inner, ones = sgd(model := Twins(), 1), torch.ones(1, 2)
+    if kind == "stage":
+        Stage(ada, lambda _: Part(model, inner), lambda *_: (ones / 2, ones), lambda x, _: x.sum()).step()
+    else:
+        wrapper = (
+            Optimizer(ada, model, inner, max_grad_norm=1)
+            if kind == "optimizer"
+            else DiLoCo(ada, model, inner, sgd(model, 1), local_steps=1, max_grad_norm=1)
+        )
+        model(ones).sum().backward()
+        wrapper.step()
+    assert [*model.one.tolist(), *model.other.tolist()] == pytest.approx([-0.5] * 4, rel=1e-5)

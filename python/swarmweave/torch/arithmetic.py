@@ -142,3 +142,14 @@ class Types(TorchFunctionMode):
         if isinstance(result, torch.Tensor) and result.is_floating_point():
             self.coarsest = max(self.coarsest, result.dtype, key=lambda dtype: torch.finfo(dtype).eps)
         return result
+
+
+def separate_gradients(weights: Iterable[torch.Tensor]) -> None:
+    """Autograd may give two weights one memory for their gradients, and what is done in place is then done twice."""
+    plain = [(w, g) for w in weights if type(g := w.grad) is torch.Tensor and g.layout == torch.strided]
+    end = 0
+    for weight, gradient in sorted(plain, key=lambda pair: pair[1].data_ptr()):
+        if gradient.data_ptr() < end:
+            weight.grad = gradient.clone()
+        else:
+            end = gradient.data_ptr() + gradient.nbytes

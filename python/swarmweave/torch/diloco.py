@@ -38,6 +38,8 @@ class DiLoCo(Wrapper):
     _start: list[torch.Tensor]  # the weights that they began from
     _left: bytes  # the fingerprint of the weights as the last of them left them
     _settled: recipe.Dials  # likewise, of the inner optimizer
+    _is_out: bool  # whether the model has `_start` and the local steps since, and is not the outer optimizer's
+    _was_interrupted = False
     _masters: set[str]  # the keys under which it keeps copies of the weights
 
     def __init__(
@@ -109,8 +111,22 @@ class DiLoCo(Wrapper):
     def _step(self, weight: float, loss: float | None) -> Receipt | None:
         if recipe.dials(self._local).settings != self._settled.settings:
             self._peer.check_recipe(recipe.describe_changed(self._outer.part, 0, self._settled, self._local))
+        try:
+            if not self._was_interrupted:
+                return self._go_on(weight, loss)
+            self._rewind()
+            self.load_state_dict({})
+            self._was_interrupted = False
+            return None
+        except BaseException:  # what a step has half done is no change by hand
+            self._was_interrupted = True
+            self._settle()
+            raise
+
+    def _go_on(self, weight: float, loss: float | None) -> Receipt | None:
         if seal.fingerprint(self._weights) != self._left:
             # The change is left in place, for the outer optimizer to find and to mend as it does any other.
+            self._is_out = False
             self._outer.load_state_dict({})
             self._set_out()
             return None
@@ -125,7 +141,8 @@ class DiLoCo(Wrapper):
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """Keeps the run's state, as `Optimizer` does, and starts the local steps anew from that."""
-        self._go_back()
+        if self._is_out:
+            self._go_back()
         self._outer.load_state_dict(state_dict)
         self._set_out()
 
@@ -149,11 +166,12 @@ class DiLoCo(Wrapper):
             start = start.to(parameter.device)  # the model may have been moved
             parameter.grad = start - parameter.detach()
             parameter.detach().copy_(start)
+        self._is_out = False
 
     def _set_out(self) -> None:
         """Prepares the next local steps."""
         self._taken, self._gathered = 0, 0.0
-        self._start = [parameter.detach().clone() for parameter in self._weights]
+        self._start, self._is_out = [parameter.detach().clone() for parameter in self._weights], True
         self._left = seal.fingerprint(self._weights)
         torch.clear_autocast_cache()
         self._outer.zero_grad()
@@ -182,6 +200,9 @@ class DiLoCo(Wrapper):
             with warnings.catch_warnings(action="ignore"):  # torch takes a joiner's haste for a mistake
                 self._local.scheduler.step()
             self._scheduled += 1
+        self._settle()
+
+    def _settle(self) -> None:
         self._settled = recipe.dials(self._local)
         recipe.note_left(self._local, self._id, self._settled)
 

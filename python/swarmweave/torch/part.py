@@ -104,6 +104,7 @@ class Part:
 
     def clip(self, norm: float | None = None) -> None:
         """In a pipeline, `norm` is that of all the stages' gradients together."""
+        arithmetic.separate_gradients(self.parameters().values())
         if not self.max_grad_norm:
             return
         # As clip_grad_norm_ does. In float32 the factor is the same to the bit, in whichever order the sum was taken.
@@ -141,6 +142,7 @@ class Part:
     def gradients(self) -> dict[str, torch.Tensor]:
         """Gives room for each gradient, laid out as its parameter is. One that this peer did not use gets zeros."""
         gradients = {}
+        arithmetic.separate_gradients(self.parameters().values())
         for name, parameter in self.parameters().items():
             if parameter.grad is None:
                 parameter.grad = torch.zeros_like(parameter)

@@ -13,7 +13,7 @@ import torch
 
 from ..errors import Error
 from ..messages import Json, Receipt
-from . import activations, sketch
+from . import activations, arithmetic, sketch
 from .activations import LOSS, LOST, Activation, Codec, Tensors
 from .part import Ends
 
@@ -141,6 +141,7 @@ class Passes:
                 parameter.grad = total.div_(self.weight or 1).to(parameter.dtype)
 
     def _add_up(self) -> None:
+        arithmetic.separate_gradients(self._weights)
         for parameter in self._coarse:
             if parameter.grad is not None:
                 total = self._sums.get(parameter)
