@@ -15,6 +15,8 @@ type Client struct {
 	OnEvent func(Reply)
 	// State, if set, is the one that the trainer has. Hand-ins then count only in its stage.
 	State *State
+	// Stage, if set, is the one that the hand-ins of a trainer without a State are for. They count there or not at all.
+	Stage *uint32
 	// History, if set, is that of the reply or receipt which led to State. A State of a lost step is then refused.
 	History string
 	// Sketch, if set, is of State. A hand-in that was computed on other weights than the stage's is then refused.
@@ -38,7 +40,7 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 // Average hands in the vector in the file input and waits for the step's outcome.
 // The peer's refusals are of type *Error; the reply may hold a receipt even then.
 func (c Client) Average(ctx context.Context, step uint64, input string, weight float64) (Reply, error) {
-	return c.call(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight, Loss: c.Loss}, nil)
+	return c.call(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight, Loss: c.Loss, Stage: c.Stage}, nil)
 }
 
 // Result waits for a step's outcome without handing anything in, and fetches the average if need be.

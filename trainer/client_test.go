@@ -83,6 +83,21 @@ func TestARelativeInputIsTheTrainersOwn(t *testing.T) {
 	}
 }
 
+func TestAHandInNamesItsStage(t *testing.T) {
+	dir := testkit.Must(os.MkdirTemp("", "peer-"))
+	defer os.RemoveAll(dir)
+	client := trainer.Client{Socket: filepath.Join(dir, trainer.SocketName), Stage: new(uint32)}
+	listener := testkit.Must(net.Listen("unix", client.Socket))
+	defer listener.Close()
+	go func() { _, _ = client.Average(t.Context(), 1, "input", 1) }()
+	conn := testkit.Must(listener.Accept())
+	defer conn.Close()
+	var request trainer.Request
+	if testkit.Check(t, json.NewDecoder(conn).Decode(&request)); request.Stage == nil || *request.Stage != 0 {
+		t.Errorf("it names stage %v", request.Stage)
+	}
+}
+
 func TestAPeerIsReachedInADeepFolder(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), strings.Repeat("d", 120))
 	testkit.Check(t, os.Mkdir(dir, 0o700))
