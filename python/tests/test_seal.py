@@ -267,6 +267,39 @@ def test_a_statistic_that_is_nan_is_never_saved():
     assert "NaN" in seal.check_save()
 
 
+def test_but_one_that_the_script_has_made_so_is_a_mark():
+    (model := new_normed()).register_buffer("unset", torch.tensor(torch.nan))
+    seal = Seal(Part(model, torch.optim.SGD(model.parameters())))
+    assert not seal.check_save()
+    model(torch.full((2, 256), torch.nan))
+    assert "NaN" in seal.check_save()
+
+
+def test_a_sparse_buffer_is_declined(swarm_of):
+    (model := nn.Linear(256, 1)).register_buffer("edges", torch.eye(4).to_sparse())
+    with pytest.raises(swarmweave.Error, match="edges is sparse"):
+        wrap(swarm_of(None, "ada")[1], model)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_observers_of_quantisation_are_declined_until_a_batch_has_given_them_their_shapes(swarm_of):
+    from torch.ao import quantization
+
+    def observed():
+        (model := nn.Sequential(nn.Linear(256, 4))).qconfig = quantization.get_default_qat_qconfig("fbgemm")
+        return quantization.prepare_qat(model)
+
+    swarm, ada = swarm_of(None, "ada")
+    with pytest.raises(swarmweave.Error, match="run one batch through the model"):
+        wrap(ada, observed())
+    first, late = observed(), observed()
+    for model in first, late:
+        model(torch.randn(2, 256))
+    train(wrap(ada, first), 3)
+    wrap(swarm.add_peer("ben", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), late)
+    assert late[0].weight.equal(first[0].weight)
+
+
 def test_any_frozen_value_is_read_within_16_checks():
     part = Part(model := Lora(), torch.optim.SGD(model.parameters()))
     seal = Seal(part)

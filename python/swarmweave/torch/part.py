@@ -59,6 +59,7 @@ class Part:
         self.idle_updates = 0  # those that touched no weight. It is saved too.
         self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
         self.estimates = norms.of(self.module)
+        self._marks = self._nans()  # the script's way to say that one is not set yet
         self._places = _places(self.optimizer)
         self.max_grad_norm: float | None = None
         self.settings: dict[str, object] = {}  # whatever else the recipe is to hold
@@ -94,6 +95,13 @@ class Part:
     def statistics(self) -> list[torch.Tensor]:
         """The buffers that each peer moves with its own samples, such as batch norm's."""
         return [tensor for _, tensor in _tensors(self.module) if _is_statistic(tensor)]
+
+    def has_spoilt_statistics(self) -> bool:
+        return bool(self._nans() - self._marks)
+
+    def _nans(self) -> set[str]:
+        dense = [(name, t) for name, t in _tensors(self.module) if t.layout == torch.strided and not t.is_meta]
+        return {name for name, tensor in dense if _is_statistic(tensor) and tensor.isnan().any()}
 
     def hooks(self) -> list[int]:
         """Names the hooks of the optimizer's step."""

@@ -160,6 +160,13 @@ def _check_usable(part: Part) -> None:
             f'the state_dict of {type(part.optimizer).__name__} lacks torch\'s "state" and "param_groups", so it '
             "cannot be saved under the weights' names: choose a class that has them"
         )
+    observers = [module for module in part.module.modules() if type(module).__module__.startswith("torch.ao.")]
+    unsized = {id(buffer) for module in observers for buffer in module.buffers() if not buffer.numel()}
+    for name, weight in part.weights().items():
+        if weight.layout != torch.strided:
+            raise Error(f"{name} is sparse, and a state is not: make it dense, or a buffer with persistent=False")
+        if id(weight) in unsized:
+            raise Error(f"{name} has yet to get its shape: run one batch through the model before you wrap it")
     if isinstance(part.optimizer, torch.optim.SparseAdam):
         raise Error("SparseAdam needs sparse gradients, but an average is dense: use Adam, and sparse=False")
     sparse = {id(m.weight) for m in part.module.modules() if isinstance(m, EMBEDDINGS) and m.sparse}

@@ -74,7 +74,7 @@ class Seal:
         """Reads what `check_step` does not, before others can be given it."""
         if fingerprint(self._part.frozen()) != self._frozen:
             return FROZEN
-        if any(statistic.isnan().any() for statistic in self._part.statistics()):
+        if self._part.has_spoilt_statistics():
             return "a running statistic, which is now NaN,"
         return None
 
