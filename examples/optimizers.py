@@ -91,6 +91,11 @@ def train(folder: Path, name: str, dtype: torch.dtype, steps: int) -> torch.Tens
     return parameters_to_vector(part.module.parameters()).detach().double()
 
 
+def warm_up() -> None:
+    """torch imports its compiler with the first optimizer. On a busy machine, that can outlast the run."""
+    build("SGD", torch.float32)
+
+
 @contextlib.contextmanager
 def processes() -> Iterator[dict[str, ProcessPoolExecutor]]:
     """A process for each volunteer, which serves for all the runs."""
@@ -99,7 +104,7 @@ def processes() -> Iterator[dict[str, ProcessPoolExecutor]]:
         for name, kernels in {"ada": {}, "ben": OTHER_KERNELS, "cai": {}}.items():
             pools[name] = cleanup.enter_context(ProcessPoolExecutor(1, multiprocessing.get_context("spawn")))
             with mock.patch.dict(os.environ, kernels):
-                pools[name].submit(int)  # which starts it
+                pools[name].submit(warm_up)  # which starts it
         yield pools
 
 
