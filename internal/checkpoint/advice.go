@@ -38,6 +38,9 @@ func WantsSave(receipt *pb.Receipt, id uint64) bool {
 func (c Census) Advise(standing *pb.Standing, goal *pb.Position, resultBytes uint64) *pb.Advice {
 	advice := c.advise(standing, goal, resultBytes)
 	c.economise(advice, standing)
+	if standing.Stuck && standing.Trainer != nil {
+		advice.Strays = c.strays(goal.Stage, c.stock(goal.Stage).rollbacks.Next(standing.Trainer.Step))
+	}
 	if s := c.stock(goal.Stage); s.sketched && s.placed <= SafeCopies { // in a tie, it may have to recompute with nobody's help
 		advice.SafeStep = min(advice.SafeStep, s.newestVouched(standing, s.dispute).GetStep())
 	}
@@ -96,6 +99,27 @@ func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 		}
 	}
 	return advice
+}
+
+// strays lists peers that are not of a stage, and have a result of a step. One that has restarted cannot tell of which
+// stage that is, so the youngest come next after those that can.
+func (c Census) strays(stage uint32, step uint64) (holders []*pb.Source_Holder) {
+	var sure, unsure []Peer
+	for _, p := range c.peers {
+		if p.Silent || p.Archive || p.Address == "" || p.Stage == int(stage) {
+			continue
+		}
+		if i := slices.IndexFunc(p.Standing.Results, func(at *pb.Position) bool { return at.Step == step }); i >= 0 && p.Standing.Results[i].Stage == stage {
+			sure = append(sure, p)
+		} else if i >= 0 {
+			unsure = append(unsure, p)
+		}
+	}
+	slices.SortStableFunc(unsure, func(a, b Peer) int { return cmp.Compare(a.Standing.AgeMs, b.Standing.AgeMs) })
+	for _, p := range append(sure, unsure...)[:min(len(sure)+len(unsure), mostHolders)] {
+		holders = append(holders, p.holder())
+	}
+	return holders
 }
 
 func shortlist(source *pb.Source) *pb.Source {

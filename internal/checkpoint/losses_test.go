@@ -35,3 +35,16 @@ func TestNoRollbackIsOfferedWhileAReturnerIsBringingItsState(t *testing.T) {
 		t.Error("a key can put it off again and again")
 	}
 }
+
+func TestAStuckPeerIsToldOfOtherStagesPeersThatMayHaveItsResult(t *testing.T) {
+	moved := func(id uint64, has *pb.Position) checkpoint.Peer {
+		p := holder(id)
+		p.Stage, p.Standing.Results = 1, []*pb.Position{has}
+		return p
+	}
+	stuck := &pb.Standing{Trainer: &pb.Position{Step: 4}, Stuck: true}
+	strays := advise(stuck, 0, moved(1, &pb.Position{Stage: 1, Step: 5}), moved(2, &pb.Position{Step: 5}), moved(3, &pb.Position{Step: 6})).Strays
+	if len(strays) != 2 || strays[0].Id != 2 || strays[1].Id != 1 {
+		t.Errorf("it is told of %v", strays)
+	}
+}

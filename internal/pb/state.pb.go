@@ -1165,7 +1165,9 @@ type Advice struct {
 	// For a large state: how many steps may pass between a keeper's snapshots.
 	SaveEvery uint64 `protobuf:"varint,110,opt,name=save_every,json=saveEvery,proto3" json:"save_every,omitempty"`
 	// For a large state, while nobody is behind: how many results that a safe snapshot contains are worth keeping.
-	MostResults   uint64 `protobuf:"varint,111,opt,name=most_results,json=mostResults,proto3" json:"most_results,omitempty"`
+	MostResults uint64 `protobuf:"varint,111,opt,name=most_results,json=mostResults,proto3" json:"most_results,omitempty"`
+	// For a stuck peer: some of other stages that may have the result which it lacks. No receipt names one that had replayed it.
+	Strays        []*Source_Holder `protobuf:"bytes,160,rep,name=strays,proto3" json:"strays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,6 +1312,13 @@ func (x *Advice) GetMostResults() uint64 {
 		return x.MostResults
 	}
 	return 0
+}
+
+func (x *Advice) GetStrays() []*Source_Holder {
+	if x != nil {
+		return x.Strays
+	}
+	return nil
 }
 
 type Source_Holder struct {
@@ -1482,7 +1491,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\x81\x05\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xb8\x05\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -1501,7 +1510,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\bsketched\x18? \x01(\bR\bsketched\x12\x1d\n" +
 	"\n" +
 	"save_every\x18n \x01(\x04R\tsaveEvery\x12!\n" +
-	"\fmost_results\x18o \x01(\x04R\vmostResultsB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\fmost_results\x18o \x01(\x04R\vmostResults\x125\n" +
+	"\x06strays\x18\xa0\x01 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x06straysB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once
@@ -1556,12 +1566,13 @@ var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	6,  // 20: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
 	9,  // 21: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
 	3,  // 22: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
-	12, // 23: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	12, // 23: swarmweave.v1.Advice.strays:type_name -> swarmweave.v1.Source.Holder
+	12, // 24: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }

@@ -177,6 +177,7 @@ func (p *Peer) heed(order *pb.Order) {
 	for _, source := range append([]*pb.Source{order.Advice.Fresh}, order.Advice.Sources...) {
 		p.noteAddresses(source.GetHolders())
 	}
+	p.noteAddresses(order.Advice.Strays)
 	for _, archive := range order.Advice.Archives {
 		p.addresses[archive.Holder.GetId()] = archive.Holder.GetAddress()
 	}

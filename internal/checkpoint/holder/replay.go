@@ -225,7 +225,13 @@ func (h *Holder) holdersOf(receipt *pb.Receipt) (ids []uint64) {
 		}
 	}
 	if h.replay.askAround {
-		return append(ids, h.member.PossibleHolders(receipt)...)
+		ids = append(ids, h.member.PossibleHolders(receipt)...)
+		for _, stray := range h.advice.Strays {
+			if !slices.Contains(ids, stray.Id) && stray.Id != h.member.ID() {
+				ids = append(ids, stray.Id)
+			}
+		}
+		return ids
 	}
 	members := h.member.Holders(receipt)
 	if len(ids) == 0 {

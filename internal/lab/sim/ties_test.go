@@ -228,3 +228,10 @@ func TestTheLastHolderOfAStalledStageIsGivenTimeWhenItWakes(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestResultsThatOnlyAMovedPeerHasAreNotGivenUp(t *testing.T) {
+	t.Parallel()
+	if v := Run(8155004296, nil, Ring).Violation; v != nil {
+		t.Error(v)
+	}
+}
