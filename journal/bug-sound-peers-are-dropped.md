@@ -39,6 +39,7 @@ One was a helper at 0.2 Mbit/s. In the other five a household's upload had just 
 
 Three more ran side by side on a machine that was 86% busy, with a load of up to 280. Seed 9 omitted nobody. Seed 7 omitted a peer in 3 of 233 rounds, and seed 31877 in 11 of 224, most of them beside a household's upload.
 Each of those two aborted one round, in the same half minute of the worst load. So it is not shown that a rough soak leaves no sound peer out.
+An uplink that was at 0.2 Mbit/s for the first 3 s of a round cost its peer that round twice in about 34 times, on an overloaded machine. That was not traced.
 In `averaging` 108724 the only owner's downlink falls to a trickle, and a sender that gets nothing through is taken to have a slow uplink itself.
 
 **No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.

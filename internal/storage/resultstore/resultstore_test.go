@@ -113,3 +113,11 @@ func TestAKeptResultOfAStepThatWasGivenUpIsSetAside(t *testing.T) {
 		t.Errorf("it has set %v aside", found)
 	}
 }
+
+func TestATrainerCannotWriteToAResult(t *testing.T) {
+	testkit.KnownBug(t, "result-files-are-writable", "it can be written to")
+	s, _ := open(t, t.TempDir())
+	if mode := testkit.Must(os.Stat(write(t, s, 1).Name())).Mode(); mode&0o222 != 0 {
+		t.Error("it can be written to:", mode)
+	}
+}
