@@ -49,7 +49,7 @@ func (s *stage) allowTime(now time.Time) {
 		}
 		seat.wasHeld = seat.wasHeld || held
 		switch moves := owed != seat.owed; {
-		case s.trickles(seat):
+		case s.trickles(seat), seat.relieved && seat.falter.outlastsHiccup():
 			seat.forOthers = 0
 		case !seat.isMember():
 		case !s.isPunctual(seat) || seat.upload.lagging || 2*seat.cuts > max(working, 2):

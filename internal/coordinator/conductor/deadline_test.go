@@ -766,3 +766,19 @@ func TestNoFlowOfALargeStageStandsStillBetweenTwoFullLinks(t *testing.T) {
 		t.Errorf("the flow is %+v", f)
 	}
 }
+
+func TestAFalteringOwnerGetsNoTimeToSendWhatItHadOwned(t *testing.T) {
+	const faltering = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(time.Second, lacking(faltering))
+	for at := time.Duration(0); s.elapsed(s.now) < scriptedDeadline+time.Second/2; at += paceEvery {
+		s.peers[faltering].dead, s.seats[faltering].OverheardAt = at%(2*time.Second) != 0, s.now
+		if s.elapsed(s.now) > scriptedDeadline-time.Second {
+			s.relieve(s.seats[faltering])
+		}
+		s.play(paceEvery, lacking(faltering))
+	}
+	if s.seats[faltering].isMember() {
+		t.Errorf("it is due after %v", s.elapsed(s.round.Due(faltering)))
+	}
+}
