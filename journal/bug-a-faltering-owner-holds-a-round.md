@@ -8,10 +8,12 @@
 
 **Cause.** No download was held against an owner while it was unheard, or lacked parts by its last word, as it would soon be back or be found gone. This one did neither: a few bytes and old reports kept getting through.
 
-**Fix.** That excuse ends once the owner has been quiet, on and off, for longer than a hiccup of 2 s explains. The members' word then decides.
+**Fix.** That excuse ends once the owner has been quiet, on and off, for longer than a hiccup of 2 s explains. The members' word then decides. Once relieved, it gets no time past the deadline to send what it had owned.
 
-**Tests.** `TestAnOwnerThatIsNeitherHeardNorSilentIsRelievedByTheDeadline` and `TestAHiccupCostsNoOwnerItsSlices`.
+**Tests.** `TestAnOwnerThatIsNeitherHeardNorSilentIsRelievedByTheDeadline`, `TestAFalteringOwnerGetsNoTimeToSendWhatItHadOwned` and `TestAHiccupCostsNoOwnerItsSlices`.
 
-**Rerun.** Of 16 falls, on an overloaded machine, none aborted and none cost another peer its place. 14 took under 7.2 s, and [two](bug-repairs-run-past-the-deadline.md) 8.0 and 8.2.
+**Rerun.** All 16 falls took at most 7.2 s, and none cost another peer its place. With an owner that is stopped for 2.3 s again and again, 11 rounds took at most 7.6 s, where they had taken up to 12.2.
 
-**Cost.** An owner with two hiccups in a row, late in a round, may lose its slices.
+**What failed.** While it was still given that time, 2 of the falls and 5 of those rounds took 8.0 to 8.7 s.
+
+**Cost.** An owner with two hiccups in a row, late in a round, may lose its slices, and then that round.

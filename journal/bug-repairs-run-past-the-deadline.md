@@ -9,7 +9,6 @@
 **What is left.** In the other late rounds that were traced, in six more storms, the time went to members that were sound:
 - An owner is lost, or a path cut, around the deadline. It takes up to 3 s to notice that, and the members must then send those parts again. A second fault in that time adds as much.
 - The leader is paused or cut off for under 3 s, which counts on the clock, or changes around the deadline. Its successor takes 1 s to hear the stage, and gives every member 2 s to say how far it has come.
-- With a deadline as short as 6 s, one fault can do it. [A faltering owner](bug-a-faltering-owner-holds-a-round.md) is relieved after 5 s, has 2 s to send what it had owned, and is dropped. The retry ended after 8.0 and 8.2 s in 2 falls of 16.
 
 **Why it stays.** Such a round has no result 2 s after its deadline. To end it then means to abort it, or to drop members for others' faults, and it is promised that the survivors of an owner's death get their result.
 The round takes the time instead, up to its hard end.
