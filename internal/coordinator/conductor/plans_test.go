@@ -357,3 +357,26 @@ func TestALaggingStageOfOneSkipsNoStepIfAnArchiveKeepsItsState(t *testing.T) {
 		t.Errorf("after the steps %v, the first stage has %v", p.steps, p.present(0))
 	}
 }
+
+func TestAStageStillHasAnOwnerWhenTheOnlyOneIsMovedFarAhead(t *testing.T) {
+	testkit.KnownBug(t, "an-only-owner-moves-on-early", "nobody owns")
+	const stayer, mover = 1, 2
+	p := newParade([]uint64{10, 49}, []uint64{stayer, mover}, []uint64{3, 4})
+	for _, id := range []uint64{stayer, 3, 4} {
+		p.reports[id].Address = ""
+	}
+	stage := func(ids ...uint64) *pb.Plan_Stage { return &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: ids}}} }
+	p.Conductor = conductor.New(p.now, conductor.Config{
+		Settings:    &pb.Settings{Values: 1000, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: 5000},
+		ChunkValues: vector.ChunkValues, Epoch: 1, Log: slog.New(slog.DiscardHandler),
+		Plans:        []*pb.Plan{p.plan, {Version: 2, FirstStep: 50, Stages: []*pb.Plan_Stage{stage(stayer), stage(mover, 3, 4)}}},
+		LastReceipts: []*pb.Receipt{{Step: 10, Plan: 1}, {Stage: 1, Step: 49, Plan: 1}},
+	})
+	p.pass(t, time.Second)
+	p.finishStep(t, 0) // a peer is called away between two rounds
+	step := p.steps[0]
+	p.handsIn = func(id uint64) bool { return id == stayer }
+	if p.pass(t, 4500*time.Millisecond); p.reports[mover].Stage == 1 && p.steps[0] > step { // too soon for the deadline
+		t.Error("nobody owns in its old stage, whose step is aborted")
+	}
+}
