@@ -469,3 +469,15 @@ func TestAPauseOrRestartOfATiesSurvivorSparesNoneOfItsWord(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstWeightsStayOnOfferWhileEveryStepAborts(t *testing.T) {
+	first, last := snapshot(0, 0, "first"), &pb.Receipt{Step: 10, Aborted: "so", AbortsBefore: 9, Dropped: []*pb.Drop{{Id: 2}}}
+	maker, newcomer := holder(1, first, snapshot(0, 9, "same"), snapshot(0, 10, "same")), holder(2)
+	maker.Standing.First, newcomer.Standing.First = first, first
+	if digests := offered(last, newcomer.Standing, maker, newcomer); len(digests) == 0 {
+		t.Error("nothing is offered")
+	}
+	if spare := checkpoint.Take([]checkpoint.Peer{maker, newcomer}, []*pb.Receipt{last}).Advise(maker.Standing, &pb.Position{Step: 10}, resultBytes).Spare; len(spare) > 0 {
+		t.Errorf("%v are spare", spare)
+	}
+}
