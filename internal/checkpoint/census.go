@@ -151,7 +151,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	held := s.holdings(peers)
 	copies := max(1, min(SafeCopies, s.placed-s.countLaggards(peers, stage, last)))
 	s.safeStep, s.twiceStep = s.safeOn(held, copies), s.safeOn(held, max(vouchers, copies)) // before the vote, which no disk records
-	if s.changedAt == 0 { // until somebody has trained, only the first weights may be copied, so nothing replaces them
+	if s.changedAt == 0 {                                                                   // until somebody has trained, only the first weights may be copied, so nothing replaces them
 		s.safeStep, s.twiceStep = 0, 0
 	}
 	s.vouchByVote(held, last)
