@@ -1,14 +1,17 @@
-# A rollback gave up steps whose results a peer of another stage had
+# Steps were given up though a peer of another stage had their results
 
-**Open.** LOSS
+**Fixed.** LOSS
 
 **Found by** the simulator's sweep: `ring` 8155004296.
 
-**How it shows.** With no archive, a stage's only member lost its disk after step 3. A joiner had replayed all three results and synced them, but had saved no state. It restarted, and was moved to the other stage.
-The stage stalled, the organiser gave the word, and the pipeline went back to step 0, though the first weights and those results led to step 3.
+**How it showed.** A joiner replays a lone member's steps, restarts, and is placed in another stage. The member loses its disk. Its successor gets no result, and the organiser is offered a rollback to the first weights.
 
-**Cause.** A result is asked only of its step's members, its stage's seats and the archives. After a restart a peer has no receipts by which to tell a result's stage, so it lists all as those of the stage that it is in.
+**Cause.** A result was sought only among the peers that its receipt names, those of the stage, and the archives.
 
-**What failed.** Nothing has been tried yet. By the code, a peer would have to list its results by digest while a stage stalls, and the conductor to match those with receipts and name that peer to the seekers. That changes the protocol.
+**Fix.** A stuck peer is also told of up to 12 peers of other stages that have a result of that step. It asks by digest, so one that has another stage's just says no.
 
-**Test.** `TestARollbackGivesUpNoStepThatAMovedPeerHasReplayed` is expected to fail.
+**Tests.** `TestAStuckPeerIsToldOfOtherStagesPeersThatMayHaveItsResult`, `TestARollbackGivesUpNoStepThatAMovedPeerHasReplayed`. It has not been run on real processes.
+
+**Cost.** Each such result is found only after some seconds of being stuck. A peer behind NAT is not asked. Protocol: `Advice.strays`.
+
+**What failed.** To count those results for every stage changed nothing: a stage goes no further than a trainer has got.

@@ -160,7 +160,6 @@ func TestATieWithAReturnerOnASlowLineEndsInTime(t *testing.T) {
 }
 
 func TestARollbackGivesUpNoStepThatAMovedPeerHasReplayed(t *testing.T) {
-	testkit.KnownBug(t, "a-moved-peers-results-are-not-found", "though every stage can reach step")
 	if v := Run(8155004296, nil, Ring).Violation; v != nil {
 		t.Error(v)
 	}
@@ -225,13 +224,6 @@ func TestARunEndsWithItsLastStateThoughALongReplayHasLeftItsReplicasApart(t *tes
 func TestTheLastHolderOfAStalledStageIsGivenTimeWhenItWakes(t *testing.T) {
 	t.Parallel()
 	if v := Run(930013, nil, Disks.AsHeavy()).Violation; v != nil {
-		t.Error(v)
-	}
-}
-
-func TestResultsThatOnlyAMovedPeerHasAreNotGivenUp(t *testing.T) {
-	t.Parallel()
-	if v := Run(8155004296, nil, Ring).Violation; v != nil {
 		t.Error(v)
 	}
 }
