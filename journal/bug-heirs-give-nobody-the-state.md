@@ -15,4 +15,4 @@ Once those three had left too, the model was only in the leavers' folders.
 
 **Cost.** In a pause, one write to the ledger for each such state. Protocol: `Membership.heirlooms`. A backup does not have them, so after a restore a newcomer must hand in once, or the members be revoked.
 
-**Not built.** To believe any bytes that two keys hold would need no memory, but does nothing for a stage of one.
+**What stays.** [An heir that has recomputed the state](bug-a-replaying-heir-gives-nobody-the-state.md), as a lone member's does, is not helped.

@@ -481,3 +481,12 @@ func TestTheFirstWeightsStayOnOfferWhileEveryStepAborts(t *testing.T) {
 		t.Errorf("%v are spare", spare)
 	}
 }
+
+func TestAnHeirThatHasRecomputedALoneMembersStateCanPassItOn(t *testing.T) {
+	testkit.KnownBug(t, "a-replaying-heir-gives-nobody-the-state", "nothing is offered")
+	member, heir := trained(holder(1, snapshot(0, 23, "member's"))), holder(2, agreed(16))
+	member.Silent, member.HasLeft, heir.Standing.Trainer = true, true, &pb.Position{Step: 23}
+	if offered(&pb.Receipt{Step: 23, Sketched: true, Members: []*pb.Receipt_Member{{Id: 1}}}, &pb.Standing{}, member, heir) == nil {
+		t.Error("nothing is offered")
+	}
+}
