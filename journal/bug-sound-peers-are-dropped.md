@@ -38,7 +38,7 @@ Three rough soaks of 32 peers and 30 minutes, on a machine that was 81% busy, ab
 One was a helper at 0.2 Mbit/s. In the other five a household's upload had just begun on a slow line, of which the peer got less than the deadline needs. Three of those were steps in a row in which it had to catch up. They were not mended.
 
 Three more ran side by side on a machine that was 86% busy, with a load of up to 280. Seed 9 omitted nobody. Seed 7 omitted a peer in 3 of 233 rounds, and seed 31877 in 11 of 224, most of them beside a household's upload.
-Each of those two aborted one round, in the same half minute of the worst load. So it is not shown that a rough soak leaves no sound peer out.
+Each of those two aborted one round, in the same half minute of the worst load. After the fixes for a shared link, a last sender and a faltering owner, seed 7 ran for 24 minutes on a machine as busy, and none of its 215 rounds aborted or omitted anybody. It is not shown that three whole soaks do so.
 An uplink that was at 0.2 Mbit/s for the first 3 s of a round cost its peer that round twice in about 34 times, on an overloaded machine. That was not traced.
 In `averaging` 108724 the only owner's downlink falls to a trickle, and a sender that gets nothing through is taken to have a slow uplink itself.
 
