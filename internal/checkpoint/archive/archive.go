@@ -343,7 +343,7 @@ func (a *Archive) noteTies(s *stage) {
 }
 
 // prune keeps the snapshots that are in use, make the newest model, or are the last for which two keys or two replicas
-// have spoken, or the last from another key than the newest is. It keeps the results since the oldest in use.
+// have spoken, or the last from another key than the newest or the last agreed is. It keeps the results since the oldest in use.
 func (a *Archive) prune(s *stage) {
 	a.discard(s, func(item *Item) bool {
 		undone := s.rollbacks().Undid(item.Step)
@@ -359,7 +359,7 @@ func (a *Archive) prune(s *stage) {
 	exportStep, _ := a.exportStep()
 	newest := s.newest()
 	neededFrom, agreed, twice := newest.GetStep(), s.newestThat((*pb.Snapshot).GetAgreed), s.newestThat((*pb.Snapshot).GetTwice)
-	isPinned, another := s.pinned(), s.newestThat(func(o *pb.Snapshot) bool { return o.Twice || (o.GivenBy != newest.GetGivenBy() && !o.Disowned) })
+	isPinned, another := s.pinned(), []*pb.Snapshot{s.fallBack(newest), s.fallBack(agreed)}
 	checkedFrom, isChecked := s.wayBack(newest)
 	if s.full { // the newer state that would end the way back has no room
 		isChecked = isChecked && s.isNear(checkedFrom, s.goal(), newest.GetSizeBytes())
@@ -374,7 +374,7 @@ func (a *Archive) prune(s *stage) {
 			}
 			return false
 		}
-		isKept := item.Snapshot == agreed || item.Snapshot == twice || item.Snapshot == another || isPinned(item.Step) || (item.Step > exportStep && a.mayMakeModel(item.Step))
+		isKept := item.Snapshot == agreed || item.Snapshot == twice || slices.Contains(another, item.Snapshot) || isPinned(item.Step) || (item.Step > exportStep && a.mayMakeModel(item.Step))
 		return !isKept && item.Step != exportStep && (a.target == nil || item.Step != a.target[0].Snapshot.Step)
 	})
 	if len(a.stages) > 1 && exportStep > 0 && exportStep+mostResults >= newest.GetStep() {
@@ -391,6 +391,13 @@ func (a *Archive) prune(s *stage) {
 		}
 	}
 	maps.DeleteFunc(s.aborted, func(step uint64, _ bool) bool { return step <= neededFrom && !isPinned(step) })
+}
+
+// fallBack returns the last state up to one that does not rest on its giver's word. A later giver may only have gone on from that one's bytes.
+func (s *stage) fallBack(from *pb.Snapshot) *pb.Snapshot {
+	return s.newestThat(func(o *pb.Snapshot) bool {
+		return from != nil && o.Step <= from.Step && (o.Twice || (o.GivenBy != from.GivenBy && !o.Disowned))
+	})
 }
 
 // wayBack returns the step from which a state would be recomputed to check one replica's word, if that is near enough.

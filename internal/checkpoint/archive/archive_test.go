@@ -132,6 +132,16 @@ func TestWhatAnArchiveDoesWithOneKeysStates(t *testing.T) {
 	}
 }
 
+// The third key may have loaded the second's forgery, and gone on from it.
+func TestASuccessorsWordDisplacesNoStateOfAnotherKeyThanTheLastAgreed(t *testing.T) {
+	honest, forged, successor := named('a', 1, false), named('b', 2, false), named('c', 3, false)
+	honest.GivenBy, forged.GivenBy, successor.GivenBy = 1, 2, 3
+	honest.Agreed, forged.Agreed = true, true
+	if got := kept(&pb.Advice{}, honest, forged, successor); got != "[a b c] [] 3" {
+		t.Errorf("it keeps, sets aside and claims %s", got)
+	}
+}
+
 // The census wants the last step that all stages have, however old that is.
 func TestStagesThatHaveDriftedApartKeepTheirCommonStateButNotTheResultsSince(t *testing.T) {
 	for name, c := range map[string]struct {
