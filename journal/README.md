@@ -119,4 +119,5 @@ The bugs have [a list of their own](bugs.md).
 - [The seventh audit: followers, drafts, and a mend that was worse](97-the-seventh-audit.md)
 - [Judging the hard end, and many deaths in a round](45-judging-the-hard-end.md)
 - [What the soaks found](18-what-the-soaks-found.md)
+- [The long runs after the fixes](102-the-long-runs.md)
 - [As a new user](39-as-a-new-user.md)
