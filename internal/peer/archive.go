@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -86,7 +87,9 @@ func (*archivist) Vouch(file member.File, as *pb.Snapshot) { file.(archivedFile)
 
 func (a *archivist) SetUndoneAside(item *archive.Item) {
 	file := item.File.(archivedFile).File
-	if item.Kind == archive.Snapshot || item.Kind == archive.Unvouched {
+	if checkpoint.Rollbacks(a.copies.Advice(item.Stage).Rollbacks).Undid(item.Step) { // a restore may undo the rollback
+		a.setLostAside(item.Kind, file, errUndone)
+	} else if item.Kind == archive.Snapshot || item.Kind == archive.Unvouched {
 		a.setAside(file, errUndone)
 	} else if _, err := file.SetAside(filepath.Join(a.store.Dir, asideFolder, "steps")); err != nil {
 		a.log.Warn("could not move a result whose step was given up; check the disk", "error", err)
@@ -194,16 +197,23 @@ func (a *archivist) setLostAside(kind archive.Kind, file *checkpointstore.File, 
 	a.setAsideIn(a.storeOf(a.store.Lost(), kind).Dir, file, why)
 }
 
-// recallLost takes back the files whose steps the ledger has again, as when a later backup is restored after an earlier.
+// recallLost takes back the files whose steps the ledger has again, as when a backup is restored after an earlier one, or after a rollback.
 func (a *archivist) recallLost(ctx context.Context, kind archive.Kind) {
 	for _, file := range a.storeOf(a.store.Lost(), kind).Files() {
-		if file.Close(); a.trace(ctx, file.Snapshot) == nil {
+		if file.Close(); a.trace(ctx, file.Snapshot) == nil && !a.isUndone(ctx, file.Snapshot) {
 			a.takeBack(kind, file)
 		}
 		a.mu.Lock()
 		a.workDone++
 		a.mu.Unlock()
 	}
+}
+
+// isUndone errs towards no, as the conductor's first advice then has the file set aside again.
+func (a *archivist) isUndone(ctx context.Context, at *pb.Snapshot) bool {
+	c := &call{Peer: a.Peer, ctx: ctx, began: time.Now()}
+	last, _ := c.askLedger(&pb.OutcomeRequest{Stage: at.Stage, Exact: true, Last: true})
+	return checkpoint.Rollbacks(last.GetRollbacks()).Undid(at.Step)
 }
 
 func (a *archivist) takeBack(kind archive.Kind, file *checkpointstore.File) {

@@ -55,7 +55,7 @@ func (s Store) Damaged() Store { return Store{filepath.Join(s.Dir, "set-aside", 
 // TooOld is laid out so too, and has the files that the ledger's receipts no longer reach back to. They can still be exported.
 func (s Store) TooOld() Store { return Store{filepath.Join(s.Dir, "set-aside", "too-old")} }
 
-// Lost is laid out so too, and has the files of steps that a restore or a forced start has lost. Another restore may bring those back.
+// Lost is laid out so too, and has the files of steps that a restore, a forced start or a rollback has lost. A restore may bring those back.
 func (s Store) Lost() Store { return Store{filepath.Join(s.Dir, "set-aside", "lost")} }
 
 // SetStages records how many the run has. If that is known already, it works on a full disk too.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -324,4 +325,34 @@ func TestTheLastBackupStillWorksAfterAnEarlierOneHasBeenRestored(t *testing.T) {
 		}
 	}
 	s.reach(s.join("ben", 2))
+}
+
+func TestABackupStillWorksAfterARollbackThatTheArchiveWasOffFor(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=3s")
+	ada, archive := s.join("ada", 1), s.startArchive("0")
+	s.wantCommit(ada)
+	s.saveState(ada)
+	s.awaitStatus("export would be of step 1.")
+	s.say("backup", "--dir=run", "backup.zip")
+	killAll(ada.process, archive)
+	ben := s.join("ben", 2)
+	ben.State = &trainer.State{}
+	go func() {
+		for s.ctx.Err() == nil {
+			_, _ = ben.CatchUp(s.ctx) // it is stuck
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	testkit.Eventually(t, "a rollback", func() bool {
+		_ = s.command("rollback", "--dir=run", "--yes").Run() // until it is offered
+		return strings.Contains(s.coordinator.logged(), "decided stage=0 step=2 ")
+	})
+	archive = s.startArchive("0")
+	archive.awaitLine(t, "set a state aside")
+	killAll(ben.process, archive, s.coordinator)
+	s.say("restore", "--dir=restored", "--address="+s.address, "backup.zip")
+	s.start((*exec.Cmd).Start, "coordinator", "--dir=restored")
+	s.startArchive("0")
+	s.reach(s.join("cai", 3))
 }
