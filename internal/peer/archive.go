@@ -257,6 +257,9 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 		a.mu.Lock()
 		now := time.Now()
 		work, err := a.copies.Next(now, stage)
+		if work.Freed {
+			a.disk.failedAt = time.Time{}
+		}
 		for _, holder := range work.Asked {
 			a.addresses[holder.Id], a.fetching[holder.Id] = holder.Address, now
 		}

@@ -61,6 +61,7 @@ type Item struct {
 	holders []*pb.Source_Holder
 	askAll  bool // its fetch has stalled, so holders behind NAT are spared no longer
 	trial   trial
+	mends   bool // it was fetched afterwards, for the way back
 }
 
 // An Archive is not safe for concurrent use, nor for use beside its member.

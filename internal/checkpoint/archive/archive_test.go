@@ -468,3 +468,19 @@ func TestAnArchiveSaysWhatDamageHasCostIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullArchiveFreesTheHalfOfAWayBackThatItHasFetched(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		a, now := New(member.New(1, 1, shelfStorage{}), 1, &shelf{}), time.Unix(1e9, 0)
+		lone, first := named('a', 60, false), named('r', 1, false)
+		result := a.Hold(Result, first, noFile{}, vector.NewFingerprint(a.layout(first)), nil)
+		result.mends = true
+		a.Add(result)
+		a.Add(a.Hold(Snapshot, lone, noFile{}, vector.NewFingerprint(a.layout(lone)), nil))
+		a.NoteFull(full)
+		a.Heed(now, []*pb.ArchiveAdvice{{MakesFirst: true, Advice: &pb.Advice{Goal: &pb.Position{Step: 64}, Sketched: true}}})
+		if _ = a.mend(now, a.stages[0], &Work{}); slices.Contains(a.Items(), result) == full {
+			t.Errorf("full is %v, and so is that it keeps the first result", full)
+		}
+	}
+}

@@ -34,6 +34,8 @@ type Work struct {
 	Read uint64
 	// Try is an unvouched state to probe for as long as it IsOnTrial, or nil. EndTrial must follow.
 	Try *Item
+	// Freed says that room has been made, so that earlier failed writes say nothing of the next.
+	Freed bool
 	// AskFirst says to ask the ledger about the stage's first weights, and call LearnFirst if it answers.
 	AskFirst bool
 }

@@ -15,6 +15,9 @@ import (
 // A disk that had no room for the way back is left to the newer steps for this long.
 const crampedFor = time.Minute
 
+// One that it has filled is left to them for this long.
+const givenUpFor = time.Hour
+
 // A mending is the fetch of what the way back lacks.
 type mending struct {
 	item    *Item
@@ -57,6 +60,7 @@ func (s *stage) isMending() bool {
 
 func (a *Archive) mend(now time.Time, s *stage, work *Work) error {
 	b, kind, holders := &s.back, Result, s.advice.Peers
+	work.Freed = a.giveUpMending(now, s)
 	var wanted *pb.Snapshot
 	switch start, step := s.lacksOnWayBack(); {
 	case start != nil:
@@ -83,10 +87,28 @@ func (a *Archive) mend(now time.Time, s *stage, work *Work) error {
 			b.fails, b.retryAt = true, now.Add(crampedFor)
 			return err
 		}
+		item.mends = true
 	}
 	b.item.holders = holders
 	b.fails = a.ask(now, b.item, work) > member.StuckAfter
 	return nil
+}
+
+// giveUpMending frees a full disk of what it has fetched of a way back that still has a gap. That would only fill it again.
+func (a *Archive) giveUpMending(now time.Time, s *stage) (freed bool) {
+	if !s.full && !s.cramped {
+		return false
+	}
+	isPinned := s.pinned()
+	isInVain := func(item *Item) bool { return item.mends && item.Kind == Result && !isPinned(item.Step) }
+	if _, gap := s.lacksOnWayBack(); gap == 0 || !slices.ContainsFunc(s.items, isInVain) {
+		return false
+	}
+	if a.remove(s, isInVain); s.back.item != nil {
+		a.abandonMending(s)
+	}
+	s.back.fails, s.back.retryAt = true, now.Add(givenUpFor)
+	return true
 }
 
 func (a *Archive) abandonMending(s *stage) {
