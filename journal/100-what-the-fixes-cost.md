@@ -11,10 +11,12 @@ Figures are wait / floor from round 3 on, as median and worst. None of these bui
 | --- | --- | --- | --- |
 | `fast-16 --rounds 10` | 1.24, 1.27; 1.20, 1.25; 1.22, 1.26 | 1.22, 1.27; 1.22, 1.29; 1.19, 1.27 | `f7c78f89` |
 | `commonweal-640-small --rounds 12` | 1.38, 1.84; 1.27, 1.65; 1.33, 1.77 | **1.44, 1.96; 1.34, 1.93; 1.37, 1.69** | `4286a928` |
+| `attrition-80 --rounds 6` | 1.26, 1.37; 1.28, 1.37; 1.27, 1.37 | 1.27, 1.38; 1.28, 1.37; 1.28, 1.37 | `02f2ece3` |
 | `fast-16`, earlier | 1.21, 1.29; 1.28, 1.32; 1.18, 1.44 | 1.22, 1.33; 1.23, 1.28; 1.21, 1.29 | `8ec27e4` |
 | `commonweal-640-small --rounds 12`, earlier | 1.31, 1.82; cut off; 1.29, 1.70 | **1.41, 2.10**; cut off; **1.55, 1.80** | `8ec27e4` |
 
-Among 16 peers nothing can be told apart. **With 640 on one machine, the median round was 3 to 6% longer in each pair**, which is less than the runs of one build differ.
+Among 16 peers nothing can be told apart. In `attrition-80` the median wait was 0.1 to 0.4 s longer, of 51, and the whole run 3% longer.
+**With 640 on one machine, the median round was 3 to 6% longer in each pair**, which is less than the runs of one build differ.
 The earlier pairs had shown 8 and 20%; in the worse of those the host withheld 209 s of processor time. The machine was 80 to 85% busy in all. The cause has not been looked for.
 Two runs were cut off by the measurement's own limit of five minutes, and have no figure.
 In every run that ended, every round committed, and every average was right to the bit.
@@ -22,7 +24,7 @@ In every run that ended, every round committed, and every average was right to t
 - [The leader of 10,000](bug-a-crowd-is-never-placed.md) takes 6.2 to 6.6 GB, where it once took 4.5.
 - [Coding and decoding](bug-coder-is-biased-beside-a-spike.md) take about a quarter longer, and a [heavy newcomer](bug-heavy-newcomer-adds-noise.md) uploads its first bits twice.
 - A pipeline's step [waits for one more write to the ledger](bug-an-unheard-replica-taints-a-pipeline.md), an estimated 0.1 s.
-- The PyTorch client's checks, whose fingerprint now reads its tensors twice, have not been timed again. Nor has `attrition-80`.
+- The PyTorch client's checks, whose fingerprint now reads its tensors twice, have not been timed again.
 
 ## Availability
 
