@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import math
 
 from record import key
 from settings import DEADLINE_S, HARD_END_S
@@ -10,6 +11,8 @@ from settings import DEADLINE_S, HARD_END_S
 NEWS_S, RETRY_S = 2, 2
 # For the earlier stages of a pipeline to finish their microbatches, once a later one has.
 DRAIN_S = 10 * DEADLINE_S
+# A peer does not finish its old stage's steps if its new stage is more than this many ahead.
+FAR_STEPS = 20
 
 
 def one_outcome(record):
@@ -202,6 +205,23 @@ def settled_in(record, stage, step):
     return {record.names.get(peer, peer) for peer in now & before - elsewhere} - revoked
 
 
+def has_moved_on(record, receipt, name):
+    """Says whether a peer has left its stage early, for one that a newer plan gives it to and that was far ahead then."""
+    stage, step = key(receipt)
+
+    def leavers(at):
+        dropped = record.receipts.get((stage, at), {}).get("dropped", [])
+        return {d["id"] for d in dropped if d["name"] == name and d["reason"] == "left"}
+
+    first = next(at for at in itertools.count(step, -1) if not leavers(at)) + 1
+    return any(
+        leavers(step) & record.placed(r["plan"], r["stage"])
+        and record.decided_at.get((r["stage"], r["step"] - 1), math.inf) < record.decided_at.get((stage, first), 0)
+        for r in record.receipts.values()
+        if r["stage"] != stage and r["step"] > first + FAR_STEPS and r["plan"] > receipt["plan"]
+    )
+
+
 def nobody_else_is_dropped(record):
     """Is fewest_dropped for several stages. A step may abort if only the suspects have any weight in some stage:
     a pipeline may give them all its microbatches."""
@@ -211,6 +231,7 @@ def nobody_else_is_dropped(record):
             others = {stage: settled_in(record, stage, r["step"]) - set(span["suspects"]) for stage in stages}
             weighed = all(any(c["weight"] for name in of for c in record.hand_ins[name, r["step"]]) for of in others.values())
             missing = others[r["stage"]] - {m["name"] for m in r["members"] or []}
+            missing = {name for name in missing if not has_moved_on(record, r, name)}
             if missing and (weighed or not r.get("aborted")):
                 yield f"{key(r)} went without {sorted(missing)}: {r.get('aborted') or r.get('dropped')}"
 
