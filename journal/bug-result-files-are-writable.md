@@ -1,14 +1,18 @@
-# A result's file is called read-only, and is not
+# A result's file was called read-only, and was not
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** the check of the promises.
 
-**How it shows.** The file that a reply names has mode 0600. A trainer of one's own that maps it for writing, and scales it in place, changes its peer's copy without an error. The Python client maps it privately.
-The peer finds the damage before it gives the result out again, and fetches it anew.
+**How it showed.** The file that a reply names had mode 0600. A trainer of one's own that mapped it for writing, and scaled it in place, changed its peer's copy without an error.
+The peer found the damage before it gave the result out again, and fetched it anew.
 
-**Cause.** The peer opens its results for writing again after a restart, to mend them, and never changes their mode.
+**Cause.** The store never changed the mode with which it had made a file.
 
-**Not tried.** Mode 0400, lifted for that moment, should do. The tests that damage results must then lift it too, which shows only in a run without root.
+**Fix.** A result, decoded or not, has mode 0400 from when it is made. The peer writes through the handle that it keeps, and after a restart lifts the mode only to get a new one.
 
-**Test.** `TestATrainerCannotWriteToAResult` is expected to fail.
+**Tests.** `TestATrainerCannotWriteToAResult`. Two tests that damage a result now lift its mode first.
+
+**Cost.** One more system call for each result. Modes do not bind root, and some file systems have none.
+
+**What failed.** Nothing.

@@ -14,6 +14,7 @@ def test_a_result_that_is_damaged_after_the_reply_is_asked_for_again(monkeypatch
     def read_from_a_bad_disk(path, *arguments):
         if not damaged:
             damaged.append(path)
+            Path(path).chmod(0o600)
             with Path(path).open("r+b") as file:
                 file.write(b"rot!")
         read(path, *arguments)

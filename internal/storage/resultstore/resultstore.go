@@ -85,7 +85,7 @@ func Open(dir string) (*Store, []*File, error) {
 			if _, err := fmt.Sscanf(entry.Name(), quantizedName, &f.Step, &f.bits); err != nil {
 				f.bits = 0
 			}
-			f.File.File, _ = os.OpenFile(f.path, os.O_RDWR, 0) // Inspect tries again
+			f.File.File, _ = reopen(f.path) // Inspect tries again
 			files = append(files, f)
 		}
 	}
@@ -161,7 +161,19 @@ func create(dir, prefix string, sizeBytes int64, limit *quota.Quota) (*File, err
 		f.Remove()
 		return nil, err
 	}
+	_ = os.Chmod(file.Name(), readOnly) // some file systems have no modes
 	return f, nil
+}
+
+// A trainer is given the peer's own copy, so only the store's handle may write to it.
+const readOnly = 0o400
+
+// reopen gives a handle by which a damaged result can be mended.
+func reopen(path string) (*os.File, error) {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && os.Chmod(path, 0o600) == nil {
+		defer func() { _ = os.Chmod(path, readOnly) }()
+	}
+	return os.OpenFile(path, os.O_RDWR, 0)
 }
 
 // Flush starts writing the newest result out in the background, so that little is left for Keep.
@@ -183,7 +195,7 @@ var ErrNoResult = errors.New("its size fits no result")
 // but ErrNoResult says nothing of the file's bytes, and it may be called again.
 func (f *File) Inspect(ctx context.Context) (layout vector.Layout, fingerprint vector.Fingerprint, err error) {
 	f.Close()
-	if f.File.File, err = os.OpenFile(f.path, os.O_RDWR, 0); err != nil {
+	if f.File.File, err = reopen(f.path); err != nil {
 		return layout, fingerprint, err
 	}
 	info, err := f.Stat()

@@ -115,9 +115,20 @@ func TestAKeptResultOfAStepThatWasGivenUpIsSetAside(t *testing.T) {
 }
 
 func TestATrainerCannotWriteToAResult(t *testing.T) {
-	testkit.KnownBug(t, "result-files-are-writable", "it can be written to")
-	s, _ := open(t, t.TempDir())
-	if mode := testkit.Must(os.Stat(write(t, s, 1).Name())).Mode(); mode&0o222 != 0 {
-		t.Error("it can be written to:", mode)
+	dir := t.TempDir()
+	s, _ := open(t, dir)
+	result, decoded := write(t, s, 1), testkit.Must(s.NewScratch(4))
+	defer decoded.Close()
+	wantReadOnly := func(f *resultstore.File) {
+		t.Helper()
+		if mode := testkit.Must(os.Stat(f.Name())).Mode(); mode&0o222 != 0 {
+			t.Error("it can be written to:", mode)
+		}
+		testkit.Must(f.WriteAt([]byte("mend"), 0))
 	}
+	wantReadOnly(result)
+	wantReadOnly(decoded)
+	_, files := open(t, dir)
+	defer files[0].Close()
+	wantReadOnly(files[0])
 }

@@ -2,6 +2,7 @@ package endtoend_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -102,7 +103,7 @@ func TestARestartedPeerGetsTheSameBytes(t *testing.T) {
 		"from its own disk": {1, func(string) error { return nil }},
 		"if it lost them":   {3, os.Remove},
 		"if they are damaged": {3, func(result string) error {
-			return os.WriteFile(result, encode(gradient()), 0o600)
+			return errors.Join(os.Chmod(result, 0o600), os.WriteFile(result, encode(gradient()), 0o600))
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
