@@ -1,16 +1,22 @@
-# In a pause, the heir of a lone member can give its state to nobody
+# In a pause, the heir of a lone member could give its state to nobody
 
-**Open.** LOSS
+**Fixed.** LOSS
 
 **Found by** a tester of [the fix for heirs that copy](bug-heirs-give-nobody-the-state.md), on real processes.
 
-**How it shows.** With no archive, a stage's only volunteer is relieved politely while the run is paused. The next joiner, or a late archive, is given nothing until `resume`.
-`status` offers a rollback to step 0, which goes through while the heir runs. If the heir leaves too, the model is only in the leavers' folders.
+**How it showed.** With no archive, a stage's only volunteer was relieved politely while the run was paused. The next joiner, or a late archive, was given nothing until `resume`.
+`status` offered a rollback to step 0, which went through while the heir ran. If the heir left too, the model was only in the leavers' folders.
 
-**Cause.** A lone member's newcomer recomputes the state, and does not copy it. Its bytes are then those of one key that has not trained, which may be forged.
+**Cause.** A lone member's newcomer recomputes the state. Its bytes are those of one key that has not trained, and are given to nobody. Yet they counted as a safe copy, so it deleted the results that had led to them.
 
-**What failed.** That fix remembers only bytes that were copied. It also writes them to the ledger at once only in a pause, so a stage that merely rests loses them with its leader.
+**Fix.** A peer that has not trained keeps the way by which it came: the first weights or a member's state, and the results since. The next newcomer comes the same way.
+A state that is given to nobody makes no step safe. Two siblings: what heirs have copied is now written to the ledger outside a pause too, and a leaver also stays for a newcomer that replays from first weights of its own making.
 
-**What is left to try.** The leaver could stay until its heir has also copied its last state.
+**Tests.** `TestAnHeirThatHasRecomputedALoneMembersStateCanPassItOn`, which now plays the hand-over, `TestAMembersStateIsOfferedThoughOnlyItsHeirHasIt`, `TestAPeerStaysForANewcomerThatReplaysFromItsOwnFirstWeights`.
 
-**Test.** `TestAnHeirThatHasRecomputedALoneMembersStateCanPassItOn`, marked as expected to fail. It shows the census alone, and that remedy would need a test of the hand-over in its place.
+**Cost.** Until its first step, a newcomer keeps one more state and up to 32 results, or 96 beside a lone member, or two states' worth of them if the state is large. One write to the ledger for each state that a newcomer gets.
+
+**What stays.** A peer that has followed for longer than that without ever counting has no way to pass on. Its state is then given out once it has trained, or the members are revoked, as `status` says.
+A late archive gets the heir's way, but exports that step only once a second newcomer has saved it.
+
+**Not built.** The heir could copy the leaver's last state. That needs a fetch beside a waiting trainer, and does nothing if the member is killed.

@@ -13,6 +13,6 @@ Once those three had left too, the model was only in the leavers' folders.
 
 **Test.** `TestAMembersStateIsOfferedThoughOnlyItsHeirHasIt`.
 
-**Cost.** In a pause, one write to the ledger for each such state. Protocol: `Membership.heirlooms`. A backup does not have them, so after a restore a newcomer must hand in once, or the members be revoked.
+**Cost.** One write to the ledger for each such state. Protocol: `Membership.heirlooms`. A backup does not have them, so after a restore a newcomer must hand in once, or the members be revoked.
 
-**What stays.** [An heir that has recomputed the state](bug-a-replaying-heir-gives-nobody-the-state.md), as a lone member's does, is not helped.
+**What failed.** [An heir that has recomputed the state](bug-a-replaying-heir-gives-nobody-the-state.md), as a lone member's does, needed a fix of its own.

@@ -94,6 +94,8 @@ type stock struct {
 	handingOver []uint64 // those who have a state that a newcomer is still getting
 	reach
 
+	bases map[uint64]*pb.Snapshot // by newcomer. It is nil for the first weights.
+
 	members       map[uint64]bool // by the last receipt
 	idle          map[uint64]bool // those of them that had no weight
 	memberMayGoOn bool            // and so come to the stage's state
@@ -161,6 +163,9 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	}
 	s.held, s.memberMayGoOn = held, s.anyMemberMayGoOn(peers, last)
 	s.rank(held, peers, last)
+	s.votedStep = s.safeOn(held, copies)
+	s.discountHeldBack()
+	s.noteBases(peers)
 	s.noteUncheckable()
 	s.withhold(peers)
 	s.shun(archivesForgers(peers), peers)
@@ -169,7 +174,6 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 			s.passOver(p.Standing.PassedOver)
 		}
 	}
-	s.votedStep = s.safeOn(held, copies)
 	s.awaited = isAnyBehind(peers, stage, s.safeStep)
 	s.choose()
 	s.detain(held, peers)
@@ -244,7 +248,7 @@ func (s *stock) choose() {
 			continue
 		}
 		s.furthest = max(s.furthest, source.Snapshot.Step) // even if it is not offered yet, so that no rollback is either
-		if source.Snapshot.Step > 0 && s.ranks[source] == ofAnyKey && s.memberMayGoOn {
+		if s.isHeldBack(source) {
 			continue
 		}
 		// An older one may need results that are gone.

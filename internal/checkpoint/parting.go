@@ -53,7 +53,7 @@ func (s *stock) noteHandOver(peers []Peer) {
 	var current []uint64
 	staying, hasHeir := 0, false
 	for _, p := range peers {
-		isComing := p.Standing.Fetching != nil || slices.ContainsFunc(p.Standing.Saved, (*pb.Snapshot).GetCopied)
+		isComing := p.Standing.Fetching != nil || slices.ContainsFunc(p.Standing.Saved, (*pb.Snapshot).GetCopied) || (p.Standing.MakesFirst && p.Standing.Trainer != nil)
 		switch {
 		case p.Silent || p.Archive:
 		case p.furthest(s.stage, s.rollbacks) >= max(1, s.changedAt):

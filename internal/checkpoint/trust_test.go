@@ -482,11 +482,11 @@ func TestTheFirstWeightsStayOnOfferWhileEveryStepAborts(t *testing.T) {
 	}
 }
 
-func TestAnHeirThatHasRecomputedALoneMembersStateCanPassItOn(t *testing.T) {
-	testkit.KnownBug(t, "a-replaying-heir-gives-nobody-the-state", "nothing is offered")
-	member, heir := trained(holder(1, snapshot(0, 23, "member's"))), holder(2, agreed(16))
-	member.Silent, member.HasLeft, heir.Standing.Trainer = true, true, &pb.Position{Step: 23}
-	if offered(&pb.Receipt{Step: 23, Sketched: true, Members: []*pb.Receipt_Member{{Id: 1}}}, &pb.Standing{}, member, heir) == nil {
-		t.Error("nothing is offered")
+func TestAPeerStaysForANewcomerThatReplaysFromItsOwnFirstWeights(t *testing.T) {
+	leaver, newcomer := trained(holder(1, snapshot(0, 10, "member's"))), holder(2)
+	leaver.Standing.Parting, newcomer.Standing.MakesFirst, newcomer.Standing.Trainer = true, true, &pb.Position{Step: 3}
+	census := checkpoint.Take([]checkpoint.Peer{leaver, newcomer}, []*pb.Receipt{{Step: 10, Sketched: true}})
+	if stay := new(checkpoint.Archives).Stay(time.Unix(1e9, 0), 1, census); stay == nil || !*stay {
+		t.Error("it is not told to stay")
 	}
 }

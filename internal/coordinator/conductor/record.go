@@ -8,7 +8,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
-	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -32,7 +31,7 @@ type recorded struct {
 	camps     int
 	workings  int
 	votes     int // up to recordedVotes
-	heirlooms int // their serial, while the run is halted. Otherwise they go with other news.
+	heirlooms int // their serial
 }
 
 // The first votes of a step are news each. Later ones are when they form a camp, or else go with other news.
@@ -108,10 +107,7 @@ func (s *stage) toRecord() (news recorded) {
 		return s.recorded
 	}
 	s.countVotes()
-	news.workings = len(s.workings.distinct)
-	if controls.Halts(s.plan) {
-		news.heirlooms = s.heirlooms.serial
-	}
+	news.workings, news.heirlooms = len(s.workings.distinct), s.heirlooms.serial
 	if news.camps, news.votes = len(s.ballot.camps), min(len(s.ballot.votes), recordedVotes); !s.round.IsTimed() {
 		return news
 	}

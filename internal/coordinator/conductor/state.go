@@ -163,6 +163,7 @@ func (c *Conductor) advise(v *volunteer) *pb.Advice {
 		return nil // the census may be from before the tie, and offer one side's state
 	}
 	advice := c.census.Advise(v.last.Standing, goal, s.resultBytes())
+	c.census.KeepWay(v.id, advice)
 	advice.Tied = len(s.last.GetTie()) > 0
 	for _, other := range c.stages {
 		if _, isCurrent := c.census.Dispute(other.last); !isCurrent && other.last.Rollback() != nil {
