@@ -185,7 +185,7 @@ func (s *stage) isDeserted() bool {
 
 func (s *stage) abort(now time.Time, why string) {
 	receipt := s.receipt(now)
-	receipt.Aborted, receipt.Members, receipt.Slices, receipt.Scale = why, nil, nil, s.last.GetScale()
+	receipt.Aborted, receipt.Members, receipt.Slices = why, nil, nil
 	receipt.Aborted += s.describeFullDisks(now)
 	s.store(now, receipt)
 }
@@ -210,7 +210,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
 		Values: uint64(s.layout.Values), ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)),
 		Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
-		Rollbacks: s.last.GetRollbacks(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
+		Rollbacks: s.last.GetRollbacks(), Scale: s.last.GetScale(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 	}
 	if receipt.Sketch, receipt.LoneSketch = s.reference(); s.started() {
 		receipt.ElapsedMs, receipt.ForecastMs = uint32(s.elapsed(now).Milliseconds()), uint32(s.foretold.Milliseconds())
