@@ -170,7 +170,7 @@ func (p *Peer) heed(order *pb.Order) {
 		p.results.Spare(resultstore.Undone{Has: rollbacks.Undid, Dir: filepath.Join(p.config.Dir, asideFolder+"-results")})
 	}
 	p.state.unadvised = p.state.unadvised && order.Stay == nil
-	if !p.state.Heed(order) {
+	if p.state.NoteTime(time.Now()); !p.state.Heed(order) {
 		return
 	}
 	p.member.KeepRestored(false) // the advice says what is safe

@@ -17,6 +17,9 @@ import (
 // An archive that has started takes less than this to reach the conductor, and the news of it a peer.
 const archiveIsHeardIn = 2 * time.Second
 
+// A peer that has not run for sleepTakes has read the orders of that time within wakingTakes.
+const sleepTakes, wakingTakes = 3 * time.Second, time.Second
+
 // A Host is the peer that a holder is part of.
 type Host interface {
 	// NewSnapshot and NewResult return an empty file to fetch into.
@@ -44,11 +47,12 @@ type Snapshot struct {
 
 // A Holder is not safe for concurrent use, nor for use beside its member.
 type Holder struct {
-	member      *member.Member
-	host        Host
-	chunkValues int
-	bornAt      time.Time
-	inUse       bool // the disk had snapshots, or a trainer has spoken of a state
+	member        *member.Member
+	host          Host
+	chunkValues   int
+	bornAt        time.Time
+	ranAt, wokeAt time.Time
+	inUse         bool // the disk had snapshots, or a trainer has spoken of a state
 
 	saved    []*Snapshot
 	fetching *Snapshot
@@ -161,7 +165,7 @@ func (h *Holder) drop(doomed func(*Snapshot) bool) {
 
 // Standing is what the peer reports of its state: nothing, in a run that has none.
 func (h *Holder) Standing(now time.Time) *pb.Standing {
-	if !h.inUse {
+	if h.NoteTime(now); !h.inUse {
 		return nil
 	}
 	h.drop(func(s *Snapshot) bool { return s.Result() == nil }) // the disk has damaged it
@@ -253,6 +257,14 @@ func (h *Holder) NoteReading(reading bool) {
 	h.member.NoteReading(reading)
 }
 
+// NoteTime comes before Heed, which can then tell whether its order may have waited through a sleep.
+func (h *Holder) NoteTime(now time.Time) {
+	if !h.ranAt.IsZero() && now.Sub(h.ranAt) > sleepTakes {
+		h.wokeAt = now
+	}
+	h.ranAt = now
+}
+
 // Heed takes what an order says of the state, and reports whether it had advice.
 // It must come before the member follows the order's schedule.
 func (h *Holder) Heed(order *pb.Order) bool {
@@ -282,7 +294,8 @@ func (h *Holder) Heed(order *pb.Order) bool {
 			h.host.SetUndoneAside(s.File)
 			return true
 		}
-		return s != h.replica.opening && slices.ContainsFunc(advice.Spare, isIt)
+		isFresh := h.wokeAt.IsZero() || h.ranAt.Sub(h.wokeAt) > wakingTakes // or those that made it spare may be gone
+		return isFresh && s != h.replica.opening && slices.ContainsFunc(advice.Spare, isIt)
 	})
 	return true
 }

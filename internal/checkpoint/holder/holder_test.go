@@ -69,3 +69,20 @@ func TestAFetchedStatesFileIsMadeAsACopy(t *testing.T) {
 		t.Errorf("its file is made for %v (%v)", host.named, err)
 	}
 }
+
+func TestAPeerThatHasJustWokenDeletesNoStateOnAnOrdersWord(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, unanswered{})
+	order := &pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 5}, Spare: []*pb.Snapshot{save(h, 3, nil).Snapshot}}}
+	h.Standing(now)
+	for _, c := range []struct {
+		after time.Duration
+		kept  int
+	}{{time.Minute, 1}, {time.Millisecond, 1}, {2 * time.Second, 0}} {
+		now = now.Add(c.after)
+		h.NoteTime(now)
+		if h.Heed(order); len(h.saved) != c.kept {
+			t.Errorf("after another %v it has %d states", c.after, len(h.saved))
+		}
+	}
+}

@@ -34,6 +34,8 @@ type replay struct {
 	heldBytes int64          // of it, when it was last asked for
 	hopeful   bool           // somebody may yet give it, or has not been asked since a state was fetched instead
 	giver     uint64         // of that state, which is on offer no longer while it is away
+	soughtFor time.Duration  // in vain, however many states were fetched in between
+	soughtAt  time.Time
 }
 
 func (h *Holder) replayStep(now time.Time, at *pb.Position) (Leg, error) {
@@ -75,10 +77,17 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 		return Leg{}, fmt.Errorf("%w (%w)", ErrNoRoom, err)
 	}
 	if next != r.next {
-		r.next, r.askAround = next, false
+		r.next, r.askAround, r.soughtFor = next, false, 0
 	}
+	if r.soughtFor += min(now.Sub(r.soughtAt), time.Second); next.HeldBytes() != r.heldBytes {
+		r.soughtFor = 0
+	}
+	r.soughtAt = now
 	holders := h.holdersOf(receipt)
-	isAwaited := func(id uint64) bool { return h.isAround(id) || h.isOnlyWitness(id, receipt) }
+	// Each newer state renews the wait. For a peer that is heard but never reached, that must end.
+	isAwaited := func(id uint64) bool {
+		return (h.isAround(id) && r.soughtFor < 2*lastTryTakes) || h.isOnlyWitness(id, receipt)
+	}
 	if r.askAround {
 		next.AskFirst(isAwaited)
 	}

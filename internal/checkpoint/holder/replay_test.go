@@ -119,3 +119,23 @@ func TestAReturnerWaitsForALoneReplicaThatIsAwayAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneReplicasNewStatesDoNotRenewTheWaitForAPeerThatIsNeverReached(t *testing.T) {
+	const me, unreached, values = 1, 3, 1000
+	began := time.Unix(1e9, 0)
+	h, at := New(began, member.New(me, 1, unanswered{}), 1, cutOff{&register{}}), &pb.Position{Step: 10}
+	older := &pb.Source{Snapshot: &pb.Snapshot{Step: 5, SizeBytes: 1000, GivenBy: unreached}, Holders: []*pb.Source_Holder{{Id: unreached}}}
+	h.NoteTrainer(at)
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 45}, Sketched: true, ResultBytes: values, Sources: []*pb.Source{older}}})
+	h.LearnFirst(&pb.FirstWeightsRequest{}, &pb.FirstWeightsReply{})
+	h.Learn(&pb.Receipt{Step: 11, Values: values, Digest: make([]byte, len(vector.Digest{})), Members: []*pb.Receipt_Member{{Id: unreached}}})
+	save(h, 44, nil).shown.Copied = true
+	for now := began; testkit.Must(h.Next(now, at)).Move != Load; now = now.Add(100 * time.Millisecond) {
+		if now.Sub(began)%(10*time.Second) == 0 { // as when a newer state is fetched
+			h.member.StopFetching(h.replay.next)
+		}
+		if now.Sub(began) > 3*lastTryTakes {
+			t.Fatal("it still waits")
+		}
+	}
+}

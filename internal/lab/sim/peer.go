@@ -175,6 +175,7 @@ func (p *peer) obey(from *term, order *pb.Order) {
 	if p.archivist != nil {
 		p.archivist.heed(order)
 	}
+	p.holder.NoteTime(p.clock())
 	p.holder.Heed(order)
 	if order.Receipt != nil {
 		p.member.Decide(order.Receipt)
