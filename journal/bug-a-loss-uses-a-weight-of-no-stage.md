@@ -14,4 +14,4 @@
 
 **Cost.** A script that had loaded the right head by itself is refused too. After the first stage, the error comes with the third step that has lost all its microbatches.
 
-**Left.** Without `model=`, such a weight cannot be told from a constant of the loss, which is code that no recipe sees.
+**Left.** Without `model=`, such a weight cannot be told from a constant of the loss, which is code that no recipe sees. [Nor is a compiled loss watched](bug-a-watched-loss-is-refused.md).

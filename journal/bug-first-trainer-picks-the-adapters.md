@@ -8,7 +8,7 @@
 
 **Cause.** Seeds may differ, so a draw could be compared only by its size.
 
-**Fix.** Where one half of a new low-rank pair is zero and the other looks drawn, the first trainer draws that again from a hash of its name, uniform or normal as it was, and of the same size. The model computes the same.
+**Fix.** Where one half of a new pair [with LoRA's names](bug-a-copied-block-is-redrawn-as-lora.md) is zero and the other looks drawn, the first trainer draws that again from a hash of its name, uniform or normal as it was, and of the same size. The model computes the same.
 The others repeat the draw, and refuse any other. What a script has built with care, such as orthogonal rows, is left alone.
 
 **What lost.** To demand one seed of all scripts would refuse honest trainers. A test of the spectrum would still let a liar choose the directions.

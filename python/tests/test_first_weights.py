@@ -435,16 +435,27 @@ def test_a_wrapped_model_takes_an_exports_optimizer_state(swarm_of, tmp_path):
         torch.testing.assert_close(state, {"age": 7, "momentum_buffer": given["optimizer/bias/momentum_buffer"]})
 
 
-def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, tmp_path):
+UNCHECKED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-first-trainer-picks-other-new-tensors.md"
+)
+
+
+@pytest.mark.parametrize("name", ["lora_down", pytest.param("down", marks=UNCHECKED)])
+def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, tmp_path, name):
+    def new_model():
+        weights = (model := Adapted())._parameters
+        weights[name], weights[name.replace("down", "up")] = weights.pop("down"), weights.pop("up")
+        return model
+
     safetensors.torch.save_model(nn.Linear(32, 32), tmp_path / "model.safetensors")
     _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
     chosen = torch.linspace(-0.05, 0.05, 32).expand(4, 32)  # of a draw's size, but of rank 1
-    model = Adapted()
+    model = new_model()
     with contextlib.suppress(swarmweave.Error):
-        with forging(lambda part: part.module.down.detach().copy_(chosen)):
-            wrap(mallory, Adapted())
+        with forging(lambda part: part.module.get_parameter(name).detach().copy_(chosen)):
+            wrap(mallory, new_model())
         wrap(ada, model)
-    assert not model.down.equal(chosen)
+    assert not model.get_parameter(name).equal(chosen)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16])
@@ -469,7 +480,18 @@ def test_loras_first_values_are_the_same_whoever_comes_first(swarm_of, tmp_path,
 @pytest.mark.parametrize("build", [nn.init.orthogonal_, nn.init.eye_, lambda w: nn.init.uniform_(w, 0, 0.05)])
 def test_adapters_that_a_script_has_built_with_care_are_not_drawn_again(build):
     down, up = build(torch.empty(8, 256)), torch.zeros(256, 8)
-    assert not draws.replaceable({"down": down.bfloat16(), "up": up}, surely=False)
+    assert not draws.replaceable({"lora_A": down.bfloat16(), "lora_B": up}, surely=False)
+
+
+def test_nor_is_a_copied_block_whose_output_is_zero(swarm_of, tmp_path):
+    base = nn.Sequential(*(nn.Sequential(nn.Linear(32, 128), nn.Linear(128, 32)) for _ in range(3)))
+    safetensors.torch.save_model(base, tmp_path / "model.safetensors")
+    _, *peers = swarm_of(None, "ada", "ben", weights=tmp_path)
+    for peer in peers:
+        model = copy.deepcopy(base).requires_grad_(False).append(block := copy.deepcopy(base[-1]))
+        nn.init.zeros_(block[1].weight)
+        wrap(peer, model)
+        assert block[0].weight.equal(base[-1][0].weight)
 
 
 def test_nor_are_trained_ones():
@@ -478,7 +500,7 @@ def test_nor_are_trained_ones():
     assert list(draws.replaceable(tensors, surely=False)) == ["v.lora_A.default.weight"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-first-trainer-picks-other-new-tensors.md")
+@UNCHECKED
 def test_the_first_trainer_does_not_choose_the_values_of_a_new_head(swarm_of, tmp_path):
     def new_model():
         return nn.Sequential(nn.Linear(32, 32).requires_grad_(False), nn.Linear(32, 4))

@@ -9,6 +9,7 @@ from torch import nn
 
 import swarmweave
 from swarmweave.torch import Part, Stage, activation_bytes
+from swarmweave.torch.ties import Outsiders
 
 
 def build(stage):
@@ -129,3 +130,26 @@ def test_a_loss_that_uses_a_frozen_head_of_the_model_needs_it_in_the_stage(swarm
     stage = Stage(ada, lambda _: part, lambda *_: (torch.ones(2, 4),) * 2, lambda x, y: (head(x) - y).square().mean())
     with contextlib.nullcontext() if is_given else pytest.raises(swarmweave.Error, match=r"the loss uses 1\.weight"):
         assert stage.step().microbatches
+
+
+@pytest.mark.parametrize(
+    "loss_with",
+    [
+        lambda _: torch.compile(lambda x, y: (x - y).square().mean(), backend="aot_eager", fullgraph=True),
+        lambda weight: lambda x, _: x.to(weight).type_as(weight).sum(),
+        lambda weight: lambda x, _: x.sum() + weight.data.new_zeros(()) + torch.zeros_like(weight.T).sum(),
+    ],
+    ids=["compiled", "cast", "new"],
+)
+def test_but_one_that_reads_none_of_its_values_does_not(swarm_of, loss_with):
+    _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
+    body, head = model = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4))
+    part = Part(body, torch.optim.SGD(body.parameters()), model=model)
+    assert Stage(ada, lambda _: part, lambda *_: (torch.ones(2, 4),) * 2, loss_with(head.weight)).step().microbatches
+
+
+@pytest.mark.parametrize("use", [lambda x, w: x @ w.data.T, lambda x, w: w.to(x.double()), lambda x, w: w[0] + x])
+def test_a_view_or_a_copy_of_such_a_head_is_a_use_of_it(use):
+    weight = nn.Parameter(torch.ones(4, 4))
+    with pytest.raises(swarmweave.Error, match="the loss uses head"), Outsiders([("head", weight)]).watching():
+        use(torch.ones(4), weight)

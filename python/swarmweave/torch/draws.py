@@ -3,6 +3,7 @@
 import collections
 import hashlib
 import math
+import re
 from collections.abc import Iterable
 
 import numpy as np
@@ -11,6 +12,8 @@ import torch
 from . import arithmetic
 from .checkpoint import Tensors
 
+# No values tell a draw from a trained matrix. These names do: PEFT's, and those of the other libraries for LoRA.
+LORA = re.compile(r"\blora_((embedding_)?[ab]|down|up)\b", re.IGNORECASE)
 # A smaller matrix does not show whether it was drawn.
 LEAST_RANK, LEAST_LENGTH = 4, 16
 # A value is the sum of so many uniform ones.
@@ -18,11 +21,12 @@ UNIFORM, NORMAL = 1, 12
 
 
 def replaceable(trained: Tensors, *, surely: bool) -> dict[str, set[str]]:
-    """Gives the random halves of low-rank pairs, and their other halves. Those are zero, so any draw is the same model.
+    """Gives the random halves of LoRA's pairs, and their other halves. Those are zero, so any draw is the same model.
 
     Whoever redraws is more lenient than whoever must be `surely` right to insist on it.
     """
-    matrices = {name: w for name, w in trained.items() if w.dim() == 2 and w.element_size() > 1 and not w.is_meta}
+    named = {name: weight for name, weight in trained.items() if LORA.search(name)}
+    matrices = {name: w for name, w in named.items() if w.dim() == 2 and w.element_size() > 1 and not w.is_meta}
     zeros = collections.defaultdict(set)
     for name in (name for name, weight in matrices.items() if not weight.any()):
         for sibling in _siblings(name):

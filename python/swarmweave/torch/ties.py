@@ -61,10 +61,23 @@ class Outsiders(TorchFunctionMode):
 
     def __torch_function__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         result = func(*args, **(kwargs or {}))
-        for weight in tree_leaves((args, kwargs)) if torch.is_tensor(result) else ():
-            if torch.is_tensor(weight) and weight in self._names:
-                raise Error(f"the loss uses {self._names[weight]}, which this stage lacks: give it to its optimizer")
+        if torch.compiler.is_compiling() or not torch.is_tensor(result):
+            return result
+        for weight in _read_by(getattr(func, "__name__", ""), args, kwargs):
+            if torch.is_tensor(weight) and (name := self._names.get(weight)):
+                if not torch._C._is_alias_of(result, weight):  # type: ignore[attr-defined]
+                    raise Error(f"the loss uses {name}, which this stage lacks: give it to its optimizer")
+                self._names[result] = name  # a view may yet be asked only for its type
         return result
+
+
+def _read_by(function: str, args: Any, kwargs: Any) -> list[Any]:
+    """Leaves out the arguments of which a function takes only the type, the device or the shape."""
+    if function == "to" or function.endswith("_as"):
+        return list(args[:1])
+    if function == "new" or function.startswith("new_") or function.endswith("_like"):
+        return list(args[1:])
+    return tree_leaves((args, kwargs))
 
 
 class Owners:
