@@ -330,7 +330,20 @@ func (s *stage) slackForReplays() float32 {
 	if len(s.last.GetTie()) > 0 {
 		return min(most+s.last.Spread, checkpoint.MostSlack)
 	}
-	return min(most, checkpoint.Slack(replayed))
+	return min(max(most, s.widest.slack), checkpoint.Slack(replayed))
+}
+
+// widest is the most slack that a stage's offers have called for in its open step or the one before.
+// A nearer state may have come on offer only when a replica had gone the long way.
+type widest struct {
+	slack float32
+	step  uint64
+}
+
+func (s *stage) noteSlack() {
+	if slack := s.census.Slack(uint32(s.index)); slack >= s.widest.slack || s.step > s.widest.step+1 {
+		s.widest = widest{slack, s.step}
+	}
 }
 
 // isContradicted reports whether a follower dissents from the only voter, or from a word on which that one's state may rest and its own does not.

@@ -35,6 +35,7 @@ type stage struct {
 	inquiry        *inquiry
 	culprits       []uint64 // those whom inquiries have found at fault
 	heirlooms      heirlooms
+	widest         widest
 	rehearsal
 
 	attempt

@@ -67,6 +67,9 @@ func (c *Conductor) takeCensus(now time.Time) {
 	c.census = checkpoint.TakeSparing(c.largeStateBytes, peers, last) // which sorts them, so that the orders below go out in the same sequence each time
 	c.archives.Watch(now, c.census)
 	c.noteHeirlooms()
+	for _, s := range c.stages {
+		s.noteSlack()
+	}
 	c.losses.Watch(now, c.census, &c.archives, c.revoked, c.stages[0].deadline)
 	for _, peer := range peers {
 		if v := c.volunteers[peer.ID]; !peer.Archive && v != nil && v.last.GetStanding() != nil {
