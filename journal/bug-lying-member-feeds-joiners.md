@@ -30,6 +30,17 @@ To take neither would let one key keep everybody out of a stage of two, and its 
 Nor is there one for what honest replicas may differ in: running statistics, settings that each has its own of, anything within the tolerance, and bytes of an unknown format.
 A vector that has no optimizer state and is not named as a weight or bias may be such a statistic, as far as a peer can tell.
 
+**What failed: to take neither.** A member of a stage of two can stall it anyway, by a tie. So we had every fetcher probe there too, and drop a state that its only other saver contradicts. On real processes:
+
+| The two members' saves | The joiner |
+| --- | --- |
+| are alike | is in after 1.1 s |
+| differ in a matrix | has dropped seven copies after 30 s, and has no state |
+| are of a step that only the forger has saved | loads the forgery after 3.8 s |
+
+The second row is also what a peer sees of two honest trainers that each keep a matrix of their own. Their stage could never get a third member. By reading, the liar would not be stopped either:
+the honest member reloads from it within 64 steps if they round differently, and is then itself the only other saver. So the change was dropped.
+
 **A tied lone member** that has no agreed state left is given the other party's, on that key's word. We built the fix that suggests itself: the first receipt that is not agreed
 named each member's last agreed bytes, and a tied member took no others from a key that had not trained. 400 seeds of `ties --heavy` passed, but it stops nobody. A liar need only be a member
 for one step, with the sketch that the receipts show, and the bytes that it then names are its own. To name only the lone member's bytes would strand every honest returner that rounds differently.

@@ -18,3 +18,5 @@ After 3 s the returner loaded the copy, though every result was still there.
 **Test.** `TestAReturnerWaitsForALoneReplicaThatIsAwayAgain`.
 
 **Cost.** Where that replica has gone for good and nobody else has the result, a returner waits 17 s more before it loads the copy.
+
+A newcomer waits as long for a lone replica that is gone for good, as nothing tells it so. In `archive` 9262 and `disks` 5071 it misses a step for that, which the simulator's judge does not allow for.
