@@ -318,7 +318,8 @@ type Shift struct {
 	Showing uint64 `protobuf:"fixed64,16,opt,name=showing,proto3" json:"showing,omitempty"`
 	// If the microbatches ended while backward passes waited for its trainer: the longest that one task was overdue.
 	StoodStillS float32 `protobuf:"fixed32,17,opt,name=stood_still_s,json=stoodStillS,proto3" json:"stood_still_s,omitempty"`
-	// The neighbour at which it first gave up microbatches, which later stages may count. Its own ID if its trainer left amid them.
+	// The neighbour at which it first gave up microbatches, which later stages may count. Its own ID if its trainer left amid them,
+	// or had backward passes left when they ended.
 	LostAt        uint64 `protobuf:"fixed64,18,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -541,3 +541,14 @@ func TestAPeerThatIsBackWithinTheStepLeavesAllStagesWithTheSameMicrobatches(t *t
 		})
 	}
 }
+
+// No single task is long enough to count as a standstill.
+func TestATrainerThatIsTooSlowForItsLastBackwardPassesIsReported(t *testing.T) {
+	s := even(t, &pb.Pipeline{Microbatches: 64, ActivationBytes: 1000}, 1, peer{up: 1e6, down: 4e6, computeS: 0.02})
+	slow := s.stages[0][0]
+	s.after(time.Second, func() { slow.computeS = deadline.Seconds() / 2 })
+	s.run()
+	if counts, at := s.finished(), slow.station.Report(s.now).LostAt; counts[0] == counts[1] || at != slow.id {
+		t.Errorf("the stages finished %v, and it reports a loss at %d", counts, at)
+	}
+}

@@ -77,7 +77,7 @@ func (c *Conductor) whoSplit() (suspects []*seat, cause string) {
 			switch {
 			case !worked(own):
 			case shift.GetLostAt() == own.id || (shift.GetSettled() > 0 && own.Weight() == 0):
-				suspects, cause = append(suspects, own), fmt.Sprintf("the trainer of %s began the step anew: if that recurs, find out what interrupts it", own.name)
+				suspects, cause = append(suspects, own), "the trainer of "+own.name+" began the step anew, or fell far behind: if that recurs, find out what disturbs it"
 			case own.stint.wasAway && shift.GetLost() > 0:
 				suspects, cause = append(suspects, own), own.describeAbsence()
 			case !worked(next):

@@ -153,6 +153,10 @@ func (s *Station) Close() {
 		s.desk.noteStandstill(s.tickedAt)
 		s.stoodStillS = s.desk.stoodS
 	}
+	// Later stages have counted these. The one that is with the trainer will still count here.
+	if slices.ContainsFunc(s.held, func(m *microbatch) bool { return m.phase == backward && m != s.desk.current && !s.isLast() }) {
+		s.lostAt = cmp.Or(s.lostAt, s.id)
+	}
 	for _, m := range slices.Clone(s.held) {
 		s.noteLossAt(m)
 		s.lose(m)
