@@ -19,6 +19,9 @@ const (
 	// are promised, and half as many again, since the run goes on while they are fetched.
 	keptSteps       = 96
 	keptBudgetBytes = 2 << 30
+	// A member that was counted, and may lack the result, needs that and all later ones if its trainer has no state.
+	// They are kept for this long, within the same budget. Each is an open file.
+	owedSteps = 1000
 )
 
 // A cache is the results of past attempts and steps: the ones held, served and fetched.
@@ -27,6 +30,7 @@ type cache struct {
 	results  []*Result
 	outcomes map[uint64]*Outcome
 	wanted   map[uint64][]*request // by the peer that asked
+	owed     map[uint64]uint64     // by such a member: its last step
 
 	sharing       sharing
 	copies        []*Copy
@@ -93,6 +97,7 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 	}
 	outcome := &Outcome{Receipt: receipt}
 	a.outcomes[receipt.Step] = outcome
+	a.noteOwed(receipt)
 	for _, r := range a.results {
 		if r.step == receipt.Step && (r.matches(receipt) || (outcome.result == nil && !r.whole() && r.tag == receipt.Tag)) {
 			outcome.result = r
@@ -102,6 +107,29 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 	a.remove(func(r *Result) bool {
 		return r.step == receipt.Step && r != outcome.result && !r.restored && !bytes.Equal(r.digest[:], receipt.Digest)
 	})
+}
+
+func (a *cache) noteOwed(receipt *pb.Receipt) {
+	for _, member := range receipt.Members {
+		switch id := member.GetId(); {
+		case receipt.Step < a.owed[id]:
+		case member.GetUnconfirmed() && !receipt.Stateful:
+			a.owed[id] = receipt.Step
+		default:
+			delete(a.owed, id)
+		}
+	}
+}
+
+// stepsToKeep is how far back from a step a keeper's results should reach.
+func (a *cache) stepsToKeep(now uint64) uint64 {
+	steps := uint64(keptSteps)
+	for _, step := range a.owed {
+		if age := now - min(now, step); age <= owedSteps {
+			steps = max(steps, age)
+		}
+	}
+	return steps
 }
 
 // Outcome returns what the member knows of a decided step, or nil.
@@ -170,6 +198,8 @@ func (a *cache) prune() {
 		return step+uint64(steps) >= now || step > a.keepAfter || slices.Contains(a.followed, step) ||
 			(o != nil && o.fetch != nil && o.fetch.wantedInStep+recentSteps >= now)
 	}
+	maps.DeleteFunc(a.owed, func(_, step uint64) bool { return step+owedSteps < now })
+	asKeeper := int64(cmp.Or(a.mostSteps, a.stepsToKeep(now)))
 	a.remove(func(r *Result) bool {
 		if r.step+1 < now {
 			r.dropDecoding() // no trainer has come for it
@@ -178,7 +208,7 @@ func (a *cache) prune() {
 			return false
 		}
 		if r.OnDisk || r.wasOnDisk {
-			return !keep(r.step, max(recentSteps, min(cmp.Or(int64(a.mostSteps), keptSteps), a.budgetBytes/r.layout.Bytes())))
+			return !keep(r.step, max(recentSteps, min(asKeeper, a.budgetBytes/r.layout.Bytes())))
 		}
 		return !keep(r.step, recentSteps)
 	})

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
 )
@@ -47,19 +48,42 @@ func TestAResultThatATrainerIsGivenOutlivesABurstOfSchedules(t *testing.T) {
 	}
 }
 
-func TestAResultIsKeptForAMemberThatIsAwayForLong(t *testing.T) {
-	testkit.KnownBug(t, "missed-commit-is-lost", "can never get its bytes")
+// isKeptUntil reports whether a keeper has the first result in a later step. One member has not confirmed it, and has
+// then had the receipts that are given.
+func isKeptUntil(t *testing.T, step uint64, budgetBytes int64, since ...*pb.Receipt) bool {
 	s := newGarbledStage(t, &garble.Dice{})
 	for s.exchange() {
 		continue
 	}
-	keeper := s.members[0] // the others never hear of the commit
+	keeper := s.members[0]
+	keeper.KeepWithin(budgetBytes)
 	keeper.Holding().EndSync(true)
+	s.lacksOne = true
 	s.decide(keeper)
-	for s.schedule.Step = 2; s.schedule.Step <= 110; s.schedule.Step++ {
+	for _, receipt := range since {
+		keeper.Decide(receipt)
+	}
+	for s.schedule.Step = 2; s.schedule.Step <= step; s.schedule.Step++ {
 		s.announce()
 	}
-	if o := keeper.Outcome(1); o == nil || o.Result() == nil {
-		t.Error("a member that comes back after 110 steps can never get its bytes")
+	return keeper.Outcome(1) != nil && keeper.Outcome(1).Result() != nil
+}
+
+func TestAResultIsKeptForAMemberThatIsAwayForLong(t *testing.T) {
+	if !isKeptUntil(t, 110, 1<<30) || !isKeptUntil(t, 1000, 1<<30) {
+		t.Error("a member that comes back after 110 or 1,000 steps can never get its bytes")
+	}
+	if isKeptUntil(t, 110, 1<<30, &pb.Receipt{Step: 2, Members: []*pb.Receipt_Member{{Id: 4}}}) {
+		t.Error("it is kept for a member that has gone on")
+	}
+	if isKeptUntil(t, 110, 100) {
+		t.Error("it is kept beyond the budget")
+	}
+}
+
+func TestAResultIsKeptHoweverLongItsMemberIsAway(t *testing.T) {
+	testkit.KnownBug(t, "missed-commit-is-lost", "can never get its bytes")
+	if !isKeptUntil(t, 1100, 1<<30) {
+		t.Error("a member that comes back after 1,100 steps can never get its bytes")
 	}
 }

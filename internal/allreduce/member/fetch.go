@@ -91,7 +91,7 @@ func (m *Member) IsGone(step uint64) bool {
 	}
 	mayBeKept := slices.ContainsFunc(o.Receipt.Members, func(keeper *pb.Receipt_Member) bool { return keeper.OnDisk && mayHaveIt(keeper.Id) }) ||
 		slices.ContainsFunc(o.Receipt.Dropped, func(attendant *pb.Drop) bool { return attendant.OnDisk && mayHaveIt(attendant.Id) })
-	return m.step != nil && (step+keptSteps < m.step.Step || (step+recentSteps < m.step.Step && !mayBeKept))
+	return m.step != nil && (step+m.cache.stepsToKeep(m.step.Step) < m.step.Step || (step+recentSteps < m.step.Step && !mayBeKept))
 }
 
 // asked lists the peers from which a fetch awaits chunks.

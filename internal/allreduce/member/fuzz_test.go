@@ -50,6 +50,7 @@ type garbledStage struct {
 	members  []*member.Member
 	layout   vector.Layout
 	schedule *pb.Schedule
+	lacksOne bool // the last member confirms no result
 }
 
 func newGarbledStage(t *testing.T, dice *garble.Dice) *garbledStage {
@@ -146,7 +147,7 @@ func (s *garbledStage) decide(holder *member.Member) {
 	receipt := &pb.Receipt{
 		Step: s.schedule.Step, Values: s.schedule.Values, Slices: s.schedule.Slices,
 		Digest: report.Progress.GetDigest(), Tag: report.Progress.GetTag(),
-		Members: []*pb.Receipt_Member{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}},
+		Members: []*pb.Receipt_Member{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4, Unconfirmed: s.lacksOne}},
 	}
 	for _, m := range s.members {
 		told := proto.CloneOf(receipt)

@@ -56,7 +56,7 @@ func New(id uint64, chunkValues int, storage Storage) *Member {
 	m.host, m.relayLoad.byPeer = m, map[uint64]int{}
 	m.HoldWithin(budget.New(budget.DefaultBytes))
 	m.cache = cache{
-		member: m, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{},
+		member: m, owed: map[uint64]uint64{}, outcomes: map[uint64]*Outcome{}, wanted: map[uint64][]*request{},
 		keepAfter: math.MaxUint64, budgetBytes: keptBudgetBytes,
 	}
 	return m
