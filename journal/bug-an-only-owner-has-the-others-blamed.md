@@ -12,4 +12,7 @@
 
 **Test.** `TestAnOnlyOwnerThatIsCutFromBothOthersIsBlamedInTheirPlace`. The 1,500 rounds of the earlier fix still pass.
 
-**Cost.** The step still aborts, as nobody else can own. It now does so too where the owner's smaller side has half of the weight, and would have committed without the others.
+**Cost.** The step still aborts, as nobody else can own.
+
+**What failed.** At first heads alone were counted. A tester cut the only owner from three of four others, and every step aborted for as long as that lasted, though its side had 77% of the weight.
+It now also stays if it reaches anybody, and those are enough to commit: `TestAnOnlyOwnerStaysIfItsSideOfACutHasMostOfTheWeight`.

@@ -24,21 +24,23 @@ func (s *stage) settleCuts(now time.Time) {
 	}
 }
 
-// sparingTheLastOwner goes without those who are cut from the run's only owner, in place of that one, if half are left.
+// sparingTheLastOwner goes without those who are cut from the run's only owner, in place of that one, if half are left,
+// or several that are enough to commit.
 func (s *stage) sparingTheLastOwner(severed []int) []int {
 	owners := slices.DeleteFunc(slices.Clone(s.peers), func(seat *seat) bool { return !s.mayOwn(seat) })
 	if len(s.stages) > 1 || len(owners) != 1 || !slices.Contains(severed, owners[0].index) {
 		return severed
 	}
 	var others []int
+	without := s.admission()
 	for _, seat := range s.seats {
 		if seat.works() && s.areCut(seat, owners[0]) {
-			others = append(others, seat.index)
+			others, without.Seats[seat.index].Drop = append(others, seat.index), &pb.Drop{Reason: pb.Drop_REASON_CUT_OFF}
 		}
 	}
 	// Cuts are found one by one, so one that has gone for them already may be on the owner's side.
 	reached := s.count(func(seat *seat) bool { return (seat.works() || seat.cutOff != nil) && !s.areCut(seat, owners[0]) })
-	if reached < len(others) {
+	if reached < len(others) && (reached == 1 || without.Shortfall(true) != nil) {
 		return severed
 	}
 	return others

@@ -129,6 +129,31 @@ func TestAnOnlyOwnerThatIsCutFromBothOthersIsBlamedInTheirPlace(t *testing.T) {
 	}
 }
 
+func TestAnOnlyOwnerStaysIfItsSideOfACutHasMostOfTheWeight(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink)
+	for i, p := range s.peers {
+		if p.traffic = (&pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds())}); i > 0 {
+			p.address = ""
+		}
+	}
+	s.peers[1].extraWeight = 9
+	wanting := func(seat int) *pb.Progress {
+		p := waiting(seat)
+		if seat == 0 {
+			p.Flows = []*pb.Progress_Flow{{Seat: 2, PartsMissing: 1}, {Seat: 3, PartsMissing: 1}, {Seat: 4, PartsMissing: 1}}
+		}
+		return p
+	}
+	s.play(time.Second, wanting)
+	for _, seat := range s.seats[2:] {
+		s.peers[0].traffic.Neighbours = append(s.peers[0].traffic.Neighbours, &pb.Traffic_Neighbour{Id: seat.id, Unheard: true})
+	}
+	s.play(3*time.Second, wanting)
+	if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) != 2 {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
 // A cut shows only once bytes have waited on it, so each new layout finds the next.
 func TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink/10, fastLink/10, fastLink/10)

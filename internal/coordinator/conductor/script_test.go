@@ -34,23 +34,24 @@ type script struct {
 }
 
 type scriptedPeer struct {
-	hello      *pb.Hello
-	address    string
-	dead       bool
-	unasked    bool // it has yet to be asked for its hello
-	idle       bool // it has no hand-in, or has lost it
-	weightless bool
-	norm       float32
-	refused    string // if set, it has restarted, and has refused its trainer's next input
-	schedule   *pb.Schedule
-	reports    uint64
-	restarts   uint64
-	handedInAt time.Time
-	sketch     *pb.Sketch
-	standing   *pb.Standing
-	traffic    *pb.Traffic
-	shift      *pb.Shift
-	miss       *pb.Miss
+	hello       *pb.Hello
+	address     string
+	dead        bool
+	unasked     bool // it has yet to be asked for its hello
+	idle        bool // it has no hand-in, or has lost it
+	weightless  bool
+	extraWeight float64
+	norm        float32
+	refused     string // if set, it has restarted, and has refused its trainer's next input
+	schedule    *pb.Schedule
+	reports     uint64
+	restarts    uint64
+	handedInAt  time.Time
+	sketch      *pb.Sketch
+	standing    *pb.Standing
+	traffic     *pb.Traffic
+	shift       *pb.Shift
+	miss        *pb.Miss
 }
 
 // newScript has a peer for each link, and nothing is reported yet.
@@ -119,7 +120,7 @@ func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	if s := p.schedule; s != nil {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
 		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress
-		r.HandIn = &pb.HandIn{Id: 7, Weight: 1, Norm: p.norm, Sketch: p.sketch, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
+		r.HandIn = &pb.HandIn{Id: 7, Weight: 1 + p.extraWeight, Norm: p.norm, Sketch: p.sketch, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
 	}
 	if p.weightless && r.HandIn != nil {
 		r.HandIn.Id, r.HandIn.Weight = allreduce.NoData, 0
