@@ -8,6 +8,11 @@
 
 **Cause.** A peer that is moved from far behind comes early, and keeps its seat in the old stage until the plan begins there. One with a seat in a stage cannot be its guest.
 
-**Not tried.** To keep the peer back would leave its new stage without an owner instead. It would have to own as a guest in a stage that seats it.
+**What is fixed.** The planner sends any other peer to a stage that is ahead before it sends the run's only owner, which then stays and is that stage's guest. That is the case that was seen.
 
-**Test.** `TestAStageStillHasAnOwnerWhenTheOnlyOneIsMovedFarAhead` is expected to fail.
+**What is left.** The mover becomes the only owner after the plan is made, or nobody else can go. To keep it back then would leave its new stage without an owner instead, and that stage's weights with fewer peers.
+It would have to own as a guest in a stage that seats it. Schedules, takeovers and the choice of keepers all take a seat for a peer that follows the stage, and that was not changed.
+
+**Tests.** `TestAnEmptyStageThatIsFarAheadIsNotSentTheRunsOnlyOwner`. `TestAStageStillHasAnOwnerWhenTheOnlyOneIsMovedFarAhead` is expected to fail.
+
+**Cost.** The only owner is not moved to a stage that is ahead for speed, or for a second site.

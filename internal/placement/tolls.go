@@ -24,6 +24,8 @@ const (
 	secondCopyFlaw = brokenFlaw / 2
 	// A stage is sent no peer that is out of step, unless it cannot do without.
 	outOfStepFlaw = brokenFlaw * 2
+	// The run's only owner is the last to be sent to a stage that is ahead of its own.
+	splitOwnerFlaw = brokenFlaw / 4
 	// fewestPeers is the number of disks that a stage's state should be on.
 	fewestPeers = 3
 )
@@ -106,7 +108,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 	for _, i := range peers {
 		p := &t.m.peers[i]
 		all += t.m.strength(p, position)
-		l.flaws += outOfStepFlaw * count(t.isOutOfStep(i, position))
+		l.flaws += outOfStepFlaw * count(t.isOutOfStep(i, position)) + splitOwnerFlaw*count(t.splitsOwner(i, position))
 		switch {
 		case t.home[i] == position && t.holds[i]:
 			staying.add(p.Site)
@@ -144,6 +146,13 @@ func (t tolled) isOutOfStep(i, stage int) bool {
 		from = steps[home]
 	}
 	return (IsFarBehind(from, steps[stage]) && t.servers[stage] > 0) || (IsFarBehind(steps[stage], from) && !t.desperate[stage])
+}
+
+// splitsOwner reports whether a move would seat the only owner in two stages for a while. It can be a guest in neither,
+// so one of them would abort its steps.
+func (t tolled) splitsOwner(i, stage int) bool {
+	steps, home := t.m.swarm.Steps, t.home[i]
+	return steps != nil && home != joiner && t.m.peers[i].owns && t.m.allOwners == 1 && steps[home]+1 < steps[stage]
 }
 
 // findDesperate finds the lagging stages that must take peers of any step, and skip to them. They have nobody at work, or

@@ -86,7 +86,7 @@ func (s *stage) peersIn(plan *pb.Plan) (ids []uint64) {
 
 // isFarFromSeating reports whether a volunteer, which the newest plan has in the stage, would wait long for its seat there.
 func (s *stage) isFarFromSeating(v *volunteer) bool {
-	return s.seatOf[v.id] == nil && !slices.ContainsFunc(s.plans, func(plan *pb.Plan) bool {
+	return !s.isSeated(v.id) && !slices.ContainsFunc(s.plans, func(plan *pb.Plan) bool {
 		return plan.Version > s.plan.GetVersion() && !placement.IsFarBehind(s.step, plan.FirstStepIn(s.index)) && slices.Contains(s.peersIn(plan), v.id)
 	})
 }
@@ -168,10 +168,10 @@ func (s *stage) needsSkip(now time.Time) bool {
 	var coming []*volunteer
 	staying := 0
 	for _, id := range s.peersIn(s.newestPlan()) {
-		if v := s.volunteers[id]; s.seatOf[id] == nil && v != nil && v.silence(now) == nil {
-			coming = append(coming, v)
-		} else if s.seatOf[id] != nil {
+		if v := s.volunteers[id]; s.isSeated(id) {
 			staying++
+		} else if v != nil && v.silence(now) == nil {
+			coming = append(coming, v)
 		}
 	}
 	atWork := func(seat *seat) bool { return seat.absence(now) == nil && !seat.sitsOut.offWork }
