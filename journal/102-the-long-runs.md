@@ -18,7 +18,7 @@ All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut
 | `lies` 8157000224 | The archive deleted its last true state. | [Fixed](bug-a-successor-displaces-the-last-true-state.md) |
 | `lies` 8157100964 `--target --heavy` | The same, but the forger had given it that state too, after the honest key's had rotted. | **Still fails.** [Only one honest member saved.](bug-lying-member-feeds-joiners.md) |
 | `beginning` 8157200401 `--heavy` | A returner loaded a lone replica's wrong state. Its own first weights had given way, which the judge overlooks. | **Still fails.** [A large state is not recomputed from the start.](bug-lone-replica-is-believed.md) |
-| `attrition` 8159002506 `--target` | A member whose uplink fell to a fifteenth was dropped at the deadline, amid two deaths. | **Still fails**, and was not traced. [Sound peers are dropped.](bug-sound-peers-are-dropped.md) |
+| `attrition` 8159002506 `--target` | A member whose uplink fell to a fifteenth was dropped at the deadline, amid two deaths. | **Still fails.** [Sound peers are dropped.](bug-sound-peers-are-dropped.md) |
 
 The last three fail on 02f2ece3 too.
 

@@ -7,7 +7,7 @@
 **How it shows.** A peer whose own link would do is dropped, or the step aborts. It costs time only: the average is right for its receipt.
 
 **What is fixed.** [Cuts](bug-a-cut-costs-more-than-the-fewest.md), [a straggler that used up everybody's time](bug-straggler-past-deadline.md), [a hung disk](bug-hung-sync-aborts-every-step.md),
-[an owner that is moving](bug-a-moved-owner-owns-nowhere.md), [an old limit of a site](bug-an-old-limit-of-a-site-makes-a-peer-late.md), [a slow owner's last sender](bug-an-owners-last-sender-is-blamed.md), [a faltering owner](bug-a-faltering-owner-holds-a-round.md), [stale results](bug-stale-results-hold-up-a-members-parts.md), [a flow without a rate](bug-a-large-stage-gives-a-flow-no-rate.md), [a starved leader](bug-a-starved-leader-stops-its-clock.md), and these:
+[an owner that is moving](bug-a-moved-owner-owns-nowhere.md), [an old limit of a site](bug-an-old-limit-of-a-site-makes-a-peer-late.md), [a slow owner's last sender](bug-an-owners-last-sender-is-blamed.md), [a faltering owner](bug-a-faltering-owner-holds-a-round.md), [stale results](bug-stale-results-hold-up-a-members-parts.md), [an owner's own last part](bug-an-owners-last-part-waits-behind-its-results.md), [time that was taken back](bug-a-senders-extra-time-is-taken-back.md), [a flow without a rate](bug-a-large-stage-gives-a-flow-no-rate.md), [a starved leader](bug-a-starved-leader-stops-its-clock.md), and these:
 
 | Seen in | Cause | Test |
 | --- | --- | --- |
@@ -28,7 +28,7 @@ In `archive` 3202990 a newcomer to a stage of one must recompute nine steps over
 **What is left.** A helper at 0.1 Mbit/s was omitted in 3 of 39 throttles, where it had been in 6. Its hand-in was not heard by the deadline.
 A peer that is moved to a stage of one recomputes its results, and can miss more than the two steps that the simulator allows (`archive` 91420120 with a target).
 Where one of those results is lost, it [asks a dead witness for 17 s](bug-two-pauses-make-a-returner-copy.md) before it loads that one's word. With a shorter deadline the step waits for it in vain, and says that it did not hand in (`disks` 8130003846 and 8130003923).
-To ask for less long would let a pause make it copy wrong weights. With a target, an owner whose uplink was [only guessed](bug-a-retry-trusts-a-guessed-uplink.md) was given half of a group's vector, and its own last part waited behind those results until the deadline (`averaging` 8131023705 `--target --large`).
+To ask for less long would let a pause make it copy wrong weights.
 In a rough soak with seed 4127, a peer at 6.6 Mbit/s was dropped with under a second to go, after a change of leader. That was not traced.
 With a target, an uplink that fell to 0.5 to 1 Mbit/s just after its hand-in was dropped 7 times of 12, though 1 bit would have fitted. That is no regression: the same 12 faults dropped it twice at `4ce75f1`, and 8 of them did so 3 times and then never in two runs of today's code.
 The fall shows after 2.2 s, new connections take up to 1 s, and 1 bit takes 2.3 s, so such rounds end after 5.1 to 6 s of 6.
@@ -39,8 +39,11 @@ One was a helper at 0.2 Mbit/s. In the other five a household's upload had just 
 
 Three more ran side by side on a machine that was 86% busy, with a load of up to 280. Seed 9 omitted nobody. Seed 7 omitted a peer in 3 of 233 rounds, and seed 31877 in 11 of 224, most of them beside a household's upload.
 Each of those two aborted one round, in the same half minute of the worst load. After the fixes for a shared link, a last sender and a faltering owner, seed 7 ran for 24 minutes on a machine as busy, and none of its 215 rounds aborted or omitted anybody. It is not shown that three whole soaks do so.
-An uplink that was at 0.2 Mbit/s for the first 3 s of a round cost its peer that round twice in about 34 times, on an overloaded machine. That was not traced.
-In `averaging` 108724 the only owner's downlink falls to a trickle, and a sender that gets nothing through is taken to have a slow uplink itself.
+An uplink that was at 0.2 Mbit/s for the first 3 s of a round cost its peer that round twice in about 34 times, on an overloaded machine. That emulator drained its queue at the old rate, so the dip lasted up to 5 s.
+With dips of exactly 3 s, aimed at the upload, 2 of 56 still did so, with a deadline of 6 s. Each time one connection had its last parts in the kernel, and delivered none for 2 s or more after the line was back, while the peer's other connections worked.
+That fits TCP's timeout, which is allowed to grow to 5 s behind a queue of 2 s. To dial anew once a flow is seen to stand still would have come too late in both, and was not built.
+In `attrition` 8159002506 `--target`, an owner's uplink falls to a fifteenth as a second owner dies. Its estimate jumps fivefold for a second, so its bits are chosen three times, and it sends parts again each time. It is dropped with under a second to go,
+as a peer whose own fall was a cause of the repairs gets no time for them. More time for it would shelter every straggler. `TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace` is expected to fail.
 
 **No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.
 The step must end without them, or break the hard end. Copies cannot prevent that, as their holders can be the next to go.

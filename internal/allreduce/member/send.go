@@ -41,10 +41,11 @@ func (s *step) next(now time.Time, stream *stream, buffer []byte) (f wire.Frame,
 }
 
 // isPartsTurn keeps the parts somewhat ahead of the replies, which cannot exist before them.
-// In a retry they go first: their sender is not safe without them, and must not be made late by its duties as an owner.
+// In a retry, or if time is short, they go first: their sender is not safe without them, and must not be made late by
+// its duties as an owner.
 func (s *step) isPartsTurn(stream *stream) bool {
 	const lead = 0.1
-	if len(stream.partQueue) == 0 || len(stream.replyQueue) == 0 || s.Attempt > 1 {
+	if len(stream.partQueue) == 0 || len(stream.replyQueue) == 0 || s.Attempt > 1 || s.partsFirst {
 		return len(stream.partQueue) > 0
 	}
 	return s.TurnOf(stream.partQueue[0]) < s.TurnOf(stream.replyQueue[0].chunk)+lead

@@ -23,6 +23,7 @@ func (m *Member) Heed(now time.Time, pace *pb.Pace) {
 	}
 	seats, _, _ := vector.ParseSet(pace.MirroredSeats)
 	s.mirror(seats, pace.MirrorAll)
+	s.partsFirst = pace.PartsFirst
 	for _, flow := range pace.Flows {
 		if int(flow.Seat) >= len(s.streams) || int(flow.Seat) == s.me || (s.streams[flow.Seat] == nil && !flow.StandsIn && len(flow.StandInFor) == 0) {
 			continue

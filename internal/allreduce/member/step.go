@@ -18,13 +18,14 @@ type step struct {
 	begun  time.Time // when the wait for neighbours began
 	over   bool
 
-	store     PartStore
-	partsFull bool
-	input     *handIn    // nil unless this peer's own hand-in is the one that counts
-	preview   *handIn    // one that is still being inspected
-	parts     []pile     // by seat
-	streams   []*stream  // by seat; nil where nothing was ever exchanged
-	toldLost  vector.Set // the seats that have been sent a Lost
+	store      PartStore
+	partsFull  bool
+	input      *handIn    // nil unless this peer's own hand-in is the one that counts
+	preview    *handIn    // one that is still being inspected
+	parts      []pile     // by seat
+	streams    []*stream  // by seat; nil where nothing was ever exchanged
+	partsFirst bool       // see pb.Pace
+	toldLost   vector.Set // the seats that have been sent a Lost
 
 	means         []pile // by group
 	result        *Result

@@ -56,7 +56,7 @@ func (s *stage) allowTime(now time.Time) {
 			seat.forOthers = 0
 		case !held && seat.wasLightened && s.elapsed(s.disturbedAt) < s.deadline/2:
 			seat.forOthers = 0 // the repairs were early, and its own fall was a cause
-		case !held && s.disturbedAt.Before(seat.returnedAt.Add(commit.RoundTrips/2)):
+		case !held && !seat.returnedAt.IsZero() && s.disturbedAt.Before(seat.returnedAt.Add(commit.RoundTrips/2)):
 			seat.forOthers = 0 // the last repair was for its own return
 		case held || (moves && (seat.wasHeld || s.isDisturbed())):
 			seat.forOthers = max(seat.forOthers, s.elapsed(now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))-s.deadline)

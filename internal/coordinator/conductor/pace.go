@@ -82,7 +82,7 @@ func (s *stage) writePaces(now time.Time, flows []*flow, p *pacing) {
 			Begun: s.started(), Estimate: s.remember(seat.volunteer),
 		}
 		if !seat.guest && seat.contributes() {
-			seat.pace.LeastUp = float32(s.leastRate(outbound))
+			seat.pace.LeastUp, seat.pace.PartsFirst = float32(s.leastRate(outbound)), s.isOverloaded(now, seat)
 		}
 	}
 	for i := range p.levels {
@@ -101,6 +101,16 @@ func (s *stage) writePaces(now time.Time, flows []*flow, p *pacing) {
 			Filler: f.filler, Lanes: lanes, StandInFor: f.standsInFor, StandsIn: standsIn,
 		})
 	}
+}
+
+// isOverloaded reports whether a member with parts left could not send those and its results by the deadline.
+// Its own pace shows a slow uplink sooner than the estimate does.
+func (s *stage) isOverloaded(now time.Time, seat *seat) bool {
+	if !s.round.IsTimed() || seat.owed == 0 {
+		return false
+	}
+	up := s.up(seat)
+	return s.burdenOf(seat)[outbound] > min(up.Likely, up.Pace)*(s.deadline-s.elapsed(now)).Seconds()
 }
 
 // lanes counts the connections that each pair of seats needs, where one will not do. More are tried on a slow path,

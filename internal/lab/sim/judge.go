@@ -83,6 +83,7 @@ type judge struct {
 
 	clocks          map[stepKey]*roundClock
 	disturbances    []span
+	throttles       []span            // in which every uplink is a trickle
 	outages         []span            // of the conductor or the ledger, when nothing can be decided
 	leaderless      []span            // in which the conductor in office, if any, heard nobody
 	unreached       map[uint32][]span // by stage: in which a new conductor had yet to hear any of its peers

@@ -36,6 +36,7 @@ var (
 		for _, m := range w.machines {
 			m.up.slowRate, m.up.slowUntil = min(m.up.rate, w.trickle(0.2)), until
 		}
+		w.judge.throttles = append(w.judge.throttles, span{w.now, until})
 	}}
 )
 

@@ -70,6 +70,9 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 		return
 	}
 	excuses := slices.Concat(j.leaderless, j.outages, c.unable[key.stage], j.waitsForOthers(key))
+	if c.closedAt[key.stage] == 0 {
+		excuses = append(excuses, j.throttles...) // microbatches have no deadline, and take as long as the links need
+	}
 	if led := (span{from, w.now}).outside(excuses); led > allowed {
 		j.violate(hardEnds, "stage %d holds step %d up %v after %s; the limit is %v", key.stage, step, led, what, allowed)
 	}

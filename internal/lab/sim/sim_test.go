@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 var (
@@ -280,6 +281,31 @@ func BenchmarkSeed(b *testing.B) {
 
 func TestARetryOnAnUplinkThatWasNeverFullEndsInTime(t *testing.T) {
 	if v := Run(21097, nil, Averaging.WithTarget().AsLarge()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestASenderKeepsItsExtraTimeWhenTheOnlyOwnersDownlinkRecovers(t *testing.T) {
+	if v := Run(108724, nil, Averaging).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAnOwnerWithMoreResultsThanItsUplinkCarriesSendsItsOwnPartsFirst(t *testing.T) {
+	if v := Run(8131023705, nil, Averaging.WithTarget().AsLarge()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestMicrobatchesMayTakeLongWhileEveryUplinkTrickles(t *testing.T) {
+	if v := Run(920951, nil, Disks).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace(t *testing.T) {
+	testkit.KnownBug(t, "sound-peers-are-dropped", "is sound, but left out")
+	if v := Run(8159002506, nil, Attrition.WithTarget()).Violation; v != nil {
 		t.Error(v)
 	}
 }
