@@ -108,7 +108,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 	for _, i := range peers {
 		p := &t.m.peers[i]
 		all += t.m.strength(p, position)
-		l.flaws += outOfStepFlaw * count(t.isOutOfStep(i, position)) + splitOwnerFlaw*count(t.splitsOwner(i, position))
+		l.flaws += outOfStepFlaw*count(t.isOutOfStep(i, position)) + splitOwnerFlaw*count(t.splitsOwner(i, position))
 		switch {
 		case t.home[i] == position && t.holds[i]:
 			staying.add(p.Site)
