@@ -61,7 +61,6 @@ type Item struct {
 	holders []*pb.Source_Holder
 	askAll  bool // its fetch has stalled, so holders behind NAT are spared no longer
 	trial   trial
-	mends   bool // it was fetched afterwards, for the way back
 }
 
 // An Archive is not safe for concurrent use, nor for use beside its member.
@@ -362,6 +361,7 @@ func (a *Archive) prune(s *stage) {
 	neededFrom, agreed, twice := newest.GetStep(), s.newestThat((*pb.Snapshot).GetAgreed), s.newestThat((*pb.Snapshot).GetTwice)
 	isPinned, another := s.pinned(), []*pb.Snapshot{s.fallBack(newest), s.fallBack(agreed)}
 	checkedFrom, isChecked := s.wayBack(newest)
+	givenUpBefore, held := s.givenUpBefore(), len(s.items)
 	if s.full { // the newer state that would end the way back has no room
 		isChecked = isChecked && s.isNear(checkedFrom, s.goal(), newest.GetSizeBytes())
 	}
@@ -370,7 +370,7 @@ func (a *Archive) prune(s *stage) {
 			return false
 		}
 		if !slices.ContainsFunc(s.advice.Advice.Spare, func(spare *pb.Snapshot) bool { return checkpoint.Same(spare, item.Snapshot) }) {
-			if !s.isOnlyCommon(item) {
+			if !s.isOnlyCommon(item) && item.Step >= givenUpBefore {
 				neededFrom = min(neededFrom, item.Step)
 			}
 			return false
@@ -381,10 +381,11 @@ func (a *Archive) prune(s *stage) {
 	if len(a.stages) > 1 && exportStep > 0 && exportStep+mostResults >= newest.GetStep() {
 		neededFrom = min(neededFrom, exportStep) // a pipeline may roll back to any step since
 	}
-	if isChecked {
+	if isChecked && givenUpBefore == 0 {
 		neededFrom = min(neededFrom, checkedFrom)
 	}
-	a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom && !isPinned(item.Step) })
+	left := a.remove(s, func(item *Item) bool { return item.Kind == Result && item.Step <= neededFrom && !isPinned(item.Step) })
+	s.back.isFreed = s.back.isFreed || (givenUpBefore > 0 && left < held)
 	a.remove(s, func(item *Item) bool { return item.Kind == Deposit && item.Step <= s.reached })
 	for _, item := range slices.Clone(s.items) {
 		if item.Kind == Unvouched && s.outlives(item) {

@@ -469,18 +469,39 @@ func TestAnArchiveSaysWhatDamageHasCostIt(t *testing.T) {
 	}
 }
 
-func TestAFullArchiveFreesTheHalfOfAWayBackThatItHasFetched(t *testing.T) {
-	for _, full := range []bool{false, true} {
+// The archive has just been started on these files, so it cannot know how it came by them.
+func TestAFullArchiveFreesAWayBackThatIsHalfOrTooLong(t *testing.T) {
+	for name, c := range map[string]struct {
+		full, frees bool
+		goal        uint64
+		second      *pb.Receipt // what the ledger says of the step whose result it lacks
+	}{
+		"it has room":                   {false, false, 4, &pb.Receipt{Step: 2}},
+		"the way has a gap":             {true, true, 4, &pb.Receipt{Step: 2}},
+		"that may be an aborted step":   {true, false, 4, nil},
+		"it is one":                     {true, false, 4, &pb.Receipt{Step: 2, Aborted: "nobody came"}},
+		"the whole way has grown stale": {true, true, 400, &pb.Receipt{Step: 2, Aborted: "nobody came"}},
+	} {
 		a, now := New(member.New(1, 1, shelfStorage{}), 1, &shelf{}), time.Unix(1e9, 0)
-		lone, first := named('a', 60, false), named('r', 1, false)
-		result := a.Hold(Result, first, noFile{}, vector.NewFingerprint(a.layout(first)), nil)
-		result.mends = true
-		a.Add(result)
-		a.Add(a.Hold(Snapshot, lone, noFile{}, vector.NewFingerprint(a.layout(lone)), nil))
-		a.NoteFull(full)
-		a.Heed(now, []*pb.ArchiveAdvice{{MakesFirst: true, Advice: &pb.Advice{Goal: &pb.Position{Step: 64}, Sketched: true}}})
-		if _ = a.mend(now, a.stages[0], &Work{}); slices.Contains(a.Items(), result) == full {
-			t.Errorf("full is %v, and so is that it keeps the first result", full)
+		add := func(kind Kind, step uint64) *Item {
+			s := named(byte(step), step, false)
+			item := a.Hold(kind, s, noFile{}, vector.NewFingerprint(a.layout(s)), nil)
+			a.Add(item)
+			return item
+		}
+		way, stays := []*Item{add(Result, 1), add(Result, 3)}, []*Item{add(Snapshot, 0), add(Snapshot, 3), add(Result, 4)}
+		if c.second != nil {
+			a.Learn(c.second)
+		}
+		a.NoteFull(c.full)
+		a.Heed(now, []*pb.ArchiveAdvice{{MakesFirst: true, Advice: &pb.Advice{Goal: &pb.Position{Step: c.goal}, Sketched: true}}})
+		for _, item := range slices.Concat(way, stays) {
+			if keeps := slices.Contains(a.Items(), item); keeps == (c.frees && slices.Contains(way, item)) {
+				t.Errorf("when %s, that it keeps the file of kind %d and step %d is %v", name, item.Kind, item.Step, keeps)
+			}
+		}
+		if work := (Work{}); c.frees && (a.mend(now, a.stages[0], &work) != nil || !work.Freed || a.stages[0].isMending()) {
+			t.Errorf("when %s, it does not leave the room to the newer steps", name)
 		}
 	}
 }

@@ -25,6 +25,7 @@ type mending struct {
 	reading bool   // the last Read was its own
 	missed  uint64 // a step whose receipt is gone
 	fails   bool   // nobody gives the item, or it has no room
+	isFreed bool   // it has just been given up, to make room
 	retryAt time.Time
 }
 
@@ -60,7 +61,11 @@ func (s *stage) isMending() bool {
 
 func (a *Archive) mend(now time.Time, s *stage, work *Work) error {
 	b, kind, holders := &s.back, Result, s.advice.Peers
-	work.Freed = a.giveUpMending(now, s)
+	if b.isFreed { // to fetch it again would only fill the disk again
+		if b.isFreed, b.fails, b.retryAt, work.Freed = false, true, now.Add(givenUpFor), true; b.item != nil {
+			a.abandonMending(s)
+		}
+	}
 	var wanted *pb.Snapshot
 	switch start, step := s.lacksOnWayBack(); {
 	case start != nil:
@@ -87,28 +92,28 @@ func (a *Archive) mend(now time.Time, s *stage, work *Work) error {
 			b.fails, b.retryAt = true, now.Add(crampedFor)
 			return err
 		}
-		item.mends = true
 	}
 	b.item.holders = holders
 	b.fails = a.ask(now, b.item, work) > member.StuckAfter
 	return nil
 }
 
-// giveUpMending frees a full disk of what it has fetched of a way back that still has a gap. That would only fill it again.
-func (a *Archive) giveUpMending(now time.Time, s *stage) (freed bool) {
-	if !s.full && !s.cramped {
-		return false
+// givenUpBefore returns the step before which a full disk keeps no state's results for the way back, or 0.
+// That is so if it has a gap, or has become too long.
+func (s *stage) givenUpBefore() uint64 {
+	newest := s.newest()
+	from, ok := s.wayBack(newest)
+	if !s.full || !ok || from >= newest.GetStep() {
+		return 0
 	}
-	isPinned := s.pinned()
-	isInVain := func(item *Item) bool { return item.mends && item.Kind == Result && !isPinned(item.Step) }
-	if _, gap := s.lacksOnWayBack(); gap == 0 || !slices.ContainsFunc(s.items, isInVain) {
-		return false
+	// After a restart, an aborted step looks like a gap until its receipt has been read.
+	if _, gap := s.lacksOnWayBack(); gap > 0 && s.back.receipt.GetStep() == gap {
+		return gap
 	}
-	if a.remove(s, isInVain); s.back.item != nil {
-		a.abandonMending(s)
+	if !s.isNear(from, s.goal(), newest.SizeBytes) {
+		return from + 1
 	}
-	s.back.fails, s.back.retryAt = true, now.Add(givenUpFor)
-	return true
+	return 0
 }
 
 func (a *Archive) abandonMending(s *stage) {
