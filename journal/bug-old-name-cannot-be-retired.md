@@ -9,7 +9,8 @@
 **Cause.** Whoever answered at an address was taken for the coordinator of that address.
 
 **Fix.** The answer says who gives it. For the same reason, a coordinator that starts now counts each other's report once, and never its own.
+Heartbeats say so too: the successor's had kept the old name standing by, and had counted twice towards a majority that misses its leader.
 
-**Test.** `TestRetiringACoordinatorWhoseAddressLeadsToItsSuccessor`.
+**Tests.** `TestRetiringACoordinatorWhoseAddressLeadsToItsSuccessor`, `TestACoordinatorIsNotHeardInTheHeartbeatsOfItsSuccessor`.
 
-**Cost.** Protocol: an announcement's answer has the address. Until the old name is retired, `status` lists it as standing by.
+**Cost.** Protocol: an announcement's answer and a heartbeat have the address.

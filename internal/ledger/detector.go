@@ -21,6 +21,7 @@ const (
 
 // A heartbeat is what each coordinator that has caught up tells each other, every tick.
 type heartbeat struct {
+	From         string `json:",omitempty"` // An earlier build does not say.
 	ElectionTerm uint64
 	Suspicion    *suspicion `json:",omitempty"` // Nil while it hears its leader, or has none.
 	// Hung means that its disk does not answer, so that it can confirm nothing.
@@ -86,7 +87,7 @@ func (d *detector) hear(now time.Duration, from string, p heartbeat, first bool)
 }
 
 func (d *detector) heartbeatFor(now time.Duration, to string) heartbeat {
-	p := heartbeat{ElectionTerm: d.electionTerm, Suspicion: d.suspicion, Sent: now}
+	p := heartbeat{From: d.self, ElectionTerm: d.electionTerm, Suspicion: d.suspicion, Sent: now}
 	if n := d.neighbours[to]; n != nil {
 		p.Echo = n.last.Sent + now - n.heardAt
 	}

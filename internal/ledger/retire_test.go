@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
@@ -73,4 +74,21 @@ func TestRetiringACoordinatorWhoseAddressLeadsToItsSuccessor(t *testing.T) {
 	eventually(t, "it retired", func() bool { return Retire(t.Context(), stays.config.Dir, old) == nil })
 	awaitVoters([]*node{leader, stays, successor})
 	wantSteps(t, 3, leader, stays, successor)
+}
+
+func TestACoordinatorIsNotHeardInTheHeartbeatsOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	leader, others, _ := lead(nodes)
+	old := others[1].config.Address
+	others[1].kill()
+	successor := newNode(t, testkit.Must(ReadToken(leader.config.Dir)).Encode())
+	successor.config.Address = strings.Replace(old, "127.0.0.1", "localhost", 1)
+	open(successor)
+	eventually(t, "the successor heard", func() bool { return leader.IsSound(successor.config.Address) })
+	for range 20 { // The old name is dialled several times meanwhile.
+		if time.Sleep(announceInterval / 2); leader.IsSound(old) {
+			t.Fatal("the coordinator that is gone counts as standing by")
+		}
+	}
 }
