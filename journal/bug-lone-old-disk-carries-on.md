@@ -1,6 +1,6 @@
 # A lone coordinator on an old disk decided committed steps again
 
-**Open.** LOSS, WRONG: only while every peer that saw more is away, and the disk is under a minute old, or most of its plan are back and saw nothing
+**Open.** LOSS, WRONG: only after a reboot or on another machine, while every peer that saw more is away, and the disk is under a minute old, or most of its plan are back and saw nothing
 
 **Found by** the review of `394f3b0`.
 
@@ -32,9 +32,10 @@ It waits 10 s for those that are missing. That time begins with the first peer t
 
 **A folder whose files were copied** [now knows that](bug-a-copied-folder-passes-for-the-original.md), and waits without limit for all of its newest plan.
 **An image, or the folder that a move has left behind,** [now waits for most of that plan](bug-a-folder-left-behind-carries-on.md) if it is over a minute old, and for all if a peer shows a term that it lacks.
+**A disk that is put back while its machine runs on** [is now noticed with no witness](bug-an-old-disk-is-put-under-a-running-machine.md), as the coordinator keeps its own testimonies in memory.
 
-**What is left.** Take a stage of two, A and B, after step 1. An image is made of the coordinator's whole disk, and A goes offline. In one run B then dies for good, and the coordinator restarts.
-In the other, B commits step 2 and is cut off, and the coordinator restarts on the image, all within a minute. When A returns, it and the coordinator have the same disks in both runs, and hear the same for as long as the cut lasts.
+**What is left.** Take a stage of two, A and B, after step 1. An image is made of the coordinator's whole disk, and A goes offline. In one run B then dies for good, and the machine reboots.
+In the other, B commits step 2 and is cut off, and the machine reboots on the image, all within a minute. When A returns, it and the coordinator have the same disks in both runs, and hear the same for as long as the cut lasts.
 So either both wait or both decide step 2. The run stops when a witness returns. `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` is expected to fail.
 
 That does not show that no fix is possible. It shows that a fix must stop the first run too:
@@ -42,6 +43,7 @@ That does not show that no fix is possible. It shows that a fix must stop the fi
 - **Every lone coordinator waits for all of its plan.** That was tried. Thirteen end-to-end tests then fail, as they restart a coordinator while some peer is gone, and need it to go on or to answer.
   `TestALoneCoordinatorOnAnOldDiskDecidesNothingUntilItHasTheRightOne` and `TestAfterTheCloseALeadersDeathChangesNothing` are two. Among 640 volunteers one is always gone, so `--force` would be needed
   at every start. That pardons an old disk even when its witnesses are there, which is the worse bug.
+- **A step counts only once most of the plan have seen it.** Then most of any plan would know of all that followed it. But a run could not go on after half of its volunteers had left at once, which it must, even with no restart at all.
 - **Nor does that close the gap**, for a copy either: B may have joined after it was made. Only the organiser's word at every start would, and then no run of one coordinator outlives a restart unaided.
 
 The same two runs can be had at any age with a stage of three, of which two went offline. A shorter limit than a minute, or a larger share than half, moves the line between them, and each restart that falls beyond it needs `--force`.

@@ -70,7 +70,7 @@ func (c coordinatorCommand) work(ctx context.Context, log *slog.Logger) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(300) // a collection scans five stacks a volunteer, and commits wait meanwhile
 	}
-	config := ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, Log: log}
+	config := ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, MemoryDir: coordinator.MemoryDir, Log: log}
 	unlock, err := ledger.LockFolder(config)
 	if err != nil {
 		return err

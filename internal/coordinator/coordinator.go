@@ -36,6 +36,7 @@ type Coordinator struct {
 	relay       relay
 	traced      traced
 	credence    credence
+	memo        memo
 	rollCall    rollCall
 	watchdog    watchdog.Watchdog
 	// term is nil unless this coordinator conducts. It changes only under the lock, for which reports need not wait.
@@ -101,6 +102,9 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock fu
 		}
 	}
 	if err := c.readCredence(ctx); err != nil {
+		return err
+	}
+	if err := c.openMemo(ctx, config.MemoryDir); err != nil {
 		return err
 	}
 	if err := c.openRollCall(ctx, config.Force); err != nil {

@@ -99,7 +99,7 @@ func whyOld(lacks *pb.Testimony) string {
 	} else if lacks.Dealt > 0 {
 		what = fmt.Sprintf("a deal of samples up to number %d", lacks.Dealt)
 	}
-	return fmt.Sprintf("The ledger is out of date, so nothing is decided: a peer has seen %s, which it lacks. Start the coordinator "+
+	return fmt.Sprintf("The ledger is out of date, so nothing is decided: it lacks %s, which it once had. Start the coordinator "+
 		"on its newest folder. If that is gone for good, start it once with --force, which gives up all that this ledger lacks.", what)
 }
 
@@ -115,6 +115,7 @@ func (c *Coordinator) sealOf(t *pb.Testimony) []byte {
 
 func (c *Coordinator) testify(t *pb.Testimony) *pb.Testimony {
 	t.Seal = c.sealOf(t)
+	c.memo.note(t)
 	return t
 }
 
@@ -135,7 +136,7 @@ func (c *Coordinator) deal(ctx context.Context, request *pb.DealRequest) (*pb.De
 // sealReceipt marks a stored receipt, unless it has a mark.
 func (c *Coordinator) sealReceipt(receipt *pb.Receipt) {
 	if receipt != nil && receipt.Seal == nil {
-		receipt.Seal = c.sealOf(receipt.Testimony())
+		receipt.Seal = c.testify(receipt.Testimony()).Seal
 	}
 }
 
@@ -144,10 +145,12 @@ func (c *Coordinator) atMost(shown []*pb.Testimony) []*pb.Testimony {
 	return shown[:min(len(shown), int(c.ledger.Settings().Stages)+3)]
 }
 
+func (c *Coordinator) isSealed(t *pb.Testimony) bool { return hmac.Equal(t.Seal, c.sealOf(t)) }
+
 // believe returns those of a peer's testimonies that a coordinator has sealed.
 func (c *Coordinator) believe(shown []*pb.Testimony) (sealed []*pb.Testimony) {
 	for _, t := range c.atMost(shown) {
-		if hmac.Equal(t.Seal, c.sealOf(t)) {
+		if c.isSealed(t) {
 			sealed = append(sealed, t)
 		}
 	}

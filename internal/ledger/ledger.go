@@ -35,7 +35,9 @@ type Config struct {
 	JoinToken string
 	// Force trusts the disks of a bare majority after an outage. If one is out of date, receipts are lost.
 	Force bool
-	Log   *slog.Logger
+	// MemoryDir is where a lone coordinator notes what it has confirmed. It is no part of the disk that Dir is on, and may be empty.
+	MemoryDir string
+	Log       *slog.Logger
 
 	// listenAt lets tests put a proxy on the port that the others dial.
 	listenAt string

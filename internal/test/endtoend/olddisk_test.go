@@ -617,3 +617,34 @@ func TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway(t *testing.T) {
 	case <-time.After(testkit.Patience):
 	}
 }
+
+// As above, but the machine has not been restarted, so its memory is newer than its disk.
+func TestAnOldDiskIsNoticedWithNoWitnessOnTheMachineThatHasGoneOnFromIt(t *testing.T) {
+	s := newRun(t, oneGroup)
+	s.founder.MemoryDir = t.TempDir()
+	stop, all := s.coordinate(s.founder), s.add(2)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+	stop()
+	old, unaware, witness := s.copyFoundersFiles(), all[0], all[1]
+	s.asImage(old)
+	unaware.stop()
+	stop = s.coordinate(s.founder)
+	s.wantAverage(s.handInAll(2, all[1:])...)
+	stop()
+	witness.stop()
+
+	stop = s.coordinate(old)
+	s.start(unaware)
+	s.wantStandstill(unaware)
+	stop()
+	old.Force = true
+	stop = s.coordinate(old)
+	s.start(witness)
+	s.settle()
+	s.wantAverage(s.handInAll(2, all)...)
+	stop()
+	old.Force = false
+	s.coordinate(old)
+	s.wantAverage(s.handInAll(3, all)...)
+}

@@ -1,0 +1,110 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// The peers that have seen what an old disk lacks may all be away. So a lone coordinator is a witness too: it keeps its
+// newest testimonies in the machine's memory, which outlives the process and does not go back with the disk.
+
+// A memo is that file. If it is missing or behind, only the peers can tell.
+type memo struct {
+	path string // empty if none is kept
+
+	mu   sync.Mutex
+	kept pb.Dossier
+}
+
+// openMemo has the ledger answer to what this machine has confirmed. It must do so before anything is decided.
+func (c *Coordinator) openMemo(ctx context.Context, dir string) error {
+	if dir == "" || c.ledger.Voters() > 1 {
+		return nil
+	}
+	const nameBytes = 16
+	m := &c.memo
+	m.path = filepath.Join(dir, "swarmweave-"+hex.EncodeToString(c.authority.Seal([]byte("\x00memo" + c.ledger.Address()))[:nameBytes]))
+	var sealed []*pb.Testimony
+	found := readMemo(m.path)
+	for _, t := range append(found.Steps, found.Plan, found.Deal) {
+		if t != nil && c.isSealed(t) {
+			sealed = append(sealed, t)
+			m.take(t)
+		}
+	}
+	if err := c.answerTo(ctx, sealed); !errors.Is(err, errOldLedger) {
+		return err
+	}
+	return nil
+}
+
+// readMemo does not trust the file, as anybody on the machine may have made it.
+func readMemo(path string) *pb.Dossier {
+	found := &pb.Dossier{}
+	if file, err := os.OpenFile(path, memoFlags, 0); err == nil {
+		defer file.Close()
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			encoded, _ := io.ReadAll(io.LimitReader(file, 1<<20))
+			_ = proto.Unmarshal(encoded, found) // only what is sealed counts
+		}
+	}
+	return found
+}
+
+// note must come before a peer is given the testimony.
+func (m *memo) note(t *pb.Testimony) {
+	if m.path == "" {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.take(t) {
+		return
+	}
+	file, err := os.CreateTemp(filepath.Dir(m.path), filepath.Base(m.path)+".*")
+	if err != nil {
+		return
+	}
+	encoded, err := proto.Marshal(&m.kept)
+	if err == nil {
+		_, err = file.Write(encoded)
+	}
+	if errors.Join(err, file.Close()) != nil || os.Rename(file.Name(), m.path) != nil {
+		_ = os.Remove(file.Name())
+	}
+}
+
+// take reports whether a testimony is the newest of its kind.
+func (m *memo) take(t *pb.Testimony) bool {
+	place := &m.kept.Plan
+	if t.Mark != nil {
+		i := slices.IndexFunc(m.kept.Steps, func(o *pb.Testimony) bool { return o.Mark.Stage == t.Mark.Stage })
+		if i < 0 {
+			m.kept.Steps = append(m.kept.Steps, t)
+			return true
+		}
+		place = &m.kept.Steps[i]
+	} else if t.Dealt > 0 {
+		place = &m.kept.Deal
+	} else if t.Plan == 0 && t.Revoked == 0 {
+		return false // it names only a term
+	}
+	rank := func(t *pb.Testimony) []uint64 {
+		return []uint64{t.GetEpoch(), t.GetMark().GetStep(), t.GetDealt(), t.GetPlan(), t.GetRevoked()}
+	}
+	isNewer := slices.Compare(rank(t), rank(*place)) > 0
+	if isNewer {
+		*place = t
+	}
+	return isNewer
+}
