@@ -8,10 +8,13 @@
 
 **Cause.** A full disk stopped the fetch of the way back, but freed nothing of it.
 
-**Fix.** The results that were fetched for a way back that still has a gap go when a write fails, unless a backup needs them. It is tried again after an hour. The archive then no longer reports that write, so small stages wait for it again.
+**Fix.** When a write fails, the results of a way back that has a gap go, unless a backup or a pipeline's rollback needs them. So do those of a whole one, once the run is over 128 steps past its start.
+It is tried again after an hour. The archive then no longer reports that write, so small stages wait for it again.
 
-**Test.** `TestAFullArchiveFreesTheHalfOfAWayBackThatItHasFetched`.
+**Test.** `TestAFullArchiveFreesAWayBackThatIsHalfOrTooLong`. On real processes the archive kept up for 330 steps, also when it was killed with half of the way fetched.
 
 **Cost.** On such a disk, a lone replica's word is not checked.
 
-**Limits.** The mark of those results is in memory, so an archive that restarts keeps those that it had. A whole way back that just fills the disk stays for as long as it is near.
+**What failed.** To mark the results that had been fetched afterwards. A restart lost the marks, and the disk jammed again.
+
+**Limits.** A whole way back that just fills the disk stays for those 128 steps, while `status` warns of the disk. Steps of one member are meanwhile [on one disk](bug-three-disks-can-be-one.md).

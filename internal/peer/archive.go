@@ -87,7 +87,7 @@ func (*archivist) Vouch(file member.File, as *pb.Snapshot) { file.(archivedFile)
 
 func (a *archivist) SetUndoneAside(item *archive.Item) {
 	file := item.File.(archivedFile).File
-	if checkpoint.Rollbacks(a.copies.Advice(item.Stage).Rollbacks).Undid(item.Step) { // a restore may undo the rollback
+	if checkpoint.Rollbacks(a.copies.Advice(item.Stage).Rollbacks).Undid(item.Step) || item.Step == 0 { // a restore may undo that
 		a.setLostAside(item.Kind, file, errUndone)
 	} else if item.Kind == archive.Snapshot || item.Kind == archive.Unvouched {
 		a.setAside(file, errUndone)
@@ -200,13 +200,26 @@ func (a *archivist) setLostAside(kind archive.Kind, file *checkpointstore.File, 
 // recallLost takes back the files whose steps the ledger has again, as when a backup is restored after an earlier one, or after a rollback.
 func (a *archivist) recallLost(ctx context.Context, kind archive.Kind) {
 	for _, file := range a.storeOf(a.store.Lost(), kind).Files() {
-		if file.Close(); a.trace(ctx, file.Snapshot) == nil && !a.isUndone(ctx, file.Snapshot) {
+		if file.Close(); a.isWantedAgain(ctx, file.Snapshot) {
 			a.takeBack(kind, file)
 		}
 		a.mu.Lock()
 		a.workDone++
 		a.mu.Unlock()
 	}
+}
+
+// isWantedAgain waits for the ledger, which alone can say whose first weights count.
+func (a *archivist) isWantedAgain(ctx context.Context, at *pb.Snapshot) bool {
+	if at.Step > 0 {
+		return a.trace(ctx, at) == nil && !a.isUndone(ctx, at)
+	}
+	for ; ctx.Err() == nil; sleep(ctx, linePoll) {
+		if reply := a.askFirst(ctx, at.Stage); reply != nil {
+			return checkpoint.Same(at, reply.GetFirst().GetSnapshot())
+		}
+	}
+	return false
 }
 
 // isUndone errs towards no, as the conductor's first advice then has the file set aside again.
@@ -269,7 +282,7 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 
 		c := &call{Peer: a.Peer, ctx: ctx, began: now}
 		if work.AskFirst {
-			a.askFirst(ctx, stage)
+			a.learnFirst(stage, a.askFirst(ctx, stage))
 		}
 		if work.Try != nil {
 			a.running.Go(func() { a.try(&call{Peer: a.Peer, ctx: ctx, began: now}, work.Try) })
@@ -343,14 +356,20 @@ func (a *archivist) seal(c *call, item *archive.Item) error {
 	return nil
 }
 
-func (a *archivist) askFirst(ctx context.Context, stage uint32) {
+// askFirst returns nil if the ledger does not answer.
+func (a *archivist) askFirst(ctx context.Context, stage uint32) *pb.FirstWeightsReply {
 	client := a.lines.Client()
 	if client == nil {
-		return
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, control.RedialAfter)
 	defer cancel()
-	if reply, err := client.AgreeOnFirstWeights(ctx, &pb.FirstWeightsRequest{Stage: stage}); err == nil {
+	reply, _ := client.AgreeOnFirstWeights(ctx, &pb.FirstWeightsRequest{Stage: stage})
+	return reply
+}
+
+func (a *archivist) learnFirst(stage uint32, reply *pb.FirstWeightsReply) {
+	if reply != nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.copies.LearnFirst(stage, reply)

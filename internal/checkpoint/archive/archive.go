@@ -320,6 +320,9 @@ func (a *Archive) review(s *stage) {
 
 // outdoes reports whether more speaks for one snapshot than for other bytes of the same step.
 func (s *stage) outdoes(item, other *Item) bool {
+	if other.Step == 0 && s.mayBeFirst(other.Snapshot) {
+		return false // that is for the ledger to say
+	}
 	return item.Kind == Snapshot && item.Step == other.Step && !checkpoint.Same(item.Snapshot, other.Snapshot) && !s.voids(item) &&
 		(s.voids(other) || (item.Twice && !other.Twice) || (checkpoint.IsDisowned(other.Snapshot) && !checkpoint.IsDisowned(item.Snapshot)))
 }

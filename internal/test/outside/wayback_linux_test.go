@@ -2,6 +2,8 @@ package outside_test
 
 import (
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -66,4 +68,40 @@ func TestAPeerThatIsStoppedAsTheArchiveStartsHandsItsStateOver(t *testing.T) {
 	testkit.Check(t, ada.Process.Signal(os.Interrupt))
 	ada.awaitLine(t, "msg=left")
 	s.say("export", "--dir=archive", "model")
+}
+
+func TestARestoreBringsBackFirstWeightsThatOthersHadReplaced(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.say("backup", "--dir=run", "earlier.zip")
+	archive, file := s.startArchive("0"), weightsFile(t, values)
+	restore := func(backup string) {
+		killAll(archive, s.coordinator)
+		s.say("restore", "--dir="+backup, "--address="+s.address, backup+".zip")
+		s.coordinator, archive = s.start((*exec.Cmd).Start, "coordinator", "--dir="+backup), s.startArchive("0")
+	}
+	begin := func(v *volunteer) []byte {
+		testkit.Check(t, s.begin(v, file))
+		archive.awaitLine(t, "archived a state")
+		return testkit.Must(os.ReadFile(file))
+	}
+	ada := s.join("ada", 1)
+	first := begin(ada)
+	s.wantCommit(ada)
+	s.say("backup", "--dir=run", "last.zip")
+	killAll(ada.process)
+
+	restore("earlier")
+	other := append(first[:len(first)-4:len(first)-4], 0, 0, 0, 1)
+	file = filepath.Join(t.TempDir(), "other.safetensors")
+	testkit.Check(t, os.WriteFile(file, other, 0o600))
+	ben := s.join("ben", 2)
+	begin(ben)
+	killAll(ben.process)
+
+	restore("last")
+	reply := testkit.Must(s.join("cai", 3).CatchUp(s.ctx))
+	if reply.State == nil || string(testkit.Must(os.ReadFile(reply.State.Path))) != string(first) {
+		t.Errorf("it is given the state %+v, and not the first weights of that backup", reply.State)
+	}
 }
