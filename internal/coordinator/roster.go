@@ -88,6 +88,9 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 	if err == nil {
 		err = c.ledger.Revoke(ctx, volunteer.Id)
 	}
+	if err == nil && volunteer.Name != "" && volunteer.PublicKey == nil { // only its session knew of it, and that now ends
+		err = c.ledger.Remember(ctx, volunteer)
+	}
 	return volunteer, err
 }
 

@@ -126,6 +126,15 @@ func (b *Book) Revoke(ctx context.Context, id identity.ID) error {
 	return err
 }
 
+// Remember adds a revoked peer to the roster, unless that has it, so that its invite can still be withdrawn.
+func (b *Book) Remember(ctx context.Context, volunteer *pb.Volunteer) error {
+	encoded, err := encode(volunteer)
+	if key := volunteerKey(volunteer.Id); err == nil {
+		_, err = b.store.Insist(ctx, []clientv3.Cmp{unwritten(key)}, []clientv3.Op{clientv3.OpPut(key, encoded)}, nil)
+	}
+	return err
+}
+
 // Revoked returns every revoked peer.
 func (b *Book) Revoked(ctx context.Context) ([]identity.ID, error) {
 	ids, _, err := b.readNumbers(ctx, revokedKey(0), clientv3.GetPrefixRangeEnd(revokedPrefix))

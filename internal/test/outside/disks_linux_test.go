@@ -288,16 +288,29 @@ func TestACoordinatorThatStartsOnAFullDiskGoesOnOnceThereIsRoom(t *testing.T) {
 	s.wantCommit(ada)
 }
 
-func TestAVolunteerThatARestoreHasForgottenIsRevokedByNameWithItsInvite(t *testing.T) {
-	t.Parallel()
+// restoreWithout restores a backup from before a volunteer enrolled, and has that one come back.
+func restoreWithout(t *testing.T, name string) (*swarm, *volunteer) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada := s.join("ada", 1)
 	s.say("backup", "--dir=run", "backup.zip")
-	ben := s.join("ben", 2)
-	killAll(ada.process, ben.process, s.coordinator)
+	killAll(ada.process, s.join(name, 2).process, s.coordinator)
 	s.say("restore", "--dir=restored", "--address="+s.address, "backup.zip")
 	s.start((*exec.Cmd).Start, "coordinator", "--dir=restored")
-	s.join("ben", 2)
+	return s, s.join(name, 2)
+}
+
+func TestAVolunteerThatARestoreHasForgottenIsRevokedByNameWithItsInvite(t *testing.T) {
+	t.Parallel()
+	s, _ := restoreWithout(t, "ben")
+	s.say("revoke", "--dir=restored", "--and-its-invite", "ben")
+	s.wantRefusal("the invite was withdrawn", "peer", "--dir=disguise", "--port=0", s.invite)
+}
+
+func TestTheInviteOfAForgottenVolunteerIsWithdrawnAfterItHasBeenRevoked(t *testing.T) {
+	t.Parallel()
+	s, ben := restoreWithout(t, "ben")
+	s.say("revoke", "--dir=restored", "ben")
+	<-ben.exited
 	s.say("revoke", "--dir=restored", "--and-its-invite", "ben")
 	s.wantRefusal("the invite was withdrawn", "peer", "--dir=disguise", "--port=0", s.invite)
 }
