@@ -37,6 +37,6 @@ Letting any replica without the mark tie with the copies: the one that they came
 
 Ending the slack for a long replay with its first step: a sound replica was refused before it could reload (`TestAReplicaThatHasRecomputedManyStepsIsGivenTheTimeToReload`).
 
-**Test.** `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut`.
+**Test.** `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut`, and for a large state `TestAReturnerWithOtherFirstWeightsIsNotGivenALoneReplicasMishap`.
 
 The simulator excuses only that replica's own saves, until its weights have been elected, loaded or archived.

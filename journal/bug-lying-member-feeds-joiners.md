@@ -51,3 +51,4 @@ To wait for it longer would keep the last state of a run from its archive whenev
 The simulator makes no probes, so only scripted tests and four on real processes hold them.
 
 **Tests.** `TestOneMembersBytesAreNotCopiedWhileAnotherMemberHasOthers`, `TestATiedMemberIsNotGivenTheOtherPartysBytesOnThatOnesWord`.
+`TestAForgersStatesDisplaceNoTrueOneThatItHadGivenTheArchive` is expected to fail too. With one honest saver, all that the archive has may be from the forger, and nothing tells which of those is true.

@@ -227,3 +227,18 @@ func TestTheLastHolderOfAStalledStageIsGivenTimeWhenItWakes(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+// A large state is not recomputed from the first weights.
+func TestAReturnerWithOtherFirstWeightsIsNotGivenALoneReplicasMishap(t *testing.T) {
+	testkit.KnownBug(t, "lone-replica-is-believed", "for a lone replica's")
+	if v := Run(8157200401, nil, Beginning.AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAForgersStatesDisplaceNoTrueOneThatItHadGivenTheArchive(t *testing.T) {
+	testkit.KnownBug(t, "lying-member-feeds-joiners", "the archive deletes its newest state")
+	if v := Run(8157100964, nil, Lies.WithTarget().AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
