@@ -13,7 +13,7 @@ One made while the honest savers were away had a forged state, on which the rest
 The archive reports the ways of up to 128 steps that begin with a firm state and pass no unchecked one, and keeps such a way for a backup, whatever the state's size. `backup` succeeds only with one.
 So that a stage of two unlike machines has firm states, the archive now probes there too.
 
-**Tests.** `TestABackupFailsIfATieCouldTakeItsWeightsBack`, `TestABackupFailsIfItsWeightsMayBeForged`, `TestTwoUnlikeVolunteersAreEnoughForABackup`, `TestWhichWaysABackupCanCountOn`,
+**Tests.** `TestABackupFailsIfATieCouldTakeItsWeightsBack`, `TestABackupFailsIfItsWeightsMayBeForged`, `TestTwoUnlikeVolunteersAreEnoughForABackupAndForAnExportWithNoCoordinator`, `TestWhichWaysABackupCanCountOn`,
 `TestAnArchiveGoesOnAskingTheOnlyOtherSaverUntilThatBearsAStateOut`.
 
 **Cost.** `backup` waits its 30 s, and fails without `--best-effort`, where a stage has long had one volunteer, where no two save the same bytes and those are no safetensors files, and beside an archive of an earlier build.

@@ -74,7 +74,8 @@ var errOneWord = errors.New("it has only one volunteer's word for them, which ma
 func (c *backupCommand) checkWeights(needs ledger.Needs, unpinned error) error {
 	switch {
 	case errors.Is(unpinned, errOneWord):
-		return fmt.Errorf("no archive is known to keep sound weights of its last step (%w). Back the run up again once each stage has had two volunteers at work", unpinned)
+		return fmt.Errorf("no archive is known to keep sound weights of its last step (%w). Back the run up again once each stage has had two volunteers at work. "+
+			"If each has, upgrade the archive. States that differ in rounding can be compared only as safetensors files: with others, add --best-effort", unpinned)
 	case unpinned != nil && (needs.State || c.hasState):
 		return fmt.Errorf("no archive is known to keep the weights of its last step (%w). Back the run up again once `status` says that the archive is up to date", unpinned)
 	case needs.FirstWeights:

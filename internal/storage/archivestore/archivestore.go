@@ -27,36 +27,39 @@ const (
 )
 
 // A Store may be read while its archive runs.
-type Store struct{ Dir string }
+type Store struct {
+	Dir  string
+	home string // the archive's own folder, if this is one that is set aside
+}
+
+func (s Store) store(name string) checkpointstore.Store {
+	return checkpointstore.Store{Dir: filepath.Join(s.Dir, name), Home: filepath.Join(cmp.Or(s.home, s.Dir), name)}
+}
+
+func (s Store) aside(name string) Store {
+	return Store{Dir: filepath.Join(s.Dir, "set-aside", name), home: s.Dir}
+}
 
 // Snapshots has the stages' states.
-func (s Store) Snapshots() checkpointstore.Store {
-	return checkpointstore.Store{Dir: filepath.Join(s.Dir, "checkpoints")}
-}
+func (s Store) Snapshots() checkpointstore.Store { return s.store("checkpoints") }
 
 // Results has the committed averages.
-func (s Store) Results() checkpointstore.Store {
-	return checkpointstore.Store{Dir: filepath.Join(s.Dir, "steps")}
-}
+func (s Store) Results() checkpointstore.Store { return s.store("steps") }
 
 // Deposits has averages whose steps had yet to commit.
-func (s Store) Deposits() checkpointstore.Store {
-	return checkpointstore.Store{Dir: filepath.Join(s.Dir, "deposits")}
-}
+func (s Store) Deposits() checkpointstore.Store { return s.store("deposits") }
 
 // Unvouched has the last states of stages that ended before anything bore them out.
-func (s Store) Unvouched() checkpointstore.Store {
-	return checkpointstore.Store{Dir: filepath.Join(s.Dir, "unvouched")}
-}
+func (s Store) Unvouched() checkpointstore.Store { return s.store("unvouched") }
 
 // Damaged is laid out as the archive's folder is, and has the files that were found damaged. Only a person removes them.
-func (s Store) Damaged() Store { return Store{filepath.Join(s.Dir, "set-aside", "damaged")} }
+func (s Store) Damaged() Store { return s.aside("damaged") }
 
 // TooOld is laid out so too, and has the files that the ledger's receipts no longer reach back to. They can still be exported.
-func (s Store) TooOld() Store { return Store{filepath.Join(s.Dir, "set-aside", "too-old")} }
+func (s Store) TooOld() Store { return s.aside("too-old") }
 
 // Lost is laid out so too, and has the files of steps that a restore, a forced start or a rollback has lost. A restore may bring those back.
-func (s Store) Lost() Store { return Store{filepath.Join(s.Dir, "set-aside", "lost")} }
+func (s Store) Lost() Store { return s.aside("lost") }
 
 // SetStages records how many the run has. If that is known already, it works on a full disk too.
 func (s Store) SetStages(stages int) error {
@@ -191,8 +194,9 @@ func (c Choice) Doubt(s *pb.Snapshot) string {
 }
 
 // IsRevocable reports whether the ledger could have taken a state back: by a tie, or by revoking the only key that has shown such bytes.
+// Bytes that a probe has found to be like another key's do not rest on their giver alone.
 func IsRevocable(s *pb.Snapshot) bool {
-	return (!s.Agreed && s.WordStep > 0) || !s.Twice
+	return (!s.Agreed && s.WordStep > 0) || (!s.Twice && !s.Alike)
 }
 
 // Model returns the newest whose snapshots all have their digests. It only reads.

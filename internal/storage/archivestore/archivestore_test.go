@@ -212,3 +212,23 @@ func TestADamagedCountOfStagesLeavesNoneOutOfAnExport(t *testing.T) {
 		t.Errorf("it exports %q (%v)", got, err)
 	}
 }
+
+func TestAStateThatIsTooOldToTraceKeepsWhatSpeaksForAndAgainstIt(t *testing.T) {
+	a := newArchive(t)
+	testkit.Check(t, a.SetStages(1))
+	a.save(0, 16, "w")
+	a.save(0, 32, "w")
+	for _, file := range a.Snapshots().Files() {
+		if file.Snapshot.Step == 16 {
+			file.Vouch(&pb.Snapshot{Agreed: true, Twice: true})
+		} else {
+			file.Vouch(&pb.Snapshot{WordStep: 20, Opposed: true})
+		}
+		testkit.Must(file.SetAside(a.TooOld().Snapshots().Dir))
+	}
+	model := testkit.Must(a.Model())
+	defer model.Close()
+	if taken := model.Snapshots()[0]; taken.Step != 16 || archivestore.IsRevocable(taken) {
+		t.Errorf("it exports %v", taken)
+	}
+}

@@ -41,6 +41,8 @@ const (
 type Store struct {
 	Dir   string
 	Quota *quota.Quota
+	// Home is the folder from which its files were set aside, if they were. Their records stay beside that.
+	Home string
 	// ReadOnly opens files for reading alone.
 	ReadOnly bool
 	// Doubted takes the files whose Doubt is called.

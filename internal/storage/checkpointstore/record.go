@@ -2,6 +2,7 @@ package checkpointstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"os"
@@ -36,7 +37,9 @@ const (
 	voidedRecord  = ".voided"
 )
 
-func (f *File) recordsDir() string { return filepath.Dir(f.Name()) + recordsSuffix }
+func (f *File) recordsDir() string {
+	return cmp.Or(f.store.Home, filepath.Dir(f.Name())) + recordsSuffix
+}
 
 func (f *File) recordPath(ending string) string {
 	return filepath.Join(f.recordsDir(), filepath.Base(f.Name())+ending)

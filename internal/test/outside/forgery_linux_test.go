@@ -155,7 +155,7 @@ func TestABackupFailsIfItsWeightsMayBeForged(t *testing.T) {
 }
 
 // No two volunteers save the same bytes, so only the archive's probe can bear a state out.
-func TestTwoUnlikeVolunteersAreEnoughForABackup(t *testing.T) {
+func TestTwoUnlikeVolunteersAreEnoughForABackupAndForAnExportWithNoCoordinator(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada, ben := s.join("ada", 1), s.join("ben", 2)
@@ -170,8 +170,7 @@ func TestTwoUnlikeVolunteersAreEnoughForABackup(t *testing.T) {
 	s.awaitStatus(fmt.Sprintf("export would be of step %d.", s.step))
 	s.say("backup", "--dir=run", "backup.zip")
 	killAll(archive, s.coordinator)
-	s.wantRefusal("add --trust archive", "export", "--dir=archive", "model") // the bytes are one key's, which may have been revoked since
-	s.say("export", "--dir=archive", "--trust=archive", "model")
+	s.say("export", "--dir=archive", "model")
 }
 
 // desert leaves an archive with the result of a step whose state nobody has saved, and has newcomers replay it.
