@@ -8,13 +8,13 @@
 
 **Cause.** A full disk stopped the fetch of the way back, but freed nothing of it.
 
-**Fix.** When a write fails, the results of a way back that has a gap go, unless a backup or a pipeline's rollback needs them. So do those of a whole one, once the run is over 128 steps past its start.
+**Fix.** When a write fails, the results of a way back that has a gap go, unless a backup or a pipeline's rollback needs them. So do those of a whole one, once the copy is over 8 steps behind, or the run over 128 past its start.
 It is tried again after an hour. The archive then no longer reports that write, so small stages wait for it again.
 
 **Test.** `TestAFullArchiveFreesAWayBackThatIsHalfOrTooLong`. On real processes the archive kept up for 330 steps, also when it was killed with half of the way fetched.
 
 **Cost.** On such a disk, a lone replica's word is not checked.
 
-**What failed.** To mark the results that had been fetched afterwards. A restart lost the marks, and the disk jammed again.
+**What failed.** To mark the results that had been fetched afterwards. A restart lost the marks, and the disk jammed again. A whole way back jammed it for good, as the first weights held on to all results.
 
-**Limits.** A whole way back that just fills the disk stays for those 128 steps, while `status` warns of the disk. Steps of one member are meanwhile [on one disk](bug-three-disks-can-be-one.md).
+**Limits.** A whole way back that just fills the disk stays for those 8 steps, while `status` warns of the disk. Steps of one member are meanwhile [on one disk](bug-three-disks-can-be-one.md).

@@ -480,6 +480,7 @@ func TestAFullArchiveFreesAWayBackThatIsHalfOrTooLong(t *testing.T) {
 		"the way has a gap":             {true, true, 4, &pb.Receipt{Step: 2}},
 		"that may be an aborted step":   {true, false, 4, nil},
 		"it is one":                     {true, false, 4, &pb.Receipt{Step: 2, Aborted: "nobody came"}},
+		"the whole way keeps steps out": {true, true, 24, &pb.Receipt{Step: 2, Aborted: "nobody came"}},
 		"the whole way has grown stale": {true, true, 400, &pb.Receipt{Step: 2, Aborted: "nobody came"}},
 	} {
 		a, now := New(member.New(1, 1, shelfStorage{}), 1, &shelf{}), time.Unix(1e9, 0)

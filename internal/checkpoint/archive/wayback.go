@@ -18,6 +18,9 @@ const crampedFor = time.Minute
 // One that it has filled is left to them for this long.
 const givenUpFor = time.Hour
 
+// A whole way back may keep this many newer steps off a full disk, as the lack of room may soon pass.
+const mostKeptOut = checkpoint.SaveEvery / 2
+
 // A mending is the fetch of what the way back lacks.
 type mending struct {
 	item    *Item
@@ -99,7 +102,7 @@ func (a *Archive) mend(now time.Time, s *stage, work *Work) error {
 }
 
 // givenUpBefore returns the step before which a full disk keeps no state's results for the way back, or 0.
-// That is so if it has a gap, or has become too long.
+// That is so if it has a gap, has become too long, or has kept the newer steps out for a while.
 func (s *stage) givenUpBefore() uint64 {
 	newest := s.newest()
 	from, ok := s.wayBack(newest)
@@ -110,7 +113,7 @@ func (s *stage) givenUpBefore() uint64 {
 	if _, gap := s.lacksOnWayBack(); gap > 0 && s.back.receipt.GetStep() == gap {
 		return gap
 	}
-	if !s.isNear(from, s.goal(), newest.SizeBytes) {
+	if !s.isNear(from, s.goal(), newest.SizeBytes) || s.rollbacks().Results(s.reached, s.goal()) > mostKeptOut {
 		return from + 1
 	}
 	return 0

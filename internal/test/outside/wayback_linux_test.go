@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -100,8 +101,12 @@ func TestARestoreBringsBackFirstWeightsThatOthersHadReplaced(t *testing.T) {
 	killAll(ben.process)
 
 	restore("last")
+	testkit.Eventually(t, "the archive's copy of step 1", func() bool {
+		printed, _ := s.command("status", "--dir=last").Output()
+		return strings.Contains(string(printed), "The archive is up to date, at step 1")
+	})
 	reply := testkit.Must(s.join("cai", 3).CatchUp(s.ctx))
-	if reply.State == nil || string(testkit.Must(os.ReadFile(reply.State.Path))) != string(first) {
+	if reply.State == nil || reply.State.Path == "" || string(testkit.Must(os.ReadFile(reply.State.Path))) != string(first) {
 		t.Errorf("it is given the state %+v, and not the first weights of that backup", reply.State)
 	}
 }
