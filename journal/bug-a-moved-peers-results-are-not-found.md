@@ -10,8 +10,9 @@
 
 **Fix.** A stuck peer is also told of up to 12 peers of other stages that have a result of that step. It asks by digest, so one that has another stage's just says no.
 
-**Tests.** `TestAStuckPeerIsToldOfOtherStagesPeersThatMayHaveItsResult`, `TestARollbackGivesUpNoStepThatAMovedPeerHasReplayed`. It has not been run on real processes.
+**Tests.** `TestAStuckPeerIsToldOfOtherStagesPeersThatMayHaveItsResult`, `TestARollbackGivesUpNoStepThatAMovedPeerHasReplayed`.
 
-**Cost.** Each such result is found only after some seconds of being stuck. A peer behind NAT is not asked. Protocol: `Advice.strays`.
+**Cost.** Each such result is found only after some seconds of being stuck. Protocol: `Advice.strays`.
 
-**What failed.** To count those results for every stage changed nothing: a stage goes no further than a trainer has got.
+**What failed.** At first a peer behind NAT was left out, and a tester lost 14 steps so on real processes. It is now asked through its relay, and that trial passes.
+To count those results for every stage changed nothing: a stage goes no further than a trainer has got.

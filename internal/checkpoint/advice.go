@@ -106,7 +106,7 @@ func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 func (c Census) strays(stage uint32, step uint64) (holders []*pb.Source_Holder) {
 	var sure, unsure []Peer
 	for _, p := range c.peers {
-		if p.Silent || p.Archive || p.Address == "" || p.Stage == int(stage) {
+		if p.Silent || p.Archive || p.Stage == int(stage) {
 			continue
 		}
 		if i := slices.IndexFunc(p.Standing.Results, func(at *pb.Position) bool { return at.Step == step }); i >= 0 && p.Standing.Results[i].Stage == stage {

@@ -39,7 +39,9 @@ func TestNoRollbackIsOfferedWhileAReturnerIsBringingItsState(t *testing.T) {
 func TestAStuckPeerIsToldOfOtherStagesPeersThatMayHaveItsResult(t *testing.T) {
 	moved := func(id uint64, has *pb.Position) checkpoint.Peer {
 		p := holder(id)
-		p.Stage, p.Standing.Results = 1, []*pb.Position{has}
+		if p.Stage, p.Standing.Results = 1, []*pb.Position{has}; id == 1 {
+			p.Address = "" // behind NAT
+		}
 		return p
 	}
 	stuck := &pb.Standing{Trainer: &pb.Position{Step: 4}, Stuck: true}
