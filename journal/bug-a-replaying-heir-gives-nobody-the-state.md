@@ -16,7 +16,4 @@ A state that is given to nobody makes no step safe. Two siblings: what heirs hav
 
 **Cost.** Until its first step, a newcomer keeps one more state and up to 32 results, or 96 beside a lone member, or two states' worth of them if the state is large. One write to the ledger for each state that a newcomer gets.
 
-**What stays.** A peer that has followed for longer than that without ever counting has no way to pass on. Its state is then given out once it has trained, or the members are revoked, as `status` says.
-A late archive gets the heir's way, but exports that step only once a second newcomer has saved it.
-
-**Not built.** The heir could copy the leaver's last state. That needs a fetch beside a waiting trainer, and does nothing if the member is killed.
+**What stays** is [an open bug](bug-an-heirs-state-is-held-back.md): an heir that has followed for longer than that, and a late archive's export.

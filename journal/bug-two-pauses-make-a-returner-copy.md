@@ -19,4 +19,4 @@ After 3 s the returner loaded the copy, though every result was still there.
 
 **Cost.** Where that replica has gone for good and nobody else has the result, a returner waits 17 s more before it loads the copy.
 
-A newcomer waits as long for a lone replica that is gone for good, as nothing tells it so. In `archive` 9262 and `disks` 5071 it misses a step for that, which the simulator's judge does not allow for.
+[A newcomer waits as long](bug-a-newcomer-waits-for-a-dead-lone-replica.md), and can miss a step for that.

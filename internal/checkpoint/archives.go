@@ -10,14 +10,20 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// An archive reports twice a second. It has no seat, so it is given longer than a member.
-const archiveSilentAfter = 5 * time.Second
+const (
+	// An archive reports twice a second. It has no seat, so it is given longer than a member.
+	archiveSilentAfter = 5 * time.Second
+	// WriteErrorLasts is how long an archive reports a failed write. A fetch that cannot write tries again well within that.
+	WriteErrorLasts = 10 * time.Second
+)
 
 // Archives are what the conductor knows of the run's archives. The zero value has heard of none.
 type Archives struct {
 	heard map[uint64]heardArchive
 	inUse bool
 	since time.Time // of the first census
+
+	partsSince map[uint64]time.Time // by peer
 }
 
 type heardArchive struct {
@@ -97,7 +103,8 @@ func (a *Archives) Stay(now time.Time, id uint64, census Census) *bool {
 	switch {
 	case a.CanTake(now):
 		return new(!census.letsGo(id))
-	case slices.ContainsFunc(census.stages, func(s stock) bool { return slices.Contains(s.handingOver, id) }):
+	case a.mayHaveRoom(now, id) && !census.letsGo(id),
+		slices.ContainsFunc(census.stages, func(s stock) bool { return slices.Contains(s.handingOver, id) }):
 		return new(true)
 	case a.since.IsZero() || now.Sub(a.since) < archiveSilentAfter:
 		return nil
@@ -115,8 +122,22 @@ func (a *Archives) CanTake(now time.Time) bool {
 	return false
 }
 
+// mayHaveRoom reports whether an archive answers whose last failed write may be from before a peer began to part.
+func (a *Archives) mayHaveRoom(now time.Time, id uint64) bool {
+	const reportingTakes = 2 * time.Second
+	for range a.Heard(now, archiveSilentAfter) {
+		return now.Sub(cmp.Or(a.partsSince[id], now)) < WriteErrorLasts+reportingTakes
+	}
+	return false
+}
+
 // Watch takes a new census.
 func (a *Archives) Watch(now time.Time, census Census) {
+	before := a.partsSince
+	a.partsSince = map[uint64]time.Time{}
+	for _, id := range census.parting {
+		a.partsSince[id] = cmp.Or(before[id], now)
+	}
 	a.since = cmp.Or(a.since, now)
 	a.inUse = a.inUse || census.stalled || slices.ContainsFunc(census.stages, func(s stock) bool { return len(s.sources) > 0 })
 }
@@ -164,7 +185,7 @@ func (a *Archives) Glance(now time.Time, census Census, losses *Losses) *pb.Arch
 	if !a.inUse && len(a.heard) == 0 {
 		return nil
 	}
-	glance := &pb.ArchiveGlance{Losses: losses.Glance(), LastHolders: census.lastHolders()}
+	glance := &pb.ArchiveGlance{Losses: losses.Glance(), LastHolders: census.lastHolders(), HeldBack: census.heldBack()}
 	for _, id := range slices.Sorted(maps.Keys(a.heard)) {
 		h := a.heard[id]
 		archive := &pb.ArchiveGlance_Archive{

@@ -75,6 +75,18 @@ func (s *stock) isHeldBack(source *pb.Source) bool {
 	return source.Snapshot.Step > 0 && s.ranks[source] == ofAnyKey && s.memberMayGoOn
 }
 
+// heldBack lists the stages in which a newcomer is offered nothing, as the only states are held back and no member answers.
+func (c Census) heldBack() (stages []uint32) {
+	for _, s := range c.stages {
+		waits := func(p Peer) bool { return p.Stage == s.stage && !p.Silent && p.furthest(s.stage, s.rollbacks) == 0 }
+		isHeld := func(source *pb.Source) bool { return IsVouched(source.Snapshot) && s.isHeldBack(source) }
+		if s.newest == nil && s.membersHave == 0 && slices.ContainsFunc(s.sources, isHeld) && slices.ContainsFunc(c.peers, waits) {
+			stages = append(stages, uint32(s.stage))
+		}
+	}
+	return stages
+}
+
 // discountHeldBack sees that a state which is held back makes no step safe.
 func (s *stock) discountHeldBack() {
 	var given uint64

@@ -70,7 +70,7 @@ type loss struct {
 	since, claimedAt time.Time
 	isClaimed        bool
 	claims           int
-	// What the receipts after that step show. A pipeline may have to go further back, and so reads some earlier ones too.
+	// What the receipts after that step show. Some earlier ones are read too, for their members, and as a pipeline may have to go further back.
 	readAfter  uint64
 	aborted    map[uint64]bool
 	read       map[uint64]bool
@@ -100,9 +100,7 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 		lost := before[stage]
 		if lost == nil || lost.step != step || lost.decided < s.changedAt {
 			lost = &loss{step: step, since: now, claimedAt: now, readAfter: step, read: map[uint64]bool{}, aborted: map[uint64]bool{}, holders: map[uint64]string{}}
-			if l.Pipelined {
-				lost.readAfter -= min(step, recentSteps)
-			}
+			lost.readAfter -= min(step, recentSteps)
 		}
 		l.byStage[stage], lost.decided, lost.shown, lost.isCertain = lost, s.decided, nil, false
 		// A trainer that claims a later step has been asked to save it. It may be dead, or only computing.
@@ -191,17 +189,18 @@ func (l *Losses) Unread() (all []*pb.Position) {
 }
 
 // Learn takes a receipt that was unread. Any seat that was there may have had that step's state, member or not.
-func (l *Losses) Learn(r *pb.Receipt, rollbacks Rollbacks) {
+// It reports whether the step is one that somebody can still reach.
+func (l *Losses) Learn(r *pb.Receipt, rollbacks Rollbacks) (isReached bool) {
 	lost := l.byStage[int(r.Stage)]
 	if lost == nil {
-		return
+		return false
 	}
 	if lost.read[r.Step] = true; r.Step <= lost.step {
 		lost.aborted[r.Step] = r.Aborted != "" && r.Rollback() == nil
-		return
+		return !rollbacks.Undid(r.Step)
 	}
 	if rollbacks.Undid(r.Step) {
-		return
+		return false
 	}
 	if r.Aborted == "" {
 		lost.lastCommit = max(lost.lastCommit, r.Step)
@@ -214,6 +213,7 @@ func (l *Losses) Learn(r *pb.Receipt, rollbacks Rollbacks) {
 			lost.holders[d.Id] = d.Name
 		}
 	}
+	return false
 }
 
 // Miss says that the ledger no longer has a receipt that was unread, nor any before it.

@@ -63,3 +63,19 @@ func TestALeaverStaysUntilTheArchiveHasWhatItCannotGetElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaverWaitsUntilAnArchivesFailedWriteWouldBeOver(t *testing.T) {
+	for after, stays := range map[time.Duration]bool{0: true, checkpoint.WriteErrorLasts: true, 2 * checkpoint.WriteErrorLasts: false} {
+		var archives checkpoint.Archives
+		now, leaver := time.Unix(1e9, 0), trained(holder(1, snapshot(0, 10, "last")))
+		archives.Watch(now.Add(-time.Hour), checkpoint.Census{})
+		leaver.Standing.Parting = true
+		census := checkpoint.Take([]checkpoint.Peer{leaver}, []*pb.Receipt{{Step: 10}})
+		archives.Watch(now, census)
+		now = now.Add(after)
+		archives.Hear(now, 9, &pb.Report{Life: 1, Archive: &pb.ArchiveReport{Trouble: &pb.DiskTrouble{WriteError: "full"}}}, census, resultBytes)
+		if archives.Watch(now, census); *archives.Stay(now, 1, census) != stays {
+			t.Errorf("it has parted for %v, and staying is %v", after, !stays)
+		}
+	}
+}

@@ -24,6 +24,7 @@ func TestNoStepIsGivenUpOnTheWordOfADiskThatCannotBeRead(t *testing.T) {
 			peers := append(archives.Peers(now), checkpoint.Peer{ID: 1, Standing: stuck(failing == "the peer's")})
 			losses.Watch(now, checkpoint.Take(peers, []*pb.Receipt{last}), &archives, nil, time.Second)
 			losses.Learn(last, nil)
+			losses.Miss(&pb.Position{Step: 7}) // the earlier receipts are gone
 		}
 		if rollback, _ := losses.Rollback(last, nil); (rollback != nil) != (failing == "none") {
 			t.Errorf("of the disks, %s fails, and the rollback is %v", failing, rollback)

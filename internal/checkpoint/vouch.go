@@ -339,9 +339,9 @@ func (s *stock) hasSeated(p Peer) bool {
 	return p.Stage == s.stage || slices.Contains(p.SeatedIn, s.stage) || s.hasCounted(p)
 }
 
-// hasCounted reports whether a peer was lately a member of a step of the stage.
+// hasCounted reports whether a peer was lately a member of a step of the stage. Steps that were given up do not make that longer ago.
 func (s *stock) hasCounted(p Peer) bool {
-	return s.members[p.ID] || (p.CountedIn != nil && int(p.CountedIn.Stage) == s.stage && p.CountedIn.Step+recentSteps >= s.changedAt)
+	return s.members[p.ID] || (p.CountedIn != nil && int(p.CountedIn.Stage) == s.stage && s.rollbacks.Results(p.CountedIn.Step, s.changedAt) <= recentSteps)
 }
 
 // vouchByWord takes one replica's word for the stage's present state, where its next hand-in would be believed too.
@@ -369,7 +369,18 @@ func (s *stock) isBelieved(h holding, peers []Peer, last *pb.Receipt) bool {
 	// The last to part cannot wait for the dead to lose their seats.
 	return h.holder.Standing.Parting && h.Step == s.decided && s.hasSeated(h.holder) &&
 		!slices.ContainsFunc(last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id != id }) &&
-		!slices.ContainsFunc(peers, func(p Peer) bool { return p.ID != id && p.Stage == s.stage && !p.Silent })
+		!slices.ContainsFunc(peers, func(p Peer) bool { return p.ID != id && s.mayCheck(p) })
+}
+
+// mayCheck reports whether a peer of the stage has a word to say on its last state, or is on its way to one.
+func (s *stock) mayCheck(p Peer) bool {
+	objects := p.Standing.Dissents || slices.ContainsFunc(p.Standing.Saved, (*pb.Snapshot).GetContradicted)
+	return p.Stage == s.stage && !p.Silent && (objects || !s.hasHalted(p))
+}
+
+// hasHalted reports whether a peer answers, but is as good as gone: the steps have left its trainer behind, and that does not stir.
+func (s *stock) hasHalted(p Peer) bool {
+	return p.IsStill && !s.members[p.ID] && p.furthest(s.stage, s.rollbacks) < s.changedAt
 }
 
 // isSecondWord reports whether a peer of the stage has copied other bytes of a snapshot's step, on one replica's word.

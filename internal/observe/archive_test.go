@@ -22,6 +22,7 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		text, concern string
 	}{
 		{&pb.ArchiveGlance{}, "No archive answers.", "start one with `swarmweave archive`"},
+		{&pb.ArchiveGlance{HeldBack: []uint32{0}}, "", "Stage 0's newcomers are given no state"},
 		{copyOf(4, false), "The archive is up to date, at step 4. An export would be of step 1.", ""},
 		{copyOf(2, true), "The archive's copy is of step 2, which is 2 steps and 20 s old. An export would be of step 1.", "start it again"},
 		{lost, "2 steps and 20 s old", "bring back its peers (ada)"},

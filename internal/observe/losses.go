@@ -111,3 +111,12 @@ func (r *Record) losses() (stalls []string) {
 	}
 	return stalls
 }
+
+// heldBack names the stages that could go on, though nobody can join them.
+func (r *Record) heldBack() (strains []string) {
+	for _, stage := range r.glance.GetArchive().GetHeldBack() {
+		strains = append(strains, fmt.Sprintf("Stage %d's newcomers are given no state, as only peers that have not trained have one. "+
+			"Let those train a step, or bring back one of its last members. If all of them are gone for good, revoke them all.", stage))
+	}
+	return strains
+}

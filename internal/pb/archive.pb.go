@@ -436,10 +436,12 @@ func (x *ArchiveAdvice) GetReplayed() []*Source {
 
 // An ArchiveGlance shows those who watch how safe the stages' states are. A run without state has none.
 type ArchiveGlance struct {
-	state         protoimpl.MessageState      `protogen:"open.v1"`
-	Archives      []*ArchiveGlance_Archive    `protobuf:"bytes,1,rep,name=archives,proto3" json:"archives,omitempty"`
-	Losses        []*ArchiveGlance_Loss       `protobuf:"bytes,2,rep,name=losses,proto3" json:"losses,omitempty"`
-	LastHolders   []*ArchiveGlance_LastHolder `protobuf:"bytes,3,rep,name=last_holders,json=lastHolders,proto3" json:"last_holders,omitempty"`
+	state       protoimpl.MessageState      `protogen:"open.v1"`
+	Archives    []*ArchiveGlance_Archive    `protobuf:"bytes,1,rep,name=archives,proto3" json:"archives,omitempty"`
+	Losses      []*ArchiveGlance_Loss       `protobuf:"bytes,2,rep,name=losses,proto3" json:"losses,omitempty"`
+	LastHolders []*ArchiveGlance_LastHolder `protobuf:"bytes,3,rep,name=last_holders,json=lastHolders,proto3" json:"last_holders,omitempty"`
+	// The stages whose newcomers wait, as only peers that have not trained have a state.
+	HeldBack      []uint32 `protobuf:"varint,170,rep,packed,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +493,13 @@ func (x *ArchiveGlance) GetLosses() []*ArchiveGlance_Loss {
 func (x *ArchiveGlance) GetLastHolders() []*ArchiveGlance_LastHolder {
 	if x != nil {
 		return x.LastHolders
+	}
+	return nil
+}
+
+func (x *ArchiveGlance) GetHeldBack() []uint32 {
+	if x != nil {
+		return x.HeldBack
 	}
 	return nil
 }
@@ -821,11 +830,12 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
 	"makesFirst\x122\n" +
 	"\aopposed\x18\x96\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\aopposed\x122\n" +
-	"\breplayed\x18\x9b\x01 \x03(\v2\x15.swarmweave.v1.SourceR\breplayed\"\xab\a\n" +
+	"\breplayed\x18\x9b\x01 \x03(\v2\x15.swarmweave.v1.SourceR\breplayed\"\xc9\a\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
-	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x1a\xf5\x02\n" +
+	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x12\x1c\n" +
+	"\theld_back\x18\xaa\x01 \x03(\rR\bheldBack\x1a\xf5\x02\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +

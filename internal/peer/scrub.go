@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
@@ -14,8 +15,6 @@ const (
 	// After reading all its files, an archive rests for this many times as long, and at least for scrubEvery.
 	scrubRest  = 50
 	scrubEvery = 5 * time.Second
-	// A fetch that cannot write tries again well within this time, so an older failure is over.
-	writeErrorLasts = 10 * time.Second
 	// A doubted file is given this long to be read again, before status shows that an export would do without it.
 	rereadingTakes = 3 * time.Second
 )
@@ -30,7 +29,7 @@ type diskRecord struct {
 	exportStep              *uint64 // as last reported
 }
 
-func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < writeErrorLasts }
+func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < checkpoint.WriteErrorLasts }
 
 func (d diskRecord) trouble() *pb.DiskTrouble {
 	trouble := &pb.DiskTrouble{DamagedFiles: uint32(len(d.states) + len(d.results) + len(d.others))}

@@ -49,7 +49,9 @@ func (c *Conductor) Unread() []*pb.Position { return c.losses.Unread() }
 
 // Learn takes a receipt that was unread.
 func (c *Conductor) Learn(receipt *pb.Receipt) {
-	c.losses.Learn(receipt, c.stages[receipt.Stage].last.GetRollbacks())
+	if c.losses.Learn(receipt, c.stages[receipt.Stage].last.GetRollbacks()) {
+		c.noteMembers(receipt) // a rollback would make them the last, and they may have been forgotten
+	}
 }
 
 // Miss says that a receipt which was unread is too old to be kept.

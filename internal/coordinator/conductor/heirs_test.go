@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestAMembersStateIsOfferedThoughOnlyItsHeirHasIt(t *testing.T) {
@@ -77,6 +78,117 @@ func TestAnHeirThatHasRecomputedALoneMembersStateCanPassItOn(t *testing.T) {
 		sources := s.census.Advise(&pb.Standing{}, s.position(), 1).Sources
 		if len(sources) == 0 || slices.ContainsFunc(sources, func(o *pb.Source) bool { return !checkpoint.Same(o.Snapshot, heir.standing.Saved[0]) }) {
 			t.Errorf("the heir has come from step %d, and the next is offered %v", from, sources)
+		}
+	}
+}
+
+// newHandOver is paused after a step of peers 1 and 2. The first has given its state to peer 3, and both have gone. Peer 4 has none.
+func newHandOver(t *testing.T, last uint64, members, heirs []*pb.Snapshot) *script {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.config.LastReceipts = []*pb.Receipt{{Step: last, Plan: 1, Sketched: true, AgreedStep: last - 1, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1}, {Id: 2, Weight: 1}}}}
+	s.plan.Controls = &pb.Controls{Version: 1, State: pb.Controls_STATE_PAUSED}
+	s.takeOver()
+	for _, p := range s.peers {
+		p.idle, p.standing = true, &pb.Standing{}
+	}
+	s.peers[0].standing.Saved, s.peers[1].dead = members, true
+	s.peers[2].standing = &pb.Standing{Trainer: &pb.Position{Step: last}, Saved: heirs}
+	s.play(2*time.Second, waiting)
+	s.peers[0].dead = true
+	s.play(time.Minute, waiting)
+	return s
+}
+
+func agreedState(step uint64, digest string) []*pb.Snapshot {
+	return []*pb.Snapshot{{Step: step, Digest: []byte(digest), SizeBytes: 100, Agreed: true}}
+}
+
+func TestTheOrganiserIsShownThatAnHeirsStateIsHeldBack(t *testing.T) {
+	s := newHandOver(t, 23, agreedState(23, "member's"), agreedState(23, "member's"))
+	for revoked, isShown := range []bool{false, true, false} {
+		if revoked > 0 {
+			s.Revoke(uint64(revoked))
+		}
+		s.play(time.Second, waiting)
+		if shown := s.archives.Glance(s.now, s.census, &s.losses).HeldBack; (len(shown) > 0) != isShown {
+			t.Errorf("%d of 2 members are revoked, and the stages %v are shown", revoked, shown)
+		}
+	}
+}
+
+func TestAnHeirsStateIsOfferedThoughItsGiverWasRevokedForLeaving(t *testing.T) {
+	testkit.KnownBug(t, "an-heirs-state-is-held-back", "the next is offered nothing")
+	s := newHandOver(t, 23, agreedState(23, "member's"), agreedState(23, "member's"))
+	s.Revoke(1)
+	if s.play(time.Minute, waiting); len(s.advise(s.volunteers[4]).Sources) == 0 {
+		t.Error("the next is offered nothing")
+	}
+}
+
+func TestAnHeirThatHasFollowedForLongCanPassItsStateOn(t *testing.T) {
+	testkit.KnownBug(t, "an-heirs-state-is-held-back", "the next is offered nothing")
+	s := newHandOver(t, 255, agreedState(255, "member's"), slices.Concat(agreedState(224, "own"), agreedState(240, "own")))
+	if len(s.advise(s.volunteers[4]).Sources) == 0 {
+		t.Error("the next is offered nothing")
+	}
+}
+
+func TestAMemberThatWasNoKeeperCanPassItsStateOnAfterAbortsAndATakeover(t *testing.T) {
+	testkit.KnownBug(t, "an-heirs-state-is-held-back", "the next is offered nothing")
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.config.LastReceipts = []*pb.Receipt{{Step: 23, Plan: 1, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1, OnDisk: true}, {Id: 2, Weight: 1}}}}
+	s.plan.Controls = &pb.Controls{Version: 1, State: pb.Controls_STATE_PAUSED}
+	s.peers[0].dead, s.peers[1].idle, s.peers[2].idle = true, true, true
+	s.peers[1].standing, s.peers[2].standing = &pb.Standing{Saved: agreedState(23, "member's")}, &pb.Standing{}
+	s.takeOver()
+	s.play(time.Minute, waiting)
+	s.config.LastReceipts = []*pb.Receipt{{Step: 24, Plan: 1, Aborted: "every weight was 0", KeepersBefore: []uint64{1}}}
+	s.takeOver()
+	if s.play(time.Minute, waiting); len(s.advise(s.volunteers[3]).Sources) == 0 {
+		t.Error("the next is offered nothing")
+	}
+}
+
+func TestALateArchiveIsOfferedTheStateThatAnHeirHasRecomputed(t *testing.T) {
+	testkit.KnownBug(t, "an-heirs-state-is-held-back", "an export would be of an earlier step")
+	base := agreedState(16, "base")
+	s := newHandOver(t, 23, slices.Concat(base, agreedState(23, "member's")), slices.Concat(base, agreedState(23, "own")))
+	advice := s.archives.Hear(s.now, 9, &pb.Report{Archive: &pb.ArchiveReport{}}, s.census, 1)[0]
+	if !slices.ContainsFunc(advice.Last, func(o *pb.Source) bool { return o.Snapshot.Step == 23 && checkpoint.IsVouched(o.Snapshot) }) {
+		t.Errorf("an export would be of an earlier step: %v", advice.Last)
+	}
+}
+
+func TestTheLastMemberToPartWaitsForNoPeerWhoseTrainerHasDied(t *testing.T) {
+	for name, c := range map[string]struct {
+		stepsOn, dissents bool
+		after             time.Duration
+		isBelieved        bool
+	}{
+		"has died":          {false, false, 40 * time.Second, true},
+		"may only be slow":  {false, false, 20 * time.Second, false},
+		"comes on":          {true, false, 40 * time.Second, false},
+		"had other weights": {false, true, 40 * time.Second, false},
+	} {
+		s := newScript(t, fastLink, fastLink, fastLink)
+		s.config.LastReceipts = []*pb.Receipt{{Step: 26, Plan: 1, Sketched: true, AgreedStep: 19, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1}}}}
+		s.plan.Controls = &pb.Controls{Version: 1, State: pb.Controls_STATE_PAUSED}
+		s.takeOver()
+		leaver, other := s.peers[0], s.peers[1]
+		sketch := &pb.Sketch{Parts: []*pb.Sketch_Part{{Tolerance: 0.01, Values: []float32{1}}}}
+		leaver.idle, leaver.standing = true, &pb.Standing{Parting: true, Saved: []*pb.Snapshot{{Step: 26, Digest: []byte("last"), SizeBytes: 100, Sketch: sketch}}}
+		other.idle, other.standing = true, &pb.Standing{Trainer: &pb.Position{Step: 20}, Dissents: c.dissents}
+		s.peers[2].idle, s.peers[2].standing = true, &pb.Standing{Trainer: &pb.Position{Step: 20}, Saved: agreedState(20, "old")}
+		s.play(time.Second, waiting)
+		s.volunteers[2].past.countedIn, s.volunteers[3].past.countedIn = &pb.Position{Step: 20}, &pb.Position{Step: 20}
+		for range c.after / (10 * time.Second) {
+			if s.play(10*time.Second, waiting); c.stepsOn {
+				other.standing.Trainer.Step++
+			}
+		}
+		last := s.archives.Hear(s.now, 9, &pb.Report{Archive: &pb.ArchiveReport{}}, s.census, 1)[0].Last
+		if len(last) == 0 || last[0].Snapshot.Step != 26 || checkpoint.IsVouched(last[0].Snapshot) != c.isBelieved {
+			t.Errorf("the other's trainer %s, and the archive is offered %v", name, last)
 		}
 	}
 }

@@ -288,3 +288,24 @@ func TestARollbackKeepsTheStagesScale(t *testing.T) {
 		t.Errorf("the receipts are %v", o.stored)
 	}
 }
+
+func TestTheStateThatAStageRollsBackToIsOfferedOnlyIfItsHolderHadTrained(t *testing.T) {
+	const farStep = archivedStep + 50
+	for _, hadTrained := range []bool{true, false} {
+		o := newOutage(pb.Controls_STATE_STOPPED, 1)
+		o.stages[0].last.Step, o.stages[0].last.Members[0].OnDisk, o.stages[0].step = farStep, true, farStep+1
+		delete(o.reports, theArchive)
+		o.reports[newcomer].Standing.Saved = agreedState(archivedStep, "returner's")
+		if o.wait(); hadTrained {
+			o.Learn(&pb.Receipt{Step: archivedStep, Members: []*pb.Receipt_Member{{Id: newcomer}}})
+		}
+		if o.waive(archivedStep, farStep); o.wait() == nil {
+			t.Fatalf("the organiser is shown %v", o.Losses())
+		}
+		o.Stored(o.now, o.stored...)
+		o.wait()
+		if sources := o.census.Advise(&pb.Standing{}, o.stages[0].position(), 1).Sources; (len(sources) > 0) != hadTrained {
+			t.Errorf("that it had trained is %v, and a newcomer is offered %v", hadTrained, sources)
+		}
+	}
+}

@@ -40,11 +40,16 @@ func (c *Conductor) notePasts() {
 				}
 			}
 		}
-		at := s.position()
-		for _, m := range s.last.GetMembers() {
-			if v := c.volunteers[m.Id]; v != nil && (v.past.countedIn == nil || v.past.countedIn.Step <= at.Step) {
-				v.past.countedIn = at
-			}
+		c.noteMembers(s.last)
+	}
+}
+
+// noteMembers takes a receipt, which may be nil.
+func (c *Conductor) noteMembers(r *pb.Receipt) {
+	at := &pb.Position{Stage: r.GetStage(), Step: r.GetStep()}
+	for _, m := range r.GetMembers() {
+		if v := c.volunteers[m.Id]; v != nil && v.past.countedIn.GetStep() <= at.Step {
+			v.past.countedIn = at
 		}
 	}
 }

@@ -159,6 +159,21 @@ func TestATieWithAReturnerOnASlowLineEndsInTime(t *testing.T) {
 	}
 }
 
+func TestANewcomerMissesNoStepForALoneReplicaThatIsGone(t *testing.T) {
+	t.Run("archive", func(t *testing.T) {
+		testkit.KnownBug(t, "a-newcomer-waits-for-a-dead-lone-replica", "p0 is dropped from step 9")
+		if v := Run(9262, nil, Archiving).Violation; v != nil {
+			t.Error(v)
+		}
+	})
+	t.Run("disks", func(t *testing.T) {
+		testkit.KnownBug(t, "a-newcomer-waits-for-a-dead-lone-replica", "p1 is dropped from step 8")
+		if v := Run(5071, nil, Disks).Violation; v != nil {
+			t.Error(v)
+		}
+	})
+}
+
 func TestARollbackGivesUpNoStepThatAMovedPeerHasReplayed(t *testing.T) {
 	if v := Run(8155004296, nil, Ring).Violation; v != nil {
 		t.Error(v)

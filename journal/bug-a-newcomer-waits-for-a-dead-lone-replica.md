@@ -1,0 +1,13 @@
+# A newcomer waits 17 s for a lone replica that is gone for good
+
+**Open.** PROMISE
+
+**Found by** the simulator: `archive` 9262 and `disks` 5071.
+
+**How it shows.** A replica trains alone and loses its disk, and one of its results is nowhere else. A sound peer that is moved to that stage fetches the state, but does not load it yet, and is left out of a step.
+
+**Cause.** Before a peer takes one replica's word, it [waits for that replica](bug-two-pauses-make-a-returner-copy.md) to give the result that would check it. Nothing tells one that is gone from one that is paused.
+
+**What failed.** Without that wait both seeds pass, but a returner then loads a paused replica's wrong state (`TestAReturnerWaitsForALoneReplicaThatIsAwayAgain`). A missed step is the lesser harm.
+
+**Test.** `TestANewcomerMissesNoStepForALoneReplicaThatIsGone`, marked as expected to fail.

@@ -1,0 +1,25 @@
+# A state that only peers who have not lately trained have can be held back
+
+**Open.** HANG
+
+**Found by** testers of the fixes for [heirs that copy](bug-heirs-give-nobody-the-state.md) and [heirs that recompute](bug-a-replaying-heir-gives-nobody-the-state.md), on real processes, and by their author.
+
+**How it shows.** A stage's members have gone, and no archive has its state. A peer that answers has that state, but hands nothing in, as in a pause. It is not passed on if
+
+- that peer has followed for over 32 steps without counting, or 96 beside a lone member, and so has deleted the way by which it came;
+- the organiser has revoked the member that gave it the state, but not all the others;
+- it was a member but no keeper, or [the stage has rolled back to it](bug-a-rollback-goes-to-a-state-that-nobody-is-given.md), and the leader has changed with no commit since.
+
+And a late archive gets the way of an heir that has recomputed, but exports that step only once a second newcomer has saved it.
+
+No file is lost, and all this ends once that peer has counted in a step, or all the last members are revoked. `status` now says so where a newcomer is offered nothing (`TestTheOrganiserIsShownThatAnHeirsStateIsHeldBack`).
+
+**Cause.** Anybody can make the right sketch. So the bytes of a key that is not known to have trained are given to nobody while a member may only be asleep.
+
+**Why it stays.** In the first case the heir looks just like a forger, and in the second the giver may have been revoked for lying. To offer those bytes would trade a wait for wrong weights.
+Two fixes are possible, and neither was built or tried: the heir could copy a leaver's last state beside its waiting trainer, which does nothing if that one is killed; and the receipt of an abort could name all members of the last commit, not only its keepers.
+
+**Tests**, marked as expected to fail. `TestAnHeirThatHasFollowedForLongCanPassItsStateOn`, `TestAnHeirsStateIsOfferedThoughItsGiverWasRevokedForLeaving`,
+`TestAMemberThatWasNoKeeperCanPassItsStateOnAfterAbortsAndATakeover`, `TestALateArchiveIsOfferedTheStateThatAnHeirHasRecomputed`.
+
+**Cost.** Protocol: `ArchiveGlance.held_back`, for `status`.
