@@ -103,10 +103,7 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 	f.wantedUntil, m.search.fetchedAt = now.Add(fetchLease), now
 	f.holders = slices.DeleteFunc(f.holders, func(h *holder) bool { return !slices.Contains(holders, h.id) })
 	f.add(slices.DeleteFunc(slices.Clone(holders), func(id uint64) bool { return id == m.id }))
-	if c.result.whole() {
-		m.cache.prepare(&c.Outcome) // it came out wrong, so the fetch turns wary
-		c.result.clear()
-	}
+	m.cache.prepare(&c.Outcome) // before it is timed, as it may have come out wrong
 	if c.inflow.copy == nil {
 		c.inflow = m.cache.inflow // each is timed on its own, as several may be under way, but begins as the last one went
 	}

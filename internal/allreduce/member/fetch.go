@@ -18,6 +18,8 @@ const (
 	slowerBy = 4
 	// A holder that sends nothing for this long loses its requests to others, and rests as long again.
 	holderPatience = 1500 * time.Millisecond
+	// A wary fetch gives a holder at least this long before it turns to the next.
+	leastTurn = 10 * time.Second
 	// A fetch goes on for this long after the last call to Fetch.
 	fetchLease = 2 * time.Second
 	// StuckAfter is how long a fetch gets nothing from a result's Holders before it turns to its PossibleHolders.
@@ -36,6 +38,7 @@ type fetch struct {
 	wantedUntil  time.Time
 	wantedInStep uint64
 	gainedAt     time.Time
+	spent        time.Duration // on the chunks that came before it was wary, without the stalls
 }
 
 // A holder is a peer that a fetch may ask.
@@ -45,8 +48,11 @@ type holder struct {
 	heardAt   time.Time
 	restUntil time.Time
 	silences  int
-	given     int  // chunks
-	lacks     bool // as it last said
+	given     int       // chunks
+	lacks     bool      // as it last said
+	share     int       // of the chunks that are here
+	turnAt    time.Time // when a wary fetch turned to it
+	overruns  int       // turns that were too short for it
 }
 
 // Fetch asks for a decided step's result; call it again for as long as the result is wanted.
@@ -206,10 +212,25 @@ func (a *cache) ask(now time.Time, o *Outcome) {
 			f.passOver(now, h)
 		}
 	}
+	f.takeTurns(now)
 	// What a slow holder has yet to send would keep the end waiting, so the others are asked for that too.
 	if busy := f.front(); a.deal(now, o, busy) {
 		most := slices.MaxFunc(busy, func(a, b *holder) int { return a.given - b.given }).given
 		a.deal(now, o, slices.DeleteFunc(slices.Clone(busy), func(h *holder) bool { return slowerBy*h.given < most }))
+	}
+}
+
+// takeTurns keeps one holder from dripping through a wary fetch. Its turn is twice as long as all of them took together, and
+// doubles each time that it runs out, so that an honest one, however slow, comes to give a whole copy alone.
+func (f *fetch) takeTurns(now time.Time) {
+	if !f.wary || len(f.holders) < 2 {
+		return
+	}
+	if h := f.holders[0]; h.turnAt.IsZero() {
+		h.turnAt = now
+	} else if now.Sub(h.turnAt)>>h.overruns > max(leastTurn, 2*f.spent) {
+		h.overruns++
+		f.rest(now, h)
 	}
 }
 
@@ -270,13 +291,8 @@ func (h *holder) assign(from, to int, taken vector.Set) (batch vector.Set) {
 func (a *cache) prepare(o *Outcome) bool {
 	if wrong := o.result; wrong != nil && wrong.whole() {
 		a.remove(func(r *Result) bool { return r == wrong })
-		o.fetch.wary = true
-		for _, h := range o.fetch.holders {
-			h.asked = nil
-		}
-		if len(o.fetch.holders) > 0 {
-			o.fetch.rest(time.Time{}, o.fetch.holders[0])
-		}
+		wrong.clear() // a Copy keeps its file
+		o.fetch.startOver(wrong.layout.Chunks())
 	}
 	if o.result == nil {
 		layout := allreduce.LayoutOf(o.Receipt, a.member.chunkValues)
@@ -286,6 +302,31 @@ func (a *cache) prepare(o *Outcome) bool {
 		}
 		o.result, a.results = result, append(a.results, result)
 	}
+	return true
+}
+
+// startOver follows a wrong copy. That tells against a holder only if it gave every chunk. Otherwise the first in line is now
+// asked for all of them, or a liar could have each honest one sent back by leaving it a spoilt copy to finish.
+func (f *fetch) startOver(chunks int) {
+	f.wary = true
+	for _, h := range slices.Clone(f.holders) {
+		if h.share >= chunks {
+			f.rest(time.Time{}, h)
+		}
+		h.asked, h.share, h.turnAt = nil, 0, time.Time{}
+	}
+}
+
+// gain stores a chunk that a holder has given, if it is new.
+func (f *fetch) gain(now time.Time, r *Result, from *holder, chunk int, data []byte) bool {
+	if r.have.Has(chunk) || r.add(chunk, data) != nil {
+		return false
+	}
+	if !f.wary {
+		f.spent += min(now.Sub(f.gainedAt), holderPatience)
+	}
+	f.gainedAt = now
+	from.share++
 	return true
 }
 
@@ -301,7 +342,7 @@ func (f *fetch) passOver(now time.Time, h *holder) {
 }
 
 func (f *fetch) requeue(now time.Time, h *holder, place int) {
-	h.asked, h.restUntil = nil, now.Add(holderPatience/4)
+	h.asked, h.turnAt, h.restUntil = nil, time.Time{}, now.Add(holderPatience/4)
 	f.holders = slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h })
 	f.holders = slices.Insert(f.holders, min(place, len(f.holders)), h)
 }
@@ -337,9 +378,12 @@ func (a *cache) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame)
 	if (o.fetch.wary && !h.asked.Has(chunk)) || chunk >= o.fetch.dealt || len(f.Payload) != r.layout.Size(chunk) {
 		return
 	}
-	h.heardAt, h.given = now, h.given+1
-	if !r.have.Has(chunk) && r.add(chunk, f.Payload) == nil {
-		o.fetch.gainedAt = now
+	// A chunk that is neither new nor owed says nothing for its holder, which could otherwise keep its requests for ever.
+	if o.fetch.gain(now, r, h, chunk, f.Payload) || h.asked.Has(chunk) {
+		h.heardAt, h.given = now, h.given+1
+	}
+	if r.have.Has(chunk) {
+		h.asked.Remove(chunk)
 	}
 	if o.Result() == nil && h.asked.CountWithout(r.have)%o.fetch.batch == 0 {
 		a.ask(now, o)

@@ -122,9 +122,8 @@ func (a *cache) takeHelp(now time.Time, o *Outcome, from uint64, f wire.Frame) b
 	case f.Kind == wire.Lack && f.Coding == 0 && len(helper.asked) > 0:
 		helper.asked, helper.silences = nil, 1
 	case f.Kind == wire.Kept && helper.asked.Has(chunk) && len(f.Payload) == r.layout.Size(chunk):
-		if helper.given++; !r.have.Has(chunk) && r.add(chunk, f.Payload) == nil {
-			o.fetch.gainedAt = now
-		}
+		helper.given++
+		o.fetch.gain(now, r, helper, chunk, f.Payload)
 	default:
 		return false
 	}
