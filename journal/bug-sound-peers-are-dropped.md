@@ -7,7 +7,7 @@
 **How it shows.** A peer whose own link would do is dropped, or the step aborts. It costs time only: the average is right for its receipt.
 
 **What is fixed.** [Cuts](bug-a-cut-costs-more-than-the-fewest.md), [a straggler that used up everybody's time](bug-straggler-past-deadline.md), [a hung disk](bug-hung-sync-aborts-every-step.md),
-[an owner that is moving](bug-a-moved-owner-owns-nowhere.md), [an old limit of a site](bug-an-old-limit-of-a-site-makes-a-peer-late.md), [a slow owner's last sender](bug-an-owners-last-sender-is-blamed.md), [a faltering owner](bug-a-faltering-owner-holds-a-round.md), [stale results](bug-stale-results-hold-up-a-members-parts.md), [an owner's own last part](bug-an-owners-last-part-waits-behind-its-results.md), [time that was taken back](bug-a-senders-extra-time-is-taken-back.md), [a flow without a rate](bug-a-large-stage-gives-a-flow-no-rate.md), [a starved leader](bug-a-starved-leader-stops-its-clock.md), and these:
+[an owner that is moving](bug-a-moved-owner-owns-nowhere.md), [an old limit of a site](bug-an-old-limit-of-a-site-makes-a-peer-late.md), [a slow owner's last sender](bug-an-owners-last-sender-is-blamed.md), [a faltering owner](bug-a-faltering-owner-holds-a-round.md), [stale results](bug-stale-results-hold-up-a-members-parts.md), [an owner's own last part](bug-an-owners-last-part-waits-behind-its-results.md), [time that was taken back](bug-a-senders-extra-time-is-taken-back.md), [last parts on a full downlink](bug-last-parts-are-paced-with-the-results.md), [a flow without a rate](bug-a-large-stage-gives-a-flow-no-rate.md), [a starved leader](bug-a-starved-leader-stops-its-clock.md), and these:
 
 | Seen in | Cause | Test |
 | --- | --- | --- |
@@ -44,6 +44,7 @@ With dips of exactly 3 s, aimed at the upload, 2 of 56 still did so, with a dead
 That fits TCP's timeout, which is allowed to grow to 5 s behind a queue of 2 s. To dial anew once a flow is seen to stand still would have come too late in both, and was not built.
 In `attrition` 8159002506 `--target`, an owner's uplink falls to a fifteenth as a second owner dies. Its estimate jumps fivefold for a second, so its bits are chosen three times, and it sends parts again each time. It is dropped with under a second to go,
 as a peer whose own fall was a cause of the repairs gets no time for them. More time for it would shelter every straggler. `TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace` is expected to fail.
+In `attrition` 5600124 a step commits without three slow downloads. Those members fetch it for 11 s of the next round's 20, and their uploads need 10. That was not mended.
 
 **No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.
 The step must end without them, or break the hard end. Copies cannot prevent that, as their holders can be the next to go.

@@ -12,7 +12,8 @@ import (
 
 // The links go to one class of traffic after another:
 //
-//  1. what every flow needs to end with the round, and its parts to be in time, and in a long download head starts;
+//  1. what every flow needs to end with the round, and its parts to be in time, after the last parts at the deadline,
+//     and in a long download head starts;
 //  2. parts and means, which are safe the sooner they arrive;
 //  3. stand-ins, and copies for mirrors;
 //  4. results, which mostly wait for the slowest parts, but not in a second download;
@@ -87,6 +88,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 			p.give(fillers, func(int) float64 { return 0.2 }, 0) // the rest is filler too, and would leave nothing
 		}
 		needs, urgent, results := s.classes(now, links, demand, hurried)
+		p.give(s.lastParts(now, demand), func(int) float64 { return eagerPart }, 0)
 		s.giveNeeds(p, needs, s.headStarts(seeders))
 		p.give(urgent, func(link int) float64 {
 			if link < 2*len(s.peers) && way(link%2) == outbound && links.all[link].Limited {
@@ -112,6 +114,20 @@ func (s *stage) giveNeeds(p *pacing, needs, headStarts []want) {
 		needs = slices.DeleteFunc(needs, func(w want) bool { return s.cannotWait(w.to) })
 	}
 	p.give(needs, whole, 0)
+}
+
+// lastParts are those still left when the deadline is at hand. They go before all else: on a downlink that is full
+// with results, they would arrive only with the last of those, and their senders would seem to lag.
+func (s *stage) lastParts(now time.Time, demand []bandwidth.Flow) (wants []want) {
+	if !s.round.IsTimed() || s.deadline-s.elapsed(now) > commit.RoundTrips {
+		return nil
+	}
+	for i, f := range s.flows {
+		if left := min(demand[i].Bytes, s.partsBytes(f, f.partsLeft())); left > 0 && s.peers[f.from].Known() && s.down(s.peers[f.to]).Full {
+			wants = append(wants, want{f, left, left / s.urgentWithin(now, f.from)})
+		}
+	}
+	return wants
 }
 
 // classes says what each flow needs, and what more it could use.

@@ -309,3 +309,9 @@ func TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestLastPartsDoNotWaitForTheResultsOnTheirOwnersDownlink(t *testing.T) {
+	if v := Run(5500023, nil, Attrition).Violation; v != nil {
+		t.Error(v)
+	}
+}
