@@ -236,10 +236,11 @@ func (c *call) deliverZeros(receipt *pb.Receipt, squares float64) (string, error
 	return c.keepDecoded(file, receipt.Step, layout), nil
 }
 
-// isDeleted is true of a file that the volunteer has removed. The peer has it open still, but a trainer needs a name.
+// isDeleted is true of a file that the volunteer has removed or replaced. The peer has it open still, but a trainer needs a name.
 func isDeleted(file *resultstore.File) bool {
-	_, err := os.Stat(file.Name())
-	return err != nil
+	named, err := os.Stat(file.Name())
+	held, _ := file.Stat()
+	return err != nil || !os.SameFile(named, held)
 }
 
 func audit(reading member.Reading) (damaged []int) {

@@ -65,9 +65,12 @@ func (p *Peer) checkDisk(layout vector.Layout) {
 // keep puts a whole result on disk, and tells the conductor how that went.
 func (p *Peer) keep(r *member.Result) {
 	err := r.File.(*resultstore.File).Keep()
+	hasSlack := err == nil && p.results.HasSlack()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r.EndSync(err == nil)
+	if r.EndSync(err == nil); !hasSlack {
+		p.member.ForgetOwed()
+	}
 	if err != nil && r == p.holding {
 		p.log.Warn("cannot keep the result on disk; free some space", "error", err)
 	}

@@ -121,6 +121,9 @@ func (a *cache) noteOwed(receipt *pb.Receipt) {
 	}
 }
 
+// ForgetOwed gives up the results that are kept only for members that are away, as the disk is short of room.
+func (m *Member) ForgetOwed() { clear(m.cache.owed) }
+
 // stepsToKeep is how far back from a step a keeper's results should reach.
 func (a *cache) stepsToKeep(now uint64) uint64 {
 	steps := uint64(keptSteps)

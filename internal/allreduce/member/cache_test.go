@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
@@ -48,9 +49,9 @@ func TestAResultThatATrainerIsGivenOutlivesABurstOfSchedules(t *testing.T) {
 	}
 }
 
-// isKeptUntil reports whether a keeper has the first result in a later step. One member has not confirmed it, and has
-// then had the receipts that are given.
-func isKeptUntil(t *testing.T, step uint64, budgetBytes int64, since ...*pb.Receipt) bool {
+// isKeptUntil reports whether a keeper has the first result in a later step. One member has not confirmed it, and then
+// something may befall the keeper.
+func isKeptUntil(t *testing.T, step uint64, budgetBytes int64, since ...func(*member.Member)) bool {
 	s := newGarbledStage(t, &garble.Dice{})
 	for s.exchange() {
 		continue
@@ -60,8 +61,8 @@ func isKeptUntil(t *testing.T, step uint64, budgetBytes int64, since ...*pb.Rece
 	keeper.Holding().EndSync(true)
 	s.lacksOne = true
 	s.decide(keeper)
-	for _, receipt := range since {
-		keeper.Decide(receipt)
+	for _, befall := range since {
+		befall(keeper)
 	}
 	for s.schedule.Step = 2; s.schedule.Step <= step; s.schedule.Step++ {
 		s.announce()
@@ -73,7 +74,10 @@ func TestAResultIsKeptForAMemberThatIsAwayForLong(t *testing.T) {
 	if !isKeptUntil(t, 110, 1<<30) || !isKeptUntil(t, 1000, 1<<30) {
 		t.Error("a member that comes back after 110 or 1,000 steps can never get its bytes")
 	}
-	if isKeptUntil(t, 110, 1<<30, &pb.Receipt{Step: 2, Members: []*pb.Receipt_Member{{Id: 4}}}) {
+	if isKeptUntil(t, 110, 1<<30, (*member.Member).ForgetOwed) {
+		t.Error("it is kept on a disk that is short of room")
+	}
+	if isKeptUntil(t, 110, 1<<30, func(m *member.Member) { m.Decide(&pb.Receipt{Step: 2, Members: []*pb.Receipt_Member{{Id: 4}}}) }) {
 		t.Error("it is kept for a member that has gone on")
 	}
 	if isKeptUntil(t, 110, 100) {

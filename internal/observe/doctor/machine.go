@@ -11,10 +11,11 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/quota"
 )
 
 func examineDisk(dir string, needs *pb.NeedsReply) Finding {
-	free, err := freeBytes(dir)
+	free, err := quota.FreeBytes(dir)
 	var rate float64
 	if err == nil {
 		rate, err = timeDisk(dir)

@@ -95,6 +95,13 @@ func Open(dir string) (*Store, []*File, error) {
 // Dir is the store's folder.
 func (s *Store) Dir() string { return s.dir }
 
+// HasSlack reports whether the disk has room to spare, for results that the run can do without.
+func (s *Store) HasSlack() bool {
+	const slackBytes = 1 << 30
+	free, err := quota.FreeBytes(s.dir)
+	return err == nil && free > slackBytes
+}
+
 // New returns an empty result. If the disk has no room it is made in memory, and cannot be synced.
 func (s *Store) New(step uint64, bits quantize.Bits, sizeBytes int64) (*File, error) {
 	s.mu.Lock()

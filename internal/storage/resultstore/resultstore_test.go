@@ -132,3 +132,9 @@ func TestATrainerCannotWriteToAResult(t *testing.T) {
 	defer files[0].Close()
 	wantReadOnly(files[0])
 }
+
+func TestASmallDiskHasNoSlackLongBeforeItIsFull(t *testing.T) {
+	if s, _ := open(t, smalldisk.New(t, 64<<20)); s.HasSlack() {
+		t.Error("it has")
+	}
+}

@@ -122,6 +122,17 @@ func TestARestartedPeerGetsTheSameBytes(t *testing.T) {
 	}
 }
 
+func TestAResultFileThatIsReplacedUnderItsPeerIsNotGiven(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	all := s.add(1)
+	s.settle()
+	handIns := s.handInAll(1, all)
+	receipt, average := s.wantAverage(handIns...)
+	path := handIns[0].reply.Result
+	testkit.Check(t, errors.Join(os.Remove(path), os.WriteFile(path, encode(gradient()), 0o600)))
+	s.wantToFetch(all[0], receipt, average)
+}
+
 func TestAJoinerHearsOfAMissedStepBeforeItHasASeat(t *testing.T) {
 	s := newSwarm(t, oneGroup)
 	all := s.add(3)

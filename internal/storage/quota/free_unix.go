@@ -1,10 +1,11 @@
 //go:build unix
 
-package doctor
+package quota
 
 import "golang.org/x/sys/unix"
 
-func freeBytes(dir string) (uint64, error) {
+// FreeBytes is the room that this user has left on a folder's disk.
+func FreeBytes(dir string) (uint64, error) {
 	var disk unix.Statfs_t
 	err := unix.Statfs(dir, &disk)
 	return disk.Bavail * uint64(disk.Bsize), err
