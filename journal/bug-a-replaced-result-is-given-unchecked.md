@@ -1,4 +1,4 @@
-# A result file that had been replaced was given out unchecked
+# A result or a state whose file had been replaced was given out unchecked
 
 **Fixed.** WRONG
 
@@ -9,8 +9,9 @@
 **Cause.** The peer checked the bytes through its own handle, and asked of the name only whether it existed.
 
 **Fix.** The name must lead to that very file. Otherwise the trainer is given a fresh copy, as for one that was deleted.
+A saved state had the same flaw, and `catch_up` gave its trainer the other bytes. The peer now reads such a file anew before it offers it.
 
-**Tests.** `TestAResultFileThatIsReplacedUnderItsPeerIsNotGiven`.
+**Tests.** `TestAResultFileThatIsReplacedUnderItsPeerIsNotGiven` and `TestAStateFileThatIsReplacedUnderItsPeerIsNotLoaded`.
 
 **Cost.** One more system call for each reply.
 

@@ -72,7 +72,7 @@ func (c *call) isRereading(now time.Time) bool {
 
 // canLoad reports whether the file of a Load is still there, and reads back as it was written.
 func (c *call) canLoad(leg holder.Leg, reading member.Reading) bool {
-	if leg.Snapshot.File.(*checkpointstore.File).IsDeleted() {
+	if file := leg.Snapshot.File.(*checkpointstore.File); file.IsDeleted() || file.IsReplaced() {
 		return c.passes(leg.Result, []int{0})
 	}
 	return c.passes(leg.Result, audit(reading))

@@ -377,6 +377,13 @@ func (c *checkedFile) ReadAt(b []byte, offset int64) (n int, _ error) {
 // Name is the file's path.
 func (f *File) Name() string { return f.path }
 
+// IsReplaced is true of a file whose name now leads to another, which is what a trainer would read.
+func (f *File) IsReplaced() bool {
+	named, nameErr := os.Stat(f.Name())
+	held, err := f.Stat()
+	return nameErr == nil && err == nil && !os.SameFile(named, held)
+}
+
 // IsDeleted is true of a file that somebody has removed. It can still be read, but not by a trainer or a later life.
 func (f *File) IsDeleted() bool {
 	_, err := os.Stat(f.Name())

@@ -103,6 +103,22 @@ func TestAStateThatIsDeletedUnderItsPeerIsWrittenAnew(t *testing.T) {
 	testkit.Eventually(t, "the file back, though nobody asks", func() bool { return len(ada.files("state/*")) == 1 })
 }
 
+func TestAStateFileThatIsReplacedUnderItsPeerIsNotLoaded(t *testing.T) {
+	for name, change := range map[string]byte{"by a copy": 0, "by other bytes": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, oneGroup)
+			ada, p, path := s.loneState()
+			other := bytes.Clone(p[1].weights)
+			other[0] += change
+			testkit.Check(t, os.WriteFile(path+".new", other, 0o600))
+			testkit.Check(t, os.Rename(path+".new", path))
+			if loads := s.wantToCatchUp(ada, p); change == 0 && loads != 1 {
+				t.Error("the state is not given")
+			}
+		})
+	}
+}
+
 func TestADamagedStateIsSetAside(t *testing.T) {
 	for name, restarts := range map[string]bool{"while the peer runs": false, "at its start": true} {
 		t.Run(name, func(t *testing.T) {
