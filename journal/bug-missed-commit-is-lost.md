@@ -14,7 +14,7 @@ copies them, the saved state leads nowhere. To keep them all on another key's wo
 **What is fixed.** The bound was 96 steps however small the results, which a fast run makes in 20 s. In a run without states, a keeper now notes who is `unconfirmed` in a receipt.
 Until that peer is in a later one, it keeps that result and those since: for up to 1,000 steps, as each is an open file, and within the same 2 GiB or quarter of `--disk-mb` as before.
 A keeper that has restarted or joined since, or is in another group of a large stage, does not know of it.
-At first a tester's small disks all filled with these results, and every step aborted. A keeper now gives them up once its disk has under 1 GiB free, or fails to keep a result (`TestASmallDiskHasNoSlackLongBeforeItIsFull`).
+At first a tester's small disks all filled with these results, and every step aborted. A keeper now gives them up once its disk has under 256 MiB free, or fails to keep a result (`TestASmallDiskHasNoSlackLongBeforeItIsFull`). A margin of 1 GiB kept nothing on the review's disks of 700 MB.
 
 **What else was done.** The answer was `unavailable`, which says to ask again, for ever. It is now `gone` (`trainer.CodeGone`, `swarmweave.Gone`), or `stale` to a trainer with a state.
 That comes if the ledger no longer has the receipt. It also comes after 20 s in which no chunk has arrived, if the step is older than keepers keep, or all its keepers say that they lack it.

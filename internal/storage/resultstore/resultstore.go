@@ -97,7 +97,7 @@ func (s *Store) Dir() string { return s.dir }
 
 // HasSlack reports whether the disk has room to spare, for results that the run can do without.
 func (s *Store) HasSlack() bool {
-	const slackBytes = 1 << 30
+	const slackBytes = 256 << 20 // twelve of the largest of which more than the usual number fit the budget
 	free, err := quota.FreeBytes(s.dir)
 	return err == nil && free > slackBytes
 }
