@@ -15,4 +15,6 @@ They are sealed, so nobody else on the machine can make one up. `--force` and `r
 
 **Cost.** A file of a few hundred bytes outside the coordinator's folder for each run and address, until the machine restarts. It is written for each receipt, plan and deal, and never synced.
 
-**Limits.** It is gone after a reboot, in a new container or on another machine, and only Linux has it. [That stays open](bug-lone-old-disk-carries-on.md).
+**Limits.** It is gone after a reboot, in a new container or on another machine, and only Linux has it. Where `/dev/shm` is missing, full or read-only it is absent or behind, and the coordinator warns once (`TestAMemoThatCannotBeWrittenIsWarnedOfOnce`). [That stays open](bug-lone-old-disk-carries-on.md).
+
+**What failed.** The file at first answered for the peers in the lone storm of restarts, which then passed with a coordinator that ignored their testimonies. The storm now removes it before each start on an old disk.

@@ -1,6 +1,6 @@
 # A lone coordinator on an old disk decided committed steps again
 
-**Open.** LOSS, WRONG: only after a reboot or on another machine, while every peer that saw more is away, and the disk is under a minute old, or most of its plan are back and saw nothing
+**Open.** LOSS, WRONG: only after a reboot, on another machine or with no `/dev/shm` to write in, while every peer that saw more is away, and the disk is under a minute old, or most of its plan are back and saw nothing
 
 **Found by** the review of `394f3b0`.
 

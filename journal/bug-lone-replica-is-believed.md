@@ -20,7 +20,7 @@
 
 **Cost.** A joiner of a stage of one downloads up to 96 results, and so gets in later. A faulty returner ties with a replica and its copies, where it was outvoted. A lone member's step waits for a follower's save. Protocol and format: `word_step`, `follows`, and a `.word` record.
 
-**No fix is possible** for the rest.
+**No fix is possible** for these four.
 - *Its gradients.* Take a stage whose other replicas are away. In one run the replica applies an update rightly, and in another wrongly, under an optimizer for which that is the right update.
   States are opaque, so all messages are the same. The first run must go on, as a stage of one must, so the second does.
 - *Its state, once a result is gone.* Nothing else leads to the present, and the same two runs cannot be told apart. To refuse the state loses the first run's steps. Disks are finite, so results must go some time:
@@ -30,7 +30,11 @@
 - *A revoked key's state*, where nothing else leads to the present. The organiser also revokes those who have only gone for good, so the same two runs cannot be told apart.
   Any state of another key, or any way by results, comes first, and `export` passes such a state over.
 
-**What could still be done.** A state of 256 MiB could keep more results where the disk has room. That moves the limit, and does not remove it.
+**What could still be done.** The limits for a state of 256 MiB or more are chosen to spare disks, and could be moved. That would not remove them.
+`--story beginning --seed 8157200401 --heavy` is such a case, and none of the four above: p0 still had all 12 results, but had deleted the run's first weights, and the returner's own had been replaced.
+Neither of these has been tried:
+- Keep the first weights, or the last agreed state, for as long as every result since is on the disk, and give them to a returner in place of the lone replica's. That costs the room of one more state.
+- Keep more results where the disk has room.
 
 **Tried.** Electing no lone vote while another peer is placed in the stage: 38 of 200 `ties` stories then refused a sound replica.
 Letting any replica without the mark tie with the copies: the one that they came from then did so by a mishap (`TestCopiesOutvoteTheReplicaThatTheyCameFromAndEachOther`).

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // The peers that have seen what an old disk lacks may all be away. So a lone coordinator is a witness too: it keeps its
@@ -21,9 +23,17 @@ import (
 // A memo is that file. If it is missing or behind, only the peers can tell.
 type memo struct {
 	path string // empty if none is kept
+	log  *slog.Logger
 
-	mu   sync.Mutex
-	kept pb.Dossier
+	mu        sync.Mutex
+	kept      pb.Dossier
+	hasWarned bool
+}
+
+// MemoPath is where the lone coordinator of a run at an address keeps its memo.
+func MemoPath(dir string, authority *identity.Authority, address string) string {
+	const nameBytes = 16
+	return filepath.Join(dir, "swarmweave-"+hex.EncodeToString(authority.Seal([]byte("\x00memo" + address))[:nameBytes]))
 }
 
 // openMemo has the ledger answer to what this machine has confirmed. It must do so before anything is decided.
@@ -31,9 +41,8 @@ func (c *Coordinator) openMemo(ctx context.Context, dir string) error {
 	if dir == "" || c.ledger.Voters() > 1 {
 		return nil
 	}
-	const nameBytes = 16
 	m := &c.memo
-	m.path = filepath.Join(dir, "swarmweave-"+hex.EncodeToString(c.authority.Seal([]byte("\x00memo" + c.ledger.Address()))[:nameBytes]))
+	m.path, m.log = MemoPath(dir, c.authority, c.ledger.Address()), c.log
 	var sealed []*pb.Testimony
 	found := readMemo(m.path)
 	for _, t := range append(found.Steps, found.Plan, found.Deal) {
@@ -71,17 +80,28 @@ func (m *memo) note(t *pb.Testimony) {
 	if !m.take(t) {
 		return
 	}
+	if err := m.write(); err != nil && !m.hasWarned {
+		m.hasWarned = true
+		m.log.Warn("cannot note what is confirmed in this machine's memory, so only peers could tell an old disk: make the folder writable, with room", "error", err)
+	}
+}
+
+func (m *memo) write() error {
 	file, err := os.CreateTemp(filepath.Dir(m.path), filepath.Base(m.path)+".*")
 	if err != nil {
-		return
+		return err
 	}
 	encoded, err := proto.Marshal(&m.kept)
 	if err == nil {
 		_, err = file.Write(encoded)
 	}
-	if errors.Join(err, file.Close()) != nil || os.Rename(file.Name(), m.path) != nil {
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), m.path)
+	}
+	if err != nil {
 		_ = os.Remove(file.Name())
 	}
+	return err
 }
 
 // take reports whether a testimony is the newest of its kind.

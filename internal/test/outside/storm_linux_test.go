@@ -267,6 +267,8 @@ func (s *storm) restart(turn int) {
 func (s *storm) tryAlone(c *server, old string) {
 	right := s.copyOf(c.dir)
 	s.putBack(c, old)
+	// As after a reboot, only the peers can tell.
+	testkit.Check(s, os.RemoveAll(coordinator.MemoPath(coordinator.MemoryDir, s.token.Authority, c.address)))
 	s.boot(c)
 	if old == "" {
 		s.linger(time.Second)
