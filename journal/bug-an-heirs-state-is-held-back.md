@@ -20,6 +20,6 @@ No file is lost, and all this ends once that peer has counted in a step, or all 
 Two fixes are possible, and neither was built or tried: the heir could copy a leaver's last state beside its waiting trainer, which does nothing if that one is killed; and the receipt of an abort could name all members of the last commit, not only its keepers.
 
 **Tests**, marked as expected to fail. `TestAnHeirThatHasFollowedForLongCanPassItsStateOn`, `TestAnHeirsStateIsOfferedThoughItsGiverWasRevokedForLeaving`,
-`TestAMemberThatWasNoKeeperCanPassItsStateOnAfterAbortsAndATakeover`, `TestALateArchiveIsOfferedTheStateThatAnHeirHasRecomputed`.
+`TestAMemberThatWasNoKeeperCanPassItsStateOnAfterAbortsAndATakeover`, `TestTheStateThatAStageRollsBackToIsOfferedByTheNextLeaderToo`, `TestALateArchiveIsOfferedTheStateThatAnHeirHasRecomputed`.
 
 **Cost.** Protocol: `ArchiveGlance.held_back`, for `status`.

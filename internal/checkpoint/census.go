@@ -39,10 +39,8 @@ type Peer struct {
 	HasLeft, IsUnheard bool
 	// IsLongGone is of one that has been silent for longer than a pause or a restart takes.
 	IsLongGone bool
-	// IsStill is of one whose trainer has been behind for as long, and has neither come further nor asked for anything.
-	IsStill  bool
-	Archive  bool
-	Standing *pb.Standing
+	Archive    bool
+	Standing   *pb.Standing
 	// Heirlooms count as a member's bytes if it has them: see heirs.go.
 	Heirlooms []*pb.Snapshot
 }

@@ -114,7 +114,7 @@ func (s *stock) hopeForThird(peers []Peer, prober Peer) (hasPassed, isSoon, isAw
 
 // maySave reports whether a peer has lately trained in the stage, and may go on. A silent one may, for a while.
 func (s *stock) maySave(p Peer) bool {
-	return p.Stage == s.stage && s.hasCounted(p) && !p.Revoked && !p.HasLeft && !p.IsLongGone && !s.hasHalted(p) && !p.Standing.Parting && (p.Silent || !p.Standing.Stuck)
+	return p.Stage == s.stage && s.hasCounted(p) && !p.Revoked && !p.HasLeft && !p.IsLongGone && !p.Standing.Parting && (p.Silent || !p.Standing.Stuck)
 }
 
 // weigh finds a file forged only if two others are alike. Trainers whose states never are, or which save no tensors, must go on.

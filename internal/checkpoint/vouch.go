@@ -369,18 +369,7 @@ func (s *stock) isBelieved(h holding, peers []Peer, last *pb.Receipt) bool {
 	// The last to part cannot wait for the dead to lose their seats.
 	return h.holder.Standing.Parting && h.Step == s.decided && s.hasSeated(h.holder) &&
 		!slices.ContainsFunc(last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id != id }) &&
-		!slices.ContainsFunc(peers, func(p Peer) bool { return p.ID != id && s.mayCheck(p) })
-}
-
-// mayCheck reports whether a peer of the stage has a word to say on its last state, or is on its way to one.
-func (s *stock) mayCheck(p Peer) bool {
-	objects := p.Standing.Dissents || slices.ContainsFunc(p.Standing.Saved, (*pb.Snapshot).GetContradicted)
-	return p.Stage == s.stage && !p.Silent && (objects || !s.hasHalted(p))
-}
-
-// hasHalted reports whether a peer answers, but is as good as gone: the steps have left its trainer behind, and that does not stir.
-func (s *stock) hasHalted(p Peer) bool {
-	return p.IsStill && !s.members[p.ID] && p.furthest(s.stage, s.rollbacks) < s.changedAt
+		!slices.ContainsFunc(peers, func(p Peer) bool { return p.ID != id && p.Stage == s.stage && !p.Silent })
 }
 
 // isSecondWord reports whether a peer of the stage has copied other bytes of a snapshot's step, on one replica's word.

@@ -159,37 +159,18 @@ func TestALateArchiveIsOfferedTheStateThatAnHeirHasRecomputed(t *testing.T) {
 	}
 }
 
-func TestTheLastMemberToPartWaitsForNoPeerWhoseTrainerHasDied(t *testing.T) {
-	for name, c := range map[string]struct {
-		stepsOn, dissents bool
-		after             time.Duration
-		isBelieved        bool
-	}{
-		"has died":          {false, false, 40 * time.Second, true},
-		"may only be slow":  {false, false, 20 * time.Second, false},
-		"comes on":          {true, false, 40 * time.Second, false},
-		"had other weights": {false, true, 40 * time.Second, false},
-	} {
-		s := newScript(t, fastLink, fastLink, fastLink)
-		s.config.LastReceipts = []*pb.Receipt{{Step: 26, Plan: 1, Sketched: true, AgreedStep: 19, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1}}}}
-		s.plan.Controls = &pb.Controls{Version: 1, State: pb.Controls_STATE_PAUSED}
-		s.takeOver()
-		leaver, other := s.peers[0], s.peers[1]
-		sketch := &pb.Sketch{Parts: []*pb.Sketch_Part{{Tolerance: 0.01, Values: []float32{1}}}}
-		leaver.idle, leaver.standing = true, &pb.Standing{Parting: true, Saved: []*pb.Snapshot{{Step: 26, Digest: []byte("last"), SizeBytes: 100, Sketch: sketch}}}
-		other.idle, other.standing = true, &pb.Standing{Trainer: &pb.Position{Step: 20}, Dissents: c.dissents}
-		s.peers[2].idle, s.peers[2].standing = true, &pb.Standing{Trainer: &pb.Position{Step: 20}, Saved: agreedState(20, "old")}
-		s.play(time.Second, waiting)
-		s.volunteers[2].past.countedIn, s.volunteers[3].past.countedIn = &pb.Position{Step: 20}, &pb.Position{Step: 20}
-		for range c.after / (10 * time.Second) {
-			if s.play(10*time.Second, waiting); c.stepsOn {
-				other.standing.Trainer.Step++
-			}
-		}
-		last := s.archives.Hear(s.now, 9, &pb.Report{Archive: &pb.ArchiveReport{}}, s.census, 1)[0].Last
-		if len(last) == 0 || last[0].Snapshot.Step != 26 || checkpoint.IsVouched(last[0].Snapshot) != c.isBelieved {
-			t.Errorf("the other's trainer %s, and the archive is offered %v", name, last)
-		}
+// A trainer that seems dead may only be paused, and would show that the leaver has erred.
+func TestALeaversWordIsNotTakenWhileAPeerWithAStillTrainerAnswers(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.config.LastReceipts = []*pb.Receipt{{Step: 26, Plan: 1, Sketched: true, AgreedStep: 19, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1}}}}
+	s.plan.Controls = &pb.Controls{Version: 1, State: pb.Controls_STATE_PAUSED}
+	s.takeOver()
+	leaver, other := s.peers[0], s.peers[1]
+	leaver.idle, leaver.standing = true, &pb.Standing{Parting: true, Saved: []*pb.Snapshot{{Step: 26, Digest: []byte("last"), SizeBytes: 100, Sketch: sketchOf(1)}}}
+	other.idle, other.standing = true, &pb.Standing{Trainer: &pb.Position{Step: 20}}
+	s.play(time.Minute, waiting)
+	if last := s.archives.Hear(s.now, 9, &pb.Report{Archive: &pb.ArchiveReport{}}, s.census, 1)[0].Last; len(last) != 1 || checkpoint.IsVouched(last[0].Snapshot) {
+		t.Errorf("the archive is offered %v", last)
 	}
 }
 

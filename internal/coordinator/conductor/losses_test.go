@@ -9,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const (
@@ -33,7 +34,7 @@ func keptReceipt(stage uint32, step uint64) *pb.Receipt {
 	return &pb.Receipt{Stage: stage, Step: step, Plan: 1, Members: []*pb.Receipt_Member{{Id: oldKeeper, Name: "ada"}}}
 }
 
-func newOutage(state pb.Controls_State, stages uint32) *outage {
+func outageConfig(state pb.Controls_State, stages uint32) Config {
 	config := Config{
 		Settings: &pb.Settings{Values: 1000, Stages: stages, DeadlineMs: 1000}, ChunkValues: 100, Epoch: 1, Log: slog.New(slog.DiscardHandler),
 		Plans: []*pb.Plan{{Version: 1, FirstStep: 1, Controls: &pb.Controls{Version: 1, State: state}}},
@@ -45,8 +46,12 @@ func newOutage(state pb.Controls_State, stages uint32) *outage {
 	if stages > 1 {
 		config.Settings.Pipeline = &pb.Pipeline{Microbatches: 1}
 	}
+	return config
+}
+
+func newOutage(state pb.Controls_State, stages uint32) *outage {
 	now := time.Unix(1e9, 0)
-	c := New(now, config)
+	c := New(now, outageConfig(state, stages))
 	inOfficeSince := slices.Repeat([]*pb.Receipt{{Step: archivedStep}}, int(stages))
 	c.losses.Watch(now, checkpoint.Take(nil, inOfficeSince), &c.archives, nil, time.Second)
 	return &outage{Conductor: c, now: now, reports: map[uint64]*pb.Report{
@@ -289,23 +294,42 @@ func TestARollbackKeepsTheStagesScale(t *testing.T) {
 	}
 }
 
-func TestTheStateThatAStageRollsBackToIsOfferedOnlyIfItsHolderHadTrained(t *testing.T) {
+// rolledBackFar has given up 50 steps for the state of the peer that is stuck.
+func rolledBackFar(t *testing.T, hadTrained bool) *outage {
 	const farStep = archivedStep + 50
+	o := newOutage(pb.Controls_STATE_STOPPED, 1)
+	o.stages[0].last.Step, o.stages[0].last.Members[0].OnDisk, o.stages[0].step = farStep, true, farStep+1
+	delete(o.reports, theArchive)
+	o.reports[newcomer].Standing.Saved = agreedState(archivedStep, "returner's")
+	if o.wait(); hadTrained {
+		o.Learn(&pb.Receipt{Step: archivedStep, Members: []*pb.Receipt_Member{{Id: newcomer}}})
+	}
+	if o.waive(archivedStep, farStep); o.wait() == nil {
+		t.Fatalf("the organiser is shown %v", o.Losses())
+	}
+	o.Stored(o.now, o.stored...)
+	o.reports[newcomer].Standing.Stuck = false
+	return o
+}
+
+func (o *outage) offersAState() bool {
+	o.wait()
+	return len(o.census.Advise(&pb.Standing{}, o.stages[0].position(), 1).Sources) > 0
+}
+
+func TestTheStateThatAStageRollsBackToIsOfferedOnlyIfItsHolderHadTrained(t *testing.T) {
 	for _, hadTrained := range []bool{true, false} {
-		o := newOutage(pb.Controls_STATE_STOPPED, 1)
-		o.stages[0].last.Step, o.stages[0].last.Members[0].OnDisk, o.stages[0].step = farStep, true, farStep+1
-		delete(o.reports, theArchive)
-		o.reports[newcomer].Standing.Saved = agreedState(archivedStep, "returner's")
-		if o.wait(); hadTrained {
-			o.Learn(&pb.Receipt{Step: archivedStep, Members: []*pb.Receipt_Member{{Id: newcomer}}})
+		if rolledBackFar(t, hadTrained).offersAState() != hadTrained {
+			t.Errorf("that it had trained is %v, and that its state is offered is not", hadTrained)
 		}
-		if o.waive(archivedStep, farStep); o.wait() == nil {
-			t.Fatalf("the organiser is shown %v", o.Losses())
-		}
-		o.Stored(o.now, o.stored...)
-		o.wait()
-		if sources := o.census.Advise(&pb.Standing{}, o.stages[0].position(), 1).Sources; (len(sources) > 0) != hadTrained {
-			t.Errorf("that it had trained is %v, and a newcomer is offered %v", hadTrained, sources)
-		}
+	}
+}
+
+func TestTheStateThatAStageRollsBackToIsOfferedByTheNextLeaderToo(t *testing.T) {
+	testkit.KnownBug(t, "an-heirs-state-is-held-back", "a newcomer is offered nothing")
+	o, next := rolledBackFar(t, true), outageConfig(pb.Controls_STATE_STOPPED, 1)
+	next.Epoch, next.LastReceipts = 2, o.stored
+	if o.Conductor = New(o.now, next); !o.offersAState() {
+		t.Error("a newcomer is offered nothing")
 	}
 }

@@ -32,18 +32,6 @@ type pursuit struct {
 	reached    [2]uint64
 	expectedAt time.Time
 	chances    int // see earnsChance
-	// stillAt is its trainer's step since stirredAt, when that last came further or asked for anything.
-	stillAt   uint64
-	stirredAt time.Time
-}
-
-// isStill reports whether a volunteer's trainer has long been behind, and has not stirred. Nothing else shows that one has died.
-func (v *volunteer) isStill(now time.Time) bool {
-	p, step := &v.pursuit, v.last.Standing.Trainer.GetStep()
-	if p.life != v.last.Life || step != p.stillAt || step >= p.goal.GetStep() || v.last.Fetches || !v.serves(now) {
-		p.stillAt, p.stirredAt = step, now
-	}
-	return now.Sub(p.stirredAt) > forgetAfter
 }
 
 // takeCensus finds out who holds which snapshot. A run without state has no standings, and pays one loop.
@@ -66,7 +54,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 		v.pursuit.placed = stage
 		peers = append(peers, checkpoint.Peer{
 			ID: v.id, Name: v.name, Address: v.address(), Relay: v.relay(), Up: c.estimator.Up(v.id).Likely, Stage: stage, Silent: !v.serves(now),
-			Standing: c.standingToCount(now, v), SeatedIn: v.past.seatedIn, CountedIn: v.past.countedIn, Revoked: v.revoked, HasLeft: v.last.Leaving, IsStill: v.isStill(now),
+			Standing: c.standingToCount(now, v), SeatedIn: v.past.seatedIn, CountedIn: v.past.countedIn, Revoked: v.revoked, HasLeft: v.last.Leaving,
 			Heirlooms: heirlooms, IsLongGone: now.Sub(v.ReportedAt) > forgetAfter, HasOnlySeat: v.seat != nil && len(v.seat.stage.seats) == 1 && v.seat.stage.index == stage,
 		})
 	}
