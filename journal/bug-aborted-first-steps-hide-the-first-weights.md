@@ -10,6 +10,6 @@
 
 **Fix.** Until a step has committed, no later state replaces the first weights.
 
-**Test.** `TestTheFirstWeightsStayOnOfferWhileEveryStepAborts`.
+**Tests.** `TestTwoKeysThatHaveNotTrainedMakeNoAbortedStepSafe`, and `TestTheFirstWeightsStayOnOfferWhileEveryStepAborts`, whose case a later fix covers too.
 
 **Cost.** Until then, other stages' peers may keep results for longer.

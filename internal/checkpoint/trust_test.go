@@ -490,3 +490,12 @@ func TestAPeerStaysForANewcomerThatReplaysFromItsOwnFirstWeights(t *testing.T) {
 		t.Error("it is not told to stay")
 	}
 }
+
+func TestTwoKeysThatHaveNotTrainedMakeNoAbortedStepSafe(t *testing.T) {
+	first, last := snapshot(0, 0, "first"), &pb.Receipt{Step: 10, Aborted: "so", AbortsBefore: 9}
+	census := checkpoint.Take([]checkpoint.Peer{holder(1, first, snapshot(0, 10, "same")), holder(2, first, snapshot(0, 10, "same"))}, []*pb.Receipt{last})
+	advice := census.Advise(&pb.Standing{First: first}, &pb.Position{Step: 10}, resultBytes)
+	if !slices.ContainsFunc(advice.Sources, func(o *pb.Source) bool { return checkpoint.Same(o.Snapshot, first) }) {
+		t.Errorf("the first weights are not among %v", advice.Sources)
+	}
+}
