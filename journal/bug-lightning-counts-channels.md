@@ -8,7 +8,7 @@
 
 **Cause.** The weight was Lightning's guess for its logs: the first dimension of the first tensor.
 
-**Fix.** It is the loader's count for that batch, if any list or dimension in the batch has that length. Otherwise it is still the guess.
+**Fix.** It is the loader's count for that batch, if [the batch bears that out](bug-a-short-batch-weighs-as-a-full-one.md). Otherwise it is still the guess.
 
 **Tests.** Python: `test_lightning_counts_the_samples_of_a_batch_that_does_not_begin_with_them`.
 

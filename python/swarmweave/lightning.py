@@ -93,7 +93,11 @@ def _samples_in(batch: Any, loader: Any, index: int) -> int:
     """The loader's count, if the batch bears it out. Lightning's guess is the first dimension of the first tensor."""
     batches = getattr(loader, "batch_sampler", None)
     if size := getattr(batches, "batch_size", None):
-        samples, lengths = sized_len(getattr(batches, "sampler", None)), set(_lengths(batch))
+        samples, shapes = sized_len(getattr(batches, "sampler", None)), list(_shapes(batch))
+        lengths, seconds = {shape[0] for shape in shapes}, {s[1:2] for s in shapes if isinstance(s, torch.Size)}
+        # Time may come first. But a stream's last batch is short, and its second dimension may be anything.
+        if len(seconds) == 1 and (samples or max(lengths) > size):
+            lengths.update(*seconds)
         left = samples - index * size if samples else size
         for count in min(left, size), size:
             if count > 0 and count in lengths:
@@ -101,11 +105,12 @@ def _samples_in(batch: Any, loader: Any, index: int) -> int:
     return int(extract_batch_size(batch))
 
 
-def _lengths(item: Any) -> Iterator[int]:
-    if isinstance(item, list | tuple):
-        yield len(item)
+def _shapes(item: Any) -> Iterator[tuple[int, ...]]:
+    """Those of the tensors, and the lengths of the lists whose items are of one kind, as samples are."""
+    if isinstance(item, list | tuple) and len({(type(inner), getattr(inner, "ndim", 0)) for inner in item}) == 1:
+        yield (len(item),)
     if isinstance(item, Mapping | list | tuple):
         for inner in item.values() if isinstance(item, Mapping) else item:
-            yield from _lengths(inner)
-    elif isinstance(item, torch.Tensor) and not item.is_nested:
-        yield from item.shape
+            yield from _shapes(inner)
+    elif isinstance(item, torch.Tensor) and not item.is_nested and item.dim():
+        yield item.shape

@@ -181,8 +181,7 @@ def test_a_batch_that_lightning_skips_has_no_weight(swarm_of):
     assert [receipt.weight for receipt in swarm.receipts()] == [5, 0, 10]
 
 
-@pytest.mark.parametrize("collate", [tuple, lambda images: torch.stack(images, 1)], ids=["list", "time first"])
-def test_lightning_counts_the_samples_of_a_batch_that_does_not_begin_with_them(swarm_of, collate):
+def weights_in_lightning(swarm_of, loader):
     import lightning
 
     from swarmweave.lightning import Callback
@@ -200,9 +199,37 @@ def test_lightning_counts_the_samples_of_a_batch_that_does_not_begin_with_them(s
 
     swarm, ada = swarm_of(None, "ada")
     quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False, "accelerator": "cpu"}
-    loader = torch.utils.data.DataLoader(torch.ones(12, 3, 4), 7, collate_fn=lambda images: {"x": collate(images)})
     lightning.Trainer(max_steps=3, callbacks=[Callback(ada)], **quiet).fit(Module(), loader)
-    assert [receipt.weight for receipt in swarm.receipts()] == [7, 5, 7]
+    return [receipt.weight for receipt in swarm.receipts()]
+
+
+@pytest.mark.parametrize(
+    "collate",
+    [tuple, lambda images: torch.stack(images, 1), lambda images: (torch.stack(images, 1),) * 2],
+    ids=["list", "time first", "with labels"],
+)
+def test_lightning_counts_the_samples_of_a_batch_that_does_not_begin_with_them(swarm_of, collate):
+    loader = torch.utils.data.DataLoader(torch.ones(12, 3, 4), 7, collate_fn=lambda images: {"x": collate(images)})
+    assert weights_in_lightning(swarm_of, loader) == [7, 5, 7]
+
+
+@pytest.mark.parametrize("shape", [(3, 7, 7), (7,)], ids=["images", "tokens"])
+def test_but_takes_no_other_dimension_of_a_streams_last_batch_for_them(swarm_of, shape):
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(torch.ones(8, *shape))
+
+    assert weights_in_lightning(swarm_of, torch.utils.data.DataLoader(Stream(), 7)) == [7, 1, 7]
+
+
+AMBIGUOUS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-a-batchs-shape-has-two-counts.md")
+
+
+@pytest.mark.parametrize("label", [0, pytest.param(torch.ones(7), marks=AMBIGUOUS)], ids=["classes", "sequences"])
+def test_nor_of_a_batch_that_was_filtered(swarm_of, label):
+    samples = [(torch.ones(7), label)] * 21
+    loader = torch.utils.data.DataLoader(samples, 7, collate_fn=lambda some: torch.utils.data.default_collate(some[:3]))
+    assert weights_in_lightning(swarm_of, loader) == [3, 3, 3]
 
 
 def test_the_guides_loop_for_accelerate_tests_the_step_before_it_takes_one():
