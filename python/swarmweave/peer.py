@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
 from . import vectors
-from .client import Client, Patience
+from .client import TICK_S, Client, Patience
 from .daemon import GOODBYE_S, Daemon, Flag
 from .errors import Aborted, BadInput, Dropped, Error, PeerGone, Stale, Timeout, Unavailable, WrongRecipe
 from .messages import Json, Receipt, Run, Status
@@ -298,9 +298,12 @@ class Peer:
             reply = self.client.insist("result", step=self._next_step)
 
     def _await(self, enough: Callable[[Status], bool], what: str) -> Status:
-        deadline = time.monotonic() + self.client.timeout_s
+        """Neither a sleep nor a pause of the run counts toward the timeout."""
+        waited_s, asked_at = 0.0, time.monotonic()
         while not enough(status := self.status()):
-            if time.monotonic() > deadline:
+            now = time.monotonic()
+            waited_s, asked_at = 0.0 if status.paused else waited_s + min(now - asked_at, TICK_S), now
+            if waited_s > self.client.timeout_s:
                 raise Timeout(f"the peer has waited {self.client.timeout_s:g} s for {what}: see its log. {status}")
             time.sleep(POLL_S)
         return status

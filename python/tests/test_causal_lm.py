@@ -127,6 +127,16 @@ def test_a_model_that_needs_more_than_hidden_states_is_refused():
         causal_lm.cut(model, 0, 2)
 
 
+def test_a_model_that_rescales_its_weights_is_refused_unless_it_is_told_not_to():
+    def rwkv(**settings):
+        config = AutoConfig.for_model("rwkv", vocab_size=32, hidden_size=16, num_hidden_layers=4, **settings)
+        return causal_lm.cut(AutoModelForCausalLM.from_config(config), 0, 2)
+
+    with pytest.raises(Error, match="rescale_every=0"):
+        rwkv()
+    assert rwkv(rescale_every=0)({"input_ids": torch.ones(2, 4).long()})[causal_lm.HIDDEN].isfinite().all()
+
+
 def test_a_cut_by_hand_that_would_untie_the_head_is_refused():
     model = tied_llama()
     for module in (model.model.embed_tokens, model.lm_head):

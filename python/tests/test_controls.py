@@ -97,3 +97,18 @@ def test_a_receipt_has_the_mean_loss_of_those_who_gave_one(swarm_of, together):
 
     assert together(step, optimizers, [3, 1, 2], [torch.ones(2, requires_grad=True), 5.0, None]) == [2.0] * 3
     assert together(step, optimizers, [3, 1, 2], [torch.nan, 1e300, None]) == [None] * 3
+
+
+def test_a_pause_does_not_count_toward_the_wait_for_other_peers(swarm_of):
+    swarm, ada = swarm_of(3, "ada")
+    swarm.control("pause")
+    while not ada.status().paused:
+        time.sleep(0.05)
+    impatient = swarmweave.Peer.attach(ada.dir, timeout_s=2)
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(impatient.wait_for, peers=2)
+        time.sleep(4)
+        has_waited = not waiting.done()
+        swarm.control("resume")
+    assert has_waited
+    assert isinstance(waiting.exception(), swarmweave.Timeout)

@@ -99,8 +99,9 @@ class _Anatomy:
         hooks = [m.register_forward_pre_hook(note_use) for m in self.model.modules() if m not in inner]
         hooks.append(self.layers[-1].register_forward_hook(note_layer))
         with evaluating(self.model):
-            sample = self.sample()
+            sample, versions = self.sample(), [p._version for p in self.model.parameters()]
             self.sample_loss = self.model(**sample, labels=sample["input_ids"], use_cache=False).loss
+            self.writes_weights = versions != [p._version for p in self.model.parameters()]
         for hook in hooks:
             hook.remove()
         self.start |= _ids(self.model) - stacked - self.end  # some stage must keep those that were not used
@@ -234,6 +235,8 @@ class _Gate(nn.Module):
 def _check(anatomy: _Anatomy, parts: list[_Stage]) -> None:
     """Refuses a model whose stages share a weight, or do not give the whole model's loss on a sample."""
     refusal = f"{type(anatomy.model).__name__} cannot be cut between its layers, as %s: write its stages by hand"
+    if anatomy.writes_weights:
+        raise Error(refusal % "it changes its weights when it is evaluated (RWKV does not with rescale_every=0)")
     if sum(len(part.own) for part in parts) > len(_ids(anatomy.model)):
         raise Error(refusal % "they share weights")
     if len(parts) > 1 and getattr(anatomy.owner, "layerdrop", None):  # a stage would miss its start or its end
