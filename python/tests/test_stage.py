@@ -153,3 +153,21 @@ def test_a_view_or_a_copy_of_such_a_head_is_a_use_of_it(use):
     weight = nn.Parameter(torch.ones(4, 4))
     with pytest.raises(swarmweave.Error, match="the loss uses head"), Outsiders([("head", weight)]).watching():
         use(torch.ones(4), weight)
+
+
+def test_a_new_leaders_microbatches_have_the_numbers_of_any_other_step(swarm_of):
+    swarm, ada = swarm_of(None, "ada", coordinators=3, microbatches=12, activation_bytes=1000)
+    leaders, asked = [swarm.leader()], set()
+
+    def batch(step, microbatch):
+        asked.add(microbatch)
+        if step == 2 and leaders:
+            leaders.pop().kill()
+        time.sleep(0.05)
+        return (torch.ones(2, 4),) * 2
+
+    part = Part(module := nn.Linear(4, 4), torch.optim.SGD(module.parameters()))
+    stage = Stage(ada, lambda _: part, batch, nn.functional.mse_loss, held_out=lambda _, microbatch: microbatch >= 10)
+    while stage.steps < 3:
+        asked.update(stage.step().microbatches)
+    assert asked == set(range(12))
