@@ -1,13 +1,15 @@
-# An idle peer's statistics of a home-made layer are taken if no worker has saved that step
+# With a target, an idle peer's statistics of a home-made layer are taken if no worker has saved that step
 
 **Open.** WRONG
 
 **Found by** the author of [the fix for norm layers](bug-idle-peers-statistics-are-taken.md), by reading. A test then showed it.
 
-**How it shows.** A layer keeps a running mean in a buffer of its own. An idle peer saves that as it loaded it, and its state is taken if there is no worker's.
+**How it shows.** A layer keeps a running mean in a buffer of its own. In a run with a target, an idle peer saves that as it loaded it, and its state is taken if there is no worker's.
+So it is in any run with a row of integers, and if such buffers are too large to travel in each round.
 
-**Cause.** Only the statistics of torch's norm layers follow from the results.
+**Cause.** [The members' mean](bug-home-made-statistics-are-stale.md) is taken only from a result that is not coded.
 
-**Why that fix does not reach it.** It rests on knowing which buffer is a variance, and what a mean's scale is. Of another buffer it is not known whether it must stay positive, or whether an average means anything, as of a maximum or a counter.
+**What failed.** That fix, with a target, on three peers that sent 8 bits. Of 256 variances from 0.01 to 130, the idle peer saved 38 as negative, so its model gave NaN. Stale values are at least ones that the layer has had.
+The norm layers' remedy needs to know which buffer is a variance. A row of integers may be of indices, whose mean is none.
 
-**Test.** Python: `test_an_idle_peer_saves_the_workers_statistics_of_a_home_made_layer`, marked as expected to fail.
+**Test.** Python: the case `target` of `test_an_idle_peer_saves_the_workers_statistics_of_a_home_made_layer`, marked as expected to fail.

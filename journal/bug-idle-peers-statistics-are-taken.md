@@ -19,7 +19,7 @@ To average the values themselves took 128 places for each, and one member that s
 
 **Test.** Python: `test_an_export_has_trained_statistics_though_no_worker_has_saved_its_step`, `test_an_idle_peer_saves_the_workers_statistics_and_goes_on_from_them` and `test_a_liar_moves_no_statistics_that_a_peer_computes_with`.
 
-**Cost.** Two values for each channel in the vector, and up to 254 more for each layer. So a model with such layers has another recipe, and **cannot go on with a run that an older release began**: export it, and begin another with `--weights`.
+**Cost.** Two values for each channel in the vector, and up to 254 more for each layer. A run that an older release began [goes on without them](bug-an-upgrade-strands-a-batch-norm-run.md).
 A liar can spoil the statistics of a joiner that replays over 8 steps, until that one's own batches have worn them away.
 
-**Left.** [Buffers of other layers](bug-idle-peers-own-buffers-are-taken.md).
+**Left.** [Buffers of other layers](bug-home-made-statistics-are-stale.md).

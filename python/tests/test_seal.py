@@ -10,7 +10,7 @@ import torch
 from torch import nn
 
 import swarmweave
-from swarmweave.torch import Optimizer, Part
+from swarmweave.torch import Optimizer, Part, Stage, buffers, norms
 from swarmweave.torch.seal import STRIPES, Seal, fingerprint
 
 
@@ -238,17 +238,73 @@ class Centred(nn.Linear):
     def __init__(self):
         super().__init__(256, 1)
         self.register_buffer("centre", torch.zeros(256))
+        self.register_buffer("batches", torch.tensor(0))
+        self.register_buffer("constants", torch.linspace(0, 1, 7, dtype=torch.float64))
 
     def forward(self, x):
-        return super().forward(x - self.centre.lerp_(x.mean(0), 0.1))
+        self.batches = self.batches + 1
+        return super().forward(x - self.centre.lerp_(x.detach().mean(0), 0.1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-peers-own-buffers-are-taken.md")
-def test_an_idle_peer_saves_the_workers_statistics_of_a_home_made_layer(swarm_of, together):
-    _, *peers = swarm_of(None, "ada", "ben")
+CODED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-peers-own-buffers-are-taken.md")
+
+
+@pytest.mark.parametrize("settings", [{}, pytest.param({"target": "2s"}, marks=CODED)], ids=["plain", "target"])
+def test_an_idle_peer_saves_the_workers_statistics_of_a_home_made_layer(swarm_of, together, settings):
+    _, *peers = swarm_of(None, "ada", "ben", **settings)
     worker, idler = together(wrap, peers, [Centred(), Centred()])
-    together(lambda do: do(), [lambda: train(worker, 2), lambda: [idler.step(weight=0) for _ in range(2)]])
+    together(lambda do: do(), [lambda: train(worker, 2), lambda: work(idler, 2, weight=0)])
+    torch.testing.assert_close(saved_by(idler), saved_by(worker), rtol=1e-6, atol=0)
     assert saved_by(idler)["centre"].any()
+    assert saved_by(idler)["constants"].equal(Centred().constants)
+
+
+def test_so_does_one_that_has_only_just_begun_to_compute_again(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben")
+    worker, idler = optimizers = together(wrap, peers, [Centred(), Centred()])
+    together(lambda do: do(), [lambda: train(worker, 20), lambda: work(idler, 20, weight=0)])
+    together(train, optimizers, [21, 21])
+    assert saved_by(idler)["centre"].mean() > 1 > idler.part.module.centre.mean()
+
+
+def test_a_liar_moves_no_such_statistics_of_a_worker_or_of_a_running_model(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben", "eve")
+    worker, idler, liar = optimizers = together(wrap, peers, [Centred() for _ in peers])
+    liar.part.means.to_average = lambda: torch.ones(3 * 128)
+    together(
+        lambda optimizer: work(optimizer, 12, weight=0) if optimizer is idler else train(optimizer, 12), optimizers
+    )
+    together(train, optimizers, [13] * 3)
+    assert saved_by(worker)["centre"].equal(worker.part.module.centre)
+    assert all(state["constants"].equal(Centred().constants) for state in (saved_by(worker), saved_by(idler)))
+    assert idler.part.module.batches < 8
+
+
+@pytest.mark.parametrize("settings", [{}, {"target": "2s"}, {"microbatches": 2, "activation_bytes": 1000}])
+def test_a_run_that_was_begun_without_room_for_statistics_goes_on(swarm_of, monkeypatch, settings):
+    _, ada = swarm_of(None, "ada", **settings)
+
+    def train_anew(steps):
+        model = nn.Sequential(nn.BatchNorm1d(256), Centred())
+        if "microbatches" not in settings:
+            return train(wrap(ada, model), steps)
+        part = Part(model, torch.optim.SGD(model.parameters()))
+        stage = Stage(ada, lambda _: part, lambda *_: (torch.randn(4, 256),) * 2, lambda output, _: output.mean())
+        while stage.steps < steps:
+            stage.step()
+        return model.state_dict()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(norms, "of", lambda _: [])
+        patch.setattr(buffers, "_has_mean", lambda *_: False)
+        train_anew(2)
+    assert train_anew(4)["1.centre"].any()
+
+
+def test_large_tables_and_rows_of_indices_do_not_travel():
+    for table in torch.zeros(10**5), torch.arange(9):
+        (model := nn.Linear(4, 4)).register_buffer("table", table)
+        assert not Part(model, torch.optim.SGD(model.parameters())).means.blocks
 
 
 def test_trainers_that_have_only_loaded_their_statistics_do_not_vouch_for_each_others(swarm_of):

@@ -20,9 +20,13 @@ MOST_CHANGE = 4.0
 MOST_MISSED = 8
 
 
-def of(module: torch.nn.Module) -> list["Estimate"]:
+def layers(module: torch.nn.Module) -> list[Any]:
     norms = [m for m in module.modules() if isinstance(m, torch.nn.modules.batchnorm._NormBase)]
-    return [Estimate(norm) for norm in norms if norm.running_mean is not None and norm.running_var is not None]
+    return [norm for norm in norms if norm.running_mean is not None and norm.running_var is not None]
+
+
+def of(module: torch.nn.Module) -> list["Estimate"]:
+    return [Estimate(norm) for norm in layers(module)]
 
 
 class Estimate:

@@ -10,7 +10,7 @@ import torch
 from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer
-from . import recipe
+from . import recipe, usage
 from .batch import Gatherer, Pace
 from .part import Part
 from .replica import Replica
@@ -50,13 +50,14 @@ class Optimizer(Wrapper):
         settings: Mapping[str, object] | None = None,
     ) -> None:
         super().__init__(optimizer, scheduler, weight)
-        if peer.check_recipe().stages > 1:
+        if (run := peer.check_recipe()).stages > 1:
             raise Error("this run is a pipeline: use swarmweave.torch.Stage")
         self.part = Part(model, optimizer, scheduler)
         self.part.max_grad_norm = max_grad_norm
         self.part.settings = {**(settings or {}), "global_batch": global_batch}
         self.part.figures = [0.0] * Pace.FIGURES if global_batch else []
         recipe.forget_if_set_anew(self.part, peer.status().id)
+        usage.fit_to_run(self.part, run, 0)
         # Check before catching up, so that no step comes to wait for a peer with the wrong recipe.
         peer.check_recipe(recipe.describe(self.part, 0))
         self._replica = Replica(peer, lambda _: self.part)

@@ -1,5 +1,6 @@
 """A module with its optimizer: what is averaged, stepped, saved and loaded together."""
 
+import functools
 import hashlib
 import secrets
 from collections.abc import Callable
@@ -10,7 +11,7 @@ import torch
 
 from ..errors import Error
 from ..messages import Json
-from . import arithmetic, beginning, checkpoint, draws, factor, norms, pretrained, rehearsal, ties
+from . import arithmetic, beginning, buffers, checkpoint, draws, factor, norms, pretrained, rehearsal, ties
 from .checkpoint import raw_bytes
 
 
@@ -59,6 +60,7 @@ class Part:
         self.idle_updates = 0  # those that touched no weight. It is saved too.
         self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
         self.estimates = norms.of(self.module)
+        self.means = buffers.Means(functools.partial(_own_statistics, self.module), self._trained_values())
         self._marks = self._nans()  # the script's way to say that one is not set yet
         self._places = _places(self.optimizer)
         self.max_grad_norm: float | None = None
@@ -95,6 +97,9 @@ class Part:
     def statistics(self) -> list[torch.Tensor]:
         """The buffers that each peer moves with its own samples, such as batch norm's."""
         return [tensor for _, tensor in _tensors(self.module) if _is_statistic(tensor)]
+
+    def _trained_values(self) -> int:
+        return sum(parameter.numel() for parameter in self.parameters().values())
 
     def has_spoilt_statistics(self) -> bool:
         return bool(self._nans() - self._marks)
@@ -187,6 +192,7 @@ class Part:
             # Idle peers have the same old statistics. As the same bytes, theirs would be preferred to a worker's.
             notes["idle"] = secrets.token_hex(8)
         newer = {buffer: value for estimate in self.estimates for buffer, value in estimate.to_save().items()}
+        newer |= self.means.to_save(is_idle=self.is_idle)
         weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
         return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes)
 
@@ -233,6 +239,12 @@ def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:
             if tensor is not None and name not in owner._non_persistent_buffers_set:
                 found.setdefault(id(tensor), (f"{prefix}.{name}" if prefix else name, tensor))
     return list(found.values())
+
+
+def _own_statistics(module: torch.nn.Module) -> dict[str, torch.Tensor]:
+    """Those that no norm layer of torch's has."""
+    normed = {id(buffer) for norm in norms.layers(module) for buffer in norm.buffers(recurse=False)}
+    return {name: tensor for name, tensor in _tensors(module) if _is_statistic(tensor) and id(tensor) not in normed}
 
 
 def _places(optimizer: torch.optim.Optimizer) -> list[tuple[torch.device, tuple[int, ...]]]:

@@ -275,6 +275,7 @@ class Replica:
                 rehearsal.check_first_state(self.part)
         for estimate in self.part.estimates:
             estimate.begin()
+        self.part.means.begin()
         self.part.optimizer.zero_grad()
         torch.clear_autocast_cache()  # it has 16-bit copies of the weights from before
         if reply.get("save"):
@@ -294,7 +295,8 @@ class Replica:
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
-            usage.read_average(self.peer, reply["result"], self.part, reply.get("result_sum"))
+            is_coded = "result_bits" in reply["receipt"]
+            usage.read_average(self.peer, reply["result"], self.part, reply.get("result_sum"), is_coded=is_coded)
             self._saver.before_update()
             self.state, self._learning_rate_factor = None, receipt.learning_rate_factor
             with self._seal.updating():

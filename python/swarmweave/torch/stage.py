@@ -10,7 +10,7 @@ import torch
 from ..errors import Error
 from ..messages import Json
 from ..peer import Peer
-from . import recipe, ties
+from . import recipe, ties, usage
 from .activations import Activation, Codec
 from .part import Part
 from .passes import Job, Passes, Work, mean_loss
@@ -65,9 +65,12 @@ class Stage:
                 raise Error(f"a pipeline has no {option}, as {DECLINED[option]}")
             raise TypeError(f"Stage has no option {option}")
 
+        run = peer.check_recipe()
+
         def build_part(stage: int) -> Part:
             part = build(stage)
             part.max_grad_norm = max_grad_norm
+            usage.fit_to_run(part, run, stage)
             recipe.forget_if_set_anew(part, peer.status().id)
             return part
 
@@ -88,8 +91,8 @@ class Stage:
             return value
 
         self._job = Job(batch, watched_loss, held_out, codec, most_graphs)
-        if missing := peer.check_recipe().missing:  # the first trainer gives the whole recipe, one part at a time
-            peer.check_recipe(*map(describe, missing, itertools.repeat(ties.Owners())))
+        if run.missing:  # the first trainer gives the whole recipe, one part at a time
+            peer.check_recipe(*map(describe, run.missing, itertools.repeat(ties.Owners())))
         self._replica = Replica(peer, build_part)
         self._replica.catch_up()
 

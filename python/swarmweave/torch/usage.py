@@ -2,13 +2,15 @@
 
 An optimizer passes over a parameter that has no gradient, but decays and moves one whose gradient is zero. So the
 vector ends with a mark for each parameter. Its average is not zero if any member used the parameter.
-After the marks come the part's figures, if it has any, and then what its norm layers send.
+After the marks come the part's figures, if it has any, and then what its norm layers send, and its other statistics.
 """
 
 import torch
 
 from .. import vectors
+from ..messages import Run
 from ..peer import Peer
+from .buffers import Means
 from .norms import BLOCK
 from .part import Part
 
@@ -22,22 +24,34 @@ def extra_values(part: Part) -> int:
     return BLOCK * sum(_counts(part))
 
 
+def fit_to_run(part: Part, run: Run, stage: int) -> None:
+    """A run that an older release began has no room for running statistics, and goes on without them."""
+    values = run.stage_values[stage] if run.stage_values else run.values
+    sizes = [p.numel() for p in part.parameters().values()]
+    trained = {sum(sizes), sum(size + -size % BLOCK for size in sizes)}  # a run with a target aligns them
+    if values - extra_values(part) not in trained and values - BLOCK * _counts(part)[0] in trained:
+        part.estimates, part.means = [], Means(dict, 0)
+
+
 def to_average(part: Part) -> vectors.Named:
     """The part's gradients, and then the marks."""
     marks = [float(p.grad is not None) for p in part.parameters().values()]
     own = _blocks(_counts(part)[0])
     own[:, -1] = torch.tensor(marks + part.figures * COPIES, dtype=torch.float32)
-    extra = torch.cat([own.flatten(), *(estimate.to_average() for estimate in part.estimates)]) * UNIT
+    statistics = [*(estimate.to_average() for estimate in part.estimates), part.means.to_average()]
+    extra = torch.cat([own.flatten(), *statistics]) * UNIT
     return {name: _gradient(p) for name, p in part.parameters().items()} | {"": extra}
 
 
-def read_average(peer: Peer, path: str, part: Part, result_sum: str | None = None) -> None:
+def read_average(peer: Peer, path: str, part: Part, result_sum: str | None = None, *, is_coded: bool) -> None:
     """Gives the part the gradients that one process would have had on all the members' samples."""
     extra, parameters = _blocks(sum(_counts(part))), part.parameters().values()
     peer.unpack(path, part.gradients() | {"": extra}, result_sum)
-    own, *of_norms = (extra.double() / UNIT).split(_counts(part))
+    own, *of_norms, means = (extra.double() / UNIT).split(_counts(part))
     for estimate, average in zip(part.estimates, of_norms, strict=True):
         estimate.follow(average.flatten())
+    if not is_coded:
+        part.means.follow(means.flatten(), is_idle=part.is_idle)
     marks, figures = own[:, -1].tensor_split([len(parameters)])
     part.figures = figures.view(COPIES, len(part.figures)).mean(0).tolist()
     for parameter, mark in zip(parameters, marks.tolist(), strict=True):
@@ -46,8 +60,9 @@ def read_average(peer: Peer, path: str, part: Part, result_sum: str | None = Non
 
 
 def _counts(part: Part) -> list[int]:
-    """The blocks of the marks and figures, and those of each norm layer."""
-    return [len(part.parameters()) + COPIES * len(part.figures), *(estimate.blocks for estimate in part.estimates)]
+    """The blocks of the marks and figures, those of each norm layer, and those of the other statistics."""
+    own = len(part.parameters()) + COPIES * len(part.figures)
+    return [own, *(estimate.blocks for estimate in part.estimates), part.means.blocks]
 
 
 def _blocks(count: int) -> torch.Tensor:
