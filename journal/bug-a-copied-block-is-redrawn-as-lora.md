@@ -5,6 +5,7 @@
 **Found by** a tester of [the fix for adapters](bug-first-trainer-picks-the-adapters.md), which caused it.
 
 **How it showed.** With `--weights`, a script copied a trained block of the base, and set its output projections to zero. The block's other matrices were replaced by random ones, without a word.
+And a model whose output projections begin as zeros took ten times as long to wrap.
 
 **Cause.** A new matrix beside one of zeros was taken for LoRA's random half if its values looked drawn. Trained values do too.
 

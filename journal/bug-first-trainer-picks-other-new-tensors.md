@@ -4,10 +4,17 @@
 
 **Found by** the author of [the fix for adapters](bug-first-trainer-picks-the-adapters.md), by reading. A test then showed it on real processes.
 
-**How it shows.** With `init --weights` and a file that lacks a trained head, a first trainer chooses one of rank 1 and of a draw's size. The next trainer takes it. So it is with adapters that are orthogonal, or of a rank below 4.
+**How it shows.** With `init --weights` and a file that lacks a trained head, a first trainer chooses one of rank 1 and of a draw's size. The next trainer takes it. So it is with adapters that are orthogonal, of a rank below 4, or not named as LoRA's are.
 
 **Cause.** Seeds may differ, so such a tensor is compared only by its size.
 
-**Why that fix does not reach it.** A head is not multiplied by zero, so another draw is another model. One that the script has loaded cannot be told from one that it has drawn, and would be replaced without a word.
+**Why the values allow no fix.** Take a script that draws a head, and one that loads the same values from a file. A first trainer sees no difference, and must keep the second's, so it keeps the first's.
+A joiner has drawn others, and must therefore accept any that could have been drawn. A liar picks among those. To end that, one of the two honest scripts must be refused or changed.
 
-**Test.** Python: `test_the_first_trainer_does_not_choose_the_values_of_a_new_head`, marked as expected to fail.
+**What failed.**
+
+- To draw again whatever looks drawn. It was built for matrices beside zeros, and [replaced trained ones](bug-a-copied-block-is-redrawn-as-lora.md).
+- To prove a draw, by finding its values in the stream of torch's generator. A trial found a default layer's. It missed them once the script had set a seed afterwards, or had drawn in 16 bits, from a normal distribution or with another generator.
+  Some of that could be mended, but a joiner that has the proof would refuse an honest first trainer that lacks it, for the whole run.
+
+**Test.** Python: `test_the_first_trainer_does_not_choose_the_values_of_a_new_head`, and the case `down` of `test_the_first_trainer_does_not_choose_the_values_of_new_adapters`, marked as expected to fail.
