@@ -21,7 +21,7 @@ func (s *stage) decide(now time.Time) {
 	}
 	switch decision := s.round.Decide(now, !fit); {
 	case decision.Abort != "":
-		s.abort(now, decision.Abort)
+		s.abort(now, decision.Abort+s.describeMissingDisks(now))
 	case decision.Tag != 0 && s.isWithinBounds(now):
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
@@ -126,7 +126,7 @@ func (s *stage) whyHopeless(now time.Time) string {
 	case s.count(func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight() > 0) }) == 0 &&
 		s.admission().Shortfall(s.elapsed(now) > s.deadline) == nil: // or the weight is with peers that the step should wait for
 		// A replica that has found its weights changed throws its microbatches away, and may have had them all.
-		return cmp.Or(s.whyTainted(), "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0")
+		return cmp.Or(s.whyTainted(), "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"+s.describeHaste())
 	case s.ownerlessAt.IsZero():
 		return ""
 	}
@@ -172,6 +172,30 @@ func (s *stage) describeDrops() string {
 		reasons = append(reasons, who+": "+drop.Detail)
 	}
 	return strings.Join(reasons, ". ")
+}
+
+// describeHaste names the members of a step without weight, if others were too late for the clock that those started.
+func (s *stage) describeHaste() string {
+	if s.count(func(seat *seat) bool { return seat.absent && seat.drop.GetReason() == pb.Drop_REASON_NO_HAND_IN }) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". The deadline ran from the weight of 0 of %s, and others missed it: set a longer one, or consider `swarmweave revoke`",
+		s.nameSome((*seat).isMember))
+}
+
+// nameSome names the first few seats of a kind.
+func (s *stage) nameSome(is func(*seat) bool) string {
+	const mostNames = 3
+	var names []string
+	for _, seat := range s.seats {
+		if is(seat) {
+			names = append(names, seat.name)
+		}
+	}
+	if len(names) > mostNames {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:mostNames], ", "), len(names)-mostNames)
+	}
+	return strings.Join(names, ", ")
 }
 
 // isDeserted reports whether trainers have waited a while for a step that has no member to start it,

@@ -60,6 +60,20 @@ func (s *stage) appointKeepers(now time.Time) {
 	}
 }
 
+// describeMissingDisks goes after the reason for an abort at the hard end. If some members had the result on disk, it names
+// those that the commit waited for: in a stage of three, any one can stop every step.
+func (s *stage) describeMissingDisks(now time.Time) string {
+	hasKept := func(seat *seat) bool {
+		_, onDisk := seat.Confirms()
+		return onDisk
+	}
+	kept := s.count(hasKept)
+	if now.Before(s.round.HardEnd()) || kept == 0 || kept >= min(commit.Copies, s.count((*seat).isMember)) {
+		return ""
+	}
+	return ". It was not kept by " + s.nameSome(func(seat *seat) bool { return seat.isMember() && !hasKept(seat) })
+}
+
 // describeFullDisks goes after the reason for an abort. Nothing is deleted to make room, so only a person can end that.
 func (s *stage) describeFullDisks(now time.Time) string {
 	full := slices.DeleteFunc(slices.Clone(s.seats), func(seat *seat) bool {

@@ -2,11 +2,13 @@ package conductor
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestOneKeysSketchesDoNotStopAStageThatHasNone(t *testing.T) {
@@ -282,5 +284,51 @@ func TestAWitnessThatAloneDisputesTheResultAbortsNoStep(t *testing.T) {
 			}
 			s.peers[0].handedInAt = time.Time{}
 		}
+	}
+}
+
+// The third member of three is needed for its disk, and the hard end can come before it is dropped. The organiser must be told whom to revoke.
+func TestAnAbortForLackOfDisksNamesWhoHasNotKeptTheResult(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.config.Settings.DeadlineMs = 2000
+	s.takeOver()
+	s.peers[1].name = "mallory"
+	s.play(scriptedHardEnd, func(seat int) *pb.Progress {
+		if seat == 1 {
+			return nil
+		}
+		return s.holding(seat)
+	})
+	if why := s.outcome.GetAborted(); !strings.HasSuffix(why, "It was not kept by mallory") {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+// besideAnEmptyHandIn has one peer hand in a weight of 0 at once, while the others compute for longer than the deadline.
+func besideAnEmptyHandIn(t *testing.T) *pb.Receipt {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	for i, p := range s.peers {
+		p.weightless, p.idle = i == 1, i != 1
+	}
+	s.peers[1].name = "mallory"
+	s.play(scriptedDeadline*3/2, waiting)
+	for _, p := range s.peers {
+		p.idle, p.handedInAt = false, s.now
+	}
+	s.play(time.Second, waiting)
+	s.play(scriptedHardEnd, s.holding)
+	return s.outcome
+}
+
+func TestAnEmptyHandInAbortsNoStepThatOthersStillCompute(t *testing.T) {
+	testkit.KnownBug(t, "an-empty-hand-in-aborts-every-step", "the step is aborted")
+	if r := besideAnEmptyHandIn(t); r.GetAborted() != "" {
+		t.Errorf("the step is aborted: %s", r.Aborted)
+	}
+}
+
+func TestAnAbortForLackOfWeightNamesWhoHandedInBeforeTheOthers(t *testing.T) {
+	if r := besideAnEmptyHandIn(t); !strings.Contains(r.GetAborted(), "weight of 0 of mallory,") {
+		t.Errorf("the outcome is %v", r)
 	}
 }

@@ -35,6 +35,7 @@ type script struct {
 
 type scriptedPeer struct {
 	hello       *pb.Hello
+	name        string
 	address     string
 	dead        bool
 	unasked     bool // it has yet to be asked for its hello
@@ -91,7 +92,7 @@ func (s *script) play(span time.Duration, progress func(seat int) *pb.Progress) 
 	for end := s.now.Add(span); s.now.Before(end) && s.outcome == nil; s.now = s.now.Add(paceEvery) {
 		for seat, p := range s.peers {
 			if !p.dead {
-				s.Hear(s.now, Arrival{ID: uint64(seat + 1), Report: p.report(s.now, progress(seat))})
+				s.Hear(s.now, Arrival{ID: uint64(seat + 1), Name: p.name, Report: p.report(s.now, progress(seat))})
 			}
 		}
 		s.Tick(s.now)
