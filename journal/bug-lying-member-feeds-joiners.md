@@ -52,3 +52,9 @@ The simulator makes no probes, so only scripted tests and four on real processes
 
 **Tests.** `TestOneMembersBytesAreNotCopiedWhileAnotherMemberHasOthers`, `TestATiedMemberIsNotGivenTheOtherPartysBytesOnThatOnesWord`.
 `TestAForgersStatesDisplaceNoTrueOneThatItHadGivenTheArchive` is expected to fail too. With one honest saver, all that the archive has may be from the forger, and nothing tells which of those is true.
+
+**A drifted replica** can be given one key's bytes though two keys have saved a later step alike (`lies` 8160004212). It takes only a state that is known to be close to the reference, which a saver learns from the next receipt.
+If it asks before the savers have said so, it is offered the step before. There all three savers' bytes differed, and the forger's were chosen. That offer asks for a probe, which the simulator does not make,
+so it should need a state that is no safetensors file. That was not tried on real processes.
+We let two keys' bytes take the place of a fetch that has begun, but the forgery was loaded all the same. It would also let a liar restart such fetches, by claiming and disclaiming others' bytes.
+`TestADriftedReplicaIsNotGivenOneKeysStateJustBeforeTwoKeysIsKnownToBeClose` is expected to fail.

@@ -172,6 +172,12 @@ func TestANewcomerMissesNoStepForALoneReplicaThatIsGone(t *testing.T) {
 			t.Error(v)
 		}
 	})
+	t.Run("after_a_rollback", func(t *testing.T) {
+		testkit.KnownBug(t, "a-newcomer-waits-for-a-dead-lone-replica", "p2 is dropped from step 8")
+		if v := Run(6600031, nil, Disks).Violation; v != nil {
+			t.Error(v)
+		}
+	})
 }
 
 func TestARollbackGivesUpNoStepThatAMovedPeerHasReplayed(t *testing.T) {
@@ -254,6 +260,13 @@ func TestAReturnerWithOtherFirstWeightsIsNotGivenALoneReplicasMishap(t *testing.
 func TestAForgersStatesDisplaceNoTrueOneThatItHadGivenTheArchive(t *testing.T) {
 	testkit.KnownBug(t, "lying-member-feeds-joiners", "the archive deletes its newest state")
 	if v := Run(8157100964, nil, Lies.WithTarget().AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestADriftedReplicaIsNotGivenOneKeysStateJustBeforeTwoKeysIsKnownToBeClose(t *testing.T) {
+	testkit.KnownBug(t, "lying-member-feeds-joiners", "though two keys offer the true one")
+	if v := Run(8160004212, nil, Lies).Violation; v != nil {
 		t.Error(v)
 	}
 }
