@@ -270,3 +270,10 @@ func TestADriftedReplicaIsNotGivenOneKeysStateJustBeforeTwoKeysIsKnownToBeClose(
 		t.Error(v)
 	}
 }
+
+func TestAStageWhosePeersHaveAllDiedIsGivenOthersBeforeTheRunEnds(t *testing.T) {
+	testkit.KnownBug(t, "a-dead-stage-waits-for-its-seats", "the archive lacks that state of stage 0")
+	if v := Run(5500061, nil, Disks).Violation; v != nil {
+		t.Error(v)
+	}
+}
