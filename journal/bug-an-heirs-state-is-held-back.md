@@ -11,6 +11,7 @@
 - it was a member but no keeper, or [the stage has rolled back to it](bug-a-rollback-goes-to-a-state-that-nobody-is-given.md), and the leader has changed with no commit since.
 
 And a late archive gets the way of an heir that has recomputed, but exports that step only once a second newcomer has saved it.
+So it is in `disks` 8160013764 `--target`: a stage's only member loses its disk, one heir recomputes its state as the run ends, and the archive has those true bytes only in `unvouched/`.
 
 No file is lost, and all this ends once that peer has counted in a step, or all the last members are revoked. `status` now says so where a newcomer is offered nothing (`TestTheOrganiserIsShownThatAnHeirsStateIsHeldBack`).
 
@@ -20,6 +21,6 @@ No file is lost, and all this ends once that peer has counted in a step, or all 
 Two fixes are possible, and neither was built or tried: the heir could copy a leaver's last state beside its waiting trainer, which does nothing if that one is killed; and the receipt of an abort could name all members of the last commit, not only its keepers.
 
 **Tests**, marked as expected to fail. `TestAnHeirThatHasFollowedForLongCanPassItsStateOn`, `TestAnHeirsStateIsOfferedThoughItsGiverWasRevokedForLeaving`,
-`TestAMemberThatWasNoKeeperCanPassItsStateOnAfterAbortsAndATakeover`, `TestTheStateThatAStageRollsBackToIsOfferedByTheNextLeaderToo`, `TestALateArchiveIsOfferedTheStateThatAnHeirHasRecomputed`.
+`TestAMemberThatWasNoKeeperCanPassItsStateOnAfterAbortsAndATakeover`, `TestTheStateThatAStageRollsBackToIsOfferedByTheNextLeaderToo`, `TestALateArchiveIsOfferedTheStateThatAnHeirHasRecomputed`, `TestTheArchiveVouchesForTheLastStateThatOneHeirHasRecomputed`.
 
 **Cost.** Protocol: `ArchiveGlance.held_back`, for `status`.

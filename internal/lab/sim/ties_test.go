@@ -277,3 +277,10 @@ func TestAStageWhosePeersHaveAllDiedIsGivenOthersBeforeTheRunEnds(t *testing.T) 
 		t.Error(v)
 	}
 }
+
+func TestTheArchiveVouchesForTheLastStateThatOneHeirHasRecomputed(t *testing.T) {
+	testkit.KnownBug(t, "an-heirs-state-is-held-back", "the archive lacks that state of stage 1")
+	if v := Run(8160013764, nil, Disks.WithTarget()).Violation; v != nil {
+		t.Error(v)
+	}
+}
