@@ -5,13 +5,17 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
+- [In Lightning, a batch whose shape fits two counts can weigh by the wrong one](bug-a-batchs-shape-has-two-counts.md)
+- [A stage whose peers have all died gets no others for 30 s](bug-a-dead-stage-waits-for-its-seats.md)
 - [A late dissent can tie two replicas that are both sound by then](bug-a-late-dissent-ties-sound-replicas.md)
 - [A joiner waits for a mute saver if the only other one differs from its file](bug-a-mute-saver-leaves-a-dispute-open.md)
-- [In a pause, the heir of a lone member can give its state to nobody](bug-a-replaying-heir-gives-nobody-the-state.md)
+- [A newcomer waits 17 s for a lone replica that is gone for good](bug-a-newcomer-waits-for-a-dead-lone-replica.md)
 - [A tie stalls its stage while a returner on a slow line recomputes](bug-a-tie-waits-for-a-slow-line.md)
+- [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
+- [A state that only peers who have not lately trained have can be held back](bug-an-heirs-state-is-held-back.md)
 - [A stage has no owner once the run's only one has been moved far ahead](bug-an-only-owner-moves-on-early.md)
 - [The first trainer picks the values of a new head](bug-first-trainer-picks-other-new-tensors.md)
-- [An idle peer's statistics of a home-made layer are taken if no worker has saved that step](bug-idle-peers-own-buffers-are-taken.md)
+- [With a target, an idle peer's statistics of a home-made layer are taken if no worker has saved that step](bug-idle-peers-own-buffers-are-taken.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
 - [A lone member waits for a slow archive past the deadline](bug-lone-member-waits-past-the-deadline.md)
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
@@ -20,11 +24,11 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
 - [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](bug-repairs-run-past-the-deadline.md)
-- [A result's file is called read-only, and is not](bug-result-files-are-writable.md)
 - [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
 - [Two old disks of three can lose confirmed receipts](bug-two-bad-disks.md)
+- [Two leaders can deal the same samples in one step](bug-two-leaders-deal-the-same-samples.md)
 
 ## Fixed: lost data
 
@@ -38,13 +42,16 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [Steps were given up though a peer of another stage had their results](bug-a-moved-peers-results-are-not-found.md)
 - [A new leader committed a small stage's step before the archive had found it](bug-a-new-leader-forgets-the-archive.md)
 - [A backup whose reservation was pushed out could lose its last steps unawares](bug-a-pushed-out-backup-is-not-told.md)
+- [In a pause, the heir of a lone member could give its state to nobody](bug-a-replaying-heir-gives-nobody-the-state.md)
 - [A rollback was offered while the last holder was back and about to go on](bug-a-rollback-is-offered-as-the-holder-returns.md)
 - [The archive could let a backup's state go while the backup was being written](bug-a-slow-backup-misses-its-state.md)
 - [A forger's successor made the archive delete the last true state](bug-a-successor-displaces-the-last-true-state.md)
 - [A tie could have a pipeline offered a rollback past a whole model that the archive had](bug-a-tie-takes-a-pipeline-too-far-back.md)
 - [A later tie made a sound backup useless](bug-a-tie-voids-a-sound-backup.md)
+- [A peer that woke up deleted a state on old advice](bug-a-woken-peer-deletes-a-state.md)
 - [Aborts pushed out the receipts that led from the archive's state](bug-aborts-outlive-receipts.md)
 - [A backup counted on a state that the archive then found forged](bug-an-expelled-forgery-leaves-a-backup-bare.md)
+- [A lone coordinator whose disk alone was put back decided steps again](bug-an-old-disk-is-put-under-a-running-machine.md)
 - [The archive copied nothing of a stage behind NAT](bug-archive-cannot-copy-from-nat.md)
 - [With a target, the archive copied no result](bug-archive-copies-no-results-with-a-target.md)
 - [An archive that was off for long had nothing to export](bug-archive-off-for-long.md)
@@ -114,6 +121,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 ## Fixed: wrong answers
 
 - [Two configurations were equal if they differed only in an enum, a set, a type or an object](bug-a-configs-objects-compare-equal.md)
+- [A copied block was drawn again as if it were LoRA](bug-a-copied-block-is-redrawn-as-lora.md)
 - [A copy's vote passed for a second replica's once its peer was gone](bug-a-copys-vote-passes-for-a-second-replica.md)
 - [A criterion's weights got the sum of their gradients](bug-a-criterions-weights-get-the-sum.md)
 - [A head that the loss calls lost its names](bug-a-criterions-weights-have-no-names.md)
@@ -130,11 +138,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A pause or restart of one honest member put a forged state on offer](bug-a-pause-offers-an-unchecked-state.md)
 - [One evaluation made every later step many times the global batch](bug-a-pause-winds-up-the-global-batch.md)
 - [A restarted archive said that it lacked results which it was still reading](bug-a-reading-archive-denies-its-results.md)
+- [A result or a state whose file had been replaced was given out unchecked](bug-a-replaced-result-is-given-unchecked.md)
 - [A follower whose peer had restarted never dissented again](bug-a-restarted-follower-is-never-heard.md)
 - [A second run with local steps got the first one's inner settings](bug-a-second-run-gets-the-firsts-inner-settings.md)
 - [A second run got the first one's rate and schedule](bug-a-second-run-gets-the-firsts-settings.md)
 - [A lone replica that computed a step twice outvoted the copy of its first, true state](bug-a-second-word-outvotes-the-first.md)
+- [In Lightning, a short batch weighed as much as a full one](bug-a-short-batch-weighs-as-a-full-one.md)
 - [A batch that Lightning skipped had weight](bug-a-skipped-batch-has-weight.md)
+- [A trainer that slowed down amid a step left a pipeline's stages with different microbatches](bug-a-slowed-trainer-splits-the-stages.md)
 - [A spike that split the first step came back through the inner momentum](bug-a-split-step-keeps-the-spike.md)
 - [A key that never trained still gave joiners and the archive its own weights](bug-a-stranger-is-first-with-a-state.md)
 - [A stranger's forged state was loaded once a sleeping member had lost its seat](bug-a-stranger-outwaits-a-sleeping-member.md)
@@ -184,6 +195,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [With no coordinator to ask, `export` gave a state that a tie had taken back](bug-export-offline-gives-a-voided-state.md)
 - [`export` wrote bytes that it had not checked](bug-export-writes-unchecked-bytes.md)
 - [Any buffer switched off the check that the first weights are complete](bug-first-weights-half-taken.md)
+- [An idle peer saved stale statistics of a home-made layer](bug-home-made-statistics-are-stale.md)
 - [An idle peer's running statistics were taken if no worker had saved that step](bug-idle-peers-statistics-are-taken.md)
 - [A change in place amid the microbatches spoilt the later stages' gradients](bug-in-place-change-taints-a-pipeline.md)
 - [An inner optimizer's master weights undid DiLoCo's outer step](bug-inner-master-weights-undo-the-outer-step.md)
@@ -198,6 +210,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A returning peer's diverged state was vouched for because another peer had been alone](bug-lone-vouch-for-another-peer.md)
 - [After a restore or a forced start, a trainer that named no history went on with lost weights](bug-lost-weights-go-on.md)
 - [Master weights of norms put ones in place of the organiser's values](bug-master-weights-of-norms-forget-the-organisers.md)
+- [A new leader's microbatches had numbers beyond the step's](bug-microbatch-numbers-jump.md)
 - [A diverged state passed for vouched once its sketch's file was missing or unreadable](bug-missing-sketch-vouches.md)
 - [Trainers without sketches could switch off the comparison of those with them](bug-mixed-clients-void-sketches.md)
 - [After a move, one stage's values counted in another](bug-moved-values-count-in-another-stage.md)
@@ -211,6 +224,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A vote was lost if its peer restarted at once](bug-overtaken-vote-is-lost.md)
 - [A peer that was back within the step left a pipeline's stages with different microbatches](bug-paused-machine-splits-the-stages.md)
 - [A paused trainer left a pipeline's stages with different microbatches](bug-paused-trainer-splits-the-stages.md)
+- [Paused trainers were taken for dead, and a wrong model was exported](bug-paused-trainers-let-a-wrong-model-out.md)
 - [A microbatch that was computed again could take another path](bug-recomputed-microbatch-takes-another-path.md)
 - [A relative input was read in the peer's folder](bug-relative-input-is-another-file.md)
 - [A restart made a fetched state a second key's word](bug-restart-makes-a-copy-a-witness.md)
@@ -232,6 +246,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A peer that had been stuck in one stage let a stranger's state into another](bug-stuck-outlives-a-move.md)
 - [The guide's loop for accelerate took a step after the last](bug-the-accelerate-loop-passes-the-last-step.md)
 - [A tiny first hand-in put its sound partner out for good](bug-tiny-first-hand-in.md)
+- [A state that became too old to trace was exported though it had been contradicted](bug-too-old-forgets-what-was-contradicted.md)
 - [Trained adapters were passed over as PEFT saves them](bug-trained-adapters-are-passed-over.md)
 - [Trained adapters were passed over after `add_adapter`](bug-transformers-adapters-are-passed-over.md)
 - [In a tie, the sound replica was given the faulty one's state](bug-two-lone-words-in-a-tie.md)
@@ -286,9 +301,11 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Fixed: crashes
 
+- [An RWKV was cut, and crashed in its first microbatch](bug-a-cut-rwkv-crashes.md)
 - [A coordinator whose disk had been full stayed down](bug-a-full-disk-ends-a-coordinator.md)
 - [A coordinator whose disk was full died of a raw panic](bug-a-full-disk-panics-a-coordinator.md)
 - [A save in the background broke a script's capture of a CUDA graph](bug-a-save-breaks-a-graphs-capture.md)
+- [A sound loss was refused by the watch for weights of no stage](bug-a-watched-loss-is-refused.md)
 - [`init` took a `--values` that cannot work, and an absurd `--cores` crashed a peer](bug-absurd-sizes.md)
 - [With accelerate on a GPU, the optimizer's state stayed on the CPU](bug-accelerate-leaves-state-on-cpu.md)
 - [An interrupted local step was taken for a change by hand](bug-an-interrupted-local-step-looks-changed.md)
@@ -310,16 +327,20 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A stage that was cast after the cut crashed in its first pass](bug-stage-cast-after-cut.md)
 - [A weight that was a tensor crashed a trainer with a global batch](bug-tensor-weight-crashes-a-global-batch.md)
 - [VeRA adapters crashed after a cut](bug-vera-crashes-after-a-cut.md)
+- [A pause of the run counted toward the timeout of `wait_for`](bug-wait-for-counts-a-pause.md)
 
 ## Fixed: hangs
 
 - [With a bound, one slow link or full disk stopped a stage of two](bug-a-bound-stops-a-stage-of-two.md)
 - [A crowd that joined after the first plan was never placed, and stopped every leader](bug-a-crowd-is-never-placed.md)
+- [A key that lists the right state and gives wrong chunks keeps joiners and the archive out](bug-a-false-co-holder-keeps-joiners-out.md)
 - [A GPU's fused AdamW and a plain one tied for good, with a beta near 1](bug-a-fused-kernel-ties-sound-replicas.md)
+- [A lagging stage of one took its guest for a second peer](bug-a-guest-is-taken-for-a-peer-that-stays.md)
 - [A follower whose disk hung was shown as standing by](bug-a-hung-follower-stands-by.md)
 - [With a bound, a stage of two aborts every step while one trainer is always late](bug-a-late-trainer-stops-a-bounded-pair.md)
 - [A joiner asked only a step's dead members for its result, and never got in](bug-a-replay-asks-only-the-dead.md)
 - [After a pause, the archive waited twice as long before it took the last state](bug-a-rest-passes-for-a-step.md)
+- [After a long rollback, no newcomer was given the stage's state](bug-a-rollback-goes-to-a-state-that-nobody-is-given.md)
 - [A slow joiner never got in if the state was smaller than a result](bug-a-small-state-keeps-a-slow-joiner-out.md)
 - [With large states, one faulty replica could stall four sound ones](bug-a-tie-strands-the-copies.md)
 - [A trial of a backup that can reach the live run passed for a real restore](bug-a-trial-passes-for-a-restore.md)
@@ -328,6 +349,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A copy that its trainer had left behind tied two sound replicas for good](bug-an-abandoned-copy-ties-for-ever.md)
 - [A replica that its copies had outvoted loaded its wrong state again in every step](bug-an-outvoted-word-is-loaded-for-ever.md)
 - [An owner that garbled everybody's results aborted every step](bug-an-owner-that-garbles-for-all-stops-its-stage.md)
+- [An upgraded trainer was refused by a run with batch norm](bug-an-upgrade-strands-a-batch-norm-run.md)
 - [A trainer that asked again promptly never got its result](bug-ask-again-never-dials.md)
 - [The backup of a coordinator that had stopped just after copying the ledger never ended](bug-backup-of-a-fresh-copy-hangs.md)
 - [With clipping, sound replicas were refused or tied](bug-clipping-splits-cpu-from-gpu.md)
@@ -355,6 +377,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A coordinator hung up on an honest peer with many questions](bug-many-questions-hang-up.md)
 - [If no coordinator had the first weights, `catch_up` hung for ever](bug-missing-weights-hang-silently.md)
 - [A pipeline hung when its only holder of a state returned behind NAT](bug-nat-holder-without-a-seat.md)
+- [A lone member's new states kept its joiners waiting for ever](bug-new-states-renew-a-joiners-wait.md)
 - [A coordinator could not be retired once its address led to its successor](bug-old-name-cannot-be-retired.md)
 - [An old token stranded a coordinator with an empty disk](bug-old-token-strands-a-coordinator.md)
 - [After an old disk that lost no step, running peers ignored the conductor for ever](bug-older-epoch-is-ignored.md)
@@ -393,15 +416,19 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [An owner that was neither heard nor silent held a round to its hard end](bug-a-faltering-owner-holds-a-round.md)
 - [In a large stage a flow between two full links got no rate](bug-a-large-stage-gives-a-flow-no-rate.md)
 - [After a late repair, a round waited for a slow download long past its deadline](bug-a-late-repair-excuses-every-download.md)
+- [A leaver did not wait for an archive that had room again](bug-a-leaver-misses-an-archive-with-room-again.md)
 - [A stage aborted for want of an owner that was moving into it](bug-a-moved-owner-owns-nowhere.md)
 - [A late hand-in on another stage's state was answered with the new stage's receipt](bug-a-moved-peer-is-told-dropped.md)
 - [A new leader tied the first two replicas that it heard](bug-a-new-leader-ties-too-soon.md)
+- [A replica that had replayed far was refused when a nearer state came on offer](bug-a-newer-offer-takes-the-slack-away.md)
 - [A leader's pause counted against a stage that had yet to hand in](bug-a-pause-counts-before-the-first-hand-in.md)
 - [A receipt counted a newcomer that its plan did not place](bug-a-receipt-counts-a-peer-that-its-plan-does-not-place.md)
 - [After a change of leader, receipts listed a revoked seat without its name](bug-a-receipt-has-a-seat-without-a-name.md)
 - [After a change of leader, a round waited past its deadline for peers that had not handed in](bug-a-reprieve-shelters-the-absent.md)
 - [After a restore, a volunteer could not be revoked by its name](bug-a-restored-roster-lacks-a-name.md)
 - [A retry could give slices to an owner whose uplink was only guessed, and end late](bug-a-retry-trusts-a-guessed-uplink.md)
+- [After a rollback, a step could commit with a small part of its stage](bug-a-rollback-forgets-the-scale.md)
+- [A sender lost the time that it had been given, when its owner recovered](bug-a-senders-extra-time-is-taken-back.md)
 - [An owner whose downlink was a little too slow held a round past its deadline](bug-a-slow-owner-is-kept-past-the-deadline.md)
 - [A peer with too slow an uplink is told a speed, but no deadline](bug-a-slow-uplink-is-told-no-deadline.md)
 - [A leader that is short of processor time stops its rounds' clocks](bug-a-starved-leader-stops-its-clock.md)
@@ -411,6 +438,8 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [An old limit of a site's link made a sound peer late](bug-an-old-limit-of-a-site-makes-a-peer-late.md)
 - [In a stage of three, two sound peers were dropped for their only owner's cut](bug-an-only-owner-has-the-others-blamed.md)
 - [A round's clock started late if an outsider's hand-in began it](bug-an-outsiders-hand-in-starts-the-clock-late.md)
+- [An owner that reports no progress stops a stage of three, and nobody is named](bug-an-owner-of-three-stops-a-stage-unnamed.md)
+- [An owner was dropped as its own last part waited behind its results](bug-an-owners-last-part-waits-behind-its-results.md)
 - [The last sender to a slow owner was dropped in its place](bug-an-owners-last-sender-is-blamed.md)
 - [The archive deleted no result once stages had drifted apart](bug-archive-hoards-when-stages-drift.md)
 - [The coder was slightly biased beside a spike](bug-coder-is-biased-beside-a-spike.md)
@@ -423,6 +452,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [Each stage that a peer served got the whole budget for chunks](bug-guest-memory-budget.md)
 - [A heavy newcomer's first bits stayed in the average](bug-heavy-newcomer-adds-noise.md)
 - [After an update, a script's general switch for TF32 no longer reached its products](bug-inherited-precision-stays-set.md)
+- [A sender was dropped for the pace that it had been given](bug-last-parts-are-paced-with-the-results.md)
 - [A run could end with its last step's state missing from the archive](bug-last-step-needs-two.md)
 - [An overtaken order let the last peers go before the archive had the last step](bug-late-order-lets-a-peer-go.md)
 - [A member that claims great speed can swallow a step's microbatches](bug-liar-swallows-microbatches.md)
@@ -437,6 +467,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A key got a fresh allowance each time that it dialled](bug-redial-resets-limits.md)
 - [A run ended without its last state, as a long replay had left its two replicas apart](bug-replicas-apart-leave-no-last-state.md)
 - [A restarted peer that had yet to hear a coordinator gave up at once when it was stopped](bug-restarted-peer-waits-for-no-coordinator.md)
+- [A result's file was called read-only, and was not](bug-result-files-are-writable.md)
 - [A coordinator that waited for its peers called itself missing, and not ready](bug-roll-call-fails-readyz.md)
 - [Behind a slow relay nearly every microbatch was lost](bug-slow-relay-loses-every-microbatch.md)
 - [A very slow step loses microbatches, though nothing has failed](bug-slow-step-is-cut-short.md)
@@ -461,12 +492,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A step that a changed replica had spoilt was said to have only weights of 0](bug-a-spoilt-step-is-blamed-on-its-weights-of-0.md)
 - [The benchmarks' script failed in a fresh clone](bug-benchmarks-need-a-tag.md)
 - [The simulator's judge blamed a takeover for slices that moved in a later round](bug-judge-blames-a-takeover-for-new-slices.md)
+- [The simulator gave microbatches 30 s though every uplink trickled](bug-judge-times-microbatches-on-trickling-uplinks.md)
 - [No judge limited a round's wait for the other stages](bug-judges-excuse-the-wait-for-other-stages.md)
 - [The simulator had no key that lies about states, and its judge still gave way](bug-judges-miss-a-forger-and-give-way.md)
 - [A late dissent had two sound replicas refused at once](bug-late-dissent-refuses-the-sound.md)
 - [A refused dissenter reloaded one tied step late](bug-refused-dissenter-reloads-late.md)
 - [For a moment, `status` had lost the archive's export and did not say why](bug-status-lags-behind-damage.md)
 - [The simulator's tests starved the real swarms beside them](bug-test-script-starves.md)
+- [The audit took a peer's early move for a false drop](bug-the-audit-blames-an-early-move.md)
 - [The late volunteer of the optimizers' example could miss the whole run](bug-the-late-optimizer-misses-its-run.md)
 
 ## Refuted, or with no possible fix
