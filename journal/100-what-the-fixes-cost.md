@@ -25,17 +25,21 @@ In every run that ended, every round committed, and every average was right to t
 - [Coding and decoding](bug-coder-is-biased-beside-a-spike.md) take about a quarter longer, and a [heavy newcomer](bug-heavy-newcomer-adds-noise.md) uploads its first bits twice.
 - A pipeline's step [waits for one more write to the ledger](bug-an-unheard-replica-taints-a-pipeline.md), an estimated 0.1 s.
 - The PyTorch client's checks, whose fingerprint now reads its tensors twice, have not been timed again.
+- A pipeline's stage [reads its weights twice for each microbatch](bug-changed-replica-dies-unchecked.md): on one core, 8% of the passes at 128 tokens, and 1.3% at 1,024.
 
 ## Availability
 
 - A stage whose holders are really gone [waits for the organiser](bug-away-holders-lose-steps.md), and a pipeline waits with it.
 - A ledger that a peer shows to be old [decides nothing](bug-lone-old-disk-carries-on.md) until it has the right disk, or the organiser says `--force`.
   After an outage the coordinators first wait up to 10 s for their peers, and [a copied folder](bug-a-copied-folder-passes-for-the-original.md) waits for all of them.
+  A lone one that [has been off for over a minute](bug-a-folder-left-behind-carries-on.md) needs `--force` if half of its peers are gone.
 - A stage whose only state is a newcomer's [waits until its silent members are revoked](bug-a-stranger-outwaits-a-sleeping-member.md).
 - A peer that has restarted [can take a minute to stop](bug-restarted-peer-leaves-in-a-roll-call.md).
 - Steps of one or two members [wait for the archive](bug-steps-wait-for-the-archive.md), and [`backup` waits for it](bug-backup-the-archive-cannot-serve.md) too.
+- `backup` [fails](bug-backup-passes-on-one-word.md), and `export` with no coordinator [needs `--trust`](bug-export-misses-a-tie.md), where the weights rest on one volunteer's word.
 - [The deadline is kept](bug-straggler-past-deadline.md), so more slow peers are dropped: 30 in place of 24 in 40 `dips` stories, on an early version of the fix.
 - A pipeline loses a step for each replica that diverges or [stands still for a deadline](bug-paused-trainer-splits-the-stages.md), and a run that restarts with under half of a stage [loses one](bug-new-leader-commits-a-remnant.md).
+  It also loses one when [its stages have counted different microbatches](bug-paused-machine-splits-the-stages.md) though nobody died.
 - A lagging stage that is down to one peer, with no archive and no newcomer, [aborts its steps up to the next plan](bug-lagging-stage-skips-steps.md).
   And a plan [no longer always begins at one step](bug-a-receipt-counts-a-peer-that-its-plan-does-not-place.md) in all stages.
 - Those who return to a lone replica, or join it, [recompute up to 96 steps](bug-lone-replica-is-believed.md), where they used to copy one state. A tie [waits for them](bug-a-dissent-from-far-behind-is-ignored.md).
@@ -44,11 +48,13 @@ In every run that ended, every round committed, and every average was right to t
 
 Some things that trained wrongly are now errors: [a hook that is added after the wrapping](bug-late-post-hook-is-not-replayed.md), [a relative `input`](bug-relative-input-is-another-file.md),
 and [stages that share a name](bug-stages-with-one-name-share-first-weights.md) in a run with `--weights`. `Peer.average` can raise `Stale` after a move. A stage in 16 bits [takes four more bytes a value](bug-bfloat16-stage-loses-microbatches-in-its-sum.md).
+A run whose model has [enums or objects in its configuration](bug-a-configs-objects-compare-equal.md) cannot go on with a newer client. With a factor, [some stages](bug-a-factor-undoes-a-hooks-rate.md) need all their trainers on one release.
 
 ## Disks
 
 What used to be deleted is now set aside, on peers, archives and coordinators, and stays until somebody deletes it. On a peer it counts against `--disk-mb`.
 The archive keeps a few more states of each stage, and [more results beside a lone replica](bug-archive-drops-the-way-back.md). A peer syncs one small file more for each step and each deal, and needs a file system that has locks.
+After a member has died, keepers [hold its results for up to 1,000 steps](bug-missed-commit-is-lost.md), while there is room. On Linux a lone coordinator keeps [a small file in memory](bug-an-old-disk-is-put-under-a-running-machine.md), outside its folder.
 
 ## Protocol and formats
 
