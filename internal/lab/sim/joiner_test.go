@@ -8,11 +8,18 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-// links are the seconds that one vector takes. A state is three vectors.
+// links are the seconds that one vector takes.
 type links struct{ founders, joinerDown, joinerUp float64 }
+
+// A host is the run that a joiner finds. It lasts for so many steps.
+type host struct {
+	founders, chunks, stateChunks int
+	steps                         uint64
+}
 
 // An entry is what became of a joiner.
 type entry struct {
@@ -21,12 +28,16 @@ type entry struct {
 	advised time.Duration // by the last receipt
 }
 
-// enter runs two founders, with no fault, until a joiner has counted twice in a row or sixty steps are over.
-func enter(l links, deadline time.Duration) (e entry) {
-	const chunks, joinsAfter, steps = 100, 2, 60
+func enter(l links, deadline time.Duration) entry {
+	return host{founders: 2, chunks: 100, stateChunks: 300, steps: 60}.enter(l, deadline)
+}
+
+// enter runs the founders, with no fault, until a joiner has counted twice in a row or the steps are over.
+func (h host) enter(l links, deadline time.Duration) (e entry) {
+	const joinsAfter = 2
 	w := &world{dice: dice{rand.New(rand.NewPCG(1, 0))}, story: Training, climate: stormy, calmAt: time.Hour, chunkValues: 1024, byID: map[uint64]*machine{}}
-	w.layout = vector.Layout{Values: chunks * w.chunkValues, ChunkValues: w.chunkValues}
-	w.stateBytes = 3 * int(w.layout.Bytes())
+	w.layout = vector.Layout{Values: h.chunks * w.chunkValues, ChunkValues: w.chunkValues}
+	w.stateBytes = h.stateChunks * w.layout.Size(0)
 	w.settings = &pb.Settings{Values: uint64(w.layout.Values), Stages: 1, GroupMin: 16, GroupMax: 64, DeadlineMs: uint32(deadline.Milliseconds())}
 	w.ledger, w.judge = ledger{world: w, recordDice: w.dice, receipts: make([][]*pb.Receipt, 1)}, newJudge(w)
 	start := func(downS, upS float64) *machine {
@@ -43,13 +54,14 @@ func enter(l links, deadline time.Duration) (e entry) {
 		return w.ledger.receipt(0, step)
 	}
 	w.elect()
-	start(l.founders, l.founders)
-	start(l.founders, l.founders)
+	for range h.founders {
+		start(l.founders, l.founders)
+	}
 	w.after(10*time.Second, w.openRound)
 	decide(joinsAfter)
 	joiner := start(l.joinerDown, l.joinerUp)
 	w.judge.disturbances = []span{{w.now, w.calmAt}} // a retry takes seconds on these links
-	for step := uint64(joinsAfter + 1); step <= steps; step++ {
+	for step := uint64(joinsAfter + 1); step <= h.steps; step++ {
 		r, before := decide(step), e.counted
 		if e.counted = slices.ContainsFunc(r.Members, func(m *pb.Receipt_Member) bool { return m.Id == joiner.id }); e.counted && before {
 			break
@@ -78,5 +90,17 @@ func TestAJoinerGetsInOrIsToldWhichDeadlineWouldDo(t *testing.T) {
 				t.Errorf("a deadline of %v does not do", e.advised)
 			}
 		})
+	}
+}
+
+// A result takes 8 s on its downlink, and the state 6 s. Real processes were told that a deadline of 22 s would do.
+func TestAJoinerOnATrickleGetsInHoweverManyHoldTheState(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-joiner-on-a-trickle-misses-its-told-deadline", "beside 4 founders it is neither in nor told")
+	for _, founders := range []int{2, 4} {
+		h := host{founders: founders, chunks: 25, stateChunks: 19, steps: 60}
+		if e := h.enter(links{0.3, 8, 0.3}, 22*time.Second); !e.counted && e.advised == 0 {
+			t.Fatalf("beside %d founders it is neither in nor told which deadline would do: %+v", founders, e)
+		}
 	}
 }
