@@ -19,6 +19,8 @@ const (
 	detectionS = 5
 	// electionS is for the coordinators to get back to work after one is lost, or their quorum returns.
 	electionS = 10
+	// rollCallS is for coordinators that have all restarted to wait for a peer that is away, before one of them leads.
+	rollCallS = 10
 	// tellingS is for the decision to reach a peer that it leaves out.
 	tellingS = 10
 	// drainDeadlines is for the earlier stages of a pipeline to finish their microbatches, once a later one has.
@@ -46,7 +48,7 @@ func (r *round) checkDeadline() {
 }
 
 func (r *round) deadlineS(during span) float64 {
-	return r.Work.DeadlineS + hearingS + r.electionsS(during)
+	return r.Work.DeadlineS + hearingS + coveredS(during, append(r.elections(), r.rollCalls()...))
 }
 
 // ownS is the most of its wait for which the round itself must answer. A pipeline's stages hear their outcomes together,

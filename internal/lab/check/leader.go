@@ -1,6 +1,10 @@
 package check
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
+)
 
 // A term is a time for which one coordinator was seen to lead, or none.
 type term struct {
@@ -46,7 +50,10 @@ func (r *run) coordinatorsAway(during span) (n int) {
 
 // electionsS is how much of a span the scenario left the coordinators no quorum, or a reason to be electing.
 func (r *run) electionsS(during span) float64 {
-	var gaps []span
+	return coveredS(during, r.elections())
+}
+
+func (r *run) elections() (gaps []span) {
 	before := 0
 	for _, piece := range pieces(span{0, never}, spansOf(r.faults)) {
 		out := r.coordinatorsAway(piece)
@@ -57,5 +64,25 @@ func (r *run) electionsS(during span) float64 {
 		}
 		before = out
 	}
-	return coveredS(during, gaps)
+	return gaps
+}
+
+// rollCalls are the times for which coordinators that had all restarted were still seen to have no leader after
+// their election, as they waited for a peer of the plan.
+func (r *round) rollCalls() (gaps []span) {
+	for _, f := range r.faults {
+		if !f.Stops() || slices.ContainsFunc(r.Coordinators(), func(c scenario.Host) bool { return !slices.Contains(f.hit, c.Name) }) {
+			continue
+		}
+		election, isAwaited := span{f.toS, f.toS + electionS}, false
+		for id := range r.planIn(r.stage, r.step).seats {
+			isAwaited = isAwaited || r.away(r.nameOf[id], election)
+		}
+		for _, t := range r.terms {
+			if isAwaited && t.leader == "" && t.holds(election.toS) {
+				gaps = append(gaps, span{election.toS, min(t.toS, election.toS+rollCallS)})
+			}
+		}
+	}
+	return gaps
 }
