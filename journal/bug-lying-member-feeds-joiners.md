@@ -58,3 +58,7 @@ If it asks before the savers have said so, it is offered the step before. There 
 so it should need a state that is no safetensors file. That was not tried on real processes.
 We let two keys' bytes take the place of a fetch that has begun, but the forgery was loaded all the same. It would also let a liar restart such fetches, by claiming and disclaiming others' bytes.
 `TestADriftedReplicaIsNotGivenOneKeysStateJustBeforeTwoKeysIsKnownToBeClose` is expected to fail.
+
+**A forger with a second key** is its own witness (`lies` 8160019432 `--target --heavy`). It loses its disk, is admitted with a new key, and forges the same step again while its old key still has a seat.
+The archive takes that for two keys' word. This is [the limit that the threat model states](../docs/threat-model.md): nothing that a peer shows ties two keys to one owner. No fix was tried.
+`TestAForgerThatComesBackWithANewKeyIsNotItsOwnSecondWitness` is expected to fail.

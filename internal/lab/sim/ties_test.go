@@ -271,6 +271,13 @@ func TestADriftedReplicaIsNotGivenOneKeysStateJustBeforeTwoKeysIsKnownToBeClose(
 	}
 }
 
+func TestAForgerThatComesBackWithANewKeyIsNotItsOwnSecondWitness(t *testing.T) {
+	testkit.KnownBug(t, "lying-member-feeds-joiners", "for one that two keys have held")
+	if v := Run(8160019432, nil, Lies.WithTarget().AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
 func TestAStageWhosePeersHaveAllDiedIsGivenOthersBeforeTheRunEnds(t *testing.T) {
 	testkit.KnownBug(t, "a-dead-stage-waits-for-its-seats", "the archive lacks that state of stage 0")
 	if v := Run(5500061, nil, Disks).Violation; v != nil {
