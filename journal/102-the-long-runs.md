@@ -1,6 +1,6 @@
 # The long runs after the fixes
 
-All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut short: `scripts/sweep` has 90,000 seeds, and no build has had more than 23,920.**
+All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut short: `scripts/sweep` has 90,000 seeds, and no build has had more than 23,920.** Only its 20,000 of `states` were run whole, on ddc51bf8.
 
 ## The simulator
 
@@ -8,19 +8,43 @@ All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut
 | --- | --- | --- | --- | --- | --- |
 | 02f2ece3 | 8150000000 to 8155000000 | 4,915 | 6,484 | 12,521, of which 9,914 are `averaging`; none of `fickle` or of `attrition` with a target | 4 |
 | 49ac76fd | 8157000000 to 8159000000 | 2,475 | 2,450 | 4,286 | 4 |
+| ddc51bf8 | 8160000000 | 20,000 | 0 | 0 | 3 |
 
 | Seed | What | State |
 | --- | --- | --- |
 | `averaging` 8152003997 | Parts were sent again. | [The judge was wrong.](bug-judge-blames-a-takeover-for-new-slices.md) |
-| `averaging` 8155002204 `--target --large` | A member that had uploaded all was dropped, after new slices. | Fixed |
+| `averaging` 8155002204 `--target --large` | A member that had uploaded all was dropped, after new slices. | [Fixed](bug-stale-results-hold-up-a-members-parts.md) |
 | `archive` 8154001965 | A joiner never got in. | [Fixed](bug-a-replay-asks-only-the-dead.md) |
 | `ring` 8155004296 | A rollback went too far. | [Fixed](bug-a-moved-peers-results-are-not-found.md) |
 | `lies` 8157000224 | The archive deleted its last true state. | [Fixed](bug-a-successor-displaces-the-last-true-state.md) |
 | `lies` 8157100964 `--target --heavy` | The same, but the forger had given it that state too, after the honest key's had rotted. | **Still fails.** [Only one honest member saved.](bug-lying-member-feeds-joiners.md) |
 | `beginning` 8157200401 `--heavy` | A returner loaded a lone replica's wrong state. Its own first weights had given way, which the judge overlooks. | **Still fails.** [A large state is not recomputed from the start.](bug-lone-replica-is-believed.md) |
 | `attrition` 8159002506 `--target` | A member whose uplink fell to a fifteenth was dropped at the deadline, amid two deaths. | **Still fails.** [Sound peers are dropped.](bug-sound-peers-are-dropped.md) |
+| `lies` 8160004212 | A drifted replica loaded a forged state, though two keys had saved a later step alike. | **Still fails.** [A lying member feeds joiners.](bug-lying-member-feeds-joiners.md) |
+| `disks` 8160013764 `--target` | The run ended, and the archive had a stage's last state only as unvouched. | **Still fails.** [An heir's state is held back.](bug-an-heirs-state-is-held-back.md) |
+| `lies` 8160019432 `--target --heavy` | The forger came back with a new key, and the archive took its bytes for two keys'. | **Still fails.** [Two keys can pass off any state.](bug-lying-member-feeds-joiners.md) |
 
-The last three fail on 02f2ece3 too.
+Each seed that still fails has a test that is marked as expected to fail. The three of 49ac76fd fail on 02f2ece3 too.
+
+## Rough soaks
+
+`lab soak --rough --peers 32 --minutes 30` on ddc51bf8, three side by side, on a machine that was 80% busy. The deadline is 10 s.
+A peer is *omitted* if the judge holds that it could have made the deadline, and the receipt lacks it.
+
+| Seed | Rounds | Aborted | Omitted | Violations |
+| --- | --- | --- | --- | --- |
+| 9 | 265 | 0 | 4 | none |
+| 7 | 271 | 0 | 2 | none |
+| 40213 | 279 | 0 | 2 | **One:** a hand-in after 23.2 s was counted, as all coordinators had restarted. [The judge was wrong](bug-judge-forgets-the-roll-call.md), and now passes the same history. |
+
+No round aborted, and every average was right. **The aim that nobody is omitted is not met:** one peer was, in 8 of 815 rounds. [That bug is open](bug-sound-peers-are-dropped.md), and none of these was mended.
+
+| Seed and round | What the logs show |
+| --- | --- |
+| 9: 148, 194. 7: 201, 202. 40213: 174 | A cable line was dropped as too slow, beside its household's upload. Three of the drops name a rate: 0.7 to 1.2 Mbit/s, where 1.6 was needed. |
+| 9: 215 | A cable line with no fault was dropped at 10.8 s, 2 s after another member's drop and new slices. Not traced. |
+| 9: 241 | The largest owner, on fibre and with no fault, was relieved of its slices at 8.4 s and dropped at 11.4 s. The machine was 95% busy just before. Not traced. |
+| 40213: 173 | A peer that came back on an old disk took 26 s to get a state, and said that it waited for other savers to answer. One of them had been cut off for 4 s. Not traced further. |
 
 ## The review's proofs
 

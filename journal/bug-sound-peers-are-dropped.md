@@ -39,6 +39,7 @@ One was a helper at 0.2 Mbit/s. In the other five a household's upload had just 
 
 Three more ran side by side on a machine that was 86% busy, with a load of up to 280. Seed 9 omitted nobody. Seed 7 omitted a peer in 3 of 233 rounds, and seed 31877 in 11 of 224, most of them beside a household's upload.
 Each of those two aborted one round, in the same half minute of the worst load. After the fixes for a shared link, a last sender and a faltering owner, seed 7 ran for 24 minutes on a machine as busy, and none of its 215 rounds aborted or omitted anybody. It is not shown that three whole soaks do so.
+[Three whole soaks on ddc51bf8](102-the-long-runs.md#rough-soaks) aborted none of 815 rounds, and omitted a peer in 8.
 An uplink that was at 0.2 Mbit/s for the first 3 s of a round cost its peer that round twice in about 34 times, on an overloaded machine. That emulator drained its queue at the old rate, so the dip lasted up to 5 s.
 With dips of exactly 3 s, aimed at the upload, 2 of 56 still did so, with a deadline of 6 s. Each time one connection had its last parts in the kernel, and delivered none for 2 s or more after the line was back, while the peer's other connections worked.
 That fits TCP's timeout, which is allowed to grow to 5 s behind a queue of 2 s. To dial anew once a flow is seen to stand still would have come too late in both, and was not built.
