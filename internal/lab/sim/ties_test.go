@@ -172,6 +172,18 @@ func TestANewcomerMissesNoStepForALoneReplicaThatIsGone(t *testing.T) {
 			t.Error(v)
 		}
 	})
+	t.Run("behind_another_newcomer", func(t *testing.T) {
+		testkit.KnownBug(t, "a-newcomer-waits-for-a-dead-lone-replica", "p1 is dropped from step 6")
+		if v := Run(8160038017, nil, Archiving).Violation; v != nil {
+			t.Error(v)
+		}
+	})
+	t.Run("behind_another_and_a_rollback", func(t *testing.T) {
+		testkit.KnownBug(t, "a-newcomer-waits-for-a-dead-lone-replica", "p0 is dropped from step 6")
+		if v := Run(8160039313, nil, Archiving).Violation; v != nil {
+			t.Error(v)
+		}
+	})
 	t.Run("after_a_rollback", func(t *testing.T) {
 		testkit.KnownBug(t, "a-newcomer-waits-for-a-dead-lone-replica", "p2 is dropped from step 8")
 		if v := Run(6600031, nil, Disks).Violation; v != nil {
@@ -288,6 +300,35 @@ func TestAStageWhosePeersHaveAllDiedIsGivenOthersBeforeTheRunEnds(t *testing.T) 
 func TestTheArchiveVouchesForTheLastStateThatOneHeirHasRecomputed(t *testing.T) {
 	testkit.KnownBug(t, "an-heirs-state-is-held-back", "the archive lacks that state of stage 1")
 	if v := Run(8160013764, nil, Disks.WithTarget()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAReturnerWhoseFirstWeightsGaveWayRecomputesFromTheNamedOnes(t *testing.T) {
+	t.Run("two_stages", func(t *testing.T) {
+		testkit.KnownBug(t, "a-returner-is-offered-its-own-false-start", "p3 gives up the true weights of step 0")
+		if v := Run(8160034962, nil, Beginning).Violation; v != nil {
+			t.Error(v)
+		}
+	})
+	t.Run("one_stage", func(t *testing.T) {
+		testkit.KnownBug(t, "a-returner-is-offered-its-own-false-start", "p0 gives up the true weights of step 0")
+		if v := Run(8160036607, nil, Beginning).Violation; v != nil {
+			t.Error(v)
+		}
+	})
+}
+
+func TestAPeerThatLacksALostResultGetsBackInWhileALoneReplicaTrainsOn(t *testing.T) {
+	testkit.KnownBug(t, "a-returner-fetches-states-and-loads-none", "no 2 rounds in a row have answered every peer")
+	if v := Run(8160026852, nil, Ties).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestARefusedOwnerThatHandsInAgainIsScheduledAsOneThatMayOwn(t *testing.T) {
+	testkit.KnownBug(t, "a-refused-owner-hands-in-again", "p0 must not own")
+	if v := Run(8160028377, nil, Ties).Violation; v != nil {
 		t.Error(v)
 	}
 }
