@@ -6,10 +6,10 @@
 
 **How it shows.** A replica trains alone and loses its disk, and one of its results is nowhere else. A sound peer that is moved to that stage fetches the state, but does not load it yet, and is left out of a step.
 In 6600031 the stage has been rolled back to that replica's state. The peer that is moved there waits for it all over again, and the step waits for that peer until its deadline.
-In 8160038017 and 8160039313 a first newcomer has waited 17 s and loaded that state, and a second then fetches it and does not load it in time. These two were matched by their stories alone.
+In 8160038017 and 8160039313 a first newcomer has waited 17 s and loaded that state, and a second then fetches it and does not load it in time.
 
 **Cause.** Before a peer takes one replica's word, it [waits for that replica](bug-two-pauses-make-a-returner-copy.md) to give the result that would check it. Nothing tells one that is gone from one that is paused.
 
-**What failed.** Without that wait 9262, 5071 and 6600031 pass, but a returner then loads a paused replica's wrong state (`TestAReturnerWaitsForALoneReplicaThatIsAwayAgain`). A missed step is the lesser harm.
+**What failed.** Without that wait all five seeds pass, but a returner then loads a paused replica's wrong state (`TestAReturnerWaitsForALoneReplicaThatIsAwayAgain`). A missed step is the lesser harm.
 
 **Test.** `TestANewcomerMissesNoStepForALoneReplicaThatIsGone`, marked as expected to fail.
