@@ -1,17 +1,15 @@
-# A new leader's microbatches had numbers beyond the step's
+# A new leader's microbatches have numbers beyond the step's
 
-**Fixed.** WRONG
+**Open.** WRONG
 
 **Found by** a tester of the clients, on real processes.
 
-**How it showed.** A script numbered its samples by step, microbatch and row, as the guide says. After a change of leader it trained on a later step's samples. One that held out the last two microbatches held out all, and the step aborted.
+**How it shows.** A script numbers its samples by step, microbatch and row, as the guide says. After a change of leader it trains on a later step's samples. One that holds out the last two microbatches holds out all, and the step aborts.
 
-**Cause.** A new leader keeps its numbers apart from the old one's by adding a multiple of `--microbatches`, and `Stage` passed them on to the script.
+**Cause.** A new leader keeps its numbers apart from the old one's by adding a multiple of `--microbatches`, and `Stage` passes them on to the script.
 
-**Fix.** A task names the run's `microbatches`, and `Stage` gives the script the remainder.
+**What failed.** `Stage` gave the script the remainder (a895a653). Older volunteers did not, so [inputs met other samples' labels](bug-mixed-releases-pair-wrong-labels.md), which is worse, and it was undone.
+The step could also have a number twice, since the new leader goes on from the count that the first stage has reported.
+What is left to try is a remainder that the run's recipe demands of every trainer.
 
-**Tests.** Python: `test_a_new_leaders_microbatches_have_the_numbers_of_any_other_step`.
-
-**Cost.** A field of the local API. [That step may have a number twice](bug-two-leaders-deal-the-same-samples.md).
-
-**What failed.** A note in the guide, which left every script to mend it.
+**Test.** Python: `test_a_new_leaders_microbatches_have_the_numbers_of_any_other_step`, marked as expected to fail.

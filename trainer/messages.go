@@ -253,9 +253,7 @@ type Task struct {
 	Ring bool `json:"ring,omitempty"`
 	// Microbatch, with the step, chooses the samples: the first stage reads their data, and the last their labels.
 	Microbatch uint64 `json:"microbatch"`
-	// Microbatches is the run's number for each step. A new leader adds a multiple of it to each Microbatch of its first step.
-	Microbatches int `json:"microbatches,omitempty"`
-	Bytes        int `json:"bytes"`
+	Bytes      int    `json:"bytes"`
 	// MostBytes bounds the answer. A neighbour's input may lead to a longer one.
 	MostBytes int `json:"most_bytes,omitempty"`
 	// Forget lists earlier microbatches whose backward pass will never come. Drop them first.

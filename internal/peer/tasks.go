@@ -182,12 +182,12 @@ func (w *workbench) showLate() error {
 func (w *workbench) doTasks() error {
 	for {
 		var task *station.Task
-		var settings *pb.Pipeline
+		var mostBytes int
 		err := w.awaitOr(w.taskBell, func(now time.Time) (bool, error) {
 			if w.station.IsVoid() {
 				return false, failure(trainer.CodeStale, "a new plan has taken over step %d: throw its gradient away, catch up, and ask again", w.Step)
 			}
-			task, settings = w.station.Task(now), w.station.Course().GetPipeline()
+			task, mostBytes = w.station.Task(now), int(w.station.Course().GetPipeline().GetActivationBytes())
 			return task != nil || w.isPiped(), nil
 		})
 		if err != nil || task == nil {
@@ -195,8 +195,7 @@ func (w *workbench) doTasks() error {
 		}
 		event := [...]string{station.Forward: trainer.EventForward, station.Backward: trainer.EventBackward, station.Loss: trainer.EventLoss}[task.Pass]
 		a := w.ask(event, trainer.Task{
-			Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget,
-			Microbatches: int(settings.GetMicrobatches()), MostBytes: int(settings.GetActivationBytes()),
+			Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget, MostBytes: mostBytes,
 		}, task.Input)
 		if a.err != nil {
 			return a.err

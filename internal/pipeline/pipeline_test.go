@@ -11,7 +11,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 var seeds = flag.Uint64("seeds", 20, "how many random stories of faults to run")
@@ -146,22 +145,6 @@ func TestANewDealerFinishesTheStep(t *testing.T) {
 	s.after(5*time.Second, func() { s.replaceDealer(7) })
 	if s.run(); slices.Min(s.finished()) < microbatches || slices.Max(s.finished()) > microbatches*11/10 {
 		t.Errorf("the stages finished %v", s.finished())
-	}
-}
-
-// A script that takes its samples by their number within the step trains on those twice.
-func TestANewDealerRepeatsNoNumberWithinTheStep(t *testing.T) {
-	testkit.KnownBug(t, "two-leaders-deal-the-same-samples", "was dealt twice")
-	s := uneven(t)
-	s.after(5*time.Second, func() { s.replaceDealer(7) })
-	s.run()
-	dealt := map[uint64]int{}
-	for key := range s.counted {
-		if stage, number := key[1], key[2]%microbatches; stage == 0 {
-			if dealt[number]++; dealt[number] > 1 {
-				t.Errorf("microbatch %d was dealt twice", number)
-			}
-		}
 	}
 }
 

@@ -93,7 +93,8 @@ def _samples_in(batch: Any, loader: Any, index: int) -> int:
     """The loader's count, if the batch bears it out. Lightning's guess is the first dimension of the first tensor."""
     batches = getattr(loader, "batch_sampler", None)
     if size := getattr(batches, "batch_size", None):
-        samples, shapes = sized_len(getattr(batches, "sampler", None)), list(_shapes(batch))
+        samples = sized_len(getattr(batches, "sampler", None))
+        shapes = list(_shapes(dict(enumerate(batch)) if not samples and _is_stacked(batch, loader) else batch))
         lengths, seconds = {shape[0] for shape in shapes}, {s[1:2] for s in shapes if isinstance(s, torch.Size)}
         # Time may come first. But a stream's last batch is short, and its second dimension may be anything.
         if len(seconds) == 1 and (samples or max(lengths) > size):
@@ -103,6 +104,12 @@ def _samples_in(batch: Any, loader: Any, index: int) -> int:
             if count > 0 and count in lengths:
                 return int(count)
     return int(extract_batch_size(batch))
+
+
+def _is_stacked(batch: Any, loader: Any) -> bool:
+    """Torch's own collator stacks the samples, so a list of tensors from it is one of fields."""
+    is_list = isinstance(batch, list | tuple) and all(isinstance(field, torch.Tensor) for field in batch)
+    return is_list and getattr(loader, "collate_fn", None) is torch.utils.data.default_collate
 
 
 def _shapes(item: Any) -> Iterator[tuple[int, ...]]:

@@ -222,6 +222,14 @@ def test_but_takes_no_other_dimension_of_a_streams_last_batch_for_them(swarm_of,
     assert weights_in_lightning(swarm_of, torch.utils.data.DataLoader(Stream(), 7)) == [7, 1, 7]
 
 
+def test_nor_the_number_of_its_fields(swarm_of):
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter([(torch.ones(5), torch.ones(5))] * 3)
+
+    assert weights_in_lightning(swarm_of, torch.utils.data.DataLoader(Stream(), 2)) == [2, 1, 2]
+
+
 AMBIGUOUS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-a-batchs-shape-has-two-counts.md")
 
 

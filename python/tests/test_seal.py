@@ -235,10 +235,10 @@ def test_a_statistic_that_has_overflowed_is_neither_saved_nor_kept(swarm_of):
 
 
 class Centred(nn.Linear):
-    def __init__(self):
+    def __init__(self, counter=torch.float32):
         super().__init__(256, 1)
         self.register_buffer("centre", torch.zeros(256))
-        self.register_buffer("batches", torch.tensor(0))
+        self.register_buffer("batches", torch.tensor(0, dtype=counter))
         self.register_buffer("constants", torch.linspace(0, 1, 7, dtype=torch.float64))
 
     def forward(self, x):
@@ -246,13 +246,20 @@ class Centred(nn.Linear):
         return super().forward(x - self.centre.lerp_(x.detach().mean(0), 0.1))
 
 
-CODED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-peers-own-buffers-are-taken.md")
+STALE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-peers-own-buffers-are-taken.md")
 
 
-@pytest.mark.parametrize("settings", [{}, pytest.param({"target": "2s"}, marks=CODED)], ids=["plain", "target"])
-def test_an_idle_peer_saves_the_workers_statistics_of_a_home_made_layer(swarm_of, together, settings):
+@pytest.mark.parametrize(
+    ("settings", "counter"),
+    [
+        pytest.param({}, torch.float32, id="plain"),
+        pytest.param({"target": "2s"}, torch.float32, id="target", marks=STALE),
+        pytest.param({}, torch.int64, id="integer", marks=STALE),
+    ],
+)
+def test_an_idle_peer_saves_the_workers_statistics_of_a_home_made_layer(swarm_of, together, settings, counter):
     _, *peers = swarm_of(None, "ada", "ben", **settings)
-    worker, idler = together(wrap, peers, [Centred(), Centred()])
+    worker, idler = together(wrap, peers, [Centred(counter), Centred(counter)])
     together(lambda do: do(), [lambda: train(worker, 2), lambda: work(idler, 2, weight=0)])
     torch.testing.assert_close(saved_by(idler), saved_by(worker), rtol=1e-6, atol=0)
     assert saved_by(idler)["centre"].any()
@@ -299,6 +306,33 @@ def test_a_run_that_was_begun_without_room_for_statistics_goes_on(swarm_of, monk
         patch.setattr(buffers, "_has_mean", lambda *_: False)
         train_anew(2)
     assert train_anew(4)["1.centre"].any()
+
+
+def test_an_idle_peer_saves_no_pointer_that_the_layer_never_has(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben", "cy")
+    *workers, idler = together(wrap, peers, [Centred(torch.int64) for _ in peers])
+    for worker, pointer in zip(workers, [8, 16], strict=True):
+        worker.part.module.register_forward_hook(
+            lambda layer, *_, at=pointer: setattr(layer, "batches", torch.tensor(at))
+        )
+    together(lambda each: work(each, 2, weight=0) if each is idler else train(each, 2), [*workers, idler])
+    assert saved_by(idler)["centre"].any()
+    assert saved_by(idler)["batches"] % 8 == 0
+
+
+@pytest.mark.parametrize("is_old", [True, False], ids=["old with a target", "new without"])
+def test_padding_and_room_for_statistics_are_told_apart(swarm_of, monkeypatch, is_old):
+    _, ada = swarm_of(None, "ada", target="2s" if is_old else None)
+
+    def model():  # with as much padding as statistics
+        return nn.Sequential(nn.Linear(256, 64), nn.BatchNorm1d(64), nn.Linear(64, 64))
+
+    with monkeypatch.context() as patch:
+        if is_old:
+            patch.setattr(norms, "of", lambda _: [])
+        train(wrap(ada, model()), 2)
+    train(optimizer := wrap(ada, model()), 4)
+    assert bool(optimizer.part.estimates) != is_old
 
 
 def test_large_tables_and_rows_of_indices_do_not_travel():

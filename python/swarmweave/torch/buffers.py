@@ -60,7 +60,7 @@ class Means:
         outdated = self._means.keys() if is_idle else self._moved if self._missed > MOST_MISSED else set()
         buffers = self._buffers() if outdated else {}
         means = {buffers[name]: self._means[name] for name in self._means.keys() & outdated & buffers.keys()}
-        cast = {b: (mean if b.is_floating_point() else mean.round()).to(b.dtype) for b, mean in means.items()}
+        cast = {b: mean.to(b.dtype) for b, mean in means.items()}
         return {
             b: mean.view(b.shape) for b, mean in cast.items() if mean.numel() == b.numel() and mean.isfinite().all()
         }
@@ -77,13 +77,11 @@ class Means:
 
 
 def _has_mean(name: str, buffer: torch.Tensor) -> bool:
-    """A row of integers may be of indices. What is named as a weight or a bias must be alike in all states."""
-    is_quantity = (
-        buffer.is_floating_point() and buffer.element_size() > 1 if buffer.numel() > 1 else buffer.numel() == 1
-    )
+    """An integer may be an index. What is named as a weight or a bias must be alike in all states."""
     return (
-        is_quantity
-        and not buffer.is_complex()
+        buffer.is_floating_point()
+        and buffer.element_size() > 1
+        and buffer.numel() > 0
         and buffer.layout == torch.strided
         and not name.endswith(("weight", "bias"))
     )

@@ -100,7 +100,6 @@ class Passes:
         self._kept: dict[int, _Pass] = {}
         self._coarse = [p for p in self._weights if p.requires_grad and p.element_size() < 4]
         self._sums: dict[torch.Tensor, torch.Tensor] = {}  # theirs, in float32: 16 bits would lose the later addends
-        self._microbatches: int | None = None  # in a step
         self.weight = 0.0
         self.fitted = False  # whether the module has taken anything from a neighbour
         self.failure: BaseException | None = None  # why the first microbatch that was given up here was
@@ -109,8 +108,7 @@ class Passes:
         for lost in task.get("forget", []):
             self._kept.pop(lost, None)
         microbatch, last = task["microbatch"], task["stage"] == task["stages"] - 1
-        self._microbatches = task.get("microbatches")
-        held_out = self._job.held_out and self._job.held_out(self._work.step, self._number(microbatch))
+        held_out = self._job.held_out and self._job.held_out(self._work.step, microbatch)
         try:
             with _trusting_nothing():
                 given = activations.decode(data, self._device) if data else {}
@@ -142,10 +140,6 @@ class Passes:
             if (total := self._sums.pop(parameter, parameter.grad)) is not None:
                 parameter.grad = total.div_(self.weight or 1).to(parameter.dtype)
 
-    def _number(self, microbatch: int) -> int:
-        """The script's. A new leader's lie beyond the step's, where a script has later samples or none."""
-        return microbatch % self._microbatches if self._microbatches else microbatch
-
     def _add_up(self) -> None:
         arithmetic.separate_gradients(self._weights)
         for parameter in self._coarse:
@@ -171,7 +165,7 @@ class Passes:
     def _forward(self, microbatch: int, inputs: Tensors, has_loss: bool) -> Tensors:
         first = self._work.stage == 0
         if first:
-            batch = activations.named(self._job.batch(self._work.step, self._number(microbatch))[0])
+            batch = activations.named(self._job.batch(self._work.step, microbatch)[0])
             inputs = {name: tensor.to(self._device) for name, tensor in batch.items()}
         labels = self._labels(microbatch) if has_loss else None
         with contextlib.nullcontext() if first else _trusting_nothing():
@@ -221,7 +215,7 @@ class Passes:
         if last:
             (work.losses if torch.is_grad_enabled() else work.held_out).append(Loss(*answer[LOSS].tolist()))
         if torch.is_grad_enabled():
-            work.microbatches.append(self._number(microbatch))
+            work.microbatches.append(microbatch)
         return answer if work.stage > 0 else {}
 
     def _end(self, microbatch: int, inputs: Tensors) -> Tensors:
@@ -232,7 +226,7 @@ class Passes:
         return self._back(inputs, loss, {})
 
     def _labels(self, microbatch: int) -> torch.Tensor:
-        return self._job.batch(self._work.step, self._number(microbatch))[1].to(self._device)
+        return self._job.batch(self._work.step, microbatch)[1].to(self._device)
 
     def _loss(self, output: Any, labels: torch.Tensor) -> Tensors:
         loss = self._job.loss(output, labels)

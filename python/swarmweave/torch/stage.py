@@ -70,7 +70,7 @@ class Stage:
         def build_part(stage: int) -> Part:
             part = build(stage)
             part.max_grad_norm = max_grad_norm
-            usage.fit_to_run(part, run, stage)
+            usage.fit_to_run(peer, part, run, stage)
             recipe.forget_if_set_anew(part, peer.status().id)
             return part
 

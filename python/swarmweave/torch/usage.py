@@ -24,12 +24,16 @@ def extra_values(part: Part) -> int:
     return BLOCK * sum(_counts(part))
 
 
-def fit_to_run(part: Part, run: Run, stage: int) -> None:
+def fit_to_run(peer: Peer, part: Part, run: Run, stage: int) -> None:
     """A run that an older release began has no room for running statistics, and goes on without them."""
     values = run.stage_values[stage] if run.stage_values else run.values
     sizes = [p.numel() for p in part.parameters().values()]
     trained = {sum(sizes), sum(size + -size % BLOCK for size in sizes)}  # a run with a target aligns them
-    if values - extra_values(part) not in trained and values - BLOCK * _counts(part)[0] in trained:
+    with_room, without = values - extra_values(part), values - BLOCK * _counts(part)[0]
+    if {with_room, without} == trained and len(trained) == 2 and not run.missing:
+        # The padding is as long as the statistics. Only a peer that is placed knows whether the run has any.
+        trained = {max(trained) if peer._alignment > 1 else min(trained)}
+    if with_room not in trained and without in trained:
         part.estimates, part.means = [], Means(dict, 0)
 
 
