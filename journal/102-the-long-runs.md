@@ -1,6 +1,6 @@
 # The long runs after the fixes
 
-All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut short: `scripts/sweep` has 90,000 seeds, and no build has had more than 23,920.** Only its 20,000 of `states` were run whole, on ddc51bf8.
+All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut short: `scripts/sweep` has 90,000 seeds, and no build has had more than 79,500.** Its `states` and `ties` were run whole, on ddc51bf8.
 
 ## The simulator
 
@@ -8,7 +8,7 @@ All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut
 | --- | --- | --- | --- | --- | --- |
 | 02f2ece3 | 8150000000 to 8155000000 | 4,915 | 6,484 | 12,521, of which 9,914 are `averaging`; none of `fickle` or of `attrition` with a target | 4 |
 | 49ac76fd | 8157000000 to 8159000000 | 2,475 | 2,450 | 4,286 | 4 |
-| ddc51bf8 | 8160000000 | 20,000 | 0 | 0 | 3 |
+| ddc51bf8 | 8160000000 | 20,000 | 20,000 | 39,500 | 11 |
 
 | Seed | What | State |
 | --- | --- | --- |
@@ -27,6 +27,8 @@ All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut
 | `ties` 8160028377 | An owner that was refused for NaNs handed in again, and still owned. The judge may be wrong. | **Still fails.** [A refused owner hands in again.](bug-a-refused-owner-hands-in-again.md) |
 | `beginning` 8160034962 and 8160036607 | A returner whose first weights had given way was offered those, and loaded a lone replica's wrong state. | **Still fail.** [A returner is offered its own false start.](bug-a-returner-is-offered-its-own-false-start.md) |
 | `archive` 8160038017 and 8160039313 | A second newcomer to a wiped stage fetched its state, did not load it in time, and missed a step. | **Still fail.** [A newcomer waits for a dead lone replica.](bug-a-newcomer-waits-for-a-dead-lone-replica.md) |
+| `beginning` 8160072022 | A peer gave up the true first weights for a lone replica's state. Not traced. | **Still fails.** By its message it is [the same false start](bug-a-returner-is-offered-its-own-false-start.md). |
+| `guests` 8160074739 | A sound member was dropped for its download. Not traced. | **Still fails.** [Sound peers are dropped.](bug-sound-peers-are-dropped.md) |
 
 Each seed that still fails has a test that is marked as expected to fail. The three of 49ac76fd fail on 02f2ece3 too.
 

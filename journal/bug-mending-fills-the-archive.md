@@ -13,7 +13,7 @@ It is tried again after an hour. The archive then no longer reports that write, 
 
 **Test.** `TestAFullArchiveFreesAWayBackThatIsHalfOrTooLong`. On real processes the archive kept up for 330 steps, also when it was killed with half of the way fetched.
 
-**Cost.** On such a disk, a lone replica's word is not checked.
+**Cost.** On such a disk, a lone replica's word is not checked, and `backup` fails without `--best-effort`. In a fast run, a disk that is full for 5 s has been enough for that.
 
 **What failed.** To mark the results that had been fetched afterwards. A restart lost the marks, and the disk jammed again. A whole way back jammed it for good, as the first weights held on to all results.
 

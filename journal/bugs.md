@@ -7,9 +7,13 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 - [In Lightning, a batch whose shape fits two counts can weigh by the wrong one](bug-a-batchs-shape-has-two-counts.md)
 - [A stage whose peers have all died gets no others for 30 s](bug-a-dead-stage-waits-for-its-seats.md)
+- [A joiner on a trickle stays out, although the deadline that it was told is set](bug-a-joiner-on-a-trickle-misses-its-told-deadline.md)
 - [A late dissent can tie two replicas that are both sound by then](bug-a-late-dissent-ties-sound-replicas.md)
 - [A joiner waits for a mute saver if the only other one differs from its file](bug-a-mute-saver-leaves-a-dispute-open.md)
 - [A newcomer waits 17 s for a lone replica that is gone for good](bug-a-newcomer-waits-for-a-dead-lone-replica.md)
+- [An owner that was refused and hands in again is scheduled as one that may not own](bug-a-refused-owner-hands-in-again.md)
+- [A peer that lacks a lost result fetches a lone replica's states, and loads none](bug-a-returner-fetches-states-and-loads-none.md)
+- [A returner whose first weights gave way copies a lone replica's state](bug-a-returner-is-offered-its-own-false-start.md)
 - [A tie stalls its stage while a returner on a slow line recomputes](bug-a-tie-waits-for-a-slow-line.md)
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
 - [A state that only peers who have not lately trained have can be held back](bug-an-heirs-state-is-held-back.md)
@@ -22,13 +26,13 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
 - [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
 - [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
+- [A new leader's microbatches have numbers beyond the step's](bug-microbatch-numbers-jump.md)
 - [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](bug-repairs-run-past-the-deadline.md)
 - [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
 - [Two old disks of three can lose confirmed receipts](bug-two-bad-disks.md)
-- [Two leaders can deal the same samples in one step](bug-two-leaders-deal-the-same-samples.md)
 
 ## Fixed: lost data
 
@@ -210,9 +214,9 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A returning peer's diverged state was vouched for because another peer had been alone](bug-lone-vouch-for-another-peer.md)
 - [After a restore or a forced start, a trainer that named no history went on with lost weights](bug-lost-weights-go-on.md)
 - [Master weights of norms put ones in place of the organiser's values](bug-master-weights-of-norms-forget-the-organisers.md)
-- [A new leader's microbatches had numbers beyond the step's](bug-microbatch-numbers-jump.md)
 - [A diverged state passed for vouched once its sketch's file was missing or unreadable](bug-missing-sketch-vouches.md)
 - [Trainers without sketches could switch off the comparison of those with them](bug-mixed-clients-void-sketches.md)
+- [Volunteers of two releases paired one microbatch's inputs with another's labels](bug-mixed-releases-pair-wrong-labels.md)
 - [After a move, one stage's values counted in another](bug-moved-values-count-in-another-stage.md)
 - [An optimizer without a rate ignored the organiser's factor](bug-no-rate-no-factor.md)
 - [The archive deleted the results that would have checked a stage's first volunteer](bug-no-way-back-to-the-first-weights.md)
@@ -304,6 +308,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [An RWKV was cut, and crashed in its first microbatch](bug-a-cut-rwkv-crashes.md)
 - [A coordinator whose disk had been full stayed down](bug-a-full-disk-ends-a-coordinator.md)
 - [A coordinator whose disk was full died of a raw panic](bug-a-full-disk-panics-a-coordinator.md)
+- [An idle peer saved the members' mean of a pointer](bug-a-mean-of-pointers-is-saved.md)
 - [A save in the background broke a script's capture of a CUDA graph](bug-a-save-breaks-a-graphs-capture.md)
 - [A sound loss was refused by the watch for weights of no stage](bug-a-watched-loss-is-refused.md)
 - [`init` took a `--values` that cannot work, and an absurd `--cores` crashed a peer](bug-absurd-sizes.md)
@@ -387,6 +392,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [First weights that had given way hid a stage's loss](bug-other-first-weights-hide-a-loss.md)
 - [Every step aborted while all the owners were in one stage, and none had a trainer](bug-owners-off-work-share-a-stage.md)
 - [A padded message cut joiners and the archive off, and eight ended every term](bug-padded-messages.md)
+- [A target's padding passed for room for statistics](bug-padding-passes-for-room-for-statistics.md)
 - [A pause of a pipeline's peer left it and its trainer waiting for each other](bug-paused-peer-deadlocks-stage.md)
 - [Pruning deleted the plan of a stage that had not begun](bug-pruned-plan-strands-a-stage.md)
 - [A peer that was refused kept its stage from getting others](bug-refused-peer-holds-its-stage.md)
@@ -421,6 +427,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A late hand-in on another stage's state was answered with the new stage's receipt](bug-a-moved-peer-is-told-dropped.md)
 - [A new leader tied the first two replicas that it heard](bug-a-new-leader-ties-too-soon.md)
 - [A replica that had replayed far was refused when a nearer state came on offer](bug-a-newer-offer-takes-the-slack-away.md)
+- [In Lightning, a pair of fields counted as two samples](bug-a-pair-of-fields-counts-as-samples.md)
 - [A leader's pause counted against a stage that had yet to hand in](bug-a-pause-counts-before-the-first-hand-in.md)
 - [A receipt counted a newcomer that its plan did not place](bug-a-receipt-counts-a-peer-that-its-plan-does-not-place.md)
 - [After a change of leader, receipts listed a revoked seat without its name](bug-a-receipt-has-a-seat-without-a-name.md)
@@ -492,6 +499,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A step that a changed replica had spoilt was said to have only weights of 0](bug-a-spoilt-step-is-blamed-on-its-weights-of-0.md)
 - [The benchmarks' script failed in a fresh clone](bug-benchmarks-need-a-tag.md)
 - [The simulator's judge blamed a takeover for slices that moved in a later round](bug-judge-blames-a-takeover-for-new-slices.md)
+- [The lab's judge counted the coordinators' roll call against a round's deadline](bug-judge-forgets-the-roll-call.md)
 - [The simulator gave microbatches 30 s though every uplink trickled](bug-judge-times-microbatches-on-trickling-uplinks.md)
 - [No judge limited a round's wait for the other stages](bug-judges-excuse-the-wait-for-other-stages.md)
 - [The simulator had no key that lies about states, and its judge still gave way](bug-judges-miss-a-forger-and-give-way.md)

@@ -303,6 +303,13 @@ func TestMicrobatchesMayTakeLongWhileEveryUplinkTrickles(t *testing.T) {
 	}
 }
 
+func TestASoundMemberKeepsItsPlaceThoughTooFewPeersCanKeepTheResult(t *testing.T) {
+	testkit.KnownBug(t, "sound-peers-are-dropped", "p6 is dropped from step 26")
+	if v := Run(8160074739, nil, Guests).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
 func TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace(t *testing.T) {
 	testkit.KnownBug(t, "sound-peers-are-dropped", "is sound, but left out")
 	if v := Run(8159002506, nil, Attrition.WithTarget()).Violation; v != nil {

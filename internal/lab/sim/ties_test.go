@@ -311,6 +311,12 @@ func TestAReturnerWhoseFirstWeightsGaveWayRecomputesFromTheNamedOnes(t *testing.
 			t.Error(v)
 		}
 	})
+	t.Run("after_a_takeover", func(t *testing.T) {
+		testkit.KnownBug(t, "a-returner-is-offered-its-own-false-start", "p2 gives up the true weights of step 0")
+		if v := Run(8160072022, nil, Beginning).Violation; v != nil {
+			t.Error(v)
+		}
+	})
 	t.Run("one_stage", func(t *testing.T) {
 		testkit.KnownBug(t, "a-returner-is-offered-its-own-false-start", "p0 gives up the true weights of step 0")
 		if v := Run(8160036607, nil, Beginning).Violation; v != nil {
