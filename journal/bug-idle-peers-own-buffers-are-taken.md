@@ -5,7 +5,7 @@
 **Found by** the author of [the fix for norm layers](bug-idle-peers-statistics-are-taken.md), by reading. A test then showed it.
 
 **How it shows.** A layer keeps a running mean in a buffer of its own. In a run with a target, an idle peer saves that as it loaded it, and its state is taken if there is no worker's.
-So it is in any run with a buffer of integers, even a lone counter, and if such buffers are too large to travel in each round.
+So it is in any run for a layer with a buffer of integers, even a lone counter, and if such buffers are too large to travel in each round.
 
 **Cause.** [The members' mean](bug-home-made-statistics-are-stale.md) is taken only of floats, and only from a result that is not coded.
 

@@ -7,6 +7,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 - [In Lightning, a batch whose shape fits two counts can weigh by the wrong one](bug-a-batchs-shape-has-two-counts.md)
 - [A stage whose peers have all died gets no others for 30 s](bug-a-dead-stage-waits-for-its-seats.md)
+- [An idle peer saves the mean of an index that is kept as a float](bug-a-float-pointer-is-averaged.md)
 - [A joiner on a trickle stays out, although the deadline that it was told is set](bug-a-joiner-on-a-trickle-misses-its-told-deadline.md)
 - [A late dissent can tie two replicas that are both sound by then](bug-a-late-dissent-ties-sound-replicas.md)
 - [A joiner waits for a mute saver if the only other one differs from its file](bug-a-mute-saver-leaves-a-dispute-open.md)
@@ -133,6 +134,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A joiner that rounded differently gave up checking a lone replica](bug-a-drift-ends-a-recomputation.md)
 - [A returner that had drifted gave its true state up for a lone replica's wrong one](bug-a-drifted-returner-copies-the-mishap.md)
 - [A rate that a step's hook set was undone while the organiser's factor was not 1](bug-a-factor-undoes-a-hooks-rate.md)
+- [An idle peer saved the members' sum beside its own stale count](bug-a-fresh-sum-is-saved-with-a-stale-count.md)
 - [A Go trainer's values counted in the stage that its peer was moved to](bug-a-go-trainer-cannot-name-its-stage.md)
 - [The betas that a hook set were undone](bug-a-hooks-betas-are-undone.md)
 - [A loss computed with a weight of the model that no load reached](bug-a-loss-uses-a-weight-of-no-stage.md)

@@ -308,16 +308,26 @@ def test_a_run_that_was_begun_without_room_for_statistics_goes_on(swarm_of, monk
     assert train_anew(4)["1.centre"].any()
 
 
-def test_an_idle_peer_saves_no_pointer_that_the_layer_never_has(swarm_of, together):
+MEANED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-a-float-pointer-is-averaged.md")
+
+
+@pytest.mark.parametrize("kind", [torch.int64, pytest.param(torch.float32, marks=MEANED)], ids=["integer", "float"])
+def test_an_idle_peer_saves_no_pointer_that_the_layer_never_has(swarm_of, together, kind):
     _, *peers = swarm_of(None, "ada", "ben", "cy")
-    *workers, idler = together(wrap, peers, [Centred(torch.int64) for _ in peers])
+    *workers, idler = together(wrap, peers, [Centred(kind) for _ in peers])
     for worker, pointer in zip(workers, [8, 16], strict=True):
         worker.part.module.register_forward_hook(
-            lambda layer, *_, at=pointer: setattr(layer, "batches", torch.tensor(at))
+            lambda layer, *_, at=pointer: setattr(layer, "batches", torch.tensor(at, dtype=kind))
         )
     together(lambda each: work(each, 2, weight=0) if each is idler else train(each, 2), [*workers, idler])
-    assert saved_by(idler)["centre"].any()
     assert saved_by(idler)["batches"] % 8 == 0
+
+
+def test_an_idle_peer_saves_no_fresh_statistics_beside_a_stale_count(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben")
+    worker, idler = together(wrap, peers, [Centred(torch.int64) for _ in peers])
+    together(lambda do: do(), [lambda: train(worker, 2), lambda: work(idler, 2, weight=0)])
+    assert bool(saved_by(idler)["centre"].any()) == bool(saved_by(idler)["batches"])
 
 
 @pytest.mark.parametrize("is_old", [True, False], ids=["old with a target", "new without"])

@@ -26,7 +26,13 @@ class Means:
     def __init__(self, buffers: Callable[[], Tensors], trained_values: int) -> None:
         """It asks for the buffers each time, since a cast or a layer may put new tensors in their place."""
         self._buffers = buffers
-        self._sizes = {name: 1 + buffer.numel() for name, buffer in buffers().items() if _has_mean(name, buffer)}
+        # A sum and its count belong together, so a layer with an integer gets no means.
+        counting = {_layer(name) for name, buffer in buffers().items() if not buffer.is_floating_point()}
+        self._sizes = {
+            name: 1 + buffer.numel()
+            for name, buffer in buffers().items()
+            if _has_mean(name, buffer) and _layer(name) not in counting
+        }
         if sum(self._sizes.values()) > max(MOST_VALUES, MOST_SHARE * trained_values):
             self._sizes = {}
         self.blocks = math.ceil(sum(self._sizes.values()) / BLOCK)
@@ -74,6 +80,10 @@ class Means:
         return {
             name: buffers.get(name, torch.zeros(0)).detach().cpu().double().flatten().clone() for name in self._sizes
         }
+
+
+def _layer(name: str) -> str:
+    return name.rpartition(".")[0]
 
 
 def _has_mean(name: str, buffer: torch.Tensor) -> bool:
