@@ -9,11 +9,11 @@
 **Cause.** A full disk stopped the fetch of the way back, but freed nothing of it.
 
 **Fix.** When a write fails, the results of a way back that has a gap go, unless a backup or a pipeline's rollback needs them. So do those of a whole one, once the copy is over 8 steps behind, or the run over 128 past its start.
-It is tried again after an hour. The archive then no longer reports that write, so small stages wait for it again.
+It is tried again after an hour, or [once the disk has room](bug-a-moment-without-room-fails-backups.md). The archive then no longer reports that write, so small stages wait for it again.
 
 **Test.** `TestAFullArchiveFreesAWayBackThatIsHalfOrTooLong`. On real processes the archive kept up for 330 steps, also when it was killed with half of the way fetched.
 
-**Cost.** On such a disk, a lone replica's word is not checked, and `backup` fails without `--best-effort`. In a fast run, a disk that is full for 5 s has been enough for that.
+**Cost.** On such a disk, a lone replica's word is not checked, and `backup` fails without `--best-effort`.
 
 **What failed.** To mark the results that had been fetched afterwards. A restart lost the marks, and the disk jammed again. A whole way back jammed it for good, as the first weights held on to all results.
 

@@ -18,6 +18,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -113,10 +114,21 @@ func (a *archivist) summary() *pb.ArchiveReport {
 
 func (a *archivist) heed(now time.Time, order *pb.Order) {
 	if a.restored && len(order.ArchiveAdvice) > 0 {
-		a.copies.NoteFull(a.disk.isFailing())
+		if a.copies.NoteFull(a.disk.isFailing()); a.copies.RegainsRoom(a.freeBytes) {
+			a.disk.failedAt = time.Time{}
+		}
 		a.copies.Heed(now, order.ArchiveAdvice)
 		a.announce()
 	}
+}
+
+// freeBytes is 0 if the disk does not say.
+func (a *archivist) freeBytes() uint64 {
+	free, err := quota.FreeBytes(a.store.Dir)
+	if err != nil {
+		return 0
+	}
+	return free
 }
 
 // keep copies every stage until ctx ends.

@@ -72,6 +72,8 @@ type Archive struct {
 	stages []*stage
 	// target is the snapshots of one step that are being gathered, by stage, or nil.
 	target []*pb.Source
+	// lacksRoom says that the disk has not had ample room since a write failed.
+	lacksRoom bool
 }
 
 // A stage is the archive's copy of one.

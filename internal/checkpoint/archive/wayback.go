@@ -15,11 +15,14 @@ import (
 // A disk that had no room for the way back is left to the newer steps for this long.
 const crampedFor = time.Minute
 
-// One that it has filled is left to them for this long.
+// One that it has filled is left to them for this long, unless it gains room.
 const givenUpFor = time.Hour
 
 // A whole way back may keep this many newer steps off a full disk, as the lack of room may soon pass.
 const mostKeptOut = checkpoint.SaveEvery / 2
+
+// While a way back is fetched, so may its start be, and two newer states.
+const statesBesideWay = 3
 
 // A mending is the fetch of what the way back lacks.
 type mending struct {
@@ -117,6 +120,27 @@ func (s *stage) givenUpBefore() uint64 {
 		return from + 1
 	}
 	return 0
+}
+
+// RegainsRoom reports whether a disk that was full has come to have room for the longest way back, as when other files
+// have gone. What was given up is then fetched again at once, while the peers still have it.
+// It must have been seen without that room, since a disk with a quota claims to have it all along.
+func (a *Archive) RegainsRoom(freeBytes func() uint64) bool {
+	if !a.lacksRoom && !slices.ContainsFunc(a.stages, func(s *stage) bool { return s.full }) {
+		return false
+	}
+	var ampleBytes uint64
+	for _, s := range a.stages {
+		ampleBytes += firmSteps*s.advice.GetAdvice().GetResultBytes() + statesBesideWay*s.newest().GetSizeBytes()
+	}
+	lacked := a.lacksRoom
+	if a.lacksRoom = freeBytes() < ampleBytes; a.lacksRoom || !lacked {
+		return false
+	}
+	for _, s := range a.stages {
+		s.full, s.back.isFreed, s.back.retryAt = false, false, time.Time{}
+	}
+	return true
 }
 
 func (a *Archive) abandonMending(s *stage) {

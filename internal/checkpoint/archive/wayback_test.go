@@ -124,3 +124,33 @@ func TestAnArchiveKeepsFirstWeightsOnlyWhileTheLedgerNamesThem(t *testing.T) {
 		t.Errorf("once their maker is revoked, it keeps %v", a.Items())
 	}
 }
+
+func TestAWayBackThatWasGivenUpIsFetchedAgainOnceTheDiskHasRoom(t *testing.T) {
+	const ample = 1 << 20
+	for name, c := range map[string]struct {
+		whileFull, later uint64 // free bytes
+		fetches          bool
+	}{
+		"other files have gone":       {0, ample, true},
+		"only the way back has":       {0, 100 * vector.ValueBytes, false},
+		"a quota hides that it fills": {ample, ample, false},
+	} {
+		now := time.Unix(1e9, 0)
+		a := besideALoneReplica(&roomy{}, now, []*pb.Snapshot{checkpoint.Vouched(named('a', 28, false), true)})
+		result := named('r', 29, false)
+		a.Add(a.Hold(Result, result, noFile{}, vector.NewFingerprint(a.layout(result)), nil))
+		heed := func(fails bool, freeBytes uint64) {
+			a.NoteFull(fails)
+			a.RegainsRoom(func() uint64 { return freeBytes })
+			a.Heed(now, []*pb.ArchiveAdvice{{Advice: &pb.Advice{Goal: &pb.Position{Step: 50}, Sketched: true, ResultBytes: vector.ValueBytes}}})
+		}
+		if heed(true, c.whileFull); !testkit.Must(a.Next(now, 0)).Freed {
+			t.Fatal("the full disk keeps its way back")
+		}
+		heed(false, c.later)
+		a.Learn(commitOf(29))
+		if testkit.Must(a.Next(now, 0)); (a.stages[0].back.item != nil) != c.fetches {
+			t.Errorf("when %s, that it fetches the way back again is %v", name, !c.fetches)
+		}
+	}
+}
