@@ -15,7 +15,7 @@ So it was with an image of the whole disk.
 
 **Tests.** `TestAFolderThatAMoveHasLeftBehindWaitsForAWitness`, `TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithMostOfItsPeers`, `TestWhenARollCallEnds`.
 
-**Cost.** Availability. After a minute off, a lone coordinator needs `--force` if half of its peers are gone: one of two, or all of a run that has ended. So does one whose disk was too full to renew the mark, whose clock has jumped, or that is first started
+**Cost.** Availability. After a minute off, a lone coordinator [needs `--force`](bug-a-lone-coordinator-waits-for-the-organiser.md) if half of its peers are gone: one of two, or all of a run that has ended. So does one whose disk was too full to renew the mark, whose clock has jumped, or that is first started
 over a minute after `restore`. It still answers the organiser, so that an ended run can be read and exported.
 
 **What failed.** To wait for all peers would need `--force` after every reboot among 640 volunteers, and that word pardons an old disk even when its witnesses are there. [The rest is open](bug-lone-old-disk-carries-on.md).

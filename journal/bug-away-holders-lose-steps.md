@@ -15,7 +15,7 @@ by itself only if everybody who had a seat since, and every archive, is revoked 
 **Tests.** `TestNoTimerGivesUpTheStepsOfSilentHolders`, `TestOnlyTheOrganisersWordGivesUpTheStepsOfSilentPeers`, `TestAStateThatWasGivenUpIsNeverSpareAndReplacesNone`.
 The simulator judges every unasked rollback against all disks, in storms too.
 
-**Cost.** Availability: a stage whose holders are really gone waits for a person, and a pipeline with it. Set-aside states count against `--disk-mb` until
+**Cost.** Availability: a stage whose holders are really gone [waits for a person](bug-a-wiped-stage-waits-for-the-organiser.md), and a pipeline with it. Set-aside states count against `--disk-mb` until
 somebody deletes them. A peer's results of undone steps are not set aside; the archive's are. The controls and the glance have new fields.
 
 **Attacked** by somebody else: [an unasked rollback still gave up steps that somebody had](bug-unasked-rollback-forgets-holders.md), [the word outlived its stall](bug-waiver-outlives-its-stall.md), [a pipeline went too far back](bug-pipeline-goes-too-far-back.md), and [results were not set aside](bug-undone-results-are-pruned.md). `archive_drill.py` passes.

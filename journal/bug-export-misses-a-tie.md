@@ -14,7 +14,7 @@ The error gives three ways on: start a coordinator, `--trust nobody` for the las
 
 **Tests.** `TestAnExportWithNoCoordinatorPassesOverAStateThatATieTookBackWhileTheArchiveWasOff`, `TestAnExportWithNoCoordinatorPassesOverAKeyThatWasRevokedWhileTheArchiveWasOff`.
 
-**Cost.** A run with a stage of one needs a coordinator or that word to export, with no fault at all. So does one whose replicas save different bytes that are no safetensors files.
+**Cost.** A run with a stage of one [needs a coordinator or that word](bug-an-offline-export-needs-trust.md) to export, with no fault at all. So does one whose replicas save different bytes that are no safetensors files.
 
 **Limits.** A state that a probe has matched is exported though its giver was revoked while the archive was off. It differs from another key's only as [honest replicas may](bug-lying-member-feeds-joiners.md).
 

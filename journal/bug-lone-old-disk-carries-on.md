@@ -38,7 +38,7 @@ It waits 10 s for those that are missing. That time begins with the first peer t
 In the other, B commits step 2 and is cut off, and the machine reboots on the image, all within a minute. When A returns, it and the coordinator have the same disks in both runs, and hear the same for as long as the cut lasts.
 So either both wait or both decide step 2. The run stops when a witness returns. `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` is expected to fail.
 
-That does not show that no fix is possible. It shows that a fix must stop the first run too:
+So a fix must stop the first run too:
 
 - **Every lone coordinator waits for all of its plan.** That was tried. Thirteen end-to-end tests then fail, as they restart a coordinator while some peer is gone, and need it to go on or to answer.
   `TestALoneCoordinatorOnAnOldDiskDecidesNothingUntilItHasTheRightOne` and `TestAfterTheCloseALeadersDeathChangesNothing` are two. Among 640 volunteers one is always gone, so `--force` would be needed
@@ -48,7 +48,10 @@ That does not show that no fix is possible. It shows that a fix must stop the fi
 
 The same two runs can be had at any age with a stage of three, of which two went offline. A shorter limit than a minute, or a larger share than half, moves the line between them, and each restart that falls beyond it needs `--force`.
 
-Three coordinators are the cure, as one disk of theirs may be anything.
+- **Every reboot counts as a long time off**, which the machine's boot ID would show. That only moves the line too, and was not built: the stage of three still decides its step again, and a stage of two needs `--force` whenever a quick reboot finds one volunteer gone.
+- **A counter that no image holds** would tell the two runs apart. Memory is one, and is used. Any that outlasts a reboot is another machine, or a chip that a move leaves behind.
+
+So with one coordinator, no fix is possible that lets a run outlive a reboot unaided. Three coordinators are the cure, as one disk of theirs may be anything.
 
 **Limits.** A machine that is put back with its memory does not start, and so calls no roll: it checks each peer before it hears it. A peer whose disk was full or hung testifies only until it restarts.
 [Deals](bug-old-disk-deals-again.md) are testified too. Enrolments are not: a certificate needs no record, but an invite regains the uses that the disk has lost.

@@ -1,18 +1,17 @@
-# A rolling upgrade from version 6 waited for ever, and advised a restore
+# A run of version 6 cannot be upgraded one machine at a time
 
-**Fixed.** PROMISE: the wrong instructions and the wrong advice. The wait is a cost of the protocol
-
-**How it showed.** The first upgraded coordinator never became ready. Its log said that the other two did not answer, and to restore a backup if they were gone.
+**Open.** PROMISE: the cost of version 7. Only the wrong instructions and the wrong advice are fixed
 
 **Found by** a tester of the operator's tools, on real processes.
 
-**Cause.** The two versions have no protocol in common, and the documents said so only of version 5. A refusal for that passed for silence.
+**How it shows.** The first upgraded coordinator does not become ready until the others are upgraded too, and the run then stands still until its peers are. Nothing is lost.
+The guide of `394f3b0` said to wait for each coordinator, and that a release still speaks the version before. What [the list of promises](../docs/audit.md) has does hold: programs whose versions overlap work together, and a peer that is too old exits and says so.
 
-**Fix.** The documents say to upgrade all at once. A coordinator that waits, and has been called by one of another version, says which that is and to upgrade the older.
+**Cause.** The two versions have no protocol in common.
 
-**Test.** `TestAnUpgradedCoordinatorSaysThatItWaitsForOlderOnes`.
+**What is fixed.** A refusal for that passed for silence, so the log advised a restore, which gives steps up. It now names the older coordinator, and says to upgrade it. The guide says to upgrade all at once.
 
-**Why the wait stays.** What is promised is that programs work together if their versions overlap, and that one which is refused says so. Version 6 keeps rules that can lose a model, so version 7 must not speak it, and no rolling upgrade between the two can be.
-The wait loses nothing, and ends when the others are upgraded. The harm was the advice to restore, which gives steps up, and a guide that said to wait.
+**Tests.** `TestAReleaseStillSpeaksTheVersionBefore` is expected to fail. `TestAnUpgradedCoordinatorSaysThatItWaitsForOlderOnes` shows the advice.
 
-**Cost.** The run stands still during that upgrade.
+**Why the wait stays.** Programs of version 6 roll steps back by a timer, delete the states of those steps, and keep no testimonies. While one of them may lead or hold a state, the run can lose its model,
+and no newer program beside it can prevent that. So version 7 must not speak it. Nothing was built to try that.

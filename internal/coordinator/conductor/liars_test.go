@@ -287,8 +287,8 @@ func TestAWitnessThatAloneDisputesTheResultAbortsNoStep(t *testing.T) {
 	}
 }
 
-// The third member of three is needed for its disk, and the hard end can come before it is dropped. The organiser must be told whom to revoke.
-func TestAnAbortForLackOfDisksNamesWhoHasNotKeptTheResult(t *testing.T) {
+// The third member of three is needed for its disk, and the hard end can come before it is dropped.
+func besideAnOwnerWithoutProgress(t *testing.T) *pb.Receipt {
 	s := newScript(t, fastLink, fastLink, fastLink)
 	s.config.Settings.DeadlineMs = 2000
 	s.takeOver()
@@ -299,8 +299,19 @@ func TestAnAbortForLackOfDisksNamesWhoHasNotKeptTheResult(t *testing.T) {
 		}
 		return s.holding(seat)
 	})
-	if why := s.outcome.GetAborted(); !strings.HasSuffix(why, "It was not kept by mallory") {
-		t.Errorf("the outcome is %v", s.outcome)
+	return s.outcome
+}
+
+func TestAnOwnerOfThreeThatReportsNoProgressAbortsNoStep(t *testing.T) {
+	testkit.KnownBug(t, "an-owner-of-three-stops-a-stage-unnamed", "the step is aborted")
+	if r := besideAnOwnerWithoutProgress(t); r.GetAborted() != "" {
+		t.Errorf("the step is aborted: %s", r.Aborted)
+	}
+}
+
+func TestAnAbortForLackOfDisksNamesWhoHasNotKeptTheResult(t *testing.T) {
+	if r := besideAnOwnerWithoutProgress(t); !strings.HasSuffix(r.GetAborted(), "It was not kept by mallory") {
+		t.Errorf("the outcome is %v", r)
 	}
 }
 

@@ -114,6 +114,13 @@ func TestOnlyTheOrganisersWordGivesUpTheStepsOfSilentPeers(t *testing.T) {
 	}
 }
 
+func TestAStageWhoseHoldersAreGoneForGoodGoesOnUnaided(t *testing.T) {
+	testkit.KnownBug(t, "a-wiped-stage-waits-for-the-organiser", "it still waits")
+	if newOutage(pb.Controls_STATE_RUNNING, 1).wait() == nil {
+		t.Error("after a minute it still waits")
+	}
+}
+
 func TestAStageRollsBackByItselfOnlyIfAllWhoHadTheStepsAreRevokedOrLackThem(t *testing.T) {
 	unvouched := &pb.Snapshot{Step: lostStep, Sketch: sketchOf(1), Contradicted: true}
 	for name, c := range map[string]struct {

@@ -606,6 +606,27 @@ func TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithMostOfItsPeers(t *testin
 	s.wantAverage(s.handInAll(2, all[:2])...)
 }
 
+func TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer(t *testing.T) {
+	testkit.KnownBug(t, "a-lone-coordinator-waits-for-the-organiser", "it waits for the organiser")
+	s := newRun(t, oneGroup)
+	stop, all := s.coordinate(s.founder), s.add(2)
+	s.settle()
+	s.wantAverage(s.handInAll(1, all)...)
+	stop()
+	all[0].stop()
+	all[1].stop()
+	s.age(s.founder)
+	s.coordinate(s.founder)
+	s.start(all[0])
+	testkit.Eventually(t, "a seat", func() bool {
+		if s.countLines("has been off for over a minute") > 0 {
+			t.Fatal("it waits for the organiser")
+		}
+		status, _ := all[0].Status(s.ctx)
+		return status.Joined
+	})
+}
+
 func TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway(t *testing.T) {
 	testkit.KnownBug(t, "lone-old-disk-carries-on", "step 2 has a second outcome")
 	_, again, _ := secondOutcome(t, 1, true)

@@ -103,6 +103,15 @@ func TestAnExportWithNoCoordinatorPassesOverAStateThatATieTookBackWhileTheArchiv
 	s.say("export", "--dir=archive", "--trust=archive", "model") // as if there had been no tie
 }
 
+func TestALoneReplicasModelIsExportedWithNoCoordinator(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "an-offline-export-needs-trust", "add --trust archive")
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, archive := s.archiveLoneWord()
+	killAll(ada.process, archive, s.coordinator)
+	s.say("export", "--dir=archive", "model")
+}
+
 func TestAnExportWithNoCoordinatorPassesOverAKeyThatWasRevokedWhileTheArchiveWasOff(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
