@@ -300,7 +300,7 @@ type Shift struct {
 	ComputeS float32 `protobuf:"fixed32,6,opt,name=compute_s,json=computeS,proto3" json:"compute_s,omitempty"`
 	Load     *Load   `protobuf:"bytes,7,opt,name=load,proto3" json:"load,omitempty"`
 	Lost     uint32  `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
-	// Dealt microbatches below this number have arrived.
+	// One more than the highest number that has come here. In the first stage, all that it was dealt below this have arrived.
 	Next uint64 `protobuf:"varint,9,opt,name=next,proto3" json:"next,omitempty"`
 	// The microbatches that it has finished, and whose gradient nobody waits for any more.
 	Settled uint32 `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`

@@ -148,6 +148,52 @@ func TestANewDealerFinishesTheStep(t *testing.T) {
 	}
 }
 
+// The swarm fails a test if a number is counted twice, or is not one of the step's.
+func TestANewDealerGoesOnAfterTheLastNumberThatWasDealt(t *testing.T) {
+	for at := time.Duration(0); at < 16*time.Second; at += 1030 * time.Millisecond {
+		s := uneven(t)
+		s.after(at, func() { s.replaceDealer(7) })
+		s.after(at+2*time.Second, func() { s.replaceDealer(8) })
+		s.wantAll(22)
+	}
+}
+
+func TestANewDealerWaitsForAPeerThatMayHaveTheLastNumbers(t *testing.T) {
+	for _, c := range []struct {
+		asleep time.Duration
+		whole  bool
+	}{{2 * time.Second, true}, {time.Minute, false}} {
+		s := even(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, 2, peer{up: 1e7, down: 1e7, computeS: 0.3})
+		s.after(3*time.Second, func() {
+			s.stages[0][0].pausedUntil = s.now.Add(c.asleep)
+			s.replaceDealer(7)
+		})
+		var endedAt time.Time
+		s.every(s.stages[0][1], 50*time.Millisecond, func() {
+			if !s.stages[0][1].station.IsOver(1) {
+				endedAt = s.now
+			}
+		})
+		began := s.now
+		s.run()
+		if least := slices.Min(s.finished()); (least == microbatches) != c.whole || least == 0 || (!c.whole && endedAt.Sub(began) > deadline) {
+			t.Errorf("with a peer asleep for %v, the stages finished %v in %v", c.asleep, s.finished(), endedAt.Sub(began))
+		}
+	}
+}
+
+func TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten(t *testing.T) {
+	s := uneven(t)
+	s = newSwarm(t, s.settings, [][]*peer{s.stages[0][:1], s.stages[1], s.stages[2]})
+	s.after(5*time.Second, func() {
+		s.start(s.stages[0][0])
+		s.replaceDealer(7)
+	})
+	if s.run(); s.finished()[2] < microbatches*9/10 {
+		t.Errorf("the stages finished %v", s.finished())
+	}
+}
+
 // The conductor never does this to a step that has begun. If it did, the payloads would show any mixing.
 func TestAPeerThatSleepsThroughANewPlanIsRefused(t *testing.T) {
 	s := uneven(t)

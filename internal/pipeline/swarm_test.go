@@ -59,6 +59,8 @@ type peer struct {
 	upFreeAt    time.Time
 	downFreeAt  time.Time
 	sitting     int
+	epoch       uint64 // of the latest dealer that it has obeyed
+	seenEpoch   uint64
 	seated      bool
 	finished    int
 	kept        map[uint64]bool
@@ -135,15 +137,15 @@ func (s *swarm) every(p *peer, d time.Duration, do func()) {
 }
 
 func (s *swarm) start(p *peer) {
-	p.life, p.dead, p.wakeAt = p.life+p.id<<32+1, false, time.Time{}
+	p.life, p.dead, p.wakeAt, p.epoch = p.life+p.id<<32+1, false, time.Time{}, 0
 	p.station = station.New(p.id, p.life)
 	p.station.Measure(&pb.Estimate{Up: float32(p.up), Down: float32(p.down)})
 	p.station.Trial(seconds(p.computeS))
 	p.seated, p.finished = false, 0
 	s.every(p, station.TickEvery, func() { p.station.Tick(s.now) })
 	s.every(p, reportEvery+time.Duration(p.id)*10*time.Microsecond, func() {
-		seen := s.describe(p)
-		s.after(toDealer, func() { p.seen, p.seenAt = seen, s.now })
+		seen, epoch := s.describe(p), p.epoch
+		s.after(toDealer, func() { p.seen, p.seenAt, p.seenEpoch = seen, s.now, epoch })
 	})
 }
 
@@ -167,7 +169,7 @@ func (s *swarm) describe(p *peer) dealer.Peer {
 
 // replaceDealer starts a dealer that knows nothing of the last. That one deals on to those who still listen.
 func (s *swarm) replaceDealer(epoch uint64) {
-	d := dealer.New(dealer.Config{Pipeline: s.settings, Plan: s.plan, Step: s.step, Deadline: deadline, Epoch: epoch})
+	d := dealer.New(dealer.Config{Pipeline: s.settings, Plan: s.plan, Step: s.step, Deadline: deadline, Inherited: epoch != 0})
 	s.dealer = d
 	ticks, replacedFor := 0, 0
 	var tick func()
@@ -176,6 +178,7 @@ func (s *swarm) replaceDealer(epoch uint64) {
 		var everyone []uint64
 		for _, p := range slices.Concat(s.stages...) {
 			p.seen.Present, p.seen.Quiet = s.now.Sub(p.seenAt) < goneAfter, s.now.Sub(p.seenAt) > time.Second
+			p.seen.Follows = p.seenEpoch == epoch
 			view[p.stage], everyone = append(view[p.stage], p.seen), append(everyone, p.id)
 		}
 		news := d.Tick(s.now, view, true)
@@ -184,7 +187,12 @@ func (s *swarm) replaceDealer(epoch uint64) {
 		}
 		for _, id := range news {
 			p, course := s.peers[id], d.Course(id)
-			s.at(p, toDealer, func() { p.station.Follow(s.now, course) })
+			s.at(p, toDealer, func() {
+				if epoch >= p.epoch {
+					p.epoch = epoch
+					p.station.Follow(s.now, course)
+				}
+			})
 		}
 		if s.dealer != d {
 			replacedFor++
@@ -260,6 +268,9 @@ func (s *swarm) train(p *peer, task station.Task) {
 		in, out, tookS = out, in, 2*tookS
 	} else if task.Pass == station.Loss { // it counts as a stage after the last
 		stage, in, out = len(s.stages), len(s.stages), len(s.stages)
+	}
+	if task.Microbatch >= uint64(s.settings.Microbatches) {
+		s.t.Fatalf("peer %d got microbatch %d, in a step of %d", p.id, task.Microbatch, s.settings.Microbatches)
 	}
 	for _, number := range task.Forget {
 		delete(p.kept, number)

@@ -175,7 +175,6 @@ def numbers_under_two_leaders(swarm_of, **options):
     return asked
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-microbatch-numbers-jump.md")
 def test_a_new_leaders_microbatches_have_the_numbers_of_any_other_step(swarm_of):
     assert numbers_under_two_leaders(swarm_of, held_out=lambda _, microbatch: microbatch >= 10) == set(range(12))
 
@@ -191,4 +190,3 @@ def test_a_script_gets_the_numbers_that_an_older_client_gives(swarm_of, monkeypa
     monkeypatch.setattr(Passes, "do", watched)
     asked = numbers_under_two_leaders(swarm_of, held_out=lambda _, microbatch: judged.add(microbatch))
     assert asked == judged == dealt
-    assert max(dealt) >= 12

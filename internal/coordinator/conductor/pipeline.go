@@ -15,8 +15,9 @@ import (
 // piping is the conductor's part in a run with microbatches.
 type piping struct {
 	dealer *dealer.Dealer // of the open step
-	// inheritedStep is the one step whose microbatches an earlier conductor may have dealt, or 0.
+	// inheritedStep is the one step whose microbatches an earlier conductor may have dealt, or 0. It knew no plan after inheritedPlan.
 	inheritedStep  uint64
+	inheritedPlan  uint64
 	watchedAt      time.Time
 	workersChanged bool // since the last survey, a peer has gone off work or is back
 	// These are of the latest survey.
@@ -31,7 +32,7 @@ func (c *Conductor) pipelineStep() uint64 { return c.stages[0].step }
 
 func (c *Conductor) inheritPipeline() {
 	if len(c.plans) > 0 {
-		c.inheritedStep = c.pipelineStep()
+		c.inheritedStep, c.inheritedPlan = c.pipelineStep(), c.newestPlan().Version
 	}
 }
 
@@ -45,9 +46,7 @@ func (c *Conductor) runPipeline(now time.Time) {
 	c.endStepForRollback(now)
 	if c.dealer == nil || c.dealer.Plan != plan.Version || c.dealer.Step != step {
 		config := dealer.Config{Pipeline: c.settings.Pipeline, Plan: plan.Version, Step: step, Deadline: controls.Deadline(c.settings, plan), Previous: c.dealer, Matched: c.matched}
-		if step == c.inheritedStep {
-			config.Epoch = c.epoch
-		}
+		config.Inherited = step == c.inheritedStep && plan.Version <= c.inheritedPlan
 		c.dealer = dealer.New(config)
 	}
 	wasRunning := c.dealer.IsRunning()
@@ -94,6 +93,7 @@ func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
 	return dealer.Peer{
 		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely),
 		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), LeadS: c.leadsS[v.id], Shift: v.last.GetShift(),
+		Follows: v.last != nil && v.last.Epoch == c.epoch,
 	}
 }
 

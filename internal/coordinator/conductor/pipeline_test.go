@@ -27,6 +27,7 @@ type troupe struct {
 	natted   map[uint64]bool
 	trained  bool
 	offers   map[uint64]*pb.HandIn
+	deaf     uint64          // it still follows the conductor before
 	hung     map[uint64]bool // their trainers do not ask
 	// computeS has the peers that report, and courses the latest that each was sent.
 	computeS map[uint64]float32
@@ -54,7 +55,11 @@ func (r *troupe) pass(d time.Duration) {
 	for end := r.now.Add(d); r.now.Before(end); r.now = r.now.Add(conductor.TickEvery) {
 		for _, id := range slices.Sorted(maps.Keys(r.computeS)) {
 			r.reports++
-			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: r.addressOf(id), HasTrainer: r.trained, Standing: r.standing, Epoch: r.config.Epoch, Serial: r.serials[id], Step: r.courses[id].GetStep(), HandIn: r.offers[id], Shift: &pb.Shift{
+			epoch := r.config.Epoch
+			if id == r.deaf {
+				epoch--
+			}
+			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: r.addressOf(id), HasTrainer: r.trained, Standing: r.standing, Epoch: epoch, Serial: r.serials[id], Step: r.courses[id].GetStep(), HandIn: r.offers[id], Shift: &pb.Shift{
 				Plan: r.courses[id].GetPlan(), Step: r.courses[id].GetStep(), Asked: r.asking && !r.hung[id], ComputeS: r.computeS[id],
 				Load: &pb.Load{Open: r.asking && !r.hung[id], Rate: 1, ServiceS: 1, Down: 1},
 			}}})
@@ -172,9 +177,25 @@ func TestAConductorLostBetweenProposalAndActivation(t *testing.T) {
 		}
 		r.takeOver()
 		r.pass(2 * time.Second)
-		if plan, first := r.dealt(); plan != uint64(len(r.config.Plans)) || first < 1000 {
+		if plan, first := r.dealt(); plan != uint64(len(r.config.Plans)) || first != 0 {
 			t.Errorf("with %d plans stored, the new conductor deals from %d under plan %d", len(r.config.Plans), first, plan)
 		}
+	}
+}
+
+func TestANewConductorDealsNothingWhileAPeerMayStillTakeTheLastOnesDeals(t *testing.T) {
+	r := evenTroupe(t)
+	r.deaf = r.config.Plans[0].Stages[0].Groups[0].Peers[0]
+	r.takeOver()
+	r.asking = true
+	r.pass(2 * time.Second)
+	if plan, first := r.dealt(); plan != 0 {
+		t.Fatalf("it deals from %d", first)
+	}
+	r.deaf = 0
+	r.pass(time.Second)
+	if plan, _ := r.dealt(); plan == 0 {
+		t.Error("it deals nothing, though all have answered")
 	}
 }
 

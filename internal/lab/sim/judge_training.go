@@ -49,6 +49,9 @@ func (j *judge) tasked(p *peer, at pass, task station.Task) []byte {
 	if task.Pass != station.Loss && p.trainer.call.kept[at.microbatch] != backward {
 		j.violate(countedOnce, "%s is given microbatch %d out of turn", p.name, at.microbatch)
 	}
+	if at.microbatch >= uint64(j.w.settings.Pipeline.Microbatches) {
+		j.violate(countedOnce, "%s is given microbatch %d, which is not one of step %d", p.name, at.microbatch, at.step)
+	}
 	if first := j.firstTasks[p]; first.plan != at.plan || first.step != at.step {
 		j.firstTasks[p] = firstTask{at.plan, at.step, j.w.now}
 	}

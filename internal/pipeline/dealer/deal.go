@@ -21,6 +21,9 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 	d.staying, _ = capacity(only(nodes, node.stays))
 	// Peers whose trainers are late carry nothing yet. Their share would pile up on the others, and could not be taken back.
 	openRate, throughS := capacity(only(nodes, node.isOpen))
+	if openRate == 0 || d.unableAt.IsZero() {
+		d.unableAt = now
+	}
 	candidates, underWay := d.takeStock(first)
 	course := d.course()
 	for room := window * openRate * throughS; d.hasMore() && float64(underWay) < room; underWay++ {
@@ -28,7 +31,7 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 		if best < 0 {
 			break
 		}
-		d.hands[first[best].ID].add(d.firstNumber() + d.next)
+		d.hands[first[best].ID].add(d.next)
 		candidates[best].Unseen++
 		d.debts.owed[first[best].ID]++
 		d.next, d.movedAt, d.underWay, news = d.next+1, now, underWay+1, append(news, first[best].ID)
@@ -37,41 +40,33 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 		d.movedAt, d.underWay = now, underWay
 	}
 	d.blame(now, nodes)
-	if d.isOverdue(now, nodes) || (!d.hasMore() && underWay == 0) {
+	if d.isOverdue(now, nodes) || (!d.hasMore() && underWay == 0 && !d.awaitsAccounts(now)) {
 		d.Close(0)
 	}
 	return news
 }
 
 func (d *Dealer) hasMore() bool {
-	return d.next < uint64(d.Pipeline.Microbatches) && d.open == d.stages && (d.staying > 0 || len(d.released) == 0)
+	return !d.unsure && d.next < uint64(d.Pipeline.Microbatches) && d.open == d.stages && (d.staying > 0 || len(d.released) == 0)
 }
 
 // takeStock brings the counts up to date with what the first stage reports. It returns a candidate for each of its peers.
 func (d *Dealer) takeStock(first []Peer) (candidates []pipeline.Candidate, underWay int) {
 	candidates, d.finished = make([]pipeline.Candidate, len(first)), 0
-	var taken uint64 // from another dealer too
 	for i, p := range first {
 		load := d.shift(p).GetLoad()
 		candidates[i] = pipeline.Candidate{Load: load, Unseen: d.unconfirmed(p)}
 		took := load.GetTaken()
-		if d.Epoch == 0 {
+		if !d.Inherited {
 			took = min(took, d.hands[p.ID].dealt)
 		}
 		held := min(load.GetHeld(), took)
-		if taken += uint64(took); p.Present {
+		if p.Present {
 			underWay += int(held) + candidates[i].Unseen
 			d.finished += int(took) - int(held) - int(d.shift(p).GetLost())
 		}
 	}
-	d.next = min(uint64(d.Pipeline.Microbatches), max(d.next, taken))
 	return candidates, underWay
-}
-
-// firstNumber is a multiple of the step's microbatches, so that a number still tells how many are to come.
-func (d *Dealer) firstNumber() uint64 {
-	const prime = 999_999_937 // a restored ledger's epochs are huge, and a number must fit a float64
-	return d.Epoch % prime * uint64(d.Pipeline.Microbatches)
 }
 
 // choose returns the candidate that gets the next microbatch, or -1 if it had better wait for one that is full.

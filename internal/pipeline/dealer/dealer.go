@@ -20,6 +20,8 @@ type Peer struct {
 	Link float64
 	// A peer that is quiet may be about to stop being present.
 	Present, Quiet bool
+	// Follows is true if its shift is from a time when it no longer obeyed any earlier dealer.
+	Follows bool
 	// Excused is true for one that must get no microbatches: it lacks the memory, or its gradient would not count.
 	Excused bool
 	// Idled is the same by the plan's choice, and the peer is told so.
@@ -41,9 +43,8 @@ type Config struct {
 	Pipeline   *pb.Pipeline
 	Plan, Step uint64
 	Deadline   time.Duration
-	// Epoch is 0 if no other dealer can have had this step. Or else it is the conductor's, which keeps the numbers
-	// of this dealer's microbatches apart from the other's.
-	Epoch uint64
+	// Inherited is true if another dealer can have had this step under this plan.
+	Inherited bool
 	// Previous, if there is one, is the dealer whose wiring is warm.
 	Previous *Dealer
 	// Matched are the pairs of neighbours that the planner chose.
@@ -64,9 +65,11 @@ type Dealer struct {
 	debts    debts
 
 	next     uint64 // counts from 0
+	unsure   bool   // another dealer may have dealt that
 	finished int    // by the peers of the first stage that are present
 	underWay int    // at movedAt
 	begunAt  time.Time
+	unableAt time.Time // when the step began, or last had a stage in which nobody would take a microbatch
 	tickedAt time.Time
 	judgedAt time.Time // by isOverdue
 	grantedS float64   // how long the step has stood still on the word of one peer
@@ -85,7 +88,7 @@ type Dealer struct {
 func New(config Config) *Dealer {
 	d := &Dealer{
 		Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, backlogs: map[uint64]backlog{},
-		debts: debts{map[uint64]int{}, map[[2]uint64]word{}}, open: math.MaxInt, heldUpBy: -1,
+		debts: debts{map[uint64]int{}, map[[2]uint64]word{}}, open: math.MaxInt, heldUpBy: -1, unsure: config.Inherited,
 	}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring
@@ -136,6 +139,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	tellAll := d.stages == 0
 	asked := d.hear(stages)
 	d.asked = d.asked || (asked && mayBegin)
+	d.inherit(stages)
 	nodes := d.nodes(stages)
 	if d.wiring == nil || (!d.begun && d.wiring.isStale(nodes)) {
 		d.wiring, tellAll = newWiring(nodes, d.Matched, d.Pipeline.Ring), true
@@ -166,7 +170,7 @@ func (d *Dealer) hear(stages [][]Peer) (asked bool) {
 		for _, p := range peers {
 			d.stageOf[p.ID] = stage
 			asked = asked || d.shift(p).GetAsked()
-			if d.Epoch != 0 && d.shift(p).GetClosed() {
+			if d.Inherited && d.shift(p).GetClosed() {
 				d.Close(stage)
 			}
 		}
@@ -188,7 +192,7 @@ func (d *Dealer) announce(stages [][]Peer, all bool) (news []uint64) {
 
 // closeSettled lets the stages that have passed back every microbatch average, while the earlier ones drain.
 func (d *Dealer) closeSettled(stages [][]Peer) {
-	if d.Epoch != 0 || d.wiring.needsLaterStages {
+	if d.Inherited || d.wiring.needsLaterStages {
 		return // nobody knows how many there are, or a stage that is done may have to relay
 	}
 	// One peer's count may be false, so nobody else may have a microbatch that is in the stage, or on its way there.

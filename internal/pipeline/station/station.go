@@ -50,7 +50,7 @@ type shift struct {
 	openAt     time.Time // when it last had a trainer and somewhere to send
 
 	tickets              uint32
-	next                 uint64 // dealt microbatches below this have arrived
+	next                 uint64 // see pb.Shift
 	taken, lost, settled int
 	takenAgain           int // for their loss, in the first stage of a ring
 	stoodStillS          float64
