@@ -1,15 +1,24 @@
-# A new leader's microbatches have numbers beyond the step's
+# A new leader's microbatches had numbers beyond the step's
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a tester of the clients, on real processes.
 
-**How it shows.** A script numbers its samples by step, microbatch and row, as the guide says. After a change of leader it trains on a later step's samples. One that holds out the last two microbatches holds out all, and the step aborts.
+**How it showed.** A script numbered its samples by step, microbatch and row, as the guide says. After a change of leader it trained on a later step's samples. One that held out the last two microbatches held out all, and the step aborted.
 
-**Cause.** A new leader keeps its numbers apart from the old one's by adding a multiple of `--microbatches`, and `Stage` passes them on to the script.
+**Cause.** A new leader did not know which numbers the old one had dealt, and kept its own apart by adding a multiple of `--microbatches`.
+
+**Fix.** It [asks first](../docs/protocol.md#a-new-leaders-microbatches), and goes on after the highest. If it cannot be sure, it deals no more in that step.
+The numbers are chosen by the coordinator alone, so volunteers of any release see the same ones.
+
+**Tests.** `TestANewDealerGoesOnAfterTheLastNumberThatWasDealt`, `TestANewDealerWaitsForAPeerThatMayHaveTheLastNumbers`, `TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten`,
+`TestANewConductorDealsNothingWhileAPeerMayStillTakeTheLastOnesDeals`, and in Python `test_a_new_leaders_microbatches_have_the_numbers_of_any_other_step`. The simulator's judge refuses a number beyond the step's.
+On real processes, twelve changes of leader amid steps gave no number twice or too large, four of them among volunteers of two releases. The nine without a second fault left whole steps.
+
+**Cost.** If a seat of the first stage, or in some cases of the second, is silent when the leader changes, that step is short. It aborts if nothing had been dealt, as when a run is restarted without one of those volunteers.
+A deal that was on its way when the leader fell can be skipped. The later stages now report their highest number too, in a field that they left 0.
+Only they can tell of what a restarted first-stage peer has forgotten. So if one restarts in the same step as the leader changes, and the second-stage peer that had its last microbatches
+is of an older release or has restarted too, the later stages may count those samples twice.
 
 **What failed.** `Stage` gave the script the remainder (a895a653). Older volunteers did not, so [inputs met other samples' labels](bug-mixed-releases-pair-wrong-labels.md), which is worse, and it was undone.
-The step could also have a number twice, since the new leader goes on from the count that the first stage has reported.
-What is left to try is a remainder that the run's recipe demands of every trainer.
-
-**Test.** Python: `test_a_new_leaders_microbatches_have_the_numbers_of_any_other_step`, marked as expected to fail.
+It also let a step have a number twice.

@@ -12,6 +12,6 @@
 
 **Tests.** Python: `test_a_script_gets_the_numbers_that_an_older_client_gives`.
 
-**Cost.** The numbers jump again.
+**Cost.** The numbers jumped again, until the coordinator was mended.
 
 **What failed.** Nothing.

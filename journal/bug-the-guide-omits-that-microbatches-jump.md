@@ -8,7 +8,7 @@
 
 **Cause.** A new leader cannot know which numbers the old one dealt, so it goes on from a multiple of `--microbatches`. Only the local API's page said so.
 
-**Fix.** The guide says so too, and to take the remainder. No code has changed: the numbers must stay unique within a step.
+**Fix.** The guide says so too, and to take the remainder. No code has changed: the numbers must stay unique within a step. They [no longer jump](bug-microbatch-numbers-jump.md), and the note is gone.
 
 **Tests.** None.
 

@@ -147,7 +147,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../coordinator/conductor/pipeline.go", "c.proposal == nil || c.proposal.FirstStep > step", "true"},
 	}},
 	{"a new conductor deals the old one's numbers again", []edit{
-		{"../coordinator/conductor/pipeline.go", "config.Epoch = c.epoch", "config.Epoch = 0"},
+		{"../coordinator/conductor/pipeline.go", "config.Inherited = step ==", "config.Inherited = false && step =="},
 	}},
 	{"a microbatch that a silent peer may have is sent to another", []edit{
 		{"../pipeline/station/microbatch.go", "case !m.parcel.exposed:", "case !m.parcel.exposed || (gone && m.data != nil):"},
