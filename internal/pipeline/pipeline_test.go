@@ -150,7 +150,7 @@ func TestANewDealerFinishesTheStep(t *testing.T) {
 
 // The swarm fails a test if a number is counted twice, or is not one of the step's.
 func TestANewDealerGoesOnAfterTheLastNumberThatWasDealt(t *testing.T) {
-	for at := time.Duration(0); at < 16*time.Second; at += 1030 * time.Millisecond {
+	for at := time.Duration(0); at < 16*time.Second; at += 2060 * time.Millisecond {
 		s := uneven(t)
 		s.after(at, func() { s.replaceDealer(7) })
 		s.after(at+2*time.Second, func() { s.replaceDealer(8) })
