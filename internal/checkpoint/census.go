@@ -221,6 +221,21 @@ func (s *stock) countLaggards(peers []Peer, stage int, last *pb.Receipt) (count 
 	return count
 }
 
+// NonSaver names a peer of a small stage for whose snapshot the others keep their results, though it is long overdue, if there is one.
+func (c Census) NonSaver(stage uint32) string {
+	s := c.stock(stage)
+	if s.placed > SafeCopies || s.rollbacks.Results(s.safeStep, s.newest.GetSnapshot().GetStep()) <= laggardSteps {
+		return ""
+	}
+	for _, p := range c.peers {
+		isLater := func(saved *pb.Snapshot) bool { return saved.Stage == stage && saved.Step > s.safeStep }
+		if p.Stage == int(stage) && !p.Silent && !slices.ContainsFunc(p.Standing.Saved, isLater) {
+			return p.Name
+		}
+	}
+	return ""
+}
+
 // furthest returns the last standing step of a stage that the peer's trainer or any of its snapshots has, or 0.
 func (p Peer) furthest(stage int, rollbacks Rollbacks) (step uint64) {
 	if at := p.Standing.Trainer; at != nil && int(at.Stage) == stage && !rollbacks.Undid(at.Step) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const (
@@ -47,6 +48,38 @@ func TestResultsAreKeptUntilThreeDisksHaveASnapshotOfThem(t *testing.T) {
 	peers[0].Silent = true
 	if safe := advise(&pb.Standing{}, 0, peers...).SafeStep; safe != 0 {
 		t.Errorf("step %d is called safe, with two holders left", safe)
+	}
+}
+
+func TestThePeerForWhoseStateResultsPileUpIsNamed(t *testing.T) {
+	state := snapshot(0, 10, "a")
+	for name, c := range map[string]struct {
+		saved  []*pb.Snapshot
+		others []checkpoint.Peer
+		want   string
+	}{
+		"it has saved nothing":   {want: "cai"},
+		"it has long not saved":  {saved: []*pb.Snapshot{snapshot(0, 2, "b")}, want: "cai"},
+		"it is only a bit later": {saved: []*pb.Snapshot{snapshot(0, 9, "b")}},
+		"an archive stands in":   {others: []checkpoint.Peer{{ID: 9, Stage: -1, Archive: true, Standing: holder(9, state).Standing}}},
+	} {
+		peers := append([]checkpoint.Peer{holder(1, state), holder(2, state), holder(3, c.saved...)}, c.others...)
+		peers[2].Name = "cai"
+		if got := checkpoint.Take(peers, []*pb.Receipt{{Step: 10}}).NonSaver(0); got != c.want {
+			t.Errorf("when %s, %q is named", name, got)
+		}
+	}
+}
+
+func TestAMemberThatNeverSavesFillsNobodysDisk(t *testing.T) {
+	testkit.KnownBug(t, "a-member-that-never-saves-fills-the-disks", "keep every result")
+	const step = 1000
+	state := snapshot(0, step, "a")
+	peers := []checkpoint.Peer{holder(1, state), holder(2, state), holder(3)}
+	peers[2].Standing.Trainer = &pb.Position{Step: step}
+	census := checkpoint.Take(peers, []*pb.Receipt{{Step: step, Members: []*pb.Receipt_Member{{Id: 1}, {Id: 2}, {Id: 3}}}})
+	if census.Advise(peers[0].Standing, &pb.Position{Step: step}, resultBytes).SafeStep == 0 {
+		t.Error("the others must keep every result of the run")
 	}
 }
 

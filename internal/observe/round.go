@@ -31,7 +31,7 @@ type Round struct {
 func newRound(receipt *pb.Receipt) *Round {
 	return &Round{
 		Stage: int(receipt.Stage), Step: receipt.Step, Plan: receipt.Plan, WaitS: inSeconds(receipt.ElapsedMs), Attempts: int(receipt.Attempt),
-		Members: len(receipt.Members), Dropped: len(receipt.Dropped), Aborted: Printable(receipt.Aborted), Diverged: divergedIn(receipt),
+		Members: len(receipt.Members), Dropped: len(receipt.Dropped), Aborted: printableAbort(receipt.Aborted), Diverged: divergedIn(receipt),
 	}
 }
 

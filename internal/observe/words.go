@@ -21,8 +21,12 @@ type Who struct {
 func whoIs(id uint64, name string) Who { return Who{identity.FormatID(id), Printable(name)} }
 
 // Printable makes text from another machine short, and unable to steer a terminal or to reverse a line.
-func Printable(text string) string {
-	const mostBytes = 240
+func Printable(text string) string { return printable(text, 240) }
+
+// printableAbort has room for the advice, which comes last.
+func printableAbort(why string) string { return printable(why, 800) }
+
+func printable(text string, mostBytes int) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsPrint(r) {
 			return r

@@ -91,5 +91,8 @@ func (s *stage) describeFullDisks(now time.Time) string {
 	if len(full) > 1 {
 		why += fmt.Sprintf("; %d peers of the stage lack room", len(full))
 	}
+	if name := s.census.NonSaver(uint32(s.index)); name != "" {
+		why += fmt.Sprintf(". Results pile up because %s saves no state: start an archive, add a volunteer, or consider `swarmweave revoke`", name)
+	}
 	return fmt.Sprintf(". %s has no room: %s", full[0].name, why)
 }
