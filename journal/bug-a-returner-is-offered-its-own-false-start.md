@@ -1,18 +1,17 @@
-# A returner whose first weights gave way copies a lone replica's state
+# A returner whose first weights gave way copied a lone replica's state
 
-**Open.** WRONG
+**Fixed.** WRONG
 
-**Found by** the simulator's sweep: `beginning` 8160034962 and 8160036607.
+**Found by** the simulator's sweep: `beginning` 8160034962, 8160036607 and 8160072022.
 
-**How it shows.** A peer's first weights are named, and it is away before step 1. Another's take their place. That one trains alone, and skips step 1.
-The returner loads its wrong state, of step 2 or 6, though the named first weights are still on that replica's disk. The copy is marked as [one replica's word](bug-lone-replica-is-believed.md).
+**How it showed.** A peer's first weights were named, and it was away before step 1. Another's took their place. That one trained alone, and skipped step 1.
+The returner loaded its wrong state, of step 2 or 6, though the named first weights were still on that replica's disk.
 
-**Cause.** In both seeds the returner's advice offers two states: the lone replica's, and for step 0 the returner's own, which gave way. `checkpoint.Cheapest` rightly passes that one over, so only the copy is left.
-In 8160036607 one advice did offer the named weights, and the returner chose them, but the next offered its own again. Why the leader offers those was not traced.
-The judge's "true weights of step 0" are the ones that gave way. It is right all the same that there was a state to recompute from.
+**Cause.** The conductor does not read which first weights the ledger names. It offered those that the peer's last report took for them, and the returner's report still named its own.
+Once the ledger had corrected the returner, its advice held no other way than the copy. For the same reason the lone replica could be told that the named weights were spare.
 
-**What failed.** No fix has been tried.
+**Fix.** Beside one replica's word, a peer is offered all weights of step 0, up to five, and chooses by the ledger. Their holders keep them. A peer that has not heard that the first weights are fixed asks again before it fetches such a word.
 
-**What could be tried.** Offering for step 0 only the weights that the ledger names.
+**Tests.** `TestAReturnerWhoseFirstWeightsGaveWayRecomputesFromTheNamedOnes`, `TestAllWeightsThatMayBeTheFirstAreOfferedAndKeptBesideOneReplicasWord`, `TestAReturnerAsksForTheFirstWeightsAgainBeforeItTakesOneReplicasWord`.
 
-**Test.** `TestAReturnerWhoseFirstWeightsGaveWayRecomputesFromTheNamedOnes`, marked as expected to fail.
+**Cost.** One more call to the ledger. Weights that gave way can stay on a disk for as long as the named ones, 96 steps at most.

@@ -12,6 +12,8 @@ const (
 	keptSnapshots = 2
 	// A fetcher is told of this many holders.
 	mostHolders = 12
+	// A peer is told of this many weights of step 0, beside those that it takes for the first.
+	mostStarts = 4
 	// SaveEvery is how many steps pass between the snapshots of a peer that is no keeper, or of an archive.
 	SaveEvery = 16
 )
@@ -71,13 +73,11 @@ func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 	if begun != nil && !IsVouched(begun.Snapshot) {
 		begun = nil
 	}
-	agreed := own.agreed
-	if offer != nil && IsAgreed(offer.Snapshot) {
-		agreed = nil
-	} else if agreed != nil && agreed.Snapshot.Step == 0 { // its holders may have others of that step too
-		agreed = cmp.Or(own.find(standing.First), agreed)
+	sources := []*pb.Source{begun, offer, first}
+	if offer == nil || !IsAgreed(offer.Snapshot) {
+		sources = append(sources, own.starts(standing.First)...)
 	}
-	for _, source := range slices.Compact([]*pb.Source{begun, offer, first, agreed}) {
+	for _, source := range slices.Compact(sources) {
 		if source != nil {
 			advice.Sources = append(advice.Sources, shortlist(source))
 		}
@@ -99,6 +99,18 @@ func (c Census) advise(standing *pb.Standing, goal *pb.Position, resultBytes uin
 		}
 	}
 	return advice
+}
+
+// starts lists what one replica's word may be recomputed from. Only the ledger can say which weights of step 0 are the
+// stage's first, and what a peer has heard from it may be out of date. So it is told of all, and chooses.
+func (s *stock) starts(heardOf *pb.Snapshot) []*pb.Source {
+	if s.agreed == nil || s.agreed.Snapshot.Step > 0 {
+		return []*pb.Source{s.agreed}
+	}
+	heard := s.find(heardOf)
+	others := slices.DeleteFunc(slices.Clone(s.sources), func(o *pb.Source) bool { return o == heard || o.Snapshot.Step > 0 || !IsVouched(o.Snapshot) })
+	slices.SortStableFunc(others, func(a, b *pb.Source) int { return s.compareTrust(b, a) })
+	return append([]*pb.Source{heard}, others[:min(len(others), mostStarts)]...)
 }
 
 // strays lists peers that are not of a stage, and have a result of a step. One that has restarted cannot tell of which
@@ -148,7 +160,8 @@ func (c Census) isWanted(saved *pb.Snapshot) bool {
 
 // isLastAgreed reports whether a snapshot is what a newcomer would recompute from, as later ones rest on one replica's word.
 func (s *stock) isLastAgreed(saved *pb.Snapshot) bool {
-	return Same(saved, s.agreed.GetSnapshot()) && !IsAgreed(s.newest.Snapshot)
+	isStart := func(o *pb.Source) bool { return Same(saved, o.GetSnapshot()) }
+	return s.agreed != nil && saved.Step == s.agreed.Snapshot.Step && !IsAgreed(s.newest.Snapshot) && slices.ContainsFunc(s.starts(nil), isStart)
 }
 
 // countNewer counts a peer's later snapshots of the same stage that stand, and says whether its disk has any of them as vouched for.

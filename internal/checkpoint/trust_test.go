@@ -499,3 +499,20 @@ func TestTwoKeysThatHaveNotTrainedMakeNoAbortedStepSafe(t *testing.T) {
 		t.Errorf("the first weights are not among %v", advice.Sources)
 	}
 }
+
+// A returner knows only its own first weights until it has asked the ledger, and the advice may be older than that answer.
+func TestAllWeightsThatMayBeTheFirstAreOfferedAndKeptBesideOneReplicasWord(t *testing.T) {
+	named, own := snapshot(0, 0, "named"), snapshot(0, 0, "own")
+	last := &pb.Receipt{Step: 10, Sketched: true, Members: []*pb.Receipt_Member{{Id: 1}}}
+	lone, returner := holder(1, named, snapshot(0, 9, "lone"), snapshot(0, 10, "lone")), trained(holder(2, own))
+	returner.Up, returner.Stage, returner.Standing.Trainer, returner.Standing.First = 1, -1, nil, own
+	census, goal := checkpoint.Take([]checkpoint.Peer{lone, returner}, []*pb.Receipt{last}), &pb.Position{Step: 10}
+	advice := census.Advise(returner.Standing, goal, resultBytes)
+	returner.Standing.First = named
+	if way := checkpoint.Cheapest(returner.Standing, advice); !checkpoint.Same(way.Source.GetSnapshot(), named) {
+		t.Errorf("it begins with %v", way.Source)
+	}
+	if spare := census.Advise(lone.Standing, goal, resultBytes).Spare; len(spare) > 0 {
+		t.Errorf("the lone replica may delete %v", spare)
+	}
+}

@@ -98,7 +98,7 @@ func (h *Holder) Next(now time.Time, at *pb.Position) (Leg, error) {
 	}
 	// A rollback may have to go back to the first weights, and one replica's word may be recomputed from them.
 	takesWord := h.advice.Sketched && way.Start == checkpoint.Holders && !checkpoint.IsAgreed(way.Source.Snapshot)
-	if ((h.stuck && h.advice.Stalled) || takesWord) && h.goalOrigin().FirstWeightsReply == nil {
+	if o := h.goalOrigin(); (h.stuck && h.advice.Stalled && o.FirstWeightsReply == nil) || (takesWord && o.mayPrecede(min(way.Step, goal.Step))) {
 		return Leg{Move: Ask, Request: &pb.FirstWeightsRequest{Stage: goal.Stage}}, nil
 	}
 	if way.Step == 0 {

@@ -22,12 +22,18 @@ var ErrNoFirst = errors.New("no peer that answers has the first weights")
 type origin struct {
 	*pb.FirstWeightsReply // nil until the ledger has been asked
 	stage                 uint32
+	heardAt               uint64    // the stage's last step, when it last was
 	missedSince           time.Time // since when nobody has offered them
 	lost                  bool      // for long enough, and the trainer has found no other way since
 	tried                 bool      // the trainer has made weights in their absence, which were others
 }
 
 func (o *origin) found() { o.missedSince, o.lost, o.tried = time.Time{}, false, false }
+
+// mayPrecede reports whether other first weights may have been named between the ledger's last answer and a step.
+func (o *origin) mayPrecede(step uint64) bool {
+	return o.FirstWeightsReply == nil || (!o.Unrecorded && !o.First.GetFixed() && o.heardAt < step)
+}
 
 // StartOf is the history by which a trainer names first weights.
 func StartOf(first *pb.Snapshot) uint64 {
@@ -50,7 +56,7 @@ func (h *Holder) LearnFirst(request *pb.FirstWeightsRequest, reply *pb.FirstWeig
 	} else {
 		o.found()
 	}
-	o.FirstWeightsReply = reply
+	o.FirstWeightsReply, o.heardAt = reply, h.advice.GetGoal().GetStep()
 }
 
 func (h *Holder) originOf(stage uint32) *origin {

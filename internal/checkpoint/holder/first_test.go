@@ -64,3 +64,21 @@ func TestALateFetchDoesNotReplaceTheFirstWeights(t *testing.T) {
 		}
 	}
 }
+
+// Those that it knows of may have given way while it was away, and then no way from the first weights is open to it.
+func TestAReturnerAsksForTheFirstWeightsAgainBeforeItTakesOneReplicasWord(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	h := New(now, member.New(1, 1, unanswered{}), 1, &register{})
+	reply := &pb.FirstWeightsReply{First: &pb.FirstWeights{Snapshot: &pb.Snapshot{Digest: []byte("gave way")}}}
+	h.Use()
+	h.LearnFirst(&pb.FirstWeightsRequest{}, reply)
+	word := &pb.Snapshot{Step: 3, SizeBytes: vector.ValueBytes, Digest: make([]byte, len(vector.Digest{}))}
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 3}, Sketched: true, Sources: []*pb.Source{{Snapshot: word}}}})
+	for _, want := range []Move{Ask, Fetch} {
+		leg, _ := h.Next(now, nil)
+		if leg.Move != want {
+			t.Fatalf("its move is %d, want %d", leg.Move, want)
+		}
+		h.LearnFirst(&pb.FirstWeightsRequest{}, reply)
+	}
+}

@@ -84,16 +84,15 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	}
 	r.soughtAt = now
 	holders := h.holdersOf(receipt)
-	// Each newer state renews the wait. For a peer that is heard but never reached, that must end.
-	isAwaited := func(id uint64) bool {
-		return (h.isAround(id) && r.soughtFor < 2*lastTryTakes) || h.isOnlyWitness(id, receipt)
-	}
+	// Each newer state renews the wait. For a peer that is heard but never reached, or a file that stays unreadable, that must end.
+	isPatient := r.soughtFor < 2*lastTryTakes
+	isAwaited := func(id uint64) bool { return (isPatient && h.isAround(id)) || h.isOnlyWitness(id, receipt) }
 	if r.askAround {
 		next.AskFirst(isAwaited)
 	}
 	leg, stalled := h.fetch(now, next, holders)
 	mayGive := func(id uint64) bool { return isAwaited(id) && !next.IsLackedBy(id) }
-	r.hopeful = stalled < lastTryTakes && (slices.ContainsFunc(holders, mayGive) || h.member.MayReread(receipt))
+	r.hopeful = stalled < lastTryTakes && (slices.ContainsFunc(holders, mayGive) || (isPatient && h.member.MayReread(receipt)))
 	// The step is passed over if there is a snapshot that contains it. Only a chunk ends that, not a pause in asking.
 	held := next.HeldBytes()
 	h.stuck, r.heldBytes = stalled > member.StuckAfter || (h.stuck && held == r.heldBytes), held

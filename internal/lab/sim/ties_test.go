@@ -306,19 +306,16 @@ func TestTheArchiveVouchesForTheLastStateThatOneHeirHasRecomputed(t *testing.T) 
 
 func TestAReturnerWhoseFirstWeightsGaveWayRecomputesFromTheNamedOnes(t *testing.T) {
 	t.Run("two_stages", func(t *testing.T) {
-		testkit.KnownBug(t, "a-returner-is-offered-its-own-false-start", "p3 gives up the true weights of step 0")
 		if v := Run(8160034962, nil, Beginning).Violation; v != nil {
 			t.Error(v)
 		}
 	})
 	t.Run("after_a_takeover", func(t *testing.T) {
-		testkit.KnownBug(t, "a-returner-is-offered-its-own-false-start", "p2 gives up the true weights of step 0")
 		if v := Run(8160072022, nil, Beginning).Violation; v != nil {
 			t.Error(v)
 		}
 	})
 	t.Run("one_stage", func(t *testing.T) {
-		testkit.KnownBug(t, "a-returner-is-offered-its-own-false-start", "p0 gives up the true weights of step 0")
 		if v := Run(8160036607, nil, Beginning).Violation; v != nil {
 			t.Error(v)
 		}
@@ -326,7 +323,6 @@ func TestAReturnerWhoseFirstWeightsGaveWayRecomputesFromTheNamedOnes(t *testing.
 }
 
 func TestAPeerThatLacksALostResultGetsBackInWhileALoneReplicaTrainsOn(t *testing.T) {
-	testkit.KnownBug(t, "a-returner-fetches-states-and-loads-none", "no 2 rounds in a row have answered every peer")
 	if v := Run(8160026852, nil, Ties).Violation; v != nil {
 		t.Error(v)
 	}
