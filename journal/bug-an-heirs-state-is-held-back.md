@@ -6,9 +6,8 @@
 
 **How it shows.** A stage's members have gone, and no archive has its state. A peer that answers has that state, but hands nothing in, as in a pause. It is not passed on if
 
-- that peer has followed for over 32 steps without counting, or 96 beside a lone member, and so has deleted the way by which it came;
-- the organiser has revoked the member that gave it the state, but not all the others;
-- it was a member but no keeper, or [the stage has rolled back to it](bug-a-rollback-goes-to-a-state-that-nobody-is-given.md), and the leader has changed with no commit since.
+- that peer has followed for over 32 steps without counting, or 96 beside a lone member, and so has deleted the way by which it came; or
+- the organiser has revoked the member that gave it the state, but not all the others.
 
 And a late archive gets the way of an heir that has recomputed, but exports that step only once a second newcomer has saved it.
 So it is in `disks` 8160013764 `--target`: a stage's only member loses its disk, one heir recomputes its state as the run ends, and the archive has those true bytes only in `unvouched/`.
@@ -18,9 +17,12 @@ No file is lost, and all this ends once that peer has counted in a step, or all 
 **Cause.** Anybody can make the right sketch. So the bytes of a key that is not known to have trained are given to nobody while a member may only be asleep.
 
 **Why it stays.** In the first case the heir looks just like a forger, and in the second the giver may have been revoked for lying. To offer those bytes would trade a wait for wrong weights.
-Two fixes are possible, and neither was built or tried: the heir could copy a leaver's last state beside its waiting trainer, which does nothing if that one is killed; and the receipt of an abort could name all members of the last commit, not only its keepers.
+The heir could copy a leaver's last state beside its waiting trainer. That was not built: it does nothing if the leaver is killed or revoked, and would keep every leaver of a paused stage for a whole download.
+
+**What was mended.** A new leader knew only the keepers of a stage whose last step had aborted. So it also held back the state of a member that was no keeper, and [one that the stage had rolled back to](bug-a-rollback-goes-to-a-state-that-nobody-is-given.md).
+The receipt of an abort now names up to 128 who have trained that state (`TestAMemberThatWasNoKeeperCanPassItsStateOnAfterAbortsAndATakeover`, `TestTheStateThatAStageRollsBackToIsOfferedByTheNextLeaderToo`).
 
 **Tests**, marked as expected to fail. `TestAnHeirThatHasFollowedForLongCanPassItsStateOn`, `TestAnHeirsStateIsOfferedThoughItsGiverWasRevokedForLeaving`,
-`TestAMemberThatWasNoKeeperCanPassItsStateOnAfterAbortsAndATakeover`, `TestTheStateThatAStageRollsBackToIsOfferedByTheNextLeaderToo`, `TestALateArchiveIsOfferedTheStateThatAnHeirHasRecomputed`, `TestTheArchiveVouchesForTheLastStateThatOneHeirHasRecomputed`.
+`TestALateArchiveIsOfferedTheStateThatAnHeirHasRecomputed`, `TestTheArchiveVouchesForTheLastStateThatOneHeirHasRecomputed`.
 
-**Cost.** Protocol: `ArchiveGlance.held_back`, for `status`.
+**Cost.** Protocol: `ArchiveGlance.held_back`, for `status`, and `Receipt.trained_before`, up to 1 kB in an abort. A leader without it holds back as before.

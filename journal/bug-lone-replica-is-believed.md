@@ -16,9 +16,11 @@
 - A follower saves every step of a member that is alone, and the step waits for that vote (`TestAMemberThatIsAloneWaitsForTheVoteOfAFollower`). The audit's excuse of 26 steps is gone.
 - The survivor of a tie was believed at once if its agreed state led nowhere. It now recomputes from the oldest state that leads on, its own or the archive's, which undoes any later mishap
   (`TestTheSurvivorOfATieRecomputesFromTheOldestStateThatLeadsOn`, `TestAPartyToATieRemembersWhichResultItLacks`).
-- [A vote was lost in a restart](bug-overtaken-vote-is-lost.md).
+- [A vote was lost in a restart](bug-overtaken-vote-is-lost.md), and so was [the last agreed state](bug-a-restart-deletes-the-last-agreed-state.md).
+- The last agreed state was never kept if it had 256 MiB or more. It now is for up to 16 steps, while the results since are kept anyway, as when the second replica is away
+  (`TestTheLastAgreedLargeStateIsKeptAndOfferedOnlyWhileTheResultsSinceAre`, `TestAReturnerWithOtherFirstWeightsIsNotGivenALoneReplicasMishap`).
 
-**Cost.** A joiner of a stage of one downloads up to 96 results, and so gets in later. A faulty returner ties with a replica and its copies, where it was outvoted. A lone member's step waits for a follower's save. Protocol and format: `word_step`, `follows`, and a `.word` record.
+**Cost.** A joiner of a stage of one downloads up to 96 results, and so gets in later. A faulty returner ties with a replica and its copies, where it was outvoted. A lone member's step waits for a follower's save. A lone replica has one more large state on its disk for those 16 steps. Protocol and format: `word_step`, `follows`, and a `.word` record.
 
 **No fix is possible** for these four.
 - *Its gradients.* Take a stage whose other replicas are away. In one run the replica applies an update rightly, and in another wrongly, under an optimizer for which that is the right update.
@@ -30,17 +32,13 @@
 - *A revoked key's state*, where nothing else leads to the present. The organiser also revokes those who have only gone for good, so the same two runs cannot be told apart.
   Any state of another key, or any way by results, comes first, and `export` passes such a state over.
 
-**What could still be done.** The limits for a state of 256 MiB or more are chosen to spare disks, and could be moved. That would not remove them.
-`--story beginning --seed 8157200401 --heavy` is such a case, and none of the four above: p0 still had all 12 results, but had deleted the run's first weights, and the returner's own had been replaced.
-Neither of these has been tried:
-- Keep the first weights, or the last agreed state, for as long as every result since is on the disk, and give them to a returner in place of the lone replica's. That costs the room of one more state.
-- Keep more results where the disk has room.
+Nothing is left to try but to move those limits, which spare volunteers' disks and lines. That would not remove them.
 
 **Tried.** Electing no lone vote while another peer is placed in the stage: 38 of 200 `ties` stories then refused a sound replica.
 Letting any replica without the mark tie with the copies: the one that they came from then did so by a mishap (`TestCopiesOutvoteTheReplicaThatTheyCameFromAndEachOther`).
 
 Ending the slack for a long replay with its first step: a sound replica was refused before it could reload (`TestAReplicaThatHasRecomputedManyStepsIsGivenTheTimeToReload`).
 
-**Test.** `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut`, and for a large state `TestAReturnerWithOtherFirstWeightsIsNotGivenALoneReplicasMishap`.
+**Test.** `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut`.
 
 The simulator excuses only that replica's own saves, until its weights have been elected, loaded or archived.

@@ -98,6 +98,7 @@ type stock struct {
 
 	members       map[uint64]bool // by the last receipt
 	idle          map[uint64]bool // those of them that had no weight
+	trained       []uint64        // by the last receipt, if it is of an abort
 	memberMayGoOn bool            // and so come to the stage's state
 	mayRecompute  bool            // the stuck survivor of a tie has a later state to try
 }
@@ -145,7 +146,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 		}
 	}
 	s.tied, s.dispute = len(last.GetTie()) > 0, s.narrow(peers, last)
-	s.members, s.copied = membersOf(last), s.oldestCopy(peers)
+	s.members, s.trained, s.copied = membersOf(last), last.GetTrainedBefore(), s.oldestCopy(peers)
 	s.idle = map[uint64]bool{}
 	for _, m := range last.GetMembers() {
 		s.idle[m.Id] = m.Weight == 0
@@ -273,11 +274,21 @@ func (s *stock) choose() {
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), s.compareTrust(source, s.newest)) > 0 {
 			s.newest = source
 		}
-		if at := source.Snapshot; s.sketched && IsAgreed(at) && at.SizeBytes < s.largeBytes && s.rollbacks.Results(at.Step, s.changedAt) <= RecomputedSteps &&
+		if at := source.Snapshot; s.sketched && IsAgreed(at) && s.keepsResultsSince(at) &&
 			(at.Step == 0 || s.isCredible(source)) && (s.agreed == nil || s.isBetterOffer(source, s.agreed, 0)) {
 			s.agreed = source
 		}
 	}
+}
+
+// keepsResultsSince reports whether the present state can be recomputed from a snapshot. Results that go with a large one
+// are kept only until a later step is safe and nobody is behind it, and are too heavy to fetch many of.
+func (s *stock) keepsResultsSince(at *pb.Snapshot) bool {
+	results := s.rollbacks.Results(at.Step, s.changedAt)
+	if at.SizeBytes >= s.largeBytes {
+		return (at.Step >= s.safeStep || s.awaited) && results <= SaveEvery
+	}
+	return results <= RecomputedSteps
 }
 
 // isBetterOffer puts a doubted snapshot last, however many hold it, or the refused would load it again and again.

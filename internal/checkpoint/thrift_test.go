@@ -122,3 +122,29 @@ func TestAVoteAloneCostsNoDiskItsLastVouchedStateNorTheResultsSince(t *testing.T
 		t.Errorf("%v are spare, and step %d is called safe", advice.Spare, advice.SafeStep)
 	}
 }
+
+func TestTheLastAgreedLargeStateIsKeptAndOfferedOnlyWhileTheResultsSinceAre(t *testing.T) {
+	for name, c := range map[string]struct {
+		last           uint64
+		isAway, isKept bool
+	}{
+		"whose second replica is away": {10, true, true},
+		"that has gone on for long":    {20, true, false},
+		"of one":                       {10, false, false},
+	} {
+		start := checkpoint.Vouched(large(2), true)
+		peers := []checkpoint.Peer{holder(1, start, large(c.last-1), large(c.last))}
+		lone := peers[0].Standing
+		if c.isAway {
+			peers = append(peers, checkpoint.Peer{ID: 2, Silent: true, Standing: &pb.Standing{}})
+		}
+		last := &pb.Receipt{Step: c.last, Sketched: true, AgreedStep: 2, Members: []*pb.Receipt_Member{{Id: 1}}}
+		if way := startOf(last, &pb.Standing{}, peers...); (way.Step == start.Step) != c.isKept {
+			t.Errorf("in a stage %s, a newcomer begins with step %d", name, way.Step)
+		}
+		advice := checkpoint.Take(peers, []*pb.Receipt{last}).Advise(lone, &pb.Position{Step: c.last}, largeBytes/3)
+		if slices.Contains(advice.Spare, start) == c.isKept || (c.isKept && advice.SafeStep > start.Step) {
+			t.Errorf("in a stage %s, %v are spare, and step %d is safe", name, advice.Spare, advice.SafeStep)
+		}
+	}
+}

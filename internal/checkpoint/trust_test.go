@@ -516,3 +516,15 @@ func TestAllWeightsThatMayBeTheFirstAreOfferedAndKeptBesideOneReplicasWord(t *te
 		t.Errorf("the lone replica may delete %v", spare)
 	}
 }
+
+// A restarted peer reads its disk between two censuses.
+func TestNoSnapshotIsSpareBeforeACensusHasCountedIt(t *testing.T) {
+	last := &pb.Receipt{Step: 10, Sketched: true, AgreedStep: 3, Members: []*pb.Receipt_Member{{Id: 1}}}
+	read := holder(1, agreed(3), snapshot(0, 8, "lone"), snapshot(0, 9, "lone"), snapshot(0, 10, "lone"))
+	for want, counted := range []checkpoint.Peer{holder(1), read} {
+		spare := checkpoint.Take([]checkpoint.Peer{counted}, []*pb.Receipt{last}).Advise(read.Standing, &pb.Position{Step: 10}, resultBytes).Spare
+		if len(spare) != want || slices.ContainsFunc(spare, checkpoint.IsAgreed) {
+			t.Errorf("the census has counted %d, and %v are spare", len(counted.Standing.Saved), spare)
+		}
+	}
+}

@@ -341,7 +341,13 @@ func (s *stock) hasSeated(p Peer) bool {
 
 // hasCounted reports whether a peer was lately a member of a step of the stage. Steps that were given up do not make that longer ago.
 func (s *stock) hasCounted(p Peer) bool {
-	return s.members[p.ID] || (p.CountedIn != nil && int(p.CountedIn.Stage) == s.stage && s.rollbacks.Results(p.CountedIn.Step, s.changedAt) <= recentSteps)
+	at := p.CountedIn
+	return s.members[p.ID] || slices.Contains(s.trained, p.ID) || (at != nil && int(at.Stage) == s.stage && IsRecent(at.Step, s.changedAt, s.rollbacks))
+}
+
+// IsRecent reports whether a member of one step still counts as having trained the state of another.
+func IsRecent(step, present uint64, rollbacks Rollbacks) bool {
+	return rollbacks.Results(step, present) <= recentSteps
 }
 
 // vouchByWord takes one replica's word for the stage's present state, where its next hand-in would be believed too.

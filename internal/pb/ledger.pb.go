@@ -957,6 +957,8 @@ type Receipt struct {
 	Spread float32 `protobuf:"fixed32,171,opt,name=spread,proto3" json:"spread,omitempty"`
 	// The keepers of the last commit before this step, so that any leader knows of some who have trained.
 	KeepersBefore []uint64 `protobuf:"fixed64,129,rep,packed,name=keepers_before,json=keepersBefore,proto3" json:"keepers_before,omitempty"`
+	// Only in an abort: up to 128 who have lately trained the state that the stage is left with. Any leader passes their bytes on.
+	TrainedBefore []uint64 `protobuf:"fixed64,172,rep,packed,name=trained_before,json=trainedBefore,proto3" json:"trained_before,omitempty"`
 	Scale         *Scale   `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
 	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
 	Norm float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
@@ -1258,6 +1260,13 @@ func (x *Receipt) GetSpread() float32 {
 func (x *Receipt) GetKeepersBefore() []uint64 {
 	if x != nil {
 		return x.KeepersBefore
+	}
+	return nil
+}
+
+func (x *Receipt) GetTrainedBefore() []uint64 {
+	if x != nil {
+		return x.TrainedBefore
 	}
 	return nil
 }
@@ -2187,7 +2196,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xbb\x0e\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xe3\x0e\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2233,7 +2242,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\tword_step\x18\xa9\x01 \x01(\x04R\bwordStep\x12.\n" +
 	"\x05given\x18\xaa\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05given\x12\x17\n" +
 	"\x06spread\x18\xab\x01 \x01(\x02R\x06spread\x12&\n" +
-	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12*\n" +
+	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12&\n" +
+	"\x0etrained_before\x18\xac\x01 \x03(\x06R\rtrainedBefore\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
 	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x1a\xfe\x01\n" +

@@ -134,7 +134,6 @@ func TestAnHeirThatHasFollowedForLongCanPassItsStateOn(t *testing.T) {
 }
 
 func TestAMemberThatWasNoKeeperCanPassItsStateOnAfterAbortsAndATakeover(t *testing.T) {
-	testkit.KnownBug(t, "an-heirs-state-is-held-back", "the next is offered nothing")
 	s := newScript(t, fastLink, fastLink, fastLink)
 	s.config.LastReceipts = []*pb.Receipt{{Step: 23, Plan: 1, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1, OnDisk: true}, {Id: 2, Weight: 1}}}}
 	s.plan.Controls = &pb.Controls{Version: 1, State: pb.Controls_STATE_PAUSED}
@@ -142,10 +141,14 @@ func TestAMemberThatWasNoKeeperCanPassItsStateOnAfterAbortsAndATakeover(t *testi
 	s.peers[1].standing, s.peers[2].standing = &pb.Standing{Saved: agreedState(23, "member's")}, &pb.Standing{}
 	s.takeOver()
 	s.play(time.Minute, waiting)
-	s.config.LastReceipts = []*pb.Receipt{{Step: 24, Plan: 1, Aborted: "every weight was 0", KeepersBefore: []uint64{1}}}
-	s.takeOver()
-	if s.play(time.Minute, waiting); len(s.advise(s.volunteers[3]).Sources) == 0 {
-		t.Error("the next is offered nothing")
+	for step := uint64(24); step <= 25; step++ {
+		aborted := &pb.Receipt{Step: step, Plan: 1, Aborted: "every weight was 0"}
+		s.noteTrust(aborted)
+		s.config.LastReceipts = []*pb.Receipt{aborted}
+		s.takeOver()
+		if s.play(time.Minute, waiting); len(s.advise(s.volunteers[3]).Sources) == 0 {
+			t.Errorf("after step %d, the next is offered nothing", step)
+		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const (
@@ -333,7 +332,6 @@ func TestTheStateThatAStageRollsBackToIsOfferedOnlyIfItsHolderHadTrained(t *test
 }
 
 func TestTheStateThatAStageRollsBackToIsOfferedByTheNextLeaderToo(t *testing.T) {
-	testkit.KnownBug(t, "an-heirs-state-is-held-back", "a newcomer is offered nothing")
 	o, next := rolledBackFar(t, true), outageConfig(pb.Controls_STATE_STOPPED, 1)
 	next.Epoch, next.LastReceipts = 2, o.stored
 	if o.Conductor = New(o.now, next); !o.offersAState() {

@@ -140,11 +140,30 @@ func (s *stage) noteTrust(receipt *pb.Receipt) {
 		receipt.Given = s.census.Given(last)
 	}
 	if s.noteConducts(receipt); receipt.Aborted != "" {
-		receipt.Tie = tie
+		receipt.Tie, receipt.TrainedBefore = tie, s.trainedBefore(receipt.Rollback())
 	}
 	if d := receipt.Dispute; len(receipt.Tie) == 0 && (len(d.GetSide()) > 0 || d.GetSharedStep() > 0) {
 		receipt.Dispute = &pb.Dispute{AfterStep: d.AfterStep, BeforeStep: d.BeforeStep, Earlier: d.Earlier}
 	}
+}
+
+// trainedBefore lists the last commit's members, and before them those who have trained the state that a rollback goes to.
+func (s *stage) trainedBefore(rollback *pb.Rollback) (ids []uint64) {
+	const most = 128
+	if rollback != nil {
+		for _, v := range s.volunteers {
+			if at := v.past.countedIn; at != nil && int(at.Stage) == s.index && checkpoint.IsRecent(at.Step, rollback.ToStep, s.last.GetRollbacks()) {
+				ids = append(ids, v.id)
+			}
+		}
+		slices.Sort(ids)
+	}
+	others := slices.Clone(s.last.GetTrainedBefore())
+	for _, m := range s.last.GetMembers() {
+		others = append(others, m.Id)
+	}
+	ids = append(ids, slices.DeleteFunc(others, func(id uint64) bool { return slices.Contains(ids, id) })...)
+	return ids[:min(len(ids), most)]
 }
 
 // agreedBefore is the last receipt's agreed step. An older release wrote none, and marked no state as agreed.

@@ -261,9 +261,8 @@ func TestTheLastHolderOfAStalledStageIsGivenTimeWhenItWakes(t *testing.T) {
 	}
 }
 
-// A large state is not recomputed from the first weights.
+// The state is large, and the lone replica restarts.
 func TestAReturnerWithOtherFirstWeightsIsNotGivenALoneReplicasMishap(t *testing.T) {
-	testkit.KnownBug(t, "lone-replica-is-believed", "for a lone replica's")
 	if v := Run(8157200401, nil, Beginning.AsHeavy()).Violation; v != nil {
 		t.Error(v)
 	}
