@@ -9,7 +9,8 @@
 **Cause**, by the story alone. The follower dissents from the wrong word of that earlier step, and nothing tells the conductor that its giver no longer rests on it.
 
 **Why it stays.** That tie is the only thing that takes the wrong word back: its state may be in the archive, or on a copier's disk. To ignore the dissent would leave it vouched for, which is worse than a lost step.
-To take the word back without a tie, the conductor would have to know that its giver has recomputed since. That has not been built.
+Nor would it help to know that the giver has recomputed since. A faulty trainer makes the same mistake again, and until the follower has arrived nothing tells it from one that is now right.
+Its gradient must not count meanwhile, so only a longer wait could take the abort's place. That has not been built.
 
 **Test.** `TestADissentFromAWordThatItsGiverHasSinceRecomputedTiesNobody`.
 

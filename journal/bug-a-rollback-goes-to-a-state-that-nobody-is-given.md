@@ -12,4 +12,4 @@
 
 **Test.** `TestTheStateThatAStageRollsBackToIsOfferedOnlyIfItsHolderHadTrained`.
 
-**Cost.** Those reads. [A new leader still forgets](bug-an-heirs-state-is-held-back.md) the returner, if no step has committed since.
+**Cost.** Those reads. The rollback's receipt [names the returner](bug-an-heirs-state-is-held-back.md), for the next leader.

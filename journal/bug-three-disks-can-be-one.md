@@ -37,7 +37,7 @@ The first lets any invite's holder replace a model, which is worse than the bug.
 But a stage of one then commits nothing once its archive has been stopped, and the test below passes only while the dead keep their seats. After that the stage commits to one disk as before.
 Fourteen of the conductor's tests failed, among them `TestNoArchiveCanMakeAStepAbort`. The run is promised to go on with its coordinators and one peer, and the coordinators keep no results. While both hold, some steps are on one disk.
 
-**What is left to try.** The ledger could name the digest of each state that a lone member saves, so that a lender need not be believed. By reading, a lender could then still confirm deposits that it lacks, or hold every step until the last call,
-and its volunteer would need disk for 8 states and 96 vectors of a stage that is not its own. Meanwhile, placement gives the stage a peer if another has one to spare.
+**What was not built.** The ledger could name the digest of each state that a lone member saves, so that a lender need not be believed. By reading, a lender could then still confirm deposits that it lacks, or hold every step until the last call,
+and its volunteer would need disk for 8 states and 96 vectors of a stage that is not its own. That would let one key slow a stage, and leave the test below failing, as its other peers are dead. Placement gives the stage a peer if another has one to spare.
 
 **Test**, expected to fail: `TestNoStepCommitsToFewerThanThreeDisks`.
