@@ -14,7 +14,7 @@ const LargeBytes = 256 << 20
 // that weigh as much as a third. Replaying those never downloads more than fetching the state would.
 func (c Census) economise(advice *pb.Advice, standing *pb.Standing) {
 	s := c.stock(advice.Goal.Stage)
-	stateBytes := s.newest.GetSnapshot().GetSizeBytes()
+	stateBytes := s.stateBytesOf(standing)
 	if stateBytes == 0 || stateBytes < s.largeBytes {
 		return
 	}
@@ -34,6 +34,14 @@ func (c Census) economise(advice *pb.Advice, standing *pb.Standing) {
 			advice.Spare = append(advice.Spare, saved)
 		}
 	}
+}
+
+// stateBytesOf goes by a peer's own disk where it can, as another key may claim any size. First weights lack the optimizer's part.
+func (s *stock) stateBytesOf(standing *pb.Standing) uint64 {
+	if own := s.newestVouched(standing, nil); own.GetStep() > 0 && s.newest != nil {
+		return own.SizeBytes
+	}
+	return s.newest.GetSnapshot().GetSizeBytes()
 }
 
 // mayRollBackPast reports whether the loss of another stage could take a pipeline back to before a step.

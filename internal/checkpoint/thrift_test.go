@@ -148,3 +148,13 @@ func TestTheLastAgreedLargeStateIsKeptAndOfferedOnlyWhileTheResultsSinceAre(t *t
 		}
 	}
 }
+
+func TestTheSizeThatAnotherKeyClaimsChangesNothingThatAPeerKeeps(t *testing.T) {
+	small := func(step uint64) *pb.Snapshot { return snapshot(0, step, "small") }
+	for own, claimed := range map[*pb.Snapshot]*pb.Snapshot{small(9): large(10), large(9): small(10)} {
+		advice := adviseFirst(largeBytes/3, holder(1, own), holder(2, own), trained(holder(3, claimed)))
+		if (advice.MostResults > 0) != (own.SizeBytes == largeBytes) {
+			t.Errorf("its state has %d bytes, and its limit on results is %d", own.SizeBytes, advice.MostResults)
+		}
+	}
+}
