@@ -60,6 +60,7 @@ type Census struct {
 // A stock is the snapshots of one stage.
 type stock struct {
 	largeBytes  uint64
+	sizeBytes   uint64 // of its state
 	stage       int
 	placed      int
 	held        []holding
@@ -164,7 +165,7 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 	}
 	s.held, s.memberMayGoOn = held, s.anyMemberMayGoOn(peers, last)
 	s.rank(held, peers, last)
-	s.votedStep = s.safeOn(held, copies)
+	s.votedStep, s.sizeBytes = s.safeOn(held, copies), credibleBytes(held)
 	s.discountHeldBack()
 	s.noteBases(peers)
 	s.noteUncheckable()
@@ -185,6 +186,18 @@ func takeStock(peers []Peer, stage int, last *pb.Receipt, largeBytes uint64) (s 
 		}
 	}
 	return s
+}
+
+// credibleBytes is the largest size that two keys list, or that the only one does.
+func credibleBytes(held []holding) uint64 {
+	largestOf := map[uint64]uint64{} // by holder
+	for _, h := range held {
+		largestOf[h.holder.ID] = max(largestOf[h.holder.ID], h.SizeBytes)
+	}
+	if sizes := slices.Sorted(maps.Values(largestOf)); len(sizes) > 0 {
+		return sizes[max(0, len(sizes)-vouchers)]
+	}
+	return 0
 }
 
 // safeOn returns the last step that is in a vouched snapshot on enough disks. A key without a seat in the stage has no say.
@@ -409,7 +422,7 @@ func (c Census) AwaitsReplicas(stage uint32) bool {
 // LargestBytes is the size of the largest stage's state, or 0 if none has been saved.
 func (c Census) LargestBytes() (largest uint64) {
 	for _, s := range c.stages {
-		largest = max(largest, s.newest.GetSnapshot().GetSizeBytes())
+		largest = max(largest, s.sizeBytes)
 	}
 	return largest
 }
