@@ -88,7 +88,7 @@ func (s *stage) mayAttend(now time.Time, seat *seat) bool {
 			return false
 		}
 	case pb.Drop_REASON_BAD_INPUT:
-		if seat.rejected != nil || seat.Known() { // its own peer refuses an input before it has a name
+		if !seat.isOutForUnnamedInput() {
 			return false
 		}
 	default:

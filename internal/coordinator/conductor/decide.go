@@ -21,6 +21,9 @@ func (s *stage) decide(now time.Time) {
 	}
 	switch decision := s.round.Decide(now, !fit); {
 	case decision.Abort != "":
+		if last := s.lastKeeper(); last != nil {
+			last.onNoticeUntil = s.step + stepsOnNotice
+		}
 		s.abort(now, decision.Abort+s.describeMissingDisks(now))
 	case decision.Tag != 0 && s.isWithinBounds(now):
 		receipt := s.receipt(now)
@@ -123,8 +126,7 @@ func (s *stage) whyHopeless(now time.Time) string {
 			return err.Error()
 		}
 		return "every peer was dropped. " + s.describeDrops()
-	case s.count(func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight() > 0) }) == 0 &&
-		s.admission().Shortfall(s.elapsed(now) > s.deadline) == nil: // or the weight is with peers that the step should wait for
+	case s.isWeightless() && s.admission().Shortfall(s.elapsed(now) > s.deadline) == nil: // or the weight is with peers that the step should wait for
 		// A replica that has found its weights changed throws its microbatches away, and may have had them all.
 		return cmp.Or(s.whyTainted(), "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"+s.describeHaste())
 	case s.ownerlessAt.IsZero():
@@ -138,6 +140,11 @@ func (s *stage) whyHopeless(now time.Time) string {
 		return "no peer can aggregate: the run needs one that others can dial (open its port), that has room on its disk, and that does not declare 0 Mbit/s"
 	}
 	return ""
+}
+
+// isWeightless reports whether all members have handed in a weight of 0.
+func (s *stage) isWeightless() bool {
+	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight() > 0) })
 }
 
 // hasDiverged reports whether a seat was refused for its state, or would be if it were a member.

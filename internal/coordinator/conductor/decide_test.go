@@ -224,6 +224,25 @@ func TestAPeerWithoutATrainerStillOwnsForItsStage(t *testing.T) {
 	}
 }
 
+// Its second input comes when the membership is closed, and the results are still on their way.
+func TestTheOnlyOwnerGoesOnOwningIfASoundInputFollowsARefusedOne(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		s := newScript(t, fastLink, fastLink, fastLink)
+		s.peers[0].refused, s.peers[1].address, s.peers[2].address = "value 0 is NaN", "", ""
+		s.play(3*time.Second, waiting)
+		s.peers[0].refused, s.peers[0].restarts, s.peers[0].handedInAt = "", 1, s.now
+		s.play(time.Second/2, waiting)
+		if s.changed = true; newLeader {
+			s.play(time.Second/2, waiting)
+			s.takeOver()
+			s.play(time.Second/2, waiting)
+		}
+		if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) != 2 || s.hasMember(0) {
+			t.Errorf("the outcome is %v", s.outcome)
+		}
+	}
+}
+
 func TestWhatARevokedPeerHasReducedWithoutBeingAMemberIsReducedAgain(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
 	s.peers[0].idle, s.peers[1].idle, s.peers[2].address, s.peers[3].address = true, true, "", ""

@@ -18,6 +18,7 @@ type download struct {
 	advancedAt time.Time
 	standIn    *seat
 	standInAt  time.Time
+	givenUp    bool // see blameLastKeeper
 }
 
 // A transfer is chunks that should move as fast as the deadline asks.

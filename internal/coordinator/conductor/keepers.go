@@ -60,18 +60,45 @@ func (s *stage) appointKeepers(now time.Time) {
 	}
 }
 
-// describeMissingDisks goes after the reason for an abort at the hard end. If some members had the result on disk, it names
-// those that the commit waited for: in a stage of three, any one can stop every step.
-func (s *stage) describeMissingDisks(now time.Time) string {
-	hasKept := func(seat *seat) bool {
-		_, onDisk := seat.Confirms()
-		return onDisk
+// A member for want of whose copy a step has aborted is on notice for so many more.
+const stepsOnNotice = 64
+
+func (s *seat) hasKept() bool {
+	_, onDisk := s.Confirms()
+	return onDisk
+}
+
+// lastKeeper is the only member that could give the commit the only disk that it lacks, or nil.
+func (s *stage) lastKeeper() *seat {
+	isAwaited := func(seat *seat) bool { return seat.isActive() && !seat.hasKept() }
+	if s.count((*seat).hasKept) != commit.Copies-1 || s.count(isAwaited) != 1 {
+		return nil
 	}
-	kept := s.count(hasKept)
+	return s.seats[slices.IndexFunc(s.seats, isAwaited)]
+}
+
+// blameLastKeeper ends the wait for that member past the deadline, which rests on its own word that it gets on. It must give
+// that word if it is heard at all, and is not believed while it is on notice. No one liar can bring this about for another.
+func (s *stage) blameLastKeeper(now time.Time) {
+	last := s.lastKeeper()
+	if last == nil {
+		return
+	}
+	s.oneShortAt = cmp.Or(s.oneShortAt, now)
+	saysNothing := !last.IsQuiet(now) && now.Sub(latest(last.progressAt, last.backAt, s.retriedAt, s.reprievedAt)) > commit.SilentAfter
+	if s.elapsed(now) > s.deadline && now.Sub(s.oneShortAt) > commit.RoundTrips && (saysNothing || s.step <= last.onNoticeUntil) {
+		last.download.givenUp = true
+	}
+}
+
+// describeMissingDisks goes after the reason for an abort at the hard end. If some members had the result on disk, it names
+// those that the commit waited for.
+func (s *stage) describeMissingDisks(now time.Time) string {
+	kept := s.count((*seat).hasKept)
 	if now.Before(s.round.HardEnd()) || kept == 0 || kept >= min(commit.Copies, s.count((*seat).isMember)) {
 		return ""
 	}
-	return ". It was not kept by " + s.nameSome(func(seat *seat) bool { return seat.isMember() && !hasKept(seat) })
+	return ". It was not kept by " + s.nameSome(func(seat *seat) bool { return seat.isMember() && !seat.hasKept() })
 }
 
 // describeFullDisks goes after the reason for an abort. Nothing is deleted to make room, so only a person can end that.

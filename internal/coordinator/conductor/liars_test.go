@@ -287,30 +287,53 @@ func TestAWitnessThatAloneDisputesTheResultAbortsNoStep(t *testing.T) {
 	}
 }
 
-// The third member of three is needed for its disk, and the hard end can come before it is dropped.
-func besideAnOwnerWithoutProgress(t *testing.T) *pb.Receipt {
+// besideAnOwnerThatKeepsNothing has one member of three report what it likes, and returns the outcomes of some steps.
+func besideAnOwnerThatKeepsNothing(t *testing.T, deadline time.Duration, lie func(*script) *pb.Progress) (outcomes []*pb.Receipt) {
 	s := newScript(t, fastLink, fastLink, fastLink)
-	s.config.Settings.DeadlineMs = 2000
+	s.config.Settings.DeadlineMs = uint32(deadline.Milliseconds())
 	s.takeOver()
 	s.peers[1].name = "mallory"
-	s.play(scriptedHardEnd, func(seat int) *pb.Progress {
-		if seat == 1 {
-			return nil
+	for range 4 {
+		s.play(scriptedHardEnd, func(seat int) *pb.Progress {
+			if seat == 1 {
+				return lie(s)
+			}
+			return s.holding(seat)
+		})
+		outcomes = append(outcomes, s.nextStep())
+		for _, p := range s.peers {
+			p.handedInAt = time.Time{}
 		}
-		return s.holding(seat)
-	})
-	return s.outcome
+	}
+	return outcomes
 }
 
-func TestAnOwnerOfThreeThatReportsNoProgressAbortsNoStep(t *testing.T) {
-	testkit.KnownBug(t, "an-owner-of-three-stops-a-stage-unnamed", "the step is aborted")
-	if r := besideAnOwnerWithoutProgress(t); r.GetAborted() != "" {
-		t.Errorf("the step is aborted: %s", r.Aborted)
+// neverDone is the progress of a download that seems to get on all the time.
+func neverDone(s *script) *pb.Progress {
+	return &pb.Progress{ResultsMissing: 1 + uint32(s.peers[1].reports%2)*(scriptedChunks-1)}
+}
+
+func TestAnOwnerThatReportsNoProgressAbortsNoStepOfThree(t *testing.T) {
+	for _, deadline := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		for _, r := range besideAnOwnerThatKeepsNothing(t, deadline, func(*script) *pb.Progress { return nil }) {
+			if len(r.Members) != 2 || r.Dropped[0].Name != "mallory" {
+				t.Fatalf("with a deadline of %v the outcome is %v", deadline, r)
+			}
+		}
 	}
 }
 
+func TestAMemberWhoseDownloadNeverEndsAbortsOneStepOnly(t *testing.T) {
+	for _, r := range besideAnOwnerThatKeepsNothing(t, 10*time.Second, neverDone)[1:] {
+		if len(r.Members) != 2 || r.Dropped[0].Name != "mallory" {
+			t.Fatalf("the outcome is %v", r)
+		}
+	}
+}
+
+// The third member of three is needed for its disk, and the hard end can come before it is dropped. The organiser must be told whom to revoke.
 func TestAnAbortForLackOfDisksNamesWhoHasNotKeptTheResult(t *testing.T) {
-	if r := besideAnOwnerWithoutProgress(t); !strings.HasSuffix(r.GetAborted(), "It was not kept by mallory") {
+	if r := besideAnOwnerThatKeepsNothing(t, 2*time.Second, neverDone)[0]; !strings.HasSuffix(r.Aborted, "It was not kept by mallory") {
 		t.Errorf("the outcome is %v", r)
 	}
 }
@@ -341,5 +364,23 @@ func TestAnEmptyHandInAbortsNoStepThatOthersStillCompute(t *testing.T) {
 func TestAnAbortForLackOfWeightNamesWhoHandedInBeforeTheOthers(t *testing.T) {
 	if r := besideAnEmptyHandIn(t); !strings.Contains(r.GetAborted(), "weight of 0 of mallory,") {
 		t.Errorf("the outcome is %v", r)
+	}
+}
+
+// Their computing takes half a deadline, but for once.
+func TestTrainersThatHaveMissedOneDeadlineGetBackInBesideAnEmptyHandIn(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	for i, p := range s.peers {
+		p.weightless, p.idle = i == 1, i != 1
+	}
+	s.play(scriptedHardEnd, s.holding)
+	s.nextStep()
+	s.peers[1].handedInAt = time.Time{}
+	s.play(scriptedDeadline/2, s.holding)
+	for _, p := range s.peers {
+		p.idle, p.handedInAt = false, s.now
+	}
+	if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) != len(s.peers) {
+		t.Errorf("the outcome is %v", s.outcome)
 	}
 }

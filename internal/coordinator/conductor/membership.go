@@ -71,7 +71,7 @@ func (s *seat) mayYetAbstain(now time.Time) bool {
 
 // terms are what the planning asks of the round for a seat.
 func (s *stage) terms(seat *seat) commit.Terms {
-	return commit.Terms{Allowance: max(seat.allowance, seat.forOthers), Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging, Unsynced: seat.unsynced, Attends: seat.attends()}
+	return commit.Terms{Allowance: max(seat.allowance, seat.forOthers), Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging, Unsynced: seat.unsynced || seat.download.givenUp, Attends: seat.attends()}
 }
 
 // evidenceIn takes a progress whose flows name seats that exist.

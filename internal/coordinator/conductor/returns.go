@@ -68,7 +68,7 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 		return false
 	}
 	s.admittingAt = now
-	return s.situation(now).Admits(seat.index, seat.contributes(), owning, s.round.Due(seat.index).Sub(now).Seconds(), s.lacksQuorum || seat.isNewcomer)
+	return s.situation(now).Admits(seat.index, seat.contributes(), owning, s.round.Due(seat.index).Sub(now).Seconds(), s.lacksQuorum || seat.isNewcomer || s.isWeightless())
 }
 
 // isCutOnlyFromOutsiders reports whether all from whom a peer is cut are out as well, so that its own drop gains nothing.
@@ -94,15 +94,25 @@ func (s *seat) wasDroppedInRound() bool {
 	return s.stage.started() && s.droppedAt.After(s.stage.round.StartedAt())
 }
 
-// awaitsVerdict reports whether a peer is out of the step that may still turn out to be alive, or fast enough.
+// awaitsVerdict reports whether a peer is out of the step that may still turn out to be alive, or fast enough, or in time.
 func (s *stage) awaitsVerdict(now time.Time) bool {
-	return slices.ContainsFunc(s.seats, func(seat *seat) bool {
+	return s.awaitsWeight(now) || slices.ContainsFunc(s.seats, func(seat *seat) bool {
 		presumed := seat.presumed && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
 		alive := seat.silence(now) == nil
 		// Nobody hears one whose connections were flushed until it has dialled again.
 		awaited := (presumed && alive) || (s.isAppealing(now, seat) && (alive || seat.flush)) || s.awaitsReturn(now, seat)
 		return awaited && (!s.started() || s.isInTime(now, seat))
 	})
+}
+
+// awaitsWeight keeps a step without weight open until its deadline, for the trainers that have missed an earlier one. Such steps
+// would otherwise abort as fast as they open, and no trainer would ever be in time for one again.
+func (s *stage) awaitsWeight(now time.Time) bool {
+	mayCome := func(seat *seat) bool {
+		return seat.drop.GetReason() == pb.Drop_REASON_NO_HAND_IN && seat.absent && seat.contributes() && seat.absence(now) == nil
+	}
+	return !s.isPipelined() && s.started() && s.elapsed(now) <= s.deadline && s.isWeightless() &&
+		slices.ContainsFunc(s.seats, (*seat).isMember) && slices.ContainsFunc(s.seats, mayCome)
 }
 
 // awaitsReturn reports whether a peer fell silent or was cut off during the microbatches, and may yet be back within

@@ -37,6 +37,7 @@ type seat struct {
 
 	norm          float32  // of its hand-in, as it reported it
 	rejected      *pb.Drop // why its hand-in cannot count in this step
+	firstRefusal  *pb.Drop // its drop for an input that had no name, if another has followed
 	reportedAlone bool     // another was dropped for a norm that only this peer found too large
 
 	handedInAt   time.Time
@@ -152,10 +153,20 @@ func (s *seat) offer() *pb.HandIn {
 }
 
 func (s *seat) message() *pb.Seat {
-	return &pb.Seat{
+	m := &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
 		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(),
 	}
+	if s.isOutForUnnamedInput() {
+		m.HandIn, m.Weight, m.Norm = 0, 0, 0 // or a successor would take the drop for a finding against this one
+	}
+	return m
+}
+
+// isOutForUnnamedInput reports whether the seat is dropped for an input that was refused before it had a name, as its own
+// peer does. That says nothing against the peer, nor against its trainer's next input.
+func (s *seat) isOutForUnnamedInput() bool {
+	return s.drop.GetReason() == pb.Drop_REASON_BAD_INPUT && s.rejected == nil && (!s.Known() || s.drop == s.firstRefusal)
 }
 
 // order returns the seat's pace, with the schedule and the last receipt if it may lack them.

@@ -72,6 +72,7 @@ type attempt struct {
 	closedAt      time.Time // since when its microbatches have been over, and some peer has had a way to its state
 	firstHandInAt time.Time // when it was heard of
 	firstHeldAt   time.Time // since when some member has held the whole result
+	oneShortAt    time.Time // since when the attempt has lacked one disk only
 	retriedAt     time.Time
 	reprievedAt   time.Time
 	disturbedAt   time.Time // when, since the first hand-in, slices last moved or an attempt was given up
@@ -189,6 +190,7 @@ func (s *stage) tick(now time.Time) {
 		s.blameDownloads(now)
 		s.blameDisputes(now)
 		s.blameDisks(now)
+		s.blameLastKeeper(now)
 	}
 	s.review(now)
 	s.callAttendants(now) // an owner that has just been dropped may keep its slices
@@ -257,6 +259,9 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 	}
 	seat.absent = false
 	if !seat.Known() {
+		if seat.isOutForUnnamedInput() {
+			seat.firstRefusal = seat.drop
+		}
 		expected := seat.contributes()
 		s.round.HandIn(seat.index, named)
 		if seat.norm = h.Norm; h.Norm > 0 && h.Norm <= math.MaxFloat32 && named.Weight > 0 {
@@ -350,7 +355,7 @@ func (s *stage) announce(now time.Time) {
 
 // beginRetry forgets the last attempt's results.
 func (s *stage) beginRetry(now time.Time) {
-	s.retriedAt, s.ripeAt, s.disturbedAt = now, time.Time{}, now
+	s.retriedAt, s.ripeAt, s.oneShortAt, s.disturbedAt = now, time.Time{}, time.Time{}, now
 	for _, f := range s.flows {
 		f.resultsSent = 0
 	}

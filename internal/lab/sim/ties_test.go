@@ -328,7 +328,6 @@ func TestAPeerThatLacksALostResultGetsBackInWhileALoneReplicaTrainsOn(t *testing
 }
 
 func TestARefusedOwnerThatHandsInAgainIsScheduledAsOneThatMayOwn(t *testing.T) {
-	testkit.KnownBug(t, "a-refused-owner-hands-in-again", "p0 must not own")
 	if v := Run(8160028377, nil, Ties).Violation; v != nil {
 		t.Error(v)
 	}
