@@ -1,15 +1,18 @@
-# An owner that was refused and hands in again is scheduled as one that may not own
+# An owner that was refused and hands in again may no longer own
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **Found by** the simulator's sweep: `ties` 8160028377.
 
-**How it shows.** A stage's only owner hands in NaNs, is refused by its own peer, and rightly goes on owning. It then hands in sound values for the same step.
-The conductor, which has just been replaced and does not know, announces the same slices again, and the judge objects to that owner. The story ends there, so no harm to a result has been seen.
+**How it showed.** A stage's only owner handed in NaNs, was refused by its own peer, and rightly went on owning. It then handed in sound values, too late to count. The judge objected to the next schedule.
+The judge was right: had the result not been whole by then, the step would have aborted with "no peer can aggregate".
 
-**Cause**, by the story and the code alone. A seat that is dropped for bad input and names a hand-in is read as one that others have refused, by the judge and by a successor (`takeover.go`).
-The new schedule seems to name the second hand-in beside the drop for the first. Whether the conductor or the judge should change, and what a successor would do with it, was not traced.
+**Cause.** A seat that is out for bad input and has a hand-in was taken for one that others have found fault with, by the conductor and by a successor. But the hand-in can be a later one.
 
-**What failed.** No fix has been tried.
+**Fix.** The conductor remembers that the drop came first. While it stands, schedules do not name the later hand-in, which a successor hears of from the peer.
 
-**Test.** `TestARefusedOwnerThatHandsInAgainIsScheduledAsOneThatMayOwn`, marked as expected to fail.
+**Tests.** `TestTheOnlyOwnerGoesOnOwningIfASoundInputFollowsARefusedOne`, `TestARefusedOwnerThatHandsInAgainIsScheduledAsOneThatMayOwn`.
+
+**Cost.** None.
+
+**What failed.** Nothing.

@@ -10,12 +10,15 @@ aborted each second, and nobody was named. A claimed weight of 1 with no data st
 **Cause.** The deadline runs from the first hand-in, whoever makes it. The others miss it, and the next steps do not wait for them. An honest trainer
 that hands in a weight of 0 at once has the same effect.
 
-**Fix.** None. An abort for lack of weight now names the members whose hand-ins started the clock, if others were late for it, and advises a longer deadline.
+**What is fixed.** It took only one missed deadline, even if the computing was otherwise short enough: the next steps aborted as fast as they opened, so no trainer was in time for any.
+A step without weight now stays open until its deadline for the trainers that missed an earlier one, and they get back in. An abort names the members whose hand-ins started the clock, and advises a longer deadline.
 
-**Tests.** `TestAnEmptyHandInAbortsNoStepThatOthersStillCompute`, expected to fail. `TestAnAbortForLackOfWeightNamesWhoHandedInBeforeTheOthers`.
+**Tests.** `TestAnEmptyHandInAbortsNoStepThatOthersStillCompute`, expected to fail. `TestTrainersThatHaveMissedOneDeadlineGetBackInBesideAnEmptyHandIn`, `TestAnAbortForLackOfWeightNamesWhoHandedInBeforeTheOthers`.
 
-**Cost.** None.
+**Cost.** Beside trainers that hang, a step without weight takes a deadline to abort.
 
 **What failed.** A weight of 0 was made to start the round but not its clock, while a contributor was heard and had not handed in. The test then passed.
 But beside trainers that hang, the step was still undecided after 20 hard ends, and a key that claimed a weight of 1 still had it aborted.
-A fix must run the clock from more than one key's word, and so changes what the hard end promises.
+
+**Why it stays.** The one that has handed in waits, and is promised that no round waits for a straggler past the deadline. Until the others hand in, nothing tells their computing from a hang.
+So a step that they take longer for must go without them, or break that promise. Nor may their late hand-ins count in a later step.

@@ -1,15 +1,20 @@
 # An owner that reports no progress stops a stage of three
 
-**Open.** SECURITY, STUCK. Only that nobody was named is fixed
+**Fixed.** SECURITY, STUCK
 
 **Found by** a tester of security.
 
-**How it shows.** One owner of three reports a wrong epoch, or no progress. Most steps abort at their hard end, until it is revoked. It was seen with deadlines of 2 s and of 10 s. No average is wrong, and nothing is lost.
+**How it showed.** One owner of three reported a wrong epoch, or no progress. Most steps aborted at their hard end, with deadlines of 2 s and of 10 s, until it was revoked. The receipt and `status` blamed links and free space.
 
-**Cause.** The commit needs that member's disk. The round would drop it for that, but often the hard end comes first.
+**Cause.** The commit needs that member's disk. How long the round waited for it rested on its own word: without one, it passed for an owner that still lacks parts, and each move of slices gave it more time.
 
-**What is fixed.** The receipt and `status` blamed links and free space. If some members had the result on disk at the hard end, but too few, the abort now names the others.
+**Fix.** When two members have had the result on disk for 2 s, and the deadline has passed, the third is dropped if it is heard but has told nothing of the round for 3 s.
+One that tells of a download which never ends still has one step aborted, and is named. For the next 64 steps it is dropped at that point whatever it tells.
 
-**Tests.** `TestAnOwnerOfThreeThatReportsNoProgressAbortsNoStep` is expected to fail. `TestAnAbortForLackOfDisksNamesWhoHasNotKeptTheResult` shows the name.
+**Tests.** `TestAnOwnerOfThreeThatReportsNoProgressAbortsNoStep`, `TestAMemberWhoseDownloadNeverEndsAbortsOneStepOnly`, `TestAnAbortForLackOfDisksNamesWhoHasNotKeptTheResult`.
+On real processes, no step aborts beside either lie.
 
-**What was not tried.** To drop it sooner. A sound owner whose reports are held up looks the same, and would lose its step, which would then be on two disks.
+**Cost.** Such a step is on two disks, as after a hung disk. A sound third member whose download has once run into a hard end gets no time past the deadline for 64 steps.
+A liar can still make each round last past its deadline, and abort one step in 65, or one for each new leader.
+
+**What failed.** The first fix only named that member.

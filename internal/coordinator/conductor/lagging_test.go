@@ -111,3 +111,23 @@ func TestALaggingStageOfOneSkipsToNoPlanOnceItHasAnArchive(t *testing.T) {
 		t.Errorf("after the steps %v, the first stage has %v", p.steps, p.present(0))
 	}
 }
+
+// A rollback uses up the halted step in its own stage, so the plan that resumes begins one step beyond the other.
+func TestAResumeReachesTheStagesThatHaveNotRolledBack(t *testing.T) {
+	for _, state := range []pb.Controls_State{pb.Controls_STATE_PAUSED, pb.Controls_STATE_STOPPED} {
+		p := newParade([]uint64{10, 10}, []uint64{1, 2}, []uint64{3, 4})
+		p.Control(&pb.Controls{Version: 1, State: state})
+		p.pass(t, 5*time.Second)
+		p.Stored(p.now, &pb.Receipt{Step: 11, Plan: p.plan.Version, Aborted: "it goes back"})
+		p.Control(&pb.Controls{Version: 2, State: state, DeadlineMs: 6000})
+		p.pass(t, 5*time.Second)
+		if p.finishStep(t, 1); p.steps[1] != 10 {
+			t.Fatalf("%v: the other stage has gone on to step %d", state, p.steps[1])
+		}
+		p.Control(&pb.Controls{Version: 3})
+		p.pass(t, 5*time.Second)
+		if p.finishStep(t, 1); p.steps[1] != 11 {
+			t.Errorf("%v: after the resume, the other stage is at step %d", state, p.steps[1])
+		}
+	}
+}

@@ -313,7 +313,7 @@ func neverDone(s *script) *pb.Progress {
 	return &pb.Progress{ResultsMissing: 1 + uint32(s.peers[1].reports%2)*(scriptedChunks-1)}
 }
 
-func TestAnOwnerThatReportsNoProgressAbortsNoStepOfThree(t *testing.T) {
+func TestAnOwnerOfThreeThatReportsNoProgressAbortsNoStep(t *testing.T) {
 	for _, deadline := range []time.Duration{2 * time.Second, 10 * time.Second} {
 		for _, r := range besideAnOwnerThatKeepsNothing(t, deadline, func(*script) *pb.Progress { return nil }) {
 			if len(r.Members) != 2 || r.Dropped[0].Name != "mallory" {

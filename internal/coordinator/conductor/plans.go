@@ -25,15 +25,28 @@ func (v *volunteer) mayBePlaced(now time.Time) bool {
 func (s *stage) planFor(step uint64) *pb.Plan {
 	for _, plan := range slices.Backward(s.plans) {
 		if plan.FirstStep <= step {
-			return plan
+			return s.lifted(plan)
 		}
 		if plan.FirstStepIn(s.index) <= step {
 			plan = pb.ShallowCopy(plan)
 			plan.Controls = s.plans[max(0, s.inForce(step))].Controls
-			return plan
+			return s.lifted(plan)
 		}
 	}
 	return nil
+}
+
+// lifted is a plan without its pause or stop, if the run has been resumed since. A rollback uses up a halted step
+// in its own stage alone, and the plan that resumes then begins beyond where the others stand.
+func (c *Conductor) lifted(plan *pb.Plan) *pb.Plan {
+	resumes := func(later *pb.Plan) bool { return controls.Lacks(plan, later.Controls) && !controls.Halts(later) }
+	if !controls.Halts(plan) || !slices.ContainsFunc(c.plans, resumes) {
+		return plan
+	}
+	plan = pb.ShallowCopy(plan)
+	plan.Controls = pb.ShallowCopy(plan.Controls)
+	plan.Controls.State = pb.Controls_STATE_RUNNING
+	return plan
 }
 
 // inForce is the index of the newest plan that has begun in all stages by a step, or -1.
@@ -122,7 +135,8 @@ func (c *Conductor) PlanStored(now time.Time) {
 	oldest := plan.FirstStep
 	var begun []*stage // while the plan was being stored
 	for _, s := range c.stages {
-		if oldest = min(oldest, s.step); s.step >= plan.FirstStepIn(s.index) {
+		resumes := controls.Halts(s.plan) && !s.decided && !controls.Halts(s.planFor(s.step))
+		if oldest = min(oldest, s.step); s.step >= plan.FirstStepIn(s.index) || resumes {
 			if s.started() && !controls.Halts(s.planFor(s.step)) {
 				begun = append(begun, s)
 			}
