@@ -19,6 +19,7 @@
 - [A vote was lost in a restart](bug-overtaken-vote-is-lost.md), and so was [the last agreed state](bug-a-restart-deletes-the-last-agreed-state.md).
 - The last agreed state was never kept if it had 256 MiB or more. It now is for up to 16 steps, while the results since are kept anyway, as when the second replica is away
   (`TestTheLastAgreedLargeStateIsKeptAndOfferedOnlyWhileTheResultsSinceAre`, `TestAReturnerWithOtherFirstWeightsIsNotGivenALoneReplicasMishap`).
+  At first an archive's copy was offered too, which could cost a newcomer a large download in vain (`TestALargeAgreedStateThatTheLoneReplicaHasGivenUpIsNotOffered`).
 
 **Cost.** A joiner of a stage of one downloads up to 96 results, and so gets in later. A faulty returner ties with a replica and its copies, where it was outvoted. A lone member's step waits for a follower's save. A lone replica has one more large state on its disk for those 16 steps. Protocol and format: `word_step`, `follows`, and a `.word` record.
 

@@ -287,7 +287,7 @@ func (s *stock) choose() {
 		if s.newest == nil || cmp.Or(cmp.Compare(source.Snapshot.Step, s.newest.Snapshot.Step), s.compareTrust(source, s.newest)) > 0 {
 			s.newest = source
 		}
-		if at := source.Snapshot; s.sketched && IsAgreed(at) && s.keepsResultsSince(at) &&
+		if at := source.Snapshot; s.sketched && IsAgreed(at) && s.keepsResultsSince(source) &&
 			(at.Step == 0 || s.isCredible(source)) && (s.agreed == nil || s.isBetterOffer(source, s.agreed, 0)) {
 			s.agreed = source
 		}
@@ -296,10 +296,13 @@ func (s *stock) choose() {
 
 // keepsResultsSince reports whether the present state can be recomputed from a snapshot. Results that go with a large one
 // are kept only until a later step is safe and nobody is behind it, and are too heavy to fetch many of.
-func (s *stock) keepsResultsSince(at *pb.Snapshot) bool {
+// A member that has given up the snapshot has given up those too.
+func (s *stock) keepsResultsSince(source *pb.Source) bool {
+	at := source.Snapshot
 	results := s.rollbacks.Results(at.Step, s.changedAt)
 	if at.SizeBytes >= s.largeBytes {
-		return (at.Step >= s.safeStep || s.awaited) && results <= SaveEvery
+		isMember := func(h *pb.Source_Holder) bool { return s.members[h.Id] }
+		return (at.Step >= s.safeStep || s.awaited) && results <= SaveEvery && slices.ContainsFunc(source.Holders, isMember)
 	}
 	return results <= RecomputedSteps
 }

@@ -158,3 +158,13 @@ func TestTheSizeThatAnotherKeyClaimsChangesNothingThatAPeerKeeps(t *testing.T) {
 		}
 	}
 }
+
+// The results since may be gone, and the newcomer would have given up one large download for another in vain.
+func TestALargeAgreedStateThatTheLoneReplicaHasGivenUpIsNotOffered(t *testing.T) {
+	archive := checkpoint.Peer{ID: 9, Stage: -1, Archive: true, Standing: &pb.Standing{Saved: []*pb.Snapshot{large(0), large(10)}}}
+	newcomer := checkpoint.Peer{ID: 2, Standing: &pb.Standing{Fetching: large(8)}}
+	last := &pb.Receipt{Step: 10, Sketched: true, Members: []*pb.Receipt_Member{{Id: 1}}}
+	if way := startOf(last, newcomer.Standing, holder(1, large(8), large(10)), newcomer, archive); way.Step == 0 {
+		t.Error("it begins again with the first weights")
+	}
+}
