@@ -12,4 +12,4 @@
 
 **Tests.** Python: `test_an_idle_peer_saves_no_fresh_statistics_beside_a_stale_count`. The pointer's test no longer demands a fresh float beside its integer, which was this bug.
 
-**Cost.** Such a layer's statistics are [stale together](bug-idle-peers-own-buffers-are-taken.md). A sum and a count in different layers are still not seen to belong together.
+**Cost.** Such a layer's statistics are [stale together](bug-idle-peers-own-buffers-are-taken.md). A sum and a count in different layers [now stay together too](bug-a-float-pointer-is-averaged.md).

@@ -187,13 +187,12 @@ def saved_by(optimizer):
     return safetensors.torch.load(file.getvalue())
 
 
-def work(optimizer, steps, *, weight=1, after_batch=lambda norm: None):
+def work(optimizer, steps, *, weight=1):
     model = optimizer.part.module
     while optimizer.steps < steps:
         optimizer.zero_grad()
         if weight:
             model((torch.randn(512, 256) + CENTRES) * SIZES).square().mean().backward()
-            after_batch(model[0])
         optimizer.step(weight=weight)
 
 
@@ -277,7 +276,7 @@ def test_so_does_one_that_has_only_just_begun_to_compute_again(swarm_of, togethe
 def test_a_liar_moves_no_such_statistics_of_a_worker_or_of_a_running_model(swarm_of, together):
     _, *peers = swarm_of(None, "ada", "ben", "eve")
     worker, idler, liar = optimizers = together(wrap, peers, [Centred() for _ in peers])
-    liar.part.means.to_average = lambda: torch.ones(3 * 128)
+    liar.part.copies.to_average = lambda: torch.ones(3 * 128)
     together(
         lambda optimizer: work(optimizer, 12, weight=0) if optimizer is idler else train(optimizer, 12), optimizers
     )
@@ -303,15 +302,12 @@ def test_a_run_that_was_begun_without_room_for_statistics_goes_on(swarm_of, monk
 
     with monkeypatch.context() as patch:
         patch.setattr(norms, "of", lambda _: [])
-        patch.setattr(buffers, "_has_mean", lambda *_: False)
+        patch.setattr(buffers, "_can_travel", lambda *_: False)
         train_anew(2)
     assert train_anew(4)["1.centre"].any()
 
 
-MEANED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-a-float-pointer-is-averaged.md")
-
-
-@pytest.mark.parametrize("kind", [torch.int64, pytest.param(torch.float32, marks=MEANED)], ids=["integer", "float"])
+@pytest.mark.parametrize("kind", [torch.int64, torch.float32], ids=["integer", "float"])
 def test_an_idle_peer_saves_no_pointer_that_the_layer_never_has(swarm_of, together, kind):
     _, *peers = swarm_of(None, "ada", "ben", "cy")
     *workers, idler = together(wrap, peers, [Centred(kind) for _ in peers])
@@ -321,6 +317,35 @@ def test_an_idle_peer_saves_no_pointer_that_the_layer_never_has(swarm_of, togeth
         )
     together(lambda each: work(each, 2, weight=0) if each is idler else train(each, 2), [*workers, idler])
     assert saved_by(idler)["batches"] % 8 == 0
+
+
+@pytest.mark.parametrize("is_older", [False, True], ids=["one sends", "all send"])
+@pytest.mark.parametrize("weights", [(3, 7, 0.1), (8, 8, 16)], ids=str)
+def test_an_idle_peer_saves_the_buffers_of_one_worker_and_never_a_mixture(swarm_of, together, weights, is_older):
+    _, *peers = swarm_of(None, "ada", "ben", "cy", "dan")
+    *workers, idler = optimizers = together(wrap, peers, [Centred() for _ in peers])
+    for index, worker in enumerate(workers):
+        worker.part.module.batches += 1001 * index**2
+    for step in range(1, 5):
+        for worker in workers if is_older else []:
+            worker.part.copies._sends = True
+        together(lambda each, weight, to=step: work(each, to, weight=weight), optimizers, [*weights, 0])
+    saved, models = saved_by(idler), [each.part.module for each in ([idler] if is_older else workers)]
+    (source,) = (model for model in models if model.batches == saved["batches"])
+    torch.testing.assert_close(saved["centre"], source.centre, rtol=1e-6, atol=0)
+
+
+@pytest.mark.parametrize("count", [torch.tensor(0), torch.tensor(2.0**22 + 1)], ids=["integer", "long"])
+def test_nor_some_of_a_workers_buffers_without_one_that_cannot_travel(swarm_of, together, count):
+    def counted():
+        (model := nn.Sequential(Centred())).register_buffer("count", count.clone())
+        model.register_forward_hook(lambda *_: setattr(model, "count", model.count + 1))
+        return model
+
+    _, *peers = swarm_of(None, "ada", "ben")
+    worker, idler = together(wrap, peers, [counted(), counted()])
+    together(lambda do: do(), [lambda: train(worker, 2), lambda: work(idler, 2, weight=0)])
+    assert saved_by(idler)["count"] - count == saved_by(idler)["0.batches"]
 
 
 def test_an_idle_peer_saves_no_fresh_statistics_beside_a_stale_count(swarm_of, together):
@@ -348,7 +373,7 @@ def test_padding_and_room_for_statistics_are_told_apart(swarm_of, monkeypatch, i
 def test_large_tables_and_rows_of_indices_do_not_travel():
     for table in torch.zeros(10**5), torch.arange(9):
         (model := nn.Linear(4, 4)).register_buffer("table", table)
-        assert not Part(model, torch.optim.SGD(model.parameters())).means.blocks
+        assert not Part(model, torch.optim.SGD(model.parameters())).copies.blocks
 
 
 def test_trainers_that_have_only_loaded_their_statistics_do_not_vouch_for_each_others(swarm_of):

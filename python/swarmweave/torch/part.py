@@ -60,7 +60,7 @@ class Part:
         self.idle_updates = 0  # those that touched no weight. It is saved too.
         self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
         self.estimates = norms.of(self.module)
-        self.means = buffers.Means(functools.partial(_own_statistics, self.module), self._trained_values())
+        self.copies = buffers.Copies(functools.partial(_own_statistics, self.module), self._trained_values())
         self._marks = self._nans()  # the script's way to say that one is not set yet
         self._places = _places(self.optimizer)
         self.max_grad_norm: float | None = None
@@ -192,7 +192,7 @@ class Part:
             # Idle peers have the same old statistics. As the same bytes, theirs would be preferred to a worker's.
             notes["idle"] = secrets.token_hex(8)
         newer = {buffer: value for estimate in self.estimates for buffer, value in estimate.to_save().items()}
-        newer |= self.means.to_save(is_idle=self.is_idle)
+        newer |= self.copies.to_save(is_idle=self.is_idle)
         weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
         return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes)
 

@@ -275,7 +275,7 @@ class Replica:
                 rehearsal.check_first_state(self.part)
         for estimate in self.part.estimates:
             estimate.begin()
-        self.part.means.begin()
+        self.part.copies.begin()
         self.part.optimizer.zero_grad()
         torch.clear_autocast_cache()  # it has 16-bit copies of the weights from before
         if reply.get("save"):
@@ -295,8 +295,7 @@ class Replica:
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
-            is_coded = "result_bits" in reply["receipt"]
-            usage.read_average(self.peer, reply["result"], self.part, reply.get("result_sum"), is_coded=is_coded)
+            usage.read_average(self.peer, reply, receipt, self.part, self._id)
             self._saver.before_update()
             self.state, self._learning_rate_factor = None, receipt.learning_rate_factor
             with self._seal.updating():

@@ -8,9 +8,9 @@ After the marks come the part's figures, if it has any, and then what its norm l
 import torch
 
 from .. import vectors
-from ..messages import Run
+from ..messages import Json, Receipt, Run
 from ..peer import Peer
-from .buffers import Means
+from .buffers import Copies
 from .norms import BLOCK
 from .part import Part
 
@@ -34,7 +34,7 @@ def fit_to_run(peer: Peer, part: Part, run: Run, stage: int) -> None:
         # The padding is as long as the statistics. Only a peer that is placed knows whether the run has any.
         trained = {max(trained) if peer._alignment > 1 else min(trained)}
     if with_room not in trained and without in trained:
-        part.estimates, part.means = [], Means(dict, 0)
+        part.estimates, part.copies = [], Copies(dict, 0)
 
 
 def to_average(part: Part) -> vectors.Named:
@@ -42,20 +42,20 @@ def to_average(part: Part) -> vectors.Named:
     marks = [float(p.grad is not None) for p in part.parameters().values()]
     own = _blocks(_counts(part)[0])
     own[:, -1] = torch.tensor(marks + part.figures * COPIES, dtype=torch.float32)
-    statistics = [*(estimate.to_average() for estimate in part.estimates), part.means.to_average()]
+    statistics = [*(estimate.to_average() for estimate in part.estimates), part.copies.to_average()]
     extra = torch.cat([own.flatten(), *statistics]) * UNIT
     return {name: _gradient(p) for name, p in part.parameters().items()} | {"": extra}
 
 
-def read_average(peer: Peer, path: str, part: Part, result_sum: str | None = None, *, is_coded: bool) -> None:
+def read_average(peer: Peer, reply: Json, receipt: Receipt, part: Part, own_id: str) -> None:
     """Gives the part the gradients that one process would have had on all the members' samples."""
     extra, parameters = _blocks(sum(_counts(part))), part.parameters().values()
-    peer.unpack(path, part.gradients() | {"": extra}, result_sum)
-    own, *of_norms, means = (extra.double() / UNIT).split(_counts(part))
+    peer.unpack(reply["result"], part.gradients() | {"": extra}, reply.get("result_sum"))
+    own, *of_norms, copies = (extra.double() / UNIT).split(_counts(part))
     for estimate, average in zip(part.estimates, of_norms, strict=True):
         estimate.follow(average.flatten())
-    if not is_coded:
-        part.means.follow(means.flatten(), is_idle=part.is_idle)
+    if "result_bits" not in reply["receipt"]:
+        part.copies.follow(copies.flatten(), receipt, own_id, is_idle=part.is_idle)
     marks, figures = own[:, -1].tensor_split([len(parameters)])
     part.figures = figures.view(COPIES, len(part.figures)).mean(0).tolist()
     for parameter, mark in zip(parameters, marks.tolist(), strict=True):
@@ -66,7 +66,7 @@ def read_average(peer: Peer, path: str, part: Part, result_sum: str | None = Non
 def _counts(part: Part) -> list[int]:
     """The blocks of the marks and figures, those of each norm layer, and those of the other statistics."""
     own = len(part.parameters()) + COPIES * len(part.figures)
-    return [own, *(estimate.blocks for estimate in part.estimates), part.means.blocks]
+    return [own, *(estimate.blocks for estimate in part.estimates), part.copies.blocks]
 
 
 def _blocks(count: int) -> torch.Tensor:
