@@ -12,4 +12,4 @@
 
 **Tests.** Python: `test_a_configurations_values_are_compared_whatever_their_kind`.
 
-**Cost.** A model with such values has another recipe than under an older release, and cannot go on with a run that this began.
+**Cost.** A model with such values has another recipe than under an older release, so that release cannot join its run. A run that the older one began [goes on](bug-an-upgrade-strands-a-run-with-enums.md).

@@ -19,7 +19,7 @@ from torch.optim.lr_scheduler import LambdaLR
 
 import swarmweave
 from swarmweave import WrongRecipe
-from swarmweave.torch import Optimizer, Part, Stage, activation_bytes, recipe
+from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes, recipe
 
 # A step that waited for a refused trainer would outlast the peers' patience, and fail the test.
 LONG = "10m"
@@ -394,3 +394,44 @@ def test_a_configurations_values_are_compared_whatever_their_kind(one, other):
         return recipe.describe(Part(model, torch.optim.SGD(model.parameters())), 0)
 
     assert described(one, "ada") == described(copy.deepcopy(one), "ben") != described(other, "ada")
+
+
+def configured(peer, activation, way, lr=0.001):
+    """Trains two steps with an enum in the model's configuration, and in an inner optimizer's settings."""
+
+    def build(stage=0):
+        (model := new_model(stage)).config = types.SimpleNamespace(activation=activation)
+        return Part(model, torch.optim.SGD(model.parameters(), lr=lr))
+
+    part = build()
+    if way == "pipeline":
+        trainer = Stage(peer, build, lambda *_: (torch.randn(2, 4),) * 2, mse_loss)
+    elif way == "diloco":
+        part.optimizer.param_groups[0]["kind"] = activation
+        trainer = DiLoCo(peer, part.module, part.optimizer, adam(part.module), local_steps=2)
+    else:
+        trainer = Optimizer(peer, part.module, part.optimizer)
+    last = trainer.steps + 2
+    while trainer.steps < last:
+        loss_of(part.module, 0, "ada").backward()
+        trainer.step()
+    return trainer.steps
+
+
+@pytest.mark.parametrize("way", ["plain", "diloco", "pipeline"])
+def test_a_run_whose_recipe_names_only_an_enums_class_goes_on(swarm_of, monkeypatch, way):
+    _, ada = swarm_of(None, "ada", **(PIPELINE | {"stages": 1} if way == "pipeline" else {}))
+    with monkeypatch.context() as patch:
+        text = recipe._text
+        patch.setattr(recipe, "_text", lambda value: "Activation" if isinstance(value, Activation) else text(value))
+        configured(ada, Activation.RELU, way)
+    with pytest.raises(WrongRecipe, match=r"lr is 0\.5 in place of 0\.001"):
+        configured(ada, Activation.RELU, way, lr=0.5)
+    assert configured(ada, Activation.RELU, way) == 4
+
+
+def test_but_one_that_names_its_value_takes_no_other(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    configured(ada, Activation.RELU, "plain")
+    with pytest.raises(WrongRecipe, match=r"is Activation\.TANH in place of Activation\.RELU"):
+        configured(ada, Activation.TANH, "plain")

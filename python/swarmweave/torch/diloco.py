@@ -110,7 +110,7 @@ class DiLoCo(Wrapper):
 
     def _step(self, weight: float, loss: float | None) -> Receipt | None:
         if recipe.dials(self._local).settings != self._settled.settings:
-            self._peer.check_recipe(recipe.describe_changed(self._outer.part, 0, self._settled, self._local))
+            recipe.check(self._peer, recipe.describe_changed(self._outer.part, 0, self._settled, self._local))
         try:
             if not self._was_interrupted:
                 return self._go_on(weight, loss)

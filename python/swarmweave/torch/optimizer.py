@@ -59,7 +59,7 @@ class Optimizer(Wrapper):
         recipe.forget_if_set_anew(self.part, peer.status().id)
         usage.fit_to_run(peer, self.part, run, 0)
         # Check before catching up, so that no step comes to wait for a peer with the wrong recipe.
-        peer.check_recipe(recipe.describe(self.part, 0))
+        recipe.check(peer, recipe.describe(self.part, 0))
         self._replica = Replica(peer, lambda _: self.part)
         self._replica.catch_up()
         self.zero_grad()

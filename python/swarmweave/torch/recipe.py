@@ -5,6 +5,7 @@ import enum
 import functools
 import hashlib
 import inspect
+import logging
 import re
 import weakref
 from collections.abc import Iterator, Mapping
@@ -13,12 +14,15 @@ from typing import Any
 
 import torch
 
-from ..errors import Error
+from ..errors import Error, WrongRecipe
 from ..messages import Json
+from ..peer import Peer
 from . import rehearsal, usage
 from .checkpoint import SWITCHES, parameters_of
 from .part import Ends, Part
 from .pretrained import WRAPPERS
+
+log = logging.getLogger("swarmweave")
 
 Settings = dict[str, str]
 
@@ -37,6 +41,14 @@ SAMPLED_STEPS = [0, *(2**power for power in range(21))]
 _first_settings: weakref.WeakKeyDictionary[torch.optim.Optimizer, Settings] = weakref.WeakKeyDictionary()
 # The peer that each optimizer last trained with, its scheduler, and the settings that this left it with.
 _left: weakref.WeakKeyDictionary[torch.optim.Optimizer, tuple[str, Any, Settings]] = weakref.WeakKeyDictionary()
+# A refusal takes a peer out of its run for a moment, so one whose run has the older wording gives that first.
+_in_older_runs: weakref.WeakSet[Peer] = weakref.WeakSet()
+
+
+class _Reworded(str):
+    """A setting of which an `older` release wrote less: for an enum, a set, a type or an object, only its class."""
+
+    older: str
 
 
 @dataclass(frozen=True)
@@ -81,6 +93,28 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
     settings = _first_settings[part.optimizer] | {name: _text(v) for name, v in others.items() if v is not None}
     described = {"stage": stage, "tensors": tensors, "extra_values": usage.extra_values(part), "settings": settings}
     return described | {"ring": isinstance(part.module, Ends)}
+
+
+def check(peer: Peer, described: Json) -> None:
+    """Raises `WrongRecipe` unless a part's recipe is the run's, in this release's words or in an older one's."""
+    older = {name: text.older for name, text in described["settings"].items() if isinstance(text, _Reworded)}
+    in_older_words = described | {"settings": described["settings"] | older}
+    first, second = (in_older_words, described) if peer in _in_older_runs else (described, in_older_words)
+    if older and _is_accepted(peer, first):
+        return
+    if not older or not _is_accepted(peer, second):
+        peer.check_recipe(first)  # the last refusal is the one that the organiser is shown
+    elif second is in_older_words:
+        _in_older_runs.add(peer)
+        log.warning("an older release began this run, so see for yourself that it has your %s", ", ".join(older))
+
+
+def _is_accepted(peer: Peer, described: Json) -> bool:
+    try:
+        peer.check_recipe(described)
+    except WrongRecipe:
+        return False
+    return True
 
 
 def _has_prompt(part: Part) -> bool:
@@ -237,24 +271,33 @@ def _sample(function: Any, step: int) -> str:
 
 def _text(value: Any) -> str:
     """Writes a value so that it is the same in every process, and on processors that round differently."""
+    if isinstance(value, _Reworded):
+        return value
+    text = _Reworded(_written(value, is_full=True))
+    text.older = _written(value, is_full=False)
+    return text.older if text.older == text else text
+
+
+def _written(value: Any, *, is_full: bool) -> str:
+    write = functools.partial(_written, is_full=is_full)
     match value:
         case float():
             return f"{value:.12g}"
         case None | int() | str():
             return str(value)
         case list() | tuple():
-            return f"[{', '.join(map(_text, value))}]"
-        case enum.Enum() | torch.dtype():
+            return f"[{', '.join(map(write, value))}]"
+        case enum.Enum() | torch.dtype() if is_full:
             return f"{type(value).__name__}.{value.name}" if isinstance(value, enum.Enum) else str(value)
-        case set() | frozenset():
-            return _text(sorted(map(_text, value)))
+        case set() | frozenset() if is_full:
+            return write(sorted(map(write, value)))
         case Mapping():
-            return _text(sorted(value.items(), key=repr))
+            return write(sorted(value.items(), key=repr))
         case functools.partial():
-            return _text([value.func, value.args, value.keywords])
-    if _is_record(value):
-        return f"{type(value).__name__}{_text(_public(value))}"
-    return _text(value.tolist()) if hasattr(value, "tolist") else getattr(value, "__name__", type(value).__name__)
+            return write([value.func, value.args, value.keywords])
+    if is_full and _is_record(value):
+        return f"{type(value).__name__}{write(_public(value))}"
+    return write(value.tolist()) if hasattr(value, "tolist") else getattr(value, "__name__", type(value).__name__)
 
 
 def _is_record(value: Any, depth: int = 3) -> bool:

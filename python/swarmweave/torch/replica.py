@@ -229,7 +229,7 @@ class Replica:
         if self.state and self.part.hooks() != self._hooks:
             raise Error(LATE_HOOK)
         if self.state and self._settled and recipe.dials(self.part) != self._settled:
-            self.peer.check_recipe(recipe.describe_changed(self.part, self.state.stage, self._settled))
+            recipe.check(self.peer, recipe.describe_changed(self.part, self.state.stage, self._settled))
 
     def tolerate(self, error: Error) -> None:
         """Notes an error that catching up will mend, unless it has gone on for too long."""
@@ -261,7 +261,7 @@ class Replica:
             self.peer.finish_save()  # it may still be reading the part
             vars(self).pop("_seal", None)  # which would keep the old state in memory beside the new
             self.part = self._build(state.stage)
-            self.peer.check_recipe(recipe.describe(self.part, state.stage))
+            recipe.check(self.peer, recipe.describe(self.part, state.stage))
             beginning = self.part.beginning()
             if path:  # what a file lacks is as it was at first, and not as this trainer has left it
                 beginning.restore(self.part.optimizer, self.part.scheduler)
