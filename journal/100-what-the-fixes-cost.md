@@ -48,7 +48,7 @@ In every run that ended, every round committed, and every average was right to t
 
 Some things that trained wrongly are now errors: [a hook that is added after the wrapping](bug-late-post-hook-is-not-replayed.md), [a relative `input`](bug-relative-input-is-another-file.md),
 and [stages that share a name](bug-stages-with-one-name-share-first-weights.md) in a run with `--weights`. `Peer.average` can raise `Stale` after a move. A stage in 16 bits [takes four more bytes a value](bug-bfloat16-stage-loses-microbatches-in-its-sum.md).
-A run whose model has [enums or objects in its configuration](bug-a-configs-objects-compare-equal.md) cannot go on with a newer client. With a factor, [some stages](bug-a-factor-undoes-a-hooks-rate.md) need all their trainers on one release.
+A run whose model has [enums or objects in its configuration](bug-a-configs-objects-compare-equal.md) goes on with a newer client, which does not compare them; one that a newer client begins refuses the older. With a factor, [some stages](bug-a-factor-undoes-a-hooks-rate.md) need all their trainers on one release.
 
 ## Disks
 

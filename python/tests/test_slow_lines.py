@@ -1,6 +1,7 @@
 """Overlap, a global batch and local steps each give what one process gets from the samples that the receipts count."""
 
 import collections
+import contextlib
 import copy
 import functools
 import itertools
@@ -466,3 +467,57 @@ def test_an_inner_optimizers_master_weights_follow_the_runs(swarm_of, tmp_path, 
             weight.grad = torch.ones_like(weight)
         optimizer.step()
     torch.testing.assert_close(model.weight, given.weight - 0.03)
+
+
+class Anchored(torch.optim.Optimizer):
+    """Keeps its starting point, as MADGRAD and Prodigy do, and a size of step in its group, as Prodigy does."""
+
+    def __init__(self, parameters):
+        super().__init__(parameters, {"lr": 1.0, "size": 0.0, "decay": 1.0})
+
+    @torch.no_grad()
+    def step(self):
+        group = self.param_groups[0]
+        group["size"] += 1
+        for weight in group["params"]:
+            self.state[weight].setdefault("start", weight.clone())
+            weight.sub_(weight.grad, alpha=group["lr"] * group["size"])
+
+
+def anchored(peer, scheduler_of):
+    inner, outer = Anchored((model := nn.Linear(4, 4)).parameters()), torch.optim.SGD(model.parameters(), lr=0.5)
+    optimizer = DiLoCo(peer, model, inner, outer, scheduler_of(inner), local_steps=2)
+
+    def step():
+        for weight in model.parameters():
+            weight.grad = torch.ones_like(weight)
+        optimizer.step()
+
+    return model, inner, step
+
+
+def test_but_a_starting_point_does_not_after_a_warm_up_from_0(swarm_of):
+    model, inner, step = anchored(swarm_of(None, "ada")[1], lambda o: torch.optim.lr_scheduler.LambdaLR(o, float))
+    start = model.weight.detach().clone()
+    for _ in range(2):
+        step()
+    assert inner.state[model.weight]["start"].equal(start)
+    assert not model.weight.equal(start)
+
+
+def test_local_steps_that_are_taken_again_rewind_only_what_the_scheduler_has_set(swarm_of):
+    class Halving(torch.optim.lr_scheduler.ExponentialLR):
+        def step(self):
+            super().step()
+            self.optimizer.param_groups[0]["decay"] /= 2
+            if self.optimizer.param_groups[0]["size"] == 3 and not interrupts:
+                interrupts.append(self.last_epoch)
+                raise KeyboardInterrupt
+
+    interrupts = []
+    _, inner, step = anchored(swarm_of(None, "ada")[1], lambda o: Halving(o, 0.5))
+    for _ in range(4):
+        with contextlib.suppress(KeyboardInterrupt):
+            step()
+    assert interrupts == [3]
+    assert [inner.param_groups[0][key] for key in ("lr", "decay", "size")] == [1 / 4, 1 / 8, 3]

@@ -1,10 +1,12 @@
 """Local steps with an outer optimizer."""
 
+import contextlib
 import copy
 import logging
 import math
 import warnings
 import weakref
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -22,6 +24,8 @@ log = logging.getLogger("swarmweave")
 
 # Each scheduler's state and its optimizer's groups before the first step. No scheduler can step backwards.
 _beginnings: weakref.WeakKeyDictionary[object, tuple[Any, list[dict[str, Any]]]] = weakref.WeakKeyDictionary()
+# The settings that each has changed. An optimizer may keep what it has learnt beside them, as Prodigy does.
+_scheduled_settings: weakref.WeakKeyDictionary[object, set[str]] = weakref.WeakKeyDictionary()
 
 
 class DiLoCo(Wrapper):
@@ -151,8 +155,11 @@ class DiLoCo(Wrapper):
         if self._local.has_moved():
             self._local.place_state()
         if math.isfinite(norm := self._local.norm()):
-            self._local.update(norm=norm)
-            if not self._gathered:
+            self._local.step_optimizer(norm=norm)
+            if scheduler := self._local.scheduler:
+                with self._noting_changes():
+                    scheduler.step()
+            if self._masters or not self._gathered:  # a starting point is a copy too, until the weights move on
                 self._masters = _masters(self._local.optimizer)
             self._scheduled, self._gathered = self._scheduled + 1, self._gathered + weight
             self._left = seal.fingerprint(self._weights)
@@ -196,11 +203,23 @@ class DiLoCo(Wrapper):
         """Brings the scheduler to the run's place, which is an earlier one if a step must be taken again."""
         if self._scheduled > self.updates:
             self._rewind()
-        while self._local.scheduler and self._scheduled < self.updates:
-            with warnings.catch_warnings(action="ignore"):  # torch takes a joiner's haste for a mistake
-                self._local.scheduler.step()
-            self._scheduled += 1
+        if self._local.scheduler and self._scheduled < self.updates:
+            # torch takes a joiner's haste for a mistake.
+            with self._noting_changes(), warnings.catch_warnings(action="ignore"):
+                while self._scheduled < self.updates:
+                    self._local.scheduler.step()
+                    self._scheduled += 1
         self._settle()
+
+    @contextlib.contextmanager
+    def _noting_changes(self) -> Iterator[None]:
+        """Surrounds steps of the scheduler."""
+        before = dict(recipe.groups(self._local))
+        try:
+            yield
+        finally:
+            changed = (name for name, text in recipe.groups(self._local) if text != before.get(name))
+            _scheduled_settings.setdefault(self._local.scheduler, set()).update(changed)
 
     def _settle(self) -> None:
         self._settled = recipe.dials(self._local)
@@ -211,8 +230,9 @@ class DiLoCo(Wrapper):
         if scheduler := self._local.scheduler:
             state, groups = copy.deepcopy(_beginnings[scheduler])
             scheduler.load_state_dict(state)
-            for group, first in zip(self._local.optimizer.param_groups, groups, strict=True):
-                group.update(first)
+            changed = _scheduled_settings.get(scheduler, ())
+            for index, (group, first) in enumerate(zip(self._local.optimizer.param_groups, groups, strict=True)):
+                group.update({key: first[key] for key in first if key == "lr" or f"optimizer.{index}.{key}" in changed})
 
 
 def _masters(inner: torch.optim.Optimizer) -> set[str]:

@@ -128,6 +128,11 @@ class Part:
                     parameter.grad.mul_(share)
 
     def update(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
+        self.step_optimizer(learning_rate_factor, norm)
+        if self.scheduler:
+            self.scheduler.step()
+
+    def step_optimizer(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
         """Clips the gradients, and steps with them."""
         self.clip(norm)
         weights = checkpoint.parameters_of(self.optimizer)
@@ -144,8 +149,6 @@ class Part:
                     types.coarsest = getattr(torch, self.arithmetic or "float32")
                     self.optimizer.step()
                 self.arithmetic = str(types.coarsest).removeprefix("torch.")
-        if self.scheduler:
-            self.scheduler.step()
 
     def _updates_anew(self, weights: list[torch.Tensor]) -> bool:
         """Whether this update is the first for some weight, as far as the optimizer's state shows."""

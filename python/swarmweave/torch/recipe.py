@@ -60,7 +60,7 @@ class Dials:
 
 
 def dials(part: Part) -> Dials:
-    settings = dict(_groups(part))
+    settings = dict(groups(part))
     if part.scheduler:
         settings["scheduler.last_epoch"] = str(getattr(part.scheduler, "last_epoch", None))
     return Dials(list(part.parameters()), settings)
@@ -213,7 +213,7 @@ def _check_usable(part: Part) -> None:
 
 def _settings(part: Part) -> Iterator[tuple[str, str]]:
     yield "optimizer", type(part.optimizer).__name__
-    yield from _groups(part)
+    yield from groups(part)
     if len(part.optimizer.param_groups) > 1:
         names = {id(weight): name for name, weight in part.weights().items()}
         for index, group in enumerate(part.optimizer.param_groups):
@@ -243,7 +243,7 @@ def _config(name: str, config: Any) -> Iterator[tuple[str, str]]:
             yield from _config(f"{name}.{key}", value)
 
 
-def _groups(part: Part) -> Iterator[tuple[str, str]]:
+def groups(part: Part) -> Iterator[tuple[str, str]]:
     for index, group in enumerate(part.optimizer.param_groups):
         for key in group.keys() - NOT_SETTINGS:
             yield f"optimizer.{index}.{key}", _text(group[key])
