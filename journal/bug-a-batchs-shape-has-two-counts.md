@@ -1,14 +1,21 @@
-# In Lightning, a batch whose shape fits two counts can weigh by the wrong one
+# In Lightning, a batch whose shape fits two counts could weigh by the wrong one
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** the author of [the fix for short batches](bug-a-short-batch-weighs-as-a-full-one.md). A test then showed it.
 
-**How it shows.** A collator keeps 3 of 7 sequences, each of 7 tokens and as many labels. The batch weighs 7. And a stream's batch of 7 sequences of 3 tokens, with time first, weighs 3.
-A stream's short last batch weighs as a full one if it has a list of `batch_size` like fields, nested or from a collator of its own.
+**How it showed.** A collator kept 3 of 7 sequences, each of 7 tokens and as many labels. The batch weighed 7. A stream's batch of 7 sequences of 3 tokens, with time first, weighed 3.
+A filtered or last batch weighed as a full one if it had a list of `batch_size` like fields.
 
-**Cause.** Lightning does not say how many samples a batch has, so its shape and its loader decide.
+**Cause.** Lightning does not say how many samples a batch has, so its shape and its loader decided. But three sequences of 7 tokens and seven of 3 with time first are the same tensor.
 
-**Why no rule is right.** Three sequences of 7 tokens and seven of 3 with time first are the same tensor, from loaders of the same `batch_size`. Always the first dimension [failed](bug-lightning-counts-channels.md), and so did always the loader's count.
+**Fix.** The collator is asked. At the first batch that does not plainly begin with the loader's count, it is given two and then three copies of a sample. Whichever length is then 2 and 3 counts the samples of every batch.
+If none is, and the batch fits two counts, it is declined with the remedy. torch's own collator is known, and is not asked.
 
-**Test.** Python: the case `sequences` of `test_nor_of_a_batch_that_was_filtered`, marked as expected to fail.
+**Tests.** Python: `test_nor_of_a_batch_that_was_filtered`, and the two after it.
+
+**Cost.** Once for each such loader, 8 samples are read and 16 small batches are collated and transferred. A stream that cannot begin again loses those samples.
+
+**What failed.** Always the first dimension [failed](bug-lightning-counts-channels.md), and so did always the loader's count. To decline every batch with two counts would refuse lists of images, and short sequences with time first.
+
+**Left.** Until a batch has raised the doubt, one with time first whose length in time is just the loader's count weighs as a full one. That takes a collator that has filtered its very first batch.

@@ -1,15 +1,15 @@
 """Training with Lightning. docs/frameworks.md is the guide."""
 
-from collections.abc import Iterator, Mapping
+import functools
 from typing import Any
 
 import lightning
 import torch
-from lightning.fabric.utilities.data import sized_len
 from lightning.pytorch.utilities.data import extract_batch_size
 
 from .errors import Error
 from .peer import Peer
+from .torch.counting import Counter
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
 
@@ -42,6 +42,7 @@ class Callback(lightning.Callback):
         self._method = Method(global_batch, overlap, local_steps, outer)
         self.peer, self._samples, self._loss = peer, 0, 0.0
         self._batch_size = 0
+        self._counter: Counter | None = None
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
@@ -68,7 +69,10 @@ class Callback(lightning.Callback):
         self._follow(trainer)
 
     def on_train_batch_start(self, trainer: lightning.Trainer, module: Any, batch: Any, index: int) -> None:
-        self._batch_size = _samples_in(batch, trainer.train_dataloader, index)
+        if not self._counter or self._counter.loader is not trainer.train_dataloader:
+            self._counter = Counter(trainer.train_dataloader, functools.partial(_as_trained_on, trainer))
+        count = self._counter.count(batch, index)
+        self._batch_size = extract_batch_size(batch) if count is None else count
 
     def on_before_backward(self, trainer: lightning.Trainer, module: Any, loss: torch.Tensor) -> None:
         """The loss comes divided by the number of batches in a step, and multiplied by any scaler's scale."""
@@ -89,35 +93,7 @@ class Callback(lightning.Callback):
         counts.ready = counts.completed = self.optimizer.updates
 
 
-def _samples_in(batch: Any, loader: Any, index: int) -> int:
-    """The loader's count, if the batch bears it out. Lightning's guess is the first dimension of the first tensor."""
-    batches = getattr(loader, "batch_sampler", None)
-    if size := getattr(batches, "batch_size", None):
-        samples = sized_len(getattr(batches, "sampler", None))
-        shapes = list(_shapes(dict(enumerate(batch)) if not samples and _is_stacked(batch, loader) else batch))
-        lengths, seconds = {shape[0] for shape in shapes}, {s[1:2] for s in shapes if isinstance(s, torch.Size)}
-        # Time may come first. But a stream's last batch is short, and its second dimension may be anything.
-        if len(seconds) == 1 and (samples or max(lengths) > size):
-            lengths.update(*seconds)
-        left = samples - index * size if samples else size
-        for count in min(left, size), size:
-            if count > 0 and count in lengths:
-                return int(count)
-    return int(extract_batch_size(batch))
-
-
-def _is_stacked(batch: Any, loader: Any) -> bool:
-    """Torch's own collator stacks the samples, so a list of tensors from it is one of fields."""
-    is_list = isinstance(batch, list | tuple) and all(isinstance(field, torch.Tensor) for field in batch)
-    return is_list and getattr(loader, "collate_fn", None) is torch.utils.data.default_collate
-
-
-def _shapes(item: Any) -> Iterator[tuple[int, ...]]:
-    """Those of the tensors, and the lengths of the lists whose items are of one kind, as samples are."""
-    if isinstance(item, list | tuple) and len({(type(inner), getattr(inner, "ndim", 0)) for inner in item}) == 1:
-        yield (len(item),)
-    if isinstance(item, Mapping | list | tuple):
-        for inner in item.values() if isinstance(item, Mapping) else item:
-            yield from _shapes(inner)
-    elif isinstance(item, torch.Tensor) and not item.is_nested and item.dim():
-        yield item.shape
+def _as_trained_on(trainer: lightning.Trainer, batch: Any) -> Any:
+    """Does what Lightning does to a batch before a callback sees it. A module's hooks may reshape it."""
+    batch = trainer.lightning_module._on_before_batch_transfer(trainer.precision_plugin.convert_input(batch))
+    return trainer.strategy.batch_to_device(batch)

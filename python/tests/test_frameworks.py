@@ -230,14 +230,60 @@ def test_nor_the_number_of_its_fields(swarm_of):
     assert weights_in_lightning(swarm_of, torch.utils.data.DataLoader(Stream(), 2)) == [2, 1, 2]
 
 
-AMBIGUOUS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-a-batchs-shape-has-two-counts.md")
-
-
-@pytest.mark.parametrize("label", [0, pytest.param(torch.ones(7), marks=AMBIGUOUS)], ids=["classes", "sequences"])
+@pytest.mark.parametrize("label", [0, torch.ones(7)], ids=["classes", "sequences"])
 def test_nor_of_a_batch_that_was_filtered(swarm_of, label):
     samples = [(torch.ones(7), label)] * 21
     loader = torch.utils.data.DataLoader(samples, 7, collate_fn=lambda some: torch.utils.data.default_collate(some[:3]))
     assert weights_in_lightning(swarm_of, loader) == [3, 3, 3]
+
+
+class Stream(torch.utils.data.IterableDataset):
+    def __init__(self, samples):
+        self.samples = samples
+
+    def __iter__(self):
+        return iter(self.samples)
+
+
+def sound(samples):
+    return torch.utils.data.default_collate([sample for sample in samples if sample[0].all()])
+
+
+def time_first(samples):
+    return [field.T for field in sound(samples)]
+
+
+def with_boxes(samples):
+    return {"boxes": torch.cat([sample[1] for sample in samples]), "images": [sample[0] for sample in samples]}
+
+
+def pairs(length, *is_sound):
+    return [(torch.full([length], flag), torch.ones(length)) for flag in is_sound]
+
+
+@pytest.mark.parametrize(
+    ("data", "size", "collate", "weights"),
+    [
+        pytest.param(pairs(5, 0, 1, 1, 1, 1, 0), 2, sound, [1, 2, 1], id="two like fields"),
+        pytest.param(pairs(3, 1, 1, 1, 1, 0, 1, 0, 0, 1), 3, time_first, [3, 2, 1], id="filtered with time first"),
+        pytest.param(Stream(pairs(3, *[1] * 9)), 7, time_first, [7, 2, 7], id="stream with time first"),
+        pytest.param(Stream(pairs(5, 1, 1, 1)), 2, sound, [2, 1, 2], id="stream with a collator"),
+        pytest.param(Stream([{"x": pair} for pair in pairs(5, 1, 1, 1)]), 2, None, [2, 1, 2], id="nested fields"),
+        pytest.param(Stream(pairs(1, 1) + pairs(2, 1, 1, 1, 1)), 3, with_boxes, [3, 2, 3], id="joined boxes"),
+    ],
+)
+def test_the_collator_shows_where_a_batch_has_its_samples(swarm_of, data, size, collate, weights):
+    assert weights_in_lightning(swarm_of, torch.utils.data.DataLoader(data, size, collate_fn=collate)) == weights
+
+
+def test_a_batch_with_two_counts_is_declined_if_it_does_not(swarm_of):
+    def collate(samples):
+        return torch.stack(samples, 1).view(3, 7)
+
+    with pytest.raises(Error, match="may have 7 samples or 3"):
+        weights_in_lightning(swarm_of, torch.utils.data.DataLoader(torch.ones(21, 3), 7, collate_fn=collate))
+    loader = torch.utils.data.DataLoader(torch.ones(21, 3), 7, collate_fn=lambda some: (torch.ones(7), collate(some)))
+    assert weights_in_lightning(swarm_of, loader) == [7, 7, 7]
 
 
 def test_the_guides_loop_for_accelerate_tests_the_step_before_it_takes_one():
