@@ -47,8 +47,6 @@ class Trainer(transformers.Trainer):
             raise Error("set max_steps: it counts the swarm's steps, and an epoch is of another length on every peer")
         if self.args.world_size > 1:
             raise Error("a peer serves one process: start a peer and a trainer for each device")
-        # The trainer would skip by the swarm's steps. Dealt samples are new anyway, and a stream keeps its own place.
-        self._resumes_stream, self.args.ignore_data_skip = not self.args.ignore_data_skip, True
         self._stream: Iterator[Any] | None = None
         self.peer, self._method = peer, Method(global_batch, overlap, local_steps, outer)
         self._follower = _Follower(self)
@@ -94,16 +92,17 @@ class Trainer(transformers.Trainer):
 
     def _init_training_state(self, *arguments: Any, **settings: Any) -> Any:
         self._place: dict[str, int] = {"epoch": 0, "samples": 0}
-        trained = super()._init_training_state(*arguments, **settings)
+        epochs, _ = super()._init_training_state(*arguments, **settings)
         if isinstance(self.train_dataset, torch.utils.data.IterableDataset):
             self.state.stateful_callbacks[PLACE], self._stream = self._place, self._read_stream()
-        return trained
+        # The trainer would skip batches by the swarm's steps. Dealt samples are new, and a stream keeps its own place.
+        return epochs, 0
 
     def _load_callback_state(self) -> None:
         """A checkpoint that has no place is taken to have had one batch in each step, as the trainer takes it."""
         samples = self.state.global_step * self.args.gradient_accumulation_steps * self.args.train_batch_size
         place = self.state.stateful_callbacks.pop(PLACE, {"samples": samples})
-        self._place |= place if self._resumes_stream else {}
+        self._place |= {} if self.args.ignore_data_skip else place
         super()._load_callback_state()
 
     def _read_stream(self) -> Iterator[Any]:

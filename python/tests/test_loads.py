@@ -274,6 +274,17 @@ def test_a_trainer_goes_on_in_an_iterable_dataset_after_a_resume(swarm_of, tmp_p
     assert seen == [index % 12 for index in range(len(seen))]
 
 
+def test_so_does_a_second_one_that_has_the_first_ones_arguments(swarm_of, tmp_path):
+    (_, ada), seen = swarm_of(None, "ada"), []
+    args = transformers.TrainingArguments(
+        tmp_path, max_steps=8, per_device_train_batch_size=1, save_steps=4, use_cpu=True, disable_tqdm=True
+    )
+    for resume in (None, True):
+        options = {"train_dataset": Stream(), "callbacks": [Interrupt()]}
+        swarmweave.transformers.Trainer(Reader(seen), args, peer=ada, **options).train(resume)
+    assert seen == list(range(8))
+
+
 @pytest.mark.parametrize(("overlap_until", "off_by"), [(0, 1), (10**9, 1), (0, 1e6)])
 def test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run(swarm_of, together, overlap_until, off_by):
     """On the run's weights the first row has no gradient, so in one process it stays zero."""
