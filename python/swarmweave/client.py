@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from . import forks
+from . import forks, vectors
 from .errors import BY_CODE, Error, PeerGone, Timeout, Unavailable
 from .messages import Json
 
@@ -48,6 +48,8 @@ class Client:
         """
         with socket.socket(socket.AF_UNIX) as connection:
             line = _Line(self, op, connection)
+            paths = {str(request["input"])} - vectors.unanswered if "input" in request else set()
+            vectors.unanswered.update(paths)
             line.send(json.dumps({"op": op, **request}, allow_nan=False).encode() + b"\n")
             while "event" in (reply := line.read_reply()):
                 if events is not None:
@@ -58,6 +60,7 @@ class Client:
                 if do and (task := reply.get("task")):
                     output = do(reply["event"], task, line.read(task["bytes"]))
                     line.send(b'{"bytes": %d}\n' % len(output) + output)
+        vectors.unanswered.difference_update(paths)
         if error := reply.get("error"):
             if error["code"] == "stopped":
                 log.warning("%s", error["message"])  # or the program would end without a word

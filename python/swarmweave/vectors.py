@@ -1,6 +1,7 @@
 """Turns many tensors into one file of float32 values, and back. It uses torch only if the caller does."""
 
 import contextlib
+import io
 import math
 import mmap
 import os
@@ -20,6 +21,9 @@ from .errors import Unavailable
 Named = Mapping[str, Any]
 # A result's sum weighs its values by blocks of this length.
 SUM_BLOCK_VALUES = 1024
+
+# The paths that requests have named and that no reply has followed. A paused peer may open one at any later time.
+unanswered: set[str] = set()
 
 
 def named(tensors: Any) -> Named:
@@ -49,11 +53,33 @@ def shapes(tensors: Named) -> list[dict[str, Any]]:
     return [{"name": name, "shape": list(tensor.shape)} for name, tensor in tensors.items()]
 
 
+class _MemoryFile(io.BufferedRandom):
+    """Its path has its descriptor's number, which the next file would get."""
+
+    def __init__(self) -> None:
+        descriptor = os.memfd_create("swarmweave")
+        super().__init__(io.FileIO(descriptor, "r+", closefd=False))
+        self.path = f"/proc/{os.getpid()}/fd/{descriptor}"
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        descriptor = self.fileno()
+        try:
+            super().close()
+        finally:
+            if self.path in unanswered:  # the memory is freed, and the number stays taken
+                with Path(os.devnull).open("rb") as nothing:
+                    os.dup2(nothing.fileno(), descriptor, inheritable=False)
+            else:
+                os.close(descriptor)
+
+
 def memory_file() -> tuple[IO[bytes], str]:
     """Opens a file that the peer can read, and gives its path. On Linux it is memory, which no crash can leak."""
     if sys.platform == "linux":
-        descriptor = os.memfd_create("swarmweave")
-        return os.fdopen(descriptor, "w+b"), f"/proc/{os.getpid()}/fd/{descriptor}"
+        memory = _MemoryFile()
+        return memory, memory.path
     file = tempfile.NamedTemporaryFile(prefix="swarmweave-")  # noqa: SIM115
     return file, file.name
 

@@ -1,16 +1,20 @@
 """No call hangs, and each failure says what is wrong."""
 
+import contextlib
+import gc
+import json
 import signal
 import socket
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 import swarmweave
-from swarmweave import Peer, client
+from swarmweave import Peer, client, vectors
 
 
 def test_a_peer_that_cannot_start_gives_its_own_error(swarm_of, tmp_path):
@@ -51,6 +55,28 @@ def test_a_wait_ends_when_time_is_up_or_the_peer_is_closed_frozen_or_killed(swar
     ada.daemon.kill()
     with pytest.raises(swarmweave.PeerGone, match="exited with status -9"):
         ada.average(np.ones(3))
+
+
+def test_a_hand_in_that_was_given_up_cannot_read_the_next_ones_values(swarm_of, monkeypatch):
+    _, ada = swarm_of(3, "ada")
+    ada.average(np.ones(3))
+    named = []
+
+    def give_up(line, data):
+        if path := json.loads(data).get("input"):
+            named.append(Path(path))
+            raise KeyboardInterrupt
+        send(line, data)
+
+    send = client._Line.send
+    monkeypatch.setattr(client._Line, "send", give_up)
+    with contextlib.suppress(KeyboardInterrupt):
+        ada.average(np.ones(3), weight=100)
+    gc.collect()
+    later = [vectors.Input(3) for _ in range(8)]
+    for vector in later:
+        vector.fill({"": np.full(3, 2.0)})
+    assert not named[0].is_file()
 
 
 TRAINER = """
