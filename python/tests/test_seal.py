@@ -335,17 +335,29 @@ def test_an_idle_peer_saves_the_buffers_of_one_worker_and_never_a_mixture(swarm_
     torch.testing.assert_close(saved["centre"], source.centre, rtol=1e-6, atol=0)
 
 
-@pytest.mark.parametrize("count", [torch.tensor(0), torch.tensor(2.0**22 + 1)], ids=["integer", "long"])
-def test_nor_some_of_a_workers_buffers_without_one_that_cannot_travel(swarm_of, together, count):
+@pytest.mark.parametrize(("name", "first"), [("count", 0), ("count", 2.0**22 + 1), ("total_weight", 0.0)])
+def test_nor_some_of_a_workers_buffers_without_one_that_cannot_travel(swarm_of, together, name, first):
     def counted():
-        (model := nn.Sequential(Centred())).register_buffer("count", count.clone())
-        model.register_forward_hook(lambda *_: setattr(model, "count", model.count + 1))
+        (model := nn.Sequential(Centred())).register_buffer(name, torch.tensor(first))
+        model.register_forward_hook(lambda *_: setattr(model, name, getattr(model, name) + 1))
         return model
 
     _, *peers = swarm_of(None, "ada", "ben")
     worker, idler = together(wrap, peers, [counted(), counted()])
     together(lambda do: do(), [lambda: train(worker, 2), lambda: work(idler, 2, weight=0)])
-    assert saved_by(idler)["count"] - count == saved_by(idler)["0.batches"]
+    assert saved_by(idler)[name] - first == saved_by(idler)["0.batches"]
+
+
+def test_nor_a_copy_of_one_that_a_hook_of_its_own_update_moves(swarm_of, together):
+    def annealed(peer):
+        (model := Centred()).register_buffer("temperature", torch.tensor(8.0))
+        optimizer = torch.optim.SGD(model.parameters(), lr=0)
+        optimizer.register_step_post_hook(lambda *_: setattr(model, "temperature", model.temperature / 2))
+        return Optimizer(peer, model, optimizer)
+
+    worker, idler = together(annealed, swarm_of(None, "ada", "ben")[1:])
+    together(lambda do: do(), [lambda: train(worker, 3), lambda: work(idler, 3, weight=0)])
+    assert (saved_by(idler)["temperature"], saved_by(idler)["batches"]) == (1, 3)
 
 
 def test_an_idle_peer_saves_no_fresh_statistics_beside_a_stale_count(swarm_of, together):

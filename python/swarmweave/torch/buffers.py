@@ -4,8 +4,9 @@ Nothing is known of such a buffer: it may be a variance or an index. So no two m
 coded average is passed over. The worker may lie, so a copy only goes into states, and never into a running model.
 """
 
+import contextlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import torch
 
@@ -46,11 +47,26 @@ class Copies:
         self._seen: dict[str, bytes] = {}
         self._copies: Tensors = {}
         self._moved: set[str] = set()  # by its own batches, since the load
+        self._updated: set[str] = set()  # by updates, which every peer makes for itself
         self._missed, self._sends = 0, True
 
     def begin(self) -> None:
         """Follows a load."""
-        self._seen, self._copies, self._moved, self._missed, self._sends = self._own(), {}, set(), 0, True
+        self._seen, self._copies, self._missed, self._sends = self._own(), {}, 0, True
+        self._moved, self._updated = set(), set()
+
+    @contextlib.contextmanager
+    def updating(self) -> Iterator[None]:
+        """Surrounds an update, whose hooks may change buffers. A copy is from before that."""
+        before = self._own()
+        yield
+        for name, value in self._own().items():
+            if value != before.get(name):
+                self._updated.add(name)
+                if self._seen.get(name) == before.get(name):  # no batch has moved it
+                    self._seen[name] = value
+        if self._updated & self._copies.keys():
+            self._copies = {}
 
     def to_average(self) -> torch.Tensor:
         """Buffers may belong together, as a sum and its count do. So it sends all that it has moved, or none."""
@@ -62,7 +78,7 @@ class Copies:
         self._copies = {}  # its own are newer
         if self._sends:
             places, buffers = self._places(values), self._buffers()
-            if self._moved <= places.keys() & buffers.keys():
+            if self._moved <= (places.keys() & buffers.keys()) - self._updated:
                 own = {name: buffers[name].detach().cpu().double().flatten() for name in self._moved}
                 if all(len(value) + 1 == len(places[name]) and _fits(value) for name, value in own.items()):
                     for name, value in own.items():

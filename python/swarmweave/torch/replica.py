@@ -298,7 +298,7 @@ class Replica:
             usage.read_average(self.peer, reply, receipt, self.part, self._id)
             self._saver.before_update()
             self.state, self._learning_rate_factor = None, receipt.learning_rate_factor
-            with self._seal.updating():
+            with self._seal.updating(), self.part.copies.updating():
                 self.part.update(receipt.learning_rate_factor, receipt.norm)
         self._reach(State(receipt.stage, receipt.step, receipt.history))
         self._save_if_asked(reply)
