@@ -497,7 +497,8 @@ def anchored(peer, scheduler_of):
 
 
 def test_but_a_starting_point_does_not_after_a_warm_up_from_0(swarm_of):
-    model, inner, step = anchored(swarm_of(None, "ada")[1], lambda o: torch.optim.lr_scheduler.LambdaLR(o, float))
+    warm_up = functools.partial(torch.optim.lr_scheduler.LambdaLR, lr_lambda=lambda step: min(step, 1))
+    model, inner, step = anchored(swarm_of(None, "ada")[1], warm_up)
     start = model.weight.detach().clone()
     for _ in range(2):
         step()
