@@ -435,3 +435,12 @@ def test_but_one_that_names_its_value_takes_no_other(swarm_of):
     configured(ada, Activation.RELU, "plain")
     with pytest.raises(WrongRecipe, match=r"is Activation\.TANH in place of Activation\.RELU"):
         configured(ada, Activation.TANH, "plain")
+
+
+def test_a_pipelines_peer_returns_with_the_first_trainer_that_has_the_right_recipe(swarm_of):
+    _, ada = swarm_of(None, "ada", **PIPELINE | {"stages": 1})
+    configured(ada, "relu", "pipeline")
+    for _ in range(2):
+        with pytest.raises(WrongRecipe, match="is tanh in place of relu"):
+            configured(ada, "tanh", "pipeline")
+    assert configured(ada, "relu", "pipeline") == 4

@@ -7,7 +7,7 @@ from typing import Any, Never
 
 import torch
 
-from ..errors import Error
+from ..errors import Error, WrongRecipe
 from ..messages import Json
 from ..peer import Peer
 from . import recipe, ties, usage
@@ -94,7 +94,14 @@ class Stage:
         if run.missing:  # the first trainer gives the whole recipe, one part at a time
             peer.check_recipe(*map(describe, run.missing, itertools.repeat(ties.Owners())))
         self._replica = Replica(peer, build_part)
-        self._replica.catch_up()
+        try:
+            self._replica.catch_up()
+        except WrongRecipe:
+            if self._replica.loads:
+                raise
+            # That refusal was an earlier trainer's. The peer has no stage until some recipe is accepted.
+            recipe.check(peer, describe(0, ties.Owners()))
+            self._replica.catch_up()
 
     @property
     def part(self) -> Part:
