@@ -18,4 +18,4 @@ If none is, and the batch fits two counts, it is declined with the remedy. torch
 
 **What failed.** Always the first dimension [failed](bug-lightning-counts-channels.md), and so did always the loader's count. To decline every batch with two counts would refuse lists of images, and short sequences with time first.
 
-**Left.** Until a batch has raised the doubt, one with time first whose length in time is just the loader's count weighs as a full one. That takes a collator that has filtered its very first batch.
+**Left.** A batch that has no length for its samples, as when they are joined end to end, weighs by its first dimension, as the guide says.

@@ -265,7 +265,7 @@ def pairs(length, *is_sound):
     ("data", "size", "collate", "weights"),
     [
         pytest.param(pairs(5, 0, 1, 1, 1, 1, 0), 2, sound, [1, 2, 1], id="two like fields"),
-        pytest.param(pairs(3, 1, 1, 1, 1, 0, 1, 0, 0, 1), 3, time_first, [3, 2, 1], id="filtered with time first"),
+        pytest.param(pairs(3, 1, 0, 1, 1, 1, 1, 0, 0, 1), 3, time_first, [2, 3, 1], id="filtered with time first"),
         pytest.param(Stream(pairs(3, *[1] * 9)), 7, time_first, [7, 2, 7], id="stream with time first"),
         pytest.param(Stream(pairs(5, 1, 1, 1)), 2, sound, [2, 1, 2], id="stream with a collator"),
         pytest.param(Stream([{"x": pair} for pair in pairs(5, 1, 1, 1)]), 2, None, [2, 1, 2], id="nested fields"),

@@ -36,7 +36,8 @@ class Counter:
         lengths, is_stacked = dict(_lengths(batch)), getattr(self.loader, "collate_fn", None) is default_collate
         firsts = [length for (_, dims, dim), length in lengths.items() if dims and dim == 0]
         seconds = {lengths.get((keys, dims, 1)) for keys, dims, _ in lengths if dims}
-        is_plain = set(firsts) == {given[0]} != seconds
+        may_have_time_first = len(seconds) == 1 and all(n is not None and n <= size for n in seconds)
+        is_plain = set(firsts) == {given[0]} and not may_have_time_first
         if self._places is None and lengths and not is_stacked and not is_plain:
             self._places = self._try_collator()
         if counts := [n for place, n in lengths.items() if place in (self._places or ()) and n <= size]:
