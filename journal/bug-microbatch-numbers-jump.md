@@ -15,10 +15,8 @@ The numbers are chosen by the coordinator alone, so volunteers of any release se
 `TestANewConductorDealsNothingWhileAPeerMayStillTakeTheLastOnesDeals`, and in Python `test_a_new_leaders_microbatches_have_the_numbers_of_any_other_step`. The simulator's judge refuses a number beyond the step's.
 On real processes, twelve changes of leader amid steps gave no number twice or too large, four of them among volunteers of two releases. The nine without a second fault left whole steps.
 
-**Cost.** If a seat of the first stage, or in some cases of the second, is silent when the leader changes, that step is short. It aborts if nothing had been dealt, as when a run is restarted without one of those volunteers.
-A deal that was on its way when the leader fell can be skipped. The later stages now report their highest number too, in a field that they left 0.
-Only they can tell of what a restarted first-stage peer has forgotten. So if one restarts in the same step as the leader changes, and the second-stage peer that had its last microbatches
-is of an older release or has restarted too, the later stages may count those samples twice.
+**Cost.** If a seat of the first stage, or after a restart or in step 1 of a later one, is silent when the leader changes, that step is short. It aborts if nothing had been dealt, as when a run is restarted without one of those volunteers.
+A deal that was on its way when the leader fell can be skipped. A shift has two new fields. A later stage's peer of an older release lacks them, so a step that needs its word is short.
 
 **What failed.** `Stage` gave the script the remainder (a895a653). Older volunteers did not, so [inputs met other samples' labels](bug-mixed-releases-pair-wrong-labels.md), which is worse, and it was undone.
-It also let a step have a number twice.
+It also let a step have a number twice. So did [asking only two stages](bug-a-microbatch-counts-twice-after-a-failover.md).

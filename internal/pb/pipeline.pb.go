@@ -300,7 +300,7 @@ type Shift struct {
 	ComputeS float32 `protobuf:"fixed32,6,opt,name=compute_s,json=computeS,proto3" json:"compute_s,omitempty"`
 	Load     *Load   `protobuf:"bytes,7,opt,name=load,proto3" json:"load,omitempty"`
 	Lost     uint32  `protobuf:"varint,8,opt,name=lost,proto3" json:"lost,omitempty"`
-	// One more than the highest number that has come here. In the first stage, all that it was dealt below this have arrived.
+	// Dealt microbatches below this number have arrived.
 	Next uint64 `protobuf:"varint,9,opt,name=next,proto3" json:"next,omitempty"`
 	// The microbatches that it has finished, and whose gradient nobody waits for any more.
 	Settled uint32 `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
@@ -320,7 +320,11 @@ type Shift struct {
 	StoodStillS float32 `protobuf:"fixed32,17,opt,name=stood_still_s,json=stoodStillS,proto3" json:"stood_still_s,omitempty"`
 	// The neighbour at which it first gave up microbatches, which later stages may count. Its own ID if its trainer left amid them,
 	// or had backward passes left when they ended.
-	LostAt        uint64 `protobuf:"fixed64,18,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	LostAt uint64 `protobuf:"fixed64,18,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	// One more than the highest number that a neighbour has brought. Older peers leave it 0.
+	BroughtBelow uint64 `protobuf:"varint,19,opt,name=brought_below,json=broughtBelow,proto3" json:"brought_below,omitempty"`
+	// This life of the peer had a course for an earlier step, so no other can have had microbatches of this one.
+	Remembers     bool `protobuf:"varint,20,opt,name=remembers,proto3" json:"remembers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +483,20 @@ func (x *Shift) GetLostAt() uint64 {
 		return x.LostAt
 	}
 	return 0
+}
+
+func (x *Shift) GetBroughtBelow() uint64 {
+	if x != nil {
+		return x.BroughtBelow
+	}
+	return 0
+}
+
+func (x *Shift) GetRemembers() bool {
+	if x != nil {
+		return x.Remembers
+	}
+	return false
 }
 
 // A Load is what a sender needs to know to choose among peers.
@@ -950,7 +968,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\xc8\x04\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\"\x8b\x05\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -970,7 +988,9 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x06sketch\x18\x0f \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
 	"\ashowing\x18\x10 \x01(\x06R\ashowing\x12\"\n" +
 	"\rstood_still_s\x18\x11 \x01(\x02R\vstoodStillS\x12\x17\n" +
-	"\alost_at\x18\x12 \x01(\x06R\x06lostAt\x1a<\n" +
+	"\alost_at\x18\x12 \x01(\x06R\x06lostAt\x12#\n" +
+	"\rbrought_below\x18\x13 \x01(\x04R\fbroughtBelow\x12\x1c\n" +
+	"\tremembers\x18\x14 \x01(\bR\tremembers\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +

@@ -3,6 +3,7 @@ package pipeline_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -183,15 +184,57 @@ func TestANewDealerWaitsForAPeerThatMayHaveTheLastNumbers(t *testing.T) {
 }
 
 func TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten(t *testing.T) {
-	s := uneven(t)
-	s = newSwarm(t, s.settings, [][]*peer{s.stages[0][:1], s.stages[1], s.stages[2]})
-	s.after(5*time.Second, func() {
-		s.start(s.stages[0][0])
-		s.replaceDealer(7)
-	})
-	if s.run(); s.finished()[2] < microbatches*9/10 {
-		t.Errorf("the stages finished %v", s.finished())
+	for name, c := range map[string]struct {
+		restarted     int // stages
+		ring, goesOn  bool
+		lastAsleep    time.Duration
+		lastIsOfOlder bool // release
+	}{
+		"in the first stage":            {restarted: 1, goesOn: true},
+		"in two stages":                 {restarted: 2, goesOn: true},
+		"while the witness sleeps":      {restarted: 2, goesOn: true, lastAsleep: 2 * time.Second},
+		"while the witness cannot tell": {restarted: 2, lastIsOfOlder: true},
+		"all round a ring":              {restarted: 3, goesOn: true, ring: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			like := peer{up: 1e7, down: 1e7, computeS: 0.1}
+			stages := [][]*peer{{new(like)}, {new(like)}, {new(like)}}
+			if c.ring { // it is dealt nothing, and computes the losses
+				stages[0] = append(stages[0], new(like))
+				stages[0][1].lie = func(shift *pb.Shift) { shift.Load.Open = false }
+			}
+			s := newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000, Ring: c.ring}, stages)
+			last := stages[2][0]
+			if c.lastIsOfOlder {
+				last.lie = func(shift *pb.Shift) { shift.BroughtBelow = 0 }
+			}
+			s.after(5*time.Second, func() {
+				for _, peers := range stages[:c.restarted] {
+					s.start(peers[0]) // which will never hand in what it has counted
+					peers[0].seen = s.describe(peers[0])
+					maps.DeleteFunc(s.counted, func(_ [3]uint64, id uint64) bool { return id == peers[0].id })
+				}
+				last.pausedUntil = s.now.Add(c.lastAsleep)
+				s.replaceDealer(7)
+			})
+			if s.run(); (s.finished()[0] > microbatches/2) != c.goesOn {
+				t.Errorf("the stages finished %v", s.finished())
+			}
+		})
 	}
+}
+
+func TestANewDealerNeedsNoLaterStageIfTheFirstHasForgottenNothing(t *testing.T) {
+	s := even(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, 2, peer{up: 1e7, down: 1e7, computeS: 0.1})
+	s.run()
+	clear(s.counted)
+	s.step, s.stages[1][0].dead = 2, true
+	for _, p := range s.peers {
+		p.station.Rise()
+		p.seated, p.trainerAt = false, s.now.Add(time.Second)
+	}
+	s.replaceDealer(7)
+	s.wantAll(40)
 }
 
 // The conductor never does this to a step that has begun. If it did, the payloads would show any mixing.

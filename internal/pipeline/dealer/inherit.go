@@ -1,9 +1,6 @@
 package dealer
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A microbatch's number chooses its samples, so a step may have none twice, and none beyond its own. The dealer of an
 // inherited step goes on after the highest that another has dealt. Until it is sure which that is it deals none,
@@ -12,22 +9,26 @@ import (
 // An inherited step that could go on waits this long for the peers that could tell, and while any microbatch is under way.
 const awaitAccountsFor = 5 * time.Second
 
-// inherit takes what the first two stages say of another dealer's microbatches.
+// inherit takes what the peers say of another dealer's microbatches. What a restarted peer has forgotten may count in
+// later stages, so it needs every peer's word, up to the first stage in which nobody can have forgotten any.
 func (d *Dealer) inherit(stages [][]Peer) {
 	if !d.Inherited {
 		return
 	}
-	witnesses := stages[:1]
-	// A peer that has none may have restarted. Its earlier life's can count only if the second stage has had them.
-	if slices.ContainsFunc(stages[0], func(p Peer) bool { return d.shift(p).GetNext() == 0 }) {
-		witnesses = stages[:min(2, len(stages))]
+	all, sure, needed := uint64(d.Pipeline.Microbatches), true, true
+	for _, peers := range stages {
+		forgets := false
+		for _, p := range peers {
+			shift := d.shift(p)
+			highest := max(shift.GetNext(), shift.GetBroughtBelow())
+			tells := p.Follows && shift != nil && (highest > 0 || shift.GetLoad().GetTaken() == 0)
+			d.next, sure = min(all, max(d.next, highest)), sure && (tells || !needed)
+			// The first stage is dealt its numbers in order, so those of an earlier life are below any of this one.
+			forgets = forgets || (!shift.GetRemembers() && shift.GetNext() == 0)
+		}
+		needed = needed && forgets
 	}
-	sure := true
-	for _, p := range slices.Concat(witnesses...) {
-		d.next = min(uint64(d.Pipeline.Microbatches), max(d.next, d.shift(p).GetNext()))
-		sure = sure && p.Follows && d.shift(p) != nil
-	}
-	d.unsure = d.unsure && !sure && d.next < uint64(d.Pipeline.Microbatches)
+	d.unsure = d.unsure && !sure && d.next < all
 }
 
 func (d *Dealer) awaitsAccounts(now time.Time) bool {

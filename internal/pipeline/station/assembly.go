@@ -60,9 +60,7 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 		s.take(&microbatch{number: f.Microbatch, data: data, from: n, ticket: ticket, again: s.closesRing(), urgent: f.Weight > 0})
 		n.answer(ticket, arrived)
 		n.brought++
-		if s.course.Stage > 0 {
-			s.next = max(s.next, f.Microbatch+1)
-		}
+		s.broughtBelow = max(s.broughtBelow, f.Microbatch+1)
 	}
 }
 

@@ -18,6 +18,7 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
 		shift.Early, shift.Link, shift.Sketch = s.early, float32(s.access.link()), s.sketch
 		shift.StoodStillS, shift.LostAt = float32(s.stoodStillS), s.lostAt
+		shift.BroughtBelow, shift.Remembers = s.broughtBelow, s.firstStep < s.course.Step
 		if s.sketch != nil {
 			shift.Showing = s.showing()
 		}

@@ -24,15 +24,16 @@ type Letter struct {
 
 // A Station is one peer through all its steps. It is not safe for concurrent use.
 type Station struct {
-	id, life uint64
-	showings uint64
-	access   access
-	desk     desk
-	uplink   uplink
-	waiting  budget.Account // the activations of others, beyond the few that any station needs
-	letters  []Letter
-	tickedAt time.Time
-	offered  *pb.Course // the latest, which may have come ahead of its schedule
+	id, life  uint64
+	showings  uint64
+	firstStep uint64 // of this life's first course
+	access    access
+	desk      desk
+	uplink    uplink
+	waiting   budget.Account // the activations of others, beyond the few that any station needs
+	letters   []Letter
+	tickedAt  time.Time
+	offered   *pb.Course // the latest, which may have come ahead of its schedule
 
 	shift
 }
@@ -50,7 +51,8 @@ type shift struct {
 	openAt     time.Time // when it last had a trainer and somewhere to send
 
 	tickets              uint32
-	next                 uint64 // see pb.Shift
+	next                 uint64 // dealt microbatches below this have arrived
+	broughtBelow         uint64 // see pb.Shift
 	taken, lost, settled int
 	takenAgain           int // for their loss, in the first stage of a ring
 	stoodStillS          float64
@@ -122,6 +124,7 @@ func (s *Station) Follow(now time.Time, course *pb.Course) {
 		}
 		s.shift, s.access.wait, s.access.backoff = shift{sketch: s.sketch}, 0, 0
 	}
+	s.firstStep = cmp.Or(s.firstStep, course.Step)
 	s.course, s.cleared = course, s.cleared || course.Cleared == s.showing()
 	if course.Closed {
 		s.Close()
