@@ -14,6 +14,7 @@ The newcomers came before the stage's last peer had been silent for 3 s, and nob
 Doing so whenever anybody is silent, as in a pipeline, passes it, but only because another seat of that stage had long been silent.
 With seats kept for 10 s it passes too, but then a slow restart moves peers, and the waits for silent savers, which end with their seats, are cut short.
 
-**What could be tried.** Moving a peer to a stage whose seats have all been silent for a deadline. It costs a fetch of the state whenever a stage of one pauses for that long.
+Moving a peer to a stage whose seats have all been silent for a deadline, and 10 s at least, was built too. The seed passes, and so do 300 others, with 590 moves for 564 and 233 rollbacks for 232.
+It was not kept. The wait before a rollback begins once such a peer is stuck, so a stage that is only away would have up to 20 s less to come back with its newest steps.
 
 **Test.** `TestAStageWhosePeersHaveAllDiedIsGivenOthersBeforeTheRunEnds`, marked as expected to fail.

@@ -10,7 +10,7 @@
 
 **What is fixed.** The planner sends any other peer to a stage that is ahead before it sends the run's only owner, which then stays and is that stage's guest. That is the case that was seen.
 
-**What is left.** The mover becomes the only owner after the plan is made, or nobody else can go. To keep it back then would leave its new stage without an owner instead, and that stage's weights with fewer peers.
+**What is left.** The mover becomes the only owner after the plan is made, or nobody else can go. Keeping it back was tried, and passes the marked test. But its new stage then has no owner instead, and gives up a step at each deadline.
 It would have to own as a guest in a stage that seats it. Schedules, takeovers and the choice of keepers all take a seat for a peer that follows the stage, and that was not changed.
 
 **Tests.** `TestAnEmptyStageThatIsFarAheadIsNotSentTheRunsOnlyOwner`. `TestAStageStillHasAnOwnerWhenTheOnlyOneIsMovedFarAhead` is expected to fail.

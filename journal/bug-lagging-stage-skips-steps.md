@@ -17,6 +17,7 @@ To hold the foremost stage back would let one stage's pause stop all.
 
 **What is left.** A peer cannot go back to an earlier step. So if one peer alone has a lagging stage's state, and there is neither an archive nor a newcomer,
 others are still moved there and the stage skips to them. Otherwise one disk would have the only weights. Peers that kept another stage's state and results would mend it; that was not built.
+With nobody moved there, the marked test passes, and `TestTheLastPeerOfALaggingStageIsGivenOthersIfNoNewcomerComes` fails: skipped steps were judged the lesser harm.
 A stage in which nobody works, or all hand in a weight of 0, also skips, and loses no update by it.
 
 **Tests.** `TestALaggingStageSeatsNewcomersWithoutSkippingAStep`, `TestAPlanMovesNobodyToALaggingStageOfTwo`, `TestAPeerThatWouldWaitLongForItsNewStageIsPlacedAnew`,
