@@ -24,7 +24,7 @@ All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut
 | `disks` 8160013764 `--target` | The run ended, and the archive had a stage's last state only as unvouched. | **Still fails.** [An heir's state is held back.](bug-an-heirs-state-is-held-back.md) |
 | `lies` 8160019432 `--target --heavy` | The forger came back with a new key, and the archive took its bytes for two keys'. | **Still fails.** [Two keys can pass off any state.](bug-lying-member-feeds-joiners.md) |
 | `ties` 8160026852 | A peer that lacked a lost result fetched 70 states, and loaded none. Not fully traced. | **Still fails.** [A returner loads no state.](bug-a-returner-fetches-states-and-loads-none.md) |
-| `ties` 8160028377 | An owner that was refused for NaNs handed in again, and still owned. The judge may be wrong. | **Still fails.** [A refused owner hands in again.](bug-a-refused-owner-hands-in-again.md) |
+| `ties` 8160028377 | An owner that was refused for NaNs handed in again, and still owned. | [Fixed since.](bug-a-refused-owner-hands-in-again.md) |
 | `beginning` 8160034962 and 8160036607 | A returner whose first weights had given way was offered those, and loaded a lone replica's wrong state. | **Still fail.** [A returner is offered its own false start.](bug-a-returner-is-offered-its-own-false-start.md) |
 | `archive` 8160038017 and 8160039313 | A second newcomer to a wiped stage fetched its state, did not load it in time, and missed a step. | **Still fail.** [A newcomer waits for a dead lone replica.](bug-a-newcomer-waits-for-a-dead-lone-replica.md) |
 | `beginning` 8160072022 | A peer gave up the true first weights for a lone replica's state. Not traced. | **Still fails.** By its message it is [the same false start](bug-a-returner-is-offered-its-own-false-start.md). |

@@ -1,20 +1,22 @@
 # A joiner on a trickle stays out, although the deadline that it was told is set
 
-**Open.** STUCK
+**Fixed.** STUCK
 
 **Found by** the check of the promises, on real processes.
 
-**How it shows.** There is no fault. Four members make a step in under 1 s. A joiner's downlink has 0.4 Mbit/s, so a result of 400 kB takes 8 s, and the state of 300 kB 6 s.
-It is told `--deadline 22s`. With that set, it is not in after 240 s, and is told nothing new. That happened in every run. The others train on. With the same ratios at 1.6 Mbit/s, it was in after 90 s.
+**How it showed.** There was no fault. Four members made a step in under 1 s. A joiner's downlink had 0.4 Mbit/s, so a result of 400 kB took 8 s, and the state of 300 kB 6 s.
+It was told `--deadline 22s`. With that set, it was not in after 240 s, in every run, and was told nothing new.
 
-**Cause.** Only a part is known. A fetch passes over a holder that has sent nothing for 1.5 s (`holderPatience`), and asks others for its chunks. On a trickle that several holders share, a sound one
-is silent for that long, and its chunks then come twice. On real processes a fetch received up to 2.9 times its size. The deadline that is told does not allow for that.
+**Cause.** The joiner turned to a newer state at almost each step, and each time asked every holder for four chunks, which came though it had given them up. That was more than its line carried.
+Holders whose chunks waited in that queue seemed silent after 1.5 s, so others were asked for the same chunks, which made the queue longer still.
 
-- **Shown in the simulator,** on one seed and with 22 s from the start: the joiner gets in beside two founders, but not beside four. With a patience of 15 s, or a deadline of 44 s, it gets in beside four too.
-- **Guessed:** that the same keeps the real joiner out, and that abandoned fetches add to it. It begins a new state at almost each step, and each chance that it misses makes the next take twice as long to earn.
+**Fix.** A downlink counts as clogged once it has carried nothing but unwanted chunks for 1.5 s: for two minutes, or until it proves fast. A holder is then asked for nothing while it owes chunks of a copy that was given up,
+and then for one chunk, and for one more at a time with each that it gives. While any chunks arrive, a silent holder is passed over after 6 s.
 
-**Test.** `TestAJoinerOnATrickleGetsInHoweverManyHoldTheState` is expected to fail.
+**Tests.** `TestAJoinerOnATrickleGetsInHoweverManyHoldTheState`, `TestCopiesThatAreGivenUpDoNotClogATrickle`, `TestAHolderIsAskedAgainThoughWhatItOwedNeverCame`.
+On real processes the joiner got in three times of three, after 28 to 116 s.
 
-**What failed.** A patience of 15 s, in one run on real processes. The joiner was told 19 s, and got in, but only after 215 s. One run cannot tell that from luck. Every dead holder would also hold its chunks up ten times as long.
+**Cost.** On a clogged line a copy takes two more round trips, and a dead holder can hold its chunks up for 6 s. A peer that sends unwanted chunks can bring that about. Other fetches are as they were.
 
-**Not tried.** To pass a holder over only while the downlink has room, or to ask fewer holders on a slow line.
+**What failed.** A patience of 15 s alone: the joiner got in after 215 s, in one run. Counting the chunks that were given up, without the slow start: it got in once in three runs.
+Fitting the requests to what had lately arrived: beside two dead holders, a copy from one at 600 ms took 77 times as long.

@@ -35,6 +35,7 @@ type cache struct {
 	sharing       sharing
 	copies        []*Copy
 	inflow        inflow
+	trickle       trickle
 	keepAfter     uint64 // the results of later steps stay, however old
 	keepsRestored bool
 	budgetBytes   int64    // for the results that are kept for others
@@ -241,8 +242,12 @@ func (a *cache) receive(now time.Time, from uint64, f wire.Frame) {
 		a.takeRequest(now, from, f)
 		return
 	}
-	for _, o := range a.fetching(f.Step, f.Name) {
-		a.takeAnswer(now, o, cmp.Or(f.From, from), f)
+	from, fetching := cmp.Or(f.From, from), a.fetching(f.Step, f.Name)
+	if f.Kind == wire.Kept {
+		a.trickle.note(now, from, f.Step, slices.ContainsFunc(fetching, func(o *Outcome) bool { return o.result != nil && !o.result.have.Has(int(f.Chunk)) }))
+	}
+	for _, o := range fetching {
+		a.takeAnswer(now, o, from, f)
 	}
 }
 

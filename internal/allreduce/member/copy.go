@@ -57,7 +57,9 @@ func (m *Member) StopFetching(c *Copy) {
 		return
 	}
 	for _, h := range c.fetch.holders {
-		if h.silences > 0 || h.asked.CountWithout(c.result.have) > 0 {
+		if owed := h.asked.CountWithout(c.result.have); owed > 0 && m.cache.trickle.isClogged() && c.fetch.batch == 1 && h.silences == 0 {
+			m.cache.trickle.leave(h, c.Receipt.Step, owed) // these few have most likely left it
+		} else if owed > 0 || h.silences > 0 {
 			m.want(h.id, wire.Frame{Kind: wire.Want, Step: c.Receipt.Step, Name: c.fetch.name, Payload: vector.Set{}.Append(nil)})
 		}
 	}

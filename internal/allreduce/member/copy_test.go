@@ -142,3 +142,65 @@ func TestAFetchDoesNotWaitForASlowHolder(t *testing.T) {
 		t.Errorf("the fetch took %v", took)
 	}
 }
+
+// A joiner turns to a newer state twice a second, and its downlink carries four chunks in that second.
+// It returns how many chunks are on their way after a minute.
+func churnOnATrickle(fetcher *member.Member, now time.Time) int {
+	type parcel struct {
+		from  uint64
+		frame wire.Frame
+	}
+	layout := vector.Layout{Values: 200, ChunkValues: 8}
+	data, digest, holders := heldByThree(layout)
+	var all vector.Set
+	all.AddRange(0, layout.Chunks())
+	fingerprint, _ := vector.Scan(data, layout, func(int, []byte) error { return nil })
+	var queue []parcel
+	for newest := uint64(step + 1); newest <= step+120; newest++ {
+		for _, holder := range holders {
+			holder.AddCopy(newest, digest, data, layout, fingerprint, all)
+		}
+		wanted := fetcher.AddCopy(newest, digest, make(smallFile, layout.Bytes()), layout, vector.NewFingerprint(layout), nil)
+		for range 2 {
+			now = now.Add(250 * time.Millisecond)
+			fetcher.FetchCopy(now, wanted, []uint64{1, 2, 3})
+			for _, letter := range fetcher.Letters() {
+				holder := holders[letter.To]
+				holder.Receive(now, fetcherID, letter.Frame)
+				for f, ok := holder.NextKept(fetcherID, nil); ok; f, ok = holder.NextKept(fetcherID, nil) {
+					queue = append(queue, parcel{letter.To, f})
+				}
+			}
+			if len(queue) > 0 {
+				fetcher.Receive(now, queue[0].from, queue[0].frame)
+				queue = queue[1:]
+			}
+		}
+		fetcher.DropCopy(wanted)
+	}
+	fetcher.Letters()
+	return len(queue)
+}
+
+func TestCopiesThatAreGivenUpDoNotClogATrickle(t *testing.T) {
+	if queued := churnOnATrickle(member.New(fetcherID, 8, nil), time.Unix(0, 0)); queued > 12 {
+		t.Errorf("%d chunks are on their way", queued)
+	}
+}
+
+func TestAHolderIsAskedAgainThoughWhatItOwedNeverCame(t *testing.T) {
+	layout := vector.Layout{Values: 200, ChunkValues: 8}
+	_, digest, holders := heldByThree(layout)
+	fetcher := member.New(fetcherID, layout.ChunkValues, nil)
+	churnOnATrickle(fetcher, time.Unix(0, 0))
+	wanted := fetcher.AddCopy(step, digest, make(smallFile, layout.Bytes()), layout, vector.NewFingerprint(layout), nil)
+	for now := time.Unix(60, 0); wanted.Result() == nil; now = now.Add(50 * time.Millisecond) {
+		if now.Unix() >= 63 {
+			t.Fatal("the copy is not whole")
+		}
+		fetcher.FetchCopy(now, wanted, []uint64{1, 2, 3})
+		for _, letter := range fetcher.Letters() {
+			relay(now, fetcher, holders[letter.To], letter, func(*wire.Frame) {})
+		}
+	}
+}

@@ -16,7 +16,7 @@ const (
 	holdersAtOnce = 6
 	// A holder is slow if another has given this many times as much.
 	slowerBy = 4
-	// A holder that sends nothing for this long loses its requests to others, and rests as long again.
+	// A holder that sends nothing for this long loses its requests to others, unless its chunks may be queued: see trickle.go.
 	holderPatience = 1500 * time.Millisecond
 	// A wary fetch gives a holder at least this long before it turns to the next.
 	leastTurn = 10 * time.Second
@@ -103,7 +103,7 @@ func (m *Member) IsGone(step uint64) bool {
 // asked lists the peers from which a fetch awaits chunks.
 func (m *Member) asked(f *fetch) (holders []uint64) {
 	for _, h := range slices.Concat(f.holders, f.helpers) {
-		if len(h.asked) > 0 {
+		if len(h.asked)+m.cache.trickle.leftovers[h.id].chunks > 0 {
 			holders = append(holders, m.WayTo(h.id))
 		}
 	}
@@ -207,8 +207,9 @@ func (a *cache) ask(now time.Time, o *Outcome) {
 	if now.After(f.wantedUntil) || !a.prepare(o) {
 		return
 	}
+	a.trickle.expire(now)
 	for _, h := range slices.Clone(f.holders) {
-		if h.asked.CountWithout(o.result.have) > 0 && now.Sub(h.heardAt) > holderPatience {
+		if h.asked.CountWithout(o.result.have) > 0 && a.trickle.isSilent(now, h.heardAt) {
 			f.passOver(now, h)
 		}
 	}
@@ -246,7 +247,8 @@ func (a *cache) deal(now time.Time, o *Outcome, busy []*holder) bool {
 	for batches := range requestsPerPeer / 2 {
 		for _, h := range busy {
 			pending := h.asked.CountWithout(o.result.have)
-			if pending+helped/len(busy) > batches*f.batch || now.Before(h.restUntil) {
+			isUntried := a.trickle.isClogged() && f.batch == 1 && h.given < batches // it is asked for one more at a time with each that it gives
+			if pending+a.trickle.leftovers[h.id].chunks+helped/len(busy) > batches*f.batch || isUntried || now.Before(h.restUntil) {
 				continue
 			}
 			for first < chunks && taken.Has(first) {

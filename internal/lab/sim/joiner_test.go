@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -96,11 +95,10 @@ func TestAJoinerGetsInOrIsToldWhichDeadlineWouldDo(t *testing.T) {
 // A result takes 8 s on its downlink, and the state 6 s. Real processes were told that a deadline of 22 s would do.
 func TestAJoinerOnATrickleGetsInHoweverManyHoldTheState(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-joiner-on-a-trickle-misses-its-told-deadline", "beside 4 founders it is neither in nor told")
-	for _, founders := range []int{2, 4} {
+	for _, founders := range []int{2, 4, 8} {
 		h := host{founders: founders, chunks: 25, stateChunks: 19, steps: 60}
-		if e := h.enter(links{0.3, 8, 0.3}, 22*time.Second); !e.counted && e.advised == 0 {
-			t.Fatalf("beside %d founders it is neither in nor told which deadline would do: %+v", founders, e)
+		if e := h.enter(links{0.3, 8, 0.3}, 22*time.Second); !e.counted {
+			t.Errorf("beside %d founders it is not in: %+v", founders, e)
 		}
 	}
 }

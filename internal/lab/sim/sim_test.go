@@ -317,6 +317,20 @@ func TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace(t *testing.T) {
 	}
 }
 
+func TestMembersWhoseDownloadsACommitLeftBehindCountInTheNextStep(t *testing.T) {
+	testkit.KnownBug(t, "sound-peers-are-dropped", "is sound, but left out of step 2")
+	if v := Run(5600124, nil, Attrition).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAMemberOnARoughLineHasItsResultNearTheFloor(t *testing.T) {
+	testkit.KnownBug(t, "a-rough-line-gets-its-result-late", "times its floor")
+	if v := Run(5500145, nil, Rough).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
 func TestLastPartsDoNotWaitForTheResultsOnTheirOwnersDownlink(t *testing.T) {
 	if v := Run(5500023, nil, Attrition).Violation; v != nil {
 		t.Error(v)

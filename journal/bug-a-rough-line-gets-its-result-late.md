@@ -1,0 +1,15 @@
+# A member on a rough line gets its result after twice the floor
+
+**Open.** MINOR
+
+**Found by** the simulator's sweep: `rough` 5500145.
+
+**How it shows.** No fault strikes that member. Its line wanders between 40% and all of its rate, and stalls for up to 1.5 s. It has its result after 20 s, which is 1.9 times the floor, where the judge allows 1.75 and a second.
+It counts in the step, and the others have the result after 13 s.
+
+**Cause.** Only a part is known. The others hold the result after 12 s, when it still lacks a quarter, so the step commits without its download. Why it is so far behind was not traced.
+It fetches the rest in 7 s, in which one chunk of six comes twice.
+
+**What failed.** Nothing was built. To shorten that fetch would be work on speed, in the code that every fetch depends on.
+
+**Test.** `TestAMemberOnARoughLineHasItsResultNearTheFloor` is expected to fail.
