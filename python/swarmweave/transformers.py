@@ -25,6 +25,9 @@ class Trainer(transformers.Trainer):
     For another trainer, name both as bases: `class Mine(swarmweave.transformers.Trainer, trl.SFTTrainer)`.
     """
 
+    optimizer: Any
+    lr_scheduler: Any
+
     def __init__(
         self,
         *arguments: Any,
@@ -51,6 +54,16 @@ class Trainer(transformers.Trainer):
         self.peer, self._method = peer, Method(global_batch, overlap, local_steps, outer)
         self._follower = _Follower(self)
         self.add_callback(self._follower)
+        self._max_steps = self.args.max_steps
+        self._makes_optimizer = self.optimizer is None and self.lr_scheduler is None
+
+    def train(self, *arguments: Any, **settings: Any) -> Any:
+        """A new model or a new `max_steps` takes a new wrapper, whose schedule the run's recipe may refuse."""
+        is_new = self.model_init is not None or self.args.max_steps != self._max_steps
+        if is_new and self._makes_optimizer:
+            self._follower.optimizer = self.optimizer = self.lr_scheduler = None
+        self._max_steps = self.args.max_steps
+        return super().train(*arguments, **settings)
 
     def create_optimizer(self, *arguments: Any, **settings: Any) -> Wrapper:
         if self._follower.optimizer is None:

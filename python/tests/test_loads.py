@@ -285,6 +285,25 @@ def test_so_does_a_second_one_that_has_the_first_ones_arguments(swarm_of, tmp_pa
     assert seen == list(range(8))
 
 
+@pytest.mark.parametrize("is_made_anew", [True, False], ids=["model_init", "model"])
+def test_a_second_training_has_its_own_model_and_schedule(swarm_of, tmp_path, is_made_anew):
+    (_, ada), seen = swarm_of(None, "ada"), []
+    args = transformers.TrainingArguments(
+        tmp_path, max_steps=8, per_device_train_batch_size=1, save_steps=4, use_cpu=True, disable_tqdm=True
+    )
+    model = {"model_init": lambda: Reader(seen)} if is_made_anew else {"model": Reader(seen)}
+    trainer = swarmweave.transformers.Trainer(
+        args=args, peer=ada, train_dataset=Stream(), callbacks=[Interrupt()], **model
+    )
+    for resume in (None, True):
+        trainer.train(resume)
+    assert seen == list(range(8))
+    args.max_steps = 12
+    for _ in range(2):
+        with pytest.raises(swarmweave.WrongRecipe, match="lr_lambda"):
+            trainer.train(True)
+
+
 @pytest.mark.parametrize(("overlap_until", "off_by"), [(0, 1), (10**9, 1), (0, 1e6)])
 def test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run(swarm_of, together, overlap_until, off_by):
     """On the run's weights the first row has no gradient, so in one process it stays zero."""
