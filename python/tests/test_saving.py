@@ -16,7 +16,7 @@ from torch import nn
 from torch._subclasses.fake_tensor import FakeTensor, FakeTensorMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from swarmweave import devices, vectors
+from swarmweave import PeerGone, devices, vectors
 from swarmweave.torch import Optimizer, Part, checkpoint, sketch, usage
 from swarmweave.torch.seal import Seal
 
@@ -112,6 +112,22 @@ def test_a_state_that_is_changed_while_it_is_copied_is_not_saved(swarm_of, slow_
     go.set()
     ada.finish_save()
     assert saved_states(ada, 1) == []
+
+
+def test_the_last_state_is_offered_again_to_a_peer_that_was_silent(swarm_of, monkeypatch):
+    _, ada = swarm_of(None, "ada")
+    optimizer, call, failures = wrap(ada), ada.client.call, [PeerGone("it has been silent for 60 s")]
+
+    def silent_once(op, *arguments, **request):
+        if op == "save" and failures:
+            raise failures.pop()
+        return call(op, *arguments, **request)
+
+    ada.finish_save()
+    monkeypatch.setattr(ada.client, "call", silent_once)
+    step(optimizer)
+    optimizer._replica._saver._thread.join()
+    assert saved_states(ada, 1)
 
 
 MAY_WAIT = """

@@ -7,7 +7,7 @@ import weakref
 from collections.abc import Callable
 
 from .. import devices, vectors
-from ..errors import Error
+from ..errors import Error, PeerGone
 from ..messages import Json
 from ..peer import Peer
 from .part import Part
@@ -18,6 +18,7 @@ log = logging.getLogger("swarmweave")
 # A run is taken to rest when no update has come for this many times as long as the last step took.
 REST = 3
 POLL_S = 0.05
+OFFER_AGAIN_S = 1.0
 
 
 class Saver:
@@ -72,14 +73,32 @@ class Saver:
             copy_the_rest()
             if seal.is_optimizer_intact():  # or else the next hand-in says so
                 self._copied.set()
-                self._peer.client.call("save", input=self._path, **self._request)
+                self._offer()
+            if self._path in vectors.unanswered:
+                self._renew()
+                return
             self._file.truncate(weights_end)  # these pages are kept, as new ones take three times as long to fill
         except (Error, OSError) as error:
             log.warning("%s", error)  # other peers save too, and results are kept until they have
-            self._close()
-            self._open()  # the peer may still be reading the old one
+            self._renew()
         finally:
             self._copied.set()
+
+    def _offer(self) -> None:
+        """Outlasts a peer that is paused or restarts, while nothing waits for that. This may be the last state."""
+        while True:
+            try:
+                self._peer.client.call("save", input=self._path, **self._request)
+            except PeerGone:
+                if self._peer.client.closed or self._due.wait(OFFER_AGAIN_S) or not threading.main_thread().is_alive():
+                    raise
+            else:
+                return
+
+    def _renew(self) -> None:
+        """The peer may still be reading the old file."""
+        self._close()
+        self._open()
 
     def _rests(self) -> bool:
         until = time.monotonic() + REST * self._step_s
