@@ -210,6 +210,14 @@ def test_an_idle_peer_saves_the_workers_statistics_and_goes_on_from_them(swarm_o
     assert_near(idler.part.module.state_dict(), worker.part.module[0])
 
 
+def test_and_has_them_in_its_own_model_to_evaluate_with(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben")
+    worker, idler = optimizers = together(wrap, peers, [wide_normed(), wide_normed().eval()])
+    together(lambda optimizer: work(optimizer, 30, weight=int(optimizer is worker)), optimizers)
+    assert_near(idler.part.module.state_dict(), worker.part.module[0])
+    assert idler.part.module[0].num_batches_tracked == 30
+
+
 @pytest.mark.parametrize("lie", [-1e9, 3.9])
 def test_a_liar_moves_no_statistics_that_a_peer_computes_with(swarm_of, together, lie):
     _, *peers = swarm_of(None, "ada", "ben", "eve")

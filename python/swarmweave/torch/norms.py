@@ -42,11 +42,32 @@ class Estimate:
         self._seen = self._own()
         self._estimate = self._coded(self._seen).nan_to_num(0, 0, 0)
         self._missed, self._has_moved, self._is_outdated = 0, False, False
+        self._is_trained = False  # by the batches of its last hand-in, so it is not frozen
+        self._before_shown: dict[str, torch.Tensor] = {}
+
+    def show(self, *, is_idle: bool) -> None:
+        """Puts the estimate into a layer whose own statistics are outdated, since the script may evaluate it.
+
+        A layer that then computes, and does not move, is frozen. It gets its own back, as only a liar has sent any.
+        """
+        if self._before_shown and not is_idle:
+            before, self._before_shown = self._before_shown, {}
+            if not self._is_trained and self._own().equal(self._seen):
+                for name, value in before.items():
+                    self._norm.get_buffer(name).data.copy_(value)
+                self._seen = self._own()
+        is_due = self._is_outdated and (self._missed > MOST_MISSED or bool(self._before_shown))
+        if is_due and (is_idle or self._is_trained) and self._own().equal(self._seen):
+            self._before_shown = self._before_shown or {name: b.clone() for name, b in self._norm.named_buffers()}
+            for buffer, estimate in self._buffers().items():
+                buffer.data.copy_(estimate)
+            self._seen, self._missed = self._own(), 0
 
     def to_average(self) -> torch.Tensor:
         """All zeros unless this peer has moved the statistics, so a frozen layer has no estimate."""
         values, own = torch.zeros(self.blocks * BLOCK, dtype=torch.float32), self._own()
         self._has_moved = not own.equal(self._seen)
+        self._is_trained = self._has_moved
         if self._has_moved and (self._missed > MOST_MISSED or not own.isfinite().all()):
             for buffer, estimate in self._buffers().items():
                 buffer.data.copy_(estimate)

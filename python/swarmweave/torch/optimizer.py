@@ -100,6 +100,8 @@ class Optimizer(Wrapper):
             else:
                 receipt = self._replica.step(weight, loss)
                 self._replica.catch_up()
+            for estimate in self.part.estimates:
+                estimate.show(is_idle=weight == 0)
         hand_ins = [member.hand_in for member in receipt.listed if member.weight > 0] if receipt else []
         if len(set(hand_ins)) < len(hand_ins):
             warnings.warn("peers compute the same gradients: give each its own samples (torch.seed())", stacklevel=3)
