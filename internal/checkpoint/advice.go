@@ -147,10 +147,14 @@ func (c Census) isSpare(saved *pb.Snapshot, standing *pb.Standing, goal *pb.Posi
 }
 
 // isWanted reports whether a snapshot is offered to joiners or to a replica that has drifted, is being fetched, or is part
-// of the newest whole model, to which a pipeline could roll back. One that the census has not counted may be any of those.
+// of the newest whole model, to which a pipeline could roll back, or is to be compared with that.
+// One that the census has not counted may be any of those.
 func (c Census) isWanted(saved *pb.Snapshot) bool {
 	stock := c.stock(saved.Stage)
 	if !slices.ContainsFunc(stock.held, func(h holding) bool { return Same(h.Snapshot, saved) }) {
+		return true
+	}
+	if stock.isCommonDue && saved.Step == stock.common.Snapshot.Step { // in a stage that is ahead, it is gone before an archive can name it
 		return true
 	}
 	isFetchedOrCompared := func(s *pb.Snapshot) bool {

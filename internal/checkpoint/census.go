@@ -53,6 +53,7 @@ type Census struct {
 	compared []*pb.Snapshot // by an archive that has them, and so needs only other bytes of their steps
 	parting  []uint64
 	stalled  bool
+	mayDrift bool
 	// asked and findings are probes, by peer.
 	asked, findings map[uint64][]*pb.Probe
 }
@@ -90,6 +91,7 @@ type stock struct {
 	awaited     bool   // somebody needs results from before the safe step
 	rollbacks   Rollbacks
 	common      *pb.Source // of a step that all stages have
+	isCommonDue bool       // an archive may yet fetch that, and compare it
 	parting     *pb.Source // the newest that would leave with the detained
 	detained    []uint64
 	handingOver []uint64 // those who have a state that a newcomer is still getting
@@ -105,11 +107,13 @@ type stock struct {
 }
 
 // Take counts the snapshots of peers that can be heard. Last has each stage's last receipt, or nil.
-func Take(peers []Peer, last []*pb.Receipt) Census { return TakeSparing(LargeBytes, peers, last) }
+func Take(peers []Peer, last []*pb.Receipt) Census {
+	return TakeSparing(LargeBytes, false, peers, last)
+}
 
-// TakeSparing is Take, with the size from which a state counts as large.
-func TakeSparing(largeBytes uint64, peers []Peer, last []*pb.Receipt) Census {
-	c := Census{peers: peers, stages: make([]stock, len(last))}
+// TakeSparing is Take, with the size from which a state counts as large, and whether the run has several stages that pass no microbatches.
+func TakeSparing(largeBytes uint64, mayDrift bool, peers []Peer, last []*pb.Receipt) Census {
+	c := Census{mayDrift: mayDrift, peers: peers, stages: make([]stock, len(last))}
 	slices.SortFunc(peers, func(a, b Peer) int {
 		return cmp.Or(cmp.Compare(dialable(b.Address), dialable(a.Address)), cmp.Compare(b.Up, a.Up), cmp.Compare(a.ID, b.ID))
 	})

@@ -296,3 +296,77 @@ func TestAFetchedStateWhoseOtherSaversHaveGoneIsNotKeptWhileOthersCanSave(t *tes
 		t.Errorf("the finding is %v", findings)
 	}
 }
+
+// apart has an archive, and two stages of some members whose bytes all differ. The second has saved the steps 8 to 10, and the first is at step 8.
+func apart(members uint64) (archive checkpoint.Peer, ahead, behind []checkpoint.Peer, last []*pb.Receipt) {
+	last = []*pb.Receipt{{Step: 8, AgreedStep: 8, Sketched: true}, {Stage: 1, Step: 10, AgreedStep: 10, Sketched: true}}
+	member := func(id uint64, stage uint32, steps ...uint64) checkpoint.Peer {
+		p, at := holder(id), &pb.Position{Stage: stage, Step: last[stage].Step}
+		p.Stage, p.CountedIn, p.Standing.Trainer = int(stage), at, at
+		for _, step := range steps {
+			p.Standing.Saved = append(p.Standing.Saved, checkpoint.Vouched(snapshot(stage, step, fmt.Sprint(id, "/", step)), true))
+		}
+		last[stage].Members = append(last[stage].Members, &pb.Receipt_Member{Id: id, Weight: 1})
+		return p
+	}
+	for i := range members {
+		behind, ahead = append(behind, member(1+i, 0, 8)), append(ahead, member(11+i, 1, 8, 9, 10))
+	}
+	archive = holder(99)
+	archive.Archive, archive.Stage = true, -1
+	return archive, ahead, behind, last
+}
+
+func TestAStageThatIsAheadKeepsAllItsSavesOfTheStepThatAnArchiveIsToTake(t *testing.T) {
+	for _, members := range []uint64{2, 3} {
+		for name, want := range map[string]int{"lacks it": int(members), "has it": 1, "does not run": 1, "lacks it, and the stage is far on": 1} {
+			archive, ahead, behind, last := apart(members)
+			peers := slices.Concat(ahead, behind)
+			if name == "has it" {
+				archive.Standing.Saved = ahead[0].Standing.Saved[:1]
+			}
+			if strings.HasSuffix(name, "far on") {
+				last[1].Step = 100
+			}
+			if name != "does not run" {
+				peers = append(peers, archive)
+			}
+			census, kept := checkpoint.TakeSparing(checkpoint.LargeBytes, true, peers, last), 0
+			for _, p := range ahead {
+				if !slices.Contains(census.Advise(p.Standing, p.CountedIn, resultBytes).Spare, p.Standing.Saved[0]) {
+					kept++
+				}
+			}
+			if kept != want {
+				t.Errorf("if the archive %s, %d of %d keep theirs", name, kept, members)
+			}
+		}
+	}
+}
+
+func TestAnArchiveTakesNoStateOfAStageThatIsAheadOnceTheOtherSavesAreGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		savers          int
+		mayDrift, takes bool
+	}{
+		"only its giver has one": {1, true, false},
+		"another has":            {2, true, true},
+		"it is a pipeline's":     {1, false, true},
+	} {
+		archive, ahead, behind, last := apart(3)
+		for _, p := range ahead[c.savers:] {
+			p.Standing.Saved = p.Standing.Saved[1:]
+		}
+		fetched := checkpoint.Compared(ahead[0].Standing.Saved[0])
+		fetched.GivenBy = ahead[0].ID
+		archive.Standing.Probe = &pb.Probe{Snapshot: fetched, Seed: 77, Sketch: unvouched("", 1).Sketch, AgeMs: 1e4}
+		census := checkpoint.TakeSparing(checkpoint.LargeBytes, c.mayDrift, append(slices.Concat(ahead, behind), archive), last)
+		advice := new(checkpoint.Archives).Hear(time.Unix(1e9, 0), archive.ID, &pb.Report{Life: 1, Archive: &pb.ArchiveReport{}}, census, resultBytes)
+		if (advice[1].Common != nil) != c.takes {
+			t.Errorf("if %s, it is offered %v", name, advice[1].Common)
+		}
+		if _, findings := census.Probes(archive.ID); len(findings) != 1 || findings[0].Undecided == c.takes {
+			t.Errorf("if %s, and it has fetched that, the finding is %v", name, findings)
+		}
+	}
+}

@@ -173,7 +173,7 @@ func (c Census) chooseCommon() {
 		}
 		var common []*pb.Source
 		for i := range c.stages {
-			if source := c.stages[i].trustedAt(first.Snapshot.Step); source != nil && c.stages[i].isWithinReach(source) {
+			if source := c.stages[i].trustedAt(first.Snapshot.Step); source != nil && c.stages[i].isWithinReach(source) && !c.isBygone(source) {
 				common = append(common, source)
 			}
 		}
@@ -182,8 +182,16 @@ func (c Census) chooseCommon() {
 		}
 	}
 	for stage, source := range best {
-		c.stages[stage].common = source
+		s, at := &c.stages[stage], source.Snapshot
+		isWorthRoom := s.decided <= at.Step+2*SaveEvery && (!c.mayDrift || at.SizeBytes < s.largeBytes)
+		s.common, s.isCommonDue = source, isWorthRoom && s.isOneKeys(source) && s.anyArchiveLacks(at.Step, c.peers)
 	}
+}
+
+func (s *stock) anyArchiveLacks(step uint64, peers []Peer) bool {
+	return slices.ContainsFunc(peers, func(p Peer) bool {
+		return p.Archive && !slices.ContainsFunc(s.held, func(h holding) bool { return h.holder.ID == p.ID && h.Step == step })
+	})
 }
 
 // isWithinReach reports whether the archives can connect to a snapshot's holders. Those that nothing can dial dial them.

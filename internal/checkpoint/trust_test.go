@@ -424,7 +424,7 @@ func TestACopyThatTheTrainerHasNotGoneByMakesNoAgreedStateSpare(t *testing.T) {
 		word := snapshot(0, 6, "lone")
 		word.Copied, word.Traced = true, isLoaded
 		p := holder(1, agreed(4), word)
-		census := checkpoint.TakeSparing(1, []checkpoint.Peer{p, holder(2, snapshot(0, 6, "lone"))}, []*pb.Receipt{{Step: 8, Sketched: true, AgreedStep: 4}})
+		census := checkpoint.TakeSparing(1, false, []checkpoint.Peer{p, holder(2, snapshot(0, 6, "lone"))}, []*pb.Receipt{{Step: 8, Sketched: true, AgreedStep: 4}})
 		if spare := census.Advise(p.Standing, &pb.Position{Step: 8}, resultBytes).Spare; (len(spare) > 0) != isLoaded {
 			t.Errorf("that it has loaded the copy is %v, and it can spare %v", isLoaded, spare)
 		}

@@ -64,7 +64,7 @@ func (c *Conductor) takeCensus(now time.Time) {
 	}
 	peers = slices.Concat(peers, c.archives.Peers(now), c.unheardReplicas(now))
 	peers = append(peers, c.revokedWitnesses(peers)...)
-	c.census = checkpoint.TakeSparing(c.largeStateBytes, peers, last) // which sorts them, so that the orders below go out in the same sequence each time
+	c.census = checkpoint.TakeSparing(c.largeStateBytes, len(c.stages) > 1 && !c.isPipelined(), peers, last) // which sorts them, so that the orders below go out in the same sequence each time
 	c.archives.Watch(now, c.census)
 	c.noteHeirlooms()
 	for _, s := range c.stages {
