@@ -8,7 +8,7 @@
 
 **Cause.** A buffer with such a name does not travel, but the others did. [The fix for integers](bug-a-fresh-sum-is-saved-with-a-stale-count.md) knew only one reason for that.
 
-**Fix.** [A worker sends all the buffers that it has moved, or none](bug-a-float-pointer-is-averaged.md), whatever keeps one from travelling.
+**Fix.** [A worker sends all its buffers, or none](bug-a-float-pointer-is-averaged.md), whatever keeps one from travelling.
 
 **Tests.** Python: `test_nor_some_of_a_workers_buffers_without_one_that_cannot_travel`.
 

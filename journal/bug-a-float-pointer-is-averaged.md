@@ -8,12 +8,10 @@
 
 **Cause.** [The fix for stale statistics](bug-home-made-statistics-are-stale.md) took every float for a quantity that has a mean. That fix caused this bug.
 
-**Fix.** No mean is taken. Only the last step's lightest worker sends its buffers: all that it has moved since its load, or none.
-A mark's average is the senders' share of the weight. If that is below the two lightest workers' share, one has sent, and others keep its copy. Otherwise they keep what they had.
-Values are sent with 20 bits, which an average gives back exactly. A buffer of whole numbers that would lose a bit is not sent.
+**Fix.** The means are undone. Only a lone worker's buffers are taken, whose average is an exact copy: all of them, or none.
 
-**Tests.** Python: `test_an_idle_peer_saves_no_pointer_that_the_layer_never_has`, and the two after it.
+**Tests.** Python: `test_an_idle_peer_saves_no_pointer_that_the_layer_never_has`.
 
-**Cost.** The vector is as before, so both releases can share a run. But [more peers save their own, stale buffers](bug-idle-peers-own-buffers-are-taken.md): in a stage of over 256 peers, whose receipts are excerpts; beside older workers, which all send; and if any layer moves a buffer that cannot travel.
+**Cost.** The vector is as before, so both releases can share a run. But [an idle peer saves its own, stale buffers](bug-idle-peers-own-buffers-are-taken.md) beside several workers, and if any such buffer cannot travel.
 
-**What failed.** To undo the means would have brought back stale statistics in every run, as of spectral norm, which is worse.
+**What failed.** To have only the lightest of several workers send, which a receipt can prove. Its values came with 20 bits, and [that was not enough](bug-a-copy-lacks-what-moved-before-a-restart.md).

@@ -8,10 +8,10 @@
 
 **Cause.** [The fix for stale statistics](bug-home-made-statistics-are-stale.md) took every change of a buffer for a batch's. Buffers are sent before the step's update, which every peer then makes for itself.
 
-**Fix.** What an update changes is not sent, and a copy that has such a buffer is dropped.
+**Fix.** Once an update has changed such a buffer, no copy is sent or kept.
 
 **Tests.** Python: `test_nor_a_copy_of_one_that_a_hook_of_its_own_update_moves`.
 
-**Cost.** Such layers' buffers are read twice more in each step. If both batches and a hook move one buffer, [an idle peer saves its own](bug-idle-peers-own-buffers-are-taken.md).
+**Cost.** Such layers' buffers are read twice more in each step. In such a model, [an idle peer saves its own](bug-idle-peers-own-buffers-are-taken.md).
 
 **What failed.** Nothing.

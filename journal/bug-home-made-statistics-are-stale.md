@@ -1,4 +1,4 @@
-# An idle peer saved stale statistics of a home-made layer
+# Beside a lone worker, an idle peer saved stale statistics of a home-made layer
 
 **Fixed.** WRONG
 
@@ -8,11 +8,11 @@
 
 **Cause.** Only the statistics of torch's norm layers followed from the results.
 
-**Fix.** One worker sends each such buffer that it has moved, and an idle peer saves that copy.
-So does one that has missed over 8 steps more than it has computed since, for the buffers that its own batches move. No running model is changed.
+**Fix.** A step's only worker sends all such buffers, and an idle peer saves that copy.
+So does one that has missed over 8 steps more than it has computed since, if its own batches move any. No running model is changed.
 
 **Tests.** Python: `test_an_idle_peer_saves_the_workers_statistics_of_a_home_made_layer`, and the two after it.
 
 **Cost.** One value in the vector for each of theirs: at most 65,536, or a sixteenth of the trained ones. A liar can choose the statistics that such peers save, as it could those of its own state.
 
-**What failed.** The members' mean, [which no layer may ever have had](bug-a-float-pointer-is-averaged.md). And [it does not work with a target](bug-idle-peers-own-buffers-are-taken.md).
+**What failed.** The members' mean, [which no layer may ever have had](bug-a-float-pointer-is-averaged.md). And [it does not work with a target, or with several workers](bug-idle-peers-own-buffers-are-taken.md).
