@@ -12,4 +12,6 @@
 
 **Test.** `TestAnArchivedStateWhoseLengthIsDamagedIsNotTakenForHalfFetched`.
 
-**Cost.** None. A file that is emptied while the archive is off still looks like one that had just been made, and has nothing to keep.
+**Cost.** None.
+
+**Attacked** by somebody else: [one that was emptied while the archive was off](bug-an-emptied-state-is-deleted-unsaid.md) was still removed.

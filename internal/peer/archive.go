@@ -176,7 +176,7 @@ func (a *archivist) keep(ctx context.Context) {
 func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *checkpointstore.File, doubted bool) {
 	a.examine(ctx, file, doubted, func(file *checkpointstore.File, contents checkpointstore.Contents) {
 		switch {
-		case !contents.Sound && (contents.Sealed || doubted):
+		case !contents.Sound && (contents.Sealed || doubted || (contents.Empty && kind != archive.Deposit)):
 			a.setDamagedAside(kind, file)
 		case !contents.Sound || (file.Seal() != nil && !contents.Sealed): // one that was sealed before stays, though the disk is full
 			a.log.Info("removing a file that is half fetched", "path", file.Name())

@@ -302,7 +302,7 @@ func latestModel(files []*checkpointstore.File, stages int, found inspections) (
 		}
 		if contents := found.of(file); contents.Sound {
 			model.Stages[s.Stage], model.Step = file, s.Step
-		} else if (contents.Sealed || contents.Err != nil) && !errors.Is(contents.Err, os.ErrNotExist) {
+		} else if (contents.Sealed || contents.Empty || contents.Err != nil) && !errors.Is(contents.Err, os.ErrNotExist) {
 			flaws = append(flaws, flaw{s, contents.Err})
 		}
 	}
@@ -339,7 +339,7 @@ func newestModel(files []*checkpointstore.File, stages int, found inspections) (
 		case errors.Is(contents.Err, os.ErrNotExist): // a running archive has just removed it
 		case contents.Sound && int(s.Stage) < stages:
 			model.Stages[s.Stage] = file
-		case contents.Sealed || contents.Err != nil:
+		case contents.Sealed || contents.Empty || contents.Err != nil:
 			flaws = append(flaws, flaw{s, contents.Err})
 		}
 		if !slices.Contains(model.Stages, nil) {

@@ -67,6 +67,8 @@ type Contents struct {
 	Chunks      vector.Set
 	// Sound means that it has all chunks, and its digest. A sealed file that is not sound is damaged.
 	Sealed, Sound bool
+	// Empty is of a file that a fault has emptied, or whose maker died in the instant of making it.
+	Empty bool
 	// Err says why the file could not be read. Nothing is known of its bytes then.
 	Err error
 }
@@ -168,7 +170,7 @@ func (v Store) Create(s *pb.Snapshot) (*File, error) {
 	f := newFile(file, s)
 	f.store, f.path = v, file.Name()
 	unsealedBytes := f.unsealedSize() // from the start, or half a save would look damaged
-	if err := errors.Join(f.writeRecords(), v.Quota.Grow(file, unsealedBytes), f.Truncate(unsealedBytes)); err != nil {
+	if err := errors.Join(v.Quota.Grow(file, unsealedBytes), f.Truncate(unsealedBytes), f.writeRecords()); err != nil {
 		f.Remove()
 		return nil, err
 	}
@@ -285,7 +287,8 @@ func (f *File) Inspect() Contents {
 	if c.Err = cmp.Or(f.unopened, err); c.Err != nil {
 		return c
 	}
-	if c.Sealed = info.Size() > 0 && info.Size() != f.unsealedSize(); !c.Sealed { // an empty one has only just been made
+	c.Empty = info.Size() == 0
+	if c.Sealed = !c.Empty && info.Size() != f.unsealedSize(); !c.Sealed {
 		c.Err = f.readWritten(&c)
 	} else if info.Size() >= f.size() { // Seal cuts off what a fault has added
 		if c.Fingerprint, c.Err = vector.Scan(f, f.Layout, func(int, []byte) error { return nil }); c.Err == nil {

@@ -248,6 +248,17 @@ func TestAnArchivedStateWhoseLengthIsDamagedIsNotTakenForHalfFetched(t *testing.
 	}
 }
 
+func TestAStateThatIsEmptiedWhileTheArchiveIsOffIsCalledDamaged(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, archive := s.archiveLoneWord()
+	killAll(ada.process, archive)
+	testkit.Check(t, os.Truncate(testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "checkpoints", "stage-0-step-1-*")))[0], 0))
+	s.wantRefusal("state of step 1 is damaged", "export", "--dir=archive", "model")
+	s.startArchive("0")
+	s.awaitStatus("has damaged 1 file")
+}
+
 func TestStatusPromisesNoExportOfARevokedKeysState(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
