@@ -99,6 +99,7 @@ func (p *Peer) examine(ctx context.Context, file *checkpointstore.File, stale bo
 // watchDisk syncs replayed results, reads the chunks again that results have lost, and notices states that somebody has deleted.
 func (p *Peer) watchDisk(ctx context.Context) {
 	for sleep(ctx, watchEvery) {
+		p.makeRoom()
 		p.mu.Lock()
 		rereadings, copies, unsynced := p.member.Rereadings(), p.member.Copies(), p.member.BeginReplayedSyncs()
 		p.mu.Unlock()

@@ -66,6 +66,7 @@ func (p *Peer) checkDisk(layout vector.Layout) {
 func (p *Peer) keep(r *member.Result) {
 	err := r.File.(*resultstore.File).Keep()
 	hasSlack := err == nil && p.results.HasSlack()
+	defer p.makeRoom()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if r.EndSync(err == nil); !hasSlack {
@@ -75,6 +76,15 @@ func (p *Peer) keep(r *member.Result) {
 		p.log.Warn("cannot keep the result on disk; free some space", "error", err)
 	}
 	ring(p.reportBell)
+}
+
+// makeRoom keeps old results from filling a disk that has less room than their budget.
+func (p *Peer) makeRoom() {
+	if free, err := quota.FreeBytes(p.results.Dir()); err == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.member.MakeRoom(free)
+	}
 }
 
 // restore offers the results of an earlier life again.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -197,26 +198,43 @@ func (a *cache) prune() {
 	if !slices.Contains(a.followed, now) {
 		a.followed = append(a.followed[max(0, len(a.followed)-recentSteps):], now)
 	}
-	keep := func(step uint64, steps int64) bool {
-		o := a.outcomes[step]
-		return step+uint64(steps) >= now || step > a.keepAfter || slices.Contains(a.followed, step) ||
-			(o != nil && o.fetch != nil && o.fetch.wantedInStep+recentSteps >= now)
-	}
 	maps.DeleteFunc(a.owed, func(_, step uint64) bool { return step+owedSteps < now })
 	asKeeper := int64(cmp.Or(a.mostSteps, a.stepsToKeep(now)))
 	a.remove(func(r *Result) bool {
 		if r.step+1 < now {
 			r.dropDecoding() // no trainer has come for it
 		}
-		if r == a.lent || (r.restored && a.keepsRestored) {
+		if a.isPinned(r) {
 			return false
 		}
 		if r.OnDisk || r.wasOnDisk {
-			return !keep(r.step, max(recentSteps, min(asKeeper, a.budgetBytes/r.layout.Bytes())))
+			return !a.keeps(r.step, max(recentSteps, min(asKeeper, a.budgetBytes/r.layout.Bytes())))
 		}
-		return !keep(r.step, recentSteps)
+		return !a.keeps(r.step, recentSteps)
 	})
-	maps.DeleteFunc(a.outcomes, func(step uint64, o *Outcome) bool { return o.result == nil && !keep(step, recentSteps) })
+	maps.DeleteFunc(a.outcomes, func(step uint64, o *Outcome) bool { return o.result == nil && !a.keeps(step, recentSteps) })
+}
+
+// keeps reports whether a step is among the last so many, or its result must stay however old it is.
+func (a *cache) keeps(step uint64, steps int64) bool {
+	now, o := a.member.step.Step, a.outcomes[step]
+	return step+uint64(steps) >= now || step > a.keepAfter || slices.Contains(a.followed, step) ||
+		(o != nil && o.fetch != nil && o.fetch.wantedInStep+recentSteps >= now)
+}
+
+func (a *cache) isPinned(r *Result) bool { return r == a.lent || (r.restored && a.keepsRestored) }
+
+// MakeRoom gives up the oldest two results that a safe state contains, if the disk is short of room. They only spare others
+// the fetch of that state. In a run without a state nothing could replace them, so they stay.
+func (m *Member) MakeRoom(freeBytes uint64) {
+	const roomVectors = 16 // for a round, and for the next states
+	a := &m.cache
+	if m.step == nil || a.keepAfter == math.MaxUint64 || freeBytes >= roomVectors*uint64(m.step.Layout.Plain().Bytes()) {
+		return
+	}
+	spare := slices.DeleteFunc(slices.Clone(a.results), func(r *Result) bool { return a.isPinned(r) || a.keeps(r.step, recentSteps) })
+	slices.SortFunc(spare, func(a, b *Result) int { return cmp.Compare(a.step, b.step) })
+	a.remove(func(r *Result) bool { return slices.Contains(spare[:min(2, len(spare))], r) })
 }
 
 func (a *cache) remove(doomed func(*Result) bool) {

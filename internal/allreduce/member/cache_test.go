@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -89,5 +90,26 @@ func TestAResultIsKeptHoweverLongItsMemberIsAway(t *testing.T) {
 	testkit.KnownBug(t, "missed-commit-is-lost", "can never get its bytes")
 	if !isKeptUntil(t, 1100, 1<<30) {
 		t.Error("a member that comes back after 1,100 steps can never get its bytes")
+	}
+}
+
+func TestADiskThatIsShortOfRoomGivesUpOnlyOldResultsThatASafeStateContains(t *testing.T) {
+	const noState = math.MaxUint64
+	for name, c := range map[string]struct {
+		step, safeStep, freeBytes uint64
+		isKept                    bool
+	}{
+		"a state contains it": {10, 5, 0, false},
+		"there is room":       {10, 5, 1 << 30, true},
+		"no state is safe":    {10, 0, 0, true},
+		"the run has none":    {10, noState, 0, true},
+		"it is recent":        {3, 2, 0, true},
+	} {
+		var keeper *member.Member
+		isKeptUntil(t, c.step, 1<<30, func(m *member.Member) { keeper = m })
+		keeper.KeepAfter(c.safeStep)
+		if keeper.MakeRoom(c.freeBytes); (keeper.Outcome(1).Result() != nil) != c.isKept {
+			t.Errorf("%s, and it is kept: %v", name, !c.isKept)
+		}
 	}
 }
