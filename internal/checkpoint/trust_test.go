@@ -528,3 +528,14 @@ func TestNoSnapshotIsSpareBeforeACensusHasCountedIt(t *testing.T) {
 		}
 	}
 }
+
+// It may still have the results that lead to the state of the stage that it has left.
+func TestAMemberThatIsStuckInAnotherStageLetsNoStrangersStateOut(t *testing.T) {
+	for stage, isOffered := range []bool{true, false} {
+		moved := checkpoint.Peer{ID: 1, Stage: stage, Standing: &pb.Standing{Stuck: true, Trainer: &pb.Position{Stage: uint32(stage)}}}
+		sources := advise(&pb.Standing{}, 0, moved, holder(2, snapshot(0, 10, "forged"))).Sources
+		if (len(sources) > 0) != isOffered {
+			t.Errorf("the member is stuck in stage %d, and %v is offered", stage, sources)
+		}
+	}
+}

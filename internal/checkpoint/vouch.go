@@ -463,7 +463,7 @@ func (s *stock) isCredible(source *pb.Source) bool {
 	return s.ranks[source] > ofAnyKey || (!s.memberMayGoOn && s.membersHave < source.Snapshot.Step)
 }
 
-// anyMemberMayGoOn reports whether some recent member is not revoked or outvoted, and does not say that it is stuck.
+// anyMemberMayGoOn reports whether some recent member is not revoked or outvoted, and does not say that it is stuck in this stage.
 // A silent one may only be asleep, however long ago it lost its seat.
 // Before the first commit there is none, and the first weights are all that anybody needs.
 func (s *stock) anyMemberMayGoOn(peers []Peer, last *pb.Receipt) bool {
@@ -473,7 +473,8 @@ func (s *stock) anyMemberMayGoOn(peers []Peer, last *pb.Receipt) bool {
 	}
 	for _, p := range peers {
 		if s.hasCounted(p) {
-			mayGoOn[p.ID] = !p.Revoked && !isOutvoted(last, p.ID) && (p.Silent || !p.Standing.Stuck)
+			isElsewhere := p.headsFor() >= 0 && p.headsFor() != s.stage
+			mayGoOn[p.ID] = !p.Revoked && !isOutvoted(last, p.ID) && (p.Silent || !p.Standing.Stuck || isElsewhere)
 		} else if p.Silent && !p.Revoked && p.Stage == s.stage && s.changedAt > 0 && p.furthest(s.stage, s.rollbacks) >= s.changedAt {
 			mayGoOn[p.ID] = true // it may have the members' state, though it has not trained yet
 		}
