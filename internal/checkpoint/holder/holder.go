@@ -231,24 +231,25 @@ func (h *Holder) spans() (spans []*pb.Span) {
 // results lists the latest that may be of its stage. After a restart it has no receipts to tell by.
 func (h *Holder) results() (held []*pb.Position) {
 	steps := h.member.HeldSteps()
-	for _, c := range slices.Concat(h.replay.results, h.replay.replayed) {
-		if c.Result() != nil {
-			steps = append(steps, c.Receipt.Step)
-		}
+	replayed := slices.DeleteFunc(slices.Concat(h.replay.results, h.replay.replayed), func(c *member.Copy) bool { return c.Result() == nil })
+	for _, c := range replayed {
+		steps = append(steps, c.Receipt.Step)
 	}
 	slices.Sort(steps)
 	for _, step := range slices.Backward(slices.Compact(steps)) {
-		at := &pb.Position{Stage: h.advice.Goal.Stage, Step: step}
-		if o := h.member.Outcome(step); o != nil {
-			if at.Stage = o.Receipt.Stage; h.member.Find(step, o.Receipt.Digest) == nil {
-				continue
-			}
+		o, stage := h.member.Outcome(step), h.advice.Goal.Stage
+		if o != nil && h.member.Find(step, o.Receipt.Digest) != nil {
+			held = append(held, &pb.Position{Stage: o.Receipt.Stage, Step: step})
 		}
-		if held = append(held, at); len(held) == checkpoint.MostResultsTold {
-			break
+		// A peer that has moved may have replayed a step that it also took in its old stage.
+		isAnother := func(c *member.Copy) bool {
+			return c.Receipt.Step == step && o.Receipt.Stage != stage && !isResultOf(c, o.Receipt)
+		}
+		if o == nil || slices.ContainsFunc(replayed, isAnother) {
+			held = append(held, &pb.Position{Stage: stage, Step: step})
 		}
 	}
-	return held
+	return held[:min(len(held), checkpoint.MostResultsTold)]
 }
 
 // NoteReading says whether the peer is still reading the results of an earlier life. Until it has, it cannot say that it lacks one.

@@ -332,3 +332,10 @@ func TestARefusedOwnerThatHandsInAgainIsScheduledAsOneThatMayOwn(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestAPipelineRollsBackNoFurtherForAResultThatOnlyAMovedPeerHasReplayed(t *testing.T) {
+	t.Parallel()
+	if v := Run(9900379, nil, Disks).Violation; v != nil {
+		t.Error(v)
+	}
+}
