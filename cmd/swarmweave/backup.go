@@ -56,6 +56,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if !current {
 		fmt.Fprintln(os.Stderr, "The coordinator did not answer, so this is what its disk holds. Another's may hold more.")
 	}
+	if errors.Is(unpinned, errUnpinned) && !c.BestEffort {
+		return fmt.Errorf("saved %s, which holds the run's secret key, but %w. Keep it and the backup before, and back the run up again", c.File, unpinned)
+	}
 	if unpinned != nil || len(after) == 0 { // or else an archive has its steps
 		if err := c.checkWeights(needs, unpinned); err != nil && !c.BestEffort {
 			return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup, as %w. "+
@@ -154,11 +157,25 @@ func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
 			archived, why = false, errors.New("the run went on too fast; pause it first")
 		}
 	}
-	if archived {
-		change.BackedUp, change.BackingUp = own, nil
+	if !archived {
+		return cmp.Or(c.change(ctx, change), why)
 	}
-	return cmp.Or(c.change(ctx, change), why)
+	// A write whose answer is lost may have cost the backup before its states, so this one must not just fail.
+	err := c.change(ctx, controls.Change{BackedUp: own, Releases: reserved})
+	for began := time.Now(); err != nil && ctx.Err() == nil && time.Since(began) < pinningTakes; {
+		time.Sleep(pinningTakes / 20)
+		err = c.change(ctx, controls.Change{BackedUp: own}) // a second release could take another backup's reservation
+	}
+	if err != nil {
+		return fmt.Errorf("%w (%w)", errUnpinned, err)
+	}
+	return why
 }
+
+// pinningTakes allows for a change of leader, or a restart.
+const pinningTakes = 10 * time.Second
+
+var errUnpinned = errors.New("it is not known whether the archive keeps its weights, or those of another backup")
 
 // awaitArchive waits while an archive may be on its way to some steps.
 // With the organiser's word, they count as archived even though they come with errOneWord.

@@ -2,16 +2,23 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"log/slog"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
@@ -124,5 +131,38 @@ func TestABackupOfAnOlderReleasesStepsIsNotTakenForOneWithoutAState(t *testing.T
 	testkit.Eventually(t, "the coordinator up", func() bool { return askCoordinator(ctx, dir, "/status", new(any)) == nil })
 	if err := (&backupCommand{File: filepath.Join(dir, "backup.zip"), Dir: dir}).Run(ctx); err == nil || !strings.Contains(err.Error(), "no archive is known") {
 		t.Errorf("the backup gave %v", err)
+	}
+}
+
+// The coordinator stores the change that releases the backup before, and dies before it answers.
+func TestABackupWhoseLastAnswerIsLostAsksAgain(t *testing.T) {
+	dir := testkit.Must(os.MkdirTemp("", "lost-")) // t.TempDir may be too long for a socket
+	defer os.RemoveAll(dir)
+	testkit.Check(t, ledger.Init(dir, testkit.CoordinatorAddress(t), &pb.Settings{Values: 10, Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
+	var stored atomic.Pointer[pb.Controls]
+	spans := map[uint32][][2]uint64{0: {{0, 50}}}
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var answer any = observe.Overview{InTouch: true, Archive: &observe.Archive{Running: true, Whole: true, Spans: spans, FirmSpans: spans}}
+		if r.URL.Path == coordinator.ControlsPath {
+			var change controls.Change
+			if err := json.NewDecoder(r.Body).Decode(&change); err != nil {
+				t.Error(err)
+			}
+			if answer = 0; stored.Swap(change.After(stored.Load())) == nil {
+				panic(http.ErrAbortHandler)
+			}
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	})}
+	listener := testkit.Must(net.Listen("unix", filepath.Join(dir, coordinator.SocketName)))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+
+	backup := &backupCommand{Dir: dir, reserved: map[uint32][2]uint64{0: {40, 72}}}
+	if err := backup.pin(t.Context(), steps{0: 40}, steps{0: 42}); err != nil {
+		t.Errorf("it fails, though the backup before has lost its states: %v", err)
+	}
+	if last, _ := controls.Pins(stored.Load(), 0); last.GetFromStep() != 40 || last.GetToStep() != 42 {
+		t.Errorf("the archives keep %v", last)
 	}
 }
