@@ -9,12 +9,12 @@ A filtered or last batch weighed as a full one if it had a list of `batch_size` 
 
 **Cause.** Lightning does not say how many samples a batch has, so its shape and its loader decided. But three sequences of 7 tokens and seven of 3 with time first are the same tensor.
 
-**Fix.** The collator is asked. At the first batch that does not plainly begin with the loader's count, it is given two and then three copies of a sample. Whichever length is then 2 and 3 counts the samples of every batch.
+**Fix.** The collator is asked. At the first batch that does not plainly begin with the loader's count, it is given two and then three copies of a sample, or different samples if it drops copies. Whichever length is then 2 and 3 counts the samples of every batch.
 If none is, and the batch fits two counts, it is declined with the remedy. torch's own collator is known, and is not asked.
 
 **Tests.** Python: `test_nor_of_a_batch_that_was_filtered`, and the two after it.
 
-**Cost.** Once for each such loader, 8 samples are read and 16 small batches are collated and transferred. A stream that cannot begin again loses those samples.
+**Cost.** Once for each such loader, 8 samples are read and 18 small batches are collated and transferred. A stream that cannot begin again [loses those samples](bug-the-collators-trial-eats-samples.md).
 
 **What failed.** Always the first dimension [failed](bug-lightning-counts-channels.md), and so did always the loader's count. To decline every batch with two counts would refuse lists of images, and short sequences with time first.
 

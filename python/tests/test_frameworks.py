@@ -11,6 +11,7 @@ import torch
 
 from swarmweave import Error
 from swarmweave.torch import Optimizer
+from swarmweave.torch.counting import Counter
 from swarmweave.torch.method import Method, nesterov
 
 
@@ -274,6 +275,20 @@ def pairs(length, *is_sound):
 )
 def test_the_collator_shows_where_a_batch_has_its_samples(swarm_of, data, size, collate, weights):
     assert weights_in_lightning(swarm_of, torch.utils.data.DataLoader(data, size, collate_fn=collate)) == weights
+
+
+def test_so_does_one_that_drops_duplicates(swarm_of):
+    loader = torch.utils.data.DataLoader(
+        torch.arange(105.0).view(21, 5), 7, collate_fn=lambda some: torch.stack(some).unique(dim=0).T
+    )
+    assert weights_in_lightning(swarm_of, loader) == [7, 7, 7]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-the-collators-trial-eats-samples.md")
+def test_a_stream_that_cannot_begin_again_loses_no_samples_to_that():
+    loader = torch.utils.data.DataLoader(Stream(iter(pairs(3, *[1] * 21))), 7, collate_fn=time_first)
+    counter = Counter(loader, lambda batch: batch)
+    assert sum(counter.count(batch, index) for index, batch in enumerate(loader)) == 21
 
 
 def test_a_batch_with_two_counts_is_declined_if_it_does_not(swarm_of):

@@ -55,7 +55,8 @@ class Counter:
 
     def _try_collator(self) -> set[Place]:
         """Finds the lengths that are 2 in a batch of two samples, and 3 in one of three."""
-        loader, found = self.loader, []
+        loader = self.loader
+        found: list[set[Place]] = []
         with contextlib.suppress(Exception), torch.random.fork_rng(devices=[]):
             # A stream may keep its position in itself.
             data = copy.copy(loader.dataset) if isinstance(loader.dataset, IterableDataset) else loader.dataset
@@ -68,7 +69,10 @@ class Counter:
                 worker_init_fn=loader.worker_init_fn,
                 multiprocessing_context=loader.multiprocessing_context,
             )
-            for pair in next(iter(trial)):
+            pairs = next(iter(trial))
+            for pair in pairs:
+                if found and pair is pairs[-1]:  # different samples may have those lengths by chance
+                    break
                 with contextlib.suppress(Exception):
                     two, three = (dict(_lengths(self._prepare(batch))) for batch in pair)
                     if places := {place for place, length in two.items() if (length, three.get(place)) == (2, 3)}:
@@ -77,10 +81,11 @@ class Counter:
 
 
 def _twice_and_thrice(collate: Callable[[list[Any]], Any], samples: list[Any]) -> list[list[Any]]:
+    """Collates copies of each sample, and then different ones, as it may drop duplicates."""
     pairs = []
-    for sample in samples:
+    for three in [*([sample] * 3 for sample in samples), samples[:3]]:
         with contextlib.suppress(Exception):
-            pairs.append([collate([tree_map(copy.copy, sample) for _ in range(count)]) for count in (2, 3)])
+            pairs.append([collate([tree_map(copy.copy, sample) for sample in some]) for some in (three[:2], three)])
     return pairs
 
 
