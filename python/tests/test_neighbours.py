@@ -235,3 +235,18 @@ def test_a_stage_whose_weights_change_in_every_pass_ends_with_the_reason(swarm_o
 
     _, errors = pipeline(swarm_of, together, lambda *_: (torch.zeros(2, 4), torch.ones(2, 4)), 20, loss)
     assert sum("keeps changing" in str(error) for error in errors) == 1
+
+
+def test_a_script_gets_an_older_coordinators_numbers_as_they_are():
+    """After a change of leader those lie beyond the step's, and older volunteers choose their samples by them."""
+    asked, judged = [], []
+
+    def batch(_, microbatch):
+        asked.append(microbatch)
+        return (torch.ones(2, 4),) * 2
+
+    job = Job(batch, nn.functional.mse_loss, lambda _, microbatch: judged.append(microbatch), None, 8)
+    passes = Passes(job, nn.Linear(4, 4), work := Work(0, 1))
+    for event in ("forward", "backward"):
+        passes.do(event, {"microbatch": 1001, "stage": 0, "stages": 1}, b"")
+    assert {*asked} == {*judged} == {*work.microbatches} == {1001}
