@@ -3,6 +3,7 @@ package trainer
 import (
 	"context"
 	"fmt"
+	"math"
 )
 
 // SocketName is the local API's socket in a peer's folder.
@@ -21,7 +22,7 @@ type Client struct {
 	History string
 	// Sketch, if set, is of State. A hand-in that was computed on other weights than the stage's is then refused.
 	Sketch []SketchPart
-	// Loss, if set, goes with a hand-in.
+	// Loss, if set, goes with a hand-in, unless it is not finite.
 	Loss *float32
 }
 
@@ -39,7 +40,11 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 
 // Average hands in the vector in the file input and waits for the step's outcome.
 // The peer's refusals are of type *Error; the reply may hold a receipt even then.
+// If ctx ends first, put no other vector under that path: a paused peer may still serve the request.
 func (c Client) Average(ctx context.Context, step uint64, input string, weight float64) (Reply, error) {
+	if c.Loss != nil && (math.IsNaN(float64(*c.Loss)) || math.IsInf(float64(*c.Loss), 0)) {
+		c.Loss = nil // JSON has no such number
+	}
 	return c.call(ctx, Request{Op: OpAverage, Step: step, Input: input, Weight: weight, Loss: c.Loss, Stage: c.Stage}, nil)
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -36,6 +37,18 @@ func fakePeer(t testing.TB, replies <-chan []byte) trainer.Client {
 		}
 	}()
 	return client
+}
+
+func TestALossThatIsNotFiniteStopsNoHandIn(t *testing.T) {
+	replies := make(chan []byte, 1)
+	client := fakePeer(t, replies)
+	for _, loss := range []float32{float32(math.NaN()), float32(math.Inf(-1))} {
+		replies <- []byte("{}\n")
+		client.Loss = &loss
+		if _, err := client.Average(t.Context(), 1, "input", 1); err != nil {
+			t.Fatalf("with a loss of %v: %v", loss, err)
+		}
+	}
 }
 
 func TestACallEndsWithItsContext(t *testing.T) {
