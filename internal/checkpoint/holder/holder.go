@@ -228,27 +228,23 @@ func (h *Holder) spans() (spans []*pb.Span) {
 	return spans
 }
 
-// results lists the latest that may be of its stage. After a restart it has no receipts to tell by.
+// results lists the latest that it has. Those of an earlier life have no receipts to tell by, and are taken for its present stage's.
 func (h *Holder) results() (held []*pb.Position) {
-	steps := h.member.HeldSteps()
-	replayed := slices.DeleteFunc(slices.Concat(h.replay.results, h.replay.replayed), func(c *member.Copy) bool { return c.Result() == nil })
-	for _, c := range replayed {
-		steps = append(steps, c.Receipt.Step)
-	}
-	slices.Sort(steps)
-	for _, step := range slices.Backward(slices.Compact(steps)) {
-		o, stage := h.member.Outcome(step), h.advice.Goal.Stage
-		if o != nil && h.member.Find(step, o.Receipt.Digest) != nil {
+	for _, step := range h.member.HeldSteps() {
+		if o := h.member.Outcome(step); o == nil {
+			held = append(held, &pb.Position{Stage: h.advice.Goal.Stage, Step: step})
+		} else if h.member.Find(step, o.Receipt.Digest) != nil {
 			held = append(held, &pb.Position{Stage: o.Receipt.Stage, Step: step})
 		}
-		// A peer that has moved may have replayed a step that it also took in its old stage.
-		isAnother := func(c *member.Copy) bool {
-			return c.Receipt.Step == step && o.Receipt.Stage != stage && !isResultOf(c, o.Receipt)
-		}
-		if o == nil || slices.ContainsFunc(replayed, isAnother) {
-			held = append(held, &pb.Position{Stage: stage, Step: step})
+	}
+	for _, c := range slices.Concat(h.replay.results, h.replay.replayed) {
+		if c.Result() != nil {
+			held = append(held, &pb.Position{Stage: c.Receipt.Stage, Step: c.Receipt.Step})
 		}
 	}
+	latestFirst := func(a, b *pb.Position) int { return cmp.Or(cmp.Compare(b.Step, a.Step), cmp.Compare(a.Stage, b.Stage)) }
+	slices.SortFunc(held, latestFirst)
+	held = slices.CompactFunc(held, func(a, b *pb.Position) bool { return latestFirst(a, b) == 0 })
 	return held[:min(len(held), checkpoint.MostResultsTold)]
 }
 

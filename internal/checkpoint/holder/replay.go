@@ -207,7 +207,7 @@ func (h *Holder) copyOf(receipt *pb.Receipt) (*member.Copy, error) {
 		return nil, err
 	}
 	c := h.member.AddCopy(receipt.Step, vector.Digest(receipt.Digest), file, layout, vector.NewFingerprint(layout), nil)
-	c.IsReplayed, h.replay.results = true, append(h.replay.results, c)
+	c.IsReplayed, c.Receipt.Stage, h.replay.results = true, receipt.Stage, append(h.replay.results, c)
 	return c, nil
 }
 

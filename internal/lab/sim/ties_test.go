@@ -339,3 +339,10 @@ func TestAPipelineRollsBackNoFurtherForAResultThatOnlyAMovedPeerHasReplayed(t *t
 		t.Error(v)
 	}
 }
+
+func TestATrueStateThatATieHasTakenBackSparesItsStepsARollback(t *testing.T) {
+	testkit.KnownBug(t, "a-tie-voids-the-only-way-on", "though every stage can reach step 5")
+	if v := Run(9900645, nil, Disks).Violation; v != nil {
+		t.Error(v)
+	}
+}
