@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Not changed.** A result's file does not name its stage. By reading, a peer that has moved and then restarted lists all that it has as its present stage's, which could make such an offer too deep or too shallow. No run has shown that.
+**Its siblings.** A moved peer could also [list a result as the wrong stage's](bug-a-restarted-peer-mislabels-its-results.md), and after a restart it still does.

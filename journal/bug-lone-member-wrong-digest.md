@@ -22,3 +22,5 @@ so the first does. `TestALoneMembersWrongDigestIsNotCommitted` is expected to fa
 
 A second reader checked that. The trainer does have *x*, so a checksum of its own could catch a bad page under the hand-in's file. But the same argument then holds for the page under
 the trainer's tensor, so that only moves the fault. It would cost every trainer another pass over its gradient, and was not built.
+
+**Left to try:** only that checksum, which needs a new field in the local API, and would narrow the bug to the trainer's own memory. Nothing is left that removes it.

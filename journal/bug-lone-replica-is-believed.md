@@ -33,8 +33,6 @@
 - *A revoked key's state*, where nothing else leads to the present. The organiser also revokes those who have only gone for good, so the same two runs cannot be told apart.
   Any state of another key, or any way by results, comes first, and `export` passes such a state over.
 
-Nothing is left to try but to move those limits, which spare volunteers' disks and lines. That would not remove them.
-
 **Tried.** Electing no lone vote while another peer is placed in the stage: 38 of 200 `ties` stories then refused a sound replica.
 Letting any replica without the mark tie with the copies: the one that they came from then did so by a mishap (`TestCopiesOutvoteTheReplicaThatTheyCameFromAndEachOther`).
 
@@ -43,3 +41,5 @@ Ending the slack for a long replay with its first step: a sound replica was refu
 **Test.** `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut`.
 
 The simulator excuses only that replica's own saves, until its weights have been elected, loaded or archived.
+
+**Left to try:** nothing but to move the limits of 96 and 16 steps, which spare volunteers' disks and lines. That would not remove them.

@@ -60,5 +60,9 @@ We let two keys' bytes take the place of a fetch that has begun, but the forgery
 `TestADriftedReplicaIsNotGivenOneKeysStateJustBeforeTwoKeysIsKnownToBeClose` is expected to fail.
 
 **A forger with a second key** is its own witness (`lies` 8160019432 `--target --heavy`). It loses its disk, is admitted with a new key, and forges the same step again while its old key still has a seat.
-The archive takes that for two keys' word. This is [the limit that the threat model states](../docs/threat-model.md): nothing that a peer shows ties two keys to one owner. No fix was tried.
+The archive takes that for two keys' word. This is [the limit that the threat model states](../docs/threat-model.md): nothing that a peer shows ties two keys to one owner. No fix was tried, and none is possible:
+two honest volunteers who save the same bytes send the very same messages. To ask that both answer at once would not help, as one owner can run both keys.
 `TestAForgerThatComesBackWithANewKeyIsNotItsOwnSecondWitness` is expected to fail.
+
+**Left to try:** one part, the drifted replica. Where no probe can read the state, it could be made to wait a step for two keys' bytes before it takes one key's. That would cost it that step whenever its stage's machines all round differently.
+For fewer than two honest savers, and for a second key, nothing is left.

@@ -22,3 +22,5 @@ That comes if the ledger no longer has the receipt. It also comes after 20 s in 
 **Tests.** `TestAResultIsKeptHoweverLongItsMemberIsAway` is expected to fail. `TestAResultIsKeptForAMemberThatIsAwayForLong` and `TestATrainerIsToldWhenAskingAgainIsOfNoUse`.
 
 **Cost.** The local API has one more error code. After a member has died unconfirmed, keepers of a run without states use more of their budget, for 1,000 steps.
+
+**Left to try:** nothing that keeps the promise. A keeper that has restarted or joined could read from the receipts who is owed a result. That would only give such a member the 1,000 steps that others have.

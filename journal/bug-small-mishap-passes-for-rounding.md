@@ -14,8 +14,10 @@ An update that is skipped or made twice shows at any tolerance, by the optimizer
 
 **Cost.** Unlike machines that happen to agree for 16 steps lose one hand-in, or one step, when they part. Protocol: `exact`.
 
-**No fix is possible** for a replica that has not been exact. In one run its machine rounds an update to some state, which is all that it can do. In another, a machine like the others comes to
-that very state by a mishap. Every byte is the same in both, and the first must count, or no unlike machine could train. To have it recompute would tell them apart only if the fault never recurs,
-and would have every unlike machine make each update twice.
+**No fix is possible** for a fault that recurs, in a replica that has not been exact. In one run its machine rounds an update to some state, which is all that it can do. In another, a machine like the others comes to
+that very state by a mishap. Every byte is the same in both, and the first must count, or no unlike machine could train.
+
+**Left to try:** for a fault that does not recur, a replica that is not exact could make each update twice, from a copy of its state, and compare. That was not built.
+It would cost every unlike machine a second update in each step, and room for a second state, and would refuse an optimizer whose rounding is random unless that is replayed too.
 
 **Test.** `TestAMishapWithinTheToleranceIsRefused`.

@@ -41,3 +41,5 @@ Fourteen of the conductor's tests failed, among them `TestNoArchiveCanMakeAStepA
 and its volunteer would need disk for 8 states and 96 vectors of a stage that is not its own. That would let one key slow a stage, and leave the test below failing, as its other peers are dead. Placement gives the stage a peer if another has one to spare.
 
 **Test**, expected to fail: `TestNoStepCommitsToFewerThanThreeDisks`.
+
+**Left to try:** only those lenders, whose states the ledger names. They would cover a stage of one that has no archive but other stages' volunteers, and need a new protocol. Nothing is left for a step that no second disk takes in time.
