@@ -48,7 +48,7 @@ func (s *stage) blameDownloads(now time.Time) {
 		seat.falter.note(now, seat.IsQuiet(now))
 	}
 	settled := s.round.IsSettled()
-	watching := settled || (!s.isStale() && s.elapsed(now) > min(s.deadline/2, s.deadline-commit.RoundTrips) && s.areOwnersReady(now))
+	watching := settled || (!s.isWeightless() && !s.isStale() && s.elapsed(now) > min(s.deadline/2, s.deadline-commit.RoundTrips) && s.areOwnersReady(now))
 	isKept := func(seat *seat) bool { return seat.isActive() && seat.progress.GetOnDisk() }
 	// Once enough disks have the result, a repair or a new leader is an excuse for one second only.
 	isOverdue := s.elapsed(now) > s.deadline+commit.RoundTrips*3/4 && s.count(isKept) >= commit.Copies

@@ -384,3 +384,18 @@ func TestTrainersThatHaveMissedOneDeadlineGetBackInBesideAnEmptyHandIn(t *testin
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+// There is no result to download while the step waits for a weight.
+func TestAMemberIsNotBlamedForItsDownloadInAStepWithoutWeight(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	for i, p := range s.peers {
+		p.weightless, p.idle = i == 1, i != 1
+	}
+	for range 3 {
+		s.play(scriptedHardEnd, waiting)
+		if r := s.nextStep(); !strings.HasPrefix(r.Aborted, "every weight was 0") || len(r.Dropped) != 2 {
+			t.Fatalf("the outcome is %v", r)
+		}
+		s.peers[1].handedInAt = time.Time{}
+	}
+}
