@@ -227,14 +227,25 @@ func (a *cache) isPinned(r *Result) bool { return r == a.lent || (r.restored && 
 // MakeRoom gives up the oldest two results that a safe state contains, if the disk is short of room. They only spare others
 // the fetch of that state. In a run without a state nothing could replace them, so they stay.
 func (m *Member) MakeRoom(freeBytes uint64) {
-	const roomVectors = 16 // for a round, and for the next states
 	a := &m.cache
-	if m.step == nil || a.keepAfter == math.MaxUint64 || freeBytes >= roomVectors*uint64(m.step.Layout.Plain().Bytes()) {
+	if m.step == nil || a.keepAfter == math.MaxUint64 || freeBytes >= m.roomBytes() {
 		return
 	}
 	spare := slices.DeleteFunc(slices.Clone(a.results), func(r *Result) bool { return a.isPinned(r) || a.keeps(r.step, recentSteps) })
 	slices.SortFunc(spare, func(a, b *Result) int { return cmp.Compare(a.step, b.step) })
 	a.remove(func(r *Result) bool { return slices.Contains(spare[:min(2, len(spare))], r) })
+}
+
+// roomBytes is the free space that a round and the next states need.
+func (m *Member) roomBytes() uint64 {
+	const vectors, states = 16, 2
+	var stateBytes int64
+	for _, c := range m.cache.copies {
+		if c.result.whole() { // until then its size is a claim
+			stateBytes = max(stateBytes, c.result.layout.Bytes())
+		}
+	}
+	return uint64(vectors*m.step.Layout.Plain().Bytes() + states*stateBytes)
 }
 
 func (a *cache) remove(doomed func(*Result) bool) {

@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 func TestAResultOutlivesAMoveToAStageThatIsAhead(t *testing.T) {
@@ -111,5 +112,41 @@ func TestADiskThatIsShortOfRoomGivesUpOnlyOldResultsThatASafeStateContains(t *te
 		if keeper.MakeRoom(c.freeBytes); (keeper.Outcome(1).Result() != nil) != c.isKept {
 			t.Errorf("%s, and it is kept: %v", name, !c.isKept)
 		}
+	}
+}
+
+// A state with frozen weights can be as large as any number of results.
+func TestOldResultsLeaveRoomForTheNextState(t *testing.T) {
+	layout := vector.Layout{Values: 1 << 20, ChunkValues: 1 << 18}
+	var all vector.Set
+	all.AddRange(0, layout.Chunks())
+	for name, c := range map[string]struct {
+		have   vector.Set
+		states int64 // for which there is room
+		isKept bool
+	}{
+		"the next would only just fit": {all, 1, false},
+		"there is room":                {all, 3, true},
+		"the size is only a claim":     {nil, 1, true},
+	} {
+		var keeper *member.Member
+		isKeptUntil(t, 10, 1<<30, func(m *member.Member) { keeper = m })
+		keeper.KeepAfter(5)
+		keeper.AddCopy(5, vector.Digest{}, smallFile{}, layout, vector.NewFingerprint(layout), c.have)
+		if keeper.MakeRoom(uint64(c.states * layout.Bytes())); (keeper.Outcome(1).Result() != nil) != c.isKept {
+			t.Errorf("%s, and it is kept: %v", name, !c.isKept)
+		}
+	}
+}
+
+func TestOldResultsDoNotFillASmallDiskInARunWithoutAState(t *testing.T) {
+	testkit.KnownBug(t, "results-fill-a-small-disk-without-a-state", "no room for the next")
+	var keeper *member.Member
+	isKeptUntil(t, 60, 1<<30, func(m *member.Member) {
+		keeper = m
+		m.Decide(&pb.Receipt{Step: 2, Members: []*pb.Receipt_Member{{Id: 4}}}) // so it is owed to nobody
+	})
+	if keeper.MakeRoom(0); keeper.Outcome(1).Result() != nil {
+		t.Error("a full disk keeps a result that is 59 steps old, and has no room for the next")
 	}
 }
