@@ -109,7 +109,7 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 	if c.inflow.copy == nil {
 		c.inflow = m.cache.inflow // each is timed on its own, as several may be under way, but begins as the last one went
 	}
-	f.batch = c.inflow.batch(now, c, min(len(f.holders), holdersAtOnce))
+	f.batch = c.inflow.batch(now, c, f.senders())
 	m.cache.inflow.chunksPerS = c.inflow.chunksPerS
 	m.cache.ask(now, &c.Outcome)
 	return m.asked(f), now.Sub(f.gainedAt)

@@ -204,3 +204,26 @@ func TestAHolderIsAskedAgainThoughWhatItOwedNeverCame(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyFromAFarHolderDoesNotCrawlBesideDeadOnes(t *testing.T) {
+	const roundTrip = 300 * time.Millisecond
+	layout := vector.Layout{Values: 8000, ChunkValues: 8}
+	took := func(ids ...uint64) time.Duration {
+		_, digest, holders := heldByThree(layout)
+		fetcher, began := member.New(fetcherID, layout.ChunkValues, nil), time.Unix(0, 0)
+		wanted := fetcher.AddCopy(step, digest, make(smallFile, layout.Bytes()), layout, vector.NewFingerprint(layout), nil)
+		now := began
+		for ; wanted.Result() == nil && now.Unix() < 600; now = now.Add(roundTrip) {
+			fetcher.FetchCopy(now, wanted, ids)
+			for _, letter := range fetcher.Letters() {
+				if holder := holders[letter.To]; holder != nil {
+					relay(now, fetcher, holder, letter, func(*wire.Frame) {})
+				}
+			}
+		}
+		return now.Sub(began)
+	}
+	if alone, beside := took(1), took(11, 12, 13, 14, 15, 16, 1); beside > alone+3*time.Second {
+		t.Errorf("it takes %v beside six dead holders, and %v without them", beside, alone)
+	}
+}

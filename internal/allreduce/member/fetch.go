@@ -48,6 +48,7 @@ type holder struct {
 	heardAt   time.Time
 	restUntil time.Time
 	silences  int
+	isMute    bool      // it was passed over, and has given nothing since
 	given     int       // chunks
 	lacks     bool      // as it last said
 	share     int       // of the chunks that are here
@@ -278,6 +279,16 @@ func (f *fetch) front() []*holder {
 	return f.holders[:min(atOnce, len(f.holders))]
 }
 
+// senders counts the holders that are asked, and may answer.
+func (f *fetch) senders() (count int) {
+	for _, h := range f.holders[:min(holdersAtOnce, len(f.holders))] {
+		if !h.isMute {
+			count++
+		}
+	}
+	return count
+}
+
 // assign gives a holder the chunks of a range that are not taken, and returns them as counted from its start.
 func (h *holder) assign(from, to int, taken vector.Set) (batch vector.Set) {
 	for chunk := from; chunk < to; chunk++ {
@@ -339,7 +350,7 @@ func (f *fetch) rest(now time.Time, h *holder) { f.requeue(now, h, len(f.holders
 // let the result go or cannot be reached at all.
 func (f *fetch) passOver(now time.Time, h *holder) {
 	const mostDoublings = 16
-	h.silences++
+	h.silences, h.isMute = h.silences+1, true
 	f.requeue(now, h, holdersAtOnce<<min(h.silences, mostDoublings))
 }
 
@@ -382,7 +393,7 @@ func (a *cache) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame)
 	}
 	// A chunk that is neither new nor owed says nothing for its holder, which could otherwise keep its requests for ever.
 	if o.fetch.gain(now, r, h, chunk, f.Payload) || h.asked.Has(chunk) {
-		h.heardAt, h.given = now, h.given+1
+		h.heardAt, h.given, h.isMute = now, h.given+1, false
 	}
 	if r.have.Has(chunk) {
 		h.asked.Remove(chunk)
