@@ -12,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 var seeds = flag.Uint64("seeds", 20, "how many random stories of faults to run")
@@ -183,6 +184,13 @@ func TestANewDealerWaitsForAPeerThatMayHaveTheLastNumbers(t *testing.T) {
 	}
 }
 
+// restart begins a life that the dealer hears at once. The last will never hand in what it has counted.
+func (s *swarm) restart(p *peer) {
+	s.start(p)
+	p.seen = s.describe(p)
+	maps.DeleteFunc(s.counted, func(_ [3]uint64, id uint64) bool { return id == p.id })
+}
+
 func TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten(t *testing.T) {
 	for name, c := range map[string]struct {
 		restarted     int // stages
@@ -210,9 +218,7 @@ func TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten(t *testing.T) {
 			}
 			s.after(5*time.Second, func() {
 				for _, peers := range stages[:c.restarted] {
-					s.start(peers[0]) // which will never hand in what it has counted
-					peers[0].seen = s.describe(peers[0])
-					maps.DeleteFunc(s.counted, func(_ [3]uint64, id uint64) bool { return id == peers[0].id })
+					s.restart(peers[0])
 				}
 				last.pausedUntil = s.now.Add(c.lastAsleep)
 				s.replaceDealer(7)
@@ -222,6 +228,35 @@ func TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANewDealerRepeatsNoNumberOfAnActivationThatOutlivesItsSender(t *testing.T) {
+	testkit.KnownBug(t, "a-late-activation-counts-twice", "both counted microbatch")
+	for _, at := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond} { // the step's first, and a later one
+		like := peer{up: 1e7, down: 1e7, computeS: 0.1}
+		sender, receiver := new(like), new(like)
+		s := newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, [][]*peer{{sender}, {receiver}})
+		s.after(at, func() { receiver.downFreeAt = s.now.Add(3 * time.Second) })
+		s.after(at+200*time.Millisecond, func() {
+			s.restart(sender)
+			s.replaceDealer(7)
+		})
+		s.run()
+	}
+}
+
+func TestANewDealerRepeatsNoNumberThatOnlyAnOlderPeerOfARingHasHadTheLossOf(t *testing.T) {
+	testkit.KnownBug(t, "a-late-activation-counts-twice", "both counted microbatch")
+	like := peer{up: 1e7, down: 1e7, computeS: 0.1}
+	first, older, second := new(like), new(like), new(like)
+	older.lie = func(shift *pb.Shift) { shift.Load.Open, shift.BroughtBelow = false, 0 } // it is dealt nothing
+	s := newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000, Ring: true}, [][]*peer{{first, older}, {second}})
+	s.after(5*time.Second, func() {
+		s.restart(first)
+		s.restart(second)
+		s.replaceDealer(7)
+	})
+	s.run()
 }
 
 func TestANewDealerNeedsNoLaterStageIfTheFirstHasForgottenNothing(t *testing.T) {

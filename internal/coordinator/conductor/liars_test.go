@@ -331,6 +331,13 @@ func TestAMemberWhoseDownloadNeverEndsAbortsOneStepOnly(t *testing.T) {
 	}
 }
 
+func TestAMemberWhoseDownloadNeverEndsAbortsNoStep(t *testing.T) {
+	testkit.KnownBug(t, "faked-progress-aborts-a-step-of-three", "the step is aborted")
+	if r := besideAnOwnerThatKeepsNothing(t, 2*time.Second, neverDone)[0]; r.Aborted != "" {
+		t.Errorf("the step is aborted: %s", r.Aborted)
+	}
+}
+
 // The third member of three is needed for its disk, and the hard end can come before it is dropped. The organiser must be told whom to revoke.
 func TestAnAbortForLackOfDisksNamesWhoHasNotKeptTheResult(t *testing.T) {
 	if r := besideAnOwnerThatKeepsNothing(t, 2*time.Second, neverDone)[0]; !strings.HasSuffix(r.Aborted, "It was not kept by mallory") {

@@ -331,6 +331,25 @@ func TestAMemberOnARoughLineHasItsResultNearTheFloor(t *testing.T) {
 	}
 }
 
+func TestARoundWithATargetOnRoughLinesEndsNearTheFloor(t *testing.T) {
+	for _, seed := range []uint64{93000000, 93000036, 93000115} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			testkit.KnownBug(t, "a-rough-line-gets-its-result-late", "times its floor")
+			if v := Run(seed, nil, Rough.WithTarget()).Violation; v != nil {
+				t.Error(v)
+			}
+		})
+	}
+}
+
+func TestASecondHangHoldsAStepUpNoLongerThanTheFirst(t *testing.T) {
+	testkit.KnownBug(t, "a-second-hang-is-waited-for-longer", "after a trainer asked for microbatches")
+	if v := Run(91001143, nil, Hangs).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
 func TestLastPartsDoNotWaitForTheResultsOnTheirOwnersDownlink(t *testing.T) {
 	if v := Run(5500023, nil, Attrition).Violation; v != nil {
 		t.Error(v)
