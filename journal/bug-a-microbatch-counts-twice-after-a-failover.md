@@ -12,7 +12,6 @@
 
 **Tests.** `TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten` and `TestANewDealerNeedsNoLaterStageIfTheFirstHasForgottenNothing`.
 
-**Cost.** Two fields of a shift. By reading, two ways to a repeated number are left, each with a restart and a change of leader in one step: an activation of the dead process
-arrives only after its receiver has answered the new leader, or in a ring only a first-stage peer of an older release has seen the number, for its loss. Neither was seen.
+**Cost.** Two fields of a shift. [Two rarer ways to a repeated number](bug-a-late-activation-counts-twice.md) are left.
 
 **What failed.** Nothing.

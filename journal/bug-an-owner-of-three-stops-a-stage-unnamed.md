@@ -15,6 +15,6 @@ One that tells of a download which never ends still has one step aborted, and is
 On real processes, no step aborts beside either lie.
 
 **Cost.** Such a step is on two disks, as after a hung disk. A sound third member whose download has once run into a hard end gets no time past the deadline for 64 steps.
-A liar can still make each round last past its deadline, and abort one step in 65, or one for each new leader.
+A liar can still make each round last past its deadline, and [abort one step in 65](bug-faked-progress-aborts-a-step-of-three.md), or one for each new leader.
 
 **What failed.** The first fix only named that member.
