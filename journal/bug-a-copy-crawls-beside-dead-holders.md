@@ -8,10 +8,10 @@
 
 **Cause.** What a copy may have on its way follows its rate, and was divided among the holders that it asks, dead ones too. The live one's share was then too small for the rate ever to grow.
 
-**Fix.** A holder that was passed over for its silence has no share until it gives a chunk.
+**Fix.** A holder that was passed over for its silence three times in a row has no share until it gives a chunk. That copy now takes 12 s.
 
 **Tests.** `TestACopyFromAFarHolderDoesNotCrawlBesideDeadOnes`. It was not tried on real processes.
 
 **Cost.** If silent holders all answer at once, up to six times as much is on its way for a moment.
 
-**What failed.** Nothing.
+**What failed.** Taking the share away at the first silence. On lines that stall for 2 or 3 s, a copy then took up to 40% longer, with three times the queue. With three, all 80 such cases of slow and stalling lines are as they were.

@@ -223,7 +223,7 @@ func TestACopyFromAFarHolderDoesNotCrawlBesideDeadOnes(t *testing.T) {
 		}
 		return now.Sub(began)
 	}
-	if alone, beside := took(1), took(11, 12, 13, 14, 15, 16, 1); beside > alone+3*time.Second {
+	if alone, beside := took(1), took(11, 12, 13, 14, 15, 16, 1); beside > alone+10*time.Second {
 		t.Errorf("it takes %v beside six dead holders, and %v without them", beside, alone)
 	}
 }

@@ -48,7 +48,7 @@ type holder struct {
 	heardAt   time.Time
 	restUntil time.Time
 	silences  int
-	isMute    bool      // it was passed over, and has given nothing since
+	mutes     int       // silences since its last chunk
 	given     int       // chunks
 	lacks     bool      // as it last said
 	share     int       // of the chunks that are here
@@ -281,8 +281,9 @@ func (f *fetch) front() []*holder {
 
 // senders counts the holders that are asked, and may answer.
 func (f *fetch) senders() (count int) {
+	const deadAfter = 3 // one or two may be a stall
 	for _, h := range f.holders[:min(holdersAtOnce, len(f.holders))] {
-		if !h.isMute {
+		if h.mutes < deadAfter {
 			count++
 		}
 	}
@@ -350,7 +351,7 @@ func (f *fetch) rest(now time.Time, h *holder) { f.requeue(now, h, len(f.holders
 // let the result go or cannot be reached at all.
 func (f *fetch) passOver(now time.Time, h *holder) {
 	const mostDoublings = 16
-	h.silences, h.isMute = h.silences+1, true
+	h.silences, h.mutes = h.silences+1, h.mutes+1
 	f.requeue(now, h, holdersAtOnce<<min(h.silences, mostDoublings))
 }
 
@@ -393,7 +394,7 @@ func (a *cache) takeAnswer(now time.Time, o *Outcome, from uint64, f wire.Frame)
 	}
 	// A chunk that is neither new nor owed says nothing for its holder, which could otherwise keep its requests for ever.
 	if o.fetch.gain(now, r, h, chunk, f.Payload) || h.asked.Has(chunk) {
-		h.heardAt, h.given, h.isMute = now, h.given+1, false
+		h.heardAt, h.given, h.mutes = now, h.given+1, 0
 	}
 	if r.have.Has(chunk) {
 		h.asked.Remove(chunk)
