@@ -15,3 +15,5 @@ Its gradient must not count meanwhile, so only a longer wait could take the abor
 **Test.** `TestADissentFromAWordThatItsGiverHasSinceRecomputedTiesNobody`.
 
 `ties` 77100011 looked like this bug, and was [another](bug-a-borne-out-follower-still-dissents.md).
+
+`disks` 9910054 is this bug too, by its story alone. There the lone replica and the follower are both lost, and the follower's dissent ties it with a newcomer that has recomputed.
