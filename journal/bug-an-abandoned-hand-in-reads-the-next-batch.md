@@ -12,6 +12,6 @@
 
 **Tests.** Python: `test_a_hand_in_that_was_given_up_cannot_read_the_next_ones_values`.
 
-**Cost.** One descriptor for each call that is given up, and no memory. The peer may be left out of that step. A client in another language must likewise [put nothing else under such a path](../docs/local-api.md).
+**Cost.** One descriptor for each call that is given up, and no memory. The peer may be left out of that step.
 
-**What failed.** Nothing. The peer cannot simply refuse a caller that has hung up, as a hand-in stands if its trainer dies.
+**What failed.** It left other clients as they were, until [the peer was fixed too](bug-an-abandoned-call-is-still-served.md).

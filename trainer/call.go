@@ -9,9 +9,10 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"github.com/commonweal/swarmweave/internal/transport/local"
-	"slices"
 )
 
 // call makes a request, has pass do any tasks that come of it, and returns the final reply.
@@ -27,8 +28,9 @@ func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, er
 	if err != nil {
 		return Reply{}, fmt.Errorf("no peer answers (start one with `swarmweave peer`): %w", err)
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	hangUp := sync.OnceFunc(func() { conn.Close() }) // a second call waits for the first, so the input is free on return
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)()
 
 	request.State, request.History, request.Sketch = c.State, c.History, c.Sketch
 	if err := json.NewEncoder(conn).Encode(request); err != nil {

@@ -40,7 +40,7 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 
 // Average hands in the vector in the file input and waits for the step's outcome.
 // The peer's refusals are of type *Error; the reply may hold a receipt even then.
-// If ctx ends first, put no other vector under that path: a paused peer may still serve the request.
+// If ctx ends first, the hand-in stands only if the peer had read all of it by then.
 func (c Client) Average(ctx context.Context, step uint64, input string, weight float64) (Reply, error) {
 	if c.Loss != nil && (math.IsNaN(float64(*c.Loss)) || math.IsInf(float64(*c.Loss), 0)) {
 		c.Loss = nil // JSON has no such number

@@ -49,20 +49,27 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn) {
 	stopClosing()
 	// A trainer that has gone cannot be told so.
 	emit := func(reply trainer.Reply) { _ = json.NewEncoder(conn).Encode(reply) }
-	c := &call{Peer: p, Request: request, ctx: ctx, emit: emit, began: time.Now()}
+	c := &call{Peer: p, Request: request, ctx: ctx, emit: emit, conn: conn, began: time.Now()}
 	if err == nil && (request.Op == trainer.OpTrial || request.Op == trainer.OpPipeline) {
 		c.conclude(c.work(conn, hangUp))
 		return
 	}
 	go func() {
 		_, _ = io.Copy(io.Discard, conn)
-		hangUp() // a hand-in stands all the same
+		hangUp() // a hand-in that has been read stands all the same
 	}()
 	if err != nil {
 		c.conclude(trainer.Reply{}, failure(trainer.CodeBadRequest, "%v: see docs/local-api.md", err))
 		return
 	}
 	c.conclude(c.run())
+}
+
+// checkCaller fails once the trainer has hung up, after which its input may hold anything. So what was read from there
+// counts only if this passes afterwards. It asks the system, as the call's context may hear of it too late.
+func (c *call) checkCaller() error {
+	_, err := c.conn.Write(nil)
+	return err
 }
 
 func readRequest(r io.Reader) (request trainer.Request, err error) {

@@ -75,6 +75,9 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	if missed, stale := c.miss(); missed {
 		return "", stale
 	}
+	if gone := c.checkCaller(); gone != nil {
+		return "", gone // before a preview can cost the stage a retry
+	}
 	c.mu.Lock()
 	inspector := c.member.Inspector()
 	c.trimDecoded(layout, decodedResults)
@@ -82,6 +85,14 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	begun := time.Now()
 	file, input, endPreview, err := c.inspect(inspector, layout)
 	input.Sketch, input.Loss = sketchOf(c.Sketch), c.Loss
+	if gone := c.checkCaller(); gone != nil && file != nil {
+		defer file.Close()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		endPreview()
+		c.settle()
+		return "", gone
+	}
 	c.mu.Lock()
 	now := time.Now()
 	if layout.Bits == 0 {

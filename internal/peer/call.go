@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -27,6 +28,7 @@ type call struct {
 	trainer.Request
 	ctx     context.Context
 	emit    func(trainer.Reply)
+	conn    net.Conn
 	began   time.Time
 	askedAt time.Time             // when it last asked about first weights
 	first   *pb.FirstWeightsReply // the answer to that

@@ -241,7 +241,7 @@ func (c *call) save() error {
 			return err
 		}
 	}
-	file, contents, err := c.state.store.Save(input, sizeBytes, mark, sketchOf(c.Sketch))
+	file, contents, err := c.state.store.Save(input, sizeBytes, mark, sketchOf(c.Sketch), c.checkCaller)
 	if err != nil {
 		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir)
 	}

@@ -41,7 +41,7 @@ func (a archive) save(stage uint32, step uint64, names ...string) string {
 	testkit.Check(a, os.WriteFile(path, data, 0o600))
 	input := testkit.Must(os.Open(path))
 	defer input.Close()
-	file, _, err := a.Snapshots().Save(input, int64(len(data)), &pb.Mark{Stage: stage, Step: step}, nil)
+	file, _, err := a.Snapshots().Save(input, int64(len(data)), &pb.Mark{Stage: stage, Step: step}, nil, func() error { return nil })
 	testkit.Check(a, err)
 	defer file.Close()
 	return file.Name()

@@ -207,10 +207,14 @@ func (v Store) Adopt(f *File, as *pb.Snapshot) error {
 }
 
 // Save copies a trainer's file, and returns once the copy would survive a loss of power.
-func (v Store) Save(input *os.File, sizeBytes int64, at *pb.Mark, sketch *pb.Sketch) (*File, Contents, error) {
+// It calls confirm once the digest has fixed the bytes, and writes nothing if that fails.
+func (v Store) Save(input *os.File, sizeBytes int64, at *pb.Mark, sketch *pb.Sketch, confirm func() error) (*File, Contents, error) {
 	defer quick.Hurry()()
 	source := newFile(input, &pb.Snapshot{Stage: at.Stage, Step: at.Step, History: at.History, SizeBytes: uint64(sizeBytes), Sketch: sketch})
 	scanned, err := vector.Scan(source, source.Layout, func(int, []byte) error { return nil })
+	if err == nil {
+		err = confirm()
+	}
 	if err != nil {
 		return nil, Contents{}, err
 	}

@@ -32,7 +32,7 @@ func save(t *testing.T, v checkpointstore.Store) (*checkpointstore.File, []byte)
 	input, err := os.Open(path)
 	check(t, err)
 	defer input.Close()
-	saved, _, err := v.Save(input, int64(len(data)), &pb.Mark{Stage: 2, Step: 7, History: 0xfeed}, nil)
+	saved, _, err := v.Save(input, int64(len(data)), &pb.Mark{Stage: 2, Step: 7, History: 0xfeed}, nil, func() error { return nil })
 	check(t, err)
 	t.Cleanup(func() { saved.Close() })
 	return saved, data

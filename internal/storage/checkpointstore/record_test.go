@@ -17,7 +17,7 @@ func saveSketched(t *testing.T) (checkpointstore.Store, *checkpointstore.File) {
 	testkit.Check(t, os.WriteFile(input, []byte("weights"), 0o600))
 	opened := testkit.Must(os.Open(input))
 	defer opened.Close()
-	file, _, err := store.Save(opened, 7, &pb.Mark{Step: 3}, &pb.Sketch{Parts: []*pb.Sketch_Part{{Values: []float32{1}}}})
+	file, _, err := store.Save(opened, 7, &pb.Mark{Step: 3}, &pb.Sketch{Parts: []*pb.Sketch_Part{{Values: []float32{1}}}}, func() error { return nil })
 	testkit.Check(t, err)
 	return store, file
 }
