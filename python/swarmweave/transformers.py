@@ -54,21 +54,26 @@ class Trainer(transformers.Trainer):
         self.peer, self._method = peer, Method(global_batch, overlap, local_steps, outer)
         self._follower = _Follower(self)
         self.add_callback(self._follower)
-        self._max_steps = self.args.max_steps
-        self._makes_optimizer = self.optimizer is None and self.lr_scheduler is None
+        self._made_for_steps: int | None = None  # `max_steps`, unless the script gave the optimizer or the scheduler
 
     def train(self, *arguments: Any, **settings: Any) -> Any:
-        """A new model or a new `max_steps` takes a new wrapper, whose schedule the run's recipe may refuse."""
-        is_new = self.model_init is not None or self.args.max_steps != self._max_steps
-        if is_new and self._makes_optimizer:
-            self._follower.optimizer = self.optimizer = self.lr_scheduler = None
-        self._max_steps = self.args.max_steps
+        """A new model, optimizer or `max_steps` takes a new wrapper, which the run's recipe may refuse."""
+        if wrapper := self._follower.optimizer:
+            is_kept = getattr(self.optimizer, "optimizer", self.optimizer) is wrapper  # accelerate wraps it in turn
+            if is_kept and (self.model_init is not None or self._made_for_steps not in (None, self.args.max_steps)):
+                self.optimizer, is_kept = None, False
+            if not is_kept:
+                self._follower.optimizer, self._created_lr_scheduler = None, False
+                self.lr_scheduler = None if self.lr_scheduler is wrapper.scheduler else self.lr_scheduler
         return super().train(*arguments, **settings)
 
     def create_optimizer(self, *arguments: Any, **settings: Any) -> Wrapper:
         if self._follower.optimizer is None:
+            given = self.optimizer, self.lr_scheduler
+            self._made_for_steps = self.args.max_steps if given == (None, None) else None
             optimizer = super().create_optimizer(*arguments, **settings)
             scheduler = self.create_scheduler(self.args.max_steps, optimizer)
+            self.optimizer, self.lr_scheduler = given  # in case the run refuses them
             self.optimizer = self._follower.optimizer = self._method.wrap(
                 self.peer,
                 self.model,

@@ -304,6 +304,25 @@ def test_a_second_training_has_its_own_model_and_schedule(swarm_of, tmp_path, is
             trainer.train(True)
 
 
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_an_optimizer_that_a_trainer_is_given_later_is_not_thrown_away(swarm_of, tmp_path, is_wrapped):
+    (_, ada), model, steps = swarm_of(None, "ada"), Reader([]), []
+    args = transformers.TrainingArguments(
+        tmp_path, max_steps=3, per_device_train_batch_size=1, save_strategy="no", use_cpu=True, disable_tqdm=True
+    )
+    trainer = swarmweave.transformers.Trainer(model, args, peer=ada, train_dataset=Stream())
+    if is_wrapped:
+        trainer.train()
+    args.max_steps, trainer.optimizer = 5, torch.optim.SGD(model.parameters())
+    trainer.optimizer.register_step_post_hook(lambda *_: steps.append(1))
+    if is_wrapped:
+        with pytest.raises(swarmweave.WrongRecipe, match="SGD"):
+            trainer.train()
+    else:
+        trainer.train()
+        assert len(steps) >= 5
+
+
 @pytest.mark.parametrize(("overlap_until", "off_by"), [(0, 1), (10**9, 1), (0, 1e6)])
 def test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run(swarm_of, together, overlap_until, off_by):
     """On the run's weights the first row has no gradient, so in one process it stays zero."""
