@@ -10,7 +10,7 @@ A filtered or last batch weighed as a full one if it had a list of `batch_size` 
 **Cause.** Lightning does not say how many samples a batch has, so its shape and its loader decided. But three sequences of 7 tokens and seven of 3 with time first are the same tensor.
 
 **Fix.** The collator is asked. At the first batch that does not plainly begin with the loader's count, it is given two and then three copies of a sample, or different samples if it drops copies. Whichever length is then 2 and 3 counts the samples of every batch.
-If none is, and the batch fits two counts, it is declined with the remedy. torch's own collator is known, and is not asked.
+If none is, and the batch's tensors fit two counts, it is declined with the remedy. torch's own collator is known, and is not asked.
 
 **Tests.** Python: `test_nor_of_a_batch_that_was_filtered`, and the two after it.
 

@@ -8,6 +8,8 @@
 
 **Cause.** The collator is tried on samples, and a callback sees only collated batches, so it reads some itself.
 
-**What failed.** No fix was built. To give the samples back, or to see the loader's own, takes the private iterator of a running loader, in its workers too. To undo the trial would bring back wrong weights, which is worse.
+**What failed.** No fix was built. To give the samples back, or to see the loader's own, takes the private iterator of a running loader, in its workers too.
+
+**Why the trial stays.** The old bug was worse. Without the trial, a stream's every batch with time first can have a wrong weight or be declined. With it, 8 samples are lost once.
 
 **Test.** Python: `test_a_stream_that_cannot_begin_again_loses_no_samples_to_that`, marked as expected to fail.

@@ -301,6 +301,19 @@ def test_a_batch_with_two_counts_is_declined_if_it_does_not(swarm_of):
     assert weights_in_lightning(swarm_of, loader) == [7, 7, 7]
 
 
+def test_but_not_a_list_of_images_whose_channels_are_fewer(swarm_of):
+    by_id = {100 + i: (torch.ones(3, 5, 5), {"boxes": torch.ones(2, 4)}) for i in range(10)}  # the trial reads 0 to 7
+    loader = torch.utils.data.DataLoader(by_id, 4, sampler=list(by_id), collate_fn=lambda b: list(zip(*b, strict=True)))
+    assert weights_in_lightning(swarm_of, loader) == [4, 4, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-fields-pass-for-samples.md")
+def test_like_fields_do_not_pass_for_samples_though_the_collator_cannot_be_tried():
+    by_id = dict(enumerate(pairs(5, 0, 1), 100))
+    loader = torch.utils.data.DataLoader(by_id, 2, sampler=list(by_id), collate_fn=sound)
+    assert Counter(loader, lambda batch: batch).count(next(iter(loader)), 0) == 1
+
+
 def test_the_guides_loop_for_accelerate_tests_the_step_before_it_takes_one():
     guide = (Path(__file__).parents[2] / "docs" / "frameworks.md").read_text()
     assert guide.index("if swarm.steps >=") < guide.index("with accelerator.accumulate")

@@ -46,7 +46,7 @@ class Counter:
             return size if seconds == {size} and firsts[0] > size else firsts[0]
         lists = [length for (_, dims, _), length in lengths.items() if not dims]
         count = next((n for n in given if n in firsts or n in lists or seconds == {n}), None)
-        if count and count not in firsts and firsts and firsts[0] < count and not is_stacked:
+        if count and count not in firsts + lists and firsts and firsts[0] < count and not is_stacked:
             raise Error(
                 f"this batch may have {count} samples or {firsts[0]}, and its collator did not show which when it was "
                 "tried on a few: have it add a tensor with one value for each sample, and put that first"
