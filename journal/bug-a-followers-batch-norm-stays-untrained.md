@@ -13,7 +13,7 @@ If it then computes and does not move, it is frozen, and gets its own values bac
 
 **Tests.** Python: `test_and_has_them_in_its_own_model_to_evaluate_with`.
 
-**Cost.** A liar can mislead what a follower evaluates, and the first gradient of one that then computes with a frozen layer.
-A pipeline's `Stage` and home-made layers are as before: wrap anew to load the run's statistics.
+**Cost.** A liar can mislead what a follower evaluates.
+A pipeline's `Stage` and home-made layers [are as before](bug-a-follower-evaluates-with-stale-statistics.md).
 
-**What failed.** Nothing.
+**What failed.** At first a liar could also [taint a follower's next gradient](bug-a-liar-taints-a-followers-first-gradient.md).

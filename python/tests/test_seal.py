@@ -32,8 +32,8 @@ class Lora(nn.Module):
         return self.base(x) + self.up(self.down(x)) + self.table[0]
 
 
-def wrap(peer, model):
-    return Optimizer(peer, model, torch.optim.AdamW(model.parameters()))
+def wrap(peer, model, **settings):
+    return Optimizer(peer, model, torch.optim.AdamW(model.parameters()), **settings)
 
 
 def train(optimizer, steps, before_step=lambda step, model: None):
@@ -232,6 +232,27 @@ def test_a_liar_moves_no_statistics_that_a_peer_computes_with(swarm_of, together
     assert worker.part.estimates[0].to_average().eq(0).all()
 
 
+@pytest.mark.parametrize("settings", [{}, {"overlap_until": 99}], ids=["plain", "overlap"])
+def test_nor_does_a_gradient_count_that_a_follower_took_with_them(swarm_of, together, settings):
+    swarm, *peers = swarm_of(None, "ada", "eve")
+    models = [wide_normed().eval() for _ in peers]
+    idler, liar = optimizers = together(lambda peer, model: wrap(peer, model, **settings), peers, models)
+    liar.part.estimates[0].to_average = lambda: torch.full([5 * 128], 0.5).index_fill(0, torch.tensor(127), 1)
+    together(lambda optimizer: work(optimizer, 12, weight=int(optimizer is liar)), optimizers)
+    # The weight of a batch tells which statistics it was computed with.
+    models[0].register_forward_hook(lambda *_: setattr(idler, "weight", 2 if models[0][0].running_mean.any() else 3))
+
+    def resume(optimizer):
+        while optimizer.steps < 17:
+            optimizer.zero_grad()
+            optimizer.part.module(torch.randn(8, 256)).square().mean().backward()
+            optimizer.step()
+
+    together(resume, optimizers)
+    weights = {member.weight for receipt in swarm.receipts() for member in receipt.members if member.name == "ada"}
+    assert weights == {0, 3}
+
+
 def test_a_statistic_that_has_overflowed_is_neither_saved_nor_kept(swarm_of):
     _, ada = swarm_of(None, "ada")
     work(optimizer := wrap(ada, model := wide_normed()), 10)
@@ -279,6 +300,35 @@ def test_so_does_one_that_has_only_just_begun_to_compute_again(swarm_of, togethe
     together(lambda do: do(), [lambda: train(worker, 20), lambda: work(idler, 20, weight=0)])
     together(train, optimizers, [21, 21])
     assert saved_by(idler)["centre"].mean() > 1 > idler.part.module.centre.mean()
+
+
+NOT_SHOWN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-a-follower-evaluates-with-stale-statistics.md"
+)
+
+
+@NOT_SHOWN
+def test_a_follower_has_those_of_a_home_made_layer_to_evaluate_with(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben")
+    worker, idler = together(wrap, peers, [Centred(), Centred()])
+    together(lambda do: do(), [lambda: train(worker, 12), lambda: work(idler, 12, weight=0)])
+    assert idler.part.module.centre.any()
+
+
+@NOT_SHOWN
+def test_and_an_idle_stage_those_of_a_norm_layer(swarm_of, together):
+    _, ada, ben = swarm_of(None, "ada", "ben", microbatches=2, activation_bytes=1000)
+    call = ben.client.call
+    ben.client.call = lambda op, *args, **request: call(op, *args, **request, idle=op in ("pipeline", "average"))
+
+    def follow(peer):
+        part = Part(model := wide_normed(), torch.optim.SGD(model.parameters()))
+        stage = Stage(peer, lambda _: part, lambda *_: (torch.randn(4, 256),) * 2, lambda output, _: output.mean())
+        while stage.steps < 12:
+            stage.step()
+        return model[0]
+
+    assert all(norm.running_mean.any() for norm in together(follow, [ada, ben]))
 
 
 def test_a_liar_moves_no_such_statistics_of_a_worker_or_of_a_running_model(swarm_of, together):

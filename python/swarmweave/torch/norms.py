@@ -45,17 +45,21 @@ class Estimate:
         self._is_trained = False  # by the batches of its last hand-in, so it is not frozen
         self._before_shown: dict[str, torch.Tensor] = {}
 
-    def show(self, *, is_idle: bool) -> None:
-        """Puts the estimate into a layer whose own statistics are outdated, since the script may evaluate it.
+    def take_back(self) -> bool:
+        """Follows a batch, and says whether its gradient may rest on the estimate, which a liar can choose.
 
-        A layer that then computes, and does not move, is frozen. It gets its own back, as only a liar has sent any.
+        A layer that was shown it, and has not moved since, is frozen. It gets its own statistics back.
         """
-        if self._before_shown and not is_idle:
-            before, self._before_shown = self._before_shown, {}
-            if not self._is_trained and self._own().equal(self._seen):
-                for name, value in before.items():
-                    self._norm.get_buffer(name).data.copy_(value)
-                self._seen = self._own()
+        before, self._before_shown = self._before_shown, {}
+        if not before or not self._own().equal(self._seen):
+            return False
+        for name, value in before.items():
+            self._norm.get_buffer(name).data.copy_(value)
+        self._seen, self._is_trained = self._own(), False
+        return True
+
+    def show(self, *, is_idle: bool) -> None:
+        """Puts the estimate into a layer whose own statistics are outdated, since the script may evaluate it."""
         is_due = self._is_outdated and (self._missed > MOST_MISSED or bool(self._before_shown))
         if is_due and (is_idle or self._is_trained) and self._own().equal(self._seen):
             self._before_shown = self._before_shown or {name: b.clone() for name, b in self._norm.named_buffers()}

@@ -7,6 +7,7 @@ from typing import Any
 
 import torch
 
+from ..client import log
 from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer
@@ -95,13 +96,16 @@ class Optimizer(Wrapper):
 
     def _step(self, weight: float, loss: float | None) -> Receipt | None:
         with self._replica.in_use():
+            if not (is_idle := weight == 0) and sum(estimate.take_back() for estimate in self.part.estimates):
+                log.warning("a frozen norm layer had other peers' statistics, so this batch is left out")
+                weight, loss = 0, None
             if self._gatherer:
                 receipt = self._gatherer.step(weight, loss)
             else:
                 receipt = self._replica.step(weight, loss)
                 self._replica.catch_up()
             for estimate in self.part.estimates:
-                estimate.show(is_idle=weight == 0)
+                estimate.show(is_idle=is_idle)
         hand_ins = [member.hand_in for member in receipt.listed if member.weight > 0] if receipt else []
         if len(set(hand_ins)) < len(hand_ins):
             warnings.warn("peers compute the same gradients: give each its own samples (torch.seed())", stacklevel=3)

@@ -1,0 +1,14 @@
+# A follower evaluates with stale statistics in a pipeline, or in a home-made layer
+
+**Open.** WRONG
+
+**Found by** the author of [the fix for torch's norm layers](bug-a-followers-batch-norm-stays-untrained.md), by reading. Tests then showed it.
+
+**How it shows.** A trainer computes nothing for many steps, and its script evaluates the model that it holds. The weights are the run's. The running statistics are those that it loaded, in a `Stage`, and in any layer that is not one of torch's norms. No gradient or saved state is changed by this.
+
+**Cause.** Statistics do not follow from the results. What a follower has in their place is the members' word, so it goes into saved states only.
+
+**What failed.** For home-made layers, [three ways to get the workers' values](bug-idle-peers-own-buffers-are-taken.md) gave values that the layer had never had, and a lone worker's copy is one key's word, which must not reach a model that will compute.
+For a `Stage` no fix was built. The wrapper's way needs [a batch to be left out afterwards](bug-a-liar-taints-a-followers-first-gradient.md), and a stage's outputs have by then reached the others' gradients.
+
+**Test.** Python: `test_a_follower_has_those_of_a_home_made_layer_to_evaluate_with` and `test_and_an_idle_stage_those_of_a_norm_layer`, marked as expected to fail.
