@@ -15,4 +15,7 @@ And it has none if any such buffer is of integers, is named as a weight or a bia
 - The mean without a target. It broke [pointers](bug-a-float-pointer-is-averaged.md), [sums with their counts](bug-a-count-named-weight-stays-stale.md), and [what a hook moves](bug-a-hooks-buffer-is-saved-one-step-behind.md).
 - [One of several workers' values, to 20 bits](bug-a-copy-lacks-what-moved-before-a-restart.md). To send them exactly takes a longer vector, which older releases would refuse.
 
+**Cost of giving up the means.** With two workers and two followers of a home-made norm layer, the workers died. A newcomer then evaluated to a loss of 34.5, where the means had given 0.004.
+The means stay out all the same: they broke states that had been right, and stale statistics mend with some batches in training mode.
+
 **Test.** Python: the cases `target` and `integer` of `test_an_idle_peer_saves_the_workers_statistics_of_a_home_made_layer`, and `test_an_idle_peer_saves_the_buffers_of_one_of_several_workers`, marked as expected to fail.
