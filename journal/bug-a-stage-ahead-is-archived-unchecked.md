@@ -18,4 +18,4 @@ Each stage's own newest is then taken, as when they are further apart. A pipelin
 **Cost.** The savers of a leading stage keep a third state for a while. With states of 256 MiB or more they do not, so such stages are more often exported at different steps while they run.
 
 **Attacked** by somebody else: 30 backups and three runs with a liar held. Once in 13 runs, a second archive that was started late kept a state that no probe had checked, and one backup failed for that.
-It was neither repeated nor traced. An archive does copy another's state unchecked once the savers' are gone.
+That was [another bug](bug-an-open-comparison-hides-the-next.md).

@@ -47,7 +47,8 @@ for one step, with the sketch that the receipts show, and the bytes that it then
 That is the case of two savers again, so the change was dropped. It would also have left a tie standing whose true state only a bystander has.
 
 **What stays besides** is that same case, as [a pause, a restart or a single other saver no longer helps a forger](bug-a-pause-offers-an-unchecked-state.md). The second honest member has then been silent for 30 s, saves nothing, or has stood still for a minute without saving that step.
-To wait for it longer would keep the last state of a run from its archive whenever a member has died.
+An archive that is itself away has [a gap of its own](bug-an-absent-archive-keeps-a-state-unchecked.md).
+To wait for that member longer would keep the last state of a run from its archive whenever a member has died.
 The simulator makes no probes, so only scripted tests and four on real processes hold them.
 
 **Tests.** `TestOneMembersBytesAreNotCopiedWhileAnotherMemberHasOthers`, `TestATiedMemberIsNotGivenTheOtherPartysBytesOnThatOnesWord`.

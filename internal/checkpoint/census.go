@@ -118,11 +118,12 @@ func TakeSparing(largeBytes uint64, mayDrift bool, peers []Peer, last []*pb.Rece
 		return cmp.Or(cmp.Compare(dialable(b.Address), dialable(a.Address)), cmp.Compare(b.Up, a.Up), cmp.Compare(a.ID, b.ID))
 	})
 	for _, p := range peers {
-		at := p.Standing.Fetching
-		if p.Archive && at.GetCompare() && slices.ContainsFunc(p.Standing.Saved, func(o *pb.Snapshot) bool { return Same(o, at) }) {
-			c.compared = append(c.compared, at)
-		} else if at != nil { // also while it is silent: it may be restarting
-			c.fetching = append(c.fetching, at)
+		for _, at := range []*pb.Snapshot{p.Standing.Fetching, p.Standing.Probe.GetSnapshot()} { // an archive may have two comparisons open
+			if p.Archive && at.GetCompare() && slices.ContainsFunc(p.Standing.Saved, func(o *pb.Snapshot) bool { return Same(o, at) }) {
+				c.compared = append(c.compared, at)
+			} else if at != nil { // also while it is silent: it may be restarting
+				c.fetching = append(c.fetching, at)
+			}
 		}
 		if p.Standing.Parting {
 			c.parting = append(c.parting, p.ID)

@@ -80,9 +80,7 @@ func (c *Census) hearProbes(last []*pb.Receipt) {
 			undecided, isSoon, awaited = s.hopeForThird(c.peers, p)
 		}
 		undecided = undecided || (isComparable && !awaited && slices.ContainsFunc(s.withheld, func(o *pb.Snapshot) bool { return Same(o, probe.Snapshot) }))
-		if source := s.find(probe.Snapshot); p.Archive && isComparable && source != nil && c.isBygone(source) {
-			undecided = undecided || !slices.Contains([]*pb.Source{s.offer, s.agreed, s.parting}, source) // or it would only be fetched again
-		}
+		undecided = undecided || (p.Archive && isComparable && c.comesTooLate(p))
 		awaited = awaited || (p.Archive && isComparable) // those who have lost their seats may be back
 		if forged = forged || tensorsForged; alike || forged || undecided || !awaited {
 			c.findings[p.ID] = append(c.findings[p.ID], &pb.Probe{Seed: probe.Seed, Forged: forged, Undecided: undecided, Alike: tensorsAlike && !forged})
@@ -206,22 +204,36 @@ func (s *stock) noteUncheckable() {
 	}
 }
 
-// isOneKeys reports whether an archive would compare a source's bytes with what others have saved.
-func (s *stock) isOneKeys(source *pb.Source) bool {
-	return s.sketched && source.Snapshot.Step > 0 && !source.Snapshot.Twice
-}
+// isOneKeys reports whether an archive would compare a snapshot's bytes with what others have saved.
+func (s *stock) isOneKeys(at *pb.Snapshot) bool { return s.sketched && at.Step > 0 && !at.Twice }
 
 // isBygone reports whether all who could have checked one key's bytes have let their own go, and a later state can be checked.
-// That comes of a stage's being ahead. A pipeline's never is for long, and it needs its states of one step whatever they rest on.
-func (c Census) isBygone(source *pb.Source) bool {
-	at, s := source.Snapshot, c.stock(source.Snapshot.Stage)
+func (s *stock) isBygone(at *pb.Snapshot) bool {
 	hasOtherSavers := func(o *pb.Snapshot) bool { return len(s.saversOf(o.Step, o.GivenBy)) > 0 }
 	isLater := func(o *pb.Source) bool {
 		return o.Snapshot.Step > at.Step && IsVouched(o.Snapshot) && IsAgreed(o.Snapshot) && (o.Snapshot.Twice || hasOtherSavers(o.Snapshot))
 	}
 	isArchived := func(h holding) bool { return h.holder.Archive && Same(h.Snapshot, at) }
-	return c.mayDrift && s.isOneKeys(source) && !hasOtherSavers(at) && s.countAbsentSavers(at) == 0 &&
+	return s.isOneKeys(at) && !hasOtherSavers(at) && s.countAbsentSavers(at) == 0 &&
 		!slices.ContainsFunc(s.held, isArchived) && slices.ContainsFunc(s.sources, isLater)
+}
+
+// comesTooLate reports whether an archive should let the file go that it compares, as it is bygone: its stage is ahead,
+// or the archive was silent. One that is so far away as to be too late each time must still get a state now and then.
+func (c Census) comesTooLate(archive Peer) bool {
+	at := archive.Standing.Probe.Snapshot
+	s := c.stock(at.Stage)
+	isRecent := func(o *pb.Snapshot) bool {
+		return o.Stage == at.Stage && o.Step < at.Step && at.Step <= o.Step+RecomputedSteps
+	}
+	wasSilent := archive.Standing.Probe.AgeMs > uint64(archiveSilentAfter.Milliseconds())
+	canWait := wasSilent || slices.ContainsFunc(archive.Standing.Saved, isRecent)
+	source := s.find(at)
+	if source == nil {
+		return canWait && s.isBygone(at)
+	}
+	isOffered := slices.Contains([]*pb.Source{s.offer, s.agreed, s.parting, s.common}, source) // so it would only be fetched again
+	return (canWait || c.mayDrift) && !isOffered && s.isBygone(source.Snapshot)
 }
 
 // withhold leaves out the newest states if only their givers have saved those steps, and two other members could save.

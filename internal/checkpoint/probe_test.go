@@ -10,6 +10,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // unlike has three members that have each saved other bytes of step 10. The third is the quickest.
@@ -368,5 +369,74 @@ func TestAnArchiveTakesNoStateOfAStageThatIsAheadOnceTheOtherSavesAreGone(t *tes
 		if _, findings := census.Probes(archive.ID); len(findings) != 1 || findings[0].Undecided == c.takes {
 			t.Errorf("if %s, and it has fetched that, the finding is %v", name, findings)
 		}
+	}
+}
+
+// comparing has an archive that has some older states of the stage that is ahead, and compares one key's bytes of step 8.
+// All stages are at step 10.
+func comparing(older ...uint64) (archive checkpoint.Peer, members []checkpoint.Peer, last []*pb.Receipt) {
+	archive, members, _, last = apart(3)
+	last[0] = &pb.Receipt{Step: 10}
+	for _, step := range older {
+		archive.Standing.Saved = append(archive.Standing.Saved, checkpoint.Vouched(snapshot(1, step, "older"), true))
+	}
+	fetched := checkpoint.Compared(members[0].Standing.Saved[0])
+	fetched.GivenBy = members[0].ID
+	archive.Standing.Probe = &pb.Probe{Snapshot: fetched, Seed: 77, Sketch: unvouched("", 1).Sketch, AgeMs: 3500}
+	return archive, members, last
+}
+
+// A late archive has copied another's state, which a backup pins, and whose savers have long let theirs go.
+func TestSaversKeepTheStepThatAnArchiveComparesWhileAnOlderComparisonIsOpen(t *testing.T) {
+	archive, members, last := comparing(2)
+	archive.Standing.Fetching = checkpoint.Compared(archive.Standing.Saved[0])
+	census := checkpoint.Take(append(slices.Clone(members), archive), last)
+	for _, p := range members {
+		if spare := census.Advise(p.Standing, p.CountedIn, resultBytes).Spare; len(spare) > 0 {
+			t.Errorf("peer %d can spare %v", p.ID, spare)
+		}
+	}
+}
+
+// passesUp reports whether the archive is to let its file go, once only some members still have that step.
+func passesUp(archive checkpoint.Peer, members []checkpoint.Peer, last []*pb.Receipt, savers int) bool {
+	for _, p := range members[savers:] {
+		p.Standing.Saved = p.Standing.Saved[1:]
+	}
+	_, findings := checkpoint.Take(append(members, archive), last).Probes(archive.ID)
+	return len(findings) == 1 && findings[0].Undecided
+}
+
+func TestAnArchiveThatWasSilentTakesALaterStateThanOneThatNobodyCanCheckAnyMore(t *testing.T) {
+	for savers, want := range []bool{true, true, false, false} {
+		if archive, members, last := comparing(2); passesUp(archive, members, last, savers) != want {
+			t.Errorf("with %d savers left, that it lets the file go is not %v", savers, want)
+		}
+		archive, members, last := comparing()
+		if archive.Standing.Probe.AgeMs = 8000; passesUp(archive, members, last, savers) != want {
+			t.Errorf("with %d savers left, that it lets its first file go is not %v", savers, want)
+		}
+	}
+}
+
+func TestAnArchiveThatIsTooLateEachTimeStillGetsAStateNowAndThen(t *testing.T) {
+	archive, members, last := comparing(2)
+	for _, p := range members {
+		for _, saved := range p.Standing.Saved {
+			saved.Step += checkpoint.RecomputedSteps
+		}
+	}
+	archive.Standing.Probe.Snapshot.Step += checkpoint.RecomputedSteps
+	last[1].Step, last[1].AgreedStep = 10+checkpoint.RecomputedSteps, 10+checkpoint.RecomputedSteps
+	if passesUp(archive, members, last, 0) {
+		t.Error("it lets the file go")
+	}
+}
+
+// It was cut off while it fetched, and the giver alone has kept that step.
+func TestAnArchivesFirstStateIsNoneThatNobodyCanCheckAnyMore(t *testing.T) {
+	testkit.KnownBug(t, "an-absent-archive-keeps-a-state-unchecked", "it keeps one key's bytes")
+	if archive, members, last := comparing(); !passesUp(archive, members, last, 1) {
+		t.Error("it keeps one key's bytes")
 	}
 }

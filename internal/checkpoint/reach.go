@@ -173,7 +173,8 @@ func (c Census) chooseCommon() {
 		}
 		var common []*pb.Source
 		for i := range c.stages {
-			if source := c.stages[i].trustedAt(first.Snapshot.Step); source != nil && c.stages[i].isWithinReach(source) && !c.isBygone(source) {
+			s := &c.stages[i] // a pipeline needs its states of one step, whatever they rest on
+			if source := s.trustedAt(first.Snapshot.Step); source != nil && s.isWithinReach(source) && (!c.mayDrift || !s.isBygone(source.Snapshot)) {
 				common = append(common, source)
 			}
 		}
@@ -184,7 +185,7 @@ func (c Census) chooseCommon() {
 	for stage, source := range best {
 		s, at := &c.stages[stage], source.Snapshot
 		isWorthRoom := s.decided <= at.Step+2*SaveEvery && (!c.mayDrift || at.SizeBytes < s.largeBytes)
-		s.common, s.isCommonDue = source, isWorthRoom && s.isOneKeys(source) && s.anyArchiveLacks(at.Step, c.peers)
+		s.common, s.isCommonDue = source, isWorthRoom && s.isOneKeys(at) && s.anyArchiveLacks(at.Step, c.peers)
 	}
 }
 

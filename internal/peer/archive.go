@@ -178,6 +178,8 @@ func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *ch
 		switch {
 		case !contents.Sound && (contents.Sealed || doubted || (contents.Empty && kind != archive.Deposit)):
 			a.setDamagedAside(kind, file)
+		case contents.Sound && !contents.Sealed && kind == archive.Snapshot && file.Snapshot.Step > 0 && file.Snapshot.Agreed && !file.Snapshot.Twice:
+			a.setAside(file, errUncompared) // nothing has counted on it, and the other savers may have let theirs go
 		case !contents.Sound || (file.Seal() != nil && !contents.Sealed): // one that was sealed before stays, though the disk is full
 			a.log.Info("removing a file that is half fetched", "path", file.Name())
 			file.Remove()

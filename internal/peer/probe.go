@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -23,6 +24,8 @@ const (
 	probePatience       = 20 * time.Second
 	probeBytesPerSecond = 200e6 / checkpoint.MostProbes
 )
+
+var errUncompared = errors.New("the archive stopped before it had compared this state with what others have saved, so it fetches one again")
 
 // probing is a peer's part in comparing one key's bytes with what others have saved: see package checkpoint.
 type probing struct {
@@ -111,9 +114,13 @@ func (a *archivist) try(c *call, item *archive.Item) {
 func (a *archivist) compareAgain(ctx context.Context) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, item := range a.copies.Uncompared() {
+	items := a.copies.Uncompared()
+	slices.SortFunc(items, func(a, b *archive.Item) int { return cmp.Compare(a.Step, b.Step) }) // so that the newest is shown first
+	for _, item := range items {
+		own := a.addProbe(item.File.(archivedFile).Snapshot)
 		a.running.Go(func() {
-			a.compareOn(&call{Peer: a.Peer, ctx: ctx, began: time.Now()}, item, a.beginProbe(item.File.(archivedFile).File))
+			a.sketchProbe(own, item.File.(archivedFile).File)
+			a.compareOn(&call{Peer: a.Peer, ctx: ctx, began: time.Now()}, item, own)
 		})
 	}
 }
@@ -123,18 +130,28 @@ func (o *ownProbe) isLate(now time.Time) bool {
 }
 
 func (p *Peer) beginProbe(file *checkpointstore.File) *ownProbe {
+	p.mu.Lock()
+	own := p.addProbe(file.Snapshot)
+	p.mu.Unlock()
+	p.sketchProbe(own, file)
+	return own
+}
+
+// addProbe needs the lock.
+func (p *Peer) addProbe(at *pb.Snapshot) *ownProbe {
 	var seed [8]byte
 	rand.Read(seed[:])
-	own := &ownProbe{snapshot: checkpoint.Compared(file.Snapshot), seed: binary.LittleEndian.Uint64(seed[:])}
-	p.mu.Lock()
+	own := &ownProbe{snapshot: checkpoint.Compared(at), seed: binary.LittleEndian.Uint64(seed[:])}
 	p.probing.own = append(p.probing.own, own)
-	p.mu.Unlock()
+	return own
+}
+
+func (p *Peer) sketchProbe(own *ownProbe, file *checkpointstore.File) {
 	sketch := sketchFile(file, own.seed)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	own.sketch, own.since = sketch, time.Now()
 	ring(p.reportBell)
-	return own
 }
 
 // awaitFinding returns one that is final, or nil once it has had enough. That is asked under the lock, with any provisional one.
@@ -171,6 +188,7 @@ func (p *Peer) endProbe(own *ownProbe, finding *pb.Probe) {
 }
 
 // showProbes adds them to a report. While a file is compared, it counts as being fetched, so that the others keep theirs.
+// A stage's probe is the last to have begun, as nobody may ever answer an earlier one. The conductor has that step kept too.
 func (p *Peer) showProbes(now time.Time, report *pb.Report) {
 	for i, standing := range append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...) {
 		if standing == nil {
@@ -178,11 +196,12 @@ func (p *Peer) showProbes(now time.Time, report *pb.Report) {
 		}
 		standing.Answers, standing.Forgers = p.probing.answers, p.probing.forgers
 		p.nameWithholder(i, standing.PassedOver)
+		isFetching := standing.Fetching != nil
 		for _, own := range p.probing.own {
 			if i > 0 && int(own.snapshot.Stage) != i-1 {
 				continue
 			}
-			if standing.Fetching == nil {
+			if standing.Fetching == nil || (!isFetching && own.sketch == nil) {
 				standing.Fetching, standing.FetchedBytes = own.snapshot, own.snapshot.SizeBytes
 			}
 			if own.sketch != nil {

@@ -2,6 +2,7 @@ package outside_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/safetensors"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -109,6 +111,26 @@ func outlastAPause(t *testing.T, restarts bool) {
 	s.awaitStatus(isWhole)
 	s.say("export", "--dir=archive", "model")
 	s.wantUnforged("the export", filepath.Join(s.dir, "model", "model.safetensors"))
+}
+
+// The file is left as it is while the archive awaits its probe. Nobody is there to answer one after the restart.
+func TestAnArchiveThatIsKilledBeforeItHasComparedAStateDoesNotCountOnIt(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	honest, saved := s.forge()
+	killAll(honest[0].process, honest[1].process)
+	archive := s.startArchive("0")
+	s.awaitStatus(fmt.Sprintf("export would be of step %d.", saved))
+	killAll(archive, s.coordinator)
+	name := fmt.Sprintf("stage-0-step-%d-*", saved)
+	path := testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "checkpoints", name)))[0]
+	whole := testkit.Must(os.ReadFile(path))
+	chunk := make([]byte, vector.LayoutOfBytes(int64(len(whole)), vector.ChunkValues, 0).Size(0))
+	copy(chunk, whole)
+	testkit.Check(t, os.WriteFile(path, binary.LittleEndian.AppendUint32(whole, vector.Checksum(chunk)), 0o600))
+	archive = s.startArchive("0")
+	testkit.Eventually(t, "the file set aside", func() bool { return strings.Contains(archive.logged(), "before it had compared") })
+	s.wantRefusal("", "export", "--dir=archive", "--trust=archive", "model")
 }
 
 // No two replicas round alike. A member names the best of states, and gives it to nobody.
