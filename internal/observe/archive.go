@@ -181,8 +181,8 @@ func OneWordNotes(model []*pb.Snapshot) (notes []string) {
 			notes = append(notes, fmt.Sprintf("stage %d's state rests on one key's word: no second volunteer was seen with the same bytes.", s.Stage))
 		}
 		if s.WordStep > 0 {
-			notes = append(notes, fmt.Sprintf("stage %d's state rests on one replica's word for step %d: it trained alone, "+
-				"and no other was seen to recompute that state.", s.Stage, s.WordStep))
+			notes = append(notes, fmt.Sprintf("stage %d's state rests on one replica's word for step %d: no other was seen to compute that state. "+
+				"Either it trained alone, or an older release saved that step, and kept no record of who agreed.", s.Stage, s.WordStep))
 		}
 	}
 	return notes

@@ -43,3 +43,11 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		}
 	}
 }
+
+// A state of an older release has no record of agreement, and so counts as one replica's word however many saved it.
+func TestTheNoteOnOneReplicasWordAllowsForAnOlderRelease(t *testing.T) {
+	notes := observe.OneWordNotes([]*pb.Snapshot{{Step: 55, Twice: true, Agreed: true, WordStep: 18}})
+	if len(notes) != 1 || !strings.Contains(notes[0], "step 18") || !strings.Contains(notes[0], "or an older release") {
+		t.Errorf("the notes are %q", notes)
+	}
+}
