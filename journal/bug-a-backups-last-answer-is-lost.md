@@ -11,7 +11,7 @@ Whoever threw that file away had only a backup whose states the archive then del
 
 **Fix.** `backup` repeats that write for 10 s. If it still has no answer, it says that either backup may be the one with weights, and to keep both.
 
-**Tests.** `TestABackupWhoseLastAnswerIsLostAsksAgain`.
+**Tests.** `TestABackupWhoseLastAnswerIsLostAsksAgain`, `TestABackupWhoseLastWriteIsNeverAnsweredSaysToKeepBoth`.
 
 **Cost.** A backup that others have overtaken says so 10 s later.
 

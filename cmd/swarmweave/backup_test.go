@@ -24,6 +24,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/storage/safetensors"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/trainer"
 )
 
 func TestALedgerThatIsKnownToBeOldIsNotPassedOffAsCurrent(t *testing.T) {
@@ -134,6 +135,16 @@ func TestABackupOfAnOlderReleasesStepsIsNotTakenForOneWithoutAState(t *testing.T
 	}
 }
 
+// playCoordinator answers the commands that are given a folder.
+func playCoordinator(t *testing.T, dir string, answer func(*http.Request) any) {
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = json.NewEncoder(w).Encode(answer(r))
+	})}
+	listener := testkit.Must(net.Listen("unix", filepath.Join(dir, coordinator.SocketName)))
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { server.Close() })
+}
+
 // The coordinator stores the change that releases the backup before, and dies before it answers.
 func TestABackupWhoseLastAnswerIsLostAsksAgain(t *testing.T) {
 	dir := testkit.Must(os.MkdirTemp("", "lost-")) // t.TempDir may be too long for a socket
@@ -141,7 +152,7 @@ func TestABackupWhoseLastAnswerIsLostAsksAgain(t *testing.T) {
 	testkit.Check(t, ledger.Init(dir, testkit.CoordinatorAddress(t), &pb.Settings{Values: 10, Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
 	var stored atomic.Pointer[pb.Controls]
 	spans := map[uint32][][2]uint64{0: {{0, 50}}}
-	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	playCoordinator(t, dir, func(r *http.Request) any {
 		var answer any = observe.Overview{InTouch: true, Archive: &observe.Archive{Running: true, Whole: true, Spans: spans, FirmSpans: spans}}
 		if r.URL.Path == coordinator.ControlsPath {
 			var change controls.Change
@@ -152,11 +163,8 @@ func TestABackupWhoseLastAnswerIsLostAsksAgain(t *testing.T) {
 				panic(http.ErrAbortHandler)
 			}
 		}
-		_ = json.NewEncoder(w).Encode(answer)
-	})}
-	listener := testkit.Must(net.Listen("unix", filepath.Join(dir, coordinator.SocketName)))
-	go func() { _ = server.Serve(listener) }()
-	defer server.Close()
+		return answer
+	})
 
 	backup := &backupCommand{Dir: dir, reserved: map[uint32][2]uint64{0: {40, 72}}}
 	if err := backup.pin(t.Context(), steps{0: 40}, steps{0: 42}); err != nil {
@@ -165,4 +173,36 @@ func TestABackupWhoseLastAnswerIsLostAsksAgain(t *testing.T) {
 	if last, _ := controls.Pins(stored.Load(), 0); last.GetFromStep() != 40 || last.GetToStep() != 42 {
 		t.Errorf("the archives keep %v", last)
 	}
+}
+
+func TestABackupWhoseLastWriteIsNeverAnsweredSaysToKeepBoth(t *testing.T) {
+	dir := testkit.Must(os.MkdirTemp("", "both-")) // t.TempDir may be too long for a socket
+	defer os.RemoveAll(dir)
+	config := ledger.Config{Dir: dir, Address: testkit.CoordinatorAddress(t), Log: slog.New(slog.DiscardHandler)}
+	testkit.Check(t, ledger.Init(dir, config.Address, &pb.Settings{Values: 10, Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
+	defer testkit.Must(ledger.LockFolder(config))()
+	defer testkit.Must(ledger.Open(t.Context(), config)).Close()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	spans := map[uint32][][2]uint64{0: {{0, 50}}}
+	playCoordinator(t, dir, func(r *http.Request) any {
+		var change controls.Change
+		switch r.URL.Path {
+		case "/receipts":
+			return []trainer.Receipt{{Step: 40}}
+		case coordinator.ControlsPath:
+			if json.NewDecoder(r.Body).Decode(&change) == nil && change.BackedUp == nil {
+				return 0
+			}
+			interrupt() // which spares the test the repeats
+			panic(http.ErrAbortHandler)
+		}
+		return observe.Overview{InTouch: true, Archive: &observe.Archive{Running: true, Whole: true, Spans: spans, FirmSpans: spans}}
+	})
+
+	backup := &backupCommand{File: filepath.Join(dir, "backup.zip"), Dir: dir}
+	if err := backup.Run(ctx); err == nil || !strings.Contains(err.Error(), "Keep it and the backup before") {
+		t.Errorf("the backup gave %v", err)
+	}
+	testkit.Must(ledger.CheckBackup(backup.File))
 }

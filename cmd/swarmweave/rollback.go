@@ -65,6 +65,9 @@ func (c rollbackCommand) awaitLosses(ctx context.Context) ([]observe.Stall, erro
 			return nil, err
 		case !overview.InTouch:
 			return nil, errors.New("no conductor answers this coordinator: check that most of them run")
+		case len(overview.Losses) == 0 && overview.Health.Verdict == observe.Stopped:
+			return nil, errors.New("no trainer is stuck for lack of a step, so there is nothing to give up. In a stopped run, one that is stuck soon exits. " +
+				"To have it wait, run `swarmweave pause` and start it again; then repeat this, and `stop`")
 		case len(overview.Losses) == 0:
 			return nil, errors.New("no trainer is stuck for lack of a step, so there is nothing to give up. " +
 				"If a stage has lost all its volunteers, start a new one's trainer first")
