@@ -28,13 +28,13 @@ func TestTheStepsBeforeAnyIsSavedOutliveTheDiskOfTheirOnlyMember(t *testing.T) {
 			if c.firstWeights == "named by the ledger" {
 				testkit.Must(ada.CheckRecipe(s.ctx, trainer.Recipe{Tensors: []trainer.Tensor{{Name: "w", Shape: []uint64{values}}}, Settings: map[string]string{"lr": "1"}}))
 			}
+			s.awaitStatus("has a copy of 0 of") // which ends once the first weights are saved
 			for reply := testkit.Must(ada.CatchUp(s.ctx)); !reply.Current; reply = testkit.Must(ada.CatchUp(s.ctx)) {
 				if ada.State, ada.History = (&trainer.State{}), reply.History; reply.Save {
 					testkit.Check(t, ada.Save(s.ctx, weightsFile(t, values)))
 					ada.State = nil
 				}
 			}
-			s.awaitStatus("has a copy of 0 of")
 			for range c.steps {
 				receipt := s.wantCommit(ada)
 				ada.State, ada.History = &trainer.State{Step: s.step}, receipt.History
