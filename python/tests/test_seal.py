@@ -377,6 +377,21 @@ def test_an_idle_peer_saves_no_pointer_that_the_layer_never_has(swarm_of, togeth
     assert saved_by(idler)["batches"] % 8 == 0
 
 
+@pytest.mark.parametrize("weights", [(3, 7, 0.1), (8, 8, 16)], ids=str)
+def test_an_idle_peer_saves_no_mixture_if_several_workers_send_their_buffers(swarm_of, together, weights):
+    """Older releases always do, and so does a worker that was alone in the step before."""
+    _, *peers = swarm_of(None, "ada", "ben", "cy", "dan")
+    *workers, idler = optimizers = together(wrap, peers, [Centred() for _ in peers])
+    for index, worker in enumerate(workers):
+        worker.part.module.batches += 1001 * index**2
+    for step in range(1, 5):
+        for worker in workers:
+            worker.part.copies._is_alone = True
+        together(lambda each, weight, to=step: work(each, to, weight=weight), optimizers, [*weights, 0])
+    saved = saved_by(idler)
+    assert all(saved[name].equal(buffer) for name, buffer in idler.part.module.named_buffers())
+
+
 @STALE
 def test_an_idle_peer_saves_the_buffers_of_one_of_several_workers(swarm_of, together):
     _, *peers = swarm_of(None, "ada", "ben", "cy")
