@@ -227,25 +227,34 @@ func (a *cache) isPinned(r *Result) bool { return r == a.lent || (r.restored && 
 // MakeRoom gives up the oldest two results that a safe state contains, if the disk is short of room. They only spare others
 // the fetch of that state. In a run without a state nothing could replace them, so they stay.
 func (m *Member) MakeRoom(freeBytes uint64) {
+	const roomVectors, roomStates = 16, 2 // for a round, and for the next saves
 	a := &m.cache
-	if m.step == nil || a.keepAfter == math.MaxUint64 || freeBytes >= m.roomBytes() {
+	if m.step == nil || a.keepAfter == math.MaxUint64 {
 		return
 	}
 	spare := slices.DeleteFunc(slices.Clone(a.results), func(r *Result) bool { return a.isPinned(r) || a.keeps(r.step, recentSteps) })
-	slices.SortFunc(spare, func(a, b *Result) int { return cmp.Compare(a.step, b.step) })
-	a.remove(func(r *Result) bool { return slices.Contains(spare[:min(2, len(spare))], r) })
+	var spareBytes int64
+	for _, r := range spare {
+		spareBytes += r.layout.Bytes()
+	}
+	roomBytes := roomVectors * m.step.Layout.Plain().Bytes()
+	// Lighter ones would make no room for a state, and a joiner needs those that follow the one that it fetches.
+	if stateBytes := a.largestCopyBytes(); spareBytes > stateBytes/2 {
+		roomBytes += roomStates * stateBytes
+	}
+	if freeBytes < uint64(roomBytes) {
+		slices.SortFunc(spare, func(a, b *Result) int { return cmp.Compare(a.step, b.step) })
+		a.remove(func(r *Result) bool { return slices.Contains(spare[:min(2, len(spare))], r) })
+	}
 }
 
-// roomBytes is the free space that a round and the next states need.
-func (m *Member) roomBytes() uint64 {
-	const vectors, states = 16, 2
-	var stateBytes int64
-	for _, c := range m.cache.copies {
+func (a *cache) largestCopyBytes() (most int64) {
+	for _, c := range a.copies {
 		if c.result.whole() { // until then its size is a claim
-			stateBytes = max(stateBytes, c.result.layout.Bytes())
+			most = max(most, c.result.layout.Bytes())
 		}
 	}
-	return uint64(vectors*m.step.Layout.Plain().Bytes() + states*stateBytes)
+	return most
 }
 
 func (a *cache) remove(doomed func(*Result) bool) {

@@ -115,25 +115,29 @@ func TestADiskThatIsShortOfRoomGivesUpOnlyOldResultsThatASafeStateContains(t *te
 	}
 }
 
-// A state with frozen weights can be as large as any number of results.
 func TestOldResultsLeaveRoomForTheNextState(t *testing.T) {
-	layout := vector.Layout{Values: 1 << 20, ChunkValues: 1 << 18}
-	var all vector.Set
-	all.AddRange(0, layout.Chunks())
 	for name, c := range map[string]struct {
-		have   vector.Set
-		states int64 // for which there is room
-		isKept bool
+		stateVectors, freeVectors int
+		isClaim, isKept           bool
 	}{
-		"the next would only just fit": {all, 1, false},
-		"there is room":                {all, 3, true},
-		"the size is only a claim":     {nil, 1, true},
+		"there is room for the round, but not for two states": {stateVectors: 1, freeVectors: 17},
+		"there is room for both":                              {stateVectors: 1, freeVectors: 18, isKept: true},
+		"the size is only a claim":                            {stateVectors: 1, freeVectors: 17, isClaim: true, isKept: true},
+		"it is too light to make room for a state":            {stateVectors: 100, freeVectors: 17, isKept: true},
+		"it is light, but the round lacks room":               {stateVectors: 100, freeVectors: 15},
 	} {
 		var keeper *member.Member
 		isKeptUntil(t, 10, 1<<30, func(m *member.Member) { keeper = m })
 		keeper.KeepAfter(5)
-		keeper.AddCopy(5, vector.Digest{}, smallFile{}, layout, vector.NewFingerprint(layout), c.have)
-		if keeper.MakeRoom(uint64(c.states * layout.Bytes())); (keeper.Outcome(1).Result() != nil) != c.isKept {
+		layout := vector.Layout{Values: int(keeper.Outcome(1).Receipt.Values), ChunkValues: 8}
+		freeBytes := uint64(c.freeVectors) * uint64(layout.Bytes())
+		layout.Values *= c.stateVectors
+		var have vector.Set
+		if !c.isClaim {
+			have.AddRange(0, layout.Chunks())
+		}
+		keeper.AddCopy(5, vector.Digest{}, smallFile{}, layout, vector.NewFingerprint(layout), have)
+		if keeper.MakeRoom(freeBytes); (keeper.Outcome(1).Result() != nil) != c.isKept {
 			t.Errorf("%s, and it is kept: %v", name, !c.isKept)
 		}
 	}
