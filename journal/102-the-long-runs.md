@@ -32,6 +32,19 @@ All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut
 
 Each seed that still fails has a test that is marked as expected to fail. The three of 49ac76fd fail on 02f2ece3 too.
 
+### After the last fixes
+
+19,600 fresh seeds from 9410000000: 13,231 on 068026cf, and 6,369 on 5b410746. They cover every story but `gigabytes`, though only 51 are `rough`, 68 `attrition` and 8 `fickle`.
+Half had a target, and half of those with states had large ones. Five failed. Each fails in the same way on e481bf75, before those fixes, and has a marked test.
+
+| Seed | What |
+| --- | --- |
+| `disks` 9410566015 | [A second rollback went too far.](bug-a-second-rollback-goes-too-far.md) |
+| `hangs` 9410254011 | [Microbatches went on for over 30 s.](bug-a-second-hang-is-waited-for-longer.md) |
+| `hangs` 9410492005 `--target` | [A moved peer missed a third step.](bug-sound-peers-are-dropped.md) |
+| `beginning` 9410374027 `--target` | [A member was dropped after four hiccups in one round.](bug-sound-peers-are-dropped.md) |
+| `rough` 9410491001 `--target` | [A round took two floors.](bug-a-rough-line-gets-its-result-late.md) |
+
 ## Rough soaks
 
 `lab soak --rough --peers 32 --minutes 30` on ddc51bf8, three side by side, on a machine that was 80% busy. The deadline is 10 s.

@@ -2,7 +2,7 @@
 
 **Open.** MINOR
 
-**Found by** the simulator's sweep: `hangs` 91001143.
+**Found by** the simulator's sweep: `hangs` 91001143. In 9410254011 too a second hang follows a first.
 
 **How it shows.** One stage's trainers wake after 48 s, and a second later the other's hang. The step's microbatches go on for 39.65 s, with a deadline of 4 s. The judge allows 30 s.
 

@@ -332,7 +332,7 @@ func TestAMemberOnARoughLineHasItsResultNearTheFloor(t *testing.T) {
 }
 
 func TestARoundWithATargetOnRoughLinesEndsNearTheFloor(t *testing.T) {
-	for _, seed := range []uint64{93000000, 93000036, 93000115} {
+	for _, seed := range []uint64{93000000, 93000036, 93000115, 9410491001} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			testkit.KnownBug(t, "a-rough-line-gets-its-result-late", "times its floor")
@@ -344,8 +344,33 @@ func TestARoundWithATargetOnRoughLinesEndsNearTheFloor(t *testing.T) {
 }
 
 func TestASecondHangHoldsAStepUpNoLongerThanTheFirst(t *testing.T) {
-	testkit.KnownBug(t, "a-second-hang-is-waited-for-longer", "after a trainer asked for microbatches")
-	if v := Run(91001143, nil, Hangs).Violation; v != nil {
+	for _, seed := range []uint64{91001143, 9410254011} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			testkit.KnownBug(t, "a-second-hang-is-waited-for-longer", "after a trainer asked for microbatches")
+			if v := Run(seed, nil, Hangs).Violation; v != nil {
+				t.Error(v)
+			}
+		})
+	}
+}
+
+func TestAMemberKeepsItsPlaceThroughFourHiccupsInOneRound(t *testing.T) {
+	testkit.KnownBug(t, "sound-peers-are-dropped", "amid mere hiccups")
+	if v := Run(9410374027, nil, Beginning.WithTarget()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost(t *testing.T) {
+	testkit.KnownBug(t, "sound-peers-are-dropped", "it has been well since round 21")
+	if v := Run(9410492005, nil, Hangs.WithTarget()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestASecondRollbackGoesNoFurtherThanItMust(t *testing.T) {
+	testkit.KnownBug(t, "a-second-rollback-goes-too-far", "though every stage can reach step 1")
+	if v := Run(9410566015, nil, Disks).Violation; v != nil {
 		t.Error(v)
 	}
 }
