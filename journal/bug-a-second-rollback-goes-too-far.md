@@ -8,6 +8,7 @@
 Five seconds later the organiser is offered step 0 and takes it, though the judge finds that every stage can still make step 1. No weights become wrong.
 
 **Cause.** It was not traced. The first offer seems to have named a step that the stage could not make, and three of its four peers had come from the other stage, as where [results are listed for the wrong stage](bug-a-restarted-peer-mislabels-its-results.md).
+A plan had also just moved the stage's last own peer out of it.
 
 **What failed.** Nothing was tried: it was found too late.
 
