@@ -248,5 +248,5 @@ def test_a_script_gets_an_older_coordinators_numbers_as_they_are():
     job = Job(batch, nn.functional.mse_loss, lambda _, microbatch: judged.append(microbatch), None, 8)
     passes = Passes(job, nn.Linear(4, 4), work := Work(0, 1))
     for event in ("forward", "backward"):
-        passes.do(event, {"microbatch": 1001, "stage": 0, "stages": 1}, b"")
+        passes.do(event, {"microbatch": 1001, "microbatches": 12, "stage": 0, "stages": 1}, b"")
     assert {*asked} == {*judged} == {*work.microbatches} == {1001}
