@@ -15,5 +15,5 @@ in which it was never written. Peers that saw the step can show the loss, but no
 The disks' dates do not help: they fit a run whose three machines lost power at that moment. The three do [hear their peers](bug-lone-old-disk-carries-on.md) before they decide, so steps are decided again only while every peer that saw them is away.
 To wait longer for those, as a lone coordinator does, was not built. It would bring no receipt back, and a sound run would need `--force` after an outage, which with three coordinators can itself lose receipts.
 
-**With no leader, all three must be back**, which is no bug. Two that answer cannot tell a fresh disk from one that has forgotten what it confirmed
+**With no leader, [all three must be back](bug-two-of-three-wait-after-a-restart.md).** Two that answer cannot tell a fresh disk from one that has forgotten what it confirmed
 together with the third. `TestForceTrustsABareMajority` shows the receipts that are lost if they go on. Waiting is the price of allowing for one old disk.

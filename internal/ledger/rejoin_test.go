@@ -213,6 +213,24 @@ func TestTwoOldImagesWaitForAnOriginal(t *testing.T) {
 	wantToWaitForTheRightDisk(t, nodes, rightDisk)
 }
 
+func TestTwoOfThreeGoOnAfterOneOfThemRestarts(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "two-of-three-wait-after-a-restart", "it waits for the third")
+	leader, others, term := lead(newRun(t, 3))
+	commit(t, term, 0, 3)
+	wantSteps(t, 3, others...)
+	others[0].kill()
+	others[1].kill()
+	others[1].begin()
+	for ctx := within(t, 2*stallLimit); len(others[1].opened) == 0; {
+		if pause(ctx, tick) != nil {
+			t.Fatal("it waits for the third")
+		}
+	}
+	open(others[1])
+	wantSteps(t, 3, leader, others[1])
+}
+
 func TestABadDiskWhileTheRestRun(t *testing.T) {
 	t.Parallel()
 	nodes := newRun(t, 3)

@@ -64,7 +64,7 @@ func newOutage(state pb.Controls_State, stages uint32) *outage {
 func (o *outage) wait() (rollbacks []string) {
 	for end := o.now.Add(time.Minute); o.now.Before(end); o.now = o.now.Add(paceEvery) {
 		for id, said := range o.reports {
-			report := &pb.Report{Life: 1, Number: uint64(o.now.UnixMilli()), Hello: &pb.Hello{}, Standing: said.Standing, Archive: said.Archive}
+			report := &pb.Report{Life: 1, Number: uint64(o.now.UnixMilli()), Hello: &pb.Hello{}, Standing: said.Standing, Archive: said.Archive, Leaving: said.Leaving}
 			o.Hear(o.now, Arrival{ID: id, Name: fmt.Sprint("peer-", id), Report: report})
 		}
 		o.Tick(o.now)
@@ -118,6 +118,19 @@ func TestAStageWhoseHoldersAreGoneForGoodGoesOnUnaided(t *testing.T) {
 	testkit.KnownBug(t, "a-wiped-stage-waits-for-the-organiser", "it still waits")
 	if newOutage(pb.Controls_STATE_RUNNING, 1).wait() == nil {
 		t.Error("after a minute it still waits")
+	}
+}
+
+func TestAStoppedRunsRollbackIsStillOnOfferOnceItsStuckTrainerHasExited(t *testing.T) {
+	testkit.KnownBug(t, "a-stopped-runs-rollback-is-brief", "no rollback is on offer any more")
+	o := newOutage(pb.Controls_STATE_STOPPED, 1)
+	isOnOffer := func() bool { return len(o.Losses()) == 1 && o.Losses()[0].Waiver.GetToStep() == archivedStep }
+	if o.wait(); !isOnOffer() {
+		t.Fatalf("while the trainer is stuck, the organiser is shown %v", o.Losses())
+	}
+	o.reports[newcomer].Leaving = true // as its trainer has been told `stopped`
+	if o.wait(); !isOnOffer() {
+		t.Error("no rollback is on offer any more")
 	}
 }
 
