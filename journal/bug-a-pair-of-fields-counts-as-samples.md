@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**What failed.** With another collator, or a nested list, [the shape still fits two counts](bug-a-batchs-shape-has-two-counts.md).
+**What failed.** With another collator, or a nested list, the shape still fitted two counts, until [a later fix](bug-a-batchs-shape-has-two-counts.md).

@@ -14,4 +14,4 @@
 
 **Cost.** A stream's batch that has time first, and is shorter in time than the loader's count, weighs by its time again.
 
-**What failed.** [Some shapes fit two counts](bug-a-batchs-shape-has-two-counts.md).
+**What failed.** Some shapes fit two counts, which [a later fix](bug-a-batchs-shape-has-two-counts.md) tells apart.

@@ -16,6 +16,6 @@ The leader's manifest was believed. If its records differed, yet passed every ch
 
 **Cost.** Each follower verifies its copy once more a minute. etcd's copy waits up to 8 s for a paused voter's word.
 
-**Left open.** A member that is further behind than the best log reaches, or has an empty disk, [takes that database without a vote](bug-unvouched-copy-after-an-outage.md).
+**Left.** A member that was further behind than the best log reached, or had an empty disk, took that database without a vote, until [a later fix](bug-unvouched-copy-after-an-outage.md).
 
 **Attacked** by somebody else: an outage with one empty disk did spread the wrong records, which is now the open bug above.
