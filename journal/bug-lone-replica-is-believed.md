@@ -42,4 +42,4 @@ Ending the slack for a long replay with its first step: a sound replica was refu
 
 The simulator excuses only that replica's own saves, until its weights have been elected, loaded or archived.
 
-**Left to try:** nothing but to move the limits of 96 and 16 steps, which spare volunteers' disks and lines. That would not remove them.
+**Left to try:** nothing but to move the limits of 96 and 16 steps, which spare volunteers' disks and lines. That would not remove them. [A case of its copies](bug-copies-outvote-a-recomputed-replica.md) has a fix left.

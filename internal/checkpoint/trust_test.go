@@ -539,3 +539,26 @@ func TestAMemberThatIsStuckInAnotherStageLetsNoStrangersStateOut(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnArchiveShowsThatACopiedWordIsAnothers(t *testing.T) {
+	const voter, lost = 1, 7
+	for name, c := range map[string]struct {
+		giver          uint64
+		hasBytes, want bool
+	}{
+		"another key":                     {lost, false, true},
+		"the voter":                       {voter, false, false},
+		"a key that may have copied them": {lost, true, false},
+		"nobody":                          {0, false, false},
+	} {
+		archived, copied, own := snapshot(0, 4, "word"), snapshot(0, 4, "word"), snapshot(0, 4, "recomputed")
+		if archived.GivenBy, copied.GivenBy, copied.Copied = c.giver, lost, true; c.hasBytes {
+			own = snapshot(0, 4, "word")
+		}
+		archive := checkpoint.Peer{ID: 9, Stage: -1, Archive: true, Standing: &pb.Standing{Saved: []*pb.Snapshot{archived}}}
+		census := checkpoint.Take([]checkpoint.Peer{holder(voter, own), holder(2, copied), archive}, []*pb.Receipt{{Step: 5}})
+		if census.IsAnothersWord(0, 4, voter) != c.want {
+			t.Errorf("the archive has it from %s, and it is taken for another's: %v", name, !c.want)
+		}
+	}
+}

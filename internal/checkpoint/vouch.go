@@ -237,6 +237,18 @@ func (c Census) Root(stage uint32, standing *pb.Standing) uint64 {
 	return loneStep(c.stock(stage).newestVouched(standing, nil))
 }
 
+// IsAnothersWord reports whether an archive names the giver of a step's state that peers have copied, and that is not this key.
+// The key must not have those bytes either, as it may have been the first to give them.
+func (c Census) IsAnothersWord(stage uint32, step, id uint64) bool {
+	held := c.stock(stage).held
+	return slices.ContainsFunc(held, func(archived holding) bool {
+		isCopy := func(h holding) bool { return Same(h.Snapshot, archived.Snapshot) && h.Copied && !h.holder.Archive }
+		isOwn := func(h holding) bool { return Same(h.Snapshot, archived.Snapshot) && h.holder.ID == id }
+		return archived.holder.Archive && archived.Step == step && archived.GivenBy != 0 && archived.GivenBy != id &&
+			slices.ContainsFunc(held, isCopy) && !slices.ContainsFunc(held, isOwn)
+	})
+}
+
 func loneStep(vouched *pb.Snapshot) uint64 {
 	if vouched.GetAgreed() {
 		return 0

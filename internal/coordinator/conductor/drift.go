@@ -251,8 +251,8 @@ func (s *stage) isOpposed() bool {
 	isApart := func(v *volunteer) bool {
 		standing, shared := v.last.GetStanding(), b.words.Shared()
 		wasAmongThem := v.past.countedIn.GetStep() > max(shared, v.past.refusedIn) // a refusal has it load another state
-		return standing.GetWordStep() <= s.last.GetAgreedStep() && !wasAmongThem && v.id != s.last.GetLoneVoter() &&
-			s.census.Root(uint32(s.index), standing) < shared
+		mayBeGiver := wasAmongThem || v.id == s.last.GetLoneVoter() || s.census.Root(uint32(s.index), standing) >= shared
+		return standing.GetWordStep() <= s.last.GetAgreedStep() && (!mayBeGiver || s.census.IsAnothersWord(uint32(s.index), shared, v.id))
 	}
 	return slices.ContainsFunc(slices.Concat(b.camps[1:]...), func(vote int) bool { return isApart(b.voters[vote]) }) ||
 		slices.ContainsFunc(b.dissenters, func(seat *seat) bool { return isApart(seat.volunteer) })

@@ -139,6 +139,20 @@ func TestCopiesOutvoteTheReplicaThatTheyCameFromAndEachOther(t *testing.T) {
 	}
 }
 
+func TestWithNoArchiveCopiesOfALostReplicaDoNotOutvoteOneThatHasRecomputed(t *testing.T) {
+	testkit.KnownBug(t, "copies-outvote-a-recomputed-replica", "the copies commit")
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.last, s.step = &pb.Receipt{Step: 20, Sketch: sketchOf(1), LoneVoter: 1, AgreedStep: 12}, 21
+	s.peers[0].sketch, s.peers[0].standing = sketchOf(1), &pb.Standing{Trainer: &pb.Position{Step: 20}}
+	for _, p := range s.peers[1:] {
+		copied := &pb.Snapshot{Step: 19, Copied: true, WordStep: 19, GivenBy: 9}
+		p.sketch, p.standing = sketchOf(2), &pb.Standing{Trainer: &pb.Position{Step: 20}, WordStep: 19, Saved: []*pb.Snapshot{copied}}
+	}
+	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetMembers()) == 2 && !s.hasMember(0) {
+		t.Errorf("the copies commit: %v", s.outcome)
+	}
+}
+
 func TestWhatKeysCanDoWithFalseSketches(t *testing.T) {
 	for liars, outcome := range map[int]struct{ commits, honestCount bool }{1: {true, true}, 2: {}, 3: {true, false}} {
 		s := newScript(t, slices.Repeat([]float32{fastLink}, 2+liars)...)

@@ -346,3 +346,10 @@ func TestATrueStateThatATieHasTakenBackSparesItsStepsARollback(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestCopiesOfALostReplicasWordDoNotOutvoteOneThatHasRecomputedAndTrainedSince(t *testing.T) {
+	t.Parallel()
+	if v := Run(9920410, nil, Archiving.AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
