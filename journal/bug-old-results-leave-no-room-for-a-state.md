@@ -8,10 +8,10 @@
 
 **Cause.** Old results gave way only for 16 vectors, but a state with frozen weights can be larger than that.
 
-**Fix.** They also give way for two states of the largest size that the peer has whole, while they weigh more than half such a state.
+**Fix.** They also give way for two states of the largest size that the peer has whole, while they weigh more than half such a state. [Lighter ones](bug-light-results-leave-no-room-for-a-state.md) give way if one can then fit.
 
 **Tests.** `TestOldResultsLeaveRoomForTheNextState`.
 
-**Cost.** Such a disk keeps fewer results, so a peer that was away may have to fetch the state. A disk can still be too small by half a state.
+**Cost.** Such a disk keeps fewer results, so a peer that was away may have to fetch the state.
 
 **What failed.** At first they gave way for two states whatever they weighed. Beside a state of 270 MB, tiny results went and freed nothing, and a slow joiner lacked those that followed each state that it fetched.

@@ -238,9 +238,11 @@ func (m *Member) MakeRoom(freeBytes uint64) {
 		spareBytes += r.layout.Bytes()
 	}
 	roomBytes := roomVectors * m.step.Layout.Plain().Bytes()
-	// Lighter ones would make no room for a state, and a joiner needs those that follow the one that it fetches.
+	// Light ones go only if a state can then fit, as a joiner needs those that follow the one that it fetches.
 	if stateBytes := a.largestCopyBytes(); spareBytes > stateBytes/2 {
 		roomBytes += roomStates * stateBytes
+	} else if freeBytes >= uint64(stateBytes-spareBytes) {
+		roomBytes += stateBytes
 	}
 	if freeBytes < uint64(roomBytes) {
 		slices.SortFunc(spare, func(a, b *Result) int { return cmp.Compare(a.step, b.step) })

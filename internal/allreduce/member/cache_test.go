@@ -120,11 +120,14 @@ func TestOldResultsLeaveRoomForTheNextState(t *testing.T) {
 		stateVectors, freeVectors int
 		isClaim, isKept           bool
 	}{
-		"there is room for the round, but not for two states": {stateVectors: 1, freeVectors: 17},
-		"there is room for both":                              {stateVectors: 1, freeVectors: 18, isKept: true},
-		"the size is only a claim":                            {stateVectors: 1, freeVectors: 17, isClaim: true, isKept: true},
-		"it is too light to make room for a state":            {stateVectors: 100, freeVectors: 17, isKept: true},
-		"it is light, but the round lacks room":               {stateVectors: 100, freeVectors: 15},
+		"there is room for the round, but not for two states":  {stateVectors: 1, freeVectors: 17},
+		"there is room for both":                               {stateVectors: 1, freeVectors: 18, isKept: true},
+		"the size is only a claim":                             {stateVectors: 1, freeVectors: 17, isClaim: true, isKept: true},
+		"it is too light to make room for a state":             {stateVectors: 100, freeVectors: 17, isKept: true},
+		"it is light, but the round lacks room":                {stateVectors: 100, freeVectors: 15},
+		"it is light, but is just what a state lacks room for": {stateVectors: 100, freeVectors: 99},
+		"it is light, and a state would only just fit":         {stateVectors: 100, freeVectors: 100},
+		"it is light, and a state and a round fit":             {stateVectors: 100, freeVectors: 116, isKept: true},
 	} {
 		var keeper *member.Member
 		isKeptUntil(t, 10, 1<<30, func(m *member.Member) { keeper = m })
