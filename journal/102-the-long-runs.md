@@ -35,7 +35,7 @@ Each seed that still fails has a test that is marked as expected to fail. The th
 ### After the last fixes
 
 19,600 fresh seeds from 9410000000: 13,231 on 068026cf, and 6,369 on 5b410746. They cover every story but `gigabytes`, though only 51 are `rough`, 68 `attrition` and 8 `fickle`.
-Half had a target, and half of those with states had large ones. Five failed. Each fails in the same way on e481bf75, before those fixes, and has a marked test.
+Half had a target, and half of those with states had large ones. Five failed. Each fails in the same way on e481bf75, before those fixes. The first has since been fixed, and the others have marked tests.
 
 | Seed | What |
 | --- | --- |

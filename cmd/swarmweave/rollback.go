@@ -74,7 +74,7 @@ func (c rollbackCommand) awaitLosses(ctx context.Context) ([]observe.Stall, erro
 		case !slices.ContainsFunc(overview.Losses, func(l observe.Stall) bool { return l.Counting }):
 			return overview.Losses, nil
 		case time.Now().After(giveUpAt):
-			return nil, errors.New("an archive or the ledger is still being read, and may have the steps: try again in a while")
+			return nil, errors.New("a peer, an archive or the ledger is still being read, and may have the steps: try again in a while")
 		}
 	}
 }

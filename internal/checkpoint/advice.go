@@ -121,9 +121,9 @@ func (c Census) strays(stage uint32, step uint64) (holders []*pb.Source_Holder) 
 		if p.Silent || p.Archive || p.Stage == int(stage) {
 			continue
 		}
-		if i := slices.IndexFunc(p.Standing.Results, func(at *pb.Position) bool { return at.Step == step }); i >= 0 && p.Standing.Results[i].Stage == stage {
+		if slices.ContainsFunc(p.Standing.Results, func(at *pb.Position) bool { return at.Step == step && at.Stage == stage }) {
 			sure = append(sure, p)
-		} else if i >= 0 {
+		} else if slices.ContainsFunc(p.Standing.Results, func(at *pb.Position) bool { return at.Step == step }) {
 			unsure = append(unsure, p)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 const (
 	// The peers are given this long to say what their disks can make, once they are told of a stall.
 	countingTakes = 2 * time.Second
+	// A result that a peer lists is given this long to reach a stuck trainer. The list may be wrong, or a lie.
+	listedArrivesIn = 20 * time.Second
 	// The ledger is asked for this many receipts at a time.
 	mostUnread = 64
 	// The organiser is shown this many of the peers that a stage waits for.
@@ -68,6 +70,7 @@ type loss struct {
 	step             uint64 // beyond which nobody can get
 	decided          uint64
 	since, claimedAt time.Time
+	listedAt         time.Time // when the result that is needed next first was
 	isClaimed        bool
 	claims           int
 	// What the receipts after that step show. Some earlier ones are read too, for their members, and as a pipeline may have to go further back.
@@ -112,6 +115,7 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 		if s.hasSilent || isNewClaim {
 			lost.claimedAt = now
 		}
+		isOnItsWay := lost.awaitsListed(now, s)
 		if s.furthest > step && now.Sub(lost.claimedAt) < 2*deadline {
 			continue
 		}
@@ -121,7 +125,7 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 		lost.shown, shown.Awaited, shown.AwaitedCount = shown, awaited[:min(len(awaited), mostAwaited)], uint32(len(awaited))
 
 		shown.Counting = now.Sub(lost.since) < countingTakes || len(lost.unread()) > 0 || archives.areCounting(now, stage, step+1) ||
-			archives.haveResult(now, stage, step+1)
+			archives.haveResult(now, stage, step+1) || isOnItsWay
 		together := census.stages[stage : stage+1]
 		if l.Pipelined {
 			together = census.stages
@@ -138,6 +142,18 @@ func (l *Losses) Watch(now time.Time, census Census, archives *Archives, revoked
 			lost.isCertain = to == step && to > 0 && knowsAll && len(awaited) == 0 && !shown.Unvouched && archives.allLack(now, stage)
 		}
 	}
+}
+
+// awaitsListed reports whether somebody who answers has the result that the stuck trainers need, and it may yet reach them.
+// They hear of a holder in another stage only once they are stuck.
+func (l *loss) awaitsListed(now time.Time, s *stock) bool {
+	if len(s.stuckAt) == 0 || !s.results[l.step+1] {
+		return false
+	}
+	if l.listedAt.IsZero() {
+		l.listedAt = now
+	}
+	return now.Sub(l.listedAt) < listedArrivesIn
 }
 
 // awaited lists the names of the peers that may have a later step. One has said that it has none if it answers, is

@@ -50,3 +50,48 @@ func TestAStuckPeerIsToldOfOtherStagesPeersThatMayHaveItsResult(t *testing.T) {
 		t.Errorf("it is told of %v", strays)
 	}
 }
+
+func TestAMovedPeerWithBothStagesResultsIsNotCrowdedOutOfTheAdvice(t *testing.T) {
+	const moved = 20
+	var peers []checkpoint.Peer
+	for id := uint64(1); id <= moved; id++ {
+		p := holder(id)
+		if p.Stage, p.Standing.Results = 0, []*pb.Position{{Step: 5}}; id == moved {
+			p.Standing.Results = append(p.Standing.Results, &pb.Position{Stage: 1, Step: 5})
+		}
+		peers = append(peers, p)
+	}
+	at := &pb.Position{Stage: 1, Step: 4}
+	census := checkpoint.Take(peers, []*pb.Receipt{{Step: 10}, {Stage: 1, Step: 10}})
+	if strays := census.Advise(&pb.Standing{Trainer: at, Stuck: true}, &pb.Position{Stage: 1, Step: 10}, 1).Strays; strays[0].Id != moved {
+		t.Errorf("it is told of %v", strays)
+	}
+}
+
+func TestNoRollbackIsOfferedAtOnceWhileAPeerListsTheNextResult(t *testing.T) {
+	var losses checkpoint.Losses
+	now := time.Unix(1e9, 0)
+	isOfferedAfter := func(span time.Duration, lists ...*pb.Position) bool {
+		stuck, moved := holder(1, snapshot(0, 4, "old")), holder(2)
+		stuck.Standing.Trainer, stuck.Standing.Stuck = &pb.Position{Step: 4}, true
+		moved.Stage, moved.Standing.Results = 1, lists
+		census := checkpoint.Take([]checkpoint.Peer{stuck, moved}, []*pb.Receipt{{Step: 10}, {Stage: 1, Step: 10}})
+		for end := now.Add(span); now.Before(end); now = now.Add(time.Second) {
+			losses.Watch(now, census, &checkpoint.Archives{}, nil, time.Second)
+			for _, at := range losses.Unread() {
+				losses.Learn(&pb.Receipt{Stage: at.Stage, Step: at.Step}, nil)
+			}
+		}
+		return losses.Glance()[0].Waiver != nil
+	}
+	if !isOfferedAfter(3*time.Second, &pb.Position{Step: 6}, &pb.Position{Stage: 1, Step: 5}) || !isOfferedAfter(time.Minute) {
+		t.Error("results that are of no use put the offer off")
+	}
+	next := &pb.Position{Step: 5}
+	if isOfferedAfter(15*time.Second, next) {
+		t.Error("a step is to be given up whose result a peer has")
+	}
+	if !isOfferedAfter(10*time.Second, next) || !isOfferedAfter(time.Second) || !isOfferedAfter(time.Second, next) {
+		t.Error("a key can put the offer off for good")
+	}
+}

@@ -229,3 +229,20 @@ func TestAReplayAsksAPeerThatIsHeardBeforeAStepsManyDeadMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayAsksAPeerOfAnotherStageBeforeAStepsManyDeadMembers(t *testing.T) {
+	const me, moved, dead = 1, 2, 14
+	began, m, at := time.Unix(1e9, 0), member.New(me, 1, unanswered{}), &pb.Position{Step: 10}
+	h, receipt := New(began, m, 1, &register{}), &pb.Receipt{Step: 11, Values: 1, Digest: make([]byte, len(vector.Digest{}))}
+	for id := uint64(moved + dead); id > moved; id-- {
+		receipt.Members = append(receipt.Members, &pb.Receipt_Member{Id: id})
+	}
+	h.NoteTrainer(at)
+	h.Heed(&pb.Order{Advice: &pb.Advice{Goal: &pb.Position{Step: 45}, ResultBytes: 1, Strays: []*pb.Source_Holder{{Id: moved}}}})
+	h.Learn(receipt)
+	for now := began; !slices.Contains(testkit.Must(h.Next(now, at)).Asked, moved); now = now.Add(100 * time.Millisecond) {
+		if now.Sub(began) > 2*member.StuckAfter {
+			t.Fatal("it has only asked the dead")
+		}
+	}
+}

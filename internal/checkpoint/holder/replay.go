@@ -88,7 +88,7 @@ func (h *Holder) fetchResult(now time.Time, receipt *pb.Receipt) (Leg, error) {
 	isPatient := r.soughtFor < 2*lastTryTakes
 	isAwaited := func(id uint64) bool { return (isPatient && h.isAround(id)) || h.isOnlyWitness(id, receipt) }
 	if r.askAround {
-		next.AskFirst(isAwaited)
+		next.AskFirst(func(id uint64) bool { return isAwaited(id) || (isPatient && h.isStray(id)) })
 	}
 	leg, stalled := h.fetch(now, next, holders)
 	mayGive := func(id uint64) bool { return isAwaited(id) && !next.IsLackedBy(id) }
@@ -116,6 +116,11 @@ func (h *Holder) isAround(id uint64) bool {
 		return seat.Id == id && (isGiver || seat.Drop.GetReason() != pb.Drop_REASON_SILENT)
 	})
 	return id != h.member.ID() && (isSeated || slices.Contains(h.Archives(), id) || slices.ContainsFunc(h.advice.Sources, holds))
+}
+
+// isStray reports whether the conductor hears a peer of another stage, which may have the result that is needed next.
+func (h *Holder) isStray(id uint64) bool {
+	return slices.ContainsFunc(h.advice.Strays, func(stray *pb.Source_Holder) bool { return stray.Id == id })
 }
 
 // isOnlyWitness reports whether another peer gave the state that was fetched instead, or took a step alone.

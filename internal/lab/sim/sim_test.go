@@ -369,7 +369,6 @@ func TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost(t *testing.T) {
 }
 
 func TestASecondRollbackGoesNoFurtherThanItMust(t *testing.T) {
-	testkit.KnownBug(t, "a-second-rollback-goes-too-far", "though every stage can reach step 1")
 	if v := Run(9410566015, nil, Disks).Violation; v != nil {
 		t.Error(v)
 	}
