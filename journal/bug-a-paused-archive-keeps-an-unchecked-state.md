@@ -9,7 +9,7 @@
 **Cause.** A silent archive has nothing kept for it, so the savers deleted that step. With nobody left to ask, it counted on the file. After a restart it sealed any whole file, compared or not.
 
 **Fix.** If nobody can check a fetched file any more and a later state can be checked, the archive lets it go, in any kind of run and whether or not its giver still has it.
-At a start, an agreed state of one key's that was never sealed is set aside.
+At a start, an agreed state of one key's that was never sealed is not counted on, [unless it is the last copy](bug-a-restarted-archive-sets-the-last-copy-aside.md).
 
 **Tests.** `TestAnArchiveThatWasSilentTakesALaterStateThanOneThatNobodyCanCheckAnyMore`, `TestAnArchiveThatIsKilledBeforeItHasComparedAStateDoesNotCountOnIt`, `TestAnArchiveThatIsTooLateEachTimeStillGetsAStateNowAndThen`.
 

@@ -7,7 +7,7 @@
 **How it showed.** The savers delete a step while the archive is silent, and it counts on one key's bytes in two cases:
 
 - It was silent during the fetch, and has no state of that stage from the 96 steps before.
-- It had sealed the file because the other savers were silent, and is itself away when they come back and go on.
+- It had sealed the file because the other savers were silent (for 20 s, if it was restarted before its probe), and is itself away when they come back and go on.
 
 Until it has a later state, `export` gives that one, with its note on one key's word, and `backup` fails. If the giver lied and all volunteers then go, newcomers train on from the forgery.
 

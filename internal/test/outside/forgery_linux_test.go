@@ -122,15 +122,48 @@ func TestAnArchiveThatIsKilledBeforeItHasComparedAStateDoesNotCountOnIt(t *testi
 	archive := s.startArchive("0")
 	s.awaitStatus(fmt.Sprintf("export would be of step %d.", saved))
 	killAll(archive, s.coordinator)
+	s.unseal(saved)
+	archive = s.startArchive("0")
+	testkit.Eventually(t, "the file held back", func() bool { return strings.Contains(archive.logged(), "before it had compared") })
+	s.wantRefusal("", "export", "--dir=archive", "--trust=archive", "model")
+}
+
+// unseal leaves the archive's state of a step as it is before its probe has ended.
+func (s *swarm) unseal(saved uint64) {
 	name := fmt.Sprintf("stage-0-step-%d-*", saved)
 	path := testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "checkpoints", name)))[0]
 	whole := testkit.Must(os.ReadFile(path))
 	chunk := make([]byte, vector.LayoutOfBytes(int64(len(whole)), vector.ChunkValues, 0).Size(0))
 	copy(chunk, whole)
-	testkit.Check(t, os.WriteFile(path, binary.LittleEndian.AppendUint32(whole, vector.Checksum(chunk)), 0o600))
+	testkit.Check(s, os.WriteFile(path, binary.LittleEndian.AppendUint32(whole, vector.Checksum(chunk)), 0o600))
+}
+
+func TestAnArchiveThatIsKilledBeforeItHasComparedTheLastCopyGivesItToANewcomer(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, ben := s.join("ada", 1), s.join("ben", 2)
+	s.admit(ada, ben)
+	for _, v := range []*volunteer{ada, ben} {
+		v.State, v.Sketch = &trainer.State{Step: s.step}, []trainer.SketchPart{{Name: "weights", Tolerance: 0.01, Values: []float32{1}}}
+	}
+	s.wantCommit(ada, ben)
+	s.saveWeights(ada, 0.999999)
+	s.saveWeights(ben, 1.000001)
+	saved := s.step
+	ada.State, ben.State = &trainer.State{Step: saved}, &trainer.State{Step: saved}
+	s.wantCommit(ada, ben)
+	archive, isWhole := s.startArchive("0"), fmt.Sprintf("export would be of step %d.", saved)
+	s.awaitStatus(isWhole)
+	killAll(archive, ada.process, ben.process)
+	s.unseal(saved)
 	archive = s.startArchive("0")
-	testkit.Eventually(t, "the file set aside", func() bool { return strings.Contains(archive.logged(), "before it had compared") })
-	s.wantRefusal("", "export", "--dir=archive", "--trust=archive", "model")
+	joe := s.join("joe", 3) // a conductor that hears from no volunteer takes none for gone
+	testkit.Eventually(t, "the file taken up", func() bool { return strings.Contains(archive.logged(), "nobody offers another state") })
+	s.awaitStatus(isWhole)
+	if got := testkit.Must(joe.CatchUp(s.ctx)).State; got == nil || got.Step != saved {
+		t.Errorf("the newcomer is given %v", got)
+	}
+	s.say("export", "--dir=archive", "model")
 }
 
 // No two replicas round alike. A member names the best of states, and gives it to nobody.
