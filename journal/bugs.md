@@ -5,38 +5,51 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
-- [In Lightning, a batch whose shape fits two counts can weigh by the wrong one](bug-a-batchs-shape-has-two-counts.md)
 - [A stage whose peers have all died gets no others for 30 s](bug-a-dead-stage-waits-for-its-seats.md)
-- [An idle peer saves the mean of an index that is kept as a float](bug-a-float-pointer-is-averaged.md)
-- [A joiner on a trickle stays out, although the deadline that it was told is set](bug-a-joiner-on-a-trickle-misses-its-told-deadline.md)
+- [A follower evaluates with stale statistics in a pipeline, or in a home-made layer](bug-a-follower-evaluates-with-stale-statistics.md)
+- [A dead process's last activation can count twice after a change of leader](bug-a-late-activation-counts-twice.md)
 - [A late dissent can tie two replicas that are both sound by then](bug-a-late-dissent-ties-sound-replicas.md)
+- [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)
+- [A member of a small stage that never saves its state fills the others' disks](bug-a-member-that-never-saves-fills-the-disks.md)
 - [A joiner waits for a mute saver if the only other one differs from its file](bug-a-mute-saver-leaves-a-dispute-open.md)
 - [A newcomer waits 17 s for a lone replica that is gone for good](bug-a-newcomer-waits-for-a-dead-lone-replica.md)
-- [An owner that was refused and hands in again is scheduled as one that may not own](bug-a-refused-owner-hands-in-again.md)
-- [A peer that lacks a lost result fetches a lone replica's states, and loads none](bug-a-returner-fetches-states-and-loads-none.md)
-- [A returner whose first weights gave way copies a lone replica's state](bug-a-returner-is-offered-its-own-false-start.md)
+- [A peer that has moved and restarted can make a pipeline roll back to the wrong step](bug-a-restarted-peer-mislabels-its-results.md)
+- [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
+- [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)
+- [In a stopped run, `rollback` is on offer for only 20 s](bug-a-stopped-runs-rollback-is-brief.md)
+- [A rollback gives up steps whose true state a tie has taken back](bug-a-tie-voids-the-only-way-on.md)
 - [A tie stalls its stage while a returner on a slow line recomputes](bug-a-tie-waits-for-a-slow-line.md)
+- [A stage whose last steps are lost with all their holders waits for the organiser](bug-a-wiped-stage-waits-for-the-organiser.md)
+- [An archive that is away while it fetches or compares a state can keep it unchecked](bug-an-absent-archive-keeps-a-state-unchecked.md)
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
 - [A state that only peers who have not lately trained have can be held back](bug-an-heirs-state-is-held-back.md)
+- [With no coordinator running, `export` refuses a sound state that rests on one volunteer's word](bug-an-offline-export-needs-trust.md)
 - [A stage has no owner once the run's only one has been moved far ahead](bug-an-only-owner-moves-on-early.md)
+- [Copies of a lost replica's wrong state outvote one that has recomputed](bug-copies-outvote-a-recomputed-replica.md)
+- [A member of three that fakes its progress aborts one step in 65](bug-faked-progress-aborts-a-step-of-three.md)
+- [In Lightning, a short batch's fields can pass for its samples](bug-fields-pass-for-samples.md)
 - [The first trainer picks the values of a new head](bug-first-trainer-picks-other-new-tensors.md)
-- [With a target, an idle peer's statistics of a home-made layer are taken if no worker has saved that step](bug-idle-peers-own-buffers-are-taken.md)
+- [An idle peer's statistics of a home-made layer are taken if no worker has saved that step](bug-idle-peers-own-buffers-are-taken.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
 - [A lone member waits for a slow archive past the deadline](bug-lone-member-waits-past-the-deadline.md)
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
 - [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
 - [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
 - [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
-- [A new leader's microbatches have numbers beyond the step's](bug-microbatch-numbers-jump.md)
 - [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](bug-repairs-run-past-the-deadline.md)
+- [Old results fill a small disk in a run without a state](bug-results-fill-a-small-disk-without-a-state.md)
 - [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
+- [In Lightning, a stream that cannot begin again loses 8 samples](bug-the-collators-trial-eats-samples.md)
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
 - [Two old disks of three can lose confirmed receipts](bug-two-bad-disks.md)
+- [While one of three coordinators is away, a second that restarts waits](bug-two-of-three-wait-after-a-restart.md)
+- [A run of version 6 cannot be upgraded one machine at a time](bug-upgrade-from-6-waits-for-ever.md)
 
 ## Fixed: lost data
 
+- [A backup that lost its last answer said to rely on the one before, which had lost its weights](bug-a-backups-last-answer-is-lost.md)
 - [A folder that was put back from a backup of its files passed for the original](bug-a-copied-folder-passes-for-the-original.md)
 - [A backup that failed took the last good one's state](bug-a-failed-backup-takes-the-good-ones-state.md)
 - [A failed read deleted the last copies of a result, and two sound joiners then loaded a wrong state](bug-a-failed-read-deletes-a-replayed-result.md)
@@ -44,11 +57,13 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A state that a tie had taken back counted again once the ledger forgot that tie](bug-a-forgotten-tie-gives-a-state-back.md)
 - [An archive on a disk of the advised size filled it, and never copied anything again](bug-a-full-archive-jams-for-good.md)
 - [A peer that was stopped just as the archive started left with the only newest state](bug-a-leaver-misses-a-new-archive.md)
+- [A pipeline rolled back too far, as a moved peer hid a result](bug-a-moved-peer-hides-a-replayed-result.md)
 - [Steps were given up though a peer of another stage had their results](bug-a-moved-peers-results-are-not-found.md)
 - [A new leader committed a small stage's step before the archive had found it](bug-a-new-leader-forgets-the-archive.md)
 - [A backup whose reservation was pushed out could lose its last steps unawares](bug-a-pushed-out-backup-is-not-told.md)
 - [In a pause, the heir of a lone member could give its state to nobody](bug-a-replaying-heir-gives-nobody-the-state.md)
 - [A rollback was offered while the last holder was back and about to go on](bug-a-rollback-is-offered-as-the-holder-returns.md)
+- [Steps were offered to be given up while a moved peer had their results](bug-a-second-rollback-goes-too-far.md)
 - [The archive could let a backup's state go while the backup was being written](bug-a-slow-backup-misses-its-state.md)
 - [A forger's successor made the archive delete the last true state](bug-a-successor-displaces-the-last-true-state.md)
 - [A tie could have a pipeline offered a rollback past a whole model that the archive had](bug-a-tie-takes-a-pipeline-too-far-back.md)
@@ -125,49 +140,68 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Fixed: wrong answers
 
+- [In Lightning, a batch whose shape fits two counts could weigh by the wrong one](bug-a-batchs-shape-has-two-counts.md)
 - [Two configurations were equal if they differed only in an enum, a set, a type or an object](bug-a-configs-objects-compare-equal.md)
 - [A copied block was drawn again as if it were LoRA](bug-a-copied-block-is-redrawn-as-lora.md)
+- [An idle peer saved a copy of buffers that was partial, or rounded](bug-a-copy-lacks-what-moved-before-a-restart.md)
 - [A copy's vote passed for a second replica's once its peer was gone](bug-a-copys-vote-passes-for-a-second-replica.md)
+- [An idle peer saved a fresh sum beside a stale count that was named as a weight](bug-a-count-named-weight-stays-stale.md)
 - [A criterion's weights got the sum of their gradients](bug-a-criterions-weights-get-the-sum.md)
 - [A head that the loss calls lost its names](bug-a-criterions-weights-have-no-names.md)
 - [A lone replica's wrong weights counted though a follower had found them wrong](bug-a-dissent-from-far-behind-is-ignored.md)
 - [A joiner that rounded differently gave up checking a lone replica](bug-a-drift-ends-a-recomputation.md)
 - [A returner that had drifted gave its true state up for a lone replica's wrong one](bug-a-drifted-returner-copies-the-mishap.md)
 - [A rate that a step's hook set was undone while the organiser's factor was not 1](bug-a-factor-undoes-a-hooks-rate.md)
+- [A trainer that only followed the run evaluated with untrained statistics](bug-a-followers-batch-norm-stays-untrained.md)
 - [An idle peer saved the members' sum beside its own stale count](bug-a-fresh-sum-is-saved-with-a-stale-count.md)
 - [A Go trainer's values counted in the stage that its peer was moved to](bug-a-go-trainer-cannot-name-its-stage.md)
 - [The betas that a hook set were undone](bug-a-hooks-betas-are-undone.md)
+- [An idle peer saved a buffer that a hook moves as it was one step before](bug-a-hooks-buffer-is-saved-one-step-behind.md)
+- [A liar could taint the first gradient of a follower with frozen batch norm](bug-a-liar-taints-a-followers-first-gradient.md)
 - [A loss computed with a weight of the model that no load reached](bug-a-loss-uses-a-weight-of-no-stage.md)
+- [A member that was stuck in another stage let a stranger's state out](bug-a-member-stuck-elsewhere-lets-a-forgery-out.md)
+- [A third stage counted microbatches twice after a reboot of the leader and two peers](bug-a-microbatch-counts-twice-after-a-failover.md)
 - [A tie was recomputed from one side's own state](bug-a-mishap-ties-for-ever.md)
 - [A pause of the honest savers let a forged state through to a joiner](bug-a-pause-lets-a-forgery-through.md)
 - [A pause of a lone replica made a returner copy its wrong state](bug-a-pause-makes-a-returner-copy.md)
 - [A pause or restart of one honest member put a forged state on offer](bug-a-pause-offers-an-unchecked-state.md)
 - [One evaluation made every later step many times the global batch](bug-a-pause-winds-up-the-global-batch.md)
+- [An archive that was paused or restarted before its probe counted on a forgery](bug-a-paused-archive-keeps-an-unchecked-state.md)
 - [A restarted archive said that it lacked results which it was still reading](bug-a-reading-archive-denies-its-results.md)
 - [A result or a state whose file had been replaced was given out unchecked](bug-a-replaced-result-is-given-unchecked.md)
+- [A restart could delete the last agreed state](bug-a-restart-deletes-the-last-agreed-state.md)
 - [A follower whose peer had restarted never dissented again](bug-a-restarted-follower-is-never-heard.md)
+- [A returner whose first weights gave way copied a lone replica's state](bug-a-returner-is-offered-its-own-false-start.md)
+- [DiLoCo reset what Prodigy had learnt when local steps were taken again](bug-a-rewind-resets-what-an-optimizer-has-learnt.md)
 - [A second run with local steps got the first one's inner settings](bug-a-second-run-gets-the-firsts-inner-settings.md)
 - [A second run got the first one's rate and schedule](bug-a-second-run-gets-the-firsts-settings.md)
+- [A second Trainer with the same arguments began its stream anew](bug-a-second-trainer-repeats-its-stream.md)
 - [A lone replica that computed a step twice outvoted the copy of its first, true state](bug-a-second-word-outvotes-the-first.md)
 - [In Lightning, a short batch weighed as much as a full one](bug-a-short-batch-weighs-as-a-full-one.md)
 - [A batch that Lightning skipped had weight](bug-a-skipped-batch-has-weight.md)
 - [A trainer that slowed down amid a step left a pipeline's stages with different microbatches](bug-a-slowed-trainer-splits-the-stages.md)
 - [A spike that split the first step came back through the inner momentum](bug-a-split-step-keeps-the-spike.md)
+- [A stage that was two steps ahead of another was archived unchecked](bug-a-stage-ahead-is-archived-unchecked.md)
+- [DiLoCo took an inner optimizer's starting point for master weights](bug-a-starting-point-passes-for-master-weights.md)
 - [A key that never trained still gave joiners and the archive its own weights](bug-a-stranger-is-first-with-a-state.md)
 - [A stranger's forged state was loaded once a sleeping member had lost its seat](bug-a-stranger-outwaits-a-sleeping-member.md)
 - [A stranger made its own state the last resort by saying that it was stuck](bug-a-stranger-says-that-it-is-stuck.md)
 - [A pause of a tie's survivor gave it its own word back](bug-a-survivors-pause-spares-its-word.md)
+- [A Trainer threw away an optimizer that it was given after it was made](bug-a-trainers-own-optimizer-is-thrown-away.md)
 - [A state that a tie had taken back was given to end a drift](bug-a-voided-state-ends-a-drift.md)
 - [A run that began from an export lost the moments of a weight whose name ends in `settings`](bug-a-weight-called-settings-loses-its-moments.md)
 - [Idle peers that sat the last step out gave the export their statistics](bug-absent-idlers-give-their-statistics.md)
 - [With adapters, a trained copy of a tied head began with random values](bug-adapters-head-starts-random-if-tied.md)
 - [Adapters that were computed from a random base spoilt the organiser's model](bug-adapters-of-another-base.md)
 - [Adapters of another scale passed for the run's](bug-adapters-of-another-scale.md)
+- [The peer served a call whose trainer had hung up](bug-an-abandoned-call-is-still-served.md)
+- [A hand-in that was given up read the next batch's gradient](bug-an-abandoned-hand-in-reads-the-next-batch.md)
 - [A pause of the honest savers left a forged state in the archive for good](bug-an-archive-gives-its-comparison-up.md)
 - [A held-out microbatch left a layer as its `eval` had made it](bug-an-evaluation-leaves-layers-merged.md)
 - [A running statistic that had overflowed was saved, and stayed for ever](bug-an-infinite-statistic-is-saved.md)
 - [DiLoCo took an inner rate that the loop had changed](bug-an-inner-rate-set-by-hand-counts.md)
 - [A pipeline's export could mix steps, if its folder did not say that it was one](bug-an-old-pipeline-is-exported-apart.md)
+- [A late second archive kept its states unchecked](bug-an-open-comparison-hides-the-next.md)
 - [What an optimizer kept for no weight was not saved](bug-an-optimizers-own-count-is-not-saved.md)
 - [A diverged replica's microbatches counted in the other stages if no leader heard its sketch](bug-an-unheard-replica-taints-a-pipeline.md)
 - [An optimizer that did not read its rate ignored the organiser's factor](bug-an-unread-rate-misses-the-factor.md)
@@ -201,7 +235,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [With no coordinator to ask, `export` gave a state that a tie had taken back](bug-export-offline-gives-a-voided-state.md)
 - [`export` wrote bytes that it had not checked](bug-export-writes-unchecked-bytes.md)
 - [Any buffer switched off the check that the first weights are complete](bug-first-weights-half-taken.md)
-- [An idle peer saved stale statistics of a home-made layer](bug-home-made-statistics-are-stale.md)
+- [Beside a lone worker, an idle peer saved stale statistics of a home-made layer](bug-home-made-statistics-are-stale.md)
 - [An idle peer's running statistics were taken if no worker had saved that step](bug-idle-peers-statistics-are-taken.md)
 - [A change in place amid the microbatches spoilt the later stages' gradients](bug-in-place-change-taints-a-pipeline.md)
 - [An inner optimizer's master weights undid DiLoCo's outer step](bug-inner-master-weights-undo-the-outer-step.md)
@@ -216,6 +250,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A returning peer's diverged state was vouched for because another peer had been alone](bug-lone-vouch-for-another-peer.md)
 - [After a restore or a forced start, a trainer that named no history went on with lost weights](bug-lost-weights-go-on.md)
 - [Master weights of norms put ones in place of the organiser's values](bug-master-weights-of-norms-forget-the-organisers.md)
+- [A new leader's microbatches had numbers beyond the step's](bug-microbatch-numbers-jump.md)
 - [A diverged state passed for vouched once its sketch's file was missing or unreadable](bug-missing-sketch-vouches.md)
 - [Trainers without sketches could switch off the comparison of those with them](bug-mixed-clients-void-sketches.md)
 - [Volunteers of two releases paired one microbatch's inputs with another's labels](bug-mixed-releases-pair-wrong-labels.md)
@@ -267,6 +302,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 ## Fixed: security
 
 - [One key's claim made an archive say that it cannot write](bug-a-claim-makes-an-archive-doubt-its-disk.md)
+- [One member's claim of a size set what the others kept](bug-a-claimed-size-sets-what-others-keep.md)
 - [A giver that dripped its state was passed over, and forgiven in the next instant](bug-a-dripping-giver-is-forgiven-at-once.md)
 - [One key could hold a pipeline's step for hours](bug-a-dripping-liar-holds-a-step.md)
 - [A liar that was a step's only member could stop its stage with an average of NaN](bug-a-lone-liar-stores-nans.md)
@@ -278,6 +314,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [One key's hand-in before any microbatch had the conductor replaced](bug-an-early-hand-in-ends-terms.md)
 - [A first update without gradients set the sketches' tolerance for good](bug-an-empty-first-update-sets-the-tolerance.md)
 - [A hostile owner could have honest members dropped as disputers](bug-an-owner-frames-a-disputer.md)
+- [An owner that reports no progress stops a stage of three](bug-an-owner-of-three-stops-a-stage-unnamed.md)
 - [A peer's budgets for others added up to more than its memory](bug-budgets-add-up.md)
 - [One key that kept leaving and coming back made a plan each time](bug-comings-make-plans.md)
 - [A witness that died or lied left a pipeline's step to its slowest peer](bug-debts-starve-an-honest-peer.md)
@@ -308,6 +345,8 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 ## Fixed: crashes
 
 - [An RWKV was cut, and crashed in its first microbatch](bug-a-cut-rwkv-crashes.md)
+- [In Lightning, a list of images was declined for its channels](bug-a-detection-batch-is-refused.md)
+- [An idle peer saved the mean of an index that is kept as a float](bug-a-float-pointer-is-averaged.md)
 - [A coordinator whose disk had been full stayed down](bug-a-full-disk-ends-a-coordinator.md)
 - [A coordinator whose disk was full died of a raw panic](bug-a-full-disk-panics-a-coordinator.md)
 - [An idle peer saved the members' mean of a pointer](bug-a-mean-of-pointers-is-saved.md)
@@ -344,10 +383,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A GPU's fused AdamW and a plain one tied for good, with a beta near 1](bug-a-fused-kernel-ties-sound-replicas.md)
 - [A lagging stage of one took its guest for a second peer](bug-a-guest-is-taken-for-a-peer-that-stays.md)
 - [A follower whose disk hung was shown as standing by](bug-a-hung-follower-stands-by.md)
+- [A joiner on a trickle stays out, although the deadline that it was told is set](bug-a-joiner-on-a-trickle-misses-its-told-deadline.md)
 - [With a bound, a stage of two aborts every step while one trainer is always late](bug-a-late-trainer-stops-a-bounded-pair.md)
+- [In a pipeline, a trainer with the right recipe got the refusal of the one before it](bug-a-refusal-outlasts-a-pipelines-trainer.md)
 - [A joiner asked only a step's dead members for its result, and never got in](bug-a-replay-asks-only-the-dead.md)
 - [After a pause, the archive waited twice as long before it took the last state](bug-a-rest-passes-for-a-step.md)
+- [A restarted archive set the last copy of a model aside](bug-a-restarted-archive-sets-the-last-copy-aside.md)
 - [After a long rollback, no newcomer was given the stage's state](bug-a-rollback-goes-to-a-state-that-nobody-is-given.md)
+- [A rollback in a pause leaves the other stages halted for good](bug-a-rollback-in-a-pause-halts-the-other-stages.md)
 - [A slow joiner never got in if the state was smaller than a result](bug-a-small-state-keeps-a-slow-joiner-out.md)
 - [With large states, one faulty replica could stall four sound ones](bug-a-tie-strands-the-copies.md)
 - [A trial of a backup that can reach the live run passed for a real restore](bug-a-trial-passes-for-a-restore.md)
@@ -357,6 +400,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A replica that its copies had outvoted loaded its wrong state again in every step](bug-an-outvoted-word-is-loaded-for-ever.md)
 - [An owner that garbled everybody's results aborted every step](bug-an-owner-that-garbles-for-all-stops-its-stage.md)
 - [An upgraded trainer was refused by a run with batch norm](bug-an-upgrade-strands-a-batch-norm-run.md)
+- [An upgraded trainer was refused by a run with an enum in its configuration](bug-an-upgrade-strands-a-run-with-enums.md)
 - [A trainer that asked again promptly never got its result](bug-ask-again-never-dials.md)
 - [The backup of a coordinator that had stopped just after copying the ledger never ended](bug-backup-of-a-fresh-copy-hangs.md)
 - [With clipping, sound replicas were refused or tied](bug-clipping-splits-cpu-from-gpu.md)
@@ -381,11 +425,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [Trainers that were slow to hand in after their microbatches lost their deadline](bug-late-hand-ins-lose-their-deadline.md)
 - [A leader whose records differed put both sound followers in quarantine](bug-leader-outvotes-sound-copies.md)
 - [A round had no clock until a member handed in](bug-left-out-hand-in-waits.md)
+- [Light results kept the room that a state just lacked](bug-light-results-leave-no-room-for-a-state.md)
 - [A coordinator hung up on an honest peer with many questions](bug-many-questions-hang-up.md)
 - [If no coordinator had the first weights, `catch_up` hung for ever](bug-missing-weights-hang-silently.md)
 - [A pipeline hung when its only holder of a state returned behind NAT](bug-nat-holder-without-a-seat.md)
 - [A lone member's new states kept its joiners waiting for ever](bug-new-states-renew-a-joiners-wait.md)
 - [A coordinator could not be retired once its address led to its successor](bug-old-name-cannot-be-retired.md)
+- [Old results fill a small disk, and every step aborts](bug-old-results-fill-a-small-disk.md)
+- [Old results left a small disk no room for a large state](bug-old-results-leave-no-room-for-a-state.md)
 - [An old token stranded a coordinator with an empty disk](bug-old-token-strands-a-coordinator.md)
 - [After an old disk that lost no step, running peers ignored the conductor for ever](bug-older-epoch-is-ignored.md)
 - [One key's word for its speed could hold a pipeline's step for ever](bug-one-key-sets-the-usual-speed.md)
@@ -420,34 +467,45 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 ## Fixed: other promises
 
 - [A replica that two had borne out went on dissenting](bug-a-borne-out-follower-still-dissents.md)
+- [One member could choose the state's size that the planner counts on](bug-a-claimed-size-reaches-the-planner.md)
+- [A copy from a far holder crawled beside dead ones](bug-a-copy-crawls-beside-dead-holders.md)
 - [A cut dropped a sound peer as well as those that were cut off](bug-a-cut-costs-more-than-the-fewest.md)
+- [A last save that failed was never repeated](bug-a-failed-last-save-is-never-repeated.md)
 - [An owner that was neither heard nor silent held a round to its hard end](bug-a-faltering-owner-holds-a-round.md)
 - [In a large stage a flow between two full links got no rate](bug-a-large-stage-gives-a-flow-no-rate.md)
 - [After a late repair, a round waited for a slow download long past its deadline](bug-a-late-repair-excuses-every-download.md)
 - [A leaver did not wait for an archive that had room again](bug-a-leaver-misses-an-archive-with-room-again.md)
+- [An archive's disk was full for 5 s, and every later backup failed](bug-a-moment-without-room-fails-backups.md)
 - [A stage aborted for want of an owner that was moving into it](bug-a-moved-owner-owns-nowhere.md)
 - [A late hand-in on another stage's state was answered with the new stage's receipt](bug-a-moved-peer-is-told-dropped.md)
+- [A Go trainer whose loss was NaN could not hand in](bug-a-nan-loss-stops-a-go-hand-in.md)
 - [A new leader tied the first two replicas that it heard](bug-a-new-leader-ties-too-soon.md)
 - [A replica that had replayed far was refused when a nearer state came on offer](bug-a-newer-offer-takes-the-slack-away.md)
 - [In Lightning, a pair of fields counted as two samples](bug-a-pair-of-fields-counts-as-samples.md)
 - [A leader's pause counted against a stage that had yet to hand in](bug-a-pause-counts-before-the-first-hand-in.md)
 - [A receipt counted a newcomer that its plan did not place](bug-a-receipt-counts-a-peer-that-its-plan-does-not-place.md)
 - [After a change of leader, receipts listed a revoked seat without its name](bug-a-receipt-has-a-seat-without-a-name.md)
+- [An owner that was refused and hands in again may no longer own](bug-a-refused-owner-hands-in-again.md)
 - [After a change of leader, a round waited past its deadline for peers that had not handed in](bug-a-reprieve-shelters-the-absent.md)
 - [After a restore, a volunteer could not be revoked by its name](bug-a-restored-roster-lacks-a-name.md)
 - [A retry could give slices to an owner whose uplink was only guessed, and end late](bug-a-retry-trusts-a-guessed-uplink.md)
+- [A peer that lacked a lost result fetched a lone replica's states, and loaded none](bug-a-returner-fetches-states-and-loads-none.md)
 - [After a rollback, a step could commit with a small part of its stage](bug-a-rollback-forgets-the-scale.md)
+- [A Trainer's second `train` kept the first one's wrapper](bug-a-second-train-call-keeps-the-old-wrapper.md)
 - [A sender lost the time that it had been given, when its owner recovered](bug-a-senders-extra-time-is-taken-back.md)
 - [An owner whose downlink was a little too slow held a round past its deadline](bug-a-slow-owner-is-kept-past-the-deadline.md)
 - [A peer with too slow an uplink is told a speed, but no deadline](bug-a-slow-uplink-is-told-no-deadline.md)
 - [A leader that is short of processor time stops its rounds' clocks](bug-a-starved-leader-stops-its-clock.md)
 - [A lone member's step waited to its last call for an archive that would never take it](bug-a-step-waits-for-an-archive-that-never-begins.md)
+- [A test waited for a status that could have passed already](bug-a-test-waits-for-a-status-that-has-passed.md)
 - [A coordinator on a copy passed `/readyz` while it refused all calls](bug-a-waiting-copy-is-ready.md)
+- [A step without weight blamed a sound member for its download](bug-a-waiting-follower-is-blamed-for-its-download.md)
 - [A peer that woke up deleted the result that it had just named](bug-a-woken-peer-deletes-the-result-it-names.md)
+- [A state that was emptied while the archive was off was removed without a word](bug-an-emptied-state-is-deleted-unsaid.md)
 - [An old limit of a site's link made a sound peer late](bug-an-old-limit-of-a-site-makes-a-peer-late.md)
+- [After an upgrade, `export` said that a replica had trained alone](bug-an-old-state-passes-for-a-lone-word.md)
 - [In a stage of three, two sound peers were dropped for their only owner's cut](bug-an-only-owner-has-the-others-blamed.md)
 - [A round's clock started late if an outsider's hand-in began it](bug-an-outsiders-hand-in-starts-the-clock-late.md)
-- [An owner that reports no progress stops a stage of three, and nobody is named](bug-an-owner-of-three-stops-a-stage-unnamed.md)
 - [An owner was dropped as its own last part waited behind its results](bug-an-owners-last-part-waits-behind-its-results.md)
 - [The last sender to a slow owner was dropped in its place](bug-an-owners-last-sender-is-blamed.md)
 - [The archive deleted no result once stages had drifted apart](bug-archive-hoards-when-stages-drift.md)
@@ -494,7 +552,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [Peers that started at once shared a folder](bug-two-peers-one-folder.md)
 - [A peer of unknown speed was dealt a whole step](bug-untimed-newcomer-takes-the-whole-step.md)
 - [With the organiser's weights, a recipe that named no types was refused](bug-untyped-recipe-is-refused.md)
-- [A rolling upgrade from version 6 waited for ever, and advised a restore](bug-upgrade-from-6-waits-for-ever.md)
 
 ## Fixed: tests and scripts
 
