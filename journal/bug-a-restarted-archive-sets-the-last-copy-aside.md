@@ -1,21 +1,18 @@
-# A restarted archive set the last copy of a model aside
+# An archive that is killed while it compares its first state sets the last copy aside
 
-**Fixed.** STUCK
+**Open.** STUCK
 
-**Found by** a tester of the last fixes, on real processes. It came with [the fix for a paused archive](bug-a-paused-archive-keeps-an-unchecked-state.md).
+**Found by** a tester of [the fix that caused it](bug-a-paused-archive-keeps-an-unchecked-state.md), on real processes.
 
-**How it showed.** A late archive was killed between the arrival of its first state and that state's probe, and all the stage's volunteers were lost before it was back.
-It moved the file to `set-aside`, and nothing took it back. `status` and the newcomers then said that nobody had a state.
+**How it shows.** An archive is killed between the arrival of its first state of a stage and the end of that state's probe. All the stage's volunteers are lost before it is back.
+It moves the file to `set-aside`, and trainers are told that nobody has a state. Nothing had been confirmed, and the file is not deleted. With an earlier state in the archive, the run goes on.
 
-**Cause.** It assumed that somebody could give it another.
+**Cause.** At a start, one key's state that was never sealed is set aside, whether or not there is another.
 
-**Fix.** The file stays where it is, unsealed, so that nothing counts on it. It is set aside once the archive has a state of that step or a later one.
-If the archive has no other way to that step, and the conductor has offered it no later state for 20 s, which is as long as a probe waits, it seals the file, counts on it, and goes on comparing it. Time in which it hears no conductor does not count.
+**The way round.** If the volunteers are gone for good, stop the archive, cut the file to the number of bytes in its name, move it to `checkpoints`, and start the archive. The model then rests on one key's word.
 
-**Tests.** `TestAnArchiveThatIsKilledBeforeItHasComparedTheLastCopyGivesItToANewcomer`, `TestAStateInReserveCountsOnlyOnceNobodyHasOfferedAnotherForLong`.
+**Tests.** `TestAnArchiveThatIsKilledBeforeItHasComparedTheLastCopyGivesItToANewcomer` is expected to fail.
 
-**Cost.** For those 20 s, `status` and newcomers still say that nobody has a state. The file then rests on one key's word, as `export` notes.
-The wait begins only once some volunteer is connected, since a conductor that hears from none goes on offering the lost ones' states. So start a newcomer before you export.
-If all savers were only away for that long, and have let that step go, [it stays unchecked](bug-an-absent-archive-keeps-a-state-unchecked.md).
-
-**What failed.** A wait of 30 s kept the newcomers of that test out for more than the 35 s that it allows. To count on the file at once is the older bug, which exported a forgery.
+**What failed.** The file was kept in reserve, and counted once nobody had offered another state for 20 s (6de51ca5). That cured this, and was undone: the tester of that fix had a liar give the state
+and the honest savers stay away for longer. The forgery was exported, newcomers trained on from it, and the savers were made to load it when they came back, in 2 of 2 runs and in none without the fix.
+The fix that caused this bug is kept, as without it one fault and a liar gave a forgery.

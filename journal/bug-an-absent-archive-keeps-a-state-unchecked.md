@@ -7,9 +7,10 @@
 **How it showed.** The savers delete a step while the archive is silent, and it counts on one key's bytes in two cases:
 
 - It was silent during the fetch, and has no state of that stage from the 96 steps before.
-- It had sealed the file because the other savers were silent (for 20 s, if it was restarted before its probe), and is itself away when they come back and go on.
+- It had sealed the file because the other savers were silent, and is itself away when they come back and go on.
 
 Until it has a later state, `export` gives that one, with its note on one key's word, and `backup` fails. If the giver lied and all volunteers then go, newcomers train on from the forgery.
+A later tester saw worse on real processes, in one run of one: the savers were killed during the probe, the archive was paused for 1 s, and two newcomers came. When the honest savers returned with their disks, they were dropped and loaded the forged line, and `status` said `healthy`.
 
 **Cause.** Nobody is left who could check those bytes.
 

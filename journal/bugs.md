@@ -13,6 +13,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A member of a small stage that never saves its state fills the others' disks](bug-a-member-that-never-saves-fills-the-disks.md)
 - [A joiner waits for a mute saver if the only other one differs from its file](bug-a-mute-saver-leaves-a-dispute-open.md)
 - [A newcomer waits 17 s for a lone replica that is gone for good](bug-a-newcomer-waits-for-a-dead-lone-replica.md)
+- [An archive that is killed while it compares its first state sets the last copy aside](bug-a-restarted-archive-sets-the-last-copy-aside.md)
 - [A peer that has moved and restarted can make a pipeline roll back to the wrong step](bug-a-restarted-peer-mislabels-its-results.md)
 - [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)
@@ -388,7 +389,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [In a pipeline, a trainer with the right recipe got the refusal of the one before it](bug-a-refusal-outlasts-a-pipelines-trainer.md)
 - [A joiner asked only a step's dead members for its result, and never got in](bug-a-replay-asks-only-the-dead.md)
 - [After a pause, the archive waited twice as long before it took the last state](bug-a-rest-passes-for-a-step.md)
-- [A restarted archive set the last copy of a model aside](bug-a-restarted-archive-sets-the-last-copy-aside.md)
 - [After a long rollback, no newcomer was given the stage's state](bug-a-rollback-goes-to-a-state-that-nobody-is-given.md)
 - [A rollback in a pause leaves the other stages halted for good](bug-a-rollback-in-a-pause-halts-the-other-stages.md)
 - [A slow joiner never got in if the state was smaller than a result](bug-a-small-state-keeps-a-slow-joiner-out.md)

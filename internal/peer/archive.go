@@ -166,7 +166,7 @@ func (a *archivist) keep(ctx context.Context) {
 			a.log.Warn("`export --latest` will not work until the archive is started again; check its disk", "error", err)
 		}
 	}
-	a.compareAgain(ctx, func(*archive.Item) bool { return true })
+	a.compareAgain(ctx)
 	for stage := range uint32(stages) {
 		a.running.Go(func() { a.copyStage(ctx, stage) })
 	}
@@ -179,7 +179,7 @@ func (a *archivist) restoreFile(ctx context.Context, kind archive.Kind, file *ch
 		case !contents.Sound && (contents.Sealed || doubted || (contents.Empty && kind != archive.Deposit)):
 			a.setDamagedAside(kind, file)
 		case contents.Sound && !contents.Sealed && kind == archive.Snapshot && file.Snapshot.Step > 0 && file.Snapshot.Agreed && !file.Snapshot.Twice:
-			a.running.Go(func() { a.reserve(ctx, file, contents) }) // nothing has counted on it, and the other savers may have let theirs go
+			a.setAside(file, errUncompared) // nothing has counted on it, and the other savers may have let theirs go
 		case !contents.Sound || (file.Seal() != nil && !contents.Sealed): // one that was sealed before stays, though the disk is full
 			a.log.Info("removing a file that is half fetched", "path", file.Name())
 			file.Remove()

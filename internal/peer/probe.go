@@ -25,7 +25,7 @@ const (
 	probeBytesPerSecond = 200e6 / checkpoint.MostProbes
 )
 
-var errUncompared = errors.New("the archive stopped before it had compared this state with what others have saved, and has no need of it now")
+var errUncompared = errors.New("the archive stopped before it had compared this state with what others have saved, so it fetches one again")
 
 // probing is a peer's part in comparing one key's bytes with what others have saved: see package checkpoint.
 type probing struct {
@@ -111,10 +111,10 @@ func (a *archivist) try(c *call, item *archive.Item) {
 }
 
 // compareAgain is for the states of an earlier life, which may have ended before their comparisons did.
-func (a *archivist) compareAgain(ctx context.Context, isMeant func(*archive.Item) bool) {
+func (a *archivist) compareAgain(ctx context.Context) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	items := slices.DeleteFunc(a.copies.Uncompared(), func(item *archive.Item) bool { return !isMeant(item) })
+	items := a.copies.Uncompared()
 	slices.SortFunc(items, func(a, b *archive.Item) int { return cmp.Compare(a.Step, b.Step) }) // so that the newest is shown first
 	for _, item := range items {
 		own := a.addProbe(item.File.(archivedFile).Snapshot)
@@ -123,30 +123,6 @@ func (a *archivist) compareAgain(ctx context.Context, isMeant func(*archive.Item
 			a.compareOn(&call{Peer: a.Peer, ctx: ctx, began: time.Now()}, item, own)
 		})
 	}
-}
-
-// reserve is for a whole state that an earlier life had yet to compare. It stays unsealed, so that nothing counts on it,
-// until the archive has another, or it turns out to be the last copy.
-func (a *archivist) reserve(ctx context.Context, file *checkpointstore.File, contents checkpointstore.Contents) {
-	at := file.Snapshot
-	a.log.Warn("the archive stopped before it had compared a state with what others have saved; it counts on that one only if nobody offers another for a while",
-		"stage", at.Stage, "step", at.Step)
-	for sleep(ctx, retryAfter) {
-		a.mu.Lock()
-		isNeedless, isLast := a.copies.WeighReserve(at)
-		a.mu.Unlock()
-		if isNeedless {
-			a.setAside(file, errUncompared)
-			return
-		}
-		if isLast && file.Seal() == nil {
-			a.log.Warn("nobody offers another state, so the archive counts on one that rests on one volunteer's word", "stage", at.Stage, "step", at.Step)
-			a.restoreSound(ctx, archive.Snapshot, file, contents)
-			a.compareAgain(ctx, func(item *archive.Item) bool { return item.File.(archivedFile).File == file })
-			return
-		}
-	}
-	file.Close()
 }
 
 func (o *ownProbe) isLate(now time.Time) bool {

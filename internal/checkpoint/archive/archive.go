@@ -91,7 +91,6 @@ type stage struct {
 	mislaid map[uint64]bool // the steps of snapshots that could not be read, and may come back
 
 	pulse
-	dearth       dearth
 	origin       origin
 	back         mending
 	expelled     *expulsion
@@ -271,7 +270,6 @@ func (a *Archive) Heed(now time.Time, all []*pb.ArchiveAdvice) {
 		if s.advice = advice; s.newest() != was { // a tie has taken one replica's word back, or has ended
 			s.reached = s.newest().GetStep()
 		}
-		s.noteOffers(now)
 	}
 	for _, s := range a.stages[:a.Stages()] {
 		a.noteTies(s)

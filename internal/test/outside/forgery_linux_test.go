@@ -124,7 +124,7 @@ func TestAnArchiveThatIsKilledBeforeItHasComparedAStateDoesNotCountOnIt(t *testi
 	killAll(archive, s.coordinator)
 	s.unseal(saved)
 	archive = s.startArchive("0")
-	testkit.Eventually(t, "the file held back", func() bool { return strings.Contains(archive.logged(), "before it had compared") })
+	testkit.Eventually(t, "the file set aside", func() bool { return strings.Contains(archive.logged(), "before it had compared") })
 	s.wantRefusal("", "export", "--dir=archive", "--trust=archive", "model")
 }
 
@@ -140,6 +140,7 @@ func (s *swarm) unseal(saved uint64) {
 
 func TestAnArchiveThatIsKilledBeforeItHasComparedTheLastCopyGivesItToANewcomer(t *testing.T) {
 	t.Parallel()
+	testkit.KnownBug(t, "a-restarted-archive-sets-the-last-copy-aside", "the last copy is set aside")
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada, ben := s.join("ada", 1), s.join("ben", 2)
 	s.admit(ada, ben)
@@ -158,7 +159,10 @@ func TestAnArchiveThatIsKilledBeforeItHasComparedTheLastCopyGivesItToANewcomer(t
 	s.unseal(saved)
 	archive = s.startArchive("0")
 	joe := s.join("joe", 3) // a conductor that hears from no volunteer takes none for gone
-	testkit.Eventually(t, "the file taken up", func() bool { return strings.Contains(archive.logged(), "nobody offers another state") })
+	testkit.Eventually(t, "the file found", func() bool { return strings.Contains(archive.logged(), "before it had compared") })
+	if testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "checkpoints", fmt.Sprintf("stage-0-step-%d-*", saved)))) == nil {
+		t.Fatal("the last copy is set aside")
+	}
 	s.awaitStatus(isWhole)
 	if got := testkit.Must(joe.CatchUp(s.ctx)).State; got == nil || got.Step != saved {
 		t.Errorf("the newcomer is given %v", got)
