@@ -5,19 +5,22 @@ Each of [the bugs](bugs.md) has its own cost in its file. This page has those th
 ## Time
 
 `swarmweave lab run SCENARIO`, on an otherwise idle machine of 32 cores: `394f3b0` and a later build in turn, three times each.
-Figures are wait / floor from round 3 on, as median and worst. None of these builds has the very last fixes.
+Figures are wait / floor from round 3 on, as median and worst. The first two rows are of the latest builds, though neither is the very last.
 
 | Scenario | `394f3b0` | Later | Its build |
 | --- | --- | --- | --- |
-| `fast-16 --rounds 10` | 1.24, 1.27; 1.20, 1.25; 1.22, 1.26 | 1.22, 1.27; 1.22, 1.29; 1.19, 1.27 | `f7c78f89` |
-| `commonweal-640-small --rounds 12` | 1.38, 1.84; 1.27, 1.65; 1.33, 1.77 | **1.44, 1.96; 1.34, 1.93; 1.37, 1.69** | `4286a928` |
+| `fast-16 --rounds 10` | 1.26, 1.38; 1.28, 1.32; 1.20, 1.30 | 1.26, 1.35; 1.24, 1.30; 1.25, 1.30 | `3d885aa5` |
+| `commonweal-640-small --rounds 12` | 1.33, 5.61; 1.29, 1.68; 1.33, 1.84 | **1.35, 1.78; 1.31, 1.84; 1.34, 1.96** | `2a6cf466` |
+| `fast-16`, earlier | 1.24, 1.27; 1.20, 1.25; 1.22, 1.26 | 1.22, 1.27; 1.22, 1.29; 1.19, 1.27 | `f7c78f89` |
+| `commonweal-640-small --rounds 12`, earlier | 1.38, 1.84; 1.27, 1.65; 1.33, 1.77 | **1.44, 1.96; 1.34, 1.93; 1.37, 1.69** | `4286a928` |
 | `attrition-80 --rounds 6` | 1.26, 1.37; 1.28, 1.37; 1.27, 1.37 | 1.27, 1.38; 1.28, 1.37; 1.28, 1.37 | `02f2ece3` |
-| `fast-16`, earlier | 1.21, 1.29; 1.28, 1.32; 1.18, 1.44 | 1.22, 1.33; 1.23, 1.28; 1.21, 1.29 | `8ec27e4` |
-| `commonweal-640-small --rounds 12`, earlier | 1.31, 1.82; cut off; 1.29, 1.70 | **1.41, 2.10**; cut off; **1.55, 1.80** | `8ec27e4` |
+| `fast-16`, earliest | 1.21, 1.29; 1.28, 1.32; 1.18, 1.44 | 1.22, 1.33; 1.23, 1.28; 1.21, 1.29 | `8ec27e4` |
+| `commonweal-640-small --rounds 12`, earliest | 1.31, 1.82; cut off; 1.29, 1.70 | **1.41, 2.10**; cut off; **1.55, 1.80** | `8ec27e4` |
 
-Among 16 peers nothing can be told apart. In `attrition-80` the median wait was 0.1 to 0.4 s longer, of 51, and the whole run 3% longer.
-**With 640 on one machine, the median round was 3 to 6% longer in each pair**, which is less than the runs of one build differ.
-The earlier pairs had shown 8 and 20%; in the worse of those the host withheld 209 s of processor time. The machine was 80 to 85% busy in all. The cause has not been looked for.
+Among 16 peers the rounds cannot be told apart, though the latest whole runs took 56.3 to 56.7 s against 50.2 to 56.2. In `attrition-80` the median wait was 0.1 to 0.4 s longer, of 51, and the whole run 3% longer.
+**With 640 on one machine, the median round was 1 to 3% longer in each of the latest pairs:** 7.12, 6.91 and 7.10 s against 6.88, 6.81 and 7.01. That is about as much as the runs of one build differ, but every pair so far has leant the same way.
+The 5.61 is of a run in which one stage's floor was only 1.25 s for some rounds.
+The earlier pairs had shown 3 to 6%, and the earliest 8 and 20%; in the worse of those the host withheld 209 s of processor time. The machine was 78 to 85% busy in all. The cause has not been looked for.
 Two runs were cut off by the measurement's own limit of five minutes, and have no figure.
 In every run that ended, every round committed, and every average was right to the bit.
 
@@ -26,6 +29,7 @@ In every run that ended, every round committed, and every average was right to t
 - A pipeline's step [waits for one more write to the ledger](bug-an-unheard-replica-taints-a-pipeline.md), an estimated 0.1 s.
 - The PyTorch client's checks, whose fingerprint now reads its tensors twice, have not been timed again.
 - A pipeline's stage [reads its weights twice for each microbatch](bug-changed-replica-dies-unchecked.md): on one core, 8% of the passes at 128 tokens, and 1.3% at 1,024.
+- Some layers' [buffers are read twice more](bug-a-hooks-buffer-is-saved-one-step-behind.md) in each step, and [master weights are compared](bug-a-starting-point-passes-for-master-weights.md) in each local step. Neither has been timed.
 
 ## Availability
 
@@ -43,6 +47,12 @@ In every run that ended, every round committed, and every average was right to t
 - A lagging stage that is down to one peer, with no archive and no newcomer, [aborts its steps up to the next plan](bug-lagging-stage-skips-steps.md).
   And a plan [no longer always begins at one step](bug-a-receipt-counts-a-peer-that-its-plan-does-not-place.md) in all stages.
 - Those who return to a lone replica, or join it, [recompute up to 96 steps](bug-lone-replica-is-believed.md), where they used to copy one state. A tie [waits for them](bug-a-dissent-from-far-behind-is-ignored.md).
+- A faulty replica that has recomputed [ties with the copies of a lost one](bug-copies-outvote-a-recomputed-replica.md), and a step aborts, where it was outvoted.
+- If a seat is silent when the leader changes, a pipeline's [step can be short, or abort](bug-microbatch-numbers-jump.md): 5,302 aborts in place of 5,253 in 500 simulated seeds.
+- Beside trainers that hang, [a step without weight](bug-an-empty-hand-in-aborts-every-step.md) takes a deadline to abort.
+- A stage of three [commits on two disks](bug-an-owner-of-three-stops-a-stage-unnamed.md) where an owner used to stop it.
+- The offer of a rollback [can come 20 s later](bug-a-second-rollback-goes-too-far.md).
+- An archive that is killed while it compares its first state [sets it aside, even the last copy](bug-a-restarted-archive-sets-the-last-copy-aside.md), and somebody must put it back.
 
 ## Trainers
 
@@ -50,15 +60,20 @@ Some things that trained wrongly are now errors: [a hook that is added after the
 and [stages that share a name](bug-stages-with-one-name-share-first-weights.md) in a run with `--weights`. `Peer.average` can raise `Stale` after a move. A stage in 16 bits [takes four more bytes a value](bug-bfloat16-stage-loses-microbatches-in-its-sum.md).
 A run whose model has [enums or objects in its configuration](bug-a-configs-objects-compare-equal.md) goes on with a newer client, which does not compare them; one that a newer client begins refuses the older. With a factor, [some stages](bug-a-factor-undoes-a-hooks-rate.md) need all their trainers on one release.
 
+Beside several workers, [an idle peer saves its own, stale buffers](bug-idle-peers-own-buffers-are-taken.md) of a home-made layer. Once the workers had died, a newcomer evaluated to a loss of 34.5, where the workers' means had given 0.004.
+A follower that computes again [can lose one batch](bug-a-liar-taints-a-followers-first-gradient.md). To count a batch, 8 samples are [read once on trial](bug-a-batchs-shape-has-two-counts.md), and a stream that cannot begin again [loses them](bug-the-collators-trial-eats-samples.md).
+
 ## Disks
 
 What used to be deleted is now set aside, on peers, archives and coordinators, and stays until somebody deletes it. On a peer it counts against `--disk-mb`.
 The archive keeps a few more states of each stage, and [more results beside a lone replica](bug-archive-drops-the-way-back.md). A peer syncs one small file more for each step and each deal, and needs a file system that has locks.
 After a member has died, keepers [hold its results for up to 1,000 steps](bug-missed-commit-is-lost.md), while there is room. On Linux a lone coordinator keeps [a small file in memory](bug-an-old-disk-is-put-under-a-running-machine.md), outside its folder.
+A lone replica keeps [one more large state for 16 steps](bug-lone-replica-is-believed.md), and the savers of a leading stage [a third small one](bug-a-stage-ahead-is-archived-unchecked.md) for a while.
+A small disk [keeps fewer results](bug-old-results-fill-a-small-disk.md), so a peer that was away may have to fetch the state, and a slow joiner [a second one](bug-light-results-leave-no-room-for-a-state.md).
 
 ## Protocol and formats
 
-The protocol is version 7, and no earlier one is spoken, so [a run is upgraded all at once](bug-upgrade-from-6-waits-for-ever.md). Receipts, reports, orders and the local API have new fields, and
+The protocol is version 7, and no earlier one is spoken, so [a run is upgraded all at once](bug-upgrade-from-6-waits-for-ever.md). Receipts, reports, orders, shifts and the local API have new fields, and
 the local API has the new error `gone`. Coded bytes are others, though old ones still decode. Folders have new files, and states have new names.
 
 Folders of `394f3b0` and `4ce75f1` are read. Of 17 runs that were upgraded from them, 13 went on, and four waited for holders that had been killed while the archive was behind. That found [one bug](bug-upgrade-then-tie-voids-all-states.md).

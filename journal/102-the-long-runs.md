@@ -1,6 +1,6 @@
 # The long runs after the fixes
 
-All ran on one machine of 32 cores, at loads of 60 to 275. **The sweeps were cut short: `scripts/sweep` has 90,000 seeds, and no build has had more than 79,500.** Its `states` and `ties` were run whole, on ddc51bf8.
+All ran on one machine of 32 cores, at loads of 60 to 380. **The sweeps were cut short: `scripts/sweep` has 90,000 seeds, and no build has had more than 79,500.** Its `states` and `ties` were run whole, on ddc51bf8.
 
 ## The simulator
 
@@ -73,8 +73,20 @@ On 02f2ece3, 89 of the 99 proofs of the bugs of 394f3b0 passed as written. One s
 - Three that expect what a fix has changed: [pruned receipts](bug-aborts-outlive-receipts.md), [a false save that is accepted](bug-unsketched-save-poisons-archive.md), and a `backup` that succeeds without weights.
 - One whose test has the name of one of ours, once renamed, and one whose random port had been in use, unchanged.
 
+On 3614ee12, 89 of the 99 passed as written, eight failed and two could not run.
+
+- Eight of those ten are the ones above, less that of the port. All eight passed with the same changes, the `backup` with `--best-effort`.
+- **That of [a large stage's first receipt](bug-large-stage-nil-receipt.md) failed**, at a load of about 380. The coordinator did not crash, but had placed only 218 of the 257 peers that the proof waits for. It was not run again.
+- That of [asking again](bug-ask-again-never-dials.md) passed one case and skipped the other, in which the holder came back to its old stage.
+
+The proof of the open bug passed this time: its member asked after 112 steps, and got the result. The bug is still open.
+
 ## Others
 
-On 49ac76fd, each of the 25 fuzzers ran for 20 s on two cores, which is far less than the five minutes that it should have. None found a failing input.
-`FuzzDecode` was reported as failed, with only "context deadline exceeded" as its time ran out. It then passed 3,000,000 inputs with no time limit.
+On e481bf75, each of the 25 fuzzers ran for five minutes on one core. None found a failing input, and 24 passed.
+`FuzzParse` of `lab/wan/frame` was reported as failed, with only Go's own "context deadline exceeded" at the five minutes, after 10 million inputs.
+The slow ones tried little: `FuzzLies` 38 inputs, of which 32 were its seeds, `FuzzCalls` 1,846 and `FuzzHear` 7,646.
+Before that, on 49ac76fd, each had run for 20 s on two cores. `FuzzDecode` ended in the same way then, and went on to pass 3,000,000 inputs with no time limit.
+
 On 1e446283, `scripts/demo` passed in a fresh clone: 1.93 times the floor with equal slices, and 1.08 with weighted ones.
+It passed on 3614ee12 too, with 2.96 and 2.24, on a machine so busy that it said that those times mean nothing.
