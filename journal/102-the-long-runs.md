@@ -76,8 +76,8 @@ On 02f2ece3, 89 of the 99 proofs of the bugs of 394f3b0 passed as written. One s
 On 3614ee12, 89 of the 99 passed as written, eight failed and two could not run.
 
 - Eight of those ten are the ones above, less that of the port. All eight passed with the same changes, the `backup` with `--best-effort`.
-- **That of [a large stage's first receipt](bug-large-stage-nil-receipt.md) failed**, at a load of about 380. The coordinator did not crash, but had placed only 218 of the 257 peers that the proof waits for. It was not run again.
-- That of [asking again](bug-ask-again-never-dials.md) passed one case and skipped the other, in which the holder came back to its old stage.
+- **That of [a large stage's first receipt](bug-large-stage-nil-receipt.md) failed**, at a load of about 380. The coordinator did not crash, but had placed only 218 of the 257 peers that the proof waits for. On 1565517b, at a load of about 25, it passed in its one run.
+- That of [asking again](bug-ask-again-never-dials.md) passed one case and skipped the other, in which the holder came back to its old stage. On 1565517b it passed.
 
 The proof of the open bug passed this time: its member asked after 112 steps, and got the result. The bug is still open.
 

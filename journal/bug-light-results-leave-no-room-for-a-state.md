@@ -10,6 +10,6 @@
 
 **Fix.** They also give way while the disk has no room for a state and a round, if a state would fit without them.
 
-**Tests.** `TestOldResultsLeaveRoomForTheNextState`.
+**Tests.** `TestOldResultsLeaveRoomForTheNextState`. On the same real disks saves then went on through 426 steps with no abort, though one in twenty was still refused for room.
 
 **Cost.** On a disk that only just has room for a state, a slow joiner may lack the results that follow the one that it fetches, and fetch another.
