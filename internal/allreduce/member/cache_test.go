@@ -128,6 +128,7 @@ func TestOldResultsLeaveRoomForTheNextState(t *testing.T) {
 		"it is light, but is just what a state lacks room for": {stateVectors: 100, freeVectors: 99},
 		"it is light, and a state would only just fit":         {stateVectors: 100, freeVectors: 100},
 		"it is light, and a state and a round fit":             {stateVectors: 100, freeVectors: 116, isKept: true},
+		"it is light, and a huge state would only just fit":    {stateVectors: 100000, freeVectors: 100000},
 	} {
 		var keeper *member.Member
 		isKeptUntil(t, 10, 1<<30, func(m *member.Member) { keeper = m })

@@ -160,7 +160,7 @@ func TestAnArchiveThatIsKilledBeforeItHasComparedTheLastCopyGivesItToANewcomer(t
 	archive = s.startArchive("0")
 	joe := s.join("joe", 3) // a conductor that hears from no volunteer takes none for gone
 	testkit.Eventually(t, "the file found", func() bool { return strings.Contains(archive.logged(), "before it had compared") })
-	if testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "checkpoints", fmt.Sprintf("stage-0-step-%d-*", saved)))) == nil {
+	if testkit.Must(filepath.Glob(filepath.Join(s.dir, "archive", "set-aside", fmt.Sprintf("stage-0-step-%d-*", saved)))) != nil {
 		t.Fatal("the last copy is set aside")
 	}
 	s.awaitStatus(isWhole)
