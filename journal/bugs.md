@@ -352,6 +352,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A coordinator whose disk was full died of a raw panic](bug-a-full-disk-panics-a-coordinator.md)
 - [An idle peer saved the members' mean of a pointer](bug-a-mean-of-pointers-is-saved.md)
 - [A save in the background broke a script's capture of a CUDA graph](bug-a-save-breaks-a-graphs-capture.md)
+- [A damaged coordinator that was slow to stop ended its process](bug-a-slow-stop-passes-for-a-stuck-one.md)
 - [A sound loss was refused by the watch for weights of no stage](bug-a-watched-loss-is-refused.md)
 - [`init` took a `--values` that cannot work, and an absurd `--cores` crashed a peer](bug-absurd-sizes.md)
 - [With accelerate on a GPU, the optimizer's state stayed on the CPU](bug-accelerate-leaves-state-on-cpu.md)

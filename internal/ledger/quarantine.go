@@ -7,6 +7,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 )
 
+// stopLimit is how long a member may take to stop. etcd first ends its calls to the others, in turn, and waits 7 s for each that is silent.
+const stopLimit = 40 * time.Second
+
 // quarantine takes a member whose copy is damaged out of service. Opening the ledger again then replaces the copy.
 func (rep *replica) quarantine(server *etcdserver.EtcdServer, damage error) {
 	if _, already := rep.quarantined.LoadOrStore(server, damage); already {
@@ -15,7 +18,7 @@ func (rep *replica) quarantine(server *etcdserver.EtcdServer, damage error) {
 	logDamage(rep.log, damage)
 	go func() {
 		// A damaged page can leave etcd stuck with its locks held. Then only a new process helps: see crash.go.
-		defer time.AfterFunc(stallLimit, func() { panic(damage) }).Stop()
+		defer time.AfterFunc(stopLimit, func() { panic(damage) }).Stop()
 		handOver(server)
 		server.HardStop()
 	}()
