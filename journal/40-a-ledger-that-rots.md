@@ -113,7 +113,7 @@ What that costs:
 - A killed coordinator's worker holds the ports for a moment after the parent is gone. So a worker first waits for a
   lock in the folder.
 - A stuck process does not crash. So an overdue scrub reads the file without etcd, and a member in quarantine that does
-  not stop within eight seconds panics on purpose. No test has produced either case.
+  not stop within eight seconds ([now 40](bug-a-slow-stop-passes-for-a-stuck-one.md)) panics on purpose. No test has produced either case.
 
 The first strict run of `scripts/corrupt-ledger -live` failed at the 14th corruption, with two damaged disks at once.
 The scrub rested fifty times as long as it had taken, and the machine's load was in the hundreds. So a damaged log went

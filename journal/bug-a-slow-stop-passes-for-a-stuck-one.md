@@ -13,4 +13,4 @@ That is from reading: the failed run left no record of what its stop was waiting
 
 **Tests.** `TestADamagedMemberThatIsOnlySlowToStopDoesNotEndItsProcess`.
 
-**Cost.** A member that really is stuck restarts 32 s later. It answers nobody meanwhile, as before.
+**Cost.** A member that really is stuck restarts 32 s later. It answers nobody meanwhile, as before. The audit waits 60 s for such a member, which leaves it about 10 s to spare; it was not run again.
