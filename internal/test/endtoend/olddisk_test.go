@@ -159,6 +159,7 @@ func TestAnOldDiskThatIsForcedGoesOnAndTheLostResultsAreSetAside(t *testing.T) {
 }
 
 func TestAnOldDiskThatLacksOnlyAPlanOrARevocationIsNoticed(t *testing.T) {
+	t.Parallel()
 	for lacks, happen := range map[string]func(s *swarm, witness *volunteer){
 		"a plan": func(s *swarm, _ *volunteer) {
 			s.add(1)
@@ -193,6 +194,7 @@ func TestAnOldDiskThatLacksOnlyAPlanOrARevocationIsNoticed(t *testing.T) {
 
 // The old disk claims the epoch that the peers follow, or an earlier one.
 func TestAnOldDiskThatHasLostOnlyTermsIsFollowed(t *testing.T) {
+	t.Parallel()
 	for restarts := 1; restarts <= 2; restarts++ {
 		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
 			s := newRun(t, oneGroup)
@@ -479,6 +481,7 @@ func secondOutcome(t *testing.T, coordinators int, images bool) (s *swarm, again
 }
 
 func TestOldDisksWaitForAPeerThatIsSlowToComeBack(t *testing.T) {
+	t.Parallel()
 	for _, coordinators := range []int{1, 3} {
 		t.Run(fmt.Sprint(coordinators), func(t *testing.T) {
 			s, again, witness := secondOutcome(t, coordinators, true)
@@ -514,6 +517,7 @@ func TestACopiedFolderWaitsForAllItsPeersHoweverLongTheyTake(t *testing.T) {
 
 // Either all its peers or the organiser may speak for it. From then on it outlives a peer, as any original does.
 func TestAFolderThatHasMovedIsTheOriginalOnceItIsVouchedFor(t *testing.T) {
+	t.Parallel()
 	for _, forced := range []bool{false, true} {
 		t.Run(fmt.Sprint(forced), func(t *testing.T) {
 			s := newRun(t, oneGroup)
@@ -557,6 +561,7 @@ func (s *swarm) wantNoSeat(v *volunteer, why string, times int) {
 
 // The folder that is left behind has its own mark, and that mark's date. So has an image of a whole disk.
 func TestAFolderThatAMoveHasLeftBehindWaitsForAWitness(t *testing.T) {
+	t.Parallel()
 	for why, forced := range map[string]bool{"has been off for over a minute": true, "were left behind": false} {
 		t.Run(why, func(t *testing.T) {
 			s := newRun(t, oneGroup)

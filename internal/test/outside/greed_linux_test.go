@@ -265,6 +265,7 @@ func TestPaddingReachesNobodyElse(t *testing.T) {
 }
 
 func TestANormOrWeightThatIsNoNumberReachesNoSchedule(t *testing.T) {
+	t.Parallel()
 	for name, handIn := range map[string]*pb.HandIn{
 		"a NaN norm": {Id: 7, Weight: 1, Norm: float32(math.NaN())}, "a negative norm": {Id: 7, Weight: 1, Norm: -1}, "a NaN weight": {Id: 7, Weight: math.NaN()},
 	} {

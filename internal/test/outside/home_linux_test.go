@@ -43,6 +43,7 @@ func (h *home) wantToOwnSoon() {
 }
 
 func TestAPeerAsksItsRouterForAPort(t *testing.T) {
+	t.Parallel()
 	for _, speaks := range []string{"NAT-PMP", "UPnP"} {
 		t.Run(speaks, func(t *testing.T) {
 			if !isolated(t) {
@@ -59,6 +60,7 @@ func TestAPeerAsksItsRouterForAPort(t *testing.T) {
 }
 
 func TestAPeerThatGetsNoPortDialsOut(t *testing.T) {
+	t.Parallel()
 	for speaks, flag := range map[string]string{"neither": "--ask-router", "UPnP": "--no-ask-router"} {
 		t.Run(flag[2:], func(t *testing.T) {
 			if !isolated(t) {

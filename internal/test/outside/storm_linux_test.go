@@ -66,6 +66,7 @@ type storm struct {
 }
 
 func TestNothingConfirmedIsLostInAStormOfRestartsAndCuts(t *testing.T) {
+	t.Parallel()
 	restarts, _ := strconv.Atoi(os.Getenv(restartsVariable))
 	seed, _ := strconv.ParseUint(os.Getenv(seedVariable), 10, 64)
 	for name, c := range map[string]struct {

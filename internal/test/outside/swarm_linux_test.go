@@ -74,8 +74,9 @@ func newSwarm(t *testing.T, address string, flags ...string) *swarm {
 	return s
 }
 
-// newRun starts no coordinator.
+// newRun starts no coordinator. Runs share nothing and mostly wait, so all their tests are parallel.
 func newRun(t *testing.T, address string, flags ...string) *swarm {
+	testkit.Parallel(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testkit.Patience)
 	t.Cleanup(cancel)
 	s := &swarm{T: t, ctx: ctx, address: address, dir: testkit.Must(os.MkdirTemp("", "swarm-"))} // t.TempDir may be too long for a socket

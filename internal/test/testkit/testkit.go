@@ -34,3 +34,13 @@ func Eventually(t testing.TB, what string, holds func() bool) {
 		}
 	}
 }
+
+// Parallel is t.Parallel for a harness, which cannot know whether its test has called that already.
+func Parallel(t *testing.T) {
+	defer func() {
+		if why := recover(); why != nil && why != "testing: t.Parallel called multiple times" {
+			panic(why)
+		}
+	}()
+	t.Parallel()
+}
