@@ -23,6 +23,7 @@ type archiveCommand struct {
 	Token string `arg:"" env:"SWARMWEAVE_JOIN" help:"The run's secret token, from 'invite --coordinator'. It is not stored."`
 	archiveFlags
 	Port int `default:"7500" help:"The TCP port at which volunteers fetch from it, which must be open; 0 picks a free one."`
+	announceFlag
 	// The two limits are off by default, as an archive that lags protects less. Set them to keep a part of a shared line free.
 	// Their gain was not measured, and the archive's entry does not discuss them (journal/43-the-archive.md).
 	UpLimitMbit   float32 `help:"Never upload faster than this."`
@@ -41,7 +42,7 @@ func (c archiveCommand) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	return peer.Run(ctx, peer.Config{
 		Invite: identity.Invite{Coordinators: token.Coordinators, Pin: token.Authority.Pin()}, Authority: token.Authority,
-		Dir: c.Dir, Port: c.Port, AskRouter: true, UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, Log: log,
+		Dir: c.Dir, Port: c.Port, Announce: c.Announce, AskRouter: true, UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, Log: log,
 	})
 }
 

@@ -21,7 +21,7 @@ type doctorCommand struct {
 }
 
 func (c doctorCommand) Run(ctx context.Context) (err error) {
-	config := peer.Config{Dir: c.Dir, Port: c.Port, Log: slog.New(slog.DiscardHandler)}
+	config := peer.Config{Dir: c.Dir, Port: c.Port, Announce: c.Announce, Log: slog.New(slog.DiscardHandler)}
 	if config.Name, err = c.name(); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe/terminal"
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/transport/dialback"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
@@ -31,7 +32,17 @@ type volunteerFlags struct {
 	Dir  string `default:"swarmweave-peer" help:"Where to keep the peer's key, its socket and recent results."`
 	Name string `help:"What others see this peer as. The default is the machine's name."`
 	Port int    `default:"7400" help:"The TCP port for other peers; 0 picks a free one. It need not be open."`
+	announceFlag
 }
+
+type announceFlag struct {
+	// Off by default, as a peer finds its own addresses and its router's. Give it where only the provider knows the outside
+	// port: the peer can then aggregate (journal/122-several-addresses.md).
+	Announce []string `placeholder:"HOST:PORT" help:"Where a provider publishes the port, if that is under another number or address."`
+}
+
+// Validate is called as the flags are read.
+func (f announceFlag) Validate() error { return dialback.CheckAnnounced(f.Announce) }
 
 func (f volunteerFlags) name() (string, error) {
 	if f.Name == "" {
@@ -109,7 +120,7 @@ func (c peerFlags) run(ctx context.Context, config peer.Config, line *terminal.L
 func (c peerFlags) config(invite string, log *slog.Logger) (config peer.Config, err error) {
 	const mbit = 1e6 / 8
 	config = peer.Config{
-		Dir: c.Dir, Bind: c.Bind, Port: c.Port, AskRouter: c.AskRouter, Log: log,
+		Dir: c.Dir, Bind: c.Bind, Port: c.Port, Announce: c.Announce, AskRouter: c.AskRouter, Log: log,
 		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, GiveWay: c.GiveWay,
 		MemoryBytes: c.memoryBytes(heldPart), DiskBytes: int64(c.DiskMB) * 1e6, StageMemoryBytes: c.StageMemoryMB * 1e6,
 	}

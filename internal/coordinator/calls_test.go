@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -22,7 +23,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/control"
+	"github.com/commonweal/swarmweave/internal/transport/dialback"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/link"
 )
 
 // FuzzCalls sends a real coordinator any bytes as any call's request. A stranger must get nowhere.
@@ -89,7 +92,7 @@ func FuzzCalls(f *testing.F) {
 }
 
 // FuzzDialBack gives a peer's DialBack any request, and any answer from the port that it then tries. It must dial
-// nowhere but the caller's own address, and believe only the caller's own key.
+// nothing inside its own network, and few addresses but the caller's, and believe only the caller's own key.
 func FuzzDialBack(f *testing.F) {
 	authority := identity.NewAuthority()
 	c := &Coordinator{credentials: testkit.Must(authority.NewCoordinator())}
@@ -102,13 +105,19 @@ func FuzzDialBack(f *testing.F) {
 		if proto.Unmarshal(message, request) != nil {
 			return
 		}
+		trial, err := dialback.NewTrial(request, from.Addr(), "run.example")
+		if err != nil {
+			return
+		}
+		var chosen atomic.Int32
 		dial := func(_ context.Context, _, address string) (net.Conn, error) {
-			if to, err := netip.ParseAddrPort(address); err != nil || to.Addr() != from.Addr() || to.Port() == 0 {
+			to, err := netip.ParseAddrPort(address)
+			if err != nil || link.IsInside(to.Addr()) || to.Port() == 0 || (to.Addr() != from.Addr() && int(chosen.Add(1)) > min(trial.Chosen, dialback.MostOffered)) {
 				t.Errorf("it dialled %s for %s", address, from)
 			}
 			return recording{answer: bytes.NewReader(answer)}, nil
 		}
-		if reply, _ := c.dialBack(t.Context(), 1, net.TCPAddrFromAddrPort(from), request, dial); reply.GetAddress() != "" {
+		if reply := c.dialBack(t.Context(), 1, trial, dial); reply.Address != "" {
 			t.Errorf("it took %q for the peer", answer)
 		}
 	})

@@ -3,7 +3,6 @@ package coordinator
 import (
 	"crypto/hmac"
 	"math"
-	"net/netip"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,13 +11,12 @@ import (
 )
 
 // sanitize strikes from a report what the door cannot judge by its form alone. A peer's address goes into
-// every schedule. A schedule that it shows a new conductor says who is dropped, and what others have handed in.
+// every schedule, and is dialled by all. A schedule that it shows a new conductor says who is dropped, and what others have handed in.
 func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 	if from.name != identity.ArchiveName {
 		report.Archive = nil // its word would pass for the organiser's
 	}
-	const longestAddress = 64 // An IPv6 address may name an interface, at any length.
-	if _, err := netip.ParseAddrPort(report.Address); err != nil || len(report.Address) > longestAddress {
+	if report.Address != "" && !hmac.Equal(report.AddressSeal, c.authority.SealAddress(from.id, report.Address)) {
 		report.Address = ""
 	}
 	if h := report.HandIn; h != nil && !(h.Norm >= 0 && h.Norm <= math.MaxFloat32) {

@@ -182,8 +182,11 @@ func (x *EnrolReply) GetCertificate() []byte {
 }
 
 type DialBackRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Port          uint32                 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is tried at the IP address from which the caller is seen.
+	Port uint32 `protobuf:"varint,1,opt,name=port,proto3" json:"port,omitempty"`
+	// Other IP:PORTs at which the caller may be.
+	Offered       []string `protobuf:"bytes,230,rep,name=offered,proto3" json:"offered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,10 +228,19 @@ func (x *DialBackRequest) GetPort() uint32 {
 	return 0
 }
 
+func (x *DialBackRequest) GetOffered() []string {
+	if x != nil {
+		return x.Offered
+	}
+	return nil
+}
+
 type DialBackReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if nothing answered.
 	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Seal          []byte `protobuf:"bytes,230,opt,name=seal,proto3" json:"seal,omitempty"`
+	ByIpv4        bool   `protobuf:"varint,231,opt,name=by_ipv4,json=byIpv4,proto3" json:"by_ipv4,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +280,20 @@ func (x *DialBackReply) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *DialBackReply) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *DialBackReply) GetByIpv4() bool {
+	if x != nil {
+		return x.ByIpv4
+	}
+	return false
 }
 
 type OutcomeRequest struct {
@@ -1869,10 +1895,12 @@ func (x *Miss) GetAgeMs() uint32 {
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random at each start of the peer. Reports of one life are numbered from 1.
-	Life    uint64 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
-	Number  uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Hello   *Hello `protobuf:"bytes,3,opt,name=hello,proto3" json:"hello,omitempty"`
-	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Life   uint64 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Hello  *Hello `protobuf:"bytes,3,opt,name=hello,proto3" json:"hello,omitempty"`
+	// Both as in a DialBackReply. Only package link looks inside an address.
+	Address     string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	AddressSeal []byte `protobuf:"bytes,230,opt,name=address_seal,json=addressSeal,proto3" json:"address_seal,omitempty"`
 	// The schedule that the peer follows. Reporting it acknowledges its plan.
 	Epoch    uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Serial   uint64    `protobuf:"varint,6,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -1966,6 +1994,13 @@ func (x *Report) GetAddress() string {
 		return x.Address
 	}
 	return ""
+}
+
+func (x *Report) GetAddressSeal() []byte {
+	if x != nil {
+		return x.AddressSeal
+	}
+	return nil
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -2840,11 +2875,14 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\".\n" +
 	"\n" +
 	"EnrolReply\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"%\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"@\n" +
 	"\x0fDialBackRequest\x12\x12\n" +
-	"\x04port\x18\x01 \x01(\rR\x04port\")\n" +
+	"\x04port\x18\x01 \x01(\rR\x04port\x12\x19\n" +
+	"\aoffered\x18\xe6\x01 \x03(\tR\aoffered\"X\n" +
 	"\rDialBackReply\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xca\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x13\n" +
+	"\x04seal\x18\xe6\x01 \x01(\fR\x04seal\x12\x18\n" +
+	"\aby_ipv4\x18\xe7\x01 \x01(\bR\x06byIpv4\"\xca\x01\n" +
 	"\x0eOutcomeRequest\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\rR\x05stage\x12\x14\n" +
@@ -3066,12 +3104,13 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xb9\b\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xdd\b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
 	"\x05hello\x18\x03 \x01(\v2\x14.swarmweave.v1.HelloR\x05hello\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\x14\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\"\n" +
+	"\faddress_seal\x18\xe6\x01 \x01(\fR\vaddressSeal\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x06 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04plan\x18\r \x01(\x04R\x04plan\x12\x14\n" +

@@ -57,6 +57,7 @@ func (p *Peer) heedNews(ctx context.Context) {
 		for _, id := range news.Revoked {
 			p.mesh.Bar(id)
 		}
+		p.mesh.SeenAs(news.Outside)
 		if news.Moves != known.Moves {
 			ring(p.movedBell)
 		}

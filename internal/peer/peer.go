@@ -44,6 +44,8 @@ type Config struct {
 	Port      int
 	// Bind, unless it is nil, is the only address of the machine that the peer uses.
 	Bind net.IP
+	// Announce has the HOST:PORTs from which a provider forwards to Port.
+	Announce []string
 	// AskRouter lets a peer behind NAT ask its router to forward a port.
 	AskRouter bool
 	// Declared is a first guess at the link, or nil. Zero means that the peer will not aggregate.
@@ -91,6 +93,7 @@ type Peer struct {
 	wantedAt  time.Time            // when somebody last asked for a file
 	waiting   *pb.Position         // the stage that it will have, while it has no seat
 	address   string               // at which others can dial it, or empty
+	proof     []byte               // a coordinator's seal on that
 	addresses map[uint64]string    // of peers seen in schedules
 	fetching  map[uint64]time.Time // the holders that were asked for a result, and when last
 	flushedIn map[uint64]uint64    // by neighbour: the last step

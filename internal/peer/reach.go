@@ -2,9 +2,12 @@ package peer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/dialback"
+	"github.com/commonweal/swarmweave/internal/transport/link"
 	"github.com/commonweal/swarmweave/internal/transport/portmap"
 )
 
@@ -17,8 +20,8 @@ const (
 	askRouterEvery = 30
 )
 
-// A reach is the search for an address at which others can dial this peer.
-type reach struct {
+// An addressSearch looks for the addresses at which others can dial this peer.
+type addressSearch struct {
 	*Peer
 	mapping  *portmap.Mapping
 	failures int
@@ -26,7 +29,7 @@ type reach struct {
 
 // learnAddress has a coordinator dial this peer back, now and then, and whenever the peer has moved.
 func (p *Peer) learnAddress(ctx context.Context) {
-	r := &reach{Peer: p}
+	r := &addressSearch{Peer: p}
 	defer r.unmap()
 	for wait := time.Duration(0); ; wait = r.check(ctx) {
 		select {
@@ -35,7 +38,7 @@ func (p *Peer) learnAddress(ctx context.Context) {
 		case <-time.After(wait):
 		case <-p.movedBell:
 			p.log.Info("this peer has a new address")
-			p.setAddress("")
+			p.setAddress(nil)
 			r.failures = 0
 			r.unmap()
 		}
@@ -43,7 +46,7 @@ func (p *Peer) learnAddress(ctx context.Context) {
 }
 
 // check returns how long to wait before the next.
-func (r *reach) check(ctx context.Context) time.Duration {
+func (r *addressSearch) check(ctx context.Context) time.Duration {
 	client := r.lines.Client()
 	if client == nil {
 		return 50 * time.Millisecond
@@ -51,19 +54,17 @@ func (r *reach) check(ctx context.Context) time.Duration {
 	if r.mapping != nil && r.mapping.Renew(ctx) != nil {
 		r.unmap()
 	}
-	request := &pb.DialBackRequest{Port: uint32(r.port)}
-	if r.mapping != nil {
-		request.Port = uint32(r.mapping.Outer)
-	}
 	call, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	reply, err := client.DialBack(call, request)
+	reply, err := client.DialBack(call, r.offer(call))
 	if err != nil {
 		return time.Second
 	}
 	if reply.Address != "" {
+		r.setAddress(reply)
+	}
+	if reply.ByIpv4 { // which most homes need, so the search goes on without it
 		r.failures = 0
-		r.setAddress(reply.Address)
 		return recheckAddressAfter
 	}
 	if r.failures++; r.failures%askRouterEvery == 1 && r.askRouter(ctx) {
@@ -72,16 +73,31 @@ func (r *reach) check(ctx context.Context) time.Duration {
 	if r.failures < triesBeforeBelieving {
 		return time.Second
 	}
-	if r.failures == triesBeforeBelieving {
-		r.log.Info("nothing can dial this peer, so it will send its data but aggregate nothing; forward the port to help more", "port", r.port)
+	if r.failures == triesBeforeBelieving && reply.Address == "" {
+		r.log.Info("nothing can dial this peer, so it will send its data but aggregate nothing; forward the port, or check --announce, to help more", "port", r.port)
 	}
 	r.unmap() // it is of no use behind a second NAT
-	r.setAddress("")
+	r.setAddress(reply)
 	return recheckAddressAfter
 }
 
+// offer adds the router's port to what the machine knows by itself.
+func (r *addressSearch) offer(ctx context.Context) *pb.DialBackRequest {
+	request := dialback.Offer(ctx, r.port, r.config.Bind, r.config.Announce)
+	if r.mapping == nil {
+		return request
+	}
+	request.Port = uint32(r.mapping.Outer)
+	if link.IsInside(r.lines.News().Outside) { // the coordinator sees only its own forwarder
+		if outside, err := r.mapping.Outside(ctx); err == nil {
+			request.Offered = slices.Insert(request.Offered, 0, outside.String())
+		}
+	}
+	return request
+}
+
 // askRouter sends nothing unless a coordinator has seen this peer under another address than its own.
-func (r *reach) askRouter(ctx context.Context) bool {
+func (r *addressSearch) askRouter(ctx context.Context) bool {
 	beyond := r.lines.News().BeyondNAT
 	if !r.config.AskRouter || beyond == nil {
 		return false
@@ -97,14 +113,17 @@ func (r *reach) askRouter(ctx context.Context) bool {
 	return true
 }
 
-func (r *reach) unmap() {
+func (r *addressSearch) unmap() {
 	r.mapping.Close()
 	r.mapping = nil
 }
 
-func (p *Peer) setAddress(address string) {
+func (p *Peer) setAddress(proved *pb.DialBackReply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.address = address
+	if address := proved.GetAddress(); address != "" && address != p.address {
+		p.log.Info("others can dial this peer", "at", address)
+	}
+	p.address, p.proof = proved.GetAddress(), proved.GetSeal()
 	ring(p.reportBell)
 }

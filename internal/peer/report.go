@@ -105,7 +105,7 @@ func (p *Peer) tick(now time.Time) {
 
 func (p *Peer) newReport(now time.Time) *pb.Report {
 	p.number++
-	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, Seen: p.seen.Latest(), Testimonies: p.dossier.show()}
+	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, AddressSeal: p.proof, Seen: p.seen.Latest(), Testimonies: p.dossier.show()}
 	report.Leaving, report.Refusal = p.leaving || p.refusal != "", p.refusal
 	p.member.Report(now, report)
 	report.Standing = p.state.Standing(now)

@@ -81,6 +81,9 @@ func (b *bench) reports() (arrivals []conductor.Arrival) {
 				delete(b.volunteers, v.id)
 			}
 			v = newVolunteer(b.crowd, l, contribution(uint64(slot), uint64(l.generation)).HandIn)
+			if v.access().reachable {
+				v.proved = &pb.DialBackReply{Address: "somewhere"}
+			}
 			b.slots[slot], b.volunteers[v.id] = v, v
 		}
 		select {

@@ -1,7 +1,6 @@
 package crowd
 
 import (
-	"fmt"
 	"math"
 	"time"
 
@@ -23,9 +22,7 @@ func (v *volunteer) report(now time.Time) (r *pb.Report, next time.Time) {
 	defer v.mu.Unlock()
 	v.number++
 	r = &pb.Report{Life: 1, Number: v.number, HasTrainer: true}
-	if v.access().reachable {
-		r.Address = fmt.Sprintf("198.18.%d.%d:7400", v.slot/256%256, v.slot%256)
-	}
+	r.Address, r.AddressSeal = v.proved.GetAddress(), v.proved.GetSeal()
 	if v.introduce || v.epoch == 0 {
 		v.addHello(r)
 	}

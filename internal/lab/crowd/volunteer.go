@@ -20,6 +20,7 @@ type volunteer struct {
 	id      uint64
 	bell    chan struct{}
 	lines   *control.Lines
+	proved  *pb.DialBackReply
 	running sync.WaitGroup
 
 	mu        sync.Mutex
@@ -48,6 +49,9 @@ func (v *volunteer) run(ctx context.Context, credentials *identity.Credentials) 
 	v.mu.Lock()
 	v.lines = control.NewLines(ctx, &v.running, nil, credentials, v.invite.Coordinators, func(order *pb.Order) { v.obey(ctx, time.Now(), order) })
 	v.mu.Unlock()
+	if v.access().reachable {
+		v.running.Go(func() { v.prove(ctx, credentials) })
+	}
 	for timer := time.NewTimer(0); ; {
 		select {
 		case <-ctx.Done():

@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,6 +19,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/backlog"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/link"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -62,7 +62,7 @@ func examineNetwork(ctx context.Context, config peer.Config, report func(Finding
 		report(judgeRunning(running, needs))
 		return needs
 	}
-	report(examinePort(call, pb.NewCoordinatorClient(conn), credentials, config.Port))
+	report(examinePort(call, pb.NewCoordinatorClient(conn), credentials, config))
 	if up, down, err := timeLink(ctx, diagnostics); err != nil {
 		report(Finding{"link", Skipped, status.Convert(err).Message(), "Try again in a minute."})
 	} else {
@@ -110,7 +110,7 @@ func greet(ctx context.Context, address string, pin identity.Pin) greeting {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	began := time.Now()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	conn, err := link.Dial(ctx, nil, address)
 	if err != nil {
 		return failed(err)
 	}

@@ -59,6 +59,7 @@ func (s *siege) claimAlone(value float32, step uint64) (*identity.Credentials, *
 	server := &resultServer{value: value}
 	server.mesh = link.New(ctx, key, server)
 	running.Go(func() { server.mesh.Serve(listener) })
+	proved := testkit.Must(s.call(key.DialCoordinator()).DialBack(ctx, &pb.DialBackRequest{Port: uint32(listener.Addr().(*net.TCPAddr).Port)}))
 	schedule := new(atomic.Pointer[pb.Schedule])
 	lines := control.NewLines(ctx, &running, nil, key, []string{s.address}, func(order *pb.Order) {
 		if order.Schedule != nil {
@@ -72,7 +73,7 @@ func (s *siege) claimAlone(value float32, step uint64) (*identity.Credentials, *
 			group.Member(key.ID, hers)
 			stage.Group(group.Sum())
 			report := &pb.Report{
-				Life: 1, Number: n, Hello: &pb.Hello{}, HasTrainer: true, Address: listener.Addr().String(),
+				Life: 1, Number: n, Hello: &pb.Hello{}, HasTrainer: true, Address: proved.Address, AddressSeal: proved.Seal,
 				Epoch: m.GetEpoch(), Serial: m.GetSerial(), Plan: m.GetPlan(), Step: m.GetStep(),
 				HandIn: &pb.HandIn{Id: hers.HandIn, Weight: hers.Weight, Norm: 500}, Progress: &pb.Progress{ResultsMissing: chunks},
 			}

@@ -132,10 +132,11 @@ func (a *assault) greetWithPaths(key *identity.Credentials) {
 // comeAndGo would have a plan made each time.
 func (a *assault) comeAndGo(key *identity.Credentials) {
 	conn, began := a.atEach(key)[0], time.Now()
+	seal := testkit.Must(identity.ParseToken(a.say("invite", "--dir=run", "--coordinator"))).Authority.SealAddress(key.ID, "127.0.0.1:9") // as if it had once answered there
 	a.keepUp(1, time.Second, func() {
 		a.report(conn, 20*time.Millisecond, func(number uint64) *pb.Report {
 			turn := uint64(time.Since(began) / (300 * time.Millisecond))
-			return &pb.Report{Life: turn + 1, Number: number, Leaving: turn%2 == 1, Address: "127.0.0.1:9", Hello: &pb.Hello{Declared: new(float32(1e9))}}
+			return &pb.Report{Life: turn + 1, Number: number, Leaving: turn%2 == 1, Address: "127.0.0.1:9", AddressSeal: seal, Hello: &pb.Hello{Declared: new(float32(1e9))}}
 		})
 	})
 }

@@ -42,7 +42,7 @@ func DialFrom(source net.IP, address string, config *tls.Config) (*grpc.ClientCo
 func dialWatched(source net.IP, address string, config *tls.Config, connected func(conn net.Conn, took time.Duration), more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	dial := func(ctx context.Context, address string) (net.Conn, error) {
 		began := time.Now()
-		conn, err := link.Dialer(source, 0).DialContext(ctx, "tcp", address)
+		conn, err := link.Dial(ctx, source, address)
 		if err == nil {
 			link.Tune(conn)
 			connected(conn, time.Since(began))

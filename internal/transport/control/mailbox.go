@@ -81,7 +81,7 @@ func MergeOrders(older, newer *pb.Order) *pb.Order {
 	newer.HistoryLost = newer.HistoryLost || older.HistoryLost
 	newer.SeenAs = cmp.Or(newer.SeenAs, older.SeenAs)
 	if newer.Epoch == 0 { // no conductor's, so it replaces only news
-		older.Coordinators, older.Revoked = newer.Coordinators, newer.Revoked
+		older.Coordinators, older.Revoked, older.SeenAs = newer.Coordinators, newer.Revoked, newer.SeenAs
 		return older
 	}
 	if older.Epoch == newer.Epoch {

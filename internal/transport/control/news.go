@@ -2,6 +2,7 @@ package control
 
 import (
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ type News struct {
 	Greetings int
 	// Moves counts the times that a coordinator has seen the peer come back from another address.
 	Moves int
+	// Outside is the address from which a coordinator has last seen the peer call.
+	Outside netip.Addr
 	// BeyondNAT is a coordinator that sees the peer under another address than its own, or nil.
 	BeyondNAT net.IP
 	// Mismatch is set once a coordinator has said that it is too old for this peer.
@@ -62,6 +65,8 @@ func (l *Lines) note(line *line, order *pb.Order) {
 
 // noteWhereabouts is given the address from which a coordinator sees the line come.
 func (l *Lines) noteWhereabouts(line *line, seenAs string) {
+	l.news.Outside, _ = netip.ParseAddr(seenAs)
+	l.tell()
 	own, far := line.conn.LocalAddr().(*net.TCPAddr).IP, line.conn.RemoteAddr().(*net.TCPAddr).IP
 	if seen := net.ParseIP(seenAs); !seen.Equal(own) && !own.IsLoopback() {
 		l.news.BeyondNAT = far
@@ -72,7 +77,6 @@ func (l *Lines) noteWhereabouts(line *line, seenAs string) {
 	whereabouts := own.String() + " as " + seenAs
 	if line.whereabouts != "" && line.whereabouts != whereabouts && l.movedTo != whereabouts {
 		l.news.Moves, l.movedTo = l.news.Moves+1, whereabouts
-		l.tell()
 	}
 	line.whereabouts = whereabouts
 }

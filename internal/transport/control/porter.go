@@ -58,7 +58,7 @@ func (p *porter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, 
 
 func newCaller(who identity.Party) *Caller {
 	return &Caller{
-		Party: who, callRate: rate.NewLimiter(callsPerS, callsPerS),
+		Party: who, callRate: rate.NewLimiter(callsPerS, callsPerS), dialRate: rate.NewLimiter(rate.Every(time.Minute/dialsPerMinute), dialsPerMinute),
 		reportRate: rate.NewLimiter(bytesPerS, bytesPerS), requestRate: rate.NewLimiter(bytesPerS, bytesPerS),
 	}
 }

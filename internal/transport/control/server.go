@@ -39,6 +39,8 @@ const (
 	mostConnections = 4
 	mostCalls       = 32
 	callsPerS       = 100
+	// Of addresses that it names, and has a coordinator try.
+	dialsPerMinute = 32
 	// On one connection. A stream outlasts its call for as long as the caller leaves the answer unread.
 	mostStreams = 2 * mostCalls
 	// Of reports, and as much again of other requests: a large recipe must not hold up the reports.
@@ -157,6 +159,7 @@ type Caller struct {
 	revoked                           bool
 	calls                             atomic.Int32
 	callRate, reportRate, requestRate *rate.Limiter
+	dialRate                          *rate.Limiter
 
 	// Guarded by the porter's lock.
 	conns  []net.Conn
@@ -176,6 +179,9 @@ func CallerOf(ctx context.Context) (*Caller, net.Addr) {
 	from, _ := peer.FromContext(ctx)
 	return from.AuthInfo.(pass).Caller, from.Addr
 }
+
+// MayHaveDialled reports whether so many more addresses of the caller's choosing may be tried, and counts them.
+func (c *Caller) MayHaveDialled(addresses int) bool { return c.dialRate.AllowN(time.Now(), addresses) }
 
 // pay waits until the caller has a right to so many bytes of a message.
 func (c *Caller) pay(ctx context.Context, message proto.Message, bytes int) error {

@@ -68,6 +68,12 @@ func (a *Authority) Seal(message []byte) []byte {
 	return mark.Sum(nil)
 }
 
+// SealAddress is a coordinator's word that a peer has answered at an address.
+func (a *Authority) SealAddress(id ID, address string) []byte {
+	const sealBytes = 16 // it goes in every report
+	return a.Seal([]byte("address of " + FormatID(id) + " " + address))[:sealBytes]
+}
+
 // LedgerHost is the host name in the certificate of LedgerPEM.
 const LedgerHost = "ledger.swarmweave.invalid"
 

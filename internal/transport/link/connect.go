@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/transport/backlog"
@@ -36,7 +37,7 @@ func (m *Mesh) Serve(listener net.Listener) {
 		}
 		if strangers.Enter(time.Now(), conn) {
 			m.running.Go(func() {
-				l, err := m.handshake(conn, func(c net.Conn) *tls.Conn { return tls.Server(c, config) })
+				l, err := m.handshake(m.ctx, conn, func(c net.Conn) *tls.Conn { return tls.Server(c, config) })
 				strangers.Leave(conn)
 				if err == nil {
 					m.run(l)
@@ -59,28 +60,28 @@ func (m *Mesh) connect(now time.Time, n *neighbour) {
 		return
 	}
 	for ; len(n.lanes)+n.dialling < min(max(1, n.wish.Lanes), mostDialled); n.dialling++ {
-		address := n.wish.Address
-		m.running.Go(func() { m.dial(n, address) })
+		address, lastWay, outside := n.wish.Address, n.way, m.outside
+		m.running.Go(func() { m.dial(n, waysOf(address, outside, isOnOwnNetwork), lastWay) })
 	}
 }
 
-// Dialer dials from one address of this machine, or with nil from any.
-func Dialer(source net.IP, timeout time.Duration) *net.Dialer {
-	if source == nil {
-		return &net.Dialer{Timeout: timeout}
+// dial opens a lane by one of the ways, and serves it. The way that worked last has a head start.
+func (m *Mesh) dial(n *neighbour, ways []string, lastWay string) {
+	if i := slices.Index(ways, lastWay); i > 0 {
+		ways[0], ways[i] = ways[i], ways[0]
 	}
-	return &net.Dialer{Timeout: timeout, LocalAddr: &net.TCPAddr{IP: source}}
-}
-
-func (m *Mesh) dial(n *neighbour, address string) {
 	config := forLanes(m.credentials.DialPeer(n.id))
-	conn, err := Dialer(m.Source, dialTimeout).DialContext(m.ctx, "tcp", address)
-	var l *lane
+	l, way, err := race(m.ctx, ways, func(ctx context.Context, way string) (*lane, error) {
+		dialling, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		conn, err := Dial(dialling, m.Source, way)
+		if err != nil {
+			return nil, err
+		}
+		return m.handshake(ctx, conn, func(c net.Conn) *tls.Conn { return tls.Client(c, config) })
+	})
 	if err == nil {
-		l, err = m.handshake(conn, func(c net.Conn) *tls.Conn { return tls.Client(c, config) })
-	}
-	if err == nil {
-		l.dialled = true
+		l.dialled, l.way = true, way
 		m.run(l)
 		return
 	}
@@ -97,13 +98,13 @@ func forLanes(config *tls.Config) *tls.Config {
 }
 
 // handshake makes a lane of a connection to a peer of the run, and closes any other.
-func (m *Mesh) handshake(conn net.Conn, secure func(net.Conn) *tls.Conn) (*lane, error) {
+func (m *Mesh) handshake(ctx context.Context, conn net.Conn, secure func(net.Conn) *tls.Conn) (*lane, error) {
 	var rationed *backlog.Rationed
 	l := newLane(m, conn, func(socket net.Conn) *tls.Conn {
 		rationed = backlog.Ration(socket)
 		return secure(rationed)
 	})
-	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	err := l.tls.HandshakeContext(ctx)
 	var who identity.Party

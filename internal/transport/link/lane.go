@@ -44,6 +44,7 @@ type lane struct {
 	mesh    *Mesh
 	to      uint64
 	dialled bool
+	way     string // by which it was dialled
 	socket  *socket
 	tls     *tls.Conn
 
@@ -74,6 +75,12 @@ func newLane(m *Mesh, conn net.Conn, secure func(net.Conn) *tls.Conn) *lane {
 		conn.Close()
 	})
 	return l
+}
+
+// Close ends a lane that has lost a race.
+func (l *lane) Close() error {
+	l.close()
+	return nil
 }
 
 // stamp is the mesh's clock in microseconds. It wraps, and only differences matter.

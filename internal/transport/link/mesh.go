@@ -5,6 +5,7 @@ package link
 import (
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -24,7 +25,7 @@ type Handler interface {
 
 // A Wish asks for connections to one neighbour.
 type Wish struct {
-	// Address is empty if the neighbour has to do the dialling.
+	// Address is an Address as a string, or empty if the neighbour has to do the dialling.
 	Address string
 	Lanes   int
 	// Defer lets the neighbour dial first, so that the two do not both.
@@ -51,6 +52,7 @@ type Mesh struct {
 	mu         sync.Mutex
 	neighbours map[uint64]*neighbour
 	barred     map[uint64]bool
+	outside    netip.Addr
 }
 
 // New returns a mesh without connections. It closes them all when ctx ends.
@@ -80,6 +82,13 @@ func (m *Mesh) Tend(now time.Time, wishes map[uint64]Wish) {
 			n.awaitedAt = time.Time{}
 		}
 	}
+}
+
+// SeenAs tells the mesh under which address the world sees this peer, and so which neighbours share its home.
+func (m *Mesh) SeenAs(outside netip.Addr) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.outside = outside
 }
 
 // Reset closes a neighbour's lanes, and with them all the bytes that wait in their buffers.

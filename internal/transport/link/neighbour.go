@@ -28,6 +28,7 @@ type neighbour struct {
 	wishedAt  time.Time // the last time
 	awaitedAt time.Time // since when it has been wished for and not heard; zero once it is
 
+	way         string // the last that worked
 	dialling    int
 	failedDials int
 	dialAt      time.Time // the earliest for the next
@@ -94,7 +95,7 @@ func (m *Mesh) admit(l *lane) (n *neighbour, admitted bool) {
 	defer m.mu.Unlock()
 	n = m.neighbour(l.to)
 	if l.dialled {
-		n.dialling, n.failedDials = n.dialling-1, 0
+		n.dialling, n.failedDials, n.way = n.dialling-1, 0, l.way
 	}
 	if m.barred[l.to] {
 		return nil, false

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/huin/goupnp"
 	igd "github.com/huin/goupnp/dcps/internetgateway2"
+	"github.com/huin/goupnp/soap"
 	natpmp "github.com/jackpal/go-nat-pmp"
 	"github.com/libp2p/go-netroute"
 )
@@ -33,6 +35,7 @@ type router interface {
 	fmt.Stringer
 	forward(ctx context.Context, inner, outer uint16) (granted uint16, err error)
 	release(ctx context.Context, inner, outer uint16) error
+	outside(ctx context.Context) (netip.Addr, error)
 }
 
 // Open has the router through which this machine reaches an address forward a port to it.
@@ -70,6 +73,14 @@ func (m *Mapping) Renew(ctx context.Context) error {
 	return err
 }
 
+// Outside asks the router where the world finds the port.
+func (m *Mapping) Outside(ctx context.Context) (netip.AddrPort, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	ip, err := m.router.outside(ctx)
+	return netip.AddrPortFrom(ip, m.Outer), err
+}
+
 // Close gives the port back, if there is a mapping.
 func (m *Mapping) Close() {
 	if m != nil {
@@ -98,10 +109,19 @@ func (r pmp) release(_ context.Context, inner, _ uint16) error {
 	return err
 }
 
+func (r pmp) outside(context.Context) (netip.Addr, error) {
+	told, err := r.GetExternalAddress()
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	return netip.AddrFrom4(told.ExternalIPAddress), nil
+}
+
 type upnp struct {
 	service interface {
 		AddPortMappingCtx(ctx context.Context, from string, outer uint16, protocol string, inner uint16, to string, enabled bool, label string, leaseS uint32) error
 		DeletePortMappingCtx(ctx context.Context, from string, outer uint16, protocol string) error
+		GetExternalIPAddressCtx(ctx context.Context) (string, error)
 	}
 	own net.IP
 }
@@ -134,12 +154,33 @@ func (upnp) String() string { return "UPnP" }
 // forward tries other ports if need be: another volunteer in the home may have this one.
 func (r upnp) forward(ctx context.Context, inner, outer uint16) (_ uint16, err error) {
 	for range 3 {
-		if err = r.service.AddPortMappingCtx(ctx, "", outer, "TCP", inner, r.own.String(), true, "swarmweave", uint32(lease.Seconds())); err == nil {
+		if err = r.add(ctx, inner, outer, lease); grantsOnlyForGood(err) {
+			err = r.add(ctx, inner, outer, 0)
+		}
+		if err == nil {
 			break
 		}
 		outer = uint16(20000 + rand.IntN(40000))
 	}
 	return outer, err
+}
+
+func (r upnp) add(ctx context.Context, inner, outer uint16, lease time.Duration) error {
+	return r.service.AddPortMappingCtx(ctx, "", outer, "TCP", inner, r.own.String(), true, "swarmweave", uint32(lease.Seconds()))
+}
+
+func grantsOnlyForGood(err error) bool {
+	const onlyPermanentLeasesSupported = 725
+	fault, ok := errors.AsType[*soap.SOAPFaultError](err)
+	return ok && fault.Detail.UPnPError.Errorcode == onlyPermanentLeasesSupported
+}
+
+func (r upnp) outside(ctx context.Context) (netip.Addr, error) {
+	told, err := r.service.GetExternalIPAddressCtx(ctx)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	return netip.ParseAddr(told)
 }
 
 func (r upnp) release(ctx context.Context, _, outer uint16) error {

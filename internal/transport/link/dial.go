@@ -1,0 +1,76 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+)
+
+// headStart is how long one way has to itself before the next is tried beside it, as in RFC 8305.
+const headStart = 300 * time.Millisecond
+
+// Dial opens a TCP connection from one address of this machine, or with nil from any.
+// It prefers IPv4, so that coordinators see the one address which a machine behind NAT cannot know by itself.
+func Dial(ctx context.Context, source net.IP, address string) (net.Conn, error) {
+	dialer := &net.Dialer{}
+	if source != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: source}
+	}
+	conn, _, err := race(ctx, []string{"tcp4", "tcp6"}, func(ctx context.Context, network string) (net.Conn, error) {
+		return dialer.DialContext(ctx, network, address)
+	})
+	return conn, err
+}
+
+// race tries the ways in order, each when the last has failed or had its head start, and keeps the first that works.
+func race[C io.Closer](ctx context.Context, ways []string, open func(context.Context, string) (C, error)) (conn C, way string, err error) {
+	type outcome struct {
+		conn C
+		way  string
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, err := make(chan outcome), errNoWay
+	for next, running := 0, 0; next < len(ways) || running > 0; {
+		var turn <-chan time.Time
+		if next < len(ways) {
+			go func(way string) {
+				conn, err := open(ctx, way)
+				outcomes <- outcome{conn, way, err}
+			}(ways[next])
+			next, running, turn = next+1, running+1, time.After(headStart)
+		}
+		select {
+		case <-turn:
+		case o := <-outcomes:
+			running--
+			if o.err != nil {
+				err = moreTelling(err, o.err)
+				continue
+			}
+			cancel()
+			for range running {
+				if late := <-outcomes; late.err == nil {
+					late.conn.Close()
+				}
+			}
+			return o.conn, o.way, nil
+		}
+	}
+	return conn, "", err
+}
+
+var errNoWay = errors.New("there is no way to reach it")
+
+// moreTelling prefers any failure to that of a host which has no address of one kind.
+func moreTelling(earlier, later error) error {
+	_, wrongKind := errors.AsType[*net.AddrError](later)
+	_, unknown := errors.AsType[*net.DNSError](later)
+	if (wrongKind || unknown) && !errors.Is(earlier, errNoWay) {
+		return earlier
+	}
+	return later
+}
