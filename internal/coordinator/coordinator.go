@@ -34,6 +34,7 @@ type Coordinator struct {
 	running     sync.WaitGroup
 	scribe      control.Scribe
 	relay       relay
+	twins       twins
 	traced      traced
 	credence    credence
 	memo        memo

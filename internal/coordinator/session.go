@@ -110,6 +110,11 @@ func (c *Coordinator) listen(ctx context.Context, s *session, stream pb.Coordina
 		if err != nil {
 			return
 		}
+		// Only the conducting coordinator judges, or two might each refuse another of the twins.
+		if c.term.Load() != nil && c.twins.isCopy(time.Now(), s.id, report.Life) && !s.relayed {
+			s.end(errKeyInUse)
+			return
+		}
 		c.sanitize(s, report)
 		c.answerRoll(ctx, s, report)
 		if !c.hear(s, report) && !s.relayed {

@@ -38,7 +38,7 @@ func (p *Peer) keepBans(ctx context.Context) {
 		kept, known, tradedAt = all, news, time.Now()
 		if data, err := proto.Marshal(all); err == nil && len(all.Revoked)+len(all.Withdrawn) > 0 && !bytes.Equal(data, filed) {
 			if err := atomicfile.Write(path, bytes.NewReader(data)); err != nil {
-				p.log.Warn("cannot note who has been revoked; free some space", "error", err)
+				p.log.Warn("cannot note who has been revoked; "+remedyFor(err), "error", err)
 				continue
 			}
 			filed = data

@@ -125,5 +125,5 @@ func (c *call) cannotDecode(receipt *pb.Receipt, err error) error {
 	if err == nil {
 		return nil
 	}
-	return failure(trainer.CodeUnavailable, "cannot write the result of step %d (%v): free some space in %s, and ask again", receipt.Step, err, c.results.Dir())
+	return failure(trainer.CodeUnavailable, "cannot write the result of step %d in %s (%v): %s, and ask again", receipt.Step, c.results.Dir(), err, remedyFor(err))
 }

@@ -156,7 +156,7 @@ func (p *Peer) fileDossier(ctx context.Context) {
 			err = atomicfile.Write(filepath.Join(p.config.Dir, dossierFile), bytes.NewReader(data))
 		}
 		if err != nil && !failing {
-			p.log.Warn("cannot note which steps this peer has seen; free some space", "error", err)
+			p.log.Warn("cannot note which steps this peer has seen; "+remedyFor(err), "error", err)
 		}
 		if failing = err != nil; filed != nil {
 			close(filed)

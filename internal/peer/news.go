@@ -73,7 +73,7 @@ func (p *Peer) heedNews(ctx context.Context) {
 		if len(news.Coordinators) > 0 && !slices.Equal(news.Coordinators, known.Coordinators) {
 			list := strings.NewReader(strings.Join(news.Coordinators, "\n"))
 			if err := atomicfile.Write(path, list); err != nil {
-				p.log.Warn("cannot note the coordinators, so a restart will need one of the invite's; free some space", "error", err)
+				p.log.Warn("cannot note the coordinators, so a restart will need one of the invite's; "+remedyFor(err), "error", err)
 			}
 		}
 		known = news

@@ -33,16 +33,17 @@ const (
 
 // A reporter is what goes into the next report besides the round.
 type reporter struct {
-	number    uint64
-	readings  uint64
-	readAt    time.Time
-	busyAt    time.Time
-	wake      func() // set while the peer rests
-	epoch     uint64
-	voidEpoch uint64 // its schedules are for a recipe that has been replaced
-	introduce bool
-	leaving   bool
-	refusal   string // why the last recipe that a trainer gave was refused
+	number       uint64
+	readings     uint64
+	readAt       time.Time
+	busyAt       time.Time
+	outOfFilesAt time.Time
+	wake         func() // set while the peer rests
+	epoch        uint64
+	voidEpoch    uint64 // its schedules are for a recipe that has been replaced
+	introduce    bool
+	leaving      bool
+	refusal      string // why the last recipe that a trainer gave was refused
 }
 
 // report is the peer's clock. It reports at a steady beat, with traffic, and at once when there is news.
@@ -108,6 +109,7 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, AddressSeal: p.proof, Seen: p.seen.Latest(), Testimonies: p.dossier.show()}
 	report.Leaving, report.Refusal = p.leaving || p.refusal != "", p.refusal
 	p.member.Report(now, report)
+	p.explainLackOfRoom(now, report)
 	report.Standing = p.state.Standing(now)
 	if p.archivist != nil {
 		report.Archive = p.archivist.summary()

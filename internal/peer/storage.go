@@ -73,7 +73,7 @@ func (p *Peer) keep(r *member.Result) {
 		p.member.ForgetOwed()
 	}
 	if err != nil && r == p.holding {
-		p.log.Warn("cannot keep the result on disk; free some space", "error", err)
+		p.log.Warn("cannot keep the result on disk; "+remedyFor(err), "error", err)
 	}
 	ring(p.reportBell)
 }

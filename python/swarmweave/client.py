@@ -106,8 +106,10 @@ class Patience:
 
 
 @contextlib.contextmanager
-def _address(path: Path) -> Iterator[str]:
+def socket_address(path: Path) -> Iterator[str]:
     """Names a socket in the few bytes that its address may have, however deep its folder is."""
+    if path.is_file():  # its folder cannot hold a socket, so this says where it is
+        path = Path(os.fsdecode(path.read_bytes()))
     if len(os.fsencode(path)) <= LONGEST_ADDRESS_BYTES:
         yield str(path)
     elif sys.platform == "linux":
@@ -129,7 +131,7 @@ class _Line:
         connection.settimeout(FROZEN_AFTER_S)
         forks.close_in_children(connection)
         try:
-            with _address(client.path) as address:
+            with socket_address(client.path) as address:
                 connection.connect(address)
         except OSError as error:
             raise client.gone(f"does not answer ({error})") from None

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from . import daemon
+from .client import socket_address
 from .daemon import Daemon, Flag
 from .errors import Error, Timeout
 from .messages import Receipt
@@ -121,7 +122,8 @@ class LocalSwarm:
         with contextlib.closing(http.client.HTTPConnection("coordinator")) as connection:
             connection.sock = socket.socket(socket.AF_UNIX)
             connection.sock.settimeout(PATIENCE_S)
-            connection.sock.connect(str(self._folder(coordinator) / "coordinator.sock"))
+            with socket_address(self._folder(coordinator) / "coordinator.sock") as address:
+                connection.sock.connect(address)
             connection.request("GET", path)
             response = connection.getresponse()
             if response.status != http.HTTPStatus.OK:

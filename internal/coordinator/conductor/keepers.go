@@ -101,6 +101,8 @@ func (s *stage) describeMissingDisks(now time.Time) string {
 	return ". It was not kept by " + s.nameSome(func(seat *seat) bool { return seat.isMember() && !seat.hasKept() })
 }
 
+const outOfFiles = "it has too many open files, and its volunteer must raise the limit (ulimit -n)"
+
 // describeFullDisks goes after the reason for an abort. Nothing is deleted to make room, so only a person can end that.
 func (s *stage) describeFullDisks(now time.Time) string {
 	full := slices.DeleteFunc(slices.Clone(s.seats), func(seat *seat) bool {
@@ -110,7 +112,9 @@ func (s *stage) describeFullDisks(now time.Time) string {
 		return ""
 	}
 	why := "its disk is full, and its volunteer must free some space"
-	if aside := full[0].last.OverLimitWithAside; aside != nil && *aside == 0 {
+	if aside := full[0].last.OverLimitWithAside; full[0].last.OutOfFiles {
+		why = outOfFiles
+	} else if aside != nil && *aside == 0 {
 		why = "its folder is at the limit, and its volunteer must raise --disk-mb"
 	} else if aside != nil {
 		why = fmt.Sprintf("%.1f MB of set-aside files fill its folder, and its volunteer must move them elsewhere or raise --disk-mb", float64(*aside)/1e6)

@@ -27,6 +27,8 @@ func (s *stage) review(now time.Time) {
 			s.noteAbsent(now, seat)
 		case drop.Cause == commit.Late:
 			s.noteSlow(now, seat)
+		case seat.progress.GetDiskFailed() && seat.last.OutOfFiles:
+			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers can keep the result, and %s", outOfFiles))
 		case seat.progress.GetDiskFailed():
 			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers have room for the result, and it has none: free some space on its disk"))
 		case seat.unsynced:

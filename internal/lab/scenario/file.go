@@ -1,16 +1,11 @@
 package scenario
 
 import (
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
-	"strconv"
-	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -99,44 +94,4 @@ func takeFileName(network *yaml.Node, key string) string {
 	name := node.Value
 	*node = yaml.Node{Kind: yaml.ScalarNode, Tag: "!!null"}
 	return name
-}
-
-// loadMatrix fills matrix from a CSV file, if one is named, in the order of the network's sites.
-func (n *Network) loadMatrix(matrix *[][]float64, folder, name string) error {
-	if name == "" {
-		return nil
-	}
-	if !filepath.IsAbs(name) {
-		name = filepath.Join(folder, name)
-	}
-	text, err := os.ReadFile(name)
-	if err != nil {
-		return fmt.Errorf("%w (the path is relative to the scenario)", err)
-	}
-	table, err := csv.NewReader(bytes.NewReader(text)).ReadAll()
-	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
-	}
-	if len(table) < 2 || len(table) != len(table[0]) {
-		return fmt.Errorf("%s must be square, with the sites in its first row and first column", name)
-	}
-	header, rows := table[0][1:], table[1:]
-	if n.Sites == nil {
-		n.Sites = header
-	}
-	for _, from := range n.Sites {
-		row := slices.IndexFunc(rows, func(cells []string) bool { return cells[0] == from })
-		figures := make([]float64, len(n.Sites))
-		for i, to := range n.Sites {
-			column := slices.Index(header, to)
-			if row < 0 || column < 0 {
-				return fmt.Errorf("%s has no figure from %s to %s", name, from, to)
-			}
-			if figures[i], err = strconv.ParseFloat(strings.TrimSpace(rows[row][1+column]), 64); err != nil {
-				return fmt.Errorf("%s: the figure from %s to %s is not a number", name, from, to)
-			}
-		}
-		*matrix = append(*matrix, figures)
-	}
-	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/storage/openfiles"
 )
 
 // The grades of a Finding.
@@ -42,6 +43,7 @@ func Examine(ctx context.Context, config peer.Config, report func(Finding)) {
 		needs = examineNetwork(ctx, config, report)
 	}
 	report(examineDisk(config.Dir, needs))
+	report(judgeOpenFiles(openfiles.Limit()))
 	for _, finding := range examineSockets(os.DirFS("/proc/sys/net/ipv4")) {
 		report(finding)
 	}

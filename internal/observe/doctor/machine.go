@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/openfiles"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 )
 
@@ -24,6 +25,13 @@ func examineDisk(dir string, needs *pb.NeedsReply) Finding {
 		return Finding{"disk", Failure, err.Error(), "Free some space, or choose another folder with --dir."}
 	}
 	return judgeDisk(float64(free), rate, needs)
+}
+
+func judgeOpenFiles(limit uint64) Finding {
+	if limit < openfiles.Enough {
+		return Finding{"open files", Warning, fmt.Sprintf("a process may have only %d", limit), fmt.Sprintf("A large run needs %d: %s.", openfiles.Enough, openfiles.Remedy)}
+	}
+	return Finding{Check: "open files", Grade: Good, Found: "a process may have enough"}
 }
 
 // timeDisk returns the bytes a second that a folder takes, as far as the disk itself.

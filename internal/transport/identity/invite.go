@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -39,7 +40,7 @@ func (t Token) Encode() string { return pack(tokenPrefix, t.Authority.key.Seed()
 
 // ParseInvite reads what Invite.Encode wrote.
 func ParseInvite(text string) (Invite, error) {
-	if strings.Contains(text, tokenPrefix) {
+	if strings.Contains(withoutMarks(text), tokenPrefix) {
 		return Invite{}, errors.New("this is a coordinator's secret token, not an invite: " +
 			"keep it private, and make an invite with `swarmweave invite`")
 	}
@@ -66,8 +67,8 @@ func pack(prefix string, head []byte, addresses []string) string {
 }
 
 func unpack(text, prefix string, headBytes int) (head []byte, addresses []string, err error) {
-	// Mail and chat programs wrap long lines.
-	encoded, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), prefix)
+	// Mail and chat programs wrap long lines, and put quotes and unseen marks around and within. The checksum sees to the rest.
+	_, encoded, ok := strings.Cut(withoutMarks(text), prefix)
 	if !ok {
 		return nil, nil, fmt.Errorf("does not begin with %q", prefix)
 	}
@@ -81,3 +82,7 @@ func unpack(text, prefix string, headBytes int) (head []byte, addresses []string
 	}
 	return data[:headBytes], addresses, nil
 }
+
+var marks = regexp.MustCompile(`[^A-Za-z0-9_-]`)
+
+func withoutMarks(text string) string { return marks.ReplaceAllString(text, "") }

@@ -31,6 +31,18 @@ func TestInviteSurvivesLineWraps(t *testing.T) {
 	}
 }
 
+func TestInviteSurvivesWhatIsPastedWithIt(t *testing.T) {
+	text := invite.Encode()
+	for _, pasted := range []string{
+		`"` + text + `"`, "\u2018" + text + "\u2019.", "<" + text + ">,", "\ufeffSWARMWEAVE_INVITE=" + text,
+		"> " + text[:70] + "\n> " + text[70:], text[:9] + "\u00ad\u200b" + text[9:], strings.ReplaceAll(text, "_", `\_`),
+	} {
+		if parsed, err := ParseInvite(pasted); !reflect.DeepEqual(parsed, invite) {
+			t.Errorf("%q: %v", pasted, err)
+		}
+	}
+}
+
 func TestEveryTypoAndTruncationIsNoticed(t *testing.T) {
 	text := invite.Encode()
 	for i := range len(text) {

@@ -17,21 +17,33 @@ import (
 // longestAddressBytes fits a Unix socket's address on every system.
 const longestAddressBytes = 100
 
-// Dial reaches a Unix socket whose path may be too long for an address, as its daemon was given a relative one.
-func Dial(ctx context.Context, socket string) (net.Conn, error) {
+// Dial reaches the socket that Listen has opened for a path.
+func Dial(ctx context.Context, path string) (net.Conn, error) {
+	address, done := shorten(follow(path))
+	defer done()
+	return new(net.Dialer).DialContext(ctx, "unix", address)
+}
+
+// follow finds the socket for which a file stands in.
+func follow(path string) string {
+	if elsewhere, _ := os.ReadFile(path); len(elsewhere) > 0 { // a socket cannot be read
+		return string(elsewhere)
+	}
+	return path
+}
+
+// shorten names a socket in the few bytes that its address may have. The name is good until done is called.
+func shorten(socket string) (address string, done func()) {
 	if len(socket) > longestAddressBytes && runtime.GOOS == "linux" {
-		folder, err := os.Open(filepath.Dir(socket))
-		if err != nil {
-			return nil, err
+		if folder, err := os.Open(filepath.Dir(socket)); err == nil {
+			return fmt.Sprintf("/proc/self/fd/%d/%s", folder.Fd(), filepath.Base(socket)), func() { folder.Close() }
 		}
-		defer folder.Close()
-		socket = fmt.Sprintf("/proc/self/fd/%d/%s", folder.Fd(), filepath.Base(socket))
 	} else if here, err := os.Getwd(); err == nil && len(socket) > longestAddressBytes {
 		if relative, err := filepath.Rel(here, socket); err == nil && len(relative) < len(socket) {
 			socket = relative
 		}
 	}
-	return new(net.Dialer).DialContext(ctx, "unix", socket)
+	return socket, func() {}
 }
 
 // Transport sends HTTP requests, whatever their host, to a Unix socket.
