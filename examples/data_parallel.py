@@ -36,7 +36,7 @@ def train(peer: swarmweave.Peer, name: str, samples: int, steps: int, seed: int)
     model = lm.build(seed)
     optimizer = swarmweave.torch.Optimizer(peer, model, lm.optimizer(model))
     while optimizer.steps < steps:
-        inputs, labels = lm.batch(samples, seed, optimizer.steps + 1, name)
+        inputs, labels = lm.batch(samples, seed, optimizer.next_step, name)
         loss = lm.loss(model(inputs), labels)
         optimizer.zero_grad()
         loss.backward()

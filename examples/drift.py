@@ -45,7 +45,7 @@ def train(folder: Path, steps: int) -> None:
     optimizer = swarmweave.torch.Optimizer(swarmweave.Peer.attach(folder, timeout_s=300), model, inner)
     step_s = []
     with overhead.timing_checks(checks):
-        while (step := optimizer.steps + 1) <= steps:
+        while (step := optimizer.next_step) <= steps:
             began = time.perf_counter()
             inputs, labels = lm.batch(SAMPLES, step, name)
             optimizer.zero_grad()

@@ -48,7 +48,7 @@ def train(peer: swarmweave.Peer, steps: int, notes: Path) -> None:
         work = stage.step()
         if work.losses and work.step % 10 == 0:
             print(f"step {work.step}: loss {mean_loss(work.losses):.3f} on {peer.dir.name}", flush=True)
-        if work.receipt and stage.steps == work.step and stage.part.module is module:
+        if work.receipt and stage.next_step == work.step + 1 and stage.part.module is module:
             counted = int(sum(member.weight for member in work.receipt.members))
             note = Note(work.step, work.stage, work.microbatches, counted, weights, gradient_of(module))
             torch.save(vars(note), peer.dir / "note")

@@ -179,7 +179,7 @@ def test_a_batch_that_lightning_skips_has_no_weight(swarm_of):
     quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False, "accelerator": "cpu"}
     trainer = lightning.Trainer(max_steps=3, accumulate_grad_batches=2, callbacks=[Callback(ada)], **quiet)
     trainer.fit(Module(), torch.utils.data.DataLoader(torch.ones(60, 2), 5))
-    assert [receipt.weight for receipt in swarm.receipts()] == [5, 0, 10]
+    assert [receipt.weight for receipt in swarm.receipts()] == [5, 0, 10, 10]  # the abort is none of the 3
 
 
 def weights_in_lightning(swarm_of, loader):

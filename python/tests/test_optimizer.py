@@ -59,7 +59,7 @@ def test_only_a_commit_changes_the_model(swarm_of, together, caplog):
     both = ada, ben = [wrap(peer, seed=seed) for seed, peer in enumerate(peers)]
     start = saved(ada)
     assert together(step, both, [0, 0]) == [None, None]
-    assert (ada.steps, saved(ada), saved(ben)) == (1, start, start)
+    assert (ada.steps, ada.next_step, saved(ada), saved(ben)) == (0, 2, start, start)
 
     poisoned, receipt = together(step, both, [1, 1], [torch.nan, 1])
     assert poisoned is None

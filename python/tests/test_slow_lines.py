@@ -182,7 +182,7 @@ class Alike:
     under_way, loads, false_guesses, state, values, bits, up_mbit, stage_peers = None, 0, 0, True, 0, 32, 0, 8
 
     def __init__(self, monkeypatch):
-        self.peer, self.part = self, SimpleNamespace(parameters=dict)
+        self.peer, self.part = self, SimpleNamespace(parameters=dict, updates=0)
         self.now, self.begun, self.totals, self.lie = 0, False, [], None
         monkeypatch.setattr(batch, "time", SimpleNamespace(monotonic=lambda: self.now))
         self.gatherer = Gatherer(self, 800, 0)

@@ -81,12 +81,16 @@ class Gatherer:
             receipt = self._conclude(replica.finish)
         if self._batches_s and not replica.under_way and self._is_due(status := replica.peer.status(), batch_s):
             total, loss = self._give(status)
-            if replica.next_step < self._overlap_until:
+            if self._overlaps():
                 replica.begin(total, loss)
             else:
                 receipt = self._conclude(lambda: replica.step(total, loss))
         self._resumed_at = time.monotonic()
         return receipt
+
+    def _overlaps(self) -> bool:
+        """Whether the next hand-in goes on without its average. Ask while none is under way."""
+        return self._replica.part.updates + 1 < self._overlap_until
 
     def _is_full(self) -> bool:
         return not self._pace or self._weight >= self._pace.target
@@ -162,8 +166,7 @@ class Gatherer:
             parameter.grad = self._sums[name].div_(weight).to(parameter.dtype) if name in self._sums else None
         self._given_at, self._upload_s = time.monotonic(), _upload_s(status)
         if self._pace:
-            overlaps = self._replica.next_step < self._overlap_until  # then an upload takes no time from computing
-            upload_s = 0 if overlaps else self._upload_s
+            upload_s = 0 if self._overlaps() else self._upload_s  # then an upload takes no time from computing
             part.figures = self._pace.figures(self._without_pauses_s(self._batches_s), upload_s, self._is_full())
         self._clear()
         return weight, loss

@@ -100,7 +100,7 @@ class DiLoCo(Wrapper):
 
     @property
     def steps(self) -> int:
-        """The swarm's steps so far, which are the outer ones."""
+        """The swarm's committed steps, which are the outer ones."""
         return self._outer.steps
 
     @property
@@ -110,7 +110,7 @@ class DiLoCo(Wrapper):
 
     @property
     def updates(self) -> int:
-        return (self.next_step - 1) * self._local_steps + self._taken
+        return (self.steps + self._outer.steps_under_way) * self._local_steps + self._taken
 
     def _step(self, weight: float, loss: float | None) -> Receipt | None:
         if recipe.dials(self._local).settings != self._settled.settings:

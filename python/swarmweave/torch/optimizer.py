@@ -68,13 +68,18 @@ class Optimizer(Wrapper):
 
     @property
     def steps(self) -> int:
-        """The swarm's steps so far, which the model contains. It can rise by more than one in a `step`."""
-        return self._replica.shown().step
+        """The swarm's committed steps, which the model contains. It can rise by more than one in a `step`."""
+        return self._replica.shown_updates()
+
+    @property
+    def steps_under_way(self) -> int:
+        """Is 1 while a step is being averaged, with overlap."""
+        return int(self._replica.under_way is not None)
 
     @property
     def next_step(self) -> int:
-        """The step that the next gradient is for. With overlap, the one before it may not be in the model yet."""
-        return self.steps + (2 if self._replica.under_way else 1)
+        """The step that the next gradient is for, as receipts number it: aborted ones have numbers too."""
+        return self._replica.shown().step + self.steps_under_way + 1
 
     @property
     def updates(self) -> int:

@@ -57,7 +57,8 @@ class Part:
         self.saved_as = pretrained.saved_as(modules, self.weights(), self.adapters)
         # The coarsest type in which any weight's first update computed. It is saved, so every replica has the same.
         self.arithmetic: str | None = None
-        self.idle_updates = 0  # those that touched no weight. It is saved too.
+        self.updates = 0  # one for each committed step. It is saved too.
+        self.idle_updates = 0  # those that touched no weight. Likewise.
         self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
         self.estimates = norms.of(self.module)
         self.copies = buffers.Copies(functools.partial(_own_statistics, self.module), self._trained_values())
@@ -131,6 +132,7 @@ class Part:
         self.step_optimizer(learning_rate_factor, norm)
         if self.scheduler:
             self.scheduler.step()
+        self.updates += 1
 
     def step_optimizer(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
         """Clips the gradients, and steps with them."""
@@ -188,7 +190,7 @@ class Part:
 
     def begin_save(self, file: IO[bytes]) -> Callable[[], None]:
         """Writes the weights, and returns a function that writes the optimizer's state."""
-        notes: Json = {"arithmetic": self.arithmetic} | (
+        notes: Json = {"arithmetic": self.arithmetic, "updates": self.updates} | (
             {"idle_updates": self.idle_updates} if self.idle_updates else {}
         )
         if self.is_idle and self.statistics():
@@ -199,9 +201,11 @@ class Part:
         weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
         return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes)
 
-    def load(self, path: str) -> None:
+    def load(self, path: str, step: int = 0) -> None:
+        """A file that does not count its updates is taken to have had one in each step up to its `step`."""
         notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
         self.arithmetic, self.idle_updates = notes.get("arithmetic"), notes.get("idle_updates", 0)
+        self.updates = notes.get("updates", step)
         self._places = _places(self.optimizer)
 
     def beginning(self) -> beginning.Beginning:
@@ -221,6 +225,7 @@ class Part:
                 "from a folder that it has written with save_original_format=False"
             )
         self.load(path)
+        self.updates = 0  # an export has those of its own run
         for name in draws.replaceable(new, surely=False):
             draws.redraw(name, new[name])
         self.beginning().complete(self.optimizer)
@@ -231,7 +236,7 @@ class Part:
             self.beginning().check_new(file, checked, has_begun=has_begun)
             checkpoint.load_checked(file, checked, self.weights(), self.optimizer)
         self.beginning().complete(self.optimizer)
-        self.arithmetic, self.idle_updates, self._places = None, 0, _places(self.optimizer)
+        self.arithmetic, self.updates, self.idle_updates, self._places = None, 0, 0, _places(self.optimizer)
 
 
 def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:

@@ -52,6 +52,7 @@ class Replica:
     part: Part
     _seal: Seal
     _reached: State  # the last state that there was
+    _updates: int  # its count of committed steps. The part's own count is unsettled during a load.
 
     def __init__(self, peer: Peer, build: Callable[[int], Part]) -> None:
         self.peer, self._build, self._saver = peer, build, Saver(peer)
@@ -91,6 +92,11 @@ class Replica:
             with self.in_use():
                 self.current()
         return self._reached
+
+    def shown_updates(self) -> int:
+        """Counts the committed steps in the state that is `shown`. Its step is higher by those that aborted."""
+        self.shown()
+        return self._updates
 
     def current(self) -> State:
         """Returns the state, after catching up if there is none."""
@@ -270,7 +276,7 @@ class Replica:
             elif path and reply.get("save"):
                 self.part.make_first(path)
             elif path:
-                self.part.load(path)
+                self.part.load(path, state.step)
             if path and (checked or reply.get("save")):
                 rehearsal.check_first_state(self.part)
         for estimate in self.part.estimates:
@@ -315,7 +321,7 @@ class Replica:
             self._saver.start(self.part, self._seal, request, may_wait=may_wait)
 
     def _reach(self, state: State) -> None:
-        self._reached = state
+        self._reached, self._updates = state, self.part.updates
         self.state, self._settled, self._hooks = state, recipe.dials(self.part), self.part.hooks()
         recipe.note_left(self.part, self._id, self._settled)
         self._patience, self._has_passed_on = Patience(self.peer.client), False

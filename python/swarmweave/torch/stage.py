@@ -110,8 +110,13 @@ class Stage:
 
     @property
     def steps(self) -> int:
-        """The swarm's steps so far, which the part contains."""
-        return self._replica.shown().step
+        """The swarm's committed steps, which the part contains."""
+        return self._replica.shown_updates()
+
+    @property
+    def next_step(self) -> int:
+        """The step that is next, as receipts and `batch` number it: aborted ones have numbers too."""
+        return self._replica.shown().step + 1
 
     def step(self) -> Work:
         """Works on the next step's microbatches, and updates the part with the mean gradient of all its stage's.
