@@ -7,7 +7,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 - [A stage whose peers have all died gets no others for 30 s](bug-a-dead-stage-waits-for-its-seats.md)
 - [A follower evaluates with stale statistics in a pipeline, or in a home-made layer](bug-a-follower-evaluates-with-stale-statistics.md)
-- [A dead process's last activation can count twice after a change of leader](bug-a-late-activation-counts-twice.md)
 - [A late dissent can tie two replicas that are both sound by then](bug-a-late-dissent-ties-sound-replicas.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)
 - [A member of a small stage that never saves its state fills the others' disks](bug-a-member-that-never-saves-fills-the-disks.md)
@@ -158,6 +157,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A Go trainer's values counted in the stage that its peer was moved to](bug-a-go-trainer-cannot-name-its-stage.md)
 - [The betas that a hook set were undone](bug-a-hooks-betas-are-undone.md)
 - [An idle peer saved a buffer that a hook moves as it was one step before](bug-a-hooks-buffer-is-saved-one-step-behind.md)
+- [A dead process's last activation can count twice after a change of leader](bug-a-late-activation-counts-twice.md)
 - [A liar could taint the first gradient of a follower with frozen batch norm](bug-a-liar-taints-a-followers-first-gradient.md)
 - [A loss computed with a weight of the model that no load reached](bug-a-loss-uses-a-weight-of-no-stage.md)
 - [A member that was stuck in another stage let a stranger's state out](bug-a-member-stuck-elsewhere-lets-a-forgery-out.md)

@@ -132,7 +132,10 @@ type Course struct {
 	// The showing whose sketch would outlive this conductor. A trainer that has shown one is given no task before that.
 	Cleared uint64 `protobuf:"fixed64,16,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	// The stage's hand-ins come with sketches, so a trainer must show one to be given tasks.
-	Sketched      bool `protobuf:"varint,17,opt,name=sketched,proto3" json:"sketched,omitempty"`
+	Sketched bool `protobuf:"varint,17,opt,name=sketched,proto3" json:"sketched,omitempty"`
+	// From a new leader: the lives, by ID, of the peers of the stage before that may have restarted within the step.
+	// For the rest of the step no activation is taken from another life of theirs.
+	Lives         map[uint64]uint64 `protobuf:"bytes,200,rep,name=lives,proto3" json:"lives,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +289,13 @@ func (x *Course) GetSketched() bool {
 	return false
 }
 
+func (x *Course) GetLives() map[uint64]uint64 {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
 // A Shift is a peer's account of its part in a step's pipeline.
 type Shift struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -321,10 +331,12 @@ type Shift struct {
 	// The neighbour at which it first gave up microbatches, which later stages may count. Its own ID if its trainer left amid them,
 	// or had backward passes left when they ended.
 	LostAt uint64 `protobuf:"fixed64,18,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
-	// One more than the highest number that a neighbour has brought. Older peers leave it 0.
+	// One more than the highest number that a neighbour has brought.
 	BroughtBelow uint64 `protobuf:"varint,19,opt,name=brought_below,json=broughtBelow,proto3" json:"brought_below,omitempty"`
 	// This life of the peer had a course for an earlier step, so no other can have had microbatches of this one.
-	Remembers     bool `protobuf:"varint,20,opt,name=remembers,proto3" json:"remembers,omitempty"`
+	Remembers bool `protobuf:"varint,20,opt,name=remembers,proto3" json:"remembers,omitempty"`
+	// The XOR of the lives that its course names. So no other life can add to brought_below.
+	Heeds         uint64 `protobuf:"fixed64,200,opt,name=heeds,proto3" json:"heeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +509,13 @@ func (x *Shift) GetRemembers() bool {
 		return x.Remembers
 	}
 	return false
+}
+
+func (x *Shift) GetHeeds() uint64 {
+	if x != nil {
+		return x.Heeds
+	}
+	return 0
 }
 
 // A Load is what a sender needs to know to choose among peers.
@@ -888,7 +907,7 @@ type Shift_Sender struct {
 
 func (x *Shift_Sender) Reset() {
 	*x = Shift_Sender{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +919,7 @@ func (x *Shift_Sender) String() string {
 func (*Shift_Sender) ProtoMessage() {}
 
 func (x *Shift_Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +959,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
-	"\x04ring\x18\x05 \x01(\bR\x04ring\"\xac\x05\n" +
+	"\x04ring\x18\x05 \x01(\bR\x04ring\"\x9f\x06\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -959,7 +978,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x05leads\x18\x0e \x01(\bR\x05leads\x12\x18\n" +
 	"\aexcused\x18\x0f \x01(\bR\aexcused\x12\x18\n" +
 	"\acleared\x18\x10 \x01(\x06R\acleared\x12\x1a\n" +
-	"\bsketched\x18\x11 \x01(\bR\bsketched\x1aq\n" +
+	"\bsketched\x18\x11 \x01(\bR\bsketched\x127\n" +
+	"\x05lives\x18\xc8\x01 \x03(\v2 .swarmweave.v1.Course.LivesEntryR\x05lives\x1aq\n" +
 	"\tNeighbour\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\x06R\x03hop\x12\x1f\n" +
@@ -968,7 +988,11 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"\x8b\x05\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x1a8\n" +
+	"\n" +
+	"LivesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa2\x05\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -990,7 +1014,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\rstood_still_s\x18\x11 \x01(\x02R\vstoodStillS\x12\x17\n" +
 	"\alost_at\x18\x12 \x01(\x06R\x06lostAt\x12#\n" +
 	"\rbrought_below\x18\x13 \x01(\x04R\fbroughtBelow\x12\x1c\n" +
-	"\tremembers\x18\x14 \x01(\bR\tremembers\x1a<\n" +
+	"\tremembers\x18\x14 \x01(\bR\tremembers\x12\x15\n" +
+	"\x05heeds\x18\xc8\x01 \x01(\x06R\x05heeds\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +
@@ -1032,7 +1057,7 @@ func file_swarmweave_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_pipeline_proto_rawDescData
 }
 
-var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	(*Pipeline)(nil),         // 0: swarmweave.v1.Pipeline
 	(*Course)(nil),           // 1: swarmweave.v1.Course
@@ -1041,23 +1066,25 @@ var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	(*Note)(nil),             // 4: swarmweave.v1.Note
 	(*Course_Neighbour)(nil), // 5: swarmweave.v1.Course.Neighbour
 	(*Course_Deal)(nil),      // 6: swarmweave.v1.Course.Deal
-	(*Shift_Sender)(nil),     // 7: swarmweave.v1.Shift.Sender
-	(*Sketch)(nil),           // 8: swarmweave.v1.Sketch
+	nil,                      // 7: swarmweave.v1.Course.LivesEntry
+	(*Shift_Sender)(nil),     // 8: swarmweave.v1.Shift.Sender
+	(*Sketch)(nil),           // 9: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
 	0, // 0: swarmweave.v1.Course.pipeline:type_name -> swarmweave.v1.Pipeline
 	5, // 1: swarmweave.v1.Course.before:type_name -> swarmweave.v1.Course.Neighbour
 	5, // 2: swarmweave.v1.Course.after:type_name -> swarmweave.v1.Course.Neighbour
 	6, // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
-	3, // 4: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
-	7, // 5: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
-	8, // 6: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
-	3, // 7: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7, // 4: swarmweave.v1.Course.lives:type_name -> swarmweave.v1.Course.LivesEntry
+	3, // 5: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
+	8, // 6: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
+	9, // 7: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
+	3, // 8: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_pipeline_proto_init() }
@@ -1072,7 +1099,7 @@ func file_swarmweave_v1_pipeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_pipeline_proto_rawDesc), len(file_swarmweave_v1_pipeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -91,3 +91,11 @@ func Capacity(settings *pb.Pipeline, stage, stages int, computeS, link float64) 
 	linkS := float64(boundaries) * float64(settings.ActivationBytes) / link
 	return 1 / max(computeS, linkS, leastS), max(computeS+linkS, leastS)
 }
+
+// JoinLives is what a peer that heeds a course's lives answers with.
+func JoinLives(lives map[uint64]uint64) (joined uint64) {
+	for _, life := range lives {
+		joined ^= life
+	}
+	return joined
+}

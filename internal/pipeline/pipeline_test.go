@@ -12,7 +12,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 var seeds = flag.Uint64("seeds", 20, "how many random stories of faults to run")
@@ -193,16 +192,14 @@ func (s *swarm) restart(p *peer) {
 
 func TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten(t *testing.T) {
 	for name, c := range map[string]struct {
-		restarted     int // stages
-		ring, goesOn  bool
-		lastAsleep    time.Duration
-		lastIsOfOlder bool // release
+		restarted  int // stages
+		ring       bool
+		lastAsleep time.Duration
 	}{
-		"in the first stage":            {restarted: 1, goesOn: true},
-		"in two stages":                 {restarted: 2, goesOn: true},
-		"while the witness sleeps":      {restarted: 2, goesOn: true, lastAsleep: 2 * time.Second},
-		"while the witness cannot tell": {restarted: 2, lastIsOfOlder: true},
-		"all round a ring":              {restarted: 3, goesOn: true, ring: true},
+		"in the first stage":       {restarted: 1},
+		"in two stages":            {restarted: 2},
+		"while the witness sleeps": {restarted: 2, lastAsleep: 2 * time.Second},
+		"all round a ring":         {restarted: 3, ring: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			like := peer{up: 1e7, down: 1e7, computeS: 0.1}
@@ -213,9 +210,6 @@ func TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten(t *testing.T) {
 			}
 			s := newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000, Ring: c.ring}, stages)
 			last := stages[2][0]
-			if c.lastIsOfOlder {
-				last.lie = func(shift *pb.Shift) { shift.BroughtBelow = 0 }
-			}
 			s.after(5*time.Second, func() {
 				for _, peers := range stages[:c.restarted] {
 					s.restart(peers[0])
@@ -223,7 +217,7 @@ func TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten(t *testing.T) {
 				last.pausedUntil = s.now.Add(c.lastAsleep)
 				s.replaceDealer(7)
 			})
-			if s.run(); (s.finished()[0] > microbatches/2) != c.goesOn {
+			if s.run(); s.finished()[0] <= microbatches/2 {
 				t.Errorf("the stages finished %v", s.finished())
 			}
 		})
@@ -231,32 +225,42 @@ func TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten(t *testing.T) {
 }
 
 func TestANewDealerRepeatsNoNumberOfAnActivationThatOutlivesItsSender(t *testing.T) {
-	testkit.KnownBug(t, "a-late-activation-counts-twice", "both counted microbatch")
-	for _, at := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond} { // the step's first, and a later one
-		like := peer{up: 1e7, down: 1e7, computeS: 0.1}
-		sender, receiver := new(like), new(like)
-		s := newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, [][]*peer{{sender}, {receiver}})
-		s.after(at, func() { receiver.downFreeAt = s.now.Add(3 * time.Second) })
-		s.after(at+200*time.Millisecond, func() {
-			s.restart(sender)
-			s.replaceDealer(7)
-		})
-		s.run()
+	for name, c := range map[string]struct {
+		restarted, dealers int
+		ring               bool
+	}{
+		"in the first stage":      {restarted: 1, dealers: 1},
+		"in two stages":           {restarted: 2, dealers: 1},
+		"under a third dealer":    {restarted: 1, dealers: 2},
+		"on its way round a ring": {restarted: 3, dealers: 1, ring: true},
+	} {
+		for at := 250 * time.Millisecond; at < time.Second; at += 50 * time.Millisecond { // the step's first, and later ones
+			t.Run(fmt.Sprint(name, " at ", at), func(t *testing.T) {
+				like := peer{up: 1e7, down: 1e7, computeS: 0.1}
+				stages := [][]*peer{{new(like)}, {new(like)}, {new(like)}}
+				receiver := new(like)
+				if c.ring { // it is dealt nothing, and computes the losses
+					receiver.lie = func(shift *pb.Shift) { shift.Load.Open = false }
+					stages[0] = append(stages[0], receiver)
+				} else {
+					stages[c.restarted][0] = receiver
+				}
+				s := newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000, Ring: c.ring}, stages)
+				s.after(at, func() { receiver.downFreeAt = s.now.Add(3 * time.Second) })
+				s.after(at+200*time.Millisecond, func() {
+					for _, peers := range stages[:c.restarted] {
+						s.restart(peers[0])
+					}
+				})
+				for i := range c.dealers {
+					s.after(at+200*time.Millisecond+time.Duration(i)*2700*time.Millisecond, func() { s.replaceDealer(uint64(7 + i)) })
+				}
+				if s.run(); s.finished()[0] == 0 {
+					t.Errorf("the stages finished %v", s.finished())
+				}
+			})
+		}
 	}
-}
-
-func TestANewDealerRepeatsNoNumberThatOnlyAnOlderPeerOfARingHasHadTheLossOf(t *testing.T) {
-	testkit.KnownBug(t, "a-late-activation-counts-twice", "both counted microbatch")
-	like := peer{up: 1e7, down: 1e7, computeS: 0.1}
-	first, older, second := new(like), new(like), new(like)
-	older.lie = func(shift *pb.Shift) { shift.Load.Open, shift.BroughtBelow = false, 0 } // it is dealt nothing
-	s := newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000, Ring: true}, [][]*peer{{first, older}, {second}})
-	s.after(5*time.Second, func() {
-		s.restart(first)
-		s.restart(second)
-		s.replaceDealer(7)
-	})
-	s.run()
 }
 
 func TestANewDealerNeedsNoLaterStageIfTheFirstHasForgottenNothing(t *testing.T) {

@@ -63,6 +63,7 @@ type Dealer struct {
 	staying  float64 // the rate without the released
 	backlogs map[uint64]backlog
 	debts    debts
+	senders  map[int]map[uint64]uint64 // by receiving stage: see pb.Course.Lives
 
 	next     uint64 // counts from 0
 	unsure   bool   // another dealer may have dealt that
@@ -89,6 +90,7 @@ func New(config Config) *Dealer {
 	d := &Dealer{
 		Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, backlogs: map[uint64]backlog{},
 		debts: debts{map[uint64]int{}, map[[2]uint64]word{}}, open: math.MaxInt, heldUpBy: -1, unsure: config.Inherited,
+		senders: map[int]map[uint64]uint64{},
 	}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring
@@ -139,12 +141,12 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	tellAll := d.stages == 0
 	asked := d.hear(stages)
 	d.asked = d.asked || (asked && mayBegin)
-	d.inherit(stages)
+	news = d.inherit(stages)
 	nodes := d.nodes(stages)
 	if d.wiring == nil || (!d.begun && d.wiring.isStale(nodes)) {
 		d.wiring, tellAll = newWiring(nodes, d.Matched, d.Pipeline.Ring), true
 	}
-	news = d.wiring.mend(nodes)
+	news = append(news, d.wiring.mend(nodes)...)
 	if !d.begun && asked && mayBegin {
 		d.begun, d.begunAt, d.movedAt = true, now, now
 	}
@@ -228,7 +230,7 @@ func (d *Dealer) Course(id uint64) *pb.Course {
 	course.Stage, course.Closed = uint32(stage), d.IsClosed(stage)
 	course.Before, course.After = d.wiring.neighbours(id)
 	course.Idled, course.Released = d.wiring.known[id].Idled, d.released[id]
-	course.Excused = d.wiring.known[id].Excused
+	course.Excused, course.Lives = d.wiring.known[id].Excused, d.senders[stage]
 	course.Leads = d.wiring.known[id].LeadS > 0
 	if h := d.hands[id]; h != nil {
 		course.Life, course.Deals = h.life, slices.Clone(h.deals)

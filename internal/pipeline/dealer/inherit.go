@@ -1,6 +1,11 @@
 package dealer
 
-import "time"
+import (
+	"maps"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pipeline"
+)
 
 // A microbatch's number chooses its samples, so a step may have none twice, and none beyond its own. The dealer of an
 // inherited step goes on after the highest that another has dealt. Until it is sure which that is it deals none,
@@ -11,24 +16,59 @@ const awaitAccountsFor = 5 * time.Second
 
 // inherit takes what the peers say of another dealer's microbatches. What a restarted peer has forgotten may count in
 // later stages, so it needs every peer's word, up to the first stage in which nobody can have forgotten any.
-func (d *Dealer) inherit(stages [][]Peer) {
+// A dead life's activation may still be on its way, so a peer's word is final only once it refuses those.
+// It returns the peers that have yet to be told which lives to heed.
+func (d *Dealer) inherit(stages [][]Peer) (news []uint64) {
 	if !d.Inherited {
-		return
+		return nil
 	}
+	news = d.nameLives(stages)
 	all, sure, needed := uint64(d.Pipeline.Microbatches), true, true
-	for _, peers := range stages {
-		forgets := false
+	for stage, peers := range stages {
+		forgets, lives := false, pipeline.JoinLives(d.senders[stage])
 		for _, p := range peers {
 			shift := d.shift(p)
-			highest := max(shift.GetNext(), shift.GetBroughtBelow())
-			tells := p.Follows && shift != nil && (highest > 0 || shift.GetLoad().GetTaken() == 0)
-			d.next, sure = min(all, max(d.next, highest)), sure && (tells || !needed)
-			// The first stage is dealt its numbers in order, so those of an earlier life are below any of this one.
-			forgets = forgets || (!shift.GetRemembers() && shift.GetNext() == 0)
+			tells := p.Follows && shift != nil && shift.Heeds == lives
+			d.next, sure = min(all, max(d.next, shift.GetNext(), shift.GetBroughtBelow())), sure && (tells || !needed)
+			forgets = forgets || d.mayHaveForgotten(p)
 		}
 		needed = needed && forgets
 	}
 	d.unsure = d.unsure && !sure && d.next < all
+	return news
+}
+
+// mayHaveForgotten reports whether an earlier life of a peer can have had a higher number than this one knows of.
+// The first stage is dealt its numbers in order, so those of an earlier life are below any of this one.
+func (d *Dealer) mayHaveForgotten(p Peer) bool {
+	return !d.shift(p).GetRemembers() && d.shift(p).GetNext() == 0
+}
+
+// nameLives notes the life of each peer that may have forgotten, and of any that has been named before.
+func (d *Dealer) nameLives(stages [][]Peer) (news []uint64) {
+	for stage, peers := range stages {
+		receiving := stage + 1
+		if d.Pipeline.Ring {
+			receiving %= len(stages)
+		}
+		if receiving == len(stages) {
+			break
+		}
+		lives := map[uint64]uint64{} // a new one, as the last may be on its way in an order
+		maps.Copy(lives, d.senders[receiving])
+		for _, p := range peers {
+			if lives[p.ID] != 0 || (d.shift(p) != nil && d.mayHaveForgotten(p)) {
+				lives[p.ID] = p.Life
+			}
+		}
+		if !maps.Equal(lives, d.senders[receiving]) {
+			d.senders[receiving] = lives
+			for _, p := range stages[receiving] {
+				news = append(news, p.ID)
+			}
+		}
+	}
+	return news
 }
 
 func (d *Dealer) awaitsAccounts(now time.Time) bool {

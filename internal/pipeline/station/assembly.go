@@ -32,7 +32,7 @@ func (a *assembly) add(chunk int, payload []byte) (whole bool) {
 func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 	ticket, size, chunk := f.Attempt, int(f.Group), int(f.Chunk)
 	awaiting := slices.IndexFunc(s.held, func(m *microbatch) bool { return m.to == n && m.toTicket == ticket })
-	wanted := awaiting >= 0 || (!n.after && n.fates[ticket] == 0 && !n.isVoid(ticket))
+	wanted := awaiting >= 0 || (s.takesFrom(n) && n.fates[ticket] == 0 && !n.isVoid(ticket))
 	fits := size <= int(s.course.Pipeline.ActivationBytes) && chunk < chunks(size) && len(f.Payload) == min(chunkBytes, size-chunk*chunkBytes)
 	if !wanted || !fits {
 		return
@@ -62,6 +62,12 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 		n.brought++
 		s.broughtBelow = max(s.broughtBelow, f.Microbatch+1)
 	}
+}
+
+// takesFrom reports whether a neighbour may bring microbatches. Those of a dead life may have been dealt again.
+func (s *Station) takesFrom(n *neighbour) bool {
+	life, named := s.lives[n.id]
+	return !n.after && (!named || life == n.life)
 }
 
 // isSwampedBy also counts the microbatches that their sender has disowned, and the gradients that it does not take.

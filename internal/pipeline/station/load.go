@@ -19,6 +19,7 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 		shift.Early, shift.Link, shift.Sketch = s.early, float32(s.access.link()), s.sketch
 		shift.StoodStillS, shift.LostAt = float32(s.stoodStillS), s.lostAt
 		shift.BroughtBelow, shift.Remembers = s.broughtBelow, s.firstStep < s.course.Step
+		shift.Heeds = pipeline.JoinLives(s.course.Lives)
 		if s.sketch != nil {
 			shift.Showing = s.showing()
 		}

@@ -4,6 +4,7 @@ package station
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,7 +45,8 @@ type shift struct {
 	cleared    bool       // the conductor has that
 	course     *pb.Course // nil until the first
 	neighbours []*neighbour
-	held       []*microbatch // in the order in which they came
+	lives      map[uint64]uint64 // all that its courses have named
+	held       []*microbatch     // in the order in which they came
 	closed     bool
 	early      bool      // it was released, and has finished. It still relays, and answers its neighbours.
 	begunAt    time.Time // when a trainer first asked for the step
@@ -122,10 +124,11 @@ func (s *Station) Follow(now time.Time, course *pb.Course) {
 		if !s.desk.serves(course) {
 			s.sketch = nil
 		}
-		s.shift, s.access.wait, s.access.backoff = shift{sketch: s.sketch}, 0, 0
+		s.shift, s.access.wait, s.access.backoff = shift{sketch: s.sketch, lives: map[uint64]uint64{}}, 0, 0
 	}
 	s.firstStep = cmp.Or(s.firstStep, course.Step)
 	s.course, s.cleared = course, s.cleared || course.Cleared == s.showing()
+	maps.Copy(s.lives, course.Lives)
 	if course.Closed {
 		s.Close()
 	}
