@@ -27,7 +27,7 @@ def test_absurd_gradients_and_weights_leave_the_model_right(swarm_of, together, 
     def train(peer, made):
         model, inner = made
         optimizer = Optimizer(peer, model, inner)
-        while (step := optimizer.steps + 1) <= 5:
+        while (step := optimizer.next_step) <= 5:
             scale, weight = mistakes.get(step, (1.0, 1)) if peer is peers[0] else (1.0, 1)
             backward(model, step, scale)
             optimizer.step(weight=weight)

@@ -201,7 +201,7 @@ def test_a_tied_llama_in_four_stages_matches_one_process_through_an_abort(swarm_
 
         peer.wait_for(peers=2)
         stage = Stage(peer, build, batch, causal_lm.loss, held_out=held_out, max_grad_norm=MAX_NORM, most_graphs=1)
-        while (step := stage.steps + 1) <= STEPS:
+        while (step := stage.next_step) <= STEPS:
             work = stage.step()
             lengths.add(peer.status().values)
             gradients = {name: p.grad.clone() for name, p in stage.part.parameters().items() if work.receipt}

@@ -39,7 +39,7 @@ def forget_the_momentum(inner):
 
 def train(optimizer, steps):
     model = optimizer.part.module
-    while optimizer.steps < steps:
+    while optimizer.next_step <= steps:
         optimizer.zero_grad()
         inputs = torch.randn(3, 16)
         (model(inputs) - inputs[:, :4]).square().mean().backward()
@@ -91,7 +91,7 @@ def note_weights(optimizer):
     by_step = {}
 
     def note(model, _):
-        by_step[optimizer.steps + 1] = parameters_to_vector(model.parameters()).detach()
+        by_step[optimizer.next_step] = parameters_to_vector(model.parameters()).detach()
 
     optimizer.part.module.register_forward_pre_hook(note)
     return by_step
@@ -164,7 +164,7 @@ model = torch.nn.Sequential(torch.nn.Linear(96, 96, bias=False), torch.nn.Tanh()
 peer = swarmweave.Peer.attach(sys.argv[1], timeout_s=120)
 optimizer = swarmweave.torch.Optimizer(peer, model, torch.optim.Muon(model.parameters(), lr=0.02))
 torch.seed()
-while optimizer.steps < 30:
+while optimizer.next_step <= 30:
     optimizer.zero_grad()
     inputs = torch.randn(8, 96)
     (model(inputs) - inputs).square().mean().backward()

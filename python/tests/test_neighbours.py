@@ -65,7 +65,7 @@ def pipeline(swarm_of, together, batch, steps, loss=nn.functional.mse_loss):
 
     def train(stage):
         try:
-            while stage.steps < steps:
+            while stage.next_step <= steps:
                 stage.step()
         except swarmweave.Error as error:
             for each in peers:
@@ -129,8 +129,8 @@ def test_a_step_aborts_if_a_replicas_weights_change_amid_its_microbatches(swarm_
 
         peer.wait_for(peers=2)
         stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
-        while stage.steps < 4:
-            steps[peer] = stage.steps
+        while stage.next_step <= 4:
+            steps[peer] = stage.next_step - 1
             stage.step()
 
     together(train, peers)
@@ -156,8 +156,8 @@ def test_a_step_aborts_if_a_change_amid_its_microbatches_makes_a_backward_pass_f
 
         peer.wait_for(peers=2)
         stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
-        while stage.steps < 4:
-            steps[peer] = stage.steps
+        while stage.next_step <= 4:
+            steps[peer] = stage.next_step - 1
             stage.step()
 
     together(train, peers)
@@ -190,8 +190,8 @@ def test_a_step_aborts_if_a_replica_whose_weights_changed_dies_before_it_checks(
         peer.wait_for(peers=2)
         stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
         with contextlib.suppress(SystemExit):
-            while stage.steps < 3:
-                steps[peer] = stage.steps
+            while stage.next_step <= 3:
+                steps[peer] = stage.next_step - 1
                 stage.step()
 
     monkeypatch.setattr(Replica, "verify", die_or_verify)
@@ -220,8 +220,8 @@ def test_nothing_that_changed_weights_have_computed_reaches_another_stage(swarm_
             return Part(module, torch.optim.SGD(module.parameters()))
 
         stage = Stage(peer, build, lambda *_: (torch.ones(2, 4), torch.ones(2, 4)), nn.functional.mse_loss)
-        while stage.steps < 5:
-            steps[peer] = stage.steps
+        while stage.next_step <= 5:
+            steps[peer] = stage.next_step - 1
             stage.step()
 
     together(train, peers)

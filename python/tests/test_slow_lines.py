@@ -142,7 +142,7 @@ def test_looking_ahead_calls_no_hook_outlives_a_nan_and_hides_no_change(swarm_of
         (scale * loss_of(model, 0)).backward()
         optimizer.step()
         assert loss_of(model, 0).isfinite()
-    assert (optimizer.steps, len(hooked)) == (3, 2)
+    assert (optimizer.steps, optimizer.next_step, len(hooked)) == (2, 4, 2)
     model.spare.data.clamp_(max=0)
     optimizer.step()
     assert "changed outside" in caplog.text
