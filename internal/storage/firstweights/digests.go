@@ -196,7 +196,7 @@ func (w *Weights) AddDigests(described *pb.WeightsFile) (err error) {
 		}
 	}
 	for _, tensor := range slices.Concat(described.Tensors, described.OptimizerTensors) {
-		t := w.tensors[w.index(tensor.Name)]
+		t := w.tensors[w.places[tensor.Name]]
 		tensor.TypeInFile = t.Type
 		tensor.Digests, err = digestsOf(t)
 		if _, floatBytes := Decoder(t.Type); err == nil && floatBytes == 0 {

@@ -33,6 +33,7 @@ var settingsTensor = regexp.MustCompile(`^(stage-\d+/)?settings/`)
 // Weights are tensors that are read from open files.
 type Weights struct {
 	tensors []safetensors.Tensor
+	places  map[string]int // in tensors, by name. Weights that were cut have none.
 	// state has what the optimizer keeps for a weight besides tensors.
 	state map[string]json.RawMessage
 	files []*os.File
@@ -43,28 +44,36 @@ type optimizerState struct {
 	State map[string]json.RawMessage `json:"state"`
 }
 
-// Open reads a safetensors file, or joins all those in a folder: an export, or a model in shards.
+// Open reads a safetensors file, an index of shards, or the model in a folder.
 func Open(path string) (*Weights, error) {
-	paths, w := []string{path}, &Weights{state: map[string]json.RawMessage{}}
-	if entries, err := os.ReadDir(path); err == nil {
-		paths = nil
-		for _, entry := range entries {
-			if filepath.Ext(entry.Name()) == ".safetensors" {
-				paths = append(paths, filepath.Join(path, entry.Name()))
-			}
-		}
+	model, err := find(path)
+	if err != nil {
+		return nil, err
 	}
-	for _, path := range paths {
-		if err := w.add(path); err != nil {
-			w.Close()
-			return nil, fmt.Errorf("cannot take first weights from %s: %w", path, err)
-		}
+	w := &Weights{state: map[string]json.RawMessage{}, places: map[string]int{}}
+	if err := w.addAll(model); err != nil {
+		w.Close()
+		return nil, err
 	}
 	if len(w.tensors) == 0 {
 		w.Close()
 		return nil, fmt.Errorf("%s has no tensors: give a safetensors file, or a folder of them", path)
 	}
 	return w, nil
+}
+
+func (w *Weights) addAll(model model) error {
+	for _, path := range model.files {
+		if err := w.add(path); err != nil {
+			return fmt.Errorf("cannot take first weights from %s: %w", path, err)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(model.shardOf)) {
+		if !w.has(name) {
+			return fmt.Errorf("%s lacks the tensor %q, which its index names: download the model again", model.shardOf[name], name)
+		}
+	}
+	return nil
 }
 
 func (w *Weights) add(path string) error {
@@ -79,14 +88,14 @@ func (w *Weights) add(path string) error {
 	}
 	contents, err := safetensors.Read(file, sizeBytes)
 	if err != nil {
-		return fmt.Errorf("it is no safetensors file, as %w", err)
+		return fmt.Errorf("it is no safetensors file, as %w. %s", err, remedy(file))
 	}
 	for _, tensor := range contents.Tensors {
-		if w.index(tensor.Name) >= 0 {
+		if w.has(tensor.Name) {
 			return fmt.Errorf("another file has a tensor %q too: give a folder with one model in it", tensor.Name)
 		}
 		if !settingsTensor.MatchString(tensor.Name) {
-			w.tensors = append(w.tensors, tensor)
+			w.places[tensor.Name], w.tensors = len(w.tensors), append(w.tensors, tensor)
 		}
 	}
 	for key, text := range contents.Metadata {
@@ -98,8 +107,9 @@ func (w *Weights) add(path string) error {
 	return nil
 }
 
-func (w *Weights) index(name string) int {
-	return slices.IndexFunc(w.tensors, func(t safetensors.Tensor) bool { return t.Name == name })
+func (w *Weights) has(name string) bool {
+	_, found := w.places[name]
+	return found
 }
 
 // Close ends the use of the weights, and of any that were cut from them.
@@ -155,7 +165,7 @@ func Load(dir string, wanted *pb.WeightsFile, progress io.Writer) (*Weights, err
 // Cut returns one stage's tensors, with the optimizer's state of those that the stage trains.
 // A tensor that the file has only under its name in a base model, or under that of a weight it is tied to, is renamed.
 func (w *Weights) Cut(stage *pb.Recipe_Stage) *Weights {
-	takers := takersOf(stage, func(name string) bool { return w.index(name) >= 0 })
+	takers := takersOf(stage, w.has)
 	cut := &Weights{state: takers.stateOf(w.state)}
 	for _, t := range w.tensors {
 		for _, weight := range takers[weightOf(t.Name)] {
