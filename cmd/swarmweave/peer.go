@@ -29,7 +29,7 @@ const mostMemoryMB, mostCores = 100_000_000, 1024
 
 // volunteerFlags are those that the doctor shares with the peer.
 type volunteerFlags struct {
-	Dir  string `default:"swarmweave-peer" help:"Where to keep the peer's key, its socket and recent results."`
+	Dir  string `default:"swarmweave-peer" type:"relativepath" help:"Where to keep the peer's key, its socket and recent results."`
 	Name string `help:"What others see this peer as. The default is the machine's name."`
 	Port int    `default:"7400" help:"The TCP port for other peers; 0 picks a free one. It need not be open."`
 	announceFlag

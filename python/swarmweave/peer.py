@@ -53,7 +53,7 @@ class Peer:
     """
 
     def __init__(self, dir: str | Path, timeout_s: float, daemon: Daemon | None = None) -> None:
-        self.dir, self.daemon = Path(dir).absolute(), daemon
+        self.dir, self.daemon = _folder(dir).absolute(), daemon
         self.client = Client(self.dir / SOCKET, timeout_s, daemon.last_words if daemon else lambda: "")
         # Waits for a state that is being saved in the background, which may be the run's last.
         self.finish_save: Callable[[], None] = lambda: None
@@ -87,7 +87,7 @@ class Peer:
             return cls.attach(volunteered, timeout_s=timeout_s)
         if not (invite := invite or os.environ.get("SWARMWEAVE_INVITE")):
             raise Error("a peer needs the run's invite: pass it, or set SWARMWEAVE_INVITE")
-        if _answers(dir):
+        if _answers(dir := _folder(dir)):
             raise Error(f"a peer already runs in {dir}: use Peer.attach, or give this one another dir")
         Path(dir).mkdir(mode=0o700, parents=True, exist_ok=True)
         secrets, folder = {"SWARMWEAVE_INVITE": invite}, Path(dir).absolute()
@@ -326,6 +326,13 @@ def in_background(call: Callable[[], Result]) -> futures.Future[Result]:
 def _hash(hand_in: Json) -> bytes:
     with Path(hand_in.get("input", os.devnull)).open("rb") as file:
         return hashlib.file_digest(file, "sha256").digest()
+
+
+def _folder(dir: str | Path) -> Path:
+    """A folder named ~ may have a peer's key, which would be left behind."""
+    if (meant := Path(dir).expanduser()) != Path(dir) and Path(dir).exists():
+        raise Error(f"{dir} is also in a folder named ~ here: move ./{dir} to {meant}")
+    return meant
 
 
 def _answers(dir: str | Path, within_s: float = 1) -> Json | None:

@@ -3,9 +3,13 @@
 package settings
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -17,44 +21,86 @@ import (
 const Prefix = "SWARMWEAVE"
 
 // Option reads the file that --config or its variable names, before kong reads the environment.
+// It also has flags of the types "path" and "relativepath" mean by ~ what a shell does.
 func Option() kong.Option {
-	return kong.WithBeforeReset(func(ctx *kong.Context) error {
+	read := kong.WithBeforeReset(func(ctx *kong.Context) error {
 		file := os.Getenv(Prefix + "_CONFIG")
 		for _, path := range ctx.Path {
 			if path.Flag != nil && path.Flag.Name == "config" {
 				file = ctx.FlagValue(path.Flag).(string)
 			}
 		}
+		if file == "" {
+			return nil
+		}
 		return load(ctx.Model, file)
+	})
+	return kong.OptionFunc(func(k *kong.Kong) error {
+		absolute, relative := kong.NamedMapper("path", pathMapper(filepath.Abs)), kong.NamedMapper("relativepath", pathMapper(asGiven))
+		return errors.Join(read.Apply(k), absolute.Apply(k), relative.Apply(k))
 	})
 }
 
 // load sets each variable that the file has a value for, unless it is set already.
 func load(app *kong.Application, file string) error {
-	if file == "" {
-		return nil
+	file, err := expand(file)
+	if err != nil {
+		return fmt.Errorf("--config: %w", err)
 	}
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return fmt.Errorf("read the settings (check --config): %w", err)
 	}
-	var values map[string]string
-	if err := yaml.Unmarshal(text, &values); err != nil {
+	lines, err := parse(text)
+	if err != nil {
 		return fmt.Errorf("%s must be lines such as \"port: 7400\": %w", file, err)
 	}
-	known := variablesOf(app.Node)
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		variable := Prefix + "_" + strings.ToUpper(strings.ReplaceAll(key, "-", "_"))
-		if !slices.Contains(known, variable) {
-			return fmt.Errorf("%s sets %q, which no command has: use a flag's name from --help, without its dashes", file, key)
+	known, seen := variablesOf(app.Node), map[string]bool{}
+	for _, line := range lines {
+		variable := Prefix + "_" + strings.ToUpper(strings.ReplaceAll(line.key, "-", "_"))
+		switch {
+		case variable == Prefix+"_CONFIG":
+			return fmt.Errorf("%s names another file: put all the settings into one", file)
+		case !slices.Contains(known, variable):
+			return fmt.Errorf("%s sets %q, which no command has: use a flag's name from --help, without its dashes", file, line.key)
+		case seen[variable]:
+			return fmt.Errorf("%s sets %q twice: keep one", file, line.key)
 		}
-		if _, set := os.LookupEnv(variable); !set {
-			if err := os.Setenv(variable, values[key]); err != nil {
-				return fmt.Errorf("%s has a bad value for %q: %w", file, key, err)
+		seen[variable] = true
+		if _, set := os.LookupEnv(variable); !set && line.value != nil {
+			if err := os.Setenv(variable, *line.value); err != nil {
+				return fmt.Errorf("%s has a bad value for %q: %w", file, line.key, err)
 			}
 		}
 	}
 	return nil
+}
+
+// A line is one setting. With no value, it leaves the default.
+type line struct {
+	key   string
+	value *string
+}
+
+// parse returns the settings of all the documents in a file, as files that were joined have several.
+func parse(text []byte) (lines []line, err error) {
+	for decoder := yaml.NewDecoder(bytes.NewReader(text)); ; {
+		var document map[string]yaml.Node
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			return lines, nil
+		} else if err != nil {
+			return nil, err
+		}
+		for _, key := range slices.Sorted(maps.Keys(document)) {
+			node, l := document[key], line{key: key}
+			if node.Value == "~" { // YAML's word for no value, but nobody means that by it
+				l.value = &node.Value
+			} else if err := node.Decode(&l.value); err != nil {
+				return nil, err
+			}
+			lines = append(lines, l)
+		}
+	}
 }
 
 func variablesOf(command *kong.Node) (variables []string) {
