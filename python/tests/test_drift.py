@@ -128,9 +128,9 @@ def test_only_the_organiser_ends_a_tie_that_one_side_has_left(swarm_of, together
 
 
 def test_rounding_is_bounded_and_never_refused(swarm_of, together, monkeypatch):
-    def load_late(part, path, step, load=Part.load):
+    def load_late(part, path, load=Part.load):
         time.sleep(0.7)  # by then the peer has been told that it has newer states, and can spare this one
-        load(part, path, step)
+        load(part, path)
 
     monkeypatch.setattr(Part, "load", load_late)
 
