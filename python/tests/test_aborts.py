@@ -4,10 +4,9 @@ import itertools
 import math
 
 import pytest
-import safetensors.torch
 import torch
 
-from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes
+from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes, checkpoint
 
 
 def outcomes(swarm, stage=0):
@@ -69,16 +68,17 @@ def test_so_does_hugging_faces(swarm_of, tmp_path):
     assert outcomes(swarm) == "aacc"
 
 
-def test_a_state_that_does_not_count_its_updates_goes_on_from_its_step(tmp_path):
-    module = torch.nn.Linear(2, 1)
-    part, path = Part(module, torch.optim.SGD(module.parameters())), tmp_path / "state"
-    safetensors.torch.save_file(module.state_dict(), path)
-    part.load(path, 7)
-    part.update()
-    with path.open("wb") as file:
-        part.save(file)
-    part.load(path, 20)
-    assert part.updates == 8
-    part.beginning()
-    part.make_first(path)
-    assert part.updates == 0
+def test_a_state_that_does_not_count_its_updates_goes_on_from_its_step(swarm_of, monkeypatch):
+    swarm, ada = swarm_of(None, "ada")
+    begin_save = checkpoint.begin_save
+
+    def uncounted(*state):
+        state[-1].pop("updates")
+        return begin_save(*state)
+
+    monkeypatch.setattr(checkpoint, "begin_save", uncounted)
+    model, optimizer = wrap(ada)
+    while optimizer.steps < 5:
+        model(torch.ones(2)).sum().backward()
+        optimizer.step()
+    assert wrap(swarm.add_peer("ben"))[1].steps == 5

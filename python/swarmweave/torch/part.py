@@ -201,11 +201,10 @@ class Part:
         weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
         return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes)
 
-    def load(self, path: str, step: int = 0) -> None:
-        """A file that does not count its updates is taken to have had one in each step up to its `step`."""
+    def load(self, path: str) -> None:
         notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
         self.arithmetic, self.idle_updates = notes.get("arithmetic"), notes.get("idle_updates", 0)
-        self.updates = notes.get("updates", step)
+        self.updates = notes.get("updates", self.updates)
         self._places = _places(self.optimizer)
 
     def beginning(self) -> beginning.Beginning:

@@ -276,7 +276,8 @@ class Replica:
             elif path and reply.get("save"):
                 self.part.make_first(path)
             elif path:
-                self.part.load(path, state.step)
+                self.part.updates = state.step  # for an older release's file, which has no count
+                self.part.load(path)
             if path and (checked or reply.get("save")):
                 rehearsal.check_first_state(self.part)
         for estimate in self.part.estimates:
