@@ -77,7 +77,7 @@ def behind(together):
             peer.wait_for(peers=2)
             model = torch.nn.Linear(4, 4)
             optimizer = Optimizer(peer, model, torch.optim.AdamW(model.parameters()))
-            while optimizer.steps < steps:
+            while optimizer.next_step <= steps:
                 model(torch.randn(3, 4)).square().mean().backward()
                 optimizer.step()
             return listed(model.state_dict())
