@@ -11,13 +11,25 @@ import swarmweave
 torch.set_num_threads(1)
 
 
+def discard(peer):
+    """Ends a peer whose test is over. A goodbye would wait 2 s or more for an archive that nobody will read."""
+    peer.finish_save()
+    peer.daemon.kill()
+
+
 @pytest.fixture
 def swarm_of():
     """Makes a run, and the named peers, ready for step 1."""
     with contextlib.ExitStack() as cleanup:
 
+        class Swarm(swarmweave.LocalSwarm):
+            def add_peer(self, name, **flags):
+                peer = super().add_peer(name, **flags)
+                cleanup.callback(discard, peer)
+                return peer
+
         def make(values, *names, **settings):
-            swarm = cleanup.enter_context(swarmweave.LocalSwarm(values, **settings))
+            swarm = cleanup.enter_context(Swarm(values, **settings))
             peers = [swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) for name in names]
             for peer in peers:
                 peer.wait_for(peers=len(peers))
