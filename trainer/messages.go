@@ -50,7 +50,13 @@ type Request struct {
 	Recipe []Recipe `json:"recipe,omitempty"`
 	// Count is how many places to deal.
 	Count uint32 `json:"count,omitempty"`
+	// Description says what turns them into samples. It must be the run's first for that Dataset, which is any name.
+	Dataset     string `json:"dataset,omitempty"`
+	Description string `json:"description,omitempty"`
 }
+
+// LongestDatasetBytes bounds a request's Dataset and its Description.
+const LongestDatasetBytes = 200
 
 // The events that may precede a final Reply.
 const (
@@ -234,6 +240,8 @@ type Run struct {
 	Values uint64 `json:"values"`
 	// StageValues replaces it in a pipeline whose stages have lengths of their own. Values is then the longest.
 	StageValues []uint64 `json:"stage_values,omitempty"`
+	// ExtraValues has those of each stage's recipe.
+	ExtraValues []uint64 `json:"extra_values,omitempty"`
 }
 
 // A SketchPart is a few random projections of one kind of tensor in a state, which all trainers of a stage make alike.

@@ -40,7 +40,11 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, theirs *pb.Recipe) (*pb.R
 		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
 	}
 	run := c.ledger.Settings()
-	return &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values, StageValues: run.StageValues}, nil
+	reply := &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values, StageValues: run.StageValues}
+	for stage := range run.Stages {
+		reply.ExtraValues = append(reply.ExtraValues, recipe.Of(kept, stage).GetExtraValues())
+	}
+	return reply, nil
 }
 
 func (c *Coordinator) mergeRecipe(ctx context.Context, who identity.Party, theirs *pb.Recipe, revoked claims.Revoked) (kept *pb.Recipe, refusal, err error) {
@@ -86,7 +90,9 @@ func (c *Coordinator) Deal(ctx context.Context, request *pb.DealRequest) (*pb.De
 		return c.dealAt(ctx, leader, request)
 	}
 	dealt, err := c.deal(ctx, request)
-	if err != nil {
+	if errors.Is(err, records.ErrOtherDataset) {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	} else if err != nil {
 		return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
 	}
 	return dealt, nil

@@ -125,7 +125,7 @@ func (c *Coordinator) deal(ctx context.Context, request *pb.DealRequest) (*pb.De
 		return nil, err
 	}
 	epoch := c.credence.record.Load().GetPardonedBelow() + 1 // a deal needs no term
-	dealt, err := c.ledger.Deal(ctx, request.Count)
+	dealt, err := c.ledger.Deal(ctx, request.Count, request.Dataset)
 	if err != nil {
 		return nil, err
 	}

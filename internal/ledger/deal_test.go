@@ -23,7 +23,7 @@ func TestEveryTrainerOfACrowdIsDealtSamplesOfItsOwnThroughALeadersDeath(t *testi
 		crowd.Go(func() {
 			for asked, got := first, 0; got < dealsEach && run.Err() == nil; {
 				call, cancel := context.WithTimeout(run, callTimeout)
-				places, err := asked.Deal(call, 1+trainer)
+				places, err := asked.Deal(call, 1+trainer, nil)
 				if cancel(); err == nil {
 					dealt <- deal{places.End - uint64(1+trainer), places.End}
 					got++

@@ -1418,6 +1418,7 @@ type DealRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	Testimonies   []*Testimony           `protobuf:"bytes,2,rep,name=testimonies,proto3" json:"testimonies,omitempty"`
+	Dataset       *Dataset               `protobuf:"bytes,200,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1466,19 +1467,81 @@ func (x *DealRequest) GetTestimonies() []*Testimony {
 	return nil
 }
 
+func (x *DealRequest) GetDataset() *Dataset {
+	if x != nil {
+		return x.Dataset
+	}
+	return nil
+}
+
+// A Dataset is what places are turned into samples by. All who give one name must give one description.
+type Dataset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Description   string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dataset) Reset() {
+	*x = Dataset{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dataset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dataset) ProtoMessage() {}
+
+func (x *Dataset) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
+func (*Dataset) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Dataset) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Dataset) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 // Dealt says that every place before its end has been given out. In a reply, the last ones are the caller's.
 type Dealt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	End   uint64                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
 	// Only in a reply.
-	Testimony     *Testimony `protobuf:"bytes,2,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	Testimony *Testimony `protobuf:"bytes,2,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	// Only in the ledger: the first of each name.
+	Datasets      []*Dataset `protobuf:"bytes,200,rep,name=datasets,proto3" json:"datasets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dealt) Reset() {
 	*x = Dealt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1553,7 @@ func (x *Dealt) String() string {
 func (*Dealt) ProtoMessage() {}
 
 func (x *Dealt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1566,7 @@ func (x *Dealt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealt.ProtoReflect.Descriptor instead.
 func (*Dealt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Dealt) GetEnd() uint64 {
@@ -1516,6 +1579,13 @@ func (x *Dealt) GetEnd() uint64 {
 func (x *Dealt) GetTestimony() *Testimony {
 	if x != nil {
 		return x.Testimony
+	}
+	return nil
+}
+
+func (x *Dealt) GetDatasets() []*Dataset {
+	if x != nil {
+		return x.Datasets
 	}
 	return nil
 }
@@ -1541,7 +1611,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1623,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1636,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Testimony) GetEpoch() uint64 {
@@ -1642,7 +1712,7 @@ type Dossier struct {
 
 func (x *Dossier) Reset() {
 	*x = Dossier{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1724,7 @@ func (x *Dossier) String() string {
 func (*Dossier) ProtoMessage() {}
 
 func (x *Dossier) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1737,7 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
 func (*Dossier) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Dossier) GetPlan() *Testimony {
@@ -1720,7 +1790,7 @@ type Credence struct {
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1802,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1815,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -1778,7 +1848,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1860,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1892,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1904,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1947,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1959,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2050,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2062,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2114,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2126,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,13 +2348,18 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x01R\x06weight\x12\x1e\n" +
 	"\n" +
 	"aggregated\x18\x05 \x01(\x01R\n" +
-	"aggregated\"_\n" +
+	"aggregated\"\x92\x01\n" +
 	"\vDealRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12:\n" +
-	"\vtestimonies\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"Q\n" +
+	"\vtestimonies\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\x121\n" +
+	"\adataset\x18\xc8\x01 \x01(\v2\x16.swarmweave.v1.DatasetR\adataset\"?\n" +
+	"\aDataset\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"\x86\x01\n" +
 	"\x05Dealt\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x126\n" +
-	"\ttestimony\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\"\xdb\x01\n" +
+	"\ttestimony\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x123\n" +
+	"\bdatasets\x18\xc8\x01 \x03(\v2\x16.swarmweave.v1.DatasetR\bdatasets\"\xdb\x01\n" +
 	"\tTestimony\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x12\n" +
@@ -2318,7 +2393,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -2335,67 +2410,70 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Conduct)(nil),        // 12: swarmweave.v1.Conduct
 	(*Account)(nil),        // 13: swarmweave.v1.Account
 	(*DealRequest)(nil),    // 14: swarmweave.v1.DealRequest
-	(*Dealt)(nil),          // 15: swarmweave.v1.Dealt
-	(*Testimony)(nil),      // 16: swarmweave.v1.Testimony
-	(*Dossier)(nil),        // 17: swarmweave.v1.Dossier
-	(*Credence)(nil),       // 18: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 19: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 20: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 21: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 22: swarmweave.v1.Receipt.Totals
-	(*Account_Line)(nil),   // 23: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 24: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 25: swarmweave.v1.Pipeline
-	(*Waiver)(nil),         // 26: swarmweave.v1.Waiver
-	(*Span)(nil),           // 27: swarmweave.v1.Span
-	(*Rollback)(nil),       // 28: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 29: swarmweave.v1.Sketch
-	(*Dispute)(nil),        // 30: swarmweave.v1.Dispute
-	(*Snapshot)(nil),       // 31: swarmweave.v1.Snapshot
-	(*Mark)(nil),           // 32: swarmweave.v1.Mark
+	(*Dataset)(nil),        // 15: swarmweave.v1.Dataset
+	(*Dealt)(nil),          // 16: swarmweave.v1.Dealt
+	(*Testimony)(nil),      // 17: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 18: swarmweave.v1.Dossier
+	(*Credence)(nil),       // 19: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 20: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 21: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 22: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 23: swarmweave.v1.Receipt.Totals
+	(*Account_Line)(nil),   // 24: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 25: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 26: swarmweave.v1.Pipeline
+	(*Waiver)(nil),         // 27: swarmweave.v1.Waiver
+	(*Span)(nil),           // 28: swarmweave.v1.Span
+	(*Rollback)(nil),       // 29: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 30: swarmweave.v1.Sketch
+	(*Dispute)(nil),        // 31: swarmweave.v1.Dispute
+	(*Snapshot)(nil),       // 32: swarmweave.v1.Snapshot
+	(*Mark)(nil),           // 33: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	24, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	25, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	25, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	26, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	26, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	27, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	27, // 6: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	20, // 7: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	27, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	28, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	28, // 6: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	21, // 7: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	6,  // 8: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	1,  // 9: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	21, // 10: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	22, // 10: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	8,  // 11: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	8,  // 12: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	9,  // 13: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	21, // 14: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	22, // 15: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	28, // 16: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	29, // 17: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	29, // 18: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	22, // 14: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	23, // 15: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	29, // 16: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	30, // 17: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	30, // 18: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 19: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	30, // 20: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
-	31, // 21: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
+	31, // 20: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
+	32, // 21: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
 	10, // 22: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
 	12, // 23: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	23, // 24: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	16, // 25: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	16, // 26: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	32, // 27: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	16, // 28: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	16, // 29: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	16, // 30: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	32, // 31: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	16, // 32: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	16, // 33: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	19, // 34: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 35: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	24, // 24: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	17, // 25: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	15, // 26: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	17, // 27: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	15, // 28: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	33, // 29: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	17, // 30: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	17, // 31: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	17, // 32: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	33, // 33: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	17, // 34: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	17, // 35: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	20, // 36: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 37: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2407,15 +2485,15 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

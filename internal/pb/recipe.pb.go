@@ -197,7 +197,9 @@ type RecipeReply struct {
 	// The length of the run's vectors, or 0 while it is not known.
 	Values uint64 `protobuf:"varint,3,opt,name=values,proto3" json:"values,omitempty"`
 	// If the stages have lengths of their own.
-	StageValues   []uint64 `protobuf:"varint,90,rep,packed,name=stage_values,json=stageValues,proto3" json:"stage_values,omitempty"`
+	StageValues []uint64 `protobuf:"varint,90,rep,packed,name=stage_values,json=stageValues,proto3" json:"stage_values,omitempty"`
+	// By stage: those of its recipe, or 0 if it has none.
+	ExtraValues   []uint64 `protobuf:"varint,200,rep,packed,name=extra_values,json=extraValues,proto3" json:"extra_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *RecipeReply) GetValues() uint64 {
 func (x *RecipeReply) GetStageValues() []uint64 {
 	if x != nil {
 		return x.StageValues
+	}
+	return nil
+}
+
+func (x *RecipeReply) GetExtraValues() []uint64 {
+	if x != nil {
+		return x.ExtraValues
 	}
 	return nil
 }
@@ -807,12 +816,13 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"tied_names\x18\a \x03(\tR\ttiedNames\x12\x18\n" +
 	"\adigests\x18\b \x01(\fR\adigests\x12 \n" +
 	"\ftype_in_file\x18\t \x01(\tR\n" +
-	"typeInFile\"z\n" +
+	"typeInFile\"\x9e\x01\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
 	"\x06values\x18\x03 \x01(\x04R\x06values\x12!\n" +
-	"\fstage_values\x18Z \x03(\x04R\vstageValues\"\xa8\x01\n" +
+	"\fstage_values\x18Z \x03(\x04R\vstageValues\x12\"\n" +
+	"\fextra_values\x18\xc8\x01 \x03(\x04R\vextraValues\"\xa8\x01\n" +
 	"\fFirstWeights\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x14\n" +

@@ -101,6 +101,9 @@ func checkRequest(r trainer.Request) error {
 		if r.Count == 0 {
 			return errors.New("a deal needs a count")
 		}
+		if max(len(r.Dataset), len(r.Description)) > trainer.LongestDatasetBytes {
+			return fmt.Errorf("a dataset's name and its description may have %d bytes each", trainer.LongestDatasetBytes)
+		}
 	case trainer.OpSave:
 		if r.State == nil {
 			return errors.New("a save must say which state it is")

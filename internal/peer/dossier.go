@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
@@ -183,10 +185,12 @@ func (p *Peer) awaitFiled() {
 // deal asks for samples, and shows what an old ledger would deal again.
 func (c *call) deal() (trainer.Reply, error) {
 	c.mu.Lock()
-	request := &pb.DealRequest{Count: c.Count, Testimonies: c.dossier.show()}
+	request := &pb.DealRequest{Count: c.Count, Testimonies: c.dossier.show(), Dataset: &pb.Dataset{Name: c.Dataset, Description: c.Description}}
 	c.mu.Unlock()
 	dealt, err := askCoordinator(c, pb.CoordinatorClient.Deal, request)
-	if err != nil {
+	if status.Code(err) == codes.FailedPrecondition {
+		return trainer.Reply{}, failure(trainer.CodeWrongRecipe, "%s", status.Convert(err).Message())
+	} else if err != nil {
 		return trainer.Reply{}, err
 	}
 	c.mu.Lock()

@@ -36,7 +36,7 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	if s := c.member.Schedule(); s != nil && reply.Values > 0 && s.Values != reply.Values && !slices.Contains(reply.StageValues, s.Values) {
 		c.voidEpoch = s.Epoch
 	}
-	return trainer.Reply{Run: &trainer.Run{Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues}}, nil
+	return trainer.Reply{Run: &trainer.Run{Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues, ExtraValues: reply.ExtraValues}}, nil
 }
 
 // checkAccepted fails any call of a trainer whose recipe was refused.

@@ -14,7 +14,7 @@ class Timeout(Error):
 
 
 class WrongRecipe(Error):
-    """The run has other tensors, freezes others, or has other settings for the optimizer or the scheduler."""
+    """The run has other tensors, freezes others, has other settings for its training, or another dataset."""
 
 
 class BadInput(Error):

@@ -48,6 +48,7 @@ class Run(Message):
     values: int
     missing: Sequence[int] = ()
     stage_values: Sequence[int] = ()  # in a pipeline, whose stages are not padded to the longest
+    extra_values: Sequence[int] = ()  # by stage, those of its recipe
 
 
 @dataclass(frozen=True)

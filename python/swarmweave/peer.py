@@ -190,9 +190,12 @@ class Peer:
             self.wait_for(peers)
         return run
 
-    def deal(self, count: int) -> range:
-        """Takes places in the run's endless stream of samples. No trainer is ever given the same ones."""
-        end = self.client.insist("deal", count=count)["dealt"]
+    def deal(self, count: int, *, dataset: str = "", description: str = "") -> range:
+        """Takes places in the run's endless stream of samples. No trainer is ever given the same ones.
+
+        It raises `WrongRecipe` if another trainer has given another `description` of that `dataset`.
+        """
+        end = self.client.insist("deal", count=count, dataset=dataset, description=description)["dealt"]
         return range(end - count, end)
 
     @contextlib.contextmanager

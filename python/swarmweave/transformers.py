@@ -21,6 +21,7 @@ class Trainer(transformers.Trainer):
 
     `global_batch` counts labelled tokens if the model does, as language models do, and otherwise samples. With
     `local_steps`, the trainer's steps are the local ones, and `outer` makes the outer optimizer of some parameters.
+    A run that goes on with another dataset gives that a `dataset_name`.
 
     For another trainer, name both as bases: `class Mine(swarmweave.transformers.Trainer, trl.SFTTrainer)`.
     """
@@ -43,6 +44,7 @@ class Trainer(transformers.Trainer):
         # (journal/66-overlap-and-local-steps.md).
         local_steps: int | None = None,
         outer: Outer = nesterov,
+        dataset_name: str = "",
         **settings: Any,
     ) -> None:
         super().__init__(*arguments, **settings)
@@ -52,7 +54,7 @@ class Trainer(transformers.Trainer):
             raise Error("a peer serves one process: start a peer and a trainer for each device")
         self._stream: Iterator[Any] | None = None
         self.peer, self._method = peer, Method(global_batch, overlap, local_steps, outer)
-        self._follower = _Follower(self)
+        self.dataset_name, self._follower = dataset_name, _Follower(self)
         self.add_callback(self._follower)
         self._made_for_steps: int | None = None  # `max_steps`, unless the script gave the optimizer or the scheduler
 
@@ -142,7 +144,7 @@ class Trainer(transformers.Trainer):
         if self.args.train_sampling_strategy != "random":
             raise Error("the swarm deals the samples at random: leave train_sampling_strategy as it is")
         size = len(super()._get_train_sampler(*arguments, **settings))
-        return Sampler(self.peer, size, seed=self.args.data_seed or 0)
+        return Sampler(self.peer, size, seed=self.args.data_seed or 0, name=self.dataset_name)
 
     def _clip_grad_norm(self, model: torch.nn.Module) -> None:
         """The average is clipped instead, as one process would clip the whole batch's. Local steps clip their own."""

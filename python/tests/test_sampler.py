@@ -3,6 +3,7 @@ import itertools
 import pytest
 from torch.utils.data import DataLoader
 
+from swarmweave import WrongRecipe
 from swarmweave.torch import Sampler
 from swarmweave.torch.sampler import shuffled
 
@@ -32,3 +33,16 @@ def test_no_sample_is_dealt_twice_to_peers_that_come_and_go(swarm_of, together):
     swarm.leader().kill()
     drawn += together(draw, [ada, swarm.add_peer("ben"), swarm.add_peer("cai")], [20] * 3)
     assert len(set(itertools.chain(*drawn))) == sum(map(len, drawn)) == 225 * 8
+
+
+def test_another_length_or_seed_is_refused_unless_it_has_a_name_of_its_own(swarm_of):
+    swarm, ada, eve = swarm_of(None, "ada", "eve", coordinators=3)
+    first = next(iter(Sampler(ada, 100)))
+    swarm.leader().kill()
+    for size, seed in (99, 0), (100, 1):
+        with pytest.raises(WrongRecipe, match=f"{size} samples, shuffled by seed {seed}.* had .100 samples"):
+            next(iter(Sampler(eve, size, seed=seed)))
+    assert next(iter(Sampler(eve, 100))) != first
+    assert sorted(Sampler(eve, 1, name="second")) == [0]
+    with pytest.raises(WrongRecipe):
+        next(iter(Sampler(ada, 2, name="second")))

@@ -74,9 +74,3 @@ func (b *Book) Dealt(ctx context.Context, wanted uint64) (end uint64, _ error) {
 	}
 	return end, nil
 }
-
-// Deal gives out the next places in the run's stream of samples. After an error they may be lost, but are never
-// given out again.
-func (b *Book) Deal(ctx context.Context, count uint32) (*pb.Dealt, error) {
-	return update(ctx, b, dealtKey, func(kept *pb.Dealt) *pb.Dealt { return &pb.Dealt{End: kept.GetEnd() + uint64(count)} })
-}

@@ -50,6 +50,8 @@ var rules = map[protoreflect.FullName]rule{
 	"Recipe.stages":              {most: mostStages},
 
 	"Report.LandmarksUsEntry.key": {longest: 300},
+	"Dataset.name":                {longest: 200},
+	"Dataset.description":         {longest: 200},
 	"Progress.digest":             {longest: sha256.Size},
 	"Hello.schedule":              {sealed: true},
 	"Schedule.moved_chunks":       {longest: unbounded},

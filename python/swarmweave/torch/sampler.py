@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import torch
 
+from ..errors import Error
 from ..peer import Peer
 
 # Each deal is a write to the ledger, and what is left of it is skipped if the peer leaves. So it should last this long.
@@ -14,10 +15,15 @@ ROUNDS = 4
 
 
 class Sampler(torch.utils.data.Sampler[int]):
-    """Draws indices below `size` that no other peer draws in the same epoch. All must give the same size and seed."""
+    """Draws indices below `size` that no other peer draws in the same epoch.
 
-    def __init__(self, peer: Peer, size: int, *, seed: int = 0) -> None:
-        self._peer, self._size, self._seed = peer, size, seed
+    All must give the same size and seed, or the first draw raises `WrongRecipe`. A second dataset needs a `name`.
+    """
+
+    def __init__(self, peer: Peer, size: int, *, seed: int = 0, name: str = "") -> None:
+        if size < 1:
+            raise Error(f"this dataset has {size} samples: check that it was found")
+        self._peer, self._size, self._seed, self._name = peer, size, seed, name
         self._places: Iterator[int] = iter(())
         self._count, self._dealt_at = 1, time.monotonic()
 
@@ -32,7 +38,8 @@ class Sampler(torch.utils.data.Sampler[int]):
         while (place := next(self._places, None)) is None:
             lasted_s, self._dealt_at = time.monotonic() - self._dealt_at, time.monotonic()
             self._count = min(2 * self._count, self._size) if lasted_s < DEAL_S else max(self._count // 2, 1)
-            self._places = iter(self._peer.deal(self._count))
+            described = f"{self._size} samples, shuffled by seed {self._seed}"
+            self._places = iter(self._peer.deal(self._count, dataset=self._name, description=described))
         return place
 
 
