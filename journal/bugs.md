@@ -6,7 +6,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 ## Open
 
 - [A stage whose peers have all died gets no others for 30 s](bug-a-dead-stage-waits-for-its-seats.md)
-- [A follower evaluates with stale statistics in a pipeline, or in a home-made layer](bug-a-follower-evaluates-with-stale-statistics.md)
 - [A late dissent can tie two replicas that are both sound by then](bug-a-late-dissent-ties-sound-replicas.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)
 - [A member of a small stage that never saves its state fills the others' disks](bug-a-member-that-never-saves-fills-the-disks.md)
@@ -29,7 +28,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A member of three that fakes its progress aborts one step in 65](bug-faked-progress-aborts-a-step-of-three.md)
 - [In Lightning, a short batch's fields can pass for its samples](bug-fields-pass-for-samples.md)
 - [The first trainer picks the values of a new head](bug-first-trainer-picks-other-new-tensors.md)
-- [An idle peer's statistics of a home-made layer are taken if no worker has saved that step](bug-idle-peers-own-buffers-are-taken.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
 - [A lone member waits for a slow archive past the deadline](bug-lone-member-waits-past-the-deadline.md)
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
@@ -152,6 +150,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A joiner that rounded differently gave up checking a lone replica](bug-a-drift-ends-a-recomputation.md)
 - [A returner that had drifted gave its true state up for a lone replica's wrong one](bug-a-drifted-returner-copies-the-mishap.md)
 - [A rate that a step's hook set was undone while the organiser's factor was not 1](bug-a-factor-undoes-a-hooks-rate.md)
+- [A follower evaluates with stale statistics in a pipeline, or in a home-made layer](bug-a-follower-evaluates-with-stale-statistics.md)
 - [A trainer that only followed the run evaluated with untrained statistics](bug-a-followers-batch-norm-stays-untrained.md)
 - [An idle peer saved the members' sum beside its own stale count](bug-a-fresh-sum-is-saved-with-a-stale-count.md)
 - [A Go trainer's values counted in the stage that its peer was moved to](bug-a-go-trainer-cannot-name-its-stage.md)
@@ -237,6 +236,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [`export` wrote bytes that it had not checked](bug-export-writes-unchecked-bytes.md)
 - [Any buffer switched off the check that the first weights are complete](bug-first-weights-half-taken.md)
 - [Beside a lone worker, an idle peer saved stale statistics of a home-made layer](bug-home-made-statistics-are-stale.md)
+- [An idle peer's statistics of a home-made layer are taken if no worker has saved that step](bug-idle-peers-own-buffers-are-taken.md)
 - [An idle peer's running statistics were taken if no worker had saved that step](bug-idle-peers-statistics-are-taken.md)
 - [A change in place amid the microbatches spoilt the later stages' gradients](bug-in-place-change-taints-a-pipeline.md)
 - [An inner optimizer's master weights undid DiLoCo's outer step](bug-inner-master-weights-undo-the-outer-step.md)

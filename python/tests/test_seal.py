@@ -10,7 +10,8 @@ import torch
 from torch import nn
 
 import swarmweave
-from swarmweave.torch import Optimizer, Part, Stage, buffers, norms
+from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, norms, usage
+from swarmweave.torch.passes import Job, Passes, Work
 from swarmweave.torch.seal import STRIPES, Seal, fingerprint
 
 
@@ -262,211 +263,149 @@ def test_a_statistic_that_has_overflowed_is_neither_saved_nor_kept(swarm_of):
     assert model[0].running_var.isfinite().all()
 
 
+def test_so_has_a_joiner_that_has_replayed_steps(swarm_of):
+    swarm, ada = swarm_of(None, "ada")
+    call = ada.client.call
+    worker = wrap(ada, wide_normed())
+    ada.client.call = lambda op, *args, **request: {} if op == "save" else call(op, *args, **request)
+    work(worker, 7)
+    assert_near(wrap(swarm.add_peer("ben"), wide_normed()).part.module.state_dict(), worker.part.module[0])
+
+
+def idle_beside_a_worker(swarm_of, together, lie=None):
+    """Trains a stage on ada alone. Returns both modules, and the means that ben's had whenever it could compute."""
+    _, ada, ben = swarm_of(None, "ada", "ben", microbatches=2, activation_bytes=1000)
+    call, models, at_work = ben.client.call, {peer: wide_normed().train(lie is None) for peer in (ada, ben)}, []
+
+    def idle(op, *args, **request):
+        at_work.extend([models[ben][0].running_mean.clone()] if op == "pipeline" else [])
+        return call(op, *args, **request, idle=op in ("pipeline", "average"))
+
+    def batch(*_):
+        return ((torch.randn(512, 256) + CENTRES) * SIZES,) * 2
+
+    def follow(peer):
+        part = Part(models[peer], torch.optim.SGD(models[peer].parameters()))
+        if lie and peer is ada:
+            part.estimates[0].to_average = lambda: torch.full([5 * 128], lie).index_fill(0, torch.tensor(127), 1)
+        stage = Stage(peer, lambda _: part, batch, lambda output, _: output.tanh().mean())
+        while stage.steps < 12:
+            stage.step()
+        return models[peer]
+
+    ben.client.call = idle
+    return *together(follow, [ada, ben]), at_work
+
+
+def test_and_an_idle_stage(swarm_of, together):
+    worker, idler, _ = idle_beside_a_worker(swarm_of, together)
+    assert_near(idler.state_dict(), worker[0])
+
+
+def test_but_no_gradient_of_a_stage_rests_on_a_liars(swarm_of, together):
+    _, idler, at_work = idle_beside_a_worker(swarm_of, together, lie=0.5)
+    assert idler[0].running_mean.any()
+    assert len(at_work) >= 12
+    assert not any(mean.any() for mean in at_work)
+
+
+def test_a_held_out_microbatch_is_evaluated_with_them():
+    model, seen = nn.Sequential(nn.BatchNorm1d(4), nn.Linear(4, 1)).eval(), []
+    model.register_forward_pre_hook(lambda *_: seen.append(model[0].running_mean.any().item()))
+    (estimate := norms.Estimate(model[0])).begin()
+    estimate.follow(torch.ones(2 * 128).double())
+    job = Job(lambda *_: (torch.ones(2, 4),) * 2, lambda output, _: output.sum(), lambda _, index: index == 1, None, 8)
+    passes = Passes(job, model, Work(0, 1), estimates=[estimate])
+    for index in range(3):
+        passes.do("forward", {"microbatch": index, "stage": 0, "stages": 1}, b"")
+    assert seen == [False, True, False]
+
+
 class Centred(nn.Linear):
-    def __init__(self, counter=torch.float32):
+    def __init__(self, *, persistent=True):
         super().__init__(256, 1)
-        self.register_buffer("centre", torch.zeros(256))
-        self.register_buffer("batches", torch.tensor(0, dtype=counter))
+        self.register_buffer("centre", torch.zeros(256), persistent=persistent)
         self.register_buffer("constants", torch.linspace(0, 1, 7, dtype=torch.float64))
 
     def forward(self, x):
-        self.batches = self.batches + 1
-        return super().forward(x - self.centre.lerp_(x.detach().mean(0), 0.1))
+        return super().forward(x - (self.centre.lerp_(x.detach().mean(0), 0.1) if self.training else self.centre))
 
 
-STALE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-idle-peers-own-buffers-are-taken.md")
+def counting():
+    (model := nn.Linear(256, 1)).register_buffer("calls", torch.tensor(0))
+    model.register_forward_hook(lambda *_: setattr(model, "calls", model.calls + 1))
+    return model
+
+
+def train_as(kind, peer, model, steps):
+    inner = torch.optim.SGD(model.parameters())
+    if kind == "stage":
+        part = Part(model, inner)
+        wrapper = Stage(peer, lambda _: part, lambda *_: (torch.randn(4, 256),) * 2, lambda output, _: output.mean())
+    elif kind == "diloco":
+        wrapper = DiLoCo(peer, model, inner, torch.optim.SGD(model.parameters()), local_steps=2)
+    else:
+        wrapper = Optimizer(peer, model, inner, overlap_until=steps if kind == "overlap" else 0)
+    while wrapper.steps < steps:
+        if kind != "stage":
+            model(torch.randn(4, 256)).mean().backward()
+        wrapper.step()
+    return wrapper
+
+
+def run_for(kind):
+    return {"microbatches": 2, "activation_bytes": 1000} if kind == "stage" else {}
 
 
 @pytest.mark.parametrize(
-    ("settings", "counter"),
+    ("kind", "make", "name"),
     [
-        pytest.param({}, torch.float32, id="plain"),
-        pytest.param({"target": "2s"}, torch.float32, id="target", marks=STALE),
-        pytest.param({}, torch.int64, id="integer", marks=STALE),
+        ("plain", counting, "calls"),
+        ("plain", lambda: nn.utils.parametrizations.spectral_norm(nn.Linear(256, 64)), "parametrizations.weight.0._u"),
+        *((kind, Centred, "centre") for kind in ("overlap", "diloco", "stage")),
     ],
 )
-def test_an_idle_peer_saves_the_workers_statistics_of_a_home_made_layer(swarm_of, together, settings, counter):
-    _, *peers = swarm_of(None, "ada", "ben", **settings)
-    worker, idler = together(wrap, peers, [Centred(counter), Centred(counter)])
-    together(lambda do: do(), [lambda: train(worker, 2), lambda: work(idler, 2, weight=0)])
-    torch.testing.assert_close(saved_by(idler), saved_by(worker), rtol=1e-6, atol=0)
-    assert saved_by(idler)["centre"].any()
-    assert saved_by(idler)["constants"].equal(Centred().constants)
+def test_a_buffer_that_a_forward_pass_moves_is_declined_before_a_gradient_counts(swarm_of, kind, make, name):
+    swarm, ada = swarm_of(None, "ada", **run_for(kind))
+    with pytest.raises(swarmweave.Error, match=f'the buffer "{name}" changes .* persistent=False'):
+        train_as(kind, ada, make(), 3)
+    assert all(receipt.aborted for receipt in swarm.receipts())
 
 
-def test_so_does_one_that_has_only_just_begun_to_compute_again(swarm_of, together):
-    _, *peers = swarm_of(None, "ada", "ben")
-    worker, idler = optimizers = together(wrap, peers, [Centred(), Centred()])
-    together(lambda do: do(), [lambda: train(worker, 20), lambda: work(idler, 20, weight=0)])
-    together(train, optimizers, [21, 21])
-    assert saved_by(idler)["centre"].mean() > 1 > idler.part.module.centre.mean()
+@pytest.mark.parametrize("make", [lambda: Centred(persistent=False), lambda: Centred().eval()], ids=["own", "frozen"])
+def test_but_not_after_a_remedy(swarm_of, make):
+    assert train_as("plain", swarm_of(None, "ada")[1], make(), 2).steps == 2
 
 
-NOT_SHOWN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-a-follower-evaluates-with-stale-statistics.md"
-)
-
-
-@NOT_SHOWN
-def test_a_follower_has_those_of_a_home_made_layer_to_evaluate_with(swarm_of, together):
-    _, *peers = swarm_of(None, "ada", "ben")
-    worker, idler = together(wrap, peers, [Centred(), Centred()])
-    together(lambda do: do(), [lambda: train(worker, 12), lambda: work(idler, 12, weight=0)])
-    assert idler.part.module.centre.any()
-
-
-@NOT_SHOWN
-def test_and_an_idle_stage_those_of_a_norm_layer(swarm_of, together):
-    _, ada, ben = swarm_of(None, "ada", "ben", microbatches=2, activation_bytes=1000)
-    call = ben.client.call
-    ben.client.call = lambda op, *args, **request: call(op, *args, **request, idle=op in ("pipeline", "average"))
-
-    def follow(peer):
-        part = Part(model := wide_normed(), torch.optim.SGD(model.parameters()))
-        stage = Stage(peer, lambda _: part, lambda *_: (torch.randn(4, 256),) * 2, lambda output, _: output.mean())
-        while stage.steps < 12:
-            stage.step()
-        return model[0]
-
-    assert all(norm.running_mean.any() for norm in together(follow, [ada, ben]))
-
-
-def test_a_liar_moves_no_such_statistics_of_a_worker_or_of_a_running_model(swarm_of, together):
-    _, *peers = swarm_of(None, "ada", "ben", "eve")
-    worker, idler, liar = optimizers = together(wrap, peers, [Centred() for _ in peers])
-    liar.part.copies.to_average = lambda: torch.ones(3 * 128)
-    together(
-        lambda optimizer: work(optimizer, 12, weight=0) if optimizer is idler else train(optimizer, 12), optimizers
-    )
-    together(train, optimizers, [13] * 3)
-    assert saved_by(worker)["centre"].equal(worker.part.module.centre)
-    assert all(state["constants"].equal(Centred().constants) for state in (saved_by(worker), saved_by(idler)))
-    assert idler.part.module.batches < 8
-
-
-@pytest.mark.parametrize("settings", [{}, {"target": "2s"}, {"microbatches": 2, "activation_bytes": 1000}])
-def test_a_run_that_was_begun_without_room_for_statistics_goes_on(swarm_of, monkeypatch, settings):
-    _, ada = swarm_of(None, "ada", **settings)
-
-    def train_anew(steps):
-        model = nn.Sequential(nn.BatchNorm1d(256), Centred())
-        if "microbatches" not in settings:
-            return train(wrap(ada, model), steps)
-        part = Part(model, torch.optim.SGD(model.parameters()))
-        stage = Stage(ada, lambda _: part, lambda *_: (torch.randn(4, 256),) * 2, lambda output, _: output.mean())
-        while stage.steps < steps:
-            stage.step()
-        return model.state_dict()
-
-    with monkeypatch.context() as patch:
-        patch.setattr(norms, "of", lambda _: [])
-        patch.setattr(buffers, "_can_travel", lambda *_: False)
-        train_anew(2)
-    assert train_anew(4)["1.centre"].any()
-
-
-@pytest.mark.parametrize("kind", [torch.int64, torch.float32], ids=["integer", "float"])
-def test_an_idle_peer_saves_no_pointer_that_the_layer_never_has(swarm_of, together, kind):
-    _, *peers = swarm_of(None, "ada", "ben", "cy")
-    *workers, idler = together(wrap, peers, [Centred(kind) for _ in peers])
-    for worker, pointer in zip(workers, [8, 16], strict=True):
-        worker.part.module.register_forward_hook(
-            lambda layer, *_, at=pointer: setattr(layer, "batches", torch.tensor(at, dtype=kind))
-        )
-    together(lambda each: work(each, 2, weight=0) if each is idler else train(each, 2), [*workers, idler])
-    assert saved_by(idler)["batches"] % 8 == 0
-
-
-@pytest.mark.parametrize("weights", [(3, 7, 0.1), (8, 8, 16)], ids=str)
-def test_an_idle_peer_saves_no_mixture_if_several_workers_send_their_buffers(swarm_of, together, weights):
-    """Older releases always do, and so does a worker that was alone in the step before."""
-    _, *peers = swarm_of(None, "ada", "ben", "cy", "dan")
-    *workers, idler = optimizers = together(wrap, peers, [Centred() for _ in peers])
-    for index, worker in enumerate(workers):
-        worker.part.module.batches += 1001 * index**2
-    for step in range(1, 5):
-        for worker in workers:
-            worker.part.copies._is_alone = True
-        together(lambda each, weight, to=step: work(each, to, weight=weight), optimizers, [*weights, 0])
-    saved = saved_by(idler)
-    assert all(saved[name].equal(buffer) for name, buffer in idler.part.module.named_buffers())
-
-
-@STALE
-def test_an_idle_peer_saves_the_buffers_of_one_of_several_workers(swarm_of, together):
-    _, *peers = swarm_of(None, "ada", "ben", "cy")
-    *workers, idler = together(wrap, peers, [Centred() for _ in peers])
-    together(lambda each: work(each, 3, weight=int(each is not idler)), [*workers, idler])
-    assert any(saved_by(idler)["centre"].equal(worker.part.module.centre) for worker in workers)
-
-
-@pytest.mark.parametrize("kind", [torch.float32, torch.float64], ids=str)
-def test_an_idle_peer_saves_all_of_a_restarted_workers_buffers_exactly_or_none(swarm_of, together, kind):
-    def calibrated():
-        (model := Centred()).register_buffer("shift", torch.zeros(1, dtype=kind))
-        return model
-
-    _, *peers = swarm_of(None, "ada", "ben")
-    worker, idler = together(wrap, peers, [calibrated(), calibrated()])
-    worker.part.module.shift += 0.1
-    together(lambda each: work(each, 16, weight=int(each is worker)), [worker, idler])
-    worker.part.copies.begin()  # as a load of its own state does
-    together(lambda each: work(each, 19, weight=int(each is worker)), [worker, idler])
-    saved, source = saved_by(idler), worker if kind is torch.float32 else idler
-    assert all(saved[name].equal(buffer) for name, buffer in source.part.module.named_buffers())
-
-
-@pytest.mark.parametrize(("name", "first"), [("count", 0), ("count", 2.0**22 + 1), ("total_weight", 0.0)])
-def test_nor_some_of_a_workers_buffers_without_one_that_cannot_travel(swarm_of, together, name, first):
-    def counted():
-        (model := nn.Sequential(Centred())).register_buffer(name, torch.tensor(first))
-        model.register_forward_hook(lambda *_: setattr(model, name, getattr(model, name) + 1))
-        return model
-
-    _, *peers = swarm_of(None, "ada", "ben")
-    worker, idler = together(wrap, peers, [counted(), counted()])
-    together(lambda do: do(), [lambda: train(worker, 2), lambda: work(idler, 2, weight=0)])
-    assert saved_by(idler)[name] - first == saved_by(idler)["0.batches"]
-
-
-def test_nor_a_copy_of_one_that_a_hook_of_its_own_update_moves(swarm_of, together):
+def test_one_that_a_hook_of_the_optimizer_moves_is_the_same_everywhere_and_an_old_one_is_replaced(swarm_of, together):
     def annealed(peer):
-        (model := Centred()).register_buffer("temperature", torch.tensor(8.0))
-        optimizer = torch.optim.SGD(model.parameters(), lr=0)
+        (model := nn.Linear(256, 1)).register_buffer("temperature", torch.tensor(16.0))
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
         optimizer.register_step_post_hook(lambda *_: setattr(model, "temperature", model.temperature / 2))
         return Optimizer(peer, model, optimizer)
 
     worker, idler = together(annealed, swarm_of(None, "ada", "ben")[1:])
-    together(lambda do: do(), [lambda: train(worker, 3), lambda: work(idler, 3, weight=0)])
-    assert saved_by(idler)["temperature"] == 1
+    first = train(worker, 0)
+    resume = once(3, lambda model: model.load_state_dict(first))
+    together(lambda do: do(), [lambda: train(worker, 4, resume), lambda: work(idler, 4, weight=0)])
+    assert saved_by(idler)["temperature"] == saved_by(worker)["temperature"] == 1
 
 
-def test_an_idle_peer_saves_no_fresh_statistics_beside_a_stale_count(swarm_of, together):
-    _, *peers = swarm_of(None, "ada", "ben")
-    worker, idler = together(wrap, peers, [Centred(torch.int64) for _ in peers])
-    together(lambda do: do(), [lambda: train(worker, 2), lambda: work(idler, 2, weight=0)])
-    assert bool(saved_by(idler)["centre"].any()) == bool(saved_by(idler)["batches"])
+@pytest.mark.parametrize("had_room", [False, True], ids=["none for statistics", "some for other buffers too"])
+@pytest.mark.parametrize(("kind", "target"), [("plain", None), ("plain", "2s"), ("stage", None)])
+def test_a_run_that_was_begun_with_other_room_goes_on(swarm_of, monkeypatch, kind, target, had_room):
+    _, ada = swarm_of(None, "ada", target=target, **run_for(kind))
 
-
-@pytest.mark.parametrize("is_old", [True, False], ids=["old with a target", "new without"])
-def test_padding_and_room_for_statistics_are_told_apart(swarm_of, monkeypatch, is_old):
-    _, ada = swarm_of(None, "ada", target="2s" if is_old else None)
-
-    def model():  # with as much padding as statistics
-        return nn.Sequential(nn.Linear(256, 64), nn.BatchNorm1d(64), nn.Linear(64, 64))
+    def model():
+        return nn.Sequential(nn.BatchNorm1d(256), Centred().eval())
 
     with monkeypatch.context() as patch:
-        if is_old:
+        if had_room:
+            patch.setattr(usage, "fit_to_run", lambda part, *_: setattr(part, "spare_blocks", 3))
+        else:
             patch.setattr(norms, "of", lambda _: [])
-        train(wrap(ada, model()), 2)
-    train(optimizer := wrap(ada, model()), 4)
-    assert bool(optimizer.part.estimates) != is_old
-
-
-def test_large_tables_and_rows_of_indices_do_not_travel():
-    for table in torch.zeros(10**5), torch.arange(9):
-        (model := nn.Linear(4, 4)).register_buffer("table", table)
-        assert not Part(model, torch.optim.SGD(model.parameters())).copies.blocks
+        train_as(kind, ada, model(), 2)
+    assert bool(train_as(kind, ada, model(), 4).part.estimates) == had_room
 
 
 def test_trainers_that_have_only_loaded_their_statistics_do_not_vouch_for_each_others(swarm_of):
@@ -481,14 +420,6 @@ def test_trainers_that_have_only_loaded_their_statistics_do_not_vouch_for_each_o
 def test_a_statistic_that_is_nan_is_never_saved():
     part = Part(model := new_normed(), torch.optim.SGD(model.parameters()))
     seal = Seal(part)
-    model(torch.full((2, 256), torch.nan))
-    assert "NaN" in seal.check_save()
-
-
-def test_but_one_that_the_script_has_made_so_is_a_mark():
-    (model := new_normed()).register_buffer("unset", torch.tensor(torch.nan))
-    seal = Seal(Part(model, torch.optim.SGD(model.parameters())))
-    assert not seal.check_save()
     model(torch.full((2, 256), torch.nan))
     assert "NaN" in seal.check_save()
 
@@ -513,6 +444,7 @@ def test_observers_of_quantisation_are_declined_until_a_batch_has_given_them_the
     first, late = observed(), observed()
     for model in first, late:
         model(torch.randn(2, 256))
+        model.apply(quantization.disable_observer)
     train(wrap(ada, first), 3)
     wrap(swarm.add_peer("ben", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), late)
     assert late[0].weight.equal(first[0].weight)

@@ -5,7 +5,9 @@ is a share of a block's largest value. Any member can mislead that, so it only e
 that are outdated or have overflowed.
 """
 
+import contextlib
 import math
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
@@ -18,6 +20,7 @@ LEAK = 1 / 16
 MOST_CHANGE = 4.0
 # A peer that computes again begins from the estimate if it has missed this many more steps than it has computed since.
 MOST_MISSED = 8
+STATISTICS = ("running_mean", "running_var", "num_batches_tracked")
 
 
 def layers(module: torch.nn.Module) -> list[Any]:
@@ -29,6 +32,16 @@ def of(module: torch.nn.Module) -> list["Estimate"]:
     return [Estimate(norm) for norm in layers(module)]
 
 
+@contextlib.contextmanager
+def lent(estimates: Iterable["Estimate"]) -> Iterator[None]:
+    """Surrounds an evaluation."""
+    with contextlib.ExitStack() as afterwards:
+        for estimate in estimates:
+            estimate.lend()
+            afterwards.callback(estimate.withdraw)
+        yield
+
+
 class Estimate:
     """Follows one of torch's norm layers. Its rows are the mean and the variance's logarithm."""
 
@@ -36,6 +49,7 @@ class Estimate:
         self._norm, self._eps = norm, max(norm.eps, 1e-12)
         self.blocks = 1 + math.ceil(2 * norm.running_mean.numel() / BLOCK)  # the first has a mark
         self._missed, self._has_moved, self._is_outdated = 0, False, False
+        self._put_aside: dict[str, torch.Tensor] = {}  # its own, while the layer is lent the estimate
 
     def begin(self) -> None:
         """Follows a load."""
@@ -44,6 +58,21 @@ class Estimate:
         self._missed, self._has_moved, self._is_outdated = 0, False, False
         self._is_trained = False  # by the batches of its last hand-in, so it is not frozen
         self._before_shown: dict[str, torch.Tensor] = {}
+        self._put_aside = {}
+
+    def lend(self) -> None:
+        """Is `show` where the caller knows when gradients are computed, and so can `withdraw` it before that."""
+        if self._is_outdated and not self._put_aside:
+            estimates = self._buffers()
+            for name in STATISTICS[:2]:
+                buffer = self._norm.get_buffer(name)
+                self._put_aside[name] = buffer.clone()
+                buffer.data.copy_(estimates[buffer])
+
+    def withdraw(self) -> None:
+        while self._put_aside:
+            name, own = self._put_aside.popitem()
+            self._norm.get_buffer(name).data.copy_(own)
 
     def take_back(self) -> bool:
         """Follows a batch, and says whether its gradient may rest on the estimate, which a liar can choose.
@@ -60,7 +89,7 @@ class Estimate:
 
     def show(self, *, is_idle: bool) -> None:
         """Puts the estimate into a layer whose own statistics are outdated, since the script may evaluate it."""
-        is_due = self._is_outdated and (self._missed > MOST_MISSED or bool(self._before_shown))
+        is_due = self._is_outdated and (is_idle or self._missed > MOST_MISSED or bool(self._before_shown))
         if is_due and (is_idle or self._is_trained) and self._own().equal(self._seen):
             self._before_shown = self._before_shown or {name: b.clone() for name, b in self._norm.named_buffers()}
             for buffer, estimate in self._buffers().items():

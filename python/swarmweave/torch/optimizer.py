@@ -8,7 +8,7 @@ from typing import Any
 import torch
 
 from ..client import log
-from ..errors import Error
+from ..errors import Error, Stopped
 from ..messages import Receipt
 from ..peer import Peer
 from . import recipe, usage
@@ -58,11 +58,12 @@ class Optimizer(Wrapper):
         self.part.settings = {**(settings or {}), "global_batch": global_batch}
         self.part.figures = [0.0] * Pace.FIGURES if global_batch else []
         recipe.forget_if_set_anew(self.part, peer.status().id)
-        usage.fit_to_run(peer, self.part, run, 0)
+        usage.fit_to_run(self.part, run, 0)
         # Check before catching up, so that no step comes to wait for a peer with the wrong recipe.
         recipe.check(peer, recipe.describe(self.part, 0))
         self._replica = Replica(peer, lambda _: self.part)
         self._replica.catch_up()
+        self._show_statistics(is_idle=True)
         self.zero_grad()
         self._gatherer = Gatherer(self._replica, global_batch, overlap_until) if global_batch or overlap_until else None
 
@@ -104,17 +105,24 @@ class Optimizer(Wrapper):
             if not (is_idle := weight == 0) and sum(estimate.take_back() for estimate in self.part.estimates):
                 log.warning("a frozen norm layer had other peers' statistics, so this batch is left out")
                 weight, loss = 0, None
-            if self._gatherer:
-                receipt = self._gatherer.step(weight, loss)
-            else:
-                receipt = self._replica.step(weight, loss)
-                self._replica.catch_up()
-            for estimate in self.part.estimates:
-                estimate.show(is_idle=is_idle)
+            try:
+                if self._gatherer:
+                    receipt = self._gatherer.step(weight, loss)
+                else:
+                    receipt = self._replica.step(weight, loss)
+                    self._replica.catch_up()
+            except Stopped:
+                self._show_statistics(is_idle=True)
+                raise
+            self._show_statistics(is_idle=is_idle)
         hand_ins = [member.hand_in for member in receipt.listed if member.weight > 0] if receipt else []
         if len(set(hand_ins)) < len(hand_ins):
             warnings.warn("peers compute the same gradients: give each its own samples (torch.seed())", stacklevel=3)
         return receipt
+
+    def _show_statistics(self, *, is_idle: bool) -> None:
+        for estimate in self.part.estimates:
+            estimate.show(is_idle=is_idle)
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """Keeps the run's state, which no checkpoint can be ahead of. A model that was loaded gets it back too."""
@@ -122,4 +130,5 @@ class Optimizer(Wrapper):
             self._replica.finish()
             self._replica.verify()
             self._replica.catch_up()
+            self._show_statistics(is_idle=True)
         self.zero_grad()  # or the next gradient would be added to the last average that was replayed

@@ -1,6 +1,5 @@
 """A module with its optimizer: what is averaged, stepped, saved and loaded together."""
 
-import functools
 import hashlib
 import secrets
 from collections.abc import Callable
@@ -11,7 +10,7 @@ import torch
 
 from ..errors import Error
 from ..messages import Json
-from . import arithmetic, beginning, buffers, checkpoint, draws, factor, norms, pretrained, rehearsal, ties
+from . import arithmetic, beginning, checkpoint, draws, factor, norms, pretrained, rehearsal, ties
 from .checkpoint import raw_bytes
 
 
@@ -61,8 +60,7 @@ class Part:
         self.idle_updates = 0  # those that touched no weight. Likewise.
         self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
         self.estimates = norms.of(self.module)
-        self.copies = buffers.Copies(functools.partial(_own_statistics, self.module), self._trained_values())
-        self._marks = self._nans()  # the script's way to say that one is not set yet
+        self.spare_blocks = 0  # at the end of the vector, in a run that an older release began
         self._places = _places(self.optimizer)
         self.max_grad_norm: float | None = None
         self.settings: dict[str, object] = {}  # whatever else the recipe is to hold
@@ -91,23 +89,22 @@ class Part:
         return {name: p for name, p in self.weights().items() if p.requires_grad and id(p) in optimized}
 
     def frozen(self) -> list[torch.Tensor]:
-        """The weights that nothing may change: all that are neither trained nor running statistics."""
+        """The weights that nothing may change: all that are neither trained nor small buffers."""
         optimized = {id(p) for group in self.optimizer.param_groups for p in group["params"] if p.requires_grad}
-        return [w for w in self.weights().values() if id(w) not in optimized and not _is_statistic(w)]
+        return [w for w in self.weights().values() if id(w) not in optimized and not _is_small_buffer(w)]
 
     def statistics(self) -> list[torch.Tensor]:
-        """The buffers that each peer moves with its own samples, such as batch norm's."""
-        return [tensor for _, tensor in _tensors(self.module) if _is_statistic(tensor)]
+        """The buffers that each peer moves with its own samples, which are those of torch's norm layers."""
+        normed = {id(getattr(norm, name)) for norm in norms.layers(self.module) for name in norms.STATISTICS}
+        return [tensor for _, tensor in _tensors(self.module) if id(tensor) in normed]
 
-    def _trained_values(self) -> int:
-        return sum(parameter.numel() for parameter in self.parameters().values())
+    def updated_buffers(self) -> dict[str, torch.Tensor]:
+        """The other small buffers. Only a hook of the optimizer may change them, so they follow from the results."""
+        normed = set(map(id, self.statistics()))
+        return {name: t for name, t in _tensors(self.module) if _is_small_buffer(t) and id(t) not in normed}
 
     def has_spoilt_statistics(self) -> bool:
-        return bool(self._nans() - self._marks)
-
-    def _nans(self) -> set[str]:
-        dense = [(name, t) for name, t in _tensors(self.module) if t.layout == torch.strided and not t.is_meta]
-        return {name for name, tensor in dense if _is_statistic(tensor) and tensor.isnan().any()}
+        return any(tensor.isnan().any() for tensor in self.statistics() if not tensor.is_meta)
 
     def hooks(self) -> list[int]:
         """Names the hooks of the optimizer's step."""
@@ -197,7 +194,6 @@ class Part:
             # Idle peers have the same old statistics. As the same bytes, theirs would be preferred to a worker's.
             notes["idle"] = secrets.token_hex(8)
         newer = {buffer: value for estimate in self.estimates for buffer, value in estimate.to_save().items()}
-        newer |= self.copies.to_save(is_idle=self.is_idle)
         weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
         return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes)
 
@@ -248,16 +244,10 @@ def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:
     return list(found.values())
 
 
-def _own_statistics(module: torch.nn.Module) -> dict[str, torch.Tensor]:
-    """Those that no norm layer of torch's has."""
-    normed = {id(buffer) for norm in norms.layers(module) for buffer in norm.buffers(recurse=False)}
-    return {name: tensor for name, tensor in _tensors(module) if _is_statistic(tensor) and id(tensor) not in normed}
-
-
 def _places(optimizer: torch.optim.Optimizer) -> list[tuple[torch.device, tuple[int, ...]]]:
     return [(parameter.device, parameter.stride()) for parameter in checkpoint.parameters_of(optimizer)]
 
 
-def _is_statistic(tensor: torch.Tensor) -> bool:
+def _is_small_buffer(tensor: torch.Tensor) -> bool:
     """A buffer of more dimensions is a mask, a table or a quantised weight, which must be the same everywhere."""
     return tensor.dim() <= 1 and not isinstance(tensor, torch.nn.Parameter)

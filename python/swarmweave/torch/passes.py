@@ -4,7 +4,7 @@ import contextlib
 import logging
 import math
 import random
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
@@ -13,7 +13,7 @@ import torch
 
 from ..errors import Error
 from ..messages import Json, Receipt
-from . import activations, arithmetic, sketch
+from . import activations, arithmetic, norms, sketch
 from .activations import LOSS, LOST, Activation, Codec, Tensors
 from .part import Ends
 
@@ -92,10 +92,17 @@ def _trusting_nothing() -> Iterator[None]:
 class Passes:
     """Answers a step's tasks, and sums the gradients, each times its microbatch's weight."""
 
-    def __init__(self, job: Job, module: torch.nn.Module, work: Work, trained: Iterable[torch.Tensor] = ()) -> None:
+    def __init__(
+        self,
+        job: Job,
+        module: torch.nn.Module,
+        work: Work,
+        trained: Iterable[torch.Tensor] = (),
+        estimates: Sequence[norms.Estimate] = (),
+    ) -> None:
         """`trained` may have weights that are not the module's, such as a criterion's."""
         self._weights = list(dict.fromkeys([*module.parameters(), *trained]))
-        self._job, self._module, self._work = job, module, work
+        self._job, self._module, self._work, self._estimates = job, module, work, estimates
         self._device = next(module.parameters()).device
         self._kept: dict[int, _Pass] = {}
         self._coarse = [p for p in self._weights if p.requires_grad and p.element_size() < 4]
@@ -114,7 +121,10 @@ class Passes:
                 given = activations.decode(data, self._device) if data else {}
             if LOST in given:
                 raise _Unfit
-            with evaluating(self._module) if held_out else torch.enable_grad():
+            with (
+                evaluating(self._module) if held_out else torch.enable_grad(),
+                norms.lent(self._estimates if held_out else ()),
+            ):
                 if event == "forward":
                     answer = self._forward(microbatch, given, _has_loss(task))
                 elif event == "backward":

@@ -282,7 +282,6 @@ class Replica:
                 rehearsal.check_first_state(self.part)
         for estimate in self.part.estimates:
             estimate.begin()
-        self.part.copies.begin()
         self.part.optimizer.zero_grad()
         torch.clear_autocast_cache()  # it has 16-bit copies of the weights from before
         if reply.get("save"):
@@ -302,10 +301,10 @@ class Replica:
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
-            usage.read_average(self.peer, reply, receipt, self.part, self._id)
+            usage.read_average(self.peer, reply, self.part)
             self._saver.before_update()
             self.state, self._learning_rate_factor = None, receipt.learning_rate_factor
-            with self._seal.updating(), self.part.copies.updating():
+            with self._seal.updating():
                 self.part.update(receipt.learning_rate_factor, receipt.norm)
         self._reach(State(receipt.stage, receipt.step, receipt.history))
         self._save_if_asked(reply)

@@ -8,6 +8,7 @@ from functools import cached_property
 
 import torch
 
+from ..errors import Error
 from ..messages import Json
 from . import sketch
 from .checkpoint import raw_bytes
@@ -45,7 +46,7 @@ class Seal:
 
     def _renew(self) -> None:
         self._kinds = sketch.kinds(self._part)
-        self._trained = _fingerprints(self._kinds)
+        self._trained, self._buffers = _fingerprints(self._kinds), self._of_buffers()
         self.__dict__.pop("sketch", None)
 
     @cached_property
@@ -62,13 +63,32 @@ class Seal:
         if _fingerprints(kinds := sketch.kinds(self._part)) != self._trained:
             return TRAINED
         self._kinds = kinds  # the same values, but perhaps on another device
+        self._decline_moved_buffers()
         return None
 
     def check_output(self) -> str | None:
         """Reads all that a pass computes with, before another stage is given what it has computed."""
         if fingerprint(self._part.frozen()) != self._frozen:
             return FROZEN
-        return TRAINED if fingerprint(self._part.parameters().values()) != self._trained[0] else None
+        if fingerprint(self._part.parameters().values()) != self._trained[0]:
+            return TRAINED
+        self._decline_moved_buffers()
+        return None
+
+    def _decline_moved_buffers(self) -> None:
+        """Follows a check of the weights, since a load of old ones changes buffers too, and can be mended."""
+        if moved := self._of_buffers().items() - self._buffers.items():
+            name = min(moved)[0]
+            layer, _, own = name.rpartition(".")
+            raise Error(
+                f'the buffer "{name}" changes outside the optimizer\'s step, so it would differ from peer to peer, and '
+                "be stale in a checkpoint. Use one of torch's norm layers, freeze its layer, or change it in a hook of "
+                "the optimizer. Or leave it out of the run's state, which takes a new run: "
+                f'layer = model.get_submodule("{layer}"); layer.register_buffer("{own}", layer.{own}, persistent=False)'
+            )
+
+    def _of_buffers(self) -> dict[str, bytes]:
+        return {name: fingerprint([buffer]) for name, buffer in self._part.updated_buffers().items()}
 
     def check_save(self) -> str | None:
         """Reads what `check_step` does not, before others can be given it."""

@@ -70,7 +70,7 @@ class Stage:
         def build_part(stage: int) -> Part:
             part = build(stage)
             part.max_grad_norm = max_grad_norm
-            usage.fit_to_run(peer, part, run, stage)
+            usage.fit_to_run(part, run, stage)
             recipe.forget_if_set_anew(part, peer.status().id)
             return part
 
@@ -102,6 +102,7 @@ class Stage:
             # That refusal was an earlier trainer's. The peer has no stage until some recipe is accepted.
             recipe.check(peer, describe(0, ties.Owners()))
             self._replica.catch_up()
+        self._lend_statistics()
 
     @property
     def part(self) -> Part:
@@ -125,7 +126,17 @@ class Stage:
         gone. If catching up passes the step that was next, there is no work, so that the caller can count again.
         """
         with self._replica.in_use():
-            return self._step()
+            for estimate in self.part.estimates:
+                estimate.withdraw()
+            try:
+                return self._step()
+            finally:
+                self._lend_statistics()
+
+    def _lend_statistics(self) -> None:
+        """The script may evaluate the part between steps. The estimate is others' word, so no gradient rests on it."""
+        for estimate in self.part.estimates:
+            estimate.lend()
 
     def _step(self) -> Work:
         replica, done = self._replica, self._replica.current().step
@@ -135,7 +146,7 @@ class Stage:
         work = Work(state.stage, done + 1)
         if state.step != done:
             return work
-        passes = Passes(self._job, self.part.module, work, self.part.parameters().values())
+        passes = Passes(self._job, self.part.module, work, self.part.parameters().values(), self.part.estimates)
         self.part.optimizer.zero_grad()
         try:
             replica.work(passes.do, passes.lose)
