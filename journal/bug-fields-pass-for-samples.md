@@ -1,6 +1,6 @@
 # In Lightning, a short batch's fields can pass for its samples
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** the author of [the fix for lists of images](bug-a-detection-batch-is-refused.md), by reading. A test then showed it.
 
@@ -10,4 +10,9 @@
 
 **What failed.** To decline such batches ended every `fit` on lists of images with such a dataset, which is far more common. To try the collator on the sampler's own keys would use up dealt samples.
 
-**Test.** Python: `test_like_fields_do_not_pass_for_samples_though_the_collator_cannot_be_tried`, marked as expected to fail.
+**Fix.** Nothing is guessed from a shape any more. What the default collator has stacked is counted, and any other source of batches is declined before the first one, unless the script gives `samples=`.
+That is decided from the loader and the hooks, so it cannot end a `fit` at some odd batch hours later.
+
+**Cost.** A script with its own collator needs one more argument.
+
+**Tests.** Python: `test_lightning_counts_what_the_default_collator_has_stacked` and `test_any_other_batch_is_declined`.

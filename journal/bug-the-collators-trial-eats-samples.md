@@ -1,6 +1,6 @@
 # In Lightning, a stream that cannot begin again loses 8 samples
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** a tester of [the fix for batches with two counts](bug-a-batchs-shape-has-two-counts.md), which caused it.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The collator is tried on samples, and a callback sees only collated batches, so it reads some itself.
 
-**What failed.** No fix was built. To give the samples back, or to see the loader's own, takes the private iterator of a running loader, in its workers too.
+**What failed.** To give the samples back, or to see the loader's own, takes the private iterator of a running loader, in its workers too.
 
-**Why the trial stays.** The old bug was worse. Without the trial, a stream's every batch with time first can have a wrong weight or be declined. With it, 8 samples are lost once.
+**Fix.** The trial is deleted: [a script with its own collator says how to count](bug-fields-pass-for-samples.md).
 
-**Test.** Python: `test_a_stream_that_cannot_begin_again_loses_no_samples_to_that`, marked as expected to fail.
+**Test.** Python: `test_unless_the_script_counts_it_and_then_a_stream_that_cannot_begin_again_loses_nothing`.

@@ -26,7 +26,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A stage has no owner once the run's only one has been moved far ahead](bug-an-only-owner-moves-on-early.md)
 - [Copies of a lost replica's wrong state outvote one that has recomputed](bug-copies-outvote-a-recomputed-replica.md)
 - [A member of three that fakes its progress aborts one step in 65](bug-faked-progress-aborts-a-step-of-three.md)
-- [In Lightning, a short batch's fields can pass for its samples](bug-fields-pass-for-samples.md)
 - [The first trainer picks the values of a new head](bug-first-trainer-picks-other-new-tensors.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
 - [A lone member waits for a slow archive past the deadline](bug-lone-member-waits-past-the-deadline.md)
@@ -39,7 +38,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [Old results fill a small disk in a run without a state](bug-results-fill-a-small-disk-without-a-state.md)
 - [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
-- [In Lightning, a stream that cannot begin again loses 8 samples](bug-the-collators-trial-eats-samples.md)
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
 - [Two old disks of three can lose confirmed receipts](bug-two-bad-disks.md)
 - [While one of three coordinators is away, a second that restarts waits](bug-two-of-three-wait-after-a-restart.md)
@@ -234,6 +232,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [`export` gave a lost step's model as the run's](bug-export-of-lost-history.md)
 - [With no coordinator to ask, `export` gave a state that a tie had taken back](bug-export-offline-gives-a-voided-state.md)
 - [`export` wrote bytes that it had not checked](bug-export-writes-unchecked-bytes.md)
+- [In Lightning, a short batch's fields can pass for its samples](bug-fields-pass-for-samples.md)
 - [Any buffer switched off the check that the first weights are complete](bug-first-weights-half-taken.md)
 - [Beside a lone worker, an idle peer saved stale statistics of a home-made layer](bug-home-made-statistics-are-stale.md)
 - [An idle peer's statistics of a home-made layer are taken if no worker has saved that step](bug-idle-peers-own-buffers-are-taken.md)
@@ -287,6 +286,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [`status` named a step to export that `export` refused](bug-status-promises-an-export-that-fails.md)
 - [A peer that had been stuck in one stage let a stranger's state into another](bug-stuck-outlives-a-move.md)
 - [The guide's loop for accelerate took a step after the last](bug-the-accelerate-loop-passes-the-last-step.md)
+- [In Lightning, a stream that cannot begin again loses 8 samples](bug-the-collators-trial-eats-samples.md)
 - [A tiny first hand-in put its sound partner out for good](bug-tiny-first-hand-in.md)
 - [A state that became too old to trace was exported though it had been contradicted](bug-too-old-forgets-what-was-contradicted.md)
 - [Trained adapters were passed over as PEFT saves them](bug-trained-adapters-are-passed-over.md)

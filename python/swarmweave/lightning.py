@@ -1,24 +1,28 @@
 """Training with Lightning. docs/frameworks.md is the guide."""
 
-import functools
+import operator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import lightning
 import torch
-from lightning.pytorch.utilities.data import extract_batch_size
+from lightning.pytorch.utilities.model_helpers import is_overridden
+from torch.utils._pytree import tree_leaves
 
 from .errors import Error
 from .peer import Peer
-from .torch.counting import Counter
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
+
+TRANSFER_HOOKS = ("on_before_batch_transfer", "transfer_batch_to_device", "on_after_batch_transfer")
+HOW_TO_COUNT = 'say how to count them, as in Callback(peer, samples=lambda batch: len(batch["labels"]))'
 
 
 class Callback(lightning.Callback):
     """Makes a `lightning.Trainer`'s steps the swarm's. It serves for one `fit`.
 
     `global_batch` counts samples. With `local_steps`, the trainer's steps are the local ones, and `outer` makes the
-    outer optimizer of some parameters.
+    outer optimizer of some parameters. `samples` counts those of a batch, where the script has a hand in making it.
     """
 
     optimizer: Wrapper
@@ -38,11 +42,11 @@ class Callback(lightning.Callback):
         # (journal/66-overlap-and-local-steps.md).
         local_steps: int | None = None,
         outer: Outer = nesterov,
+        samples: Callable[[Any], int] | None = None,
     ) -> None:
         self._method = Method(global_batch, overlap, local_steps, outer)
         self.peer, self._samples, self._loss = peer, 0, 0.0
-        self._batch_size = 0
-        self._counter: Counter | None = None
+        self._batch_size, self._count = 0, samples
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
@@ -68,11 +72,18 @@ class Callback(lightning.Callback):
     def on_train_start(self, trainer: lightning.Trainer, *_: Any) -> None:
         self._follow(trainer)
 
+    def on_train_epoch_start(self, trainer: lightning.Trainer, *_: Any) -> None:
+        """Each epoch may have other loaders. No batch's shape tells what is a sample, so none is guessed from it."""
+        if not self._count and (maker := _own_maker_of_batches(trainer)):
+            raise Error(
+                f"a batch weighs as many samples as it has, and those of {maker} may lie anywhere: {HOW_TO_COUNT}"
+            )
+
     def on_train_batch_start(self, trainer: lightning.Trainer, module: Any, batch: Any, index: int) -> None:
-        if not self._counter or self._counter.loader is not trainer.train_dataloader:
-            self._counter = Counter(trainer.train_dataloader, functools.partial(_as_trained_on, trainer))
-        count = self._counter.count(batch, index)
-        self._batch_size = extract_batch_size(batch) if count is None else count
+        count = self._count(batch) if self._count else next(_stacked_lengths(batch), None)
+        if count is None:
+            raise Error(f"this batch shows no number of samples: {HOW_TO_COUNT}")
+        self._batch_size = operator.index(count)
 
     def on_before_backward(self, trainer: lightning.Trainer, module: Any, loss: torch.Tensor) -> None:
         """The loss comes divided by the number of batches in a step, and multiplied by any scaler's scale."""
@@ -93,7 +104,22 @@ class Callback(lightning.Callback):
         counts.ready = counts.completed = self.optimizer.updates
 
 
-def _as_trained_on(trainer: lightning.Trainer, batch: Any) -> Any:
-    """Does what Lightning does to a batch before a callback sees it. A module's hooks may reshape it."""
-    batch = trainer.lightning_module._on_before_batch_transfer(trainer.precision_plugin.convert_input(batch))
-    return trainer.strategy.batch_to_device(batch)
+def _own_maker_of_batches(trainer: lightning.Trainer) -> str | None:
+    """Names whatever shapes a batch besides torch's default collator."""
+    if any(
+        getattr(loader, "collate_fn", None) is not torch.utils.data.default_collate
+        for loader in tree_leaves(trainer.train_dataloader)
+    ):
+        return "your own collator or loader"
+    owners = [trainer.lightning_module, getattr(trainer, "datamodule", None)]
+    return next((f"your {hook}" for hook in TRANSFER_HOOKS for owner in owners if is_overridden(hook, owner)), None)
+
+
+def _stacked_lengths(batch: Any) -> Iterator[int]:
+    """The default collator stacks numbers and tensors, and lists strings. Any other list is one of fields."""
+    is_text = isinstance(batch, list | tuple) and batch and isinstance(batch[0], str | bytes)
+    if is_text or isinstance(batch, torch.Tensor):
+        yield len(batch)
+    elif isinstance(batch, Mapping | list | tuple):
+        for field in batch.values() if isinstance(batch, Mapping) else batch:
+            yield from _stacked_lengths(field)

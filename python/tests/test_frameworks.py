@@ -11,7 +11,6 @@ import torch
 
 from swarmweave import Error
 from swarmweave.torch import Optimizer
-from swarmweave.torch.counting import Counter
 from swarmweave.torch.method import Method, nesterov
 
 
@@ -182,7 +181,7 @@ def test_a_batch_that_lightning_skips_has_no_weight(swarm_of):
     assert [receipt.weight for receipt in swarm.receipts()] == [5, 0, 10, 10]  # the abort is none of the 3
 
 
-def weights_in_lightning(swarm_of, loader):
+def weights_in_lightning(swarm_of, loader, hook=None, **options):
     import lightning
 
     from swarmweave.lightning import Callback
@@ -198,44 +197,12 @@ def weights_in_lightning(swarm_of, loader):
         def configure_optimizers(self):
             return torch.optim.SGD(self.parameters())
 
+    if hook:
+        setattr(Module, hook, lambda _, batch, *__, **___: batch.T)
     swarm, ada = swarm_of(None, "ada")
     quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False, "accelerator": "cpu"}
-    lightning.Trainer(max_steps=3, callbacks=[Callback(ada)], **quiet).fit(Module(), loader)
+    lightning.Trainer(max_steps=3, callbacks=[Callback(ada, **options)], **quiet).fit(Module(), loader)
     return [receipt.weight for receipt in swarm.receipts()]
-
-
-@pytest.mark.parametrize(
-    "collate",
-    [tuple, lambda images: torch.stack(images, 1), lambda images: (torch.stack(images, 1),) * 2],
-    ids=["list", "time first", "with labels"],
-)
-def test_lightning_counts_the_samples_of_a_batch_that_does_not_begin_with_them(swarm_of, collate):
-    loader = torch.utils.data.DataLoader(torch.ones(12, 3, 4), 7, collate_fn=lambda images: {"x": collate(images)})
-    assert weights_in_lightning(swarm_of, loader) == [7, 5, 7]
-
-
-@pytest.mark.parametrize("shape", [(3, 7, 7), (7,)], ids=["images", "tokens"])
-def test_but_takes_no_other_dimension_of_a_streams_last_batch_for_them(swarm_of, shape):
-    class Stream(torch.utils.data.IterableDataset):
-        def __iter__(self):
-            return iter(torch.ones(8, *shape))
-
-    assert weights_in_lightning(swarm_of, torch.utils.data.DataLoader(Stream(), 7)) == [7, 1, 7]
-
-
-def test_nor_the_number_of_its_fields(swarm_of):
-    class Stream(torch.utils.data.IterableDataset):
-        def __iter__(self):
-            return iter([(torch.ones(5), torch.ones(5))] * 3)
-
-    assert weights_in_lightning(swarm_of, torch.utils.data.DataLoader(Stream(), 2)) == [2, 1, 2]
-
-
-@pytest.mark.parametrize("label", [0, torch.ones(7)], ids=["classes", "sequences"])
-def test_nor_of_a_batch_that_was_filtered(swarm_of, label):
-    samples = [(torch.ones(7), label)] * 21
-    loader = torch.utils.data.DataLoader(samples, 7, collate_fn=lambda some: torch.utils.data.default_collate(some[:3]))
-    assert weights_in_lightning(swarm_of, loader) == [3, 3, 3]
 
 
 class Stream(torch.utils.data.IterableDataset):
@@ -246,72 +213,45 @@ class Stream(torch.utils.data.IterableDataset):
         return iter(self.samples)
 
 
+@pytest.mark.parametrize(
+    "sample",
+    [torch.ones(2, 2), (torch.ones(5), torch.ones(5)), {"none": [], "x": [1, 2]}, ("question", "answer")],
+    ids=["a tensor", "like fields", "nested fields", "strings"],
+)
+def test_lightning_counts_what_the_default_collator_has_stacked(swarm_of, sample):
+    assert weights_in_lightning(swarm_of, torch.utils.data.DataLoader(Stream([sample] * 3), 2)) == [2, 1, 2]
+
+
+def test_and_of_several_loaders_the_first(swarm_of):
+    loaders = {name: torch.utils.data.DataLoader(torch.ones(30, 2), size) for name, size in [("a", 3), ("b", 5)]}
+    assert weights_in_lightning(swarm_of, loaders) == [3, 3, 3]
+
+
 def sound(samples):
     return torch.utils.data.default_collate([sample for sample in samples if sample[0].all()])
 
 
-def time_first(samples):
-    return [field.T for field in sound(samples)]
-
-
-def with_boxes(samples):
-    return {"boxes": torch.cat([sample[1] for sample in samples]), "images": [sample[0] for sample in samples]}
-
-
-def pairs(length, *is_sound):
-    return [(torch.full([length], flag), torch.ones(length)) for flag in is_sound]
+def pairs(*is_sound):
+    return [(torch.full([5], flag), torch.ones(5)) for flag in is_sound]
 
 
 @pytest.mark.parametrize(
-    ("data", "size", "collate", "weights"),
+    ("loader", "hook"),
     [
-        pytest.param(pairs(5, 0, 1, 1, 1, 1, 0), 2, sound, [1, 2, 1], id="two like fields"),
-        pytest.param(pairs(3, 1, 0, 1, 1, 1, 1, 0, 0, 1), 3, time_first, [2, 3, 1], id="filtered with time first"),
-        pytest.param(Stream(pairs(3, *[1] * 9)), 7, time_first, [7, 2, 7], id="stream with time first"),
-        pytest.param(Stream(pairs(5, 1, 1, 1)), 2, sound, [2, 1, 2], id="stream with a collator"),
-        pytest.param(Stream([{"x": pair} for pair in pairs(5, 1, 1, 1)]), 2, None, [2, 1, 2], id="nested fields"),
-        pytest.param(Stream(pairs(1, 1) + pairs(2, 1, 1, 1, 1)), 3, with_boxes, [3, 2, 3], id="joined boxes"),
+        (torch.utils.data.DataLoader(pairs(0, 1, 1, 1), 2, collate_fn=sound), None),
+        (torch.utils.data.DataLoader(torch.ones(9, 3, 2), batch_size=None), None),
+        (torch.utils.data.DataLoader(torch.ones(9, 3), 2), "on_after_batch_transfer"),
     ],
+    ids=["a collator", "a dataset of batches", "a hook"],
 )
-def test_the_collator_shows_where_a_batch_has_its_samples(swarm_of, data, size, collate, weights):
-    assert weights_in_lightning(swarm_of, torch.utils.data.DataLoader(data, size, collate_fn=collate)) == weights
+def test_any_other_batch_is_declined(swarm_of, loader, hook):
+    with pytest.raises(Error, match=f"those of your {hook or 'own collator'}.* samples=lambda"):
+        weights_in_lightning(swarm_of, loader, hook)
 
 
-def test_so_does_one_that_drops_duplicates(swarm_of):
-    loader = torch.utils.data.DataLoader(
-        torch.arange(105.0).view(21, 5), 7, collate_fn=lambda some: torch.stack(some).unique(dim=0).T
-    )
-    assert weights_in_lightning(swarm_of, loader) == [7, 7, 7]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-the-collators-trial-eats-samples.md")
-def test_a_stream_that_cannot_begin_again_loses_no_samples_to_that():
-    loader = torch.utils.data.DataLoader(Stream(iter(pairs(3, *[1] * 21))), 7, collate_fn=time_first)
-    counter = Counter(loader, lambda batch: batch)
-    assert sum(counter.count(batch, index) for index, batch in enumerate(loader)) == 21
-
-
-def test_a_batch_with_two_counts_is_declined_if_it_does_not(swarm_of):
-    def collate(samples):
-        return torch.stack(samples, 1).view(3, 7)
-
-    with pytest.raises(Error, match="may have 7 samples or 3"):
-        weights_in_lightning(swarm_of, torch.utils.data.DataLoader(torch.ones(21, 3), 7, collate_fn=collate))
-    loader = torch.utils.data.DataLoader(torch.ones(21, 3), 7, collate_fn=lambda some: (torch.ones(7), collate(some)))
-    assert weights_in_lightning(swarm_of, loader) == [7, 7, 7]
-
-
-def test_but_not_a_list_of_images_whose_channels_are_fewer(swarm_of):
-    by_id = {100 + i: (torch.ones(3, 5, 5), {"boxes": torch.ones(2, 4)}) for i in range(10)}  # the trial reads 0 to 7
-    loader = torch.utils.data.DataLoader(by_id, 4, sampler=list(by_id), collate_fn=lambda b: list(zip(*b, strict=True)))
-    assert weights_in_lightning(swarm_of, loader) == [4, 4, 2]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-fields-pass-for-samples.md")
-def test_like_fields_do_not_pass_for_samples_though_the_collator_cannot_be_tried():
-    by_id = dict(enumerate(pairs(5, 0, 1), 100))
-    loader = torch.utils.data.DataLoader(by_id, 2, sampler=list(by_id), collate_fn=sound)
-    assert Counter(loader, lambda batch: batch).count(next(iter(loader)), 0) == 1
+def test_unless_the_script_counts_it_and_then_a_stream_that_cannot_begin_again_loses_nothing(swarm_of):
+    loader = torch.utils.data.DataLoader(Stream(iter(pairs(0, 1, 1, 1, 1, 0))), 2, collate_fn=sound)
+    assert weights_in_lightning(swarm_of, loader, samples=lambda batch: len(batch[1])) == [1, 2, 1]
 
 
 def test_the_guides_loop_for_accelerate_tests_the_step_before_it_takes_one():
