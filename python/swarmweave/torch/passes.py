@@ -63,6 +63,7 @@ class Job:
     codec: Codec
     most_graphs: int
     unrepeatable: set[int] = field(default_factory=set)  # stages that have shown that they must keep all graphs
+    encoders: dict[tuple[int, str], activations.Encoder] = field(default_factory=dict)  # by stage and pass
 
 
 @dataclass
@@ -132,7 +133,7 @@ class Passes:
                 else:
                     answer = self._end(microbatch, given)
             with _trusting_nothing() if data else contextlib.nullcontext():
-                output = self._encode(answer, task.get("most_bytes", math.inf))
+                output = self._encode(event, answer, task.get("most_bytes", math.inf))
         except _Unfit as unfit:
             self._give_up(microbatch, event, unfit.__cause__)
             return self.lose(event, task)
@@ -158,11 +159,10 @@ class Passes:
                 self._sums[parameter] = parameter.grad.float() if total is None else total.add_(parameter.grad)
                 parameter.grad = None
 
-    def _encode(self, answer: Tensors, most_bytes: float) -> bytes:
-        output = activations.encode(answer, self._job.codec) if answer else b""
-        if len(output) > most_bytes:
-            raise Error(f"an activation has {len(output)} bytes, but the run's --activation-bytes allows {most_bytes}")
-        return output
+    def _encode(self, event: str, answer: Tensors, most_bytes: float) -> bytes:
+        if (way := (self._work.stage, event)) not in self._job.encoders:
+            self._job.encoders[way] = activations.Encoder(self._job.codec)
+        return self._job.encoders[way].encode(answer, most_bytes) if answer else b""
 
     def _give_up(self, microbatch: int, event: str, why: BaseException | None) -> None:
         """Loses one microbatch, as if the neighbour had died with it."""
