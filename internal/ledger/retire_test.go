@@ -81,7 +81,10 @@ func TestACoordinatorIsNotHeardInTheHeartbeatsOfItsSuccessor(t *testing.T) {
 	nodes := newRun(t, 3)
 	leader, others, _ := lead(nodes)
 	old := others[1].config.Address
+	eventually(t, "it heard", func() bool { return leader.IsSound(old) })
 	others[1].kill()
+	// Its own last heartbeat counts for deadAfter, and a successor can be up sooner than that.
+	eventually(t, "it missed", func() bool { return !leader.IsSound(old) })
 	successor := newNode(t, testkit.Must(ReadToken(leader.config.Dir)).Encode())
 	successor.config.Address = strings.Replace(old, "127.0.0.1", "localhost", 1)
 	open(successor)
