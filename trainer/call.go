@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"path/filepath"
 	"slices"
@@ -73,12 +74,20 @@ func (l *line) next(pass Pass) (Reply, error) {
 		if _, err := io.ReadFull(l.incoming, l.input); err != nil {
 			return reply, err
 		}
-		l.answer(pass(reply.Event, *reply.Task, l.input))
+		var head Answer
+		reply.Task.Measured = func(size float64) {
+			if head.InputSize = size; !(size <= math.MaxFloat32) { // JSON has no NaN and no infinity
+				head.InputSize = math.MaxFloat32
+			}
+		}
+		output := pass(reply.Event, *reply.Task, l.input)
+		l.answer(head, output)
 	}
 }
 
 // answer ignores errors, because a peer that refuses an answer says why in its next reply.
-func (l *line) answer(output []byte) {
-	header, _ := json.Marshal(Answer{Bytes: len(output)})
+func (l *line) answer(head Answer, output []byte) {
+	head.Bytes = len(output)
+	header, _ := json.Marshal(head)
 	_, _ = (&net.Buffers{append(header, '\n'), output}).WriteTo(l.conn)
 }

@@ -130,6 +130,7 @@ const (
 	CodeStale       = "stale"        // the peer has moved to another stage, or that has other first weights; catch up
 	CodeWrongRecipe = "wrong_recipe" // the run has another model, or other settings
 	CodeStopped     = "stopped"      // the organiser has ended the run before this step
+	CodeSuspended   = "suspended"    // the peer is out of the run for its conduct, until the organiser reinstates it
 	CodeNotSaved    = "not_saved"    // the disk did not take a state
 	CodeLostHistory = "lost_history" // a restore or a forced start has lost steps that the peer or the trainer has seen
 )
@@ -264,6 +265,10 @@ type Task struct {
 	Bytes      int    `json:"bytes"`
 	// MostBytes bounds the answer. A neighbour's input may lead to a longer one.
 	MostBytes int `json:"most_bytes,omitempty"`
+	// MostSize, unless it is 0, bounds the input's size: the mean magnitude of its values. Give up a microbatch that is larger.
+	MostSize float32 `json:"most_size,omitempty"`
+	// Measured is for a Pass to tell that size, whether or not it takes the input. It is nil in a peer.
+	Measured func(size float64) `json:"-"`
 	// Forget lists earlier microbatches whose backward pass will never come. Drop them first.
 	Forget []uint64 `json:"forget,omitempty"`
 }
@@ -271,6 +276,8 @@ type Task struct {
 // An Answer ends a task. Its line is followed by Bytes of output.
 type Answer struct {
 	Bytes int `json:"bytes"`
+	// InputSize is that of the task's input, or 0 if it was not measured. A wild one is held against its sender.
+	InputSize float64 `json:"input_size,omitempty"`
 }
 
 // A Tally is what came of a trainer's microbatches in one step.

@@ -23,8 +23,10 @@ type Receipt struct {
 	// Guests are the peers of other stages that own some of those slices.
 	Guests  []Guest `json:"guests,omitempty"`
 	Dropped []Drop  `json:"dropped,omitempty"`
-	Digest  string  `json:"digest"`
-	Aborted string  `json:"aborted,omitempty"`
+	// Suspended are the peers that this step has put out of the later ones.
+	Suspended []Drop `json:"suspended,omitempty"`
+	Digest    string `json:"digest"`
+	Aborted   string `json:"aborted,omitempty"`
 	// Rollbacks are all that the stage has had so far. The model has none of the steps that they gave up.
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	ElapsedS  float64    `json:"elapsed_s"`
@@ -47,17 +49,25 @@ type Rollback struct {
 
 // A Member is one contribution to an average.
 type Member struct {
-	ID          string  `json:"id"`
-	Name        string  `json:"name"`
-	Group       int     `json:"group"`
-	HandIn      string  `json:"hand_in"`
-	Weight      float64 `json:"weight"`
-	Unconfirmed bool    `json:"unconfirmed,omitempty"`
-	OnDisk      bool    `json:"on_disk,omitempty"`
+	ID     string `json:"id"`
+	Name   string `json:"name"`
+	Group  int    `json:"group"`
+	HandIn string `json:"hand_in"`
+	// Weight is that with which it was averaged. ClaimedWeight is what it had handed in, if that was more.
+	Weight        float64 `json:"weight"`
+	ClaimedWeight float64 `json:"claimed_weight,omitempty"`
+	// In a training run: its norm over the most that is usual for its weight, and its cosine to the others' gradients.
+	Size        float32  `json:"size,omitempty"`
+	Agreement   *float32 `json:"agreement,omitempty"`
+	Unconfirmed bool     `json:"unconfirmed,omitempty"`
+	OnDisk      bool     `json:"on_disk,omitempty"`
 	// With a target: how it was coded, and the mean of that in bits a value, without the scales.
 	Coding []Range `json:"coding,omitempty"`
 	Bits   float64 `json:"bits,omitempty"`
 }
+
+// Claim is the weight that the member handed in.
+func (m Member) Claim() float64 { return max(m.Weight, m.ClaimedWeight) }
 
 // A Range is the chunks whose turns are from its own to the next range's, and the bits a value in which they were sent.
 // docs/protocol.md says what a chunk's turn is.

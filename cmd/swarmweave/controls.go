@@ -40,10 +40,15 @@ type setCommand struct {
 	controlFlags
 	Deadline           *time.Duration `env:"-" help:"How long a round waits for a straggler, from its first hand-in."`
 	LearningRateFactor *float64       `env:"-" placeholder:"FACTOR" help:"Multiplies the learning rate that the recipe and its scheduler give. 1 undoes it."`
+	Guard              *string        `env:"-" enum:"on,off" placeholder:"on|off" help:"Whether wild gradients count for less, and their peers are suspended. Off lifts every suspension."`
 }
 
 func (c setCommand) Run(ctx context.Context) error {
-	return c.change(ctx, controls.Change{Deadline: c.Deadline, LearningRateFactor: c.LearningRateFactor}, "That holds from")
+	change := controls.Change{Deadline: c.Deadline, LearningRateFactor: c.LearningRateFactor}
+	if c.Guard != nil {
+		change.Unguarded = new(*c.Guard == "off")
+	}
+	return c.change(ctx, change, "That holds from")
 }
 
 // change prints its effect, and the step at which that begins.

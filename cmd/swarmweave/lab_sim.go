@@ -14,7 +14,7 @@ type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,long,rough,dips,archive,disks,lies,beginning,ties,ring,idling,overlap,hangs,exodus,lagging,hitches,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, the same for a hundred steps, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, the same with a key that lies about states, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, 40% that leave in mid-step, a stage that falls far behind, pauses and hung disks, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
+	Story    []sim.Story `enum:"averaging,training,long,rough,dips,archive,disks,lies,beginning,ties,ring,idling,overlap,hangs,exodus,lagging,hitches,rogues,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, the same for a hundred steps, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, the same with a key that lies about states, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, 40% that leave in mid-step, a stage that falls far behind, pauses and hung disks, a volunteer that turns bad, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
 	// Off by default, as a run's target is. Turn it on after a change to codings, which no other story uses. Its gain was not
 	// measured (journal/77-judging-targets.md).
 	Target bool `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
@@ -63,6 +63,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	fmt.Printf("%d steps aborted by a tie, %d peers revoked to end one, %d trainers that had only a forger's word\n", s.Tied, s.Revoked, s.Misled)
 	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d for another stage's sake, %d rollbacks\n",
 		s.Absurd, s.Shortfalls, s.Vetoed, s.Rollbacks)
+	if s.RogueTally != (sim.RogueTally{}) {
+		fmt.Printf("%d hand-ins weighed down, %d suspensions, %d false means that too few members could see\n", s.WeighedDown, s.Suspended, s.Fooled)
+	}
 	if s.StormSteps > 0 {
 		fmt.Printf("%d steps of averaging in seeds with storms: %d of %d drops and %d of %d aborts were avoidable (not judged)\n",
 			s.StormSteps, s.AvoidableDrops, s.StormDrops, s.AvoidableAborts, s.StormAborts)

@@ -40,9 +40,10 @@ type commands struct {
 	Pause         pauseCommand         `cmd:"" help:"Hold a run before its next step. Trainers wait."`
 	Resume        resumeCommand        `cmd:"" help:"Let a paused or stopped run go on."`
 	Stop          stopCommand          `cmd:"" help:"End a run before its next step. Trainers exit."`
-	Set           setCommand           `cmd:"" help:"Change a run's deadline or learning rate, from its next step on."`
+	Set           setCommand           `cmd:"" help:"Change a run's deadline, learning rate or guard, from its next step on."`
 	Rollback      rollbackCommand      `cmd:"" help:"Show the steps that a stalled stage has lost, and with --yes give them up."`
 	Revoke        revokeCommand        `cmd:"" help:"Put a peer out of the run, within seconds and for good."`
+	Reinstate     reinstateCommand     `cmd:"" help:"Let a peer back in that was suspended for its conduct."`
 	Retire        retireCommand        `cmd:"" help:"Take the vote of a coordinator that is gone for good."`
 	Backup        backupCommand        `cmd:"" help:"Save a run's ledger and keys to a file."`
 	Restore       restoreCommand       `cmd:"" help:"Rebuild a run from a backup, when most of its coordinators are lost."`

@@ -2,6 +2,7 @@ package allreduce
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -123,7 +124,9 @@ func (s *Schedule) summarize() {
 	for _, members := range s.Members {
 		s.whole.Members = append(s.whole.Members, uint32(len(members)))
 		for _, seat := range members {
-			tag.add(uint64(seat))
+			if tag.add(uint64(seat)); s.Seats[seat].Ceiling > 0 {
+				tag.add(math.Float64bits(s.Seats[seat].Ceiling))
+			}
 		}
 	}
 	s.whole.Membership = tag.Sum()
@@ -153,7 +156,7 @@ func (s *Schedule) CountMembers() (count int) {
 // ExcerptReceipt returns what a receipt says of one group's peers, of that group's slices, and of the keepers.
 func ExcerptReceipt(whole *pb.Receipt, group int, isInGroup func(id uint64) bool) *pb.Receipt {
 	r := pb.ShallowCopy(whole)
-	r.Whole = whole.Totals()
+	r.Whole, r.Guard = whole.Totals(), nil
 	r.Members = without(r.Members, func(m *pb.Receipt_Member) bool { return !m.OnDisk && !isInGroup(m.Id) })
 	r.Dropped = without(r.Dropped, func(d *pb.Drop) bool { return !d.OnDisk && !isInGroup(d.Id) })
 	elsewhere := func(slice *pb.Slice) bool { return int(slice.Group) != group }

@@ -1,5 +1,5 @@
-// Package controls is what the organiser may change while a run goes on: whether it runs, its deadline, and its
-// learning rate. It is pure.
+// Package controls is what the organiser may change while a run goes on: whether it runs, its deadline, its
+// learning rate, and whom its guard keeps out. It is pure.
 //
 // A change is stored in the ledger, and the conductor puts it into its next plan. So it begins, as a plan does, at one
 // step that no stage has started, whoever leads by then. Each receipt has its step's learning rate, for those who replay it.
@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -19,6 +20,8 @@ type Change struct {
 	State              *pb.Controls_State `json:"state,omitempty"`
 	Deadline           *time.Duration     `json:"deadline_ns,omitempty"`
 	LearningRateFactor *float64           `json:"learning_rate_factor,omitempty"`
+	Unguarded          *bool              `json:"unguarded,omitempty"`
+	Reinstates         []Suspension       `json:"reinstates,omitempty"`
 	// Waivers let stages roll back. The next change withdraws any that has not been used.
 	Waivers []Waiver `json:"waivers,omitempty"`
 	// BackedUp has, by stage, its last step before a backup was made and its last step after.
@@ -26,6 +29,12 @@ type Change struct {
 	// BackingUp reserves the steps between which a backup that is about to be made will end. Releases takes that back.
 	BackingUp map[uint32][2]uint64 `json:"backing_up,omitempty"`
 	Releases  map[uint32][2]uint64 `json:"releases,omitempty"`
+}
+
+// A Suspension names one by its key and its step, so that lifting it excuses no later one.
+type Suspension struct {
+	ID   uint64 `json:"id"`
+	Step uint64 `json:"step"`
 }
 
 // A Waiver gives up a stage's steps after ToStep, of which LastStep is the last that has committed.
@@ -40,8 +49,8 @@ type Waiver struct {
 // Check says what is wrong with a change, in the words of `swarmweave set`.
 func (c Change) Check() error {
 	switch deadline, factor := c.Deadline, c.LearningRateFactor; {
-	case c.State == nil && deadline == nil && factor == nil && len(c.Waivers) == 0 && !c.isOfABackup():
-		return errors.New("say what to set: --deadline, --learning-rate-factor, or both")
+	case c.State == nil && deadline == nil && factor == nil && c.Unguarded == nil && len(c.Waivers)+len(c.Reinstates) == 0 && !c.isOfABackup():
+		return errors.New("say what to set: --deadline, --learning-rate-factor or --guard")
 	case deadline != nil && (deadline.Milliseconds() < 1 || deadline.Milliseconds() >= math.MaxUint32):
 		return errors.New("--deadline must be from 1ms to 49 days")
 	case factor != nil && !(*factor > 0 && *factor <= math.MaxFloat32):
@@ -62,6 +71,13 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	if c.LearningRateFactor != nil {
 		next.LearningRateFactor = *c.LearningRateFactor
 	}
+	if next.Unguarded = old.GetUnguarded(); c.Unguarded != nil {
+		next.Unguarded = *c.Unguarded
+	}
+	next.Reinstated = slices.Clone(old.GetReinstated()[max(0, len(old.GetReinstated())-mostReinstated):])
+	for _, s := range c.Reinstates {
+		next.Reinstated = append(next.Reinstated, &pb.Suspension{Id: s.ID, Step: s.Step})
+	}
 	for _, w := range c.Waivers {
 		next.Waivers = append(next.Waivers, &pb.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs})
 	}
@@ -69,6 +85,14 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 		next.Waivers = old.GetWaivers() // a backup may be made by the clock, and withdraws nothing
 	}
 	return next
+}
+
+// A stage's next receipt drops a suspension that is lifted, so only the latest words are needed.
+const mostReinstated = 256
+
+// Lifts reports whether a suspension no longer holds under the controls, which may be nil.
+func Lifts(controls *pb.Controls, s *pb.Suspension) bool {
+	return controls.GetUnguarded() || slices.ContainsFunc(controls.GetReinstated(), func(r *pb.Suspension) bool { return r.Id == s.Id && r.Step == s.Step })
 }
 
 // Lacks reports whether a plan, which may be nil, is older than the controls.

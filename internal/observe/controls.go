@@ -36,5 +36,8 @@ func (r *Record) describeControls(before, after *pb.Plan) (changes []string) {
 	if was.GetLearningRateFactor() != is.GetLearningRateFactor() {
 		changes = append(changes, fmt.Sprint("learning rate × ", cmp.Or(is.GetLearningRateFactor(), 1)))
 	}
+	if was.GetUnguarded() != is.GetUnguarded() {
+		changes = append(changes, map[bool]string{true: "guard off", false: "guard on"}[is.GetUnguarded()])
+	}
 	return changes
 }

@@ -54,8 +54,9 @@ func (r *Record) health(now time.Time, o Overview) Health {
 		return *halt
 	}
 	stalls, idleness := append(r.losses(), stallsOf(o)...), r.idleness(now, o)
-	strains := slices.Concat(r.heldBack(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.strains(o))
-	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains)...)}
+	accusations, remarks := r.accusations(o.Suspects)
+	strains := slices.Concat(r.setbacks(), accusations, r.heldBack(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.strains(o))
+	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, remarks)...)}
 	if o.Archive != nil && o.Archive.Warning != "" { // no step suffers for it, so the verdict stands
 		health.Concerns = append(health.Concerns, o.Archive.Warning)
 	}

@@ -15,6 +15,8 @@ type Learning struct {
 	SamplesPerS float64 `json:"samples_per_s"`
 	// Losses are those of the last steps whose trainers gave any, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
+	// GoodStep is the last before the loss jumped, while it has not come down again.
+	GoodStep uint64 `json:"good_step,omitempty"`
 }
 
 // A Loss is the weighted mean of a step's.
@@ -31,13 +33,17 @@ func (r *Record) learn(round *Round, receipt *pb.Receipt) {
 		}
 		round.samplesSoFar = r.samples
 	}
+	if back := receipt.Rollback(); back != nil {
+		r.lossCurve, r.trend = slices.DeleteFunc(r.lossCurve, func(l Loss) bool { return l.Step > back.ToStep }), trend{}
+	}
 	if loss := receipt.Totals().Loss; loss != nil && (len(r.lossCurve) == 0 || r.lossCurve[len(r.lossCurve)-1].Step < round.Step) {
 		r.lossCurve = push(r.lossCurve, Loss{round.Step, *loss}, mostLosses)
+		r.trend.add(round.Step, *loss)
 	}
 }
 
 func (r *Record) learning(verdict string) Learning {
-	learning := Learning{Samples: r.samples, Losses: slices.Clone(r.lossCurve)}
+	learning := Learning{Samples: r.samples, Losses: slices.Clone(r.lossCurve), GoodStep: r.trend.goodStep()}
 	if verdict == Healthy || verdict == Strained {
 		learning.SamplesPerS = r.samplesPerS()
 	}

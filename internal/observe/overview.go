@@ -30,6 +30,8 @@ type Overview struct {
 	WaitS float64 `json:"wait_s"`
 	Ratio float64 `json:"ratio"`
 
+	Suspects []Suspect `json:"suspects,omitempty"`
+
 	Peers        map[string]int `json:"peers"` // by state
 	Coordinators []Coordinator  `json:"coordinators"`
 	Archive      *Archive       `json:"archive,omitempty"`
@@ -81,6 +83,7 @@ func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 	o.WaitS, o.Ratio = r.medians()
 	o.Pacing = r.pacing(o.Step - 1)
 	o.Archive, o.Losses, o.LastHolders = r.archive(now), r.describeLosses(), r.lastHolders()
+	o.Suspects = r.suspects()
 	o.Health = r.health(now, o)
 	o.Learning = r.learning(o.Health.Verdict)
 	return o

@@ -13,11 +13,12 @@ import (
 
 // The states of a peer.
 const (
-	Member   = "member"
-	Out      = "out"     // it has a seat, but is not in the open round
-	Waiting  = "waiting" // for a seat
-	Silent   = "silent"
-	Departed = "departed"
+	Member    = "member"
+	Out       = "out"     // it has a seat, but is not in the open round
+	Waiting   = "waiting" // for a seat
+	Silent    = "silent"
+	Suspended = "suspended"
+	Departed  = "departed"
 )
 
 // A Standing is one line about a peer.
@@ -37,6 +38,11 @@ type Standing struct {
 	// With a target: the mean bits a value that it sends, and its part of its stage's noise.
 	Bits  float32 `json:"bits,omitempty"`
 	Noise float32 `json:"noise,omitempty"`
+	// In a training run: its last gradient's size over the most that is usual, and the running mean of its cosine to the others'.
+	Size      float32  `json:"size,omitempty"`
+	Agreement *float32 `json:"agreement,omitempty"`
+	// Counted is the part of its claimed weight that its last gradient had, if that was not all.
+	Counted float32 `json:"counted,omitempty"`
 	// Rounds are those that it was in, and Missed those that it was dropped from, as far as the record has seen.
 	Rounds int     `json:"rounds"`
 	Missed int     `json:"missed"`
@@ -112,6 +118,7 @@ func (r *Record) seePeers(now time.Time) {
 			}
 		}
 	}
+	r.remarkOnConduct()
 	r.forgetDeparted()
 }
 
@@ -170,9 +177,15 @@ func (r *Record) forgetDeparted() {
 
 // credit enters a receipt in its peers' histories.
 func (r *Record) credit(round *Round, receipt *pb.Receipt) {
-	shares := sharesOf(receipt.Slices)
+	shares, agreements := sharesOf(receipt.Slices), map[uint64]*float32{}
+	for _, record := range receipt.Guard.GetRecords() {
+		if record.Measured > 0 {
+			agreements[record.Id] = new(record.Agreement)
+		}
+	}
 	for _, member := range receipt.Members {
 		p := r.peer(member.Id, member.Name)
+		p.measure(member, agreements[member.Id])
 		p.Rounds, p.Weight = p.Rounds+1, p.Weight+member.Weight
 		p.Parts = push(p.Parts, Part{Step: round.Step, Stage: uint16(round.Stage), Weight: float32(member.Weight), Share: shares[member.Id]}, mostParts)
 	}

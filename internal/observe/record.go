@@ -29,8 +29,9 @@ type Record struct {
 	seenAt   time.Time
 	activeAt time.Time // when a round or a microbatch was last under way
 
-	rounds    []*Round // in the order in which their receipts came
-	latest    []*Round // by stage; nil until it has one
+	rounds    []*Round    // in the order in which their receipts came
+	latest    []*Round    // by stage; nil until it has one
+	guards    []*pb.Guard // by stage, of its last receipt
 	timelines map[turn]*Timeline
 	peers     map[uint64]*Peer
 	plans     []Plan
@@ -40,6 +41,7 @@ type Record struct {
 
 	samples       float64
 	lossCurve     []Loss
+	trend         trend
 	contributions []Contribution
 }
 
@@ -82,7 +84,7 @@ type Note struct {
 func New(settings *pb.Settings) *Record {
 	return &Record{
 		settings: settings, latest: make([]*Round, settings.Stages), timelines: map[turn]*Timeline{},
-		peers: map[uint64]*Peer{}, totals: Totals{Drops: map[string]int{}},
+		guards: make([]*pb.Guard, settings.Stages), peers: map[uint64]*Peer{}, totals: Totals{Drops: map[string]int{}},
 	}
 }
 

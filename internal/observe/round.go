@@ -26,12 +26,15 @@ type Round struct {
 	Pace     *Pace    `json:"pace,omitempty"`
 
 	samplesSoFar float64 // in the first stage, with its own
+	// Measures are only in a training run.
+	Measures *Measures `json:"measures,omitempty"`
 }
 
 func newRound(receipt *pb.Receipt) *Round {
 	return &Round{
 		Stage: int(receipt.Stage), Step: receipt.Step, Plan: receipt.Plan, WaitS: inSeconds(receipt.ElapsedMs), Attempts: int(receipt.Attempt),
 		Members: len(receipt.Members), Dropped: len(receipt.Dropped), Aborted: printableAbort(receipt.Aborted), Diverged: divergedIn(receipt),
+		Measures: measuresIn(receipt),
 	}
 }
 
@@ -76,6 +79,7 @@ func (r *Record) Decided(now time.Time, receipt *pb.Receipt) {
 		timeline.close(round, receipt)
 	}
 	r.totals.count(round)
+	r.guards[at.stage] = receipt.Guard
 	r.learn(round, receipt)
 	if round.Aborted != "" {
 		r.note(round, Who{}, "The round aborted: "+round.Aborted)

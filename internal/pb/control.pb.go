@@ -456,6 +456,8 @@ type Seat struct {
 	Guest bool `protobuf:"varint,8,opt,name=guest,proto3" json:"guest,omitempty"`
 	// That of the hand-in.
 	Norm float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
+	// The most weight with which it is averaged, or 0 for any. It changes only with the attempt.
+	Ceiling float64 `protobuf:"fixed64,210,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// With a target: how finely it sends. It may change until the membership is fixed.
 	Coding []*Range `protobuf:"bytes,9,rep,name=coding,proto3" json:"coding,omitempty"`
 	// A seat that is dropped may attend: it sends no parts, but gets its group's result, and may own and mirror.
@@ -557,6 +559,13 @@ func (x *Seat) GetNorm() float32 {
 	return 0
 }
 
+func (x *Seat) GetCeiling() float64 {
+	if x != nil {
+		return x.Ceiling
+	}
+	return 0
+}
+
 func (x *Seat) GetCoding() []*Range {
 	if x != nil {
 		return x.Coding
@@ -596,6 +605,8 @@ type Schedule struct {
 	// Shows a later conductor, to which a peer passes the schedule on, that a coordinator made it.
 	Seal   []byte  `protobuf:"bytes,40,opt,name=seal,proto3" json:"seal,omitempty"`
 	Bounds *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
+	// The vectors are gradients, so peers report Measures.
+	Guarded bool `protobuf:"varint,210,opt,name=guarded,proto3" json:"guarded,omitempty"`
 	// The set of chunks that have changed hands in this attempt.
 	MovedChunks []byte `protobuf:"bytes,42,opt,name=moved_chunks,json=movedChunks,proto3" json:"moved_chunks,omitempty"`
 	// Only in a large stage.
@@ -737,6 +748,13 @@ func (x *Schedule) GetBounds() *Bounds {
 		return x.Bounds
 	}
 	return nil
+}
+
+func (x *Schedule) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
 }
 
 func (x *Schedule) GetMovedChunks() []byte {
@@ -1131,7 +1149,9 @@ type Order struct {
 	Probes   []*Probe `protobuf:"bytes,160,rep,name=probes,proto3" json:"probes,omitempty"`
 	Findings []*Probe `protobuf:"bytes,161,rep,name=findings,proto3" json:"findings,omitempty"`
 	// The conductor does not know this peer: send a Hello.
-	Introduce bool      `protobuf:"varint,2,opt,name=introduce,proto3" json:"introduce,omitempty"`
+	Introduce bool `protobuf:"varint,2,opt,name=introduce,proto3" json:"introduce,omitempty"`
+	// Why the peer is suspended, while it is.
+	Suspended string    `protobuf:"bytes,210,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	Receipt   *Receipt  `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Schedule  *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	Course    *Course   `protobuf:"bytes,30,opt,name=course,proto3" json:"course,omitempty"`
@@ -1235,6 +1255,13 @@ func (x *Order) GetIntroduce() bool {
 		return x.Introduce
 	}
 	return false
+}
+
+func (x *Order) GetSuspended() string {
+	if x != nil {
+		return x.Suspended
+	}
+	return ""
 }
 
 func (x *Order) GetReceipt() *Receipt {
@@ -1496,7 +1523,9 @@ type Progress struct {
 	// As a mirror: the set of seats that copies_missing covers, besides its owners. It repeats the pace that it has had.
 	MirroredSeats []byte `protobuf:"bytes,9,opt,name=mirrored_seats,json=mirroredSeats,proto3" json:"mirrored_seats,omitempty"`
 	// With the digest, in a pipeline or a run that bounds norms, or if the result is not finite.
-	Norms         *Norms `protobuf:"bytes,40,opt,name=norms,proto3" json:"norms,omitempty"`
+	Norms *Norms `protobuf:"bytes,40,opt,name=norms,proto3" json:"norms,omitempty"`
+	// With the norms, if the schedule is guarded.
+	Measures      *Measures `protobuf:"bytes,210,opt,name=measures,proto3" json:"measures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1597,6 +1626,13 @@ func (x *Progress) GetMirroredSeats() []byte {
 func (x *Progress) GetNorms() *Norms {
 	if x != nil {
 		return x.Norms
+	}
+	return nil
+}
+
+func (x *Progress) GetMeasures() *Measures {
+	if x != nil {
+		return x.Measures
 	}
 	return nil
 }
@@ -1750,6 +1786,8 @@ type HandIn struct {
 	AgeMs uint32 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Of the state on which it was computed, if the trainer gave one.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// It came with a state, so it is a gradient and not just any vector.
+	Trains bool `protobuf:"varint,210,opt,name=trains,proto3" json:"trains,omitempty"`
 	// Why the trainer's input was refused. The peer then sits the step out.
 	Refused string `protobuf:"bytes,4,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The trainer's, if it gave one. It is only shown.
@@ -1816,6 +1854,13 @@ func (x *HandIn) GetSketch() *Sketch {
 		return x.Sketch
 	}
 	return nil
+}
+
+func (x *HandIn) GetTrains() bool {
+	if x != nil {
+		return x.Trains
+	}
+	return false
 }
 
 func (x *HandIn) GetRefused() string {
@@ -2288,7 +2333,7 @@ type Schedule_Summary struct {
 	Seats uint32                 `protobuf:"varint,1,opt,name=seats,proto3" json:"seats,omitempty"`
 	// How many each group has.
 	Members []uint32 `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
-	// A hash of which seats they are.
+	// A hash of which seats they are, and of their ceilings.
 	Membership uint64 `protobuf:"fixed64,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	// With a target: a hash of their codings and the result's bits, and the same for each span of turns.
 	Codings       uint64           `protobuf:"fixed64,4,opt,name=codings,proto3" json:"codings,omitempty"`
@@ -2874,7 +2919,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"R\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"R\n" +
 	"\x04Bans\x12\x18\n" +
 	"\arevoked\x18\x01 \x03(\x06R\arevoked\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x03(\x06R\twithdrawn\x12\x12\n" +
@@ -2901,7 +2946,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\vtestimonies\x18\x82\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"I\n" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12$\n" +
-	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xa6\x02\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc1\x02\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2911,10 +2956,11 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ahand_in\x18\x06 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x14\n" +
 	"\x05guest\x18\b \x01(\bR\x05guest\x12\x12\n" +
-	"\x04norm\x18P \x01(\x02R\x04norm\x12,\n" +
+	"\x04norm\x18P \x01(\x02R\x04norm\x12\x19\n" +
+	"\aceiling\x18\xd2\x01 \x01(\x01R\aceiling\x12,\n" +
 	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x18\n" +
 	"\aattends\x18\n" +
-	" \x01(\bR\aattends\"\x9f\a\n" +
+	" \x01(\bR\aattends\"\xba\a\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -2932,7 +2978,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12:\n" +
 	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x12\x12\n" +
 	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +
-	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12!\n" +
+	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x19\n" +
+	"\aguarded\x18\xd2\x01 \x01(\bR\aguarded\x12!\n" +
 	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\x129\n" +
 	"\aexcerpt\x18+ \x01(\v2\x1f.swarmweave.v1.Schedule.ExcerptR\aexcerpt\x1ap\n" +
 	"\aExcerpt\x12\x16\n" +
@@ -3007,13 +3054,14 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Duty\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\bschedule\x18\x02 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12'\n" +
-	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xcc\b\n" +
+	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xeb\b\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12-\n" +
 	"\x06probes\x18\xa0\x01 \x03(\v2\x14.swarmweave.v1.ProbeR\x06probes\x121\n" +
 	"\bfindings\x18\xa1\x01 \x03(\v2\x14.swarmweave.v1.ProbeR\bfindings\x12\x1c\n" +
-	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
+	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x12\x1d\n" +
+	"\tsuspended\x18\xd2\x01 \x01(\tR\tsuspended\x120\n" +
 	"\areceipt\x18\x03 \x01(\v2\x16.swarmweave.v1.ReceiptR\areceipt\x123\n" +
 	"\bschedule\x18\x04 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12-\n" +
 	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x12'\n" +
@@ -3048,7 +3096,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bestimate\x18\x04 \x01(\v2\x17.swarmweave.v1.EstimateR\bestimate\x123\n" +
 	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12,\n" +
 	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytesB\v\n" +
-	"\t_declared\"\xff\x04\n" +
+	"\t_declared\"\xb5\x05\n" +
 	"\bProgress\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.swarmweave.v1.Progress.FlowR\x05flows\x12'\n" +
 	"\x0fresults_missing\x18\x02 \x01(\rR\x0eresultsMissing\x12\x10\n" +
@@ -3061,7 +3109,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"parts_full\x18\b \x01(\bR\tpartsFull\x12%\n" +
 	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12*\n" +
-	"\x05norms\x18( \x01(\v2\x14.swarmweave.v1.NormsR\x05norms\x1a\xa3\x02\n" +
+	"\x05norms\x18( \x01(\v2\x14.swarmweave.v1.NormsR\x05norms\x124\n" +
+	"\bmeasures\x18\xd2\x01 \x01(\v2\x17.swarmweave.v1.MeasuresR\bmeasures\x1a\xa3\x02\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12!\n" +
 	"\fparts_unsent\x18\x02 \x01(\rR\vpartsUnsent\x12%\n" +
@@ -3101,12 +3150,13 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06Uplink\x12\x16\n" +
 	"\x06budget\x18\x01 \x01(\x02R\x06budget\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x16\n" +
-	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xc6\x01\n" +
+	"\x06shared\x18\x03 \x01(\bR\x06shared\"\xdf\x01\n" +
 	"\x06HandIn\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\x12-\n" +
-	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
+	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x17\n" +
+	"\x06trains\x18\xd2\x01 \x01(\bR\x06trains\x12\x18\n" +
 	"\arefused\x18\x04 \x01(\tR\arefused\x12\x17\n" +
 	"\x04loss\x18d \x01(\x02H\x00R\x04loss\x88\x01\x01\x12\x12\n" +
 	"\x04norm\x18P \x01(\x02R\x04normB\a\n" +
@@ -3220,19 +3270,20 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Advice)(nil),              // 41: swarmweave.v1.Advice
 	(*ArchiveAdvice)(nil),       // 42: swarmweave.v1.ArchiveAdvice
 	(*Position)(nil),            // 43: swarmweave.v1.Position
-	(*Sketch)(nil),              // 44: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 45: swarmweave.v1.Shift
-	(*Standing)(nil),            // 46: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 47: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 48: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 49: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 50: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 51: swarmweave.v1.DealRequest
-	(*RecipeReply)(nil),         // 52: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 53: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 54: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 55: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 56: swarmweave.v1.Volunteer
+	(*Measures)(nil),            // 44: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 45: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 46: swarmweave.v1.Shift
+	(*Standing)(nil),            // 47: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 48: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 49: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 50: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 51: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 52: swarmweave.v1.DealRequest
+	(*RecipeReply)(nil),         // 53: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 54: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 55: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 56: swarmweave.v1.Dealt
+	(*Volunteer)(nil),           // 57: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	30, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3268,48 +3319,49 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	8,  // 30: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
 	26, // 31: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
 	15, // 32: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	27, // 33: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	28, // 34: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	44, // 35: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	13, // 36: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	17, // 37: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	18, // 38: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	14, // 39: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	19, // 40: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	45, // 41: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	16, // 42: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	46, // 43: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	47, // 44: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	30, // 45: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	31, // 46: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	29, // 47: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	22, // 48: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	21, // 49: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 50: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 51: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	48, // 52: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	49, // 53: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	50, // 54: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	51, // 55: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	19, // 56: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 57: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	6,  // 58: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 59: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 60: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 61: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	52, // 62: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	53, // 63: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	54, // 64: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	55, // 65: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	12, // 66: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	38, // 67: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	56, // 68: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 69: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	60, // [60:70] is the sub-list for method output_type
-	50, // [50:60] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	44, // 33: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	27, // 34: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	28, // 35: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	45, // 36: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	13, // 37: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	17, // 38: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	18, // 39: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	14, // 40: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	19, // 41: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	46, // 42: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	16, // 43: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	47, // 44: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	48, // 45: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	30, // 46: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	31, // 47: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	29, // 48: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	22, // 49: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	21, // 50: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 51: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 52: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	49, // 53: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	50, // 54: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	51, // 55: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	52, // 56: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	19, // 57: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 58: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	6,  // 59: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 60: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 61: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 62: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	53, // 63: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	54, // 64: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	55, // 65: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	56, // 66: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	12, // 67: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	38, // 68: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	57, // 69: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 70: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	61, // [61:71] is the sub-list for method output_type
+	51, // [51:61] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -3318,6 +3370,7 @@ func file_swarmweave_v1_control_proto_init() {
 		return
 	}
 	file_swarmweave_v1_archive_proto_init()
+	file_swarmweave_v1_guard_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_recipe_proto_init()

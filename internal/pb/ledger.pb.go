@@ -88,23 +88,25 @@ const (
 	Drop_REASON_DISK_FULL    Drop_Reason = 11
 	Drop_REASON_REVOKED      Drop_Reason = 40
 	Drop_REASON_WRONG_RECIPE Drop_Reason = 50
+	Drop_REASON_SUSPENDED    Drop_Reason = 210
 )
 
 // Enum value maps for Drop_Reason.
 var (
 	Drop_Reason_name = map[int32]string{
-		0:  "REASON_UNSPECIFIED",
-		1:  "REASON_SILENT",
-		2:  "REASON_LEFT",
-		3:  "REASON_NO_HAND_IN",
-		4:  "REASON_TOO_SLOW",
-		5:  "REASON_CUT_OFF",
-		6:  "REASON_BAD_INPUT",
-		10: "REASON_CATCHING_UP",
-		60: "REASON_DIVERGED",
-		11: "REASON_DISK_FULL",
-		40: "REASON_REVOKED",
-		50: "REASON_WRONG_RECIPE",
+		0:   "REASON_UNSPECIFIED",
+		1:   "REASON_SILENT",
+		2:   "REASON_LEFT",
+		3:   "REASON_NO_HAND_IN",
+		4:   "REASON_TOO_SLOW",
+		5:   "REASON_CUT_OFF",
+		6:   "REASON_BAD_INPUT",
+		10:  "REASON_CATCHING_UP",
+		60:  "REASON_DIVERGED",
+		11:  "REASON_DISK_FULL",
+		40:  "REASON_REVOKED",
+		50:  "REASON_WRONG_RECIPE",
+		210: "REASON_SUSPENDED",
 	}
 	Drop_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":  0,
@@ -119,6 +121,7 @@ var (
 		"REASON_DISK_FULL":    11,
 		"REASON_REVOKED":      40,
 		"REASON_WRONG_RECIPE": 50,
+		"REASON_SUSPENDED":    210,
 	}
 )
 
@@ -484,6 +487,10 @@ type Controls struct {
 	DeadlineMs uint32 `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// Likewise.
 	LearningRateFactor float64 `protobuf:"fixed64,4,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
+	// No gradient is measured or weighed down, and nobody is suspended.
+	Unguarded bool `protobuf:"varint,210,opt,name=unguarded,proto3" json:"unguarded,omitempty"`
+	// The suspensions that the organiser has lifted, with only their IDs and steps. They wait for no plan.
+	Reinstated []*Suspension `protobuf:"bytes,211,rep,name=reinstated,proto3" json:"reinstated,omitempty"`
 	// The organiser's word that stalled stages may roll back. Unlike the rest, it waits for no plan.
 	Waivers []*Waiver `protobuf:"bytes,5,rep,name=waivers,proto3" json:"waivers,omitempty"`
 	// By stage: the last backup ends at one of these steps, so archives keep the way to them. It waits for no plan either.
@@ -550,6 +557,20 @@ func (x *Controls) GetLearningRateFactor() float64 {
 		return x.LearningRateFactor
 	}
 	return 0
+}
+
+func (x *Controls) GetUnguarded() bool {
+	if x != nil {
+		return x.Unguarded
+	}
+	return false
+}
+
+func (x *Controls) GetReinstated() []*Suspension {
+	if x != nil {
+		return x.Reinstated
+	}
+	return nil
 }
 
 func (x *Controls) GetWaivers() []*Waiver {
@@ -960,6 +981,8 @@ type Receipt struct {
 	// Only in an abort: up to 128 who have lately trained the state that the stage is left with. Any leader passes their bytes on.
 	TrainedBefore []uint64 `protobuf:"fixed64,172,rep,packed,name=trained_before,json=trainedBefore,proto3" json:"trained_before,omitempty"`
 	Scale         *Scale   `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
+	// Only in a training run.
+	Guard *Guard `protobuf:"bytes,210,opt,name=guard,proto3" json:"guard,omitempty"`
 	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
 	Norm float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
 	// Only in a pipeline: the keys that have spoilt steps, with the longest sentences first, so that the next leader knows them.
@@ -1274,6 +1297,13 @@ func (x *Receipt) GetTrainedBefore() []uint64 {
 func (x *Receipt) GetScale() *Scale {
 	if x != nil {
 		return x.Scale
+	}
+	return nil
+}
+
+func (x *Receipt) GetGuard() *Guard {
+	if x != nil {
+		return x.Guard
 	}
 	return nil
 }
@@ -1933,7 +1963,13 @@ type Receipt_Member struct {
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Group  uint32                 `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	HandIn uint64                 `protobuf:"fixed64,4,opt,name=hand_in,json=handIn,proto3" json:"hand_in,omitempty"`
-	Weight float64                `protobuf:"fixed64,5,opt,name=weight,proto3" json:"weight,omitempty"`
+	// That with which it was averaged.
+	Weight float64 `protobuf:"fixed64,5,opt,name=weight,proto3" json:"weight,omitempty"`
+	// What it had handed in, if that was more.
+	ClaimedWeight float64 `protobuf:"fixed64,210,opt,name=claimed_weight,json=claimedWeight,proto3" json:"claimed_weight,omitempty"`
+	// In a training run: its norm over its stage's usual one, and its agreement with the rest if owners have measured that.
+	Size      float32  `protobuf:"fixed32,211,opt,name=size,proto3" json:"size,omitempty"`
+	Agreement *float32 `protobuf:"fixed32,212,opt,name=agreement,proto3,oneof" json:"agreement,omitempty"`
 	// Its contribution was safe, but it did not report holding the result.
 	Unconfirmed bool `protobuf:"varint,6,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	OnDisk      bool `protobuf:"varint,7,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
@@ -2006,6 +2042,27 @@ func (x *Receipt_Member) GetHandIn() uint64 {
 func (x *Receipt_Member) GetWeight() float64 {
 	if x != nil {
 		return x.Weight
+	}
+	return 0
+}
+
+func (x *Receipt_Member) GetClaimedWeight() float64 {
+	if x != nil {
+		return x.ClaimedWeight
+	}
+	return 0
+}
+
+func (x *Receipt_Member) GetSize() float32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Receipt_Member) GetAgreement() float32 {
+	if x != nil && x.Agreement != nil {
+		return *x.Agreement
 	}
 	return 0
 }
@@ -2181,7 +2238,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xca\x03\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xca\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
@@ -2208,13 +2265,17 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\x85\x03\n" +
+	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\xe0\x03\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
 	"\vdeadline_ms\x18\x03 \x01(\rR\n" +
 	"deadlineMs\x120\n" +
-	"\x14learning_rate_factor\x18\x04 \x01(\x01R\x12learningRateFactor\x12/\n" +
+	"\x14learning_rate_factor\x18\x04 \x01(\x01R\x12learningRateFactor\x12\x1d\n" +
+	"\tunguarded\x18\xd2\x01 \x01(\bR\tunguarded\x12:\n" +
+	"\n" +
+	"reinstated\x18\xd3\x01 \x03(\v2\x19.swarmweave.v1.SuspensionR\n" +
+	"reinstated\x12/\n" +
 	"\awaivers\x18\x05 \x03(\v2\x15.swarmweave.v1.WaiverR\awaivers\x120\n" +
 	"\tbacked_up\x18\n" +
 	" \x03(\v2\x13.swarmweave.v1.SpanR\bbackedUp\x123\n" +
@@ -2240,7 +2301,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\rR\x02to\"\xe4\x03\n" +
+	"\x02to\x18\x04 \x01(\rR\x02to\"\xfb\x03\n" +
 	"\x04Drop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2248,7 +2309,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12,\n" +
 	"\x12deadline_needed_ms\x18< \x01(\rR\x10deadlineNeededMs\x12\x17\n" +
 	"\aon_disk\x18\x05 \x01(\bR\x06onDisk\x12\x18\n" +
-	"\areserve\x18\x06 \x01(\bR\areserve\"\x8a\x02\n" +
+	"\areserve\x18\x06 \x01(\bR\areserve\"\xa1\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_SILENT\x10\x01\x12\x0f\n" +
@@ -2262,11 +2323,12 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x0fREASON_DIVERGED\x10<\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\v\x12\x12\n" +
 	"\x0eREASON_REVOKED\x10(\x12\x17\n" +
-	"\x13REASON_WRONG_RECIPE\x102\"V\n" +
+	"\x13REASON_WRONG_RECIPE\x102\x12\x15\n" +
+	"\x10REASON_SUSPENDED\x10\xd2\x01\"V\n" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xe3\x0e\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xff\x0f\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2314,19 +2376,25 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06spread\x18\xab\x01 \x01(\x02R\x06spread\x12&\n" +
 	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12&\n" +
 	"\x0etrained_before\x18\xac\x01 \x03(\x06R\rtrainedBefore\x12*\n" +
-	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
+	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12+\n" +
+	"\x05guard\x18\xd2\x01 \x01(\v2\x14.swarmweave.v1.GuardR\x05guard\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
-	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x1a\xfe\x01\n" +
+	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x1a\xed\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05group\x12\x17\n" +
 	"\ahand_in\x18\x04 \x01(\x06R\x06handIn\x12\x16\n" +
-	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12 \n" +
+	"\x06weight\x18\x05 \x01(\x01R\x06weight\x12&\n" +
+	"\x0eclaimed_weight\x18\xd2\x01 \x01(\x01R\rclaimedWeight\x12\x13\n" +
+	"\x04size\x18\xd3\x01 \x01(\x02R\x04size\x12\"\n" +
+	"\tagreement\x18\xd4\x01 \x01(\x02H\x00R\tagreement\x88\x01\x01\x12 \n" +
 	"\vunconfirmed\x18\x06 \x01(\bR\vunconfirmed\x12\x17\n" +
 	"\aon_disk\x18\a \x01(\bR\x06onDisk\x12,\n" +
 	"\x06coding\x18\b \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x17\n" +
-	"\x04loss\x18d \x01(\x02H\x00R\x04loss\x88\x01\x01B\a\n" +
+	"\x04loss\x18d \x01(\x02H\x01R\x04loss\x88\x01\x01B\f\n" +
+	"\n" +
+	"_agreementB\a\n" +
 	"\x05_loss\x1a\\\n" +
 	"\x06Totals\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\rR\amembers\x12\x16\n" +
@@ -2422,58 +2490,62 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Account_Line)(nil),   // 24: swarmweave.v1.Account.Line
 	(*WeightsFile)(nil),    // 25: swarmweave.v1.WeightsFile
 	(*Pipeline)(nil),       // 26: swarmweave.v1.Pipeline
-	(*Waiver)(nil),         // 27: swarmweave.v1.Waiver
-	(*Span)(nil),           // 28: swarmweave.v1.Span
-	(*Rollback)(nil),       // 29: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 30: swarmweave.v1.Sketch
-	(*Dispute)(nil),        // 31: swarmweave.v1.Dispute
-	(*Snapshot)(nil),       // 32: swarmweave.v1.Snapshot
-	(*Mark)(nil),           // 33: swarmweave.v1.Mark
+	(*Suspension)(nil),     // 27: swarmweave.v1.Suspension
+	(*Waiver)(nil),         // 28: swarmweave.v1.Waiver
+	(*Span)(nil),           // 29: swarmweave.v1.Span
+	(*Rollback)(nil),       // 30: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 31: swarmweave.v1.Sketch
+	(*Dispute)(nil),        // 32: swarmweave.v1.Dispute
+	(*Snapshot)(nil),       // 33: swarmweave.v1.Snapshot
+	(*Guard)(nil),          // 34: swarmweave.v1.Guard
+	(*Mark)(nil),           // 35: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	25, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
 	26, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	27, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	28, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	28, // 6: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	21, // 7: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	6,  // 8: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	1,  // 9: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	22, // 10: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	8,  // 11: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	8,  // 12: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	9,  // 13: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	22, // 14: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	23, // 15: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	29, // 16: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	30, // 17: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	30, // 18: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 19: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	31, // 20: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
-	32, // 21: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
-	10, // 22: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	12, // 23: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	24, // 24: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	17, // 25: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	15, // 26: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	17, // 27: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	15, // 28: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	33, // 29: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	17, // 30: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	17, // 31: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	17, // 32: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	33, // 33: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	17, // 34: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	17, // 35: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	20, // 36: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 37: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	27, // 4: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	28, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	29, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	29, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	21, // 8: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	6,  // 9: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	1,  // 10: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	22, // 11: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	8,  // 12: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	8,  // 13: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	9,  // 14: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	22, // 15: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	23, // 16: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	30, // 17: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	31, // 18: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	31, // 19: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 20: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	32, // 21: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
+	33, // 22: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
+	10, // 23: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	34, // 24: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	12, // 25: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	24, // 26: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	17, // 27: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	15, // 28: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	17, // 29: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	15, // 30: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	35, // 31: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	17, // 32: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	17, // 33: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	17, // 34: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	35, // 35: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	17, // 36: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	17, // 37: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	20, // 38: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 39: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2481,6 +2553,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 	if File_swarmweave_v1_ledger_proto != nil {
 		return
 	}
+	file_swarmweave_v1_guard_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()

@@ -135,7 +135,10 @@ type Course struct {
 	Sketched bool `protobuf:"varint,17,opt,name=sketched,proto3" json:"sketched,omitempty"`
 	// From a new leader: the lives, by ID, of the peers of the stage before that may have restarted within the step.
 	// For the rest of the step no activation is taken from another life of theirs.
-	Lives         map[uint64]uint64 `protobuf:"bytes,200,rep,name=lives,proto3" json:"lives,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Lives map[uint64]uint64 `protobuf:"bytes,200,rep,name=lives,proto3" json:"lives,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// An activation or a gradient of a larger size is wild, and is refused. With 0, none is.
+	MostForward   float32 `protobuf:"fixed32,210,opt,name=most_forward,json=mostForward,proto3" json:"most_forward,omitempty"`
+	MostBackward  float32 `protobuf:"fixed32,211,opt,name=most_backward,json=mostBackward,proto3" json:"most_backward,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +299,20 @@ func (x *Course) GetLives() map[uint64]uint64 {
 	return nil
 }
 
+func (x *Course) GetMostForward() float32 {
+	if x != nil {
+		return x.MostForward
+	}
+	return 0
+}
+
+func (x *Course) GetMostBackward() float32 {
+	if x != nil {
+		return x.MostBackward
+	}
+	return 0
+}
+
 // A Shift is a peer's account of its part in a step's pipeline.
 type Shift struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -336,7 +353,8 @@ type Shift struct {
 	// This life of the peer had a course for an earlier step, so no other can have had microbatches of this one.
 	Remembers bool `protobuf:"varint,20,opt,name=remembers,proto3" json:"remembers,omitempty"`
 	// The XOR of the lives that its course names. So no other life can add to brought_below.
-	Heeds         uint64 `protobuf:"fixed64,200,opt,name=heeds,proto3" json:"heeds,omitempty"`
+	Heeds         uint64      `protobuf:"fixed64,200,opt,name=heeds,proto3" json:"heeds,omitempty"`
+	Sightings     []*Sighting `protobuf:"bytes,210,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +534,13 @@ func (x *Shift) GetHeeds() uint64 {
 		return x.Heeds
 	}
 	return 0
+}
+
+func (x *Shift) GetSightings() []*Sighting {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
 }
 
 // A Load is what a sender needs to know to choose among peers.
@@ -953,13 +978,13 @@ var File_swarmweave_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xc7\x01\n" +
+	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/sketch.proto\"\xc7\x01\n" +
 	"\bPipeline\x12\"\n" +
 	"\fmicrobatches\x18\x01 \x01(\rR\fmicrobatches\x12)\n" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
-	"\x04ring\x18\x05 \x01(\bR\x04ring\"\x9f\x06\n" +
+	"\x04ring\x18\x05 \x01(\bR\x04ring\"\xe9\x06\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -979,7 +1004,9 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\aexcused\x18\x0f \x01(\bR\aexcused\x12\x18\n" +
 	"\acleared\x18\x10 \x01(\x06R\acleared\x12\x1a\n" +
 	"\bsketched\x18\x11 \x01(\bR\bsketched\x127\n" +
-	"\x05lives\x18\xc8\x01 \x03(\v2 .swarmweave.v1.Course.LivesEntryR\x05lives\x1aq\n" +
+	"\x05lives\x18\xc8\x01 \x03(\v2 .swarmweave.v1.Course.LivesEntryR\x05lives\x12\"\n" +
+	"\fmost_forward\x18\xd2\x01 \x01(\x02R\vmostForward\x12$\n" +
+	"\rmost_backward\x18\xd3\x01 \x01(\x02R\fmostBackward\x1aq\n" +
 	"\tNeighbour\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\x06R\x03hop\x12\x1f\n" +
@@ -992,7 +1019,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa2\x05\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xda\x05\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1015,7 +1042,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\alost_at\x18\x12 \x01(\x06R\x06lostAt\x12#\n" +
 	"\rbrought_below\x18\x13 \x01(\x04R\fbroughtBelow\x12\x1c\n" +
 	"\tremembers\x18\x14 \x01(\bR\tremembers\x12\x15\n" +
-	"\x05heeds\x18\xc8\x01 \x01(\x06R\x05heeds\x1a<\n" +
+	"\x05heeds\x18\xc8\x01 \x01(\x06R\x05heeds\x126\n" +
+	"\tsightings\x18\xd2\x01 \x03(\v2\x17.swarmweave.v1.SightingR\tsightings\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +
@@ -1069,22 +1097,24 @@ var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	nil,                      // 7: swarmweave.v1.Course.LivesEntry
 	(*Shift_Sender)(nil),     // 8: swarmweave.v1.Shift.Sender
 	(*Sketch)(nil),           // 9: swarmweave.v1.Sketch
+	(*Sighting)(nil),         // 10: swarmweave.v1.Sighting
 }
 var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
-	0, // 0: swarmweave.v1.Course.pipeline:type_name -> swarmweave.v1.Pipeline
-	5, // 1: swarmweave.v1.Course.before:type_name -> swarmweave.v1.Course.Neighbour
-	5, // 2: swarmweave.v1.Course.after:type_name -> swarmweave.v1.Course.Neighbour
-	6, // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
-	7, // 4: swarmweave.v1.Course.lives:type_name -> swarmweave.v1.Course.LivesEntry
-	3, // 5: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
-	8, // 6: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
-	9, // 7: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
-	3, // 8: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: swarmweave.v1.Course.pipeline:type_name -> swarmweave.v1.Pipeline
+	5,  // 1: swarmweave.v1.Course.before:type_name -> swarmweave.v1.Course.Neighbour
+	5,  // 2: swarmweave.v1.Course.after:type_name -> swarmweave.v1.Course.Neighbour
+	6,  // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
+	7,  // 4: swarmweave.v1.Course.lives:type_name -> swarmweave.v1.Course.LivesEntry
+	3,  // 5: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
+	8,  // 6: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
+	9,  // 7: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
+	10, // 8: swarmweave.v1.Shift.sightings:type_name -> swarmweave.v1.Sighting
+	3,  // 9: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_pipeline_proto_init() }
@@ -1092,6 +1122,7 @@ func file_swarmweave_v1_pipeline_proto_init() {
 	if File_swarmweave_v1_pipeline_proto != nil {
 		return
 	}
+	file_swarmweave_v1_guard_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -31,6 +31,17 @@ func (r *Receipt) Totals() *Receipt_Totals {
 	return totals
 }
 
+// Claim is the weight that the member handed in.
+func (m *Receipt_Member) Claim() float64 { return max(m.Weight, m.ClaimedWeight) }
+
+// ClaimedWeight is that of all the members that are listed.
+func (r *Receipt) ClaimedWeight() (weight float64) {
+	for _, m := range r.Members {
+		weight += m.Claim()
+	}
+	return weight
+}
+
 // Testimony is the receipt's step, under the receipt's seal.
 func (r *Receipt) Testimony() *Testimony {
 	return &Testimony{Epoch: r.Epoch, Mark: &Mark{Stage: r.Stage, Step: r.Step, History: r.History}, Seal: r.Seal}

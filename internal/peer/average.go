@@ -84,7 +84,7 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	c.mu.Unlock()
 	begun := time.Now()
 	file, input, endPreview, err := c.inspect(inspector, layout)
-	input.Sketch, input.Loss = sketchOf(c.Sketch), c.Loss
+	input.Sketch, input.Loss, input.Trains = sketchOf(c.Sketch), c.Loss, c.State != nil
 	if gone := c.checkCaller(); gone != nil && file != nil {
 		defer file.Close()
 		c.mu.Lock()

@@ -134,6 +134,9 @@ func (c *call) futility() error {
 	if c.stranded {
 		return errStranded
 	}
+	if c.suspended != "" {
+		return failure(trainer.CodeSuspended, "this peer is out of the run: %s", c.suspended)
+	}
 	if c.lines.News().LedgerIsOld {
 		return errOldLedger
 	}

@@ -27,6 +27,7 @@ func (p *Peer) obey(order *pb.Order) {
 	}
 	p.heed(order)
 	p.waiting = order.Waiting
+	p.noteSuspension(order)
 	if order.Receipt != nil {
 		p.decide(order.Receipt)
 	}
@@ -56,6 +57,19 @@ func (p *Peer) obey(order *pb.Order) {
 		p.tend(now)
 	}
 	p.settle()
+}
+
+// noteSuspension takes the word of a conductor, but not a mere heartbeat or greeting.
+func (p *Peer) noteSuspension(order *pb.Order) {
+	if order.Epoch == 0 || order.Introduce || order.Suspended == p.suspended {
+		return
+	}
+	if p.suspended = order.Suspended; p.suspended == "" {
+		p.log.Info("the organiser has let this peer back in")
+	} else {
+		p.log.Warn("this peer is out of the run: " + p.suspended)
+	}
+	p.announce()
 }
 
 func (p *Peer) heedPace(now time.Time, pace *pb.Pace) {

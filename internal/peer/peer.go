@@ -103,7 +103,8 @@ type Peer struct {
 	probing   probing
 	seen      history.Witness
 	dossier   dossier
-	stranded  bool // the ledger has lost a step that it has seen
+	suspended string // why, while it is
+	stranded  bool   // the ledger has lost a step that it has seen
 
 	countedSteps  uint64 // in this life
 	countedWeight float64

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"time"
@@ -22,8 +23,9 @@ func (p *Peer) status() *trainer.Status {
 	if p.stranded {
 		status.Dropped = errStranded.Message
 	}
+	status.Dropped = cmp.Or(status.Dropped, p.suspended)
 	s := p.member.Schedule()
-	if s == nil || p.stranded {
+	if s == nil || status.Dropped != "" {
 		return status
 	}
 	status.Joined, status.Ready = true, p.pace.GetReady() && p.pace.Serial == s.Serial

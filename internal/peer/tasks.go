@@ -23,6 +23,7 @@ type workbench struct {
 
 type answer struct {
 	output []byte
+	size   float64 // of the input
 	at     time.Time
 	err    error
 }
@@ -64,7 +65,7 @@ func (w *workbench) listen() {
 		if json.Unmarshal(line, &head) != nil || head.Bytes < 0 || head.Bytes > mostBytes {
 			a.err = failure(trainer.CodeBadInput, "a task's answer is {\"bytes\": N} and then N bytes, at most %d in this run: see docs/local-api.md", mostBytes)
 		} else {
-			a.output = make([]byte, head.Bytes)
+			a.output, a.size = make([]byte, head.Bytes), head.InputSize
 			if _, err := io.ReadFull(lines, a.output); err != nil {
 				return
 			}
@@ -196,11 +197,13 @@ func (w *workbench) doTasks() error {
 		event := [...]string{station.Forward: trainer.EventForward, station.Backward: trainer.EventBackward, station.Loss: trainer.EventLoss}[task.Pass]
 		a := w.ask(event, trainer.Task{
 			Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget, MostBytes: mostBytes,
+			MostSize: task.MostSize,
 		}, task.Input)
 		if a.err != nil {
 			return a.err
 		}
 		w.mu.Lock()
+		w.station.Measured(a.size)
 		if w.station.Done(a.at, a.output); task.Stage == 0 && w.station.IsEmpty() {
 			ring(w.reportBell) // the step may be waiting for just this
 		}

@@ -59,7 +59,8 @@ class Client:
                     log.warning("%s", self._notice)
                 if do and (task := reply.get("task")):
                     output = do(reply["event"], task, line.read(task["bytes"]))
-                    line.send(b'{"bytes": %d}\n' % len(output) + output)
+                    head = {"bytes": len(output), "input_size": task.get("input_size", 0)}
+                    line.send(json.dumps(head).encode() + b"\n" + output)
         vectors.unanswered.difference_update(paths)
         if error := reply.get("error"):
             if error["code"] == "stopped":

@@ -49,6 +49,10 @@ class LostHistory(Error):
     """A restore or a forced start has lost steps that the trainer or its peer has seen."""
 
 
+class Suspended(Error):
+    """The peer is out of the run, as its work kept being far from the others'. The organiser can let it back in."""
+
+
 class Stopped(Error, SystemExit):
     """The organiser has ended the run. Unless this is caught, the program exits as one that has done its work.
 
@@ -68,6 +72,7 @@ BY_CODE: dict[str, type[Error]] = {
     "not_saved": NotSaved,
     "stale": Stale,
     "stopped": Stopped,
+    "suspended": Suspended,
     "unavailable": Unavailable,
     "wrong_recipe": WrongRecipe,
 }

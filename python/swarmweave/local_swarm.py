@@ -60,9 +60,9 @@ class LocalSwarm:
         daemon.run("export", str(folder), dir=self.dir / "archive")
         return folder
 
-    def control(self, command: str, **flags: Flag) -> str:
-        """Gives the organiser's command `pause`, `resume`, `stop` or `set`, and returns what it printed."""
-        return daemon.run(command, dir=self._folder(self.coordinators.index(self.leader())), **flags)
+    def control(self, command: str, *arguments: str, **flags: Flag) -> str:
+        """Gives one of the organiser's commands, such as `pause`, `set` or `status`, and returns what it printed."""
+        return daemon.run(command, *arguments, dir=self._folder(self.coordinators.index(self.leader())), **flags)
 
     def leader(self) -> Daemon:
         """Finds the coordinator that conducts the rounds."""

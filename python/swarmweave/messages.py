@@ -53,13 +53,20 @@ class Run(Message):
 
 @dataclass(frozen=True)
 class Member(Message):
-    """One contribution to an average. `hand_in` names its values, and `bits` is how finely it sent them."""
+    """One contribution to an average. `hand_in` names its values, and `bits` is how finely it sent them.
+
+    It was averaged with `weight`. If it had handed in more, that is `claimed_weight`. In a training run, `size` is its
+    norm over the most that is usual for its weight, and `agreement` its cosine to the other members' gradients.
+    """
 
     id: str
     name: str
     hand_in: str
     weight: float
     bits: float = 32
+    claimed_weight: float | None = None
+    size: float | None = None
+    agreement: float | None = None
 
 
 @dataclass(frozen=True)
@@ -99,6 +106,7 @@ class Receipt(Message):
     aborted: str = ""
     rolled_back_to: int | None = None
     excerpt: bool = False
+    suspended: Sequence[Drop] = ()  # the peers that this step has put out of the later ones
 
     @property
     def members(self) -> list[Member]:
@@ -111,4 +119,6 @@ class Receipt(Message):
         members = [Member.parse(member) for member in json.get("members") or []]
         dropped = [Drop.parse(drop) for drop in json.get("dropped") or []]
         back = next((b["to_step"] for b in json.get("rollbacks", []) if b["at_step"] == json["step"]), None)
-        return super().parse(json | {"listed": members, "dropped": dropped, "rolled_back_to": back})
+        suspended = tuple(Drop.parse(drop) for drop in json.get("suspended", []))
+        lists = {"listed": members, "dropped": dropped, "suspended": suspended}
+        return super().parse(json | lists | {"rolled_back_to": back})

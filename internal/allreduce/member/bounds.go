@@ -27,8 +27,8 @@ type squares map[int]float64
 
 func (s *step) boundsNorms() bool { return s.Bounds.GetNorm() > 0 }
 
-// measuresResult is true in a pipeline too, whose receipts have the norm of the results.
-func (s *step) measuresResult() bool { return s.boundsNorms() || s.Pipelined }
+// measuresResult is true in a pipeline too, whose receipts have the norm of the results, and in any training run.
+func (s *step) measuresResult() bool { return s.boundsNorms() || s.Pipelined || s.Guarded }
 
 // measure notes a chunk.
 func (s *step) measure(of *squares, chunk int, data []byte, coder quantize.Coding) {
@@ -65,7 +65,7 @@ func (s *step) measureParts(group, chunk int) {
 }
 
 // norms are reported with a whole result. They cover only the chunks that this peer now owns, so none counts twice.
-// Without a bound they are only of the chunks that are not finite, but for a pipeline's result.
+// Without a bound they are only of the chunks that are not finite, but for the result of a pipeline or a training run.
 func (s *step) norms() *pb.Norms {
 	if !s.measuresResult() && len(s.resultSquares) == 0 {
 		return nil

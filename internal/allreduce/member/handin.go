@@ -22,6 +22,8 @@ type Input struct {
 	// Sketch is of the state on which it was computed. It may be nil.
 	Sketch *pb.Sketch
 	Loss   *float32 // likewise
+	// Trains says that it is a gradient.
+	Trains bool
 }
 
 // An Inspector prepares one hand-in.

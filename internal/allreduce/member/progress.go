@@ -18,7 +18,7 @@ func (s *step) progress() *pb.Progress {
 			p.Digest, p.OnDisk, p.DiskFailed = slices.Clone(r.digest[:]), r.OnDisk, r.syncFailed
 		}
 		if r.whole() || (!s.IsMember(s.me) && !slices.ContainsFunc(s.dutyOrder, func(t task) bool { return !r.have.Has(t.chunk) })) {
-			p.Norms = s.norms()
+			p.Norms, p.Measures = s.norms(), s.measures()
 		}
 	}
 	for seat, stream := range s.streams {

@@ -37,7 +37,7 @@ func (s *step) reduce(group, chunk int) bool {
 	s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk))
 	tag, total := allreduce.NewTag(s.Plan, s.Step, s.Attempt), 0.0
 	for _, seat := range s.Members[group] {
-		held := s.parts[seat].Contribution
+		held := s.parts[seat].Under(s.Seats[seat].Ceiling)
 		tag.Member(s.Seats[seat].Id, held)
 		if held.Weight == 0 {
 			continue
@@ -50,6 +50,7 @@ func (s *step) reduce(group, chunk int) bool {
 		if s.boundsNorms() {
 			s.measure(&s.parts[seat].squares, chunk, part, coder)
 		}
+		s.measurePart(seat, part, coder.Bits)
 		total += held.Weight
 	}
 	if !s.boundsNorms() && !s.mean.IsFinite() {
@@ -62,6 +63,7 @@ func (s *step) reduce(group, chunk int) bool {
 		return false
 	}
 	s.offerToCoOwners(task{group, chunk})
+	s.sampleParts(group, chunk)
 	return true
 }
 
@@ -169,6 +171,7 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 	if s.measuresResult() || !allreduce.ResultCoder(s).IsFinite(data) {
 		s.measure(&s.resultSquares, chunk, data, allreduce.ResultCoder(s))
 	}
+	s.sampleResult(chunk, data)
 	s.conflict = s.conflict || !s.bearsOut(chunk)
 	for group, duty := range s.duty {
 		if duty.Has(chunk) {

@@ -32,6 +32,7 @@ type step struct {
 	drafts        []*draft // the newest first
 	conflict      bool
 	resultSquares squares
+	sample        sample
 	recoded       vector.Set // the chunks whose codings were the last to change
 	recodedOwn    vector.Set // the same, of this peer's own coding
 
@@ -123,6 +124,7 @@ func (s *step) ownsAnyOf(chunks []vector.Set) bool {
 func (s *step) beginAttempt(now time.Time, ended uint32) {
 	s.keepDraft(&draft{Result: s.result, squares: s.resultSquares, attempt: ended, endedAt: now})
 	s.means, s.result, s.resultSquares, s.conflict = make([]pile, len(s.Members)), nil, nil, false
+	s.sample = sample{secret: uint64(now.UnixNano())}
 	for _, stream := range s.streams {
 		if stream != nil {
 			stream.results, stream.means, stream.standsIn = nil, nil, false

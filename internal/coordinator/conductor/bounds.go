@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -65,8 +66,9 @@ func (s *stage) isResultWithinBounds(now time.Time) bool {
 		s.round.Dispute(objectors[0].index)
 		s.remeasured = true
 	default:
-		s.abort(now, fmt.Sprintf("%s finds the average not finite, or over the run's bound on norms, most of all in a slice of %q: "+
-			"one of them is broken or hostile, so consider `swarmweave revoke`", objectors[0].name, s.ownersOf(int(objectors[0].progress.Norms.LargestChunk))))
+		s.abort(now, fmt.Sprintf("%s finds the average not finite, or over the run's bound on norms, most of all in a slice of %s: "+
+			"one of them is broken or hostile, so consider `swarmweave revoke`", objectors[0].name,
+			guard.NamesOf(s.guarded(), s.ownersOf(int(objectors[0].progress.Norms.LargestChunk)))))
 	}
 	return false
 }
@@ -112,13 +114,13 @@ func (s *stage) resultNoise() (noise float64) {
 	return noise
 }
 
-func (s *stage) ownersOf(chunk int) (names []string) {
+func (s *stage) ownersOf(chunk int) (seats []int) {
 	for _, slice := range s.slices {
 		if slice.From <= chunk && chunk < slice.To {
-			names = append(names, s.peers[slice.Owner].name)
+			seats = append(seats, slice.Owner)
 		}
 	}
-	return names
+	return seats
 }
 
 // moved lists the chunks that have changed hands since the attempt's bytes began to move, as a schedule carries them.

@@ -76,6 +76,7 @@ type Conductor struct {
 
 	volunteers   map[uint64]*volunteer
 	revoked      map[uint64]bool
+	suspensions  map[uint64]string  // why, by ID
 	conducts     map[uint64]conduct // of those that it has forgotten, or has yet to meet
 	stages       []*stage
 	plans        []*pb.Plan
@@ -128,6 +129,7 @@ func New(now time.Time, config Config) *Conductor {
 		}
 		c.stages = append(c.stages, s)
 	}
+	c.noteSuspensions()
 	for _, s := range c.stages {
 		s.open(now)
 		s.recovering = len(s.seats) > 0
@@ -163,7 +165,7 @@ func (c *Conductor) Drain() Output {
 
 func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
-	order.Course, order.Duties = c.courseOf(v), v.duties(now)
+	order.Course, order.Duties, order.Suspended = c.courseOf(v), v.duties(now), v.suspended
 	order.Advice, order.Stay = c.advise(v), c.stay(now, v)
 	order.Probes, order.Findings = c.census.Probes(v.id)
 	order.Unarchived = v.last.GetStanding() != nil && !c.archives.CanTake(now)
@@ -315,6 +317,7 @@ func (c *Conductor) Stored(now time.Time, receipts ...*pb.Receipt) {
 	for _, receipt := range receipts {
 		c.stages[receipt.Stage].close(now, receipt)
 	}
+	c.noteSuspensions()
 	c.rehome()
 }
 

@@ -25,7 +25,7 @@ func (s *stage) decide(now time.Time) {
 			last.onNoticeUntil = s.step + stepsOnNotice
 		}
 		s.abort(now, decision.Abort+s.describeMissingDisks(now))
-	case decision.Tag != 0 && s.isWithinBounds(now):
+	case decision.Tag != 0 && s.isWithinBounds(now) && s.passesGuard(now, decision):
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
 		receipt.Norm = s.resultNorm()
@@ -112,7 +112,7 @@ func (s *stage) assess(now time.Time) bool {
 			return false
 		}
 	}
-	return handedIn && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now) && !s.awaitsWitness(now)
+	return handedIn && !s.weigh() && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now) && !s.awaitsWitness(now)
 }
 
 func (s *stage) whyHopeless(now time.Time) string {
@@ -230,6 +230,7 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 	}
 	s.noteTrust(receipt)
 	receipt.Stateful = s.last.GetStateful() || slices.ContainsFunc(s.seats, func(seat *seat) bool { return len(seat.last.GetStanding().GetSaved()) > 0 })
+	s.noteGuard(receipt)
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
 	s.took, s.verdict = s.elapsed(now), receipt
 	s.decided = true
@@ -252,10 +253,13 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 			continue
 		}
 		holds, onDisk := seat.Confirms()
-		receipt.Members = append(receipt.Members, &pb.Receipt_Member{
+		member := &pb.Receipt_Member{
 			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.Contribution().HandIn, Weight: seat.Weight(),
 			Coding: seat.Coding().Message(), Unconfirmed: !holds, OnDisk: onDisk, Loss: cmp.Or(seat.handIn(), &pb.HandIn{}).Loss,
-		})
+		}
+		if receipt.Members = append(receipt.Members, member); seat.Ceiling() > 0 {
+			member.Weight, member.ClaimedWeight = seat.Ceiling(), seat.Weight()
+		}
 	}
 	receipt.Guests = s.namedGuests(receipt)
 	return receipt

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
@@ -132,6 +133,7 @@ func (c *Conductor) courseOf(v *volunteer) *pb.Course {
 	course := c.dealer.Course(v.id)
 	if course != nil && v.seat != nil && v.seat.stage.isAt(course.Plan, course.Step) {
 		course.Cleared, course.Sketched = v.seat.cleared, v.seat.stage.demandsSketches()
+		course.MostForward, course.MostBackward = guard.MostSizes(v.seat.stage.receivers(true).last.GetGuard(), v.seat.stage.receivers(false).last.GetGuard())
 	}
 	return course
 }

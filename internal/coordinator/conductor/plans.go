@@ -83,6 +83,7 @@ func (c *Conductor) hasBegun() bool {
 func (c *Conductor) Control(latest *pb.Controls) {
 	if latest.GetVersion() > c.controls.GetVersion() {
 		c.controls = latest
+		c.noteSuspensions()
 	}
 }
 

@@ -52,7 +52,7 @@ func (s *stage) callRoll(now time.Time) {
 			}
 		case seat.revoked:
 			s.noteDrop(now, seat, why)
-		case why.Reason == pb.Drop_REASON_BAD_INPUT || why == seat.rejected:
+		case why.Reason == pb.Drop_REASON_BAD_INPUT || why.Reason == pb.Drop_REASON_SUSPENDED || why == seat.rejected:
 			s.refuse(now, seat, why)
 		default:
 			// If others still hear it, its reports may be stuck behind chunks that nobody needs any more.

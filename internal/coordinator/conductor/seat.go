@@ -155,7 +155,7 @@ func (s *seat) offer() *pb.HandIn {
 func (s *seat) message() *pb.Seat {
 	m := &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
-		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(),
+		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(), Ceiling: s.Ceiling(),
 	}
 	if s.isOutForUnnamedInput() {
 		m.HandIn, m.Weight, m.Norm = 0, 0, 0 // or a successor would take the drop for a finding against this one

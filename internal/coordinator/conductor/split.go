@@ -38,7 +38,7 @@ func (c *Conductor) refuseSplit(now time.Time) {
 	const rounding = 1e-6
 	least, most := math.Inf(1), 0.0
 	for _, s := range c.stages {
-		weight := s.verdict.Totals().Weight
+		weight := s.verdict.ClaimedWeight()
 		least, most = min(least, weight), max(most, weight)
 		if slices.ContainsFunc(s.seats, (*seat).tookWorkAway) {
 			return

@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -54,11 +55,13 @@ type attempt struct {
 	round    *commit.Round
 	ballot   ballot
 	workings workings
+	guard    *guard.Step
 	legacy   legacy
 	recorded recorded
 
 	lacksQuorum bool   // its members are too little of the stage
 	remeasured  bool   // a result over the bound on norms has been reduced again
+	weighedIn   uint32 // the last attempt whose hand-ins the guard has weighed
 	inquiredIn  uint32 // the last attempt whose disputes were taken
 
 	slices      []allreduce.Slice // by group, then by chunk
@@ -132,7 +135,7 @@ func (s *stage) open(now time.Time) {
 	}
 	s.wantsGuests = s.wantsGuests || len(s.guests()) > 0
 	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown}
-	s.deadline = controls.Deadline(s.settings, s.plan)
+	s.deadline, s.guard = controls.Deadline(s.settings, s.plan), guard.New(step, s.last.GetGuard())
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
 	if s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
@@ -340,7 +343,7 @@ func (s *stage) announce(now time.Time) {
 		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
 		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Slices: cut, Pipelined: s.isPipelined(),
-		RunState: s.plan.Controls.GetState(), ResultBits: uint32(s.round.ResultBits()),
+		RunState: s.plan.Controls.GetState(), ResultBits: uint32(s.round.ResultBits()), Guarded: s.last.GetGuard() != nil && !s.isGuardOff(),
 	}
 	s.share(func(all *shared) {
 		all.serial++

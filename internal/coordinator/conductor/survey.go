@@ -58,7 +58,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		_, wasPlaced := c.stageByID[id]
 		stays := v.hello != nil && v.silence(now) == nil && v.mayBePlaced(now)
 		if wasPlaced {
-			stays = now.Sub(latest(v.ReportedAt, v.ExcusedAt)) < forgetAfter && !v.revoked
+			stays = now.Sub(latest(v.ReportedAt, v.ExcusedAt)) < forgetAfter && !v.revoked && v.suspended == ""
 		}
 		if stays && v.last.GetLeaving() { // its seat must not keep a newcomer from its stage, but one receipt should say that it left
 			changed = changed || v.returning

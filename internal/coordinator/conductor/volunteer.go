@@ -73,6 +73,7 @@ type volunteer struct {
 	onNoticeUntil uint64        // a step: see blameLastKeeper
 	excusedIn     uint64        // the last step in which its probation kept microbatches from it
 	engagedIn     uint64        // the last in which it could have had some
+	suspended     string        // why, while it is
 	revoked       bool
 	quarantined   bool // its link cannot meet the deadline
 }
@@ -81,7 +82,7 @@ func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
 	v := c.volunteers[id]
 	if v == nil {
 		// After a takeover, peers need a moment to find the new conductor.
-		v = &volunteer{id: id, revoked: c.revoked[id], conduct: c.conducts[id], site: -1, presentAt: now, roundTrip: map[uint64]time.Duration{}}
+		v = &volunteer{id: id, revoked: c.revoked[id], suspended: c.suspensions[id], conduct: c.conducts[id], site: -1, presentAt: now, roundTrip: map[uint64]time.Duration{}}
 		v.ExcusedAt, v.ReportedAt = now.Add(commit.QuietAfter), now
 		c.volunteers[id] = v
 	}
@@ -139,6 +140,8 @@ func (v *volunteer) silence(now time.Time) *pb.Drop {
 	switch {
 	case v.revoked:
 		return v.dropped(pb.Drop_REASON_REVOKED, "the organiser revoked it")
+	case v.suspended != "":
+		return v.dropped(pb.Drop_REASON_SUSPENDED, "%s", v.suspended)
 	case v.last.GetRefusal() != "":
 		return v.dropped(pb.Drop_REASON_WRONG_RECIPE, "%.400s", v.last.Refusal)
 	case v.last.GetLeaving():

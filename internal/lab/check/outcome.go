@@ -173,7 +173,7 @@ func (r *round) candidates(m trainer.Member) []history.Event {
 		return nil
 	}
 	return distinct(slices.DeleteFunc(slices.Clone(p.handIns), func(e history.Event) bool {
-		return e.ID != m.ID || e.Weight != m.Weight || !valid(e) || e.AtS > r.decidedS
+		return e.ID != m.ID || e.Weight != m.Claim() || !valid(e) || e.AtS > r.decidedS
 	}))
 }
 

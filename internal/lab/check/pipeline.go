@@ -60,7 +60,7 @@ func (r *round) checkMicrobatches() {
 			continue // the latter is a false member
 		}
 		work := r.workBehind(handIns[0])
-		if work == nil || work.Code != "" || float64(len(work.Passes.Backward)) != m.Weight {
+		if work == nil || work.Code != "" || float64(len(work.Passes.Backward)) != m.Claim() {
 			r.violate(FalseMember, "%s is counted with weight %v, but its trainer did not finish that many microbatches", m.Name, m.Weight)
 			continue
 		}

@@ -189,7 +189,7 @@ func (s partStore) Get(key member.Key) ([]byte, bool) {
 		delete(s.chunks, key)
 	}
 	data, ok := s.chunks[key]
-	return data, ok
+	return s.machine.forged(key, data), ok
 }
 
 func (s partStore) Delete(key member.Key) { delete(s.chunks, key) }

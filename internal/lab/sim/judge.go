@@ -293,6 +293,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	j.checkDrops(verdict)
 	j.countAvoidable(r)
 	j.checkAdmission(verdict)
+	j.checkGuard(r)
 	j.checkRollback(verdict)
 	j.checkRollbacksAreKept(r)
 	if w.hasState() {
@@ -318,7 +319,9 @@ func (j *judge) decided(r *pb.Receipt) {
 	}
 	j.checkSlices(r.Stage, r.Slices, j.checkMembers(r), guests)
 	j.noteForgerAlone(r)
-	j.checkAverage(r)
+	if j.checkAverage(r); w.tally.Fooled > 0 {
+		return
+	}
 	j.checkOrigins(r)
 	j.checkCopies(r)
 	j.noteGigabytes(r)

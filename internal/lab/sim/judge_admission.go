@@ -131,7 +131,7 @@ func (j *judge) checkQuorum(r *pb.Receipt) {
 	var weight, missingWeight float64
 	for _, m := range r.Members {
 		if m.Weight > 0 {
-			members, weight = members+1, weight+m.Weight
+			members, weight = members+1, weight+m.Claim()
 		}
 	}
 	if s := j.schedules[[2]uint64{r.Epoch, uint64(r.Stage)}]; s.GetStep() == r.Step {

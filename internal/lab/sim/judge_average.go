@@ -33,7 +33,7 @@ func (j *judge) handedIn(p *peer, step uint64, named allreduce.Contribution, dat
 }
 
 func (j *judge) handInOf(r *pb.Receipt, m *pb.Receipt_Member) handIn {
-	h, ok := j.handIns[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Weight}}]
+	h, ok := j.handIns[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Claim()}}]
 	if !ok {
 		j.violate(rightAverage, "%s never handed in %016x with weight %g for step %d", j.w.nameOf(m.Id), m.HandIn, m.Weight, r.Step)
 	}
@@ -98,7 +98,7 @@ func (j *judge) checkAverage(r *pb.Receipt) {
 		hash := blake3.Sum256(chunk)
 		hashes = append(hashes, hash[:]...)
 	}
-	if digest := blake3.Sum256(hashes); !bytes.Equal(digest[:], r.Digest) {
+	if digest := blake3.Sum256(hashes); !bytes.Equal(digest[:], r.Digest) && !j.isFooled(r) {
 		j.violate(rightAverage, "step %d is committed with a digest that is not its members' average's", r.Step)
 	}
 }

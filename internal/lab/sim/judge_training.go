@@ -93,14 +93,14 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 		visits += w.positions() - int(w.settings.Stages)
 	}
 	for _, m := range r.Members {
-		c, name := j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Weight}}], w.nameOf(m.Id)
+		c, name := j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Claim()}}], w.nameOf(m.Id)
 		if m.Weight == 0 {
 			continue
 		}
 		if w.hasState() && c.model.weights != j.modelAfter(r.Stage, r.Step-1).weights && !j.isOneWrongWord(r) {
 			j.violate(rightState, "%s is counted in step %d of stage %d, with a gradient of stage %d after step %d", name, r.Step, r.Stage, c.model.at.Stage, c.model.at.Step)
 		}
-		if w.isPipelined() && m.Weight*float64(visits) != float64(len(c.finished)) {
+		if w.isPipelined() && m.Claim()*float64(visits) != float64(len(c.finished)) && !w.rogue.hasBoasted(m, r) {
 			j.violate(countedOnce, "%s has weight %g in step %d, but finished %d microbatches", name, m.Weight, r.Step, len(c.finished))
 		}
 		for _, at := range c.finished {
@@ -124,7 +124,7 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 
 // isComplete reports whether a receipt has all the step's microbatches, if there are any.
 func (j *judge) isComplete(r *pb.Receipt) bool {
-	return r.Totals().Weight >= float64(j.w.settings.Pipeline.GetMicrobatches())
+	return max(r.Totals().Weight, r.ClaimedWeight()) >= float64(j.w.settings.Pipeline.GetMicrobatches())
 }
 
 // modelAfter works a stage's state out from the averages that the judge has worked out.

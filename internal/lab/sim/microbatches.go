@@ -88,6 +88,7 @@ func (t *trainer) compute(task station.Task) {
 		if task.Pass != station.Forward {
 			c.finished, p.w.judge.finished[at] = append(c.finished, at), true
 		}
+		p.measure(at, task)
 		p.station.Done(p.clock(), output)
 		p.settle()
 	})

@@ -47,6 +47,7 @@ type Tally struct {
 	Guests                                                               int // owners from other stages, by the receipts
 	Absurd, Shortfalls                                                   int // hand-ins that were left out, and steps with too little of their stage
 	TrainingTally
+	RogueTally
 	AttritionTally
 	GigabytesTally
 	StormTally
@@ -63,6 +64,7 @@ type world struct {
 	tally      Tally
 	liar       liar    // mostly nil
 	forger     *forger // likewise
+	rogue      *rogue  // likewise
 
 	story     Story
 	hasTarget bool
@@ -155,7 +157,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if hasBadDisks || hasForger {
 		story = Archiving
 	}
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134, Rogues: 210}
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
 		liar: liar, transcript: transcript, isHeavy: isHeavy, isLong: isLong, byID: map[uint64]*machine{},
@@ -183,7 +185,9 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isLagging {
 		w.brewLag()
 	}
-	if story != Hangs {
+	if story == Rogues {
+		w.brewRogue()
+	} else if story != Hangs {
 		w.brewDrift(seed, !hasForger)
 	}
 	if story == Ties {
@@ -289,7 +293,9 @@ func (w *world) chooseRun(seed uint64) int {
 		} else if w.story == Overlap {
 			peers = max(peers, 6)
 		}
-		w.chooseTraining(peers, seed)
+		if w.chooseTraining(peers, seed); w.story == Rogues {
+			peers = w.chooseRogues(seed)
+		}
 	}
 	if w.story == Guests && seed%2 == 0 {
 		w.stateBytes, w.climate = 4*(2+w.IntN(max(1, w.layout.Values*w.bulkValues()/w.layout.ChunkValues))), pick(w.dice, stormy, hiccups)

@@ -70,7 +70,7 @@ func (w *world) brew() {
 	if w.isTraining() {
 		kinds = append(kinds, trainerFaults[:w.IntN(len(trainerFaults)+1)]...)
 	}
-	if w.isTraining() && w.story != Hangs {
+	if w.isTraining() && w.story != Hangs && w.climate != casualties {
 		w.brewReplans()
 	}
 	if w.story == Beginning && w.climate == stormy {
@@ -115,6 +115,9 @@ func (w *world) chooseLength() time.Duration {
 	}
 	if w.lag != nil {
 		length = laggingLasts
+	}
+	if w.rogue != nil {
+		length = w.roguesLast()
 	}
 	if w.isLong {
 		length = 2 * keptSteps * time.Second

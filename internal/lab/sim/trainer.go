@@ -227,6 +227,9 @@ func (t *trainer) handIn(c *call) {
 	} else if w.now < p.habits.weightlessUntil {
 		weight = 0
 	}
+	if w.rogue != nil {
+		weight = p.plausible(data, stage, step, weight)
+	}
 	var absurd absurdity
 	if w.now < p.habits.absurdUntil {
 		weight, absurd = p.habits.absurdity.spoil(w, data, weight)
@@ -254,7 +257,7 @@ func (t *trainer) handIn(c *call) {
 func (t *trainer) offer(at time.Time, c *call, data []byte, absurd absurdity, input member.Input, err error) {
 	p, w, step := t.peer, t.peer.w, c.step
 	if c.inspected = true; c.model.at != nil {
-		input.Sketch = c.model.sketch()
+		input.Sketch, input.Trains = c.model.sketch(), w.rogue != nil
 	}
 	bound := c.model.at == nil || p.holder.Bind(c.model.at, input.Sketch)
 	switch {

@@ -136,7 +136,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 }
 
 func (w *world) isTraining() bool {
-	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs || w.story == Hitches
+	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs || w.story == Hitches || w.story == Rogues
 }
 
 // idleByChance stands in for placement, which idles nobody where vectors are this small.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,6 +69,7 @@ func OfRun(look func() observe.Overview) http.Handler {
 		s.gauge("deadline_seconds", "The deadline of the newest plan's steps.", o.DeadlineS)
 		s.gauge("learning_rate_factor", "The organiser's factor on the learning rate.", o.LearningRateFactor)
 		s.learning(o.Learning)
+		s.guard(o)
 		for state, count := range o.Peers {
 			s.gauge("peers", "Peers by state.", float64(count), "state", state)
 		}
@@ -94,6 +96,12 @@ func (s sheet) learning(l observe.Learning) {
 	}
 }
 
+func (s sheet) guard(o observe.Overview) {
+	atWork := slices.DeleteFunc(slices.Clone(o.Suspects), func(suspect observe.Suspect) bool { return suspect.SuspendedStep > 0 })
+	s.gauge("suspects", "Peers that are on their way to a suspension.", float64(len(atWork)))
+	s.flag("loss_jumped", "1 while the loss is far above its best.", o.Learning.GoodStep > 0)
+}
+
 func (s sheet) stage(stage observe.Stage, labels ...string) {
 	s.gauge("stage_step", "The stage's open step.", float64(stage.Step), labels...)
 	s.gauge("stage_members", "The peers that work in the open round.", float64(stage.Members), labels...)
@@ -102,6 +110,11 @@ func (s sheet) stage(stage observe.Stage, labels ...string) {
 	}
 	if last := stage.Last; last != nil {
 		s.gauge("stage_wait_seconds", "The last round, from its first hand-in to its receipt.", last.WaitS, labels...)
+		if m := last.Measures; m != nil {
+			s.gauge("stage_largest_size_ratio", "The last round's largest gradient, over the most that is usual for its weight.", float64(m.LargestSize), labels...)
+			s.gauge("stage_least_agreement_ratio", "The least cosine of a gradient to the others in the last round.", float64(m.LeastAgreement), labels...)
+			s.gauge("stage_weighed_down", "The members that the last round counted for less than they claimed.", float64(m.WeighedDown), labels...)
+		}
 		if last.FloorS > 0 {
 			s.gauge("stage_floor_seconds", "The least that the last round could have taken on the estimated links.", last.FloorS, labels...)
 		}

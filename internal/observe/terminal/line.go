@@ -101,7 +101,7 @@ func activity(s trainer.Status) string {
 	switch {
 	case !s.Connected:
 		return "looking for a coordinator"
-	case !s.Joined:
+	case !s.Joined && s.Dropped == "":
 		return "waiting for a seat"
 	case s.Stopped:
 		return "the run has ended"

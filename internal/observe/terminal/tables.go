@@ -90,20 +90,32 @@ func stages(to io.Writer, all []observe.Stage) error {
 // Peers writes a line on each.
 func Peers(to io.Writer, peers []observe.Standing) error {
 	hasTarget := slices.ContainsFunc(peers, func(p observe.Standing) bool { return p.Bits > 0 })
-	line := func(link, precision, history []any) []any {
+	isMeasured := slices.ContainsFunc(peers, func(p observe.Standing) bool { return p.Size > 0 || p.Agreement != nil })
+	line := func(link, precision, measures, history []any) []any {
 		if !hasTarget {
 			precision = nil
 		}
-		return slices.Concat(link, precision, history)
+		if !isMeasured {
+			measures = nil
+		}
+		return slices.Concat(link, precision, measures, history)
 	}
-	t := newTable(to, line([]any{"NAME", "ID", "STATE", "STAGE", "UP MBIT/S", "DOWN MBIT/S"}, []any{"BITS", "NOISE"}, []any{"SHARE", "ROUNDS", "MISSED", "REMARK"})...)
+	t := newTable(to, line([]any{"NAME", "ID", "STATE", "STAGE", "UP MBIT/S", "DOWN MBIT/S"}, []any{"BITS", "NOISE"},
+		[]any{"SIZE", "AGREEMENT"}, []any{"SHARE", "ROUNDS", "MISSED", "REMARK"})...)
 	for _, p := range peers {
-		var stage any = p.Stage
+		var stage, size, agreement any = p.Stage, "-", "-"
+		if p.Size > 0 {
+			size = fmt.Sprintf("%.2f", p.Size)
+		}
+		if p.Agreement != nil {
+			agreement = fmt.Sprintf("%+.2f", *p.Agreement)
+		}
 		if p.Stage < 0 {
 			stage = "-"
 		}
 		t.row(line([]any{p.Name, p.ID, p.State, stage, observe.Figure(p.UpMbit), observe.Figure(p.DownMbit)},
-			[]any{observe.Figure(p.Bits), fmt.Sprintf("%.3f%%", 100*p.Noise)}, []any{percent(float64(p.Share)), p.Rounds, p.Missed, p.Remark})...)
+			[]any{observe.Figure(p.Bits), fmt.Sprintf("%.3f%%", 100*p.Noise)}, []any{size, agreement},
+			[]any{percent(float64(p.Share)), p.Rounds, p.Missed, p.Remark})...)
 	}
 	return t.Flush()
 }
@@ -125,6 +137,12 @@ func Receipts(to io.Writer, receipts []trainer.Receipt) error {
 		var remarks []string
 		if r.Aborted != "" {
 			remarks = append(remarks, "aborted: "+r.Aborted)
+		}
+		for _, s := range r.Suspended {
+			remarks = append(remarks, fmt.Sprintf("suspends %s (%s)", cmp.Or(s.Name, s.ID), s.Reason))
+		}
+		if i := slices.IndexFunc(r.Members, func(m trainer.Member) bool { return m.ClaimedWeight > 0 }); i >= 0 {
+			remarks = append(remarks, fmt.Sprintf("%s at %.3g of its weight of %.3g", r.Members[i].Name, r.Members[i].Weight, r.Members[i].ClaimedWeight))
 		}
 		for _, drop := range r.Dropped[:min(len(r.Dropped), mostNamed)] {
 			remarks = append(remarks, fmt.Sprintf("without %s (%s)", cmp.Or(drop.Name, drop.ID), drop.Reason))

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -30,7 +31,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 	for _, m := range r.Members {
 		receipt.Members = append(receipt.Members, trainer.Member{
 			ID: identity.FormatID(m.Id), Name: m.Name, Group: int(m.Group), HandIn: identity.FormatID(m.HandIn),
-			Weight: m.Weight, Unconfirmed: m.Unconfirmed, OnDisk: m.OnDisk,
+			Weight: m.Weight, ClaimedWeight: m.ClaimedWeight, Size: m.Size, Agreement: m.Agreement, Unconfirmed: m.Unconfirmed, OnDisk: m.OnDisk,
 			Coding: rangesOf(m.Coding), Bits: allreduce.ReadCoding(m.Coding).MeanBits(),
 		})
 	}
@@ -40,7 +41,17 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 	for _, d := range r.Dropped {
 		receipt.Dropped = append(receipt.Dropped, trainer.Drop{ID: identity.FormatID(d.Id), Name: d.Name, Reason: Reason(d.Reason), Detail: d.Detail, Reserve: d.Reserve})
 	}
+	for _, s := range r.Guard.GetSuspensions() {
+		if s.Step == r.Step {
+			receipt.Suspended = append(receipt.Suspended, trainer.Drop{ID: identity.FormatID(s.Id), Name: s.Name, Reason: Offence(s.Offence), Detail: guard.Explain(s)})
+		}
+	}
 	return receipt
+}
+
+// Offence is the word for what is held against a peer.
+func Offence(offence pb.Offence) string {
+	return strings.ToLower(strings.TrimPrefix(offence.String(), "OFFENCE_"))
 }
 
 // Reason is the word for why a peer was dropped.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -52,12 +53,13 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 	delete(n.arriving, ticket)
 	data := slices.Concat(a.chunks...)
 	n.timed = timing{f.Microbatch, float32(s.access.received(size, now.Sub(a.begunAt)))}
-	if n.after {
+	sighting := s.sightingOf(n)
+	if sighting.Microbatches++; n.after {
 		m := s.held[awaiting]
-		m.phase, m.data, m.to, n.urgent = backward, data, nil, true
+		m.phase, m.data, m.sighting, m.to, n.urgent = backward, data, sighting, nil, true
 		n.owed--
 	} else {
-		s.take(&microbatch{number: f.Microbatch, data: data, from: n, ticket: ticket, again: s.closesRing(), urgent: f.Weight > 0})
+		s.take(&microbatch{number: f.Microbatch, data: data, sighting: sighting, from: n, ticket: ticket, again: s.closesRing(), urgent: f.Weight > 0})
 		n.answer(ticket, arrived)
 		n.brought++
 		s.broughtBelow = max(s.broughtBelow, f.Microbatch+1)
@@ -68,6 +70,14 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 func (s *Station) takesFrom(n *neighbour) bool {
 	life, named := s.lives[n.id]
 	return !n.after && (!named || life == n.life)
+}
+
+func (s *Station) sightingOf(n *neighbour) *pb.Sighting {
+	if i := slices.IndexFunc(s.sightings, func(of *pb.Sighting) bool { return of.Id == n.id && of.Backward == n.after }); i >= 0 {
+		return s.sightings[i]
+	}
+	s.sightings = append(s.sightings, &pb.Sighting{Id: n.id, Backward: n.after})
+	return s.sightings[len(s.sightings)-1]
 }
 
 // isSwampedBy also counts the microbatches that their sender has disowned, and the gradients that it does not take.

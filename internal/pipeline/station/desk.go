@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -28,6 +29,8 @@ type Task struct {
 	Microbatch    uint64
 	// Input is the activation, or the gradient of this stage's output. The first and last stages make their own.
 	Input []byte
+	// MostSize is the size above which the input is wild, or 0.
+	MostSize float32
 	// Forget lists microbatches that the trainer took forward, and whose backward pass will never come.
 	Forget []uint64
 }
@@ -230,6 +233,9 @@ func (s *Station) Task(now time.Time) *Task {
 		Pass: m.pass(), Plan: s.course.Plan, Stage: int(s.course.Stage), Stages: int(s.course.Stages),
 		Ring: s.course.Pipeline.Ring, Microbatch: m.number, Input: m.data, Forget: d.forgotten,
 	}
+	if task.MostSize = s.course.MostForward; task.Pass == Backward {
+		task.MostSize = s.course.MostBackward
+	}
 	d.worked, d.pass, d.begunAt, d.forgotten = true, task.Pass, now, nil
 	return task
 }
@@ -240,6 +246,13 @@ func (s *Station) rank(m *microbatch) int {
 		return -1
 	}
 	return m.priority()
+}
+
+// Measured takes the size that the trainer has found the task's input to have, or 0. It comes before Done.
+func (s *Station) Measured(size float64) {
+	if m := s.desk.current; m != nil && m.sighting != nil && len(m.data) > 0 {
+		guard.Sight(m.sighting, size)
+	}
 }
 
 // Done takes the output of the task, and keeps it.

@@ -28,6 +28,9 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 		}
 		shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now, false)
 	}
+	for _, sighting := range s.sightings {
+		shift.Sightings = append(shift.Sightings, pb.ShallowCopy(sighting))
+	}
 	for _, n := range s.neighbours {
 		if s.course.Stage == 1 && n.brought > 0 {
 			shift.Senders = append(shift.Senders, &pb.Shift_Sender{Id: n.id, Microbatches: uint32(n.brought)})

@@ -39,11 +39,12 @@ type microbatch struct {
 	kept bool
 	// data is what the phase needs: the trainer's next input, or its last output.
 	data     []byte
-	takenAt  float64    // the station's rate then
-	from     *neighbour // nil in the first stage, and when the sender no longer waits
-	ticket   uint32     // the sender's
-	to       *neighbour // nil unless it is leaving or ahead
-	toTicket uint32     // this station's
+	sighting *pb.Sighting // of the neighbour that has sent the trainer's next input
+	takenAt  float64      // the station's rate then
+	from     *neighbour   // nil in the first stage, and when the sender no longer waits
+	ticket   uint32       // the sender's
+	to       *neighbour   // nil unless it is leaving or ahead
+	toTicket uint32       // this station's
 	parcel   parcel
 }
 

@@ -47,6 +47,7 @@ type shift struct {
 	neighbours []*neighbour
 	lives      map[uint64]uint64 // all that its courses have named
 	held       []*microbatch     // in the order in which they came
+	sightings  []*pb.Sighting    // they outlast the neighbours, as the round is judged by them
 	closed     bool
 	early      bool      // it was released, and has finished. It still relays, and answers its neighbours.
 	begunAt    time.Time // when a trainer first asked for the step

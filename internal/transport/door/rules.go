@@ -60,12 +60,15 @@ var rules = map[protoreflect.FullName]rule{
 	"Recipe.Stage.tensors":             {most: unbounded},
 	"Recipe.Stage.SettingsEntry.value": {longest: unbounded},
 
-	"Sketch.Part.values":   {signed: true},
-	"HandIn.loss":          {signed: true},
-	"HandIn.weight":        {judged: true},
-	"HandIn.norm":          {judged: true},
-	"Norms.part_squares":   {judged: true},
-	"Norms.result_squares": {judged: true},
+	"Sketch.Part.values":      {signed: true},
+	"HandIn.loss":             {signed: true},
+	"Measures.Part.agreement": {signed: true},
+	"Measures.Slice.reach":    {signed: true},
+	"Sighting.log_sizes":      {signed: true},
+	"HandIn.weight":           {judged: true},
+	"HandIn.norm":             {judged: true},
+	"Norms.part_squares":      {judged: true},
+	"Norms.result_squares":    {judged: true},
 }
 
 // checks are for whole messages, wherever they come. Other peers are sent these, and repeat them in their own reports.

@@ -21,6 +21,8 @@ log = logging.getLogger("swarmweave")
 
 # By how much of its size an output may differ when it is computed again, in float32 and in any coarser type.
 FINE, COARSE = 1e-3, 2e-2
+# It stands for a size that is not finite, which JSON cannot carry.
+LARGEST = torch.finfo(torch.float32).max
 
 Buffers = list[tuple[torch.nn.Module, str, torch.Tensor]]
 
@@ -121,6 +123,8 @@ class Passes:
                 given = activations.decode(data, self._device) if data else {}
             if LOST in given:
                 raise _Unfit
+            with _trusting_nothing():
+                _screen(given, task)
             with (
                 evaluating(self._module) if held_out else torch.enable_grad(),
                 norms.lent(self._estimates if held_out else ()),
@@ -257,6 +261,17 @@ class Passes:
             # A microbatch visits the first stage of a ring twice, and perhaps not the same peer.
             self.weight += weight / 2 if isinstance(self._module, Ends) else weight
         return {name: x.grad for name, x in inputs.items() if x.grad is not None} | {LOSS: loss}
+
+
+def _screen(given: Tensors, task: Json) -> None:
+    """Notes the size of what a neighbour has sent in the task, for the peer, and refuses what is wild."""
+    tensors = [x.float() for name, x in given.items() if name != LOSS and x.is_floating_point() and x.numel()]
+    if len(tensors) > 1:  # an additive mask, whose largest value is 0, has any size
+        tensors = [x for x in tensors if x.max() != 0]
+    size = sum(x.abs().sum().item() for x in tensors) / max(1, sum(x.numel() for x in tensors))
+    task["input_size"] = size if size <= LARGEST else LARGEST
+    if task["input_size"] > (most := task.get("most_size", math.inf)):
+        raise Error(f"its values have a size of {size:.3g}, and more than {most:.3g} is wild in this run")
 
 
 def _has_loss(task: Json) -> bool:

@@ -4,27 +4,31 @@ const listing = {search: "", by: "up_mbit", descending: false, rows: 100};
 
 const peerColumns = {
   name: "Name", state: "State", stage: "Stage", up_mbit: "Up, Mbit/s", down_mbit: "Down, Mbit/s",
-  bits: "Bits", noise: "Noise", share: "Share", rounds: "Rounds", missed: "Missed", weight: "Weight", remark: "Remark",
+  bits: "Bits", noise: "Noise", size: "Size", agreement: "Agreement", share: "Share", rounds: "Rounds", missed: "Missed", weight: "Weight", remark: "Remark",
 };
 const targetColumns = new Set(["bits", "noise"]);
+const trainingColumns = new Set(["size", "agreement"]);
 const textColumns = new Set(["name", "state", "remark"]);
 
 const stateBadge = peer => h(`span.badge.${peer.state}`, peer.state);
 const linkFigure = mbit => mbit ? figure(mbit) : "–";
 const noiseText = noise => noise ? `${(100 * noise).toPrecision(2)}%` : "–";
+const measureText = measure => measure ? measure.toFixed(2) : "–";
 
 function peersView(peers) {
   const words = listing.search.toLowerCase().split(/\s+/), {by} = listing;
   const order = (a, b) => (textColumns.has(by) ? a[by].localeCompare(b[by]) : a[by] - b[by]) * (listing.descending ? -1 : 1);
-  const found = peers.map(peer => ({name: peer.id, remark: "", bits: 0, noise: 0, ...peer}))
+  const found = peers.map(peer => ({name: peer.id, remark: "", bits: 0, noise: 0, size: 0, agreement: 0, ...peer}))
     .filter(peer => words.every(word => `${peer.name} ${peer.id} ${peer.state} stage:${peer.stage} ${peer.remark}`.toLowerCase().includes(word)))
     .sort((a, b) => (a.state === "departed") - (b.state === "departed") || order(a, b));
-  const hasTarget = peers.some(peer => peer.bits);
-  const heads = Object.entries(peerColumns).filter(([column]) => hasTarget || !targetColumns.has(column)).map(([column, text]) => h(textColumns.has(column) ? "th" : "th.number",
+  const hasTarget = peers.some(peer => peer.bits), isMeasured = peers.some(peer => peer.size || peer.agreement);
+  const isShown = column => (hasTarget || !targetColumns.has(column)) && (isMeasured || !trainingColumns.has(column));
+  const heads = Object.entries(peerColumns).filter(([column]) => isShown(column)).map(([column, text]) => h(textColumns.has(column) ? "th" : "th.number",
     h("button", {"data-sort": column}, text, column === by && (listing.descending ? " ↓" : " ↑"))));
   const row = peer => h("tr", h("td", peerLink(peer)), h("td", stateBadge(peer)),
     [peer.stage < 0 ? "–" : peer.stage, linkFigure(peer.up_mbit), linkFigure(peer.down_mbit),
-      ...hasTarget ? [linkFigure(peer.bits), noiseText(peer.noise)] : [], shareText(peer.share), peer.rounds, peer.missed || "–", figure(peer.weight)]
+      ...hasTarget ? [linkFigure(peer.bits), noiseText(peer.noise)] : [], ...isMeasured ? [peer.size, peer.agreement].map(measureText) : [],
+      shareText(peer.share), peer.rounds, peer.missed || "–", figure(peer.weight)]
       .map(cell => h("td.number", cell)),
     h("td.note", peer.remark));
   const departed = found.filter(peer => peer.state === "departed").length;
@@ -57,6 +61,8 @@ function peerView(peer) {
       tile("Uplink", linkFigure(peer.up_mbit), peer.measured ? "Mbit/s" : "Mbit/s, a guess"),
       tile("Downlink", linkFigure(peer.down_mbit), peer.measured ? "Mbit/s" : "Mbit/s, a guess"),
       peer.bits && tile("Precision", `${figure(peer.bits)} bits`, peer.noise ? `a value, which adds ${noiseText(peer.noise)} to the noise` : "a value"),
+      peer.size && tile("Size", measureText(peer.size), "of its last gradient, over the usual"),
+      peer.agreement && tile("Agreement", measureText(peer.agreement), "its cosine to the others' gradients"),
       tile("Share", shareText(peer.share), "of a vector is its to reduce"),
       tile("Rounds", peer.rounds, `and ${peer.missed} missed`),
       tile("Weight", figure(peer.weight), "in all its rounds")),

@@ -1,0 +1,123 @@
+// Package guard keeps one bad volunteer from spoiling a training run's model. It is pure.
+//
+// It does two things. Within a step, a gradient that is far outside its stage's counts for less, and a result that its
+// members do not bear out is made again by other owners. That costs an honest peer little, so it needs only one alarm.
+// Across steps, alarms add up, and a key with too many is suspended.
+//
+// Every comparison is with the middle of the stage, so no key moves the standard by itself. All that must outlive a step
+// is in its receipt. Journal 117 has the trials behind the figures.
+package guard
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A smaller norm counts as zero. A gradient of zeros may come with tiny marks, as the PyTorch wrappers' do.
+const leastNorm = 1.0 / (1 << 40)
+
+// A Peer is one that has a part in the step, be it only as an owner. Measures name peers by their place in the list.
+type Peer struct {
+	ID       uint64
+	Name     string
+	IsMember bool
+	// Weight and Norm are its own word, and Ceiling is what has been imposed on it, or 0.
+	Weight, Norm, Ceiling float64
+	// Measures and Norms are what it has reported in the open attempt, or nil.
+	Measures *pb.Measures
+	Norms    *pb.Norms
+	// Sightings are what its neighbours in a pipeline say of it.
+	Sightings []*pb.Sighting
+}
+
+func (p Peer) contributes() bool { return p.IsMember && p.Weight > 0 }
+
+func (p Peer) counted() float64 { return min(p.Weight, cmp.Or(p.Ceiling, p.Weight)) }
+
+// A Limit is the most weight with which a member may be averaged.
+type Limit struct {
+	Seat   int
+	Weight float64
+}
+
+// A Step is the case of one stage's open step.
+type Step struct {
+	number  uint64
+	last    *pb.Guard
+	records map[uint64]*pb.Guard_Record
+
+	norms   map[int]float64 // by seat, where owners have refuted its own word
+	accused []accusation
+}
+
+// An accusation is of an owner, whose slices others then compute again.
+type accusation struct {
+	seat   int
+	digest vector.Digest // of the result that it had a part in
+}
+
+// New takes the stage's last receipt's guard, or nil.
+func New(number uint64, last *pb.Guard) *Step {
+	s := &Step{number: number, last: last, records: map[uint64]*pb.Guard_Record{}, norms: map[int]float64{}}
+	for _, record := range last.GetRecords() {
+		s.records[record.Id] = record
+	}
+	return s
+}
+
+// Weigh lists the members that are to count for less than they now do. Ask once all members have handed in.
+// Each limit costs an attempt, so a member's second must halve its first.
+func (s *Step) Weigh(peers []Peer) (limits []Limit) {
+	for seat, found := range s.weigh(peers).members {
+		if p := peers[seat]; p.contributes() && found.weight < cmp.Or(p.Ceiling/2, p.Weight) {
+			limits = append(limits, Limit{seat, found.weight})
+		}
+	}
+	return limits
+}
+
+// median is the upper one, so that in a tie the larger half is the standard and nobody is too large. Of nothing it is 0.
+func median(values []float64) float64 { return ranked(values, len(values)/2) }
+
+func lowerMedian(values []float64) float64 { return ranked(values, (len(values)-1)/2) }
+
+func ranked(values []float64, rank int) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(values))[rank]
+}
+
+const (
+	// A vector is wild at so many times the usual size, or so many spreads from it if that is more. Where honest sizes are
+	// far apart, as when most samples are already learnt, nothing is wild.
+	wildFactor, wildSpreads = 5, 7
+	// Running means go over about so many steps.
+	memorySteps = 16
+)
+
+// tolerance is the logarithm of the factor from which a vector is wild. Before any has been seen, it is that of about 1,000.
+func tolerance(usual *pb.Guard_Usual) float64 {
+	if usual == nil {
+		return wildSpreads
+	}
+	return max(math.Log(wildFactor), wildSpreads*float64(usual.Spread))
+}
+
+// usualAfter takes a step's size, and the spread of so many vectors around it.
+func usualAfter(last *pb.Guard_Usual, logSize, spread float64, samples int) *pb.Guard_Usual {
+	last = cmp.Or(last, &pb.Guard_Usual{Spread: 1, Samples: 1})
+	if samples == 0 {
+		return &pb.Guard_Usual{LogSize: float32(logSize), Spread: last.Spread, Samples: last.Samples}
+	}
+	all := min(int(last.Samples)+samples, memorySteps*samples)
+	return &pb.Guard_Usual{LogSize: float32(logSize), Spread: toward(last.Spread, spread, float64(samples)/float64(all)), Samples: uint32(all)}
+}
+
+func toward(mean float32, value, part float64) float32 {
+	return float32(float64(mean) + part*(value-float64(mean)))
+}

@@ -1,0 +1,417 @@
+package guard_test
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/zeebo/blake3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const chunkValues = 512
+
+// A volunteer is honest unless it has some of the hooks.
+type volunteer struct {
+	samples, claims float64 // it claims its samples, if the latter is 0
+	owns            bool
+	gradient        func(values []float32)
+	norm            func(norm float64) float64
+	mean            func(values []float32)
+	measures        func(*pb.Measures)
+	isOut           bool
+}
+
+// A stage plays whole rounds with real vectors, of one chunk for each peer.
+type stage struct {
+	t          *testing.T
+	dice       *rand.Rand
+	volunteers []*volunteer
+	signal     float64
+	step       uint64
+	last       *pb.Guard
+
+	// Of the last step.
+	used     []float64
+	attempts int
+	isTrue   bool
+	aborted  string
+}
+
+func newStage(t *testing.T, samples ...float64) *stage {
+	s := &stage{t: t, dice: rand.New(rand.NewPCG(1, 2)), signal: 0.15}
+	for _, count := range samples {
+		s.volunteers = append(s.volunteers, &volunteer{samples: count, owns: true})
+	}
+	return s
+}
+
+func times(factor float32) func([]float32) {
+	return func(values []float32) {
+		for i := range values {
+			values[i] *= factor
+		}
+	}
+}
+
+func norm(values []float32) float64 {
+	sum := 0.0
+	for _, value := range values {
+		sum += float64(value) * float64(value)
+	}
+	return math.Sqrt(sum)
+}
+
+func (s *stage) handIn() (peers []guard.Peer, gradients [][]float32) {
+	common := make([]float64, chunkValues*len(s.volunteers))
+	for i := range common {
+		common[i] = s.signal * s.dice.NormFloat64()
+	}
+	for seat, v := range s.volunteers {
+		values := make([]float32, len(common))
+		for i := range values {
+			values[i] = float32(common[i] + s.dice.NormFloat64()/math.Sqrt(v.samples))
+		}
+		if v.gradient != nil {
+			v.gradient(values)
+		}
+		p := guard.Peer{ID: uint64(seat + 1), Name: fmt.Sprint("p", seat), IsMember: !v.isOut, Weight: cmp.Or(v.claims, v.samples), Norm: norm(values)}
+		if v.norm != nil {
+			p.Norm = v.norm(p.Norm)
+		}
+		peers, gradients = append(peers, p), append(gradients, values)
+	}
+	return peers, gradients
+}
+
+// reduce makes one attempt, and leaves what each peer has measured with it.
+func (s *stage) reduce(peers []guard.Peer, gradients [][]float32, owners []int) vector.Digest {
+	meters, hash, norms := make([]guard.Meter, len(peers)), blake3.New(), &pb.Norms{}
+	s.isTrue = true
+	largest := 0.0
+	for chunk := range peers {
+		owner, mean, total := owners[chunk%len(owners)], make([]float32, chunkValues), 0.0
+		parts := func(yield func(int, []float32) bool) {
+			for seat, p := range peers {
+				if p.IsMember && !yield(seat, gradients[seat][chunk*chunkValues:][:chunkValues]) {
+					return
+				}
+			}
+		}
+		for seat, values := range parts {
+			total += s.used[seat]
+			meters[owner].AddSquares(seat, norm(values)*norm(values))
+			for i, value := range values {
+				mean[i] += (value - mean[i]) * float32(s.used[seat]/total)
+			}
+		}
+		meters[owner].AddParts(parts, func(seat int) bool { return peers[seat].Ceiling == 0 })
+		if forge := s.volunteers[owner].mean; forge != nil {
+			forge(mean)
+			s.isTrue = false
+		}
+		for seat, values := range parts {
+			meters[seat].AddResult(owner, values, mean)
+		}
+		if norms.ResultSquares += norm(mean) * norm(mean); norm(mean) > largest {
+			largest, norms.LargestChunk = norm(mean), uint32(chunk)
+		}
+		_ = binary.Write(hash, binary.LittleEndian, mean)
+	}
+	for seat, v := range s.volunteers {
+		if peers[seat].Measures, peers[seat].Norms = meters[seat].Measures(), norms; v.measures != nil {
+			v.measures(peers[seat].Measures)
+		}
+	}
+	return vector.Digest(hash.Sum(nil))
+}
+
+func (s *stage) round() {
+	s.step++
+	open := guard.New(s.step, s.last)
+	peers, gradients := s.handIn()
+	var owners []int
+	s.used = nil
+	for seat, v := range s.volunteers {
+		if s.used = append(s.used, peers[seat].Weight); v.owns && !v.isOut {
+			owners = append(owners, seat)
+		}
+	}
+	var digest vector.Digest
+	verdict := guard.Verdict{Limits: open.Weigh(peers)}
+	for s.attempts = 0; s.attempts == 0 || verdict.Limits != nil || verdict.Accused != nil; s.attempts++ {
+		for _, l := range verdict.Limits {
+			peers[l.Seat].Ceiling, s.used[l.Seat] = l.Weight, l.Weight
+		}
+		owners = slices.DeleteFunc(owners, func(seat int) bool { return verdict.Accused != nil && seat == *verdict.Accused })
+		digest = s.reduce(peers, gradients, owners)
+		verdict = open.Review(peers, digest, func(chunk int) []int { return []int{owners[chunk%len(owners)]} },
+			func(seat int) bool { return len(owners) > 1 && slices.Contains(owners, seat) })
+	}
+	outcome := guard.Outcome{Digest: digest[:], Lifted: func(*pb.Suspension) bool { return false }}
+	if s.aborted = verdict.Abort; s.aborted != "" {
+		outcome.Digest = nil
+	}
+	before := proto.CloneOf(s.last)
+	next, _ := open.Close(peers, outcome)
+	if again, _ := open.Close(peers, outcome); !proto.Equal(next, again) || !proto.Equal(before, s.last) {
+		s.t.Fatal("closing a step changes something")
+	}
+	for _, one := range next.Suspensions {
+		s.volunteers[one.Id-1].isOut = true
+	}
+	s.last = next
+}
+
+// run plays rounds, and checks each.
+func (s *stage) run(steps int, check func()) {
+	for range steps {
+		if s.round(); check != nil {
+			check()
+		}
+	}
+}
+
+func (s *stage) allCount() {
+	s.t.Helper()
+	for seat, v := range s.volunteers {
+		if s.used[seat] != v.samples || v.isOut || !s.isTrue {
+			s.t.Fatalf("in step %d, p%d counts for %g of %g; out: %v", s.step, seat, s.used[seat], v.samples, v.isOut)
+		}
+	}
+}
+
+func (s *stage) wantSuspended(offence pb.Offence, seats ...uint64) {
+	s.t.Helper()
+	var got []uint64
+	for _, one := range s.last.Suspensions {
+		if got = append(got, one.Id-1); one.Offence != offence {
+			s.t.Errorf("%s is suspended for %v, not %v", one.Name, one.Offence, offence)
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, seats) {
+		s.t.Fatalf("after step %d, %v are suspended, not %v", s.step, got, seats)
+	}
+}
+
+func TestHonestStagesAreLeftAlone(t *testing.T) {
+	for _, samples := range [][]float64{{4}, {1, 16}, {1, 1, 16}, {1, 2, 8, 16}, {1, 1, 1, 16, 16}, {1, 1, 1, 1, 200}} {
+		for _, signal := range []float64{0, 0.15, 5} {
+			s := newStage(t, samples...)
+			s.signal = signal
+			s.run(60, s.allCount)
+			for _, v := range s.volunteers { // a true spike
+				v.gradient = times(100)
+			}
+			s.run(5, s.allCount)
+		}
+	}
+}
+
+func TestSizesThatAreAlwaysFarApartAreNoAlarm(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4, 4, 4)
+	for _, v := range s.volunteers {
+		v.gradient = func(values []float32) { times(float32(math.Exp(1.5 * s.dice.NormFloat64())))(values) }
+	}
+	s.run(300, s.allCount)
+}
+
+func TestAWildGradientCountsForLittleAndItsPeerGoes(t *testing.T) {
+	for _, samples := range [][]float64{{4, 4}, {4, 4, 4}, {1, 2, 4, 16}, {16, 8, 2, 1}} {
+		s := newStage(t, samples...)
+		s.run(30, s.allCount)
+		s.volunteers[0].gradient = times(-10)
+		for range 3 {
+			s.wantSuspended(pb.Offence_OFFENCE_SIZE)
+			if s.round(); s.used[0] > samples[0]/25 {
+				t.Errorf("of %v, the first counts for %g", samples, s.used[0])
+			}
+		}
+		s.wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
+		if one := s.last.Suspensions[0]; one.SinceStep != 31 || one.Step != 33 {
+			t.Errorf("its suspension is %v", one)
+		}
+	}
+}
+
+func TestASlipFromTheFirstStepIsCaught(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4)
+	s.volunteers[2].gradient = times(-10)
+	s.run(8, nil)
+	s.wantSuspended(pb.Offence_OFFENCE_SIZE, 2)
+}
+
+func TestRareAlarmsFadeAndFrequentOnesDoNot(t *testing.T) {
+	for every, want := range map[uint64][]uint64{2: {1}, 5: nil} {
+		s := newStage(t, 4, 4, 4, 4)
+		s.run(10, nil)
+		s.volunteers[1].gradient = func(values []float32) {
+			if s.step%every == 0 {
+				times(10)(values)
+			}
+		}
+		s.run(60, nil)
+		s.wantSuspended(pb.Offence_OFFENCE_SIZE, want...)
+	}
+}
+
+func TestAFalseWeight(t *testing.T) {
+	s := newStage(t, 2, 4, 4, 8)
+	s.run(10, s.allCount)
+	s.volunteers[0].claims = 100
+	s.run(3, func() {
+		if s.used[0] > 2.01 {
+			t.Errorf("it counts for %g", s.used[0])
+		}
+	})
+	s.wantSuspended(pb.Offence_OFFENCE_WEIGHT, 0)
+
+	s = newStage(t, 4, 4, 4, 4)
+	s.volunteers[0].claims = 200
+	if s.run(10, nil); s.used[0] > 8 {
+		t.Errorf("one that has always claimed too much counts for %g", s.used[0])
+	}
+}
+
+func TestATrueRiseInWeightIsNoAlarm(t *testing.T) {
+	s := newStage(t, 2, 4, 4, 8)
+	s.signal = 0.05
+	s.run(10, s.allCount)
+	s.volunteers[0].samples = 100
+	s.run(10, s.allCount)
+}
+
+func TestANewcomersSayIsBoundedUntilItHasARecord(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 64)
+	s.volunteers[3].isOut = true
+	s.run(10, nil)
+	s.volunteers[3].isOut = false
+	s.run(8, func() {
+		if s.used[3] != 16 {
+			t.Errorf("in step %d it counts for %g", s.step, s.used[3])
+		}
+	})
+	s.run(5, s.allCount)
+}
+
+func TestAWrongSign(t *testing.T) {
+	for _, samples := range [][]float64{{4, 4, 4, 4}, {16, 8, 2, 1}, {1, 2, 8, 16}} {
+		s := newStage(t, samples...)
+		s.run(30, s.allCount)
+		s.volunteers[0].gradient = times(-1)
+		if s.run(30, nil); s.used[0] > samples[0]/16 {
+			t.Errorf("of %v, the first still counts for %g", samples, s.used[0])
+		}
+		s.run(50, nil)
+		s.wantSuspended(pb.Offence_OFFENCE_DIRECTION, 0)
+	}
+}
+
+func TestADoubtEndsWithItsCause(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4)
+	s.run(30, nil)
+	s.volunteers[0].gradient = times(-1)
+	s.run(30, nil)
+	s.volunteers[0].gradient = nil
+	s.run(20, nil)
+	s.run(60, s.allCount)
+}
+
+func TestAFalseNormIsRefutedByTheOwners(t *testing.T) {
+	inOneChunk := func(chunk int) func([]float32) {
+		return func(values []float32) { values[chunk*chunkValues] = 1e6 }
+	}
+	for name, gradient := range map[string]func([]float32){"everywhere": times(-10), "in its own slice": inOneChunk(0), "in another's": inOneChunk(2)} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 4, 4, 4, 4)
+			s.run(10, nil)
+			s.volunteers[0].gradient, s.volunteers[0].norm = gradient, func(float64) float64 { return 24 }
+			s.run(3, func() {
+				if s.used[0] > 0.2 || s.aborted != "" {
+					t.Errorf("it counts for %g; aborted: %q", s.used[0], s.aborted)
+				}
+			})
+			s.wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
+		})
+	}
+}
+
+func TestALyingOwnersResultIsNeverCommitted(t *testing.T) {
+	forgeries := map[string]func([]float32){
+		"negated": times(-1), "zeros": times(0), "ten times": times(10), "one vast value": func(values []float32) { values[7] = 1e9 },
+	}
+	for name, forge := range forgeries {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 4, 2, 4, 8, 4)
+			s.run(5, nil)
+			s.volunteers[2].mean = forge
+			s.run(3, func() {
+				if !s.isTrue || s.attempts != 2 {
+					t.Errorf("step %d took %d attempts; its result is true: %v", s.step, s.attempts, s.isTrue)
+				}
+			})
+			s.wantSuspended(pb.Offence_OFFENCE_MEANS, 2)
+		})
+	}
+}
+
+func TestTheOnlyOwnersVastResultAbortsTheStep(t *testing.T) {
+	s := newStage(t, 4, 4, 4)
+	s.volunteers[0].owns, s.volunteers[1].owns, s.volunteers[2].mean = false, false, times(100)
+	if s.round(); s.aborted == "" {
+		t.Error("it commits")
+	}
+}
+
+func slander(m *pb.Measures) {
+	for _, part := range m.Parts {
+		if part.Seat == 1 {
+			part.Norm, part.Agreement = 1e9, new(float32(-1))
+		}
+	}
+	m.Parts = slices.Concat(m.Parts, m.Parts, []*pb.Measures_Part{{Seat: 99}})
+	m.Slices = slices.Repeat([]*pb.Measures_Slice{{Seat: 1, Reach: -9}, {Seat: 0, Reach: 1}, {Seat: 2, Reach: 1}, {Seat: 99}}, 3)
+}
+
+func TestOneKeyFramesNobody(t *testing.T) {
+	for _, samples := range [][]float64{{4, 4, 4}, {4, 4, 4, 16}} {
+		s := newStage(t, samples...)
+		s.volunteers[len(samples)-1].measures = slander
+		s.run(100, func() {
+			if s.allCount(); s.attempts > 1 {
+				t.Fatalf("step %d took %d attempts", s.step, s.attempts)
+			}
+		})
+	}
+}
+
+func TestMembersThatColludeCannotFrameAnOwner(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4, 4, 4)
+	for _, v := range s.volunteers[3:] {
+		v.measures = func(m *pb.Measures) {
+			m.Slices = []*pb.Measures_Slice{{Seat: 1, Reach: -9}, {Seat: 0, Reach: 1}, {Seat: 2, Reach: 1}}
+		}
+		v.samples = 8
+	}
+	if s.run(10, s.allCount); s.attempts != 2 {
+		t.Errorf("its slices were computed %d times", s.attempts)
+	}
+}
+
+func TestTheOnlyOwnerCannotHaveAMemberSuspended(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4, 4)
+	for _, v := range s.volunteers[:4] {
+		v.owns = false
+	}
+	s.volunteers[4].measures = slander
+	s.run(120, nil)
+	s.wantSuspended(pb.Offence_OFFENCE_DIRECTION)
+}

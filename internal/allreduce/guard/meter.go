@@ -1,0 +1,118 @@
+package guard
+
+import (
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A Meter adds up what one peer finds in the chunks that it samples. The zero value is ready.
+type Meter struct {
+	parts   map[int]partSums  // by the member's seat
+	results map[int]sliceSums // by the owner's
+	rest    []float32
+}
+
+// The agreement is the mean of the chunks' cosines, weighted by the member's norms in them.
+type partSums struct{ squares, cosines, norms float64 }
+
+type sliceSums struct {
+	reaches float64
+	chunks  int
+}
+
+// AddSquares takes the sum of the squares of a member's part. It is for every chunk.
+func (m *Meter) AddSquares(seat int, squares float64) {
+	if m.parts == nil {
+		m.parts = map[int]partSums{}
+	}
+	if sums := m.parts[seat]; squares <= math.MaxFloat64 { // what is not finite is refused anyway
+		sums.squares += squares
+		m.parts[seat] = sums
+	}
+}
+
+// AddParts takes every member's values of one chunk, by seat, after their squares. It goes through them twice.
+//
+// A member is held against the sum of the others' directions, so no weight and no norm gives a key more of a say in that.
+// One whose weight has been cut has none.
+func (m *Meter) AddParts(parts iter.Seq2[int, []float32], hasSay func(seat int) bool) {
+	m.rest = m.rest[:0]
+	norms := map[int]float64{}
+	for seat, values := range parts {
+		if len(m.rest) == 0 {
+			m.rest = append(m.rest, make([]float32, len(values))...)
+		}
+		norm := math.Sqrt(dot(values, values))
+		if !(norm > leastNorm && norm <= math.MaxFloat32) {
+			continue
+		}
+		if norms[seat] = norm; hasSay(seat) {
+			scale := float32(1 / norm)
+			for i, value := range values {
+				m.rest[i] += value * scale
+			}
+		}
+	}
+	all := dot(m.rest, m.rest)
+	for seat, values := range parts {
+		const rounding = 1e-3
+		sums, norm := m.parts[seat], norms[seat]
+		along, others := dot(values, m.rest)/norm, all
+		if hasSay(seat) {
+			along, others = along-1, all-2*along+1
+		}
+		if norm > 0 && others > rounding {
+			sums.cosines, sums.norms = sums.cosines+norm*along/math.Sqrt(others), sums.norms+norm
+			m.parts[seat] = sums
+		}
+	}
+}
+
+// AddResult takes one chunk of a result that an owner has sent, and the peer's own values there.
+func (m *Meter) AddResult(owner int, own, result []float32) {
+	ownSquares, squares := dot(own, own), dot(result, result)
+	if len(own) < leastValues || !(ownSquares > leastNorm*leastNorm && squares <= math.MaxFloat64) {
+		return // it has nothing to hold the result against, and one that is not finite is refused anyway
+	}
+	if m.results == nil {
+		m.results = map[int]sliceSums{}
+	}
+	sums := m.results[owner]
+	if sums.chunks++; squares > 0 {
+		sums.reaches += max(-mostReach, min(dot(own, result)/squares, mostReach))
+	}
+	m.results[owner] = sums
+}
+
+// Measures is for a report.
+func (m *Meter) Measures() *pb.Measures {
+	measures := &pb.Measures{}
+	for _, seat := range slices.Sorted(maps.Keys(m.parts)) {
+		sums := m.parts[seat]
+		part := &pb.Measures_Part{Seat: uint32(seat), Norm: float32(min(math.Sqrt(sums.squares), math.MaxFloat32))}
+		if sums.norms > 0 {
+			part.Agreement = new(float32(sums.cosines / sums.norms))
+		}
+		measures.Parts = append(measures.Parts, part)
+	}
+	for _, seat := range slices.Sorted(maps.Keys(m.results)) {
+		sums := m.results[seat]
+		measures.Slices = append(measures.Slices, &pb.Measures_Slice{Seat: uint32(seat), Reach: float32(sums.reaches / float64(sums.chunks))})
+	}
+	return measures
+}
+
+func dot(a, b []float32) float64 {
+	var even, odd float64 // two sums, so that no addition waits for the last
+	for ; len(a) >= 2 && len(b) >= 2; a, b = a[2:], b[2:] {
+		even, odd = even+float64(a[0])*float64(b[0]), odd+float64(a[1])*float64(b[1])
+	}
+	if len(a) > 0 {
+		even += float64(a[0]) * float64(b[0])
+	}
+	return even + odd
+}

@@ -1,0 +1,69 @@
+package guard_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// pipe closes a step in which each of four peers has sent two microbatches to each of three neighbours.
+func pipe(step uint64, last *pb.Guard, size func(sender, witness int) float64, weights ...float64) (*pb.Guard, []guard.Limit) {
+	peers := make([]guard.Peer, 4)
+	for sender := range peers {
+		peers[sender] = guard.Peer{ID: uint64(sender + 1), IsMember: true, Weight: 6, Norm: 1}
+		if sender < len(weights) {
+			peers[sender].Weight = weights[sender]
+		}
+		for witness := range 3 {
+			sighting := &pb.Sighting{Microbatches: 2}
+			guard.Sight(sighting, 0.9*size(sender, witness))
+			guard.Sight(sighting, 1.1*size(sender, witness))
+			peers[sender].Sightings = append(peers[sender].Sightings, sighting)
+		}
+	}
+	open := guard.New(step, last)
+	next, _ := open.Close(peers, guard.Outcome{Digest: make([]byte, 32), Lifted: func(*pb.Suspension) bool { return false }})
+	return next, open.Weigh(peers)
+}
+
+func after(steps uint64, last *pb.Guard, size func(sender, witness int) float64) *pb.Guard {
+	for step := range steps {
+		last, _ = pipe(100+step, last, size)
+	}
+	return last
+}
+
+func all(size float64) func(int, int) float64 { return func(int, int) float64 { return size } }
+
+func TestWildActivations(t *testing.T) {
+	usual := after(10, nil, all(2))
+	for name, c := range map[string]struct {
+		size      func(sender, witness int) float64
+		suspended int
+		most      float64
+	}{
+		"none":            {all(2), 0, 10},
+		"one sender's":    {func(sender, _ int) float64 { return []float64{20, 2, 2, 2}[sender] }, 1, 10},
+		"one witness's":   {func(_, witness int) float64 { return []float64{2000, 2, 2}[witness] }, 0, 10},
+		"a witness's few": {func(_, witness int) float64 { return []float64{0.002, 2, 2}[witness] }, 0, 10},
+		"a true spike":    {all(200), 0, 1000},
+	} {
+		g := after(3, usual, c.size)
+		forward, backward := guard.MostSizes(g, g)
+		if len(g.Suspensions) != c.suspended || math.Abs(float64(forward)/c.most-1) > 0.01 || backward != 0 {
+			t.Errorf("%s: the limits are %g and %g, and the suspensions %v", name, forward, backward, g.Suspensions)
+		}
+	}
+}
+
+func TestAWeightIsForTheMicrobatchesThatNeighboursHaveSeen(t *testing.T) {
+	usual := after(10, nil, all(2))
+	if _, limits := pipe(200, usual, all(2), 60); len(limits) != 1 || limits[0] != (guard.Limit{Seat: 0, Weight: 7}) {
+		t.Errorf("ten times its microbatches is limited to %v", limits)
+	}
+	if _, limits := pipe(200, usual, all(2), 6000, 4000, 9000, 5000); limits != nil {
+		t.Errorf("weights in tokens are limited to %v", limits)
+	}
+}

@@ -1,0 +1,164 @@
+package guard
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+const (
+	// Three alarms in a row suspend a key, and so do more with few steps between.
+	mostAlarms, fading = 2.9, 0.7
+	// A key stays a suspect while it has so much of an alarm left, and for so many steps if it keeps away.
+	faded, remembered = 0.1, 64
+	// A stage keeps so many suspensions. The oldest lapse, so revoke whom you will not reinstate.
+	mostSuspensions = 256
+	// A heavy member's size may be as little as this of the most that is usual for its weight.
+	leastSize = 1.0 / 3
+)
+
+// An Outcome is what a step's receipt has to say.
+type Outcome struct {
+	// Digest is nil if the step aborts.
+	Digest []byte
+	// IsLaterInDoubt is for a pipeline: see IsInDoubt.
+	IsLaterInDoubt bool
+	// Lifted reports whether a suspension no longer holds, or need not.
+	Lifted func(*pb.Suspension) bool
+}
+
+// A Measure is what a receipt shows of a member.
+type Measure struct {
+	Size      float32
+	Agreement *float32
+}
+
+// Close returns the guard for the step's receipt, and each seat's measure. It changes nothing, as a verdict may be withdrawn.
+func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
+	w, agreed := s.weigh(peers), agreements(peers)
+	next, measures := &pb.Guard{}, make([]Measure, len(peers))
+	next.Gradients, next.Weight = w.standardAfter(s.last, peers)
+	next.Outliers = w.outliersAfter(s.last)
+	offences := s.offences(peers, w, outcome.Digest, next)
+	records := make([]*pb.Guard_Record, len(peers))
+	for seat, p := range peers {
+		found, record := w.members[seat], proto.CloneOf(cmp.Or(s.records[p.ID], &pb.Guard_Record{Id: p.ID}))
+		if records[seat], measures[seat].Agreement = record, agreed[seat].cosine; found.hasSize && w.hasStandard {
+			measures[seat].Size = float32(min(math.Exp(found.logSize), math.MaxFloat32))
+		}
+		if offences[seat] != pb.Offence_OFFENCE_UNSPECIFIED {
+			s.alarm(record, offences[seat])
+			if record.Alarms++; offences[seat] == pb.Offence_OFFENCE_SIZE {
+				record.Alarms -= float32(1 - gravity(s.last.GetOutliers()))
+			}
+		} else if p.contributes() && outcome.Digest != nil {
+			noteSound(record, p.Weight, found.logSize)
+		}
+	}
+	doubt(records, agreed, outcome.IsLaterInDoubt)
+	next.Suspensions = slices.DeleteFunc(slices.Clone(s.last.GetSuspensions()), outcome.Lifted)
+	for seat, record := range records {
+		s.settle(next, peers[seat], record)
+	}
+	next.Suspensions = next.Suspensions[max(0, len(next.Suspensions)-mostSuspensions):]
+	next.Records = append(next.Records, s.absentSuspects(peers)...)
+	return next, measures
+}
+
+// offences are by seat. It notes in the next guard what the stage now passes on as a rule.
+func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard) []pb.Offence {
+	offences := make([]pb.Offence, len(peers))
+	for seat, found := range w.members {
+		offences[seat] = found.offence
+	}
+	var forward, backward []int
+	next.Forward, forward = screen(peers, s.last.GetForward(), false)
+	next.Backward, backward = screen(peers, s.last.GetBackward(), true)
+	for _, seat := range slices.Concat(forward, backward) {
+		offences[seat] = pb.Offence_OFFENCE_ACTIVATIONS
+	}
+	for _, a := range s.accused {
+		if digest != nil && vector.Digest(digest) != a.digest {
+			offences[a.seat] = pb.Offence_OFFENCE_MEANS
+		}
+	}
+	return offences
+}
+
+func (s *Step) alarm(record *pb.Guard_Record, offence pb.Offence) {
+	record.Offence, record.AlarmStep, record.SinceStep = offence, s.number, cmp.Or(record.SinceStep, s.number)
+}
+
+func noteSound(record *pb.Guard_Record, weight, logSize float64) {
+	record.Steps = min(record.Steps+1, memorySteps)
+	part, logWeight := 1/float64(record.Steps), math.Log(weight)
+	record.Weight = float32(math.Exp(float64(toward(float32(math.Log(cmp.Or(float64(record.Weight), weight))), logWeight, part))))
+	record.LogSize = toward(record.LogSize, max(math.Log(leastSize), min(logSize, 0)), part)
+	if record.Alarms *= fading; record.Alarms < faded {
+		record.Alarms = 0
+	}
+}
+
+// settle puts a key's record in the next guard, or else its suspension. One that is let back in is a newcomer.
+func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
+	switch {
+	case record.Doubted > 0 && record.AlarmStep != s.number:
+		// It takes about as long as the mean remembers for a doubt to arise.
+		record.SinceStep = cmp.Or(record.SinceStep, s.number-min(s.number-1, 2*memorySteps))
+		s.alarm(record, pb.Offence_OFFENCE_DIRECTION)
+	case record.Doubted == 0 && record.Alarms == 0:
+		record.Offence, record.AlarmStep, record.SinceStep = pb.Offence_OFFENCE_UNSPECIFIED, 0, 0
+	}
+	switch {
+	case slices.ContainsFunc(next.Suspensions, func(other *pb.Suspension) bool { return other.Id == p.ID }):
+	case record.Alarms >= mostAlarms || record.Doubted >= doubtedSteps:
+		next.Suspensions = append(next.Suspensions, &pb.Suspension{Id: p.ID, Name: p.Name, Step: s.number, Offence: record.Offence, SinceStep: record.SinceStep})
+	case record.Steps > 0 || record.Alarms > 0:
+		next.Records = append(next.Records, record)
+	}
+}
+
+// absentSuspects keep their records, or a key could be rid of its alarms by leaving for a moment.
+func (s *Step) absentSuspects(peers []Peer) (records []*pb.Guard_Record) {
+	for _, record := range s.last.GetRecords() {
+		isHere := func(p Peer) bool { return p.ID == record.Id }
+		if record.AlarmStep > 0 && record.AlarmStep+remembered > s.number && !slices.ContainsFunc(peers, isHere) {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// Describe says what is held against a key, and what its owner can do about it.
+func Describe(offence pb.Offence) string {
+	switch offence {
+	case pb.Offence_OFFENCE_SIZE:
+		return "its gradients are far larger than the others': check its loss, its loss scaling and its hardware"
+	case pb.Offence_OFFENCE_WEIGHT:
+		return "it claims far more weight than its work bears out: count samples or tokens as the other trainers do"
+	case pb.Offence_OFFENCE_DIRECTION:
+		return "its gradients keep pointing against the others': check the sign of its loss, and its data and labels"
+	case pb.Offence_OFFENCE_MEANS:
+		return "the averages of its slices are not what other peers compute from the same parts: check its memory and its version"
+	case pb.Offence_OFFENCE_ACTIVATIONS:
+		return "what it passes to other stages is far larger than what the others do: check its model, its loss and its hardware"
+	default:
+		return "its conduct is unlike the others'"
+	}
+}
+
+// Explain is what a suspended peer is told, and what a receipt says of it.
+func Explain(s *pb.Suspension) string {
+	return fmt.Sprintf("it is suspended since step %d, as %s. The organiser can let it back in with `swarmweave reinstate`", s.Step, Describe(s.Offence))
+}
+
+// IsSuspect reports whether there is more against a key than an honest one often has: one alarm, or a brief doubt.
+func IsSuspect(record *pb.Guard_Record) bool {
+	return record.Alarms > 1 || record.Doubted > memorySteps
+}

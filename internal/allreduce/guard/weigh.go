@@ -1,0 +1,180 @@
+package guard
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// The mean gradient of w samples has a squared norm of about S + N/w, of signal and noise. So a lighter member's may be larger
+// than the stage's by the root of their weights, and a heavier one's is no larger. Weight times squared norm, its energy,
+// is the same for all where noise prevails: more energy than that is a sign of a weight that no samples are behind.
+
+const (
+	// A weight needs bearing out at so many times the member's own usual one, or the stage's.
+	farWeight = 20
+	// So it does at this many times what its neighbours' count of its microbatches is worth.
+	farFromSeen = 4
+	// An energy of up to so many times the stage's bears any weight out.
+	borneEnergy = 4
+	// A gradient of this many times the usual size is large.
+	largeSize = 2
+	// A key has a record after so many steps without an alarm.
+	recordSteps = 8
+	// Until then it has at most so many times the weight of the heaviest that has one.
+	newcomersFactor = 4
+	// A member whose direction is in doubt keeps this part of its weight.
+	doubtedPart = 1.0 / 16
+)
+
+// A weighing is what a step's weights and norms show.
+type weighing struct {
+	members []finding // by seat
+	// The standard is the medians of the weights and of the energies' logarithms. There is none without three voices.
+	weight, logEnergy float64
+	hasStandard       bool
+}
+
+type finding struct {
+	weight  float64 // with which it should count
+	offence pb.Offence
+	hasSize bool    // its vector is not zeros
+	logNorm float64 // by the owners' word, if that is more
+	logSize float64 // over the most that is usual for its weight
+}
+
+func (s *Step) weigh(peers []Peer) weighing {
+	w := weighing{members: make([]finding, len(peers))}
+	var weights, energies []float64
+	for seat, p := range peers {
+		found := &w.members[seat]
+		norm := max(p.Norm, s.norms[seat])
+		if found.weight = p.Weight; p.contributes() && norm > leastNorm {
+			found.hasSize, found.logNorm = true, math.Log(norm)
+			weights, energies = append(weights, p.Weight), append(energies, math.Log(p.Weight)+2*found.logNorm)
+		}
+	}
+	if last := s.last.GetGradients(); len(weights) == 2 && s.last.GetWeight() > 0 { // the step before breaks the tie
+		weight := float64(s.last.Weight)
+		weights, energies = append(weights, weight), append(energies, math.Log(weight)+2*float64(last.LogSize))
+	}
+	w.weight, w.logEnergy, w.hasStandard = median(weights), median(energies), len(weights) >= 3
+	perMicrobatch, newcomers, agreement := weightPerMicrobatch(peers), s.newcomersWeight(peers), s.usualAgreement(peers)
+	for seat, p := range peers {
+		found, record := &w.members[seat], s.records[p.ID]
+		if found.hasSize && w.hasStandard {
+			s.judge(found, w, p, perMicrobatch, agreement)
+		}
+		if record.GetSteps() < recordSteps {
+			found.weight = min(found.weight, newcomers)
+		}
+		if record.GetDoubted() > 0 {
+			found.weight *= doubtedPart
+		}
+	}
+	return w
+}
+
+// judge holds one member against the standard.
+func (s *Step) judge(found *finding, w weighing, p Peer, perMicrobatch, usualAgreement float64) {
+	record, tolerated := s.records[p.ID], tolerance(s.last.GetGradients())
+	energy := math.Log(p.Weight) + 2*found.logNorm - w.logEnergy
+	found.logSize = (energy - max(0, math.Log(p.Weight/w.weight))) / 2
+	earned, far := float64(record.GetWeight()), float64(farWeight)
+	if perMicrobatch > 0 {
+		earned, far = perMicrobatch*(microbatchesOf(p)+1), farFromSeen // one may be on its way
+	}
+	switch excess := found.logSize - float64(record.GetLogSize()); {
+	case excess > tolerated: // it counts as little as so much noise deserves
+		found.weight, found.offence = max(p.Weight*math.Exp(-2*excess), math.SmallestNonzeroFloat32), pb.Offence_OFFENCE_SIZE
+	case energy <= math.Log(borneEnergy)+2*(tolerated-math.Log(wildFactor)):
+	case earned > 0 && p.Weight > far*earned:
+		found.weight, found.offence = earned, pb.Offence_OFFENCE_WEIGHT
+	case perMicrobatch == 0 && p.Weight > farWeight*w.weight && isNoSurer(record, usualAgreement):
+		found.weight = 2 * w.weight // and no alarm, as data of its own would look the same
+	}
+}
+
+// isNoSurer reports whether a member agrees with the rest no better than is usual, as one with far more samples would.
+// Where all agree well, that shows nothing.
+func isNoSurer(record *pb.Guard_Record, usualAgreement float64) bool {
+	const leastSteps, surer, well = 4, 1.5, 0.5
+	return record.GetMeasured() >= leastSteps && float64(record.Agreement) < surer*usualAgreement && usualAgreement < well
+}
+
+func (s *Step) usualAgreement(peers []Peer) float64 {
+	var agreements []float64
+	for _, p := range peers {
+		if record := s.records[p.ID]; p.contributes() && record.GetMeasured() > 0 {
+			agreements = append(agreements, float64(record.Agreement))
+		}
+	}
+	return median(agreements)
+}
+
+// newcomersWeight is infinite while no member has a record, as at the start of a run.
+func (s *Step) newcomersWeight(peers []Peer) float64 {
+	heaviest := 0.0
+	for _, p := range peers {
+		if p.contributes() && s.records[p.ID].GetSteps() >= recordSteps {
+			heaviest = max(heaviest, p.Weight)
+		}
+	}
+	return cmp.Or(newcomersFactor*heaviest, math.Inf(1))
+}
+
+// standardAfter gives the next step the usual size, the weight that goes with it, and the spread.
+func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, float32) {
+	var logNorms, deviations []float64
+	var sound, logNorm, logWeight float64
+	for seat, found := range w.members {
+		if found.hasSize {
+			logNorms = append(logNorms, found.logNorm)
+		}
+		if found.hasSize && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
+			sound, logNorm, logWeight = sound+1, logNorm+found.logNorm, logWeight+math.Log(peers[seat].Weight)
+		}
+	}
+	if sound == 0 {
+		return last.GetGradients(), last.GetWeight()
+	}
+	usualNorm := median(logNorms)
+	for seat, found := range w.members {
+		if found.hasSize { // from what it would be if all were signal, or all noise
+			energy := math.Log(peers[seat].Weight) + 2*found.logNorm - w.logEnergy
+			deviations = append(deviations, min(math.Abs(found.logNorm-usualNorm), math.Abs(energy)/2))
+		}
+	}
+	spread := median(deviations)
+	switch len(deviations) {
+	case 2:
+		spread = min(spread, 2*float64(cmp.Or(last.GetGradients().GetSpread(), 1))) / 2 // either may be the wild one
+	case 3:
+		spread *= 1.5 // the middle one's is 0
+	}
+	return usualAfter(last.GetGradients(), logNorm/sound, spread, len(deviations)-1), float32(math.Exp(logWeight / sound))
+}
+
+// outliersAfter follows the part of the gradients that are large, but not wild.
+func (w weighing) outliersAfter(last *pb.Guard) float32 {
+	var large, all float64
+	for _, found := range w.members {
+		if found.hasSize && w.hasStandard && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
+			if all++; found.logSize > math.Log(largeSize) {
+				large++
+			}
+		}
+	}
+	if all == 0 {
+		return last.GetOutliers()
+	}
+	return toward(last.GetOutliers(), large/all, 1.0/memorySteps)
+}
+
+// gravity is what an alarm for size counts for. Where honest gradients are often large, they are sometimes wild, and
+// it takes five such alarms in place of three.
+func gravity(outliers float32) float64 {
+	const rare, common, least = 0.01, 0.03, 0.6
+	return 1 - (1-least)*max(0, min((float64(outliers)-rare)/(common-rare), 1))
+}

@@ -1,0 +1,102 @@
+package member
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
+
+// In a training run owners measure the members' parts, and members measure the owners' results. But for the norms, each draws
+// its own chunks and tells nobody which, so a liar cannot be right in just those.
+
+const (
+	// One chunk in so many is measured, but about so many of each owner's at least.
+	sampledOneIn                       = 32
+	leastOwnedSample, leastOtherSample = 16, 4
+)
+
+// A sample is what a peer has measured in the open attempt.
+type sample struct {
+	guard.Meter
+	secret uint64
+	owned  map[int]int // by seat: its chunks in this peer's group, when first asked
+	values [2][]float32
+}
+
+// has draws from a number of chunks.
+func (s *sample) has(chunk, of, least int) bool {
+	return rand.NewPCG(s.secret, uint64(chunk)).Uint64()%uint64(max(1, of)) < uint64(max(least, of/sampledOneIn))
+}
+
+func (s *step) buffer(which, chunk int) []float32 {
+	s.sample.values[which] = slices.Grow(s.sample.values[which][:0], s.Layout.ChunkValues)
+	return s.sample.values[which][:s.Layout.Length(chunk)]
+}
+
+// measurePart is for every part that goes into a mean.
+func (s *step) measurePart(seat int, part []byte, bits quantize.Bits) {
+	switch {
+	case !s.Guarded:
+	case bits == quantize.Lossless:
+		s.sample.AddSquares(seat, vector.Squares(part))
+	default:
+		s.sample.AddSquares(seat, bits.Squares(part))
+	}
+}
+
+// sampleParts is for a chunk that this peer has just reduced.
+func (s *step) sampleParts(group, chunk int) {
+	if !s.Guarded || !s.sample.has(chunk, len(s.dutyOrder), leastOwnedSample) {
+		return
+	}
+	s.sample.AddParts(func(yield func(int, []float32) bool) {
+		values := s.buffer(0, chunk)
+		for _, seat := range s.Members[group] {
+			if s.parts[seat].Weight == 0 {
+				continue
+			}
+			part, ok := s.part(seat, chunk)
+			if ok && s.PartCoder(seat, chunk).Decode(values, part, s.Layout.Start(chunk)) && !yield(seat, values) {
+				return
+			}
+		}
+	}, func(seat int) bool { return s.Seats[seat].Ceiling == 0 })
+}
+
+// sampleResult is for a chunk that has just been added to the result. Once it has changed hands, anybody may have sent it.
+func (s *step) sampleResult(chunk int, data []byte) {
+	if !s.Guarded || !s.IsMember(s.me) || s.input == nil || s.input.Weight == 0 || s.Moved.Has(chunk) {
+		return
+	}
+	group := s.GroupOf(s.me)
+	owner := s.Owner(group, chunk)
+	if owner < 0 || owner == s.me {
+		return
+	}
+	if s.sample.owned == nil {
+		s.sample.owned = map[int]int{}
+		for _, slice := range s.Owners[group] {
+			s.sample.owned[slice.Owner] += slice.Chunks()
+		}
+	}
+	if !s.sample.has(chunk, s.sample.owned[owner], leastOtherSample) {
+		return
+	}
+	s.plain = slices.Grow(s.plain[:0], s.input.layout.Size(chunk))
+	own, ok := s.input.read(chunk, s.plain)
+	if result := s.buffer(0, chunk); ok && allreduce.ResultCoder(s).Decode(result, data, s.Layout.Start(chunk)) {
+		s.sample.AddResult(owner, vector.Floats(s.buffer(1, chunk), own), result)
+	}
+}
+
+func (s *step) measures() *pb.Measures {
+	if !s.Guarded {
+		return nil
+	}
+	return s.sample.Measures()
+}

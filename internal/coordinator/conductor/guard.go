@@ -1,0 +1,119 @@
+package conductor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Package guard decides what a gradient may weigh, which owner is checked, and who is suspended. This file shows it the step,
+// and does as it says.
+
+func (s *stage) isGuardOff() bool { return s.plan.GetControls().GetUnguarded() }
+
+// isGuarded is true if at least half of the hand-ins are gradients.
+func (s *stage) isGuarded() bool {
+	gradients := s.count(func(seat *seat) bool { return seat.handIn().GetTrains() })
+	return !s.isGuardOff() && gradients > 0 && 2*gradients >= s.count(func(seat *seat) bool { return seat.handIn() != nil })
+}
+
+func (s *stage) guarded() []guard.Peer {
+	peers := make([]guard.Peer, len(s.peers))
+	for i, seat := range s.peers {
+		peers[i] = guard.Peer{
+			ID: seat.id, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm), Ceiling: seat.Ceiling(),
+			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(),
+		}
+	}
+	for _, backward := range []bool{false, true} {
+		for _, witness := range s.receivers(backward).seats {
+			for _, sighting := range guard.SightingsBy(witness.shift(), backward) {
+				if seat := s.seatOf[sighting.Id]; seat != nil && !seat.guest {
+					peers[seat.index].Sightings = append(peers[seat.index].Sightings, sighting)
+				}
+			}
+		}
+	}
+	return peers
+}
+
+// receivers is the stage to which this one would pass activations, or gradients, in a ring.
+func (s *stage) receivers(backward bool) *stage {
+	if backward {
+		return s.stages[(s.index+len(s.stages)-1)%len(s.stages)]
+	}
+	return s.stages[(s.index+1)%len(s.stages)]
+}
+
+// weigh is for a step whose members have all handed in. It reports whether that has begun a new attempt.
+func (s *stage) weigh() bool {
+	if s.weighedIn == s.round.Attempt() || !s.isGuarded() {
+		return false
+	}
+	s.weighedIn = s.round.Attempt()
+	return s.limit(s.guard.Weigh(s.guarded()))
+}
+
+func (s *stage) limit(limits []guard.Limit) bool {
+	for _, l := range limits {
+		s.round.Limit(l.Seat, l.Weight)
+		s.log.Info("weighed down", "stage", s.index, "step", s.step, "peer", s.peers[l.Seat].name, "from", s.peers[l.Seat].Weight(), "to", l.Weight)
+	}
+	return s.round.IsRetrying()
+}
+
+// passesGuard reports whether a result may be committed. If not, it has seen to a retry or an abort.
+func (s *stage) passesGuard(now time.Time, result commit.Decision) bool {
+	if !s.isGuarded() {
+		return true
+	}
+	canReplace := func(i int) bool { return s.mayOwn(s.peers[i]) && !s.isLastOwner(s.peers[i]) && s.hasTimeToMove(now) }
+	verdict := s.guard.Review(s.guarded(), result.Digest, s.ownersOf, canReplace)
+	switch {
+	case verdict.Abort != "":
+		s.abort(now, verdict.Abort)
+	case verdict.Accused != nil:
+		s.relieve(s.peers[*verdict.Accused])
+		s.round.Dispute(slices.IndexFunc(s.peers, (*seat).holds))
+	}
+	return !s.limit(verdict.Limits) && !s.decided
+}
+
+// noteGuard completes a verdict.
+func (s *stage) noteGuard(receipt *pb.Receipt) {
+	if !s.isGuarded() {
+		if !s.isGuardOff() {
+			receipt.Guard = s.last.GetGuard()
+		}
+		return
+	}
+	isInDoubt := func(later *stage) bool { return s.isPipelined() && guard.IsInDoubt(later.last.GetGuard()) }
+	var measures []guard.Measure
+	receipt.Guard, measures = s.guard.Close(s.guarded(), guard.Outcome{
+		Digest: receipt.Digest, IsLaterInDoubt: slices.ContainsFunc(s.stages[s.index+1:], isInDoubt),
+		Lifted: func(one *pb.Suspension) bool { return s.revoked[one.Id] || controls.Lifts(s.controls, one) },
+	})
+	for _, member := range receipt.Members {
+		measure := measures[s.seatOf[member.Id].index]
+		member.Size, member.Agreement = measure.Size, measure.Agreement
+	}
+}
+
+// noteSuspensions has those of every stage's last receipt hold.
+func (c *Conductor) noteSuspensions() {
+	c.suspensions = map[uint64]string{}
+	for _, s := range c.stages {
+		for _, one := range s.last.GetGuard().GetSuspensions() {
+			if !controls.Lifts(c.controls, one) {
+				c.suspensions[one.Id] = guard.Explain(one)
+			}
+		}
+	}
+	for id, v := range c.volunteers {
+		v.suspended = c.suspensions[id]
+	}
+}

@@ -1,0 +1,245 @@
+package sim
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/station"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// Rogues is a training story whose vectors are like gradients, so that the guard is on. One volunteer turns bad during the
+// faults. When they are over it mends its ways, and the organiser reinstates it.
+const Rogues Story = "rogues"
+
+const (
+	noneWronged Promise = "no honest peer is suspended"
+	rogueKept   Promise = "a bad volunteer is kept out"
+)
+
+// A vice is how a rogue is bad.
+type vice string
+
+const (
+	scales    vice = "multiplies its gradient by -10"
+	flips     vice = "multiplies its gradient by -1"
+	boasts    vice = "claims 50 times its weight"
+	negates   vice = "negates the means of its slices"
+	overflows vice = "passes on values of ten times the size"
+)
+
+// A RogueTally counts what only that story has.
+type RogueTally struct {
+	// WeighedDown counts hand-ins. Fooled counts the stories that ended because too few members could see a false mean.
+	WeighedDown, Suspended, Reinstated, Fooled int
+}
+
+func (t *RogueTally) add(other RogueTally) {
+	t.WeighedDown, t.Suspended = t.WeighedDown+other.WeighedDown, t.Suspended+other.Suspended
+	t.Reinstated, t.Fooled = t.Reinstated+other.Reinstated, t.Fooled+other.Fooled
+}
+
+type rogue struct {
+	machine  *machine
+	vice     vice
+	fromStep uint64
+	// suspensions are those that the ledger has, until they are lifted.
+	suspensions map[uint64]*pb.Suspension
+	wasOut      map[uint64]bool
+	badSteps    map[uint64]bool
+	caught      int // the steps in which enough others saw it at its vice
+	wildPasses  map[pass]bool
+}
+
+// chooseRogues overrules what was chosen for a training story, and returns the number of peers.
+func (w *world) chooseRogues(seed uint64) int {
+	vices := []vice{scales, boasts, negates, overflows, scales, negates, flips}
+	w.rogue = &rogue{
+		vice: vices[seed%uint64(len(vices))], fromStep: 8 + w.Uint64N(4),
+		suspensions: map[uint64]*pb.Suspension{}, wasOut: map[uint64]bool{}, badSteps: map[uint64]bool{}, wildPasses: map[pass]bool{},
+	}
+	w.chunkValues = 512
+	w.layout = w.chunked()
+	w.layout.Values = (12 + w.IntN(6)) * w.layout.ChunkValues
+	s := w.settings
+	s.Values, s.Stages, s.Pipeline, s.GroupMax, s.GroupMin = uint64(w.layout.Values), 1, nil, 64, 16
+	w.stateBytes, w.isLong, w.saveless, w.climate = 4*w.bulkValues(), false, spell{}, pick(w.dice, stormy, stormy, casualties)
+	if w.rogue.vice == overflows || (w.rogue.vice != flips && w.chance(0.25)) {
+		s.Stages, s.Pipeline, w.climate = 2, &pb.Pipeline{Microbatches: 20, ActivationBytes: uint32(4 * w.bulkValues())}, stormy
+		return 9
+	}
+	return 5 + w.IntN(4)
+}
+
+func (w *world) roguesLast() time.Duration {
+	if w.rogue.vice == flips {
+		return 200 * time.Second
+	}
+	return 60 * time.Second
+}
+
+func (w *world) brewRogue() {
+	w.rogue.machine = pick(w.dice, w.machines[1:]...)
+	w.rogue.machine.struck = true
+	w.say("world", "from step %d, %s %s", w.rogue.fromStep, w.rogue.machine.name, w.rogue.vice)
+}
+
+// indulges reports whether a machine is at some vice in a step, and notes that it was.
+func (m *machine) indulges(v vice, step uint64) bool {
+	r := m.w.rogue
+	if r == nil || r.machine != m || r.vice != v || step < r.fromStep || m.w.now >= m.w.calmAt {
+		return false
+	}
+	r.badSteps[step] = true
+	return true
+}
+
+// plausible makes a gradient of signal, and of the noise that so many samples leave. It returns the weight to claim.
+func (m *machine) plausible(data []byte, stage uint32, step uint64, weight float64) float64 {
+	if weight == 0 {
+		return 0
+	}
+	if !m.w.isPipelined() {
+		weight = float64(int(1) << (m.index % 5))
+	}
+	factor, common := 1.0, rand.New(rand.NewPCG(step, uint64(stage)))
+	switch {
+	case m.indulges(scales, step):
+		factor = -10
+	case m.indulges(flips, step):
+		factor = -1
+	}
+	for i := 0; i < len(data); i += vector.ValueBytes {
+		value := factor * (0.15*common.NormFloat64() + m.w.NormFloat64()/math.Sqrt(weight))
+		binary.LittleEndian.PutUint32(data[i:], math.Float32bits(float32(value)))
+	}
+	if m.indulges(boasts, step) {
+		return 50 * weight
+	}
+	return weight
+}
+
+// forged is what a part store gives back. A lying owner's has the means of its slices negated, so all get the same false result.
+func (m *machine) forged(key member.Key, data []byte) []byte {
+	if m.w.rogue == nil || key.Source >= 0 || key.Source < -mostMachines || m.peer == nil {
+		return data
+	}
+	s := m.peer.member.Schedule()
+	if s == nil || !m.indulges(negates, s.Step) || len(m.peer.member.Schedules()) > 1 {
+		return data
+	}
+	coder, values := s.MeanCoder(-1-key.Source), make([]float32, s.Layout.Length(key.Chunk))
+	if !coder.Decode(values, data, s.Layout.Start(key.Chunk)) {
+		return data
+	}
+	for i := range values {
+		values[i] = -values[i]
+	}
+	return coder.Encode(nil, values, s.Layout.Start(key.Chunk))
+}
+
+// measure has a trainer tell the size of a task's input. The cargo is no numbers, so the world keeps count of which is wild.
+func (p *peer) measure(at pass, task station.Task) {
+	r := p.w.rogue
+	if r == nil {
+		return
+	}
+	size, sent := 1+0.2*p.w.Float64(), at
+	if sent.stage--; task.Pass == station.Backward {
+		sent.stage += 2
+	}
+	if r.wildPasses[sent] {
+		size *= 10
+	}
+	r.wildPasses[at] = p.indulges(overflows, at.step)
+	p.station.Measured(size)
+}
+
+// isExcused reports whether a drop is of the rogue, for a suspension or for the time that it needs to come back from one.
+func (r *rogue) isExcused(drop *pb.Drop) bool { return r != nil && r.wasOut[drop.Id] }
+
+func (r *rogue) hasBoasted(m *pb.Receipt_Member, in *pb.Receipt) bool {
+	return r != nil && r.vice == boasts && r.badSteps[in.Step] && r.machine.name == m.Name
+}
+
+// isFooled ends a story in which a false mean is committed, unless the members could have told.
+func (j *judge) isFooled(r *pb.Receipt) bool {
+	w := j.w
+	if w.rogue == nil || w.rogue.vice != negates || !w.rogue.badSteps[r.Step] {
+		return false
+	}
+	if w.climate != stormy && j.canExpose(r) {
+		j.violate(rogueKept, "step %d is committed with the false means of %s", r.Step, w.rogue.machine.name)
+	}
+	w.say("world", "too few members could see the false means")
+	w.tally.Fooled++
+	j.satisfied = true
+	return true
+}
+
+// canExpose is true of an undisturbed round in which the liar has less than half of the weight, and another peer could own.
+func (j *judge) canExpose(r *pb.Receipt) bool {
+	liar, witnesses, others := j.w.rogue.machine, 0, 0.0
+	for _, m := range r.Members {
+		if m.Id != liar.id && !m.Unconfirmed && m.Weight > 0 {
+			witnesses, others = witnesses+1, others+m.Weight
+		}
+	}
+	hasOtherOwner := slices.ContainsFunc(r.Slices, func(slice *pb.Slice) bool { return slice.Owner != liar.id })
+	isKept := slices.EqualFunc(r.Slices, r.FirstSlices, func(a, b *pb.Slice) bool { return a.Owner == b.Owner && a.From == b.From })
+	return witnesses >= 3 && 2*others > r.Totals().Weight && hasOtherOwner && isKept
+}
+
+// checkGuard holds a stored receipt against the suspensions so far, and those against the rogue's deeds.
+func (j *judge) checkGuard(r *pb.Receipt) {
+	w, rogue := j.w, j.w.rogue
+	if rogue == nil {
+		return
+	}
+	for _, m := range r.Members {
+		if s := rogue.suspensions[m.Id]; s != nil && r.Step > s.Step {
+			j.violate(rogueKept, "%s counts in step %d, though it is suspended since step %d", m.Name, r.Step, s.Step)
+		}
+		if m.ClaimedWeight > 0 {
+			w.tally.WeighedDown++
+		}
+		if m.Id == rogue.machine.id && rogue.badSteps[r.Step] && m.Weight > 0 {
+			j.checkRogue(r, m)
+		}
+	}
+	for _, s := range r.Guard.GetSuspensions() {
+		if s.Step != r.Step {
+			continue
+		}
+		if m := w.byID[s.Id]; m != rogue.machine || len(rogue.badSteps) < 3 {
+			j.violate(noneWronged, "%s is suspended in step %d for %v", m.name, r.Step, s.Offence)
+		}
+		w.say("world", "%s is suspended", s.Name)
+		w.tally.Suspended++
+		rogue.suspensions[s.Id], rogue.wasOut[s.Id], rogue.caught = s, true, 0
+		w.after(max(0, w.calmAt-w.now), func() {
+			w.say("world", "the organiser reinstates %s", s.Name)
+			delete(rogue.suspensions, s.Id)
+			w.controls = controls.Change{Reinstates: []controls.Suspension{{ID: s.Id, Step: s.Step}}}.After(w.controls)
+			w.tally.Reinstated++
+		})
+	}
+}
+
+// checkRogue is for a step that counts the rogue's bad hand-in. Outside storms, a wild one must count for little, and not for long.
+func (j *judge) checkRogue(r *pb.Receipt, m *pb.Receipt_Member) {
+	rogue := j.w.rogue
+	weighty := len(slices.DeleteFunc(slices.Clone(r.Members), func(other *pb.Receipt_Member) bool { return other.Weight == 0 }))
+	if j.w.climate == stormy || weighty < 4 || rogue.vice != scales {
+		return
+	}
+	if rogue.caught++; 10*m.Weight > m.Claim() || rogue.caught > 5 {
+		j.violate(rogueKept, "%s counts with weight %g of %g in step %d, its bad step number %d", m.Name, m.Weight, m.Claim(), r.Step, rogue.caught)
+	}
+}

@@ -1,0 +1,115 @@
+package observe
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/observe/view"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A Suspect is a peer that is suspended, or on its way there.
+type Suspect struct {
+	Who
+	Stage   int    `json:"stage"`
+	Offence string `json:"offence"`
+	Why     string `json:"why"`
+	// SinceStep is the first that it may have harmed, and SuspendedStep the last, or 0 while it is at work.
+	SinceStep     uint64 `json:"since_step"`
+	SuspendedStep uint64 `json:"suspended_step,omitempty"`
+	id            uint64
+}
+
+// suspects lists the newest first.
+func (r *Record) suspects() (suspects []Suspect) {
+	for stage, g := range r.guards {
+		add := func(id uint64, name string, offence pb.Offence, since, suspended uint64) {
+			suspects = append(suspects, Suspect{whoIs(id, name), stage, view.Offence(offence), guard.Describe(offence), since, suspended, id})
+		}
+		for _, s := range g.GetSuspensions() {
+			if !controls.Lifts(r.lastPlan.GetControls(), s) {
+				add(s.Id, s.Name, s.Offence, s.SinceStep, s.Step)
+			}
+		}
+		for _, record := range g.GetRecords() {
+			if guard.IsSuspect(record) {
+				add(record.Id, cmp.Or(r.peers[record.Id], &Peer{}).Name, record.Offence, record.SinceStep, 0)
+			}
+		}
+	}
+	slices.SortStableFunc(suspects, func(a, b Suspect) int { return cmp.Compare(b.SinceStep, a.SinceStep) })
+	return suspects
+}
+
+// accusations are a strain for a while. An older suspension is only a remark, as no step suffers for it.
+func (r *Record) accusations(suspects []Suspect) (strains, remarks []string) {
+	const mostNamed, newsForSteps = 5, 100
+	unnamed := 0
+	for _, s := range suspects {
+		name := cmp.Or(s.Name, s.ID)
+		switch {
+		case len(strains) == mostNamed || (s.SuspendedStep > 0 && s.SuspendedStep+newsForSteps < r.lastStep(s.Stage)):
+			unnamed++
+		case s.SuspendedStep > 0:
+			strains = append(strains, fmt.Sprintf("%s is suspended since step %d, as %s. Use `swarmweave reinstate` once that is mended, or `swarmweave revoke`.",
+				name, s.SuspendedStep, s.Why))
+		default:
+			strains = append(strains, fmt.Sprintf("%s is a suspect since step %d, as %s. It is suspended if that goes on.", name, s.SinceStep, s.Why))
+		}
+	}
+	if unnamed > 0 {
+		remarks = append(remarks, fmt.Sprintf("`swarmweave peers` lists %s that are suspended or suspect.", counted(unnamed, "more peer")))
+	}
+	return strains, remarks
+}
+
+// measure notes what a receipt says of a member's gradient.
+func (p *Peer) measure(member *pb.Receipt_Member, agreement *float32) {
+	if p.Counted = 0; member.ClaimedWeight > 0 {
+		p.Counted = float32(member.Weight / member.ClaimedWeight)
+	}
+	p.Size, p.Agreement = member.Size, agreement
+}
+
+// remarkOnConduct comes before any other remark.
+func (r *Record) remarkOnConduct() {
+	for _, p := range r.peers {
+		if p.State == Member && p.Counted > 0 {
+			p.Remark = fmt.Sprintf("its last gradient counted for %.2g%% of the weight that it claimed", 100*p.Counted)
+		}
+	}
+	for _, s := range r.suspects() {
+		if p := r.peer(s.id, s.Name); s.SuspendedStep > 0 {
+			p.State, p.Remark = Suspended, fmt.Sprintf("since step %d, as %s", s.SuspendedStep, s.Why)
+		} else if p.State == Member {
+			p.Remark = "it is a suspect, as " + s.Why
+		}
+	}
+}
+
+// Measures are the extremes among a round's gradients.
+type Measures struct {
+	LargestSize    float32 `json:"largest_size"`
+	LeastAgreement float32 `json:"least_agreement"`
+	WeighedDown    int     `json:"weighed_down"`
+}
+
+// measuresIn is nil unless owners have measured some member.
+func measuresIn(receipt *pb.Receipt) *Measures {
+	m, isMeasured := &Measures{LeastAgreement: 1}, false
+	for _, member := range receipt.Members {
+		if m.LargestSize = max(m.LargestSize, member.Size); member.Agreement != nil {
+			m.LeastAgreement, isMeasured = min(m.LeastAgreement, *member.Agreement), true
+		}
+		if member.ClaimedWeight > 0 {
+			m.WeighedDown++
+		}
+	}
+	if !isMeasured {
+		return nil
+	}
+	return m
+}

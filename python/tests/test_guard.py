@@ -1,0 +1,94 @@
+"""A volunteer that turns bad does not spoil the model. scripts/bad_volunteers.py has the long forms."""
+
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+
+import bad_volunteers
+import swarmweave
+from swarmweave.torch import Optimizer, activations
+from swarmweave.torch.passes import Job, Passes, Work
+
+
+@pytest.mark.parametrize(("attack", "peers", "stages"), [("times -10", 4, 1), ("activations", 6, 2)])
+def test_real_training_goes_on_without_a_bad_volunteer(attack, peers, stages):
+    outcome = bad_volunteers.run(bad_volunteers.Trial(peers, stages, steps=45, attack=attack, turn=15))
+    assert list(outcome.suspended) == outcome.bad
+    assert f"{outcome.bad[0]} is suspended" in outcome.status
+    assert outcome.loss < 3.4  # from 5.7
+
+
+def wrap(peer):
+    torch.manual_seed(0)
+    model = nn.Linear(64, 64, bias=False)
+    return Optimizer(peer, model, torch.optim.SGD(model.parameters(), lr=0.1))
+
+
+def gradient(name, step):
+    common, own = (torch.Generator().manual_seed(seed) for seed in (step, 1000 * ord(name[0]) + step))
+    return torch.randn(64, 64, generator=common) + torch.randn(64, 64, generator=own)
+
+
+def test_a_suspension_is_explained_outlives_the_leader_and_can_be_lifted(swarm_of, together):
+    swarm, *peers = swarm_of(None, "ada", "ben", "cai", "dee", coordinators=3)
+    optimizers = dict(zip(["ada", "ben", "cai", "dee"], together(wrap, peers), strict=True))
+    bad_steps = range(8, 11)
+
+    def handed_in(name, step):
+        return gradient(name, step) * (-10 if name == "dee" and step in bad_steps else 1)
+
+    def train(names, steps):
+        def one(name):
+            while (optimizer := optimizers[name]).steps < steps:
+                optimizer.part.module.weight.grad = handed_in(name, optimizer.next_step)
+                optimizer.step(weight=2)
+
+        together(one, names)
+
+    train(optimizers, 9)
+    with pytest.raises(swarmweave.Suspended, match="since step 10, as its gradients are far larger"):
+        train(optimizers, 12)
+    swarm.leader().kill()
+    train(["ada", "ben", "cai"], 14)
+    with pytest.raises(swarmweave.Suspended):
+        wrap(peers[3])
+    with pytest.raises(swarmweave.Error, match="no suspended peer"):
+        swarm.control("reinstate", "ada")
+    assert "dee is let back in" in swarm.control("reinstate", "dee")
+    peers[3].wait_for(peers=4)
+    optimizers["dee"] = wrap(peers[3])
+    train(optimizers, 18)
+
+    receipts, expected = swarm.receipts(), torch.manual_seed(0) and nn.Linear(64, 64, bias=False).weight.detach()
+    for receipt in receipts:
+        expected -= 0.1 * sum(m.weight / receipt.weight * handed_in(m.name, receipt.step) for m in receipt.members)
+    for optimizer in optimizers.values():
+        torch.testing.assert_close(optimizer.part.module.weight.detach(), expected)
+    dees = {r.step: m for r in receipts for m in r.members if m.name == "dee"}
+    assert all(dees[s].weight < 0.05 and dees[s].claimed_weight == 2 and dees[s].agreement < 0 for s in bad_steps)
+    assert (dees.keys() & range(11, 15), dees[18].weight) == (set(), 2)
+
+
+def test_plain_averages_are_not_judged(swarm_of, together):
+    swarm, *peers = swarm_of(1024, "ada", "ben", "cai")
+
+    def average(peer, factor):
+        for step in range(12):
+            peer.average([torch.ones(1024) * (factor if step > 6 else 1)])
+
+    together(average, peers, [1, 1, -50])
+    assert {(m.weight, m.size) for receipt in swarm.receipts() for m in receipt.members} == {(1, None)}
+
+
+@pytest.mark.parametrize(("value", "is_taken"), [(-4.0, True), (6.0, False), (torch.nan, False)])
+def test_a_wild_activation_is_refused_and_its_size_told(value, is_taken):
+    module = nn.Linear(4, 4)
+    module.register_forward_pre_hook(lambda _, given: given[0]["hidden"])
+    task = {"microbatch": 0, "stage": 1, "stages": 3, "most_size": 5}
+    given = {"hidden": torch.full((2, 4), value), "mask": torch.tensor([0, -1e30])}
+    answer = Passes(Job(None, None, None, None, 8), module, Work(1, 1)).do(
+        "forward", task, safetensors.torch.save(given)
+    )
+    assert (activations.LOST not in safetensors.torch.load(answer)) == is_taken
+    assert (task["input_size"] <= 5) == is_taken and task["input_size"] >= 4
