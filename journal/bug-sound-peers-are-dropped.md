@@ -48,7 +48,7 @@ as a peer whose own fall was a cause of the repairs gets no time for them. More 
 In `attrition` 5600124 a step commits without three slow downloads. Those members fetch it for 11 s of the next round's 20, and their uploads need 10. To wait for their downloads or their uploads would be to wait past a deadline. `TestMembersWhoseDownloadsACommitLeftBehindCountInTheNextStep` is expected to fail.
 In `guests` 8160074739 a member is dropped for its download, as too few peers can keep the result. That was not traced, and `TestASoundMemberKeepsItsPlaceThoughTooFewPeersCanKeepTheResult` is expected to fail.
 In `beginning` 9410374027 `--target` the two members of a stage have four pauses or hiccups of 2 s in one round, and the step commits without the one that has the last. Nothing was tried, and `TestAMemberKeepsItsPlaceThroughFourHiccupsInOneRound` is expected to fail.
-In `hangs` 9410492005 `--target` a peer that is moved to a stage of one misses a third step as it catches up, as above. `TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost` is expected to fail.
+In `hangs` 9410492005 `--target` a peer that is moved to a stage of one missed a third step as it caught up, as above. That seed passes since [a lone member's link is not taken for measured](113-a-volunteer-alone.md), which need not have ended the cause. `TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost` keeps it.
 
 **No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.
 The step must end without them, or break the hard end. Copies cannot prevent that, as their holders can be the next to go.

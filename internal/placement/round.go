@@ -50,7 +50,7 @@ func (m *model) wholeRound() forecast.Round {
 func (m *model) quantized(r forecast.Round) forecast.Round {
 	plain := vector.Layout{Values: int(math.Ceil(m.work.VectorBytes / vector.ValueBytes)), ChunkValues: vector.ChunkValues}
 	s := precision.Situation{Vector: plain.Quantized(quantize.MinBits), Target: m.work.TargetS / wireOverhead, Pulls: slices.Repeat([]float64{1}, len(r.Peers))}
-	s.Round = r
+	s.Round, s.Owning = r, slices.Repeat([]planner.Owning{planner.Takes}, len(r.Peers))
 	s.Chunks = s.Vector.Chunks()
 	return s.With(s.Wanted()).Round
 }

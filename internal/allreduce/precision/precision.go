@@ -52,6 +52,8 @@ type Situation struct {
 	Overrun float64
 	// Proven is by link: what it is known to carry, which is its rate unless that is a guess.
 	Proven []float64
+	// Archived says that an archive takes each result from the members.
+	Archived bool
 }
 
 // A Choice is all the precisions of a round.
@@ -174,7 +176,7 @@ func (s Situation) cut(c Choice) planner.Plan {
 // Most is the finest choice that the members' own links allow, whatever the owners could carry.
 func (s Situation) Most() Choice {
 	result := finest(quantize.Lossless, allreduce.LeastResultBits, func(bits quantize.Bits) bool {
-		serving := s.vectorBytes(bits) / s.holdersRate()
+		serving := s.servingTakes(bits)
 		lags := func(i int) bool {
 			return max(serving, s.vectorBytes(bits)/s.Rates[forecast.Downlink(i)]) > followerShare*s.Period
 		}
@@ -185,14 +187,37 @@ func (s Situation) Most() Choice {
 	return s.most(result)
 }
 
-// holdersRate is how fast the members could together serve the result to a peer that has missed it.
-func (s *Situation) holdersRate() (rate float64) {
+// servingTakes is how long the members would together need to serve the result to one who lacks it, if there is any such.
+func (s *Situation) servingTakes(result quantize.Bits) float64 {
+	if len(s.Peers) == 1 && !s.Archived {
+		return 0
+	}
+	rate := 0.0
 	for i, p := range s.Peers {
 		if p.Receives && !p.Gone {
 			rate += s.Rates[forecast.Uplink(i)]
 		}
 	}
-	return rate
+	return s.vectorBytes(result) / rate
+}
+
+// isAlone reports whether no other peer sends or may own. Its parts and its own result then cross no link.
+func (s *Situation) isAlone(peer int) bool {
+	for i, p := range s.Peers {
+		if i != peer && !p.Gone && (p.Sends || s.Owning[i] != planner.Cannot) {
+			return false
+		}
+	}
+	return s.Peers[peer].Sends
+}
+
+func (s *Situation) isUploading(peer int) bool {
+	return s.Peers[peer].Sends && !s.Peers[peer].Gone && !s.isAlone(peer)
+}
+
+func (s *Situation) isDownloading(peer int) bool {
+	p := s.Peers[peer]
+	return p.Receives && !p.Gone && !p.Lagging && !s.isAlone(peer)
 }
 
 func (s *Situation) most(result quantize.Bits) Choice {
@@ -200,7 +225,7 @@ func (s *Situation) most(result quantize.Bits) Choice {
 	for i := range s.Peers {
 		room := uploadTime*s.Rates[forecast.Uplink(i)] - ackShare*s.vectorBytes(result)
 		c.Codings = append(c.Codings, fit(allreduce.Uniform(quantize.Lossless), 0, func(c allreduce.Coding) bool {
-			return c.Sum(0, s.vectorBytes) <= room
+			return c.Sum(0, s.vectorBytes) <= room || s.isAlone(i)
 		}))
 	}
 	return c
@@ -214,8 +239,8 @@ func (s *Situation) uploadTime() float64 {
 
 // slowestUpload is the longest that a member needs for one bit a value, beside the acknowledgements of a result.
 func (s *Situation) slowestUpload(result quantize.Bits) (seconds float64) {
-	for i, p := range s.Peers {
-		if p.Sends && !p.Gone {
+	for i := range s.Peers {
+		if s.isUploading(i) {
 			seconds = max(seconds, (s.vectorBytes(quantize.MinBits)+ackShare*s.vectorBytes(result))/s.Rates[forecast.Uplink(i)])
 		}
 	}
@@ -223,8 +248,8 @@ func (s *Situation) slowestUpload(result quantize.Bits) (seconds float64) {
 }
 
 func (s *Situation) slowestDownload(result quantize.Bits) (seconds float64) {
-	for i, p := range s.Peers {
-		if p.Receives && !p.Gone && !p.Lagging {
+	for i := range s.Peers {
+		if s.isDownloading(i) {
 			seconds = max(seconds, s.vectorBytes(result)/s.Rates[forecast.Downlink(i)])
 		}
 	}

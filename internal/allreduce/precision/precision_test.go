@@ -128,6 +128,26 @@ func TestTheResultLeavesAJoinerRoom(t *testing.T) {
 	}
 }
 
+func TestALoneMemberLosesBitsOnlyOfAResultThatOthersFetch(t *testing.T) {
+	alone := situationOf(10, kind{1, 8, 8})
+	alone.Proven = []float64{1, 1}
+	c, least := alone.Plan()
+	if noise, _ := alone.Noise(c); noise != 0 || least > alone.Target {
+		t.Errorf("it has %v, and needs %v s", c, least)
+	}
+	if bits := alone.ReviseResult(precision.Progress{Choice: c, Elapsed: 9, Uploads: make([]precision.Upload, 1)}); bits != c.Result {
+		t.Errorf("late in the round the result has %d bits", bits)
+	}
+	followed := situationOf(10, kind{2, 8, 8})
+	followed.Peers[1], followed.Owning[1], followed.Followers, followed.Period = forecast.Peer{}, planner.Cannot, []int{1}, 10
+	alone.Archived = true
+	for _, s := range []precision.Situation{alone, followed} {
+		if c, _ := s.Plan(); c.Result != allreduce.LeastResultBits || c.Codings[0].MeanBits() <= float64(c.Result) {
+			t.Errorf("among %d peers it has %v", len(s.Peers), c)
+		}
+	}
+}
+
 // underWay has every member at 8 bits, with a share of every flow done. The last peer owns all.
 func underWay(s precision.Situation, elapsed, done float64) (precision.Situation, precision.Progress) {
 	p := precision.Progress{Choice: precision.Choice{Result: 8}, Elapsed: elapsed}

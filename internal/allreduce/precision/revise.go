@@ -186,16 +186,16 @@ func (s *Situation) leastUploads(p Progress) (seconds float64) {
 		for _, f := range upload.Flows {
 			chunks += f.Chunks * (1 - f.Turn)
 		}
-		if peer := s.Peers[i]; peer.Sends && !peer.Gone {
-			seconds = max(seconds, peer.ReadyIn+(chunks*s.frameBytes(quantize.MinBits)+ackShare*s.resultLeft(i))/s.Rates[forecast.Uplink(i)])
+		if s.isUploading(i) {
+			seconds = max(seconds, s.Peers[i].ReadyIn+(chunks*s.frameBytes(quantize.MinBits)+ackShare*s.resultLeft(i))/s.Rates[forecast.Uplink(i)])
 		}
 	}
 	return seconds
 }
 
 func (s *Situation) downloadsLeft() (seconds float64) {
-	for i, peer := range s.Peers {
-		if peer.Receives && !peer.Gone && !peer.Lagging {
+	for i := range s.Peers {
+		if s.isDownloading(i) {
 			seconds = max(seconds, s.resultLeft(i)/s.Rates[forecast.Downlink(i)])
 		}
 	}

@@ -29,7 +29,7 @@ func (s *stage) recode(now time.Time, due bool) {
 		choice, s.leastTarget = s.precisions(now).Plan()
 		for i, seat := range s.seats {
 			// A joiner hands in late, as it must fetch the last result first. It has no time to find out that a guess was high.
-			if seat.returning && seat.last.GetStanding() != nil && !s.up(seat).Limited {
+			if seat.returning && seat.last.GetStanding() != nil && !s.up(seat).Limited && len(s.peers) > 1 {
 				choice.Codings[i] = allreduce.Uniform(quantize.MinBits)
 			}
 		}
@@ -114,6 +114,7 @@ func (s *stage) precisions(now time.Time) precision.Situation {
 		if seat.pursuit.behind && seat.absence(now) == nil {
 			p.Followers = append(p.Followers, i)
 		}
+		p.Archived = p.Archived || seat.last.GetStanding().GetKnowsArchive()
 	}
 	return p
 }

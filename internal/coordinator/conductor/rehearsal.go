@@ -52,7 +52,9 @@ func (s *stage) rehearse(now time.Time) {
 		}
 		return
 	}
-	unmeasured := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isActive() && seat.hello != nil && !seat.measured })
+	unmeasured := slices.ContainsFunc(s.seats, func(seat *seat) bool {
+		return seat.isActive() && seat.hello != nil && !seat.measured && seat.usesLink()
+	})
 	idle := now.Sub(s.openedAt)
 	hasTime := s.last == nil || max(idle, s.lastIdle) > rehearseAfter+steadyFor+drainFor // one that is cut short only delays the round
 	if (unmeasured || !s.isRehearsed()) && idle > rehearseAfter && hasTime {
@@ -63,6 +65,10 @@ func (s *stage) rehearse(now time.Time) {
 		})
 	}
 }
+
+// usesLink reports whether a step sends anything over a seat's link. One that is alone shows nothing of it, and must
+// not be held to the guess once it has company.
+func (s *seat) usesLink() bool { return len(s.flows) > 0 || s.stage.isPipelined() }
 
 // isSteady reports whether the rehearsal has stopped teaching what a plan needs: how long a round takes, and what each
 // peer could carry for others. The rounds find out the rest.
@@ -102,7 +108,7 @@ func (s *stage) finishRehearsal(now time.Time) {
 	s.rehearsedPlan, s.rehearsedAt, s.changed = s.plan.Version, now, true
 	for _, seat := range s.seats {
 		if seat.isActive() && seat.hello != nil {
-			seat.measured = true
+			seat.measured = seat.measured || seat.usesLink()
 			seat.quarantined = seat.contributes() && s.isHopeless(seat, outbound)
 		}
 	}

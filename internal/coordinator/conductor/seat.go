@@ -208,6 +208,6 @@ func (s *seat) learnFrom(receipt *pb.Receipt) {
 		s.disputed = min(disputes, mostDisputes-1)
 	}
 	if s.isActive() && receipt.Aborted == "" {
-		s.measured, s.overdue = true, false
+		s.measured, s.overdue = s.measured || s.usesLink(), false
 	}
 }

@@ -362,7 +362,6 @@ func TestAMemberKeepsItsPlaceThroughFourHiccupsInOneRound(t *testing.T) {
 }
 
 func TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost(t *testing.T) {
-	testkit.KnownBug(t, "sound-peers-are-dropped", "it has been well since round 21")
 	if v := Run(9410492005, nil, Hangs.WithTarget()).Violation; v != nil {
 		t.Error(v)
 	}
