@@ -520,7 +520,7 @@ type Guard_Record struct {
 	Steps uint32 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
 	// Its usual weight in those.
 	Weight float32 `protobuf:"fixed32,3,opt,name=weight,proto3" json:"weight,omitempty"`
-	// The logarithm of its usual size in those, if that is below its stage's.
+	// The logarithm of its usual size in those, from a third to 2.
 	LogSize float32 `protobuf:"fixed32,11,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
 	// The steps in a row in which its direction has been in doubt.
 	Doubted uint32 `protobuf:"varint,12,opt,name=doubted,proto3" json:"doubted,omitempty"`

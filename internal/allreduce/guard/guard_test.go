@@ -274,11 +274,24 @@ func TestAFalseWeight(t *testing.T) {
 	})
 	s.wantSuspended(pb.Offence_OFFENCE_WEIGHT, 0)
 
-	s = newStage(t, 4, 4, 4, 4)
-	s.volunteers[0].claims = 200
-	if s.run(10, nil); s.used[0] > 8 {
-		t.Errorf("one that has always claimed too much counts for %g", s.used[0])
+	for _, factor := range []float32{1, 0.01, 0} {
+		s = newStage(t, 4, 4, 4, 4)
+		s.volunteers[0].claims, s.volunteers[0].gradient = 200, times(factor)
+		if s.run(10, nil); s.used[0] > 8 {
+			t.Errorf("one that has always claimed too much, for its gradient times %g, counts for %g", factor, s.used[0])
+		}
 	}
+}
+
+func TestASmallBatchThatGivesNoWeightIsNotSuspended(t *testing.T) {
+	s := newStage(t, 1, 16, 16, 16)
+	s.signal = 0.02
+	for _, v := range s.volunteers {
+		v.claims = 1
+		v.gradient = func(values []float32) { times(float32(math.Exp(0.2 * s.dice.NormFloat64())))(values) }
+	}
+	s.run(500, nil)
+	s.wantSuspended(pb.Offence_OFFENCE_SIZE)
 }
 
 func TestATrueRiseInWeightIsNoAlarm(t *testing.T) {

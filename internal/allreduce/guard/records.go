@@ -99,7 +99,10 @@ func noteSound(record *pb.Guard_Record, weight, logSize float64) {
 	record.Steps = min(record.Steps+1, memorySteps)
 	part, logWeight := 1/float64(record.Steps), math.Log(weight)
 	record.Weight = float32(math.Exp(float64(toward(float32(math.Log(cmp.Or(float64(record.Weight), weight))), logWeight, part))))
-	record.LogSize = toward(record.LogSize, max(math.Log(leastSize), min(logSize, 0)), part)
+	if logSize > math.Log(wildFactor) { // or a slip from a run's first step on would become its usual size
+		logSize = 0
+	}
+	record.LogSize = toward(record.LogSize, max(math.Log(leastSize), min(logSize, math.Log(largeSize))), part)
 	if record.Alarms *= fading; record.Alarms < faded {
 		record.Alarms = 0
 	}

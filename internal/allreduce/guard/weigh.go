@@ -39,6 +39,7 @@ type weighing struct {
 type finding struct {
 	weight  float64 // with which it should count
 	offence pb.Offence
+	isWild  bool
 	hasSize bool    // its vector is not zeros
 	logNorm float64 // by the owners' word, if that is more
 	logSize float64 // over the most that is usual for its weight
@@ -63,7 +64,7 @@ func (s *Step) weigh(peers []Peer) weighing {
 	perMicrobatch, newcomers, agreement := weightPerMicrobatch(peers), s.newcomersWeight(peers), s.usualAgreement(peers)
 	for seat, p := range peers {
 		found, record := &w.members[seat], s.records[p.ID]
-		if found.hasSize && w.hasStandard {
+		if p.contributes() && w.hasStandard {
 			s.judge(found, w, p, perMicrobatch, agreement)
 		}
 		if record.GetSteps() < recordSteps {
@@ -79,28 +80,38 @@ func (s *Step) weigh(peers []Peer) weighing {
 // judge holds one member against the standard.
 func (s *Step) judge(found *finding, w weighing, p Peer, perMicrobatch, usualAgreement float64) {
 	record, tolerated := s.records[p.ID], tolerance(s.last.GetGradients())
-	energy := math.Log(p.Weight) + 2*found.logNorm - w.logEnergy
-	found.logSize = (energy - max(0, math.Log(p.Weight/w.weight))) / 2
+	energy := math.Inf(-1)
+	if found.hasSize {
+		energy = math.Log(p.Weight) + 2*found.logNorm - w.logEnergy
+		found.logSize = (energy - max(0, math.Log(p.Weight/w.weight))) / 2
+	}
+	isBorne := energy <= math.Log(borneEnergy)+2*(tolerated-math.Log(wildFactor))
 	earned, far := float64(record.GetWeight()), float64(farWeight)
 	if perMicrobatch > 0 {
 		earned, far = perMicrobatch*(microbatchesOf(p)+1), farFromSeen // one may be on its way
 	}
-	switch excess := found.logSize - float64(record.GetLogSize()); {
-	case excess > tolerated: // it counts as little as so much noise deserves
-		found.weight, found.offence = max(p.Weight*math.Exp(-2*excess), math.SmallestNonzeroFloat32), pb.Offence_OFFENCE_SIZE
-	case energy <= math.Log(borneEnergy)+2*(tolerated-math.Log(wildFactor)):
-	case earned > 0 && p.Weight > far*earned:
-		found.weight, found.offence = earned, pb.Offence_OFFENCE_WEIGHT
-	case perMicrobatch == 0 && p.Weight > farWeight*w.weight && isNoSurer(record, usualAgreement):
+	ownSize := float64(record.GetLogSize())
+	switch excess := found.logSize - min(ownSize, 0); {
+	case found.hasSize && excess > tolerated: // it counts as little as so much noise deserves
+		found.weight, found.isWild = max(p.Weight*math.Exp(-2*excess), math.SmallestNonzeroFloat32), true
+		if found.logSize-ownSize > tolerated { // one with a small batch that gives no weight is always large
+			found.offence = pb.Offence_OFFENCE_SIZE
+		}
+	case !isBorne && earned > 0 && p.Weight > far*earned:
+		found.weight, found.isWild, found.offence = earned, true, pb.Offence_OFFENCE_WEIGHT
+	case perMicrobatch > 0 && p.Weight > farWeight*earned: // a small norm is easily had, but is no sign of guilt
+		found.weight = earned
+	case perMicrobatch == 0 && p.Weight > farWeight*w.weight && (!found.hasSize || isNoSurer(record, usualAgreement)):
 		found.weight = 2 * w.weight // and no alarm, as data of its own would look the same
 	}
 }
 
 // isNoSurer reports whether a member agrees with the rest no better than is usual, as one with far more samples would.
-// Where all agree well, that shows nothing.
+// Where all agree well, or none does, that shows nothing.
 func isNoSurer(record *pb.Guard_Record, usualAgreement float64) bool {
-	const leastSteps, surer, well = 4, 1.5, 0.5
-	return record.GetMeasured() >= leastSteps && float64(record.Agreement) < surer*usualAgreement && usualAgreement < well
+	const leastSteps, surer, poorly, well = 4, 1.5, 3 * leastAgreement, 0.5
+	isTelling := record.GetMeasured() >= leastSteps && usualAgreement > poorly && usualAgreement < well
+	return isTelling && float64(record.Agreement) < surer*usualAgreement
 }
 
 func (s *Step) usualAgreement(peers []Peer) float64 {
@@ -132,7 +143,7 @@ func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, 
 		if found.hasSize {
 			logNorms = append(logNorms, found.logNorm)
 		}
-		if found.hasSize && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
+		if found.hasSize && !found.isWild {
 			sound, logNorm, logWeight = sound+1, logNorm+found.logNorm, logWeight+math.Log(peers[seat].Weight)
 		}
 	}
@@ -160,7 +171,7 @@ func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, 
 func (w weighing) outliersAfter(last *pb.Guard) float32 {
 	var large, all float64
 	for _, found := range w.members {
-		if found.hasSize && w.hasStandard && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
+		if found.hasSize && w.hasStandard && !found.isWild {
 			if all++; found.logSize > math.Log(largeSize) {
 				large++
 			}
