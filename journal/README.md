@@ -100,6 +100,8 @@ The bugs have [a list of their own](bugs.md).
 - [Three states on a pipeline's disks, and the Llama at 1.3B](95-three-states.md)
 - [Looking ahead, and the same options in the frameworks](96-looking-ahead.md)
 - [Strangers, hostile members and home routers](24-hostile-members.md)
+- [Several addresses, each proved by a dial](122-several-addresses.md)
+- [The switchboard: relays and direct connections behind NAT](123-the-switchboard.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
 - [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)
 - [Seeing it](30-seeing-it.md)

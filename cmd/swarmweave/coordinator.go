@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -23,14 +24,18 @@ type coordinatorCommand struct {
 	// Off by default, as it can lose confirmed receipts. It ends a wait for disks that will not return, which has no other end,
 	// so there is no figure for its gain. Give it once, and only when they are gone for good (journal/06-the-ledger.md,
 	// journal/bug-lone-old-disk-carries-on.md).
-	Force bool   `help:"After an outage, start from a bare majority's disks without waiting for the rest, and give up whatever the peers have seen that they lack. May lose receipts."`
-	Page  string `placeholder:"HOST:PORT" help:"Where to serve the read-only page, /metrics, /healthz and /readyz, or 'off'. The default is PORT+2, on 127.0.0.1."`
+	Force     bool    `help:"After an outage, start from a bare majority's disks without waiting for the rest, and give up whatever the peers have seen that they lack. May lose receipts."`
+	Page      string  `placeholder:"HOST:PORT" help:"Where to serve the read-only page, /metrics, /healthz and /readyz, or 'off'. The default is PORT+2, on 127.0.0.1."`
+	RelayMbit float32 `default:"200" help:"The most that it passes on between peers that cannot connect directly. With 0 it helps no two peers to connect."`
 	// Off, as only the supervisor may turn it on, for its child. A crash of etcd then ends the child alone. The gain was not
 	// measured (journal/40-a-ledger-that-rots.md).
 	Worker bool `hidden:"" env:"-" help:"Do the work in this process. The coordinator starts its child so."`
 }
 
 func (c coordinatorCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Context) error {
+	if !(c.RelayMbit >= 0 && c.RelayMbit <= 1e6) {
+		return errors.New("--relay-mbit must be from 0 to a million")
+	}
 	asDaemon(log)
 	if c.Worker {
 		return c.work(ctx, log)
@@ -71,6 +76,7 @@ func (c coordinatorCommand) work(ctx context.Context, log *slog.Logger) error {
 		debug.SetGCPercent(300) // a collection scans five stacks a volunteer, and commits wait meanwhile
 	}
 	config := ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, MemoryDir: coordinator.MemoryDir, Log: log}
+	config.RelayRate = float64(c.RelayMbit) * 1e6 / 8
 	unlock, err := ledger.LockFolder(config)
 	if err != nil {
 		return err

@@ -27,7 +27,9 @@ func (c labExecCommand) Run(ctx context.Context) error {
 		return err
 	}
 	for i := range s.Entries {
-		s.Entries[i].Reachable = s.Entries[i].Reachable || c.NoNAT
+		if c.NoNAT {
+			s.Entries[i].Reachable, s.Entries[i].NAT = true, ""
+		}
 	}
 	if err := wan.Enter(); err != nil {
 		return err

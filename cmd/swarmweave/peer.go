@@ -54,6 +54,9 @@ func (f volunteerFlags) name() (string, error) {
 type peerCommand struct {
 	Invite string `arg:"" env:"SWARMWEAVE_INVITE" help:"The run's invite, from its organiser. Other users of this machine can read an argument, but not the variable."`
 	peerFlags
+	// Off by default, as steps must wait for a trainer that is starting. Turn it on for a server that lends its link to homes
+	// behind NAT, which then need no relay (journal/123-the-switchboard.md).
+	NoTrainer bool `help:"Only aggregate for the others. No step waits for this peer's hand-in."`
 }
 
 type peerFlags struct {
@@ -91,6 +94,7 @@ func (c peerCommand) Run(ctx context.Context, log *slog.Logger, line *terminal.L
 	if err != nil {
 		return err
 	}
+	config.NoTrainer = c.NoTrainer
 	return c.run(ctx, config, line)
 }
 

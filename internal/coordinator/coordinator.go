@@ -18,6 +18,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/switchboard"
 )
 
 // A Coordinator serves for as long as its ledger does.
@@ -29,6 +30,7 @@ type Coordinator struct {
 	server      *control.Server
 	log         *slog.Logger
 	dir         string
+	relayRate   float64
 	clock       func() time.Time // the conductor's
 	readers     readers
 	running     sync.WaitGroup
@@ -45,9 +47,10 @@ type Coordinator struct {
 	// recordedAt is when this coordinator last saw the open rounds recorded, by whichever leader.
 	recordedAt atomic.Value
 
-	mu       sync.Mutex
-	sessions map[*session]bool
-	revoked  []identity.ID // it only grows, so orders may share it
+	mu         sync.Mutex
+	sessions   map[*session]bool
+	sessionsOf map[identity.ID][]*session // without those that are relayed
+	revoked    []identity.ID              // it only grows, so orders may share it
 }
 
 // Run is a coordinator from its start until ctx ends.
@@ -94,6 +97,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock fu
 	defer listener.Close()
 	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, sessions: map[*session]bool{}}
 	c.dir, c.clock, c.readers.turns = config.Dir, clock, map[queue]map[identity.ID]*turn{}
+	c.relayRate, c.sessionsOf = config.RelayRate, map[identity.ID][]*session{}
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}
@@ -126,6 +130,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock fu
 	ctx, stop := context.WithCancel(ctx)
 	server := control.NewServer(credentials)
 	c.server = server
+	server.Host(switchboard.NewBoard(ctx, c.relayRate, c.ring))
 	for _, id := range c.revoked {
 		server.Bar(id)
 	}

@@ -29,12 +29,16 @@ func newDiagnostics(w *watcher) *diagnostics {
 
 // Needs says what the run asks of a machine.
 func (d *diagnostics) Needs(ctx context.Context, _ *pb.NeedsRequest) (*pb.NeedsReply, error) {
-	if _, err := d.watcher.caller(ctx, identity.Peer); err != nil {
+	who, err := d.watcher.caller(ctx, identity.Peer)
+	if err != nil {
 		return nil, err
 	}
 	settings := d.watcher.ledger.Settings()
 	run := d.watcher.Overview()
-	return &pb.NeedsReply{Values: settings.Values, DeadlineMs: uint32(1000*run.DeadlineS + 0.5), VectorBytes: run.VectorBytes}, nil
+	return &pb.NeedsReply{
+		Values: settings.Values, DeadlineMs: uint32(1000*run.DeadlineS + 0.5), VectorBytes: run.VectorBytes,
+		Peers: d.watcher.someOpenPeers(who.ID), RelayRate: uint64(d.watcher.relayRate),
+	}, nil
 }
 
 // Upload times the caller's uplink.

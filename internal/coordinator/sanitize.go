@@ -19,6 +19,7 @@ func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 	if report.Address != "" && !hmac.Equal(report.AddressSeal, c.authority.SealAddress(from.id, report.Address)) {
 		report.Address = ""
 	}
+	c.sanitizeDetour(report)
 	if h := report.HandIn; h != nil && !(h.Norm >= 0 && h.Norm <= math.MaxFloat32) {
 		h.Norm = math.MaxFloat32 // for which it is dropped as absurd
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -25,6 +26,7 @@ type session struct {
 	relayed bool // the stream is another coordinator's, on the peer's behalf
 	orders  *control.Mailbox[pb.Order]
 	end     context.CancelCauseFunc
+	address atomic.Value // the last that it has reported
 	// The term in which the peer's history was last checked, what it showed, and the outcome. Only the stream's reader uses them.
 	tracedIn     uint64
 	shown        []*pb.Testimony
@@ -86,6 +88,7 @@ func (c *Coordinator) register(s *session, from net.Addr) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sessions[s] = true
+	c.noteSession(s, true)
 	if slices.Contains(c.revoked, s.id) {
 		s.end(control.ErrRevoked) // just now, or behind a relay
 	}
@@ -97,6 +100,7 @@ func (c *Coordinator) unregister(s *session) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.sessions, s)
+	c.noteSession(s, false)
 	if t := c.term.Load(); t != nil && t.routes[s.id].session == s {
 		delete(t.routes, s.id)
 	}
@@ -116,6 +120,7 @@ func (c *Coordinator) listen(ctx context.Context, s *session, stream pb.Coordina
 			return
 		}
 		c.sanitize(s, report)
+		s.address.Store(report.Address)
 		c.answerRoll(ctx, s, report)
 		if !c.hear(s, report) && !s.relayed {
 			forwarding = c.forward(ctx, s, forwarding, report)

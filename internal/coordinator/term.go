@@ -93,6 +93,7 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 	if err != nil {
 		return err
 	}
+	config.RelayRate = c.relayRate
 	t := &term{
 		ctx: ctx, end: end, ledger: claimed, conductor: conductor.New(time.Now(), config), routes: map[uint64]route{},
 		reports: make(chan incomingReport, mostWaiting), stored: make(chan []*pb.Receipt, config.Settings.Stages),

@@ -37,6 +37,8 @@ type Config struct {
 	Force bool
 	// MemoryDir is where a lone coordinator notes what it has confirmed. It is no part of the disk that Dir is on, and may be empty.
 	MemoryDir string
+	// RelayRate is the most that the coordinator passes on between peers, in bytes a second.
+	RelayRate float64
 	Log       *slog.Logger
 
 	// listenAt lets tests put a proxy on the port that the others dial.

@@ -55,8 +55,8 @@ func (r *Record) health(now time.Time, o Overview) Health {
 	}
 	stalls, idleness := append(r.losses(), stallsOf(o)...), r.idleness(now, o)
 	accusations, remarks := r.accusations(o.Suspects)
-	strains := slices.Concat(r.setbacks(), accusations, r.heldBack(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.strains(o))
-	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, remarks)...)}
+	strains := slices.Concat(r.setbacks(), accusations, r.heldBack(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.relayStrains(), r.strains(o))
+	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, r.relayNotes(), remarks)...)}
 	if o.Archive != nil && o.Archive.Warning != "" { // no step suffers for it, so the verdict stands
 		health.Concerns = append(health.Concerns, o.Archive.Warning)
 	}
@@ -140,7 +140,7 @@ func (r *Record) strains(o Overview) (strains []string) {
 	if aborted > 0 {
 		strains = append(strains, fmt.Sprintf("%s aborted in the last %d steps.", counted(aborted, "round"), recentSteps))
 	}
-	if out, in := o.Peers[Out]+o.Peers[Silent], o.Peers[Member]; float64(out) > manyOut*float64(in+out) {
+	if out, in := o.Peers[Out]+o.Peers[Silent]-int(r.glance.GetWithoutTrainers()), o.Peers[Member]; float64(out) > manyOut*float64(in+out) {
 		strains = append(strains, fmt.Sprintf("The open rounds go without %d of %s: the list of peers says why.", out, counted(in+out, "peer")))
 	}
 	if o.Ratio > farRatio && o.WaitS-o.WaitS/o.Ratio > farS {

@@ -1139,6 +1139,60 @@ func (x *Duty) GetPace() *Pace {
 	return nil
 }
 
+// A Ring asks a peer to dial the switchboard of the coordinator that sends it, as another peer waits there.
+type Ring struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The two are to connect directly.
+	ToMeet        bool `protobuf:"varint,2,opt,name=to_meet,json=toMeet,proto3" json:"to_meet,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ring) Reset() {
+	*x = Ring{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ring) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ring) ProtoMessage() {}
+
+func (x *Ring) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ring.ProtoReflect.Descriptor instead.
+func (*Ring) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Ring) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Ring) GetToMeet() bool {
+	if x != nil {
+		return x.ToMeet
+	}
+	return false
+}
+
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero in the heartbeat of a coordinator that does not conduct.
@@ -1176,7 +1230,8 @@ type Order struct {
 	// All who have been revoked. It comes at the start of a line, and whenever it has grown.
 	Revoked []uint64 `protobuf:"fixed64,40,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// At the start of a line: the IP address from which the peer seems to call.
-	SeenAs string `protobuf:"bytes,41,opt,name=seen_as,json=seenAs,proto3" json:"seen_as,omitempty"`
+	SeenAs string  `protobuf:"bytes,41,opt,name=seen_as,json=seenAs,proto3" json:"seen_as,omitempty"`
+	Rings  []*Ring `protobuf:"bytes,230,rep,name=rings,proto3" json:"rings,omitempty"`
 	// The ledger has lost a step that this peer has seen, so its reports are not heard.
 	HistoryLost bool `protobuf:"varint,42,opt,name=history_lost,json=historyLost,proto3" json:"history_lost,omitempty"`
 	// Of the conductor's term, unless the peer has shown that it has it.
@@ -1194,7 +1249,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1261,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1274,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Order) GetEpoch() uint64 {
@@ -1376,6 +1431,13 @@ func (x *Order) GetSeenAs() string {
 	return ""
 }
 
+func (x *Order) GetRings() []*Ring {
+	if x != nil {
+		return x.Rings
+	}
+	return nil
+}
+
 func (x *Order) GetHistoryLost() bool {
 	if x != nil {
 		return x.HistoryLost
@@ -1430,13 +1492,15 @@ type Hello struct {
 	Schedule  *Schedule `protobuf:"bytes,5,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// What the machine has for a stage's weights and gradient. Zero if it has not said.
 	StageMemoryBytes uint64 `protobuf:"varint,30,opt,name=stage_memory_bytes,json=stageMemoryBytes,proto3" json:"stage_memory_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// It is there only to aggregate, so no step waits for its hand-in.
+	NoTrainer     bool `protobuf:"varint,230,opt,name=no_trainer,json=noTrainer,proto3" json:"no_trainer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1512,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1525,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hello) GetDeclared() float32 {
@@ -1506,6 +1570,13 @@ func (x *Hello) GetStageMemoryBytes() uint64 {
 	return 0
 }
 
+func (x *Hello) GetNoTrainer() bool {
+	if x != nil {
+		return x.NoTrainer
+	}
+	return false
+}
+
 // Progress is a peer's part in the schedule that it follows. Amounts are in chunks.
 type Progress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1532,7 +1603,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1615,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1628,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Progress) GetFlows() []*Progress_Flow {
@@ -1651,7 +1722,7 @@ type Norms struct {
 
 func (x *Norms) Reset() {
 	*x = Norms{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1734,7 @@ func (x *Norms) String() string {
 func (*Norms) ProtoMessage() {}
 
 func (x *Norms) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1747,7 @@ func (x *Norms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Norms.ProtoReflect.Descriptor instead.
 func (*Norms) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Norms) GetPartSquares() []float64 {
@@ -1715,7 +1786,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1798,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1811,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Traffic) GetIntervalUs() uint32 {
@@ -1800,7 +1871,7 @@ type HandIn struct {
 
 func (x *HandIn) Reset() {
 	*x = HandIn{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1883,7 @@ func (x *HandIn) String() string {
 func (*HandIn) ProtoMessage() {}
 
 func (x *HandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1896,7 @@ func (x *HandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandIn.ProtoReflect.Descriptor instead.
 func (*HandIn) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HandIn) GetId() uint64 {
@@ -1895,7 +1966,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1978,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1991,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Miss) GetStep() uint64 {
@@ -1946,6 +2017,11 @@ type Report struct {
 	// Both as in a DialBackReply. Only package link looks inside an address.
 	Address     string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	AddressSeal []byte `protobuf:"bytes,230,opt,name=address_seal,json=addressSeal,proto3" json:"address_seal,omitempty"`
+	// For a peer that nothing can dial: an address that needs a coordinator's help, and whether only to connect.
+	Detour         string `protobuf:"bytes,232,opt,name=detour,proto3" json:"detour,omitempty"`
+	DetourIsDirect bool   `protobuf:"varint,233,opt,name=detour_is_direct,json=detourIsDirect,proto3" json:"detour_is_direct,omitempty"`
+	// How many peers it reaches only through a coordinator's relay.
+	RelayedNeighbours uint32 `protobuf:"varint,234,opt,name=relayed_neighbours,json=relayedNeighbours,proto3" json:"relayed_neighbours,omitempty"`
 	// The schedule that the peer follows. Reporting it acknowledges its plan.
 	Epoch    uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Serial   uint64    `protobuf:"varint,6,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -1987,7 +2063,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2075,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2088,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetLife() uint64 {
@@ -2048,6 +2124,27 @@ func (x *Report) GetAddressSeal() []byte {
 		return x.AddressSeal
 	}
 	return nil
+}
+
+func (x *Report) GetDetour() string {
+	if x != nil {
+		return x.Detour
+	}
+	return ""
+}
+
+func (x *Report) GetDetourIsDirect() bool {
+	if x != nil {
+		return x.DetourIsDirect
+	}
+	return false
+}
+
+func (x *Report) GetRelayedNeighbours() uint32 {
+	if x != nil {
+		return x.RelayedNeighbours
+	}
+	return 0
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -2225,7 +2322,7 @@ type Schedule_Excerpt struct {
 
 func (x *Schedule_Excerpt) Reset() {
 	*x = Schedule_Excerpt{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2334,7 @@ func (x *Schedule_Excerpt) String() string {
 func (*Schedule_Excerpt) ProtoMessage() {}
 
 func (x *Schedule_Excerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2382,7 @@ type Schedule_Span struct {
 
 func (x *Schedule_Span) Reset() {
 	*x = Schedule_Span{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2394,7 @@ func (x *Schedule_Span) String() string {
 func (*Schedule_Span) ProtoMessage() {}
 
 func (x *Schedule_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2441,7 @@ type Schedule_Summary struct {
 
 func (x *Schedule_Summary) Reset() {
 	*x = Schedule_Summary{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2453,7 @@ func (x *Schedule_Summary) String() string {
 func (*Schedule_Summary) ProtoMessage() {}
 
 func (x *Schedule_Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2514,7 @@ type Estimate_Path struct {
 
 func (x *Estimate_Path) Reset() {
 	*x = Estimate_Path{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2526,7 @@ func (x *Estimate_Path) String() string {
 func (*Estimate_Path) ProtoMessage() {}
 
 func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2578,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2590,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2676,7 @@ type Pace_Level struct {
 
 func (x *Pace_Level) Reset() {
 	*x = Pace_Level{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2688,7 @@ func (x *Pace_Level) String() string {
 func (*Pace_Level) ProtoMessage() {}
 
 func (x *Pace_Level) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2745,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2757,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2770,7 @@ func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Flow.ProtoReflect.Descriptor instead.
 func (*Progress_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Progress_Flow) GetSeat() uint32 {
@@ -2754,7 +2851,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2863,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2876,7 @@ func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Neighbour.ProtoReflect.Descriptor instead.
 func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Traffic_Neighbour) GetId() uint64 {
@@ -2866,7 +2963,7 @@ type Traffic_Uplink struct {
 
 func (x *Traffic_Uplink) Reset() {
 	*x = Traffic_Uplink{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2975,7 @@ func (x *Traffic_Uplink) String() string {
 func (*Traffic_Uplink) ProtoMessage() {}
 
 func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2988,7 @@ func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Uplink.ProtoReflect.Descriptor instead.
 func (*Traffic_Uplink) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *Traffic_Uplink) GetBudget() float32 {
@@ -3054,7 +3151,10 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Duty\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\bschedule\x18\x02 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12'\n" +
-	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xeb\b\n" +
+	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"7\n" +
+	"\x04Ring\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x17\n" +
+	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\"\x97\t\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12-\n" +
@@ -3079,7 +3179,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12\"\n" +
 	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
 	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +
-	"\aseen_as\x18) \x01(\tR\x06seenAs\x12!\n" +
+	"\aseen_as\x18) \x01(\tR\x06seenAs\x12*\n" +
+	"\x05rings\x18\xe6\x01 \x03(\v2\x13.swarmweave.v1.RingR\x05rings\x12!\n" +
 	"\fhistory_lost\x18* \x01(\bR\vhistoryLost\x127\n" +
 	"\ttestimony\x18\x83\x01 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x12#\n" +
 	"\rledger_is_old\x18\x84\x01 \x01(\bR\vledgerIsOld\x12#\n" +
@@ -3087,7 +3188,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
 	"\tsame_pace\x18\n" +
 	" \x01(\bR\bsamePaceB\a\n" +
-	"\x05_stay\"\x87\x02\n" +
+	"\x05_stay\"\xa7\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\bdeclared\x18\x01 \x01(\x02H\x00R\bdeclared\x88\x01\x01\x12\x19\n" +
 	"\bup_limit\x18\x02 \x01(\x02R\aupLimit\x12\x1d\n" +
@@ -3095,7 +3196,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"down_limit\x18\x03 \x01(\x02R\tdownLimit\x123\n" +
 	"\bestimate\x18\x04 \x01(\v2\x17.swarmweave.v1.EstimateR\bestimate\x123\n" +
 	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12,\n" +
-	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytesB\v\n" +
+	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytes\x12\x1e\n" +
+	"\n" +
+	"no_trainer\x18\xe6\x01 \x01(\bR\tnoTrainerB\v\n" +
 	"\t_declared\"\xb5\x05\n" +
 	"\bProgress\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.swarmweave.v1.Progress.FlowR\x05flows\x12'\n" +
@@ -3163,13 +3266,16 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\x80\t\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xf4\t\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
 	"\x05hello\x18\x03 \x01(\v2\x14.swarmweave.v1.HelloR\x05hello\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12\"\n" +
-	"\faddress_seal\x18\xe6\x01 \x01(\fR\vaddressSeal\x12\x14\n" +
+	"\faddress_seal\x18\xe6\x01 \x01(\fR\vaddressSeal\x12\x17\n" +
+	"\x06detour\x18\xe8\x01 \x01(\tR\x06detour\x12)\n" +
+	"\x10detour_is_direct\x18\xe9\x01 \x01(\bR\x0edetourIsDirect\x12.\n" +
+	"\x12relayed_neighbours\x18\xea\x01 \x01(\rR\x11relayedNeighbours\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x06 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04plan\x18\r \x01(\x04R\x04plan\x12\x14\n" +
@@ -3224,7 +3330,7 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Bans)(nil),                // 0: swarmweave.v1.Bans
 	(*EnrolRequest)(nil),        // 1: swarmweave.v1.EnrolRequest
@@ -3238,130 +3344,132 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Estimate)(nil),            // 9: swarmweave.v1.Estimate
 	(*Pace)(nil),                // 10: swarmweave.v1.Pace
 	(*Duty)(nil),                // 11: swarmweave.v1.Duty
-	(*Order)(nil),               // 12: swarmweave.v1.Order
-	(*Hello)(nil),               // 13: swarmweave.v1.Hello
-	(*Progress)(nil),            // 14: swarmweave.v1.Progress
-	(*Norms)(nil),               // 15: swarmweave.v1.Norms
-	(*Traffic)(nil),             // 16: swarmweave.v1.Traffic
-	(*HandIn)(nil),              // 17: swarmweave.v1.HandIn
-	(*Miss)(nil),                // 18: swarmweave.v1.Miss
-	(*Report)(nil),              // 19: swarmweave.v1.Report
-	(*Schedule_Excerpt)(nil),    // 20: swarmweave.v1.Schedule.Excerpt
-	(*Schedule_Span)(nil),       // 21: swarmweave.v1.Schedule.Span
-	(*Schedule_Summary)(nil),    // 22: swarmweave.v1.Schedule.Summary
-	(*Estimate_Path)(nil),       // 23: swarmweave.v1.Estimate.Path
-	(*Pace_Flow)(nil),           // 24: swarmweave.v1.Pace.Flow
-	(*Pace_Level)(nil),          // 25: swarmweave.v1.Pace.Level
-	(*Progress_Flow)(nil),       // 26: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil),   // 27: swarmweave.v1.Traffic.Neighbour
-	(*Traffic_Uplink)(nil),      // 28: swarmweave.v1.Traffic.Uplink
-	nil,                         // 29: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),                // 30: swarmweave.v1.Mark
-	(*Testimony)(nil),           // 31: swarmweave.v1.Testimony
-	(*Drop)(nil),                // 32: swarmweave.v1.Drop
-	(*Range)(nil),               // 33: swarmweave.v1.Range
-	(*Slice)(nil),               // 34: swarmweave.v1.Slice
-	(Controls_State)(0),         // 35: swarmweave.v1.Controls.State
-	(*Bounds)(nil),              // 36: swarmweave.v1.Bounds
-	(*Probe)(nil),               // 37: swarmweave.v1.Probe
-	(*Receipt)(nil),             // 38: swarmweave.v1.Receipt
-	(*Course)(nil),              // 39: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 40: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 41: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 42: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 43: swarmweave.v1.Position
-	(*Measures)(nil),            // 44: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 45: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 46: swarmweave.v1.Shift
-	(*Standing)(nil),            // 47: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 48: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 49: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 50: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 51: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 52: swarmweave.v1.DealRequest
-	(*RecipeReply)(nil),         // 53: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 54: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 55: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 56: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 57: swarmweave.v1.Volunteer
+	(*Ring)(nil),                // 12: swarmweave.v1.Ring
+	(*Order)(nil),               // 13: swarmweave.v1.Order
+	(*Hello)(nil),               // 14: swarmweave.v1.Hello
+	(*Progress)(nil),            // 15: swarmweave.v1.Progress
+	(*Norms)(nil),               // 16: swarmweave.v1.Norms
+	(*Traffic)(nil),             // 17: swarmweave.v1.Traffic
+	(*HandIn)(nil),              // 18: swarmweave.v1.HandIn
+	(*Miss)(nil),                // 19: swarmweave.v1.Miss
+	(*Report)(nil),              // 20: swarmweave.v1.Report
+	(*Schedule_Excerpt)(nil),    // 21: swarmweave.v1.Schedule.Excerpt
+	(*Schedule_Span)(nil),       // 22: swarmweave.v1.Schedule.Span
+	(*Schedule_Summary)(nil),    // 23: swarmweave.v1.Schedule.Summary
+	(*Estimate_Path)(nil),       // 24: swarmweave.v1.Estimate.Path
+	(*Pace_Flow)(nil),           // 25: swarmweave.v1.Pace.Flow
+	(*Pace_Level)(nil),          // 26: swarmweave.v1.Pace.Level
+	(*Progress_Flow)(nil),       // 27: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 28: swarmweave.v1.Traffic.Neighbour
+	(*Traffic_Uplink)(nil),      // 29: swarmweave.v1.Traffic.Uplink
+	nil,                         // 30: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 31: swarmweave.v1.Mark
+	(*Testimony)(nil),           // 32: swarmweave.v1.Testimony
+	(*Drop)(nil),                // 33: swarmweave.v1.Drop
+	(*Range)(nil),               // 34: swarmweave.v1.Range
+	(*Slice)(nil),               // 35: swarmweave.v1.Slice
+	(Controls_State)(0),         // 36: swarmweave.v1.Controls.State
+	(*Bounds)(nil),              // 37: swarmweave.v1.Bounds
+	(*Probe)(nil),               // 38: swarmweave.v1.Probe
+	(*Receipt)(nil),             // 39: swarmweave.v1.Receipt
+	(*Course)(nil),              // 40: swarmweave.v1.Course
+	(*Source_Holder)(nil),       // 41: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 42: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 43: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 44: swarmweave.v1.Position
+	(*Measures)(nil),            // 45: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 46: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 47: swarmweave.v1.Shift
+	(*Standing)(nil),            // 48: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 49: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 50: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 51: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 52: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 53: swarmweave.v1.DealRequest
+	(*RecipeReply)(nil),         // 54: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 55: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 56: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 57: swarmweave.v1.Dealt
+	(*Volunteer)(nil),           // 58: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	30, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	31, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	32, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	33, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
+	31, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	32, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	33, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	34, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
 	7,  // 4: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	34, // 5: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	34, // 6: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	35, // 7: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	36, // 8: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	20, // 9: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
-	23, // 10: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	24, // 11: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	35, // 5: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	35, // 6: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	36, // 7: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	37, // 8: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	21, // 9: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	24, // 10: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	25, // 11: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
 	9,  // 12: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	25, // 13: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	26, // 13: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
 	8,  // 14: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
 	10, // 15: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	37, // 16: swarmweave.v1.Order.probes:type_name -> swarmweave.v1.Probe
-	37, // 17: swarmweave.v1.Order.findings:type_name -> swarmweave.v1.Probe
-	38, // 18: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	38, // 16: swarmweave.v1.Order.probes:type_name -> swarmweave.v1.Probe
+	38, // 17: swarmweave.v1.Order.findings:type_name -> swarmweave.v1.Probe
+	39, // 18: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
 	8,  // 19: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	39, // 20: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	40, // 20: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
 	10, // 21: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
 	11, // 22: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	40, // 23: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	40, // 24: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	41, // 25: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	42, // 26: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	43, // 27: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	31, // 28: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	9,  // 29: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	8,  // 30: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	26, // 31: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	15, // 32: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	44, // 33: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	27, // 34: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	28, // 35: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	45, // 36: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	13, // 37: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	17, // 38: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	18, // 39: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	14, // 40: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	19, // 41: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	46, // 42: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	16, // 43: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	47, // 44: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	48, // 45: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	30, // 46: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	31, // 47: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	29, // 48: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	22, // 49: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	21, // 50: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 51: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 52: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	49, // 53: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	50, // 54: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	51, // 55: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	52, // 56: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	19, // 57: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 58: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	6,  // 59: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 60: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 61: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 62: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	53, // 63: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	54, // 64: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	55, // 65: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	56, // 66: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	12, // 67: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	38, // 68: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	57, // 69: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 70: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	61, // [61:71] is the sub-list for method output_type
-	51, // [51:61] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	41, // 23: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	41, // 24: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	42, // 25: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	43, // 26: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	44, // 27: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	12, // 28: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	32, // 29: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	9,  // 30: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	8,  // 31: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	27, // 32: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	16, // 33: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	45, // 34: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	28, // 35: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	29, // 36: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	46, // 37: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	14, // 38: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	18, // 39: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	19, // 40: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	15, // 41: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	20, // 42: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	47, // 43: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	17, // 44: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	48, // 45: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	49, // 46: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	31, // 47: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	32, // 48: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	30, // 49: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	23, // 50: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	22, // 51: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 52: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 53: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	50, // 54: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	51, // 55: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	52, // 56: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	53, // 57: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	20, // 58: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 59: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	6,  // 60: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 61: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 62: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 63: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	54, // 64: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	55, // 65: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	56, // 66: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	57, // 67: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	13, // 68: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	39, // 69: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	58, // 70: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 71: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	62, // [62:72] is the sub-list for method output_type
+	52, // [52:62] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -3377,18 +3485,18 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[9].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[12].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[13].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[17].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[19].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[27].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[14].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

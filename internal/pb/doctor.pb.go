@@ -64,8 +64,12 @@ type NeedsReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Values uint64                 `protobuf:"varint,1,opt,name=values,proto3" json:"values,omitempty"`
 	// What one vector takes on the wire. Zero while there is no conductor.
-	VectorBytes   uint64 `protobuf:"varint,2,opt,name=vector_bytes,json=vectorBytes,proto3" json:"vector_bytes,omitempty"`
-	DeadlineMs    uint32 `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	VectorBytes uint64 `protobuf:"varint,2,opt,name=vector_bytes,json=vectorBytes,proto3" json:"vector_bytes,omitempty"`
+	DeadlineMs  uint32 `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// A few that can be dialled.
+	Peers []*NeedsReply_Peer `protobuf:"bytes,230,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The bytes a second that this coordinator relays at most.
+	RelayRate     uint64 `protobuf:"varint,231,opt,name=relay_rate,json=relayRate,proto3" json:"relay_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +121,20 @@ func (x *NeedsReply) GetVectorBytes() uint64 {
 func (x *NeedsReply) GetDeadlineMs() uint32 {
 	if x != nil {
 		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *NeedsReply) GetPeers() []*NeedsReply_Peer {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+func (x *NeedsReply) GetRelayRate() uint64 {
+	if x != nil {
+		return x.RelayRate
 	}
 	return 0
 }
@@ -246,18 +264,76 @@ func (*DownloadRequest) Descriptor() ([]byte, []int) {
 	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{4}
 }
 
+type NeedsReply_Peer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NeedsReply_Peer) Reset() {
+	*x = NeedsReply_Peer{}
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NeedsReply_Peer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NeedsReply_Peer) ProtoMessage() {}
+
+func (x *NeedsReply_Peer) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_doctor_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NeedsReply_Peer.ProtoReflect.Descriptor instead.
+func (*NeedsReply_Peer) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *NeedsReply_Peer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NeedsReply_Peer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 var File_swarmweave_v1_doctor_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_doctor_proto_rawDesc = "" +
 	"\n" +
 	"\x1aswarmweave/v1/doctor.proto\x12\rswarmweave.v1\"\x0e\n" +
-	"\fNeedsRequest\"h\n" +
+	"\fNeedsRequest\"\xf1\x01\n" +
 	"\n" +
 	"NeedsReply\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\x04R\x06values\x12!\n" +
 	"\fvector_bytes\x18\x02 \x01(\x04R\vvectorBytes\x12\x1f\n" +
 	"\vdeadline_ms\x18\x03 \x01(\rR\n" +
-	"deadlineMs\"\x1e\n" +
+	"deadlineMs\x125\n" +
+	"\x05peers\x18\xe6\x01 \x03(\v2\x1e.swarmweave.v1.NeedsReply.PeerR\x05peers\x12\x1e\n" +
+	"\n" +
+	"relay_rate\x18\xe7\x01 \x01(\x04R\trelayRate\x1a0\n" +
+	"\x04Peer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x1e\n" +
 	"\x06Filler\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\fR\x05bytes\"!\n" +
 	"\vUploadReply\x12\x12\n" +
@@ -280,26 +356,28 @@ func file_swarmweave_v1_doctor_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_doctor_proto_rawDescData
 }
 
-var file_swarmweave_v1_doctor_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_swarmweave_v1_doctor_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_swarmweave_v1_doctor_proto_goTypes = []any{
 	(*NeedsRequest)(nil),    // 0: swarmweave.v1.NeedsRequest
 	(*NeedsReply)(nil),      // 1: swarmweave.v1.NeedsReply
 	(*Filler)(nil),          // 2: swarmweave.v1.Filler
 	(*UploadReply)(nil),     // 3: swarmweave.v1.UploadReply
 	(*DownloadRequest)(nil), // 4: swarmweave.v1.DownloadRequest
+	(*NeedsReply_Peer)(nil), // 5: swarmweave.v1.NeedsReply.Peer
 }
 var file_swarmweave_v1_doctor_proto_depIdxs = []int32{
-	0, // 0: swarmweave.v1.Diagnostics.Needs:input_type -> swarmweave.v1.NeedsRequest
-	2, // 1: swarmweave.v1.Diagnostics.Upload:input_type -> swarmweave.v1.Filler
-	4, // 2: swarmweave.v1.Diagnostics.Download:input_type -> swarmweave.v1.DownloadRequest
-	1, // 3: swarmweave.v1.Diagnostics.Needs:output_type -> swarmweave.v1.NeedsReply
-	3, // 4: swarmweave.v1.Diagnostics.Upload:output_type -> swarmweave.v1.UploadReply
-	2, // 5: swarmweave.v1.Diagnostics.Download:output_type -> swarmweave.v1.Filler
-	3, // [3:6] is the sub-list for method output_type
-	0, // [0:3] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	5, // 0: swarmweave.v1.NeedsReply.peers:type_name -> swarmweave.v1.NeedsReply.Peer
+	0, // 1: swarmweave.v1.Diagnostics.Needs:input_type -> swarmweave.v1.NeedsRequest
+	2, // 2: swarmweave.v1.Diagnostics.Upload:input_type -> swarmweave.v1.Filler
+	4, // 3: swarmweave.v1.Diagnostics.Download:input_type -> swarmweave.v1.DownloadRequest
+	1, // 4: swarmweave.v1.Diagnostics.Needs:output_type -> swarmweave.v1.NeedsReply
+	3, // 5: swarmweave.v1.Diagnostics.Upload:output_type -> swarmweave.v1.UploadReply
+	2, // 6: swarmweave.v1.Diagnostics.Download:output_type -> swarmweave.v1.Filler
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_doctor_proto_init() }
@@ -313,7 +391,7 @@ func file_swarmweave_v1_doctor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_doctor_proto_rawDesc), len(file_swarmweave_v1_doctor_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

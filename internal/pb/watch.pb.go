@@ -82,6 +82,9 @@ type Glance struct {
 	Waiting          []*Glance_Seat `protobuf:"bytes,6,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	MicrobatchesDone uint32         `protobuf:"varint,7,opt,name=microbatches_done,json=microbatchesDone,proto3" json:"microbatches_done,omitempty"`
 	Archive          *ArchiveGlance `protobuf:"bytes,70,opt,name=archive,proto3" json:"archive,omitempty"`
+	Relay            *Glance_Relay  `protobuf:"bytes,230,opt,name=relay,proto3" json:"relay,omitempty"`
+	// How many seats are out of the averages because they are there only to aggregate.
+	WithoutTrainers uint32 `protobuf:"varint,231,opt,name=without_trainers,json=withoutTrainers,proto3" json:"without_trainers,omitempty"`
 	// The coordinators that have been heard of lately, the conductor's first.
 	Coordinators  []string `protobuf:"bytes,8,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -172,6 +175,20 @@ func (x *Glance) GetArchive() *ArchiveGlance {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *Glance) GetRelay() *Glance_Relay {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
+func (x *Glance) GetWithoutTrainers() uint32 {
+	if x != nil {
+		return x.WithoutTrainers
+	}
+	return 0
 }
 
 func (x *Glance) GetCoordinators() []string {
@@ -541,6 +558,69 @@ func (x *Glance_Precision) GetLeastTargetS() float32 {
 	return 0
 }
 
+type Glance_Relay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The conducting coordinator's limit, in bytes a second.
+	Rate uint64 `protobuf:"varint,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	// How many peers use it.
+	Peers uint32 `protobuf:"varint,2,opt,name=peers,proto3" json:"peers,omitempty"`
+	// No owner can be reached without it.
+	CarriesAll    bool `protobuf:"varint,3,opt,name=carries_all,json=carriesAll,proto3" json:"carries_all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Glance_Relay) Reset() {
+	*x = Glance_Relay{}
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Glance_Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Glance_Relay) ProtoMessage() {}
+
+func (x *Glance_Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Glance_Relay.ProtoReflect.Descriptor instead.
+func (*Glance_Relay) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_watch_proto_rawDescGZIP(), []int{1, 3}
+}
+
+func (x *Glance_Relay) GetRate() uint64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Glance_Relay) GetPeers() uint32 {
+	if x != nil {
+		return x.Peers
+	}
+	return 0
+}
+
+func (x *Glance_Relay) GetCarriesAll() bool {
+	if x != nil {
+		return x.CarriesAll
+	}
+	return false
+}
+
 // A Port is a link that several peers share. A direction that was never full has no rate.
 type Glance_Port struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -552,7 +632,7 @@ type Glance_Port struct {
 
 func (x *Glance_Port) Reset() {
 	*x = Glance_Port{}
-	mi := &file_swarmweave_v1_watch_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +644,7 @@ func (x *Glance_Port) String() string {
 func (*Glance_Port) ProtoMessage() {}
 
 func (x *Glance_Port) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_watch_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +657,7 @@ func (x *Glance_Port) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Glance_Port.ProtoReflect.Descriptor instead.
 func (*Glance_Port) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_watch_proto_rawDescGZIP(), []int{1, 3}
+	return file_swarmweave_v1_watch_proto_rawDescGZIP(), []int{1, 4}
 }
 
 func (x *Glance_Port) GetUp() *Glance_Link {
@@ -623,7 +703,7 @@ type Glance_Stage struct {
 
 func (x *Glance_Stage) Reset() {
 	*x = Glance_Stage{}
-	mi := &file_swarmweave_v1_watch_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +715,7 @@ func (x *Glance_Stage) String() string {
 func (*Glance_Stage) ProtoMessage() {}
 
 func (x *Glance_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_watch_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_watch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +728,7 @@ func (x *Glance_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Glance_Stage.ProtoReflect.Descriptor instead.
 func (*Glance_Stage) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_watch_proto_rawDescGZIP(), []int{1, 4}
+	return file_swarmweave_v1_watch_proto_rawDescGZIP(), []int{1, 5}
 }
 
 func (x *Glance_Stage) GetStep() uint64 {
@@ -755,7 +835,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x88\x0f\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xbc\x10\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -765,7 +845,9 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\x06stages\x18\x05 \x03(\v2\x1b.swarmweave.v1.Glance.StageR\x06stages\x124\n" +
 	"\awaiting\x18\x06 \x03(\v2\x1a.swarmweave.v1.Glance.SeatR\awaiting\x12+\n" +
 	"\x11microbatches_done\x18\a \x01(\rR\x10microbatchesDone\x126\n" +
-	"\aarchive\x18F \x01(\v2\x1c.swarmweave.v1.ArchiveGlanceR\aarchive\x12\"\n" +
+	"\aarchive\x18F \x01(\v2\x1c.swarmweave.v1.ArchiveGlanceR\aarchive\x122\n" +
+	"\x05relay\x18\xe6\x01 \x01(\v2\x1b.swarmweave.v1.Glance.RelayR\x05relay\x12*\n" +
+	"\x10without_trainers\x18\xe7\x01 \x01(\rR\x0fwithoutTrainers\x12\"\n" +
 	"\fcoordinators\x18\b \x03(\tR\fcoordinators\x1a\x82\x01\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\x04R\x04rate\x12\x14\n" +
@@ -807,7 +889,12 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"resultBits\x12\x14\n" +
 	"\x05noise\x18\x02 \x01(\x02R\x05noise\x12!\n" +
 	"\flonger_noise\x18\x03 \x01(\x02R\vlongerNoise\x12$\n" +
-	"\x0eleast_target_s\x18\x04 \x01(\x02R\fleastTargetS\x1ab\n" +
+	"\x0eleast_target_s\x18\x04 \x01(\x02R\fleastTargetS\x1aR\n" +
+	"\x05Relay\x12\x12\n" +
+	"\x04rate\x18\x01 \x01(\x04R\x04rate\x12\x14\n" +
+	"\x05peers\x18\x02 \x01(\rR\x05peers\x12\x1f\n" +
+	"\vcarries_all\x18\x03 \x01(\bR\n" +
+	"carriesAll\x1ab\n" +
 	"\x04Port\x12*\n" +
 	"\x02up\x18\x01 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x02up\x12.\n" +
 	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\x83\x04\n" +
@@ -848,40 +935,42 @@ func file_swarmweave_v1_watch_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_watch_proto_rawDescData
 }
 
-var file_swarmweave_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_swarmweave_v1_watch_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_swarmweave_v1_watch_proto_goTypes = []any{
 	(*PeekRequest)(nil),      // 0: swarmweave.v1.PeekRequest
 	(*Glance)(nil),           // 1: swarmweave.v1.Glance
 	(*Glance_Link)(nil),      // 2: swarmweave.v1.Glance.Link
 	(*Glance_Seat)(nil),      // 3: swarmweave.v1.Glance.Seat
 	(*Glance_Precision)(nil), // 4: swarmweave.v1.Glance.Precision
-	(*Glance_Port)(nil),      // 5: swarmweave.v1.Glance.Port
-	(*Glance_Stage)(nil),     // 6: swarmweave.v1.Glance.Stage
-	(*ArchiveGlance)(nil),    // 7: swarmweave.v1.ArchiveGlance
-	(*Drop)(nil),             // 8: swarmweave.v1.Drop
-	(*Slice)(nil),            // 9: swarmweave.v1.Slice
+	(*Glance_Relay)(nil),     // 5: swarmweave.v1.Glance.Relay
+	(*Glance_Port)(nil),      // 6: swarmweave.v1.Glance.Port
+	(*Glance_Stage)(nil),     // 7: swarmweave.v1.Glance.Stage
+	(*ArchiveGlance)(nil),    // 8: swarmweave.v1.ArchiveGlance
+	(*Drop)(nil),             // 9: swarmweave.v1.Drop
+	(*Slice)(nil),            // 10: swarmweave.v1.Slice
 }
 var file_swarmweave_v1_watch_proto_depIdxs = []int32{
-	6,  // 0: swarmweave.v1.Glance.stages:type_name -> swarmweave.v1.Glance.Stage
+	7,  // 0: swarmweave.v1.Glance.stages:type_name -> swarmweave.v1.Glance.Stage
 	3,  // 1: swarmweave.v1.Glance.waiting:type_name -> swarmweave.v1.Glance.Seat
-	7,  // 2: swarmweave.v1.Glance.archive:type_name -> swarmweave.v1.ArchiveGlance
-	2,  // 3: swarmweave.v1.Glance.Seat.up:type_name -> swarmweave.v1.Glance.Link
-	2,  // 4: swarmweave.v1.Glance.Seat.down:type_name -> swarmweave.v1.Glance.Link
-	8,  // 5: swarmweave.v1.Glance.Seat.drop:type_name -> swarmweave.v1.Drop
-	2,  // 6: swarmweave.v1.Glance.Seat.path:type_name -> swarmweave.v1.Glance.Link
-	2,  // 7: swarmweave.v1.Glance.Port.up:type_name -> swarmweave.v1.Glance.Link
-	2,  // 8: swarmweave.v1.Glance.Port.down:type_name -> swarmweave.v1.Glance.Link
-	3,  // 9: swarmweave.v1.Glance.Stage.seats:type_name -> swarmweave.v1.Glance.Seat
-	9,  // 10: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
-	5,  // 11: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
-	4,  // 12: swarmweave.v1.Glance.Stage.precision:type_name -> swarmweave.v1.Glance.Precision
-	0,  // 13: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
-	1,  // 14: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
-	14, // [14:15] is the sub-list for method output_type
-	13, // [13:14] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 2: swarmweave.v1.Glance.archive:type_name -> swarmweave.v1.ArchiveGlance
+	5,  // 3: swarmweave.v1.Glance.relay:type_name -> swarmweave.v1.Glance.Relay
+	2,  // 4: swarmweave.v1.Glance.Seat.up:type_name -> swarmweave.v1.Glance.Link
+	2,  // 5: swarmweave.v1.Glance.Seat.down:type_name -> swarmweave.v1.Glance.Link
+	9,  // 6: swarmweave.v1.Glance.Seat.drop:type_name -> swarmweave.v1.Drop
+	2,  // 7: swarmweave.v1.Glance.Seat.path:type_name -> swarmweave.v1.Glance.Link
+	2,  // 8: swarmweave.v1.Glance.Port.up:type_name -> swarmweave.v1.Glance.Link
+	2,  // 9: swarmweave.v1.Glance.Port.down:type_name -> swarmweave.v1.Glance.Link
+	3,  // 10: swarmweave.v1.Glance.Stage.seats:type_name -> swarmweave.v1.Glance.Seat
+	10, // 11: swarmweave.v1.Glance.Stage.slices:type_name -> swarmweave.v1.Slice
+	6,  // 12: swarmweave.v1.Glance.Stage.ports:type_name -> swarmweave.v1.Glance.Port
+	4,  // 13: swarmweave.v1.Glance.Stage.precision:type_name -> swarmweave.v1.Glance.Precision
+	0,  // 14: swarmweave.v1.Watch.Peek:input_type -> swarmweave.v1.PeekRequest
+	1,  // 15: swarmweave.v1.Watch.Peek:output_type -> swarmweave.v1.Glance
+	15, // [15:16] is the sub-list for method output_type
+	14, // [14:15] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_watch_proto_init() }
@@ -892,14 +981,14 @@ func file_swarmweave_v1_watch_proto_init() {
 	file_swarmweave_v1_archive_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_watch_proto_msgTypes[3].OneofWrappers = []any{}
-	file_swarmweave_v1_watch_proto_msgTypes[6].OneofWrappers = []any{}
+	file_swarmweave_v1_watch_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_watch_proto_rawDesc), len(file_swarmweave_v1_watch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

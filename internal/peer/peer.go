@@ -31,6 +31,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/transport/switchboard"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -51,6 +52,8 @@ type Config struct {
 	// Declared is a first guess at the link, or nil. Zero means that the peer will not aggregate.
 	Declared           *float32
 	UpLimit, DownLimit float32
+	// NoTrainer is for a peer that only aggregates.
+	NoTrainer bool
 	// GiveWay leaves most of the uplink to other traffic, when there is any.
 	GiveWay bool
 	// MemoryBytes bounds all that is held or relayed for others. Parts go to disk before they have filled it.
@@ -72,6 +75,7 @@ type Peer struct {
 	results     *resultstore.Store
 	mesh        *link.Mesh
 	lines       *control.Lines
+	phone       *switchboard.Phone
 	archivist   *archivist // nil for a volunteer
 	running     sync.WaitGroup
 	unread      atomic.Int32    // files that are being read, or could not be
@@ -94,6 +98,7 @@ type Peer struct {
 	waiting   *pb.Position         // the stage that it will have, while it has no seat
 	address   string               // at which others can dial it, or empty
 	proof     []byte               // a coordinator's seal on that
+	detour    string               // the way to it if there is no address, once that is known
 	addresses map[uint64]string    // of peers seen in schedules
 	fetching  map[uint64]time.Time // the holders that were asked for a result, and when last
 	flushedIn map[uint64]uint64    // by neighbour: the last step
@@ -184,7 +189,11 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.mesh = link.New(work, p.credentials, p)
 	p.mesh.Source = p.config.Bind
 	p.mesh.Limit(p.config.UpLimit, p.config.DownLimit)
+	p.mu.Lock() // no order is obeyed before the mesh is whole
 	p.lines = control.NewLines(work, &p.running, p.config.Bind, p.credentials, p.knownCoordinators(), p.obey)
+	p.phone = &switchboard.Phone{Credentials: p.credentials, Source: p.config.Bind, Boards: p.lines.Up}
+	p.mesh.Switchboard = p.phone
+	p.mu.Unlock()
 	p.noteReading(true) // before anybody can ask for a result
 	p.running.Go(func() { p.mesh.Serve(listener) })
 	p.running.Go(func() {
@@ -204,6 +213,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.heedNews(work) })
 	p.running.Go(func() { p.keepBans(work) })
 	p.running.Go(func() { p.learnAddress(work) })
+	p.running.Go(func() { p.answerRings(work) })
 	p.running.Go(func() { p.serve(work, api) })
 	if p.archivist != nil {
 		p.running.Go(func() { p.archivist.keep(work) })

@@ -56,12 +56,15 @@ func (r *addressSearch) check(ctx context.Context) time.Duration {
 	}
 	call, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	detour := r.findDetour(call)
 	reply, err := client.DialBack(call, r.offer(call))
 	if err != nil {
 		return time.Second
 	}
 	if reply.Address != "" {
 		r.setAddress(reply)
+	} else {
+		r.setDetour(detour())
 	}
 	if reply.ByIpv4 { // which most homes need, so the search goes on without it
 		r.failures = 0
@@ -74,7 +77,7 @@ func (r *addressSearch) check(ctx context.Context) time.Duration {
 		return time.Second
 	}
 	if r.failures == triesBeforeBelieving && reply.Address == "" {
-		r.log.Info("nothing can dial this peer, so it will send its data but aggregate nothing; forward the port, or check --announce, to help more", "port", r.port)
+		r.log.Info("nothing can dial this peer, so it may only send its data; forward the port, or check --announce, to help more", "port", r.port)
 	}
 	r.unmap() // it is of no use behind a second NAT
 	r.setAddress(reply)

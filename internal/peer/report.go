@@ -107,6 +107,7 @@ func (p *Peer) tick(now time.Time) {
 func (p *Peer) newReport(now time.Time) *pb.Report {
 	p.number++
 	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, AddressSeal: p.proof, Seen: p.seen.Latest(), Testimonies: p.dossier.show()}
+	report.Detour, report.RelayedNeighbours = p.detour, uint32(p.mesh.Relayed())
 	report.Leaving, report.Refusal = p.leaving || p.refusal != "", p.refusal
 	p.member.Report(now, report)
 	p.explainLackOfRoom(now, report)
@@ -122,7 +123,7 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 	if p.introduce || p.epoch == 0 {
 		report.Hello = &pb.Hello{
 			Declared: p.config.Declared, UpLimit: p.config.UpLimit, DownLimit: p.config.DownLimit, Estimate: p.pace.GetEstimate(),
-			StageMemoryBytes: p.config.StageMemoryBytes,
+			StageMemoryBytes: p.config.StageMemoryBytes, NoTrainer: p.config.NoTrainer,
 		}
 		if s := p.member.Schedule(); s != nil {
 			report.Hello.Schedule = s.Schedule

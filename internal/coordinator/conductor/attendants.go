@@ -59,7 +59,7 @@ func (s *stage) callAttendants(now time.Time) {
 		role := noRole
 		switch {
 		case !s.mayAttend(now, seat):
-		case (seat.role == reserve || (ownerless && attending < mostCandidates)) && seat.isFitToOwn() && seat.drop.Reason != pb.Drop_REASON_TOO_SLOW:
+		case (seat.role == reserve || seat.onlyAggregates() || (ownerless && attending < mostCandidates)) && seat.isFitToOwn() && seat.drop.Reason != pb.Drop_REASON_TOO_SLOW:
 			role, seat.wasReserve = reserve, true
 		case members == 1 && inGroup[seat.group] < mostWitnesses && s.mayWitness(seat): // only the member's own group is sent the result
 			role = witness

@@ -35,6 +35,8 @@ type Config struct {
 	// Abreast calls do with every number below count, side by side, and waits for them. If it is nil, the stages
 	// take turns, and the same events always have the same outcome.
 	Abreast func(count int, do func(int))
+	// RelayRate is what this coordinator relays between peers at most, in bytes a second.
+	RelayRate float64
 	// LargeStage is allreduce.LargeStage, unless a simulation sets a lower one.
 	LargeStage int
 	// LargeStateBytes is checkpoint.LargeBytes, likewise.
@@ -95,6 +97,7 @@ type Conductor struct {
 	abreast      func(count int, do func(int))
 	shared       shared
 	mortality    mortality // of all stages
+	detours
 	recorder
 	turns
 	piping
@@ -116,6 +119,7 @@ func New(now time.Time, config Config) *Conductor {
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
+	c.relayRate = config.RelayRate
 	c.stageByID, c.conducts = placementOf(c.newestPlan()).StageOf(), inheritConducts(config.LastReceipts)
 	c.deposits = make([]deposit, config.Settings.Stages)
 	c.controls, c.skipsTo = c.newestPlan().GetControls(), make([]uint64, config.Settings.Stages)
@@ -258,6 +262,7 @@ func (c *Conductor) Tick(now time.Time) {
 	c.watchArchives(now)
 	c.beginTick(now)
 	c.estimate(now)
+	c.openDetours(now)
 	c.poolMortality()
 	c.invite(now, c.stages)
 	for _, s := range c.stages {

@@ -20,7 +20,10 @@ func (s *stage) settleCuts(now time.Time) {
 	for _, i := range s.sparingTheLastOwner(s.situation(now).Severs()) {
 		seat := s.peers[i]
 		seat.cutOff = seat.dropped(pb.Drop_REASON_CUT_OFF, "it cannot reach %d peers of its stage: check its firewall and route", seat.cuts)
-		seat.gone, seat.appealUntil = seat.cutOff, now.Add(commit.SilentAfter) // a link that has just slowed leaves pings unanswered too
+		// A link that has just slowed leaves pings unanswered too. But a cut that has outlasted its appeal gets no second.
+		if seat.gone = seat.cutOff; !s.lastDropped(seat, pb.Drop_REASON_CUT_OFF) {
+			seat.appealUntil = now.Add(commit.SilentAfter)
+		}
 	}
 }
 

@@ -137,7 +137,7 @@ func (s *stage) whyHopeless(now time.Time) string {
 		return (seat.isMember() || seat.guest || seat.role == reserve) && seat.aggregates()
 	})
 	if tooLate || (now.Sub(latest(s.ownerlessAt, s.round.StartedAt())) > commit.SilentAfter && !s.awaitsOwner(now)) {
-		return "no peer can aggregate: the run needs one that others can dial (open its port), that has room on its disk, and that does not declare 0 Mbit/s"
+		return "no peer can aggregate: the run needs one that others can dial (open its port, or give the coordinators a --relay-mbit), that has room on its disk, and that does not declare 0 Mbit/s"
 	}
 	return ""
 }

@@ -15,6 +15,7 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 		Epoch: c.epoch, AgeMs: uint64(now.Sub(c.bornAt).Milliseconds()), NewestPlan: c.newestPlan().GetVersion(),
 		VectorBytes: uint64(c.stages[0].resultsBytes(c.layout.Chunks())), Archive: c.archives.Glance(now, c.census, &c.losses),
 	}
+	glance.Relay = c.glanceAtRelay(now)
 	for _, s := range c.stages {
 		glance.Stages = append(glance.Stages, s.glance(now))
 		if glance.Archive == nil && (s.last.GetStateful() || s.last.GetSketched()) { // though all who have a state are away
@@ -22,6 +23,9 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 		}
 	}
 	for _, v := range c.volunteers {
+		if v.seat != nil && v.onlyAggregates() && v.silence(now) == nil {
+			glance.WithoutTrainers++
+		}
 		if v.seat == nil && v.hello != nil {
 			glance.Waiting = append(glance.Waiting, c.glanceAtPeer(now, v))
 		}

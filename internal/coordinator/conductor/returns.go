@@ -122,8 +122,12 @@ func (s *stage) awaitsReturn(now time.Time, seat *seat) bool {
 	const hiccupAndRedial, hiccupAndLanes = 3500 * time.Millisecond, 5500 * time.Millisecond
 	reason, age := seat.drop.GetReason(), s.elapsed(now)
 	soon := (reason == pb.Drop_REASON_SILENT && age < hiccupAndRedial) || (reason == pb.Drop_REASON_CUT_OFF && age < min(hiccupAndLanes, s.deadline))
-	return s.isPipelined() && soon &&
-		!slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason == reason })
+	return s.isPipelined() && soon && !s.lastDropped(seat, reason)
+}
+
+// lastDropped reports whether the last step went without a peer for a reason.
+func (s *stage) lastDropped(seat *seat, reason pb.Drop_Reason) bool {
+	return slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason == reason })
 }
 
 // noteMiss expects an absent peer again if it has missed a step only because nobody waited for it.

@@ -90,7 +90,7 @@ func (s *stage) isNewToStage(seat *seat) bool {
 
 // isRunning reports whether most peers have trainers. Until then one without is waited for. Later it must show one first.
 func (s *stage) isRunning(now time.Time) bool {
-	present := s.count(func(seat *seat) bool { return seat.silence(now) == nil })
+	present := s.count(func(seat *seat) bool { return seat.silence(now) == nil && !seat.onlyAggregates() })
 	trainers := s.count(func(seat *seat) bool { return seat.silence(now) == nil && seat.last.GetHasTrainer() })
 	return s.last != nil && 2*trainers > present
 }
@@ -116,6 +116,8 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 		return seat.cutOff
 	case seat.quarantined && (!s.started() || !seat.isMember()):
 		return s.tooSlow(seat)
+	case seat.onlyAggregates():
+		return seat.dropped(pb.Drop_REASON_NO_HAND_IN, "it has no trainer, and is there to aggregate")
 	case s.isCatchingUp(seat):
 		return s.catchingUp(seat)
 	case seat.absent:

@@ -140,7 +140,7 @@ func (v *volunteer) isMoving() bool {
 func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator.Estimator, hazard float64) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
 		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Hazard: hazard,
-		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless && !v.sitsOut.offWork,
+		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless && !v.onlyAggregates() && !v.sitsOut.offWork,
 		OffWork: v.sitsOut.offWork, Paused: v.sitsOut.offWork && (v.last.GetHasTrainer() || v.last.GetStanding() != nil),
 		Silent: v.silence(now) != nil, Behind: v.pursuit.behind, JustMoved: v.isMoving() || checkpoint.HasJustMoved(v.last.GetStanding()),
 	})

@@ -41,6 +41,7 @@ type volunteer struct {
 
 	placingsPaidAt time.Time // when it will have its whole allowance of placings back
 
+	hasDetour bool // it is open
 	measured  bool
 	probes    [2]probe    // by way: the link's last
 	traffic   *pb.Traffic // its latest
@@ -126,12 +127,22 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 	return true
 }
 
-func (v *volunteer) address() string { return v.last.GetAddress() }
+func (v *volunteer) address() string {
+	if v.hasDetour {
+		return cmp.Or(v.last.GetAddress(), v.last.GetDetour())
+	}
+	return v.last.GetAddress()
+}
 
 // aggregates reports whether the peer can own slices at all.
 func (v *volunteer) aggregates() bool {
-	return v.hello != nil && v.address() != "" && (v.hello.Declared == nil || *v.hello.Declared > 0)
+	return v.hello != nil && v.address() != "" && v.isWilling()
 }
+
+func (v *volunteer) isWilling() bool { return v.hello.Declared == nil || *v.hello.Declared > 0 }
+
+// onlyAggregates is the role of a server that lends its link. A trainer that uses it all the same ends that.
+func (v *volunteer) onlyAggregates() bool { return v.hello.GetNoTrainer() && !v.last.GetHasTrainer() }
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 

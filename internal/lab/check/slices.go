@@ -22,10 +22,22 @@ func (r *round) checkSlices() {
 			r.violate(BadOwner, "%s owns a slice, but is no peer of this run", s.Owner)
 		case owner.ZeroThroughput():
 			r.violate(BadOwner, "%s owns a slice, but reports zero throughput", owner.Name)
-		case !owner.Reachable:
+		case !owner.MayOwn() && r.hadOwner():
 			r.violate(BadOwner, "%s owns a slice, but nothing can dial it", owner.Name)
 		}
 	}
+}
+
+// hadOwner reports whether some peer could own without a coordinator's relay, for long enough that the conductor knew.
+func (r *round) hadOwner() bool {
+	const noticedS = 5
+	for name, peer := range r.peers {
+		during := span{max(r.startS-noticedS, min(r.firstStartS[name], r.startS)), r.decidedS}
+		if peer.MayOwn() && r.runsThrough(name, during) && !r.away(name, during) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *round) checkCover(what string, all []trainer.Slice) {

@@ -76,7 +76,7 @@ func newProblem(s *scenario.Scenario, everyone []scenario.Peer, isPresent func(s
 		sites, accessMs = append(sites, site), append(accessMs, peer.AccessMs)
 		p.Swarm.Peers = append(p.Swarm.Peers, placement.Peer{
 			ID: uint64(id), Up: peer.UpMbit * bytesPerMbit, Down: peer.DownMbit * bytesPerMbit, Compute: peer.Compute,
-			Reachable: peer.Reachable, Aggregates: !peer.ZeroThroughput(), Contributes: peer.Weight > 0,
+			Reachable: peer.Reachable || peer.NAT.AllowsMeeting(), Aggregates: !peer.ZeroThroughput(), Contributes: peer.Weight > 0,
 			Site: site, Port: slices.Index(links, peer.SharedLink) + 1,
 		})
 	}

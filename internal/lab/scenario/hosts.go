@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/lab/line"
+	"github.com/commonweal/swarmweave/internal/lab/wan/shape"
 )
 
 // A Host is the machine of one peer or coordinator, as the network sees it.
@@ -16,6 +17,7 @@ type Host struct {
 	DownMbit   float64
 	AccessMs   float64
 	Reachable  bool
+	NAT        shape.NAT
 	SharedLink string
 	Line       line.Line
 }
@@ -35,14 +37,14 @@ type Peer struct {
 func (p Peer) ZeroThroughput() bool { return p.DeclaredMbit != nil && *p.DeclaredMbit == 0 }
 
 // MayOwn reports whether the peer may be given a slice.
-func (p Peer) MayOwn() bool { return p.Reachable && !p.ZeroThroughput() }
+func (p Peer) MayOwn() bool { return (p.Reachable || p.NAT.AllowsMeeting()) && !p.ZeroThroughput() }
 
 // Peer returns the entry's peer number i. Churn's replacements take the numbers from Count on.
 func (e Entry) Peer(i int) Peer {
 	return Peer{
 		Host: Host{
 			Name: fmt.Sprintf("%s-%d", e.Name, i), Site: e.Site, UpMbit: e.UpMbit, DownMbit: e.DownMbit,
-			AccessMs: e.AccessMs, Reachable: e.Reachable, SharedLink: e.SharedLink, Line: e.Line,
+			AccessMs: e.AccessMs, Reachable: e.Reachable && e.NAT == "", NAT: e.NAT, SharedLink: e.SharedLink, Line: e.Line,
 		},
 		Entry: e.Name, Weight: e.Weight, DeclaredMbit: e.DeclaredMbit,
 		Compute: e.Compute, ReadyAfterS: e.ReadyAfterS, JoinsAtRound: e.JoinsAtRound,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/line"
+	"github.com/commonweal/swarmweave/internal/lab/wan/shape"
 )
 
 // A Scenario is one run of the lab. Load and Parse return valid ones; one built in Go needs Validate.
@@ -55,6 +56,7 @@ type Entry struct {
 	// DeclaredMbit is what the peer claims: nil for nothing, 0 for zero throughput.
 	DeclaredMbit *float64  `yaml:"declared_mbit,omitempty"`
 	Reachable    bool      `yaml:"reachable"`
+	NAT          shape.NAT `yaml:"nat,omitempty"`
 	SharedLink   string    `yaml:"shared_link,omitempty"`
 	Compute      float64   `yaml:"compute"`
 	ReadyAfterS  float64   `yaml:"ready_after_s"`

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/line"
+	"github.com/commonweal/swarmweave/internal/lab/wan/shape"
 )
 
 // Validate returns every impossible value, each with its key. It first fills in the defaults
@@ -139,6 +140,7 @@ func (v *validator) entries() {
 		if e.DeclaredMbit != nil {
 			v.notNegative(key+"declared_mbit", *e.DeclaredMbit)
 		}
+		v.require(e.NAT == "" || e.NAT == shape.Symmetric || e.NAT.AllowsMeeting(), key+"nat", "%q is not cone, symmetric or double", e.NAT)
 		_, known := v.Network.SharedLinks[e.SharedLink]
 		v.require(known || e.SharedLink == "", key+"shared_link", "%q is not in network.shared_links", e.SharedLink)
 		v.positive(key+"compute", e.Compute)
@@ -180,8 +182,8 @@ func (v *validator) swarm() {
 		"%d stages need as many peers with joins_at_round 1, and there are %d", v.Work.Stages, len(peers))
 	v.require(slices.ContainsFunc(peers, func(p Peer) bool { return p.Weight > 0 }), "peers",
 		"there is nothing to average: give a starting peer a weight above 0")
-	v.require(slices.ContainsFunc(peers, Peer.MayOwn), "peers",
-		"no peer can aggregate: a starting peer must be reachable, with a declared_mbit other than 0")
+	v.require(slices.ContainsFunc(peers, func(p Peer) bool { return !p.ZeroThroughput() }), "peers",
+		"no peer can aggregate: a starting peer must have a declared_mbit other than 0")
 }
 
 // keysOf lists the optional keys that each action takes.

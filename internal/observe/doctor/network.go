@@ -56,6 +56,8 @@ func examineNetwork(ctx context.Context, config peer.Config, report func(Finding
 	}
 	report(Finding{Check: "invite", Grade: Good, Found: fmt.Sprintf("enrolled as %s (%s)", credentials.Name, identity.FormatID(credentials.ID))})
 
+	report(examinePeers(ctx, config.Invite, credentials, needs.RelayRate))
+
 	// A peer that runs has the port, and knows its link better. Filler would only slow its round.
 	if running, err := (trainer.Client{Socket: filepath.Join(config.Dir, trainer.SocketName)}).Status(call); err == nil {
 		report(judgePort(running.Reachable, "the running peer's port"))

@@ -1,11 +1,11 @@
 package doctor
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"strconv"
+	"strings"
 
 	"google.golang.org/grpc/status"
 
@@ -26,7 +26,7 @@ func examinePort(ctx context.Context, coordinator pb.CoordinatorClient, credenti
 	if err != nil {
 		return Finding{"port", Skipped, status.Convert(err).Message(), "Try again in a minute."}
 	}
-	return judgePort(reply.Address != "", cmp.Or(reply.Address, fmt.Sprint("TCP port ", port)))
+	return judgePort(reply.Address != "", strings.TrimSuffix(fmt.Sprint("TCP port ", port, " at ", reply.Address), " at "))
 }
 
 func judgePort(reachable bool, port string) Finding {

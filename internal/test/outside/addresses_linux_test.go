@@ -61,6 +61,11 @@ func newSwarmOn(m *machine, address string, flags ...string) *swarm {
 	return s
 }
 
+// sealAddress is what a key has once it has answered there.
+func (s *swarm) sealAddress(id uint64, address string) []byte {
+	return testkit.Must(identity.ParseToken(s.say("invite", "--dir=run", "--coordinator"))).Authority.SealAddress(id, address)
+}
+
 func isPlaced(status trainer.Status) bool { return status.Joined }
 
 // wantToOwn has a peer aggregate for one that will not, and that nothing can dial.

@@ -187,8 +187,9 @@ func TestAStateThatIsWithheldKeepsNeitherAJoinerNorTheArchiveOut(t *testing.T) {
 	}
 	s.wantCommit(ada, ben, eve)
 	killAll(eve.process)
+	seal := s.sealAddress(number(eve.id), eve.address)
 	s.play(testkit.Must(identity.Load(filepath.Join(s.dir, "eve"))), func(report *pb.Report, _ *pb.Schedule) {
-		report.Address, report.Standing = eve.address, &pb.Standing{Saved: []*pb.Snapshot{claim}}
+		report.Address, report.AddressSeal, report.Standing = eve.address, seal, &pb.Standing{Saved: []*pb.Snapshot{claim}}
 	}).await(t, "her own state on offer", func(order *pb.Order) bool {
 		return len(order.Advice.GetSources()) > 0 && bytes.Equal(order.Advice.Sources[0].Snapshot.Digest, claim.Digest)
 	})

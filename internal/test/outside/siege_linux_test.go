@@ -132,7 +132,7 @@ func (a *assault) greetWithPaths(key *identity.Credentials) {
 // comeAndGo would have a plan made each time.
 func (a *assault) comeAndGo(key *identity.Credentials) {
 	conn, began := a.atEach(key)[0], time.Now()
-	seal := testkit.Must(identity.ParseToken(a.say("invite", "--dir=run", "--coordinator"))).Authority.SealAddress(key.ID, "127.0.0.1:9") // as if it had once answered there
+	seal := a.sealAddress(key.ID, "127.0.0.1:9")
 	a.keepUp(1, time.Second, func() {
 		a.report(conn, 20*time.Millisecond, func(number uint64) *pb.Report {
 			turn := uint64(time.Since(began) / (300 * time.Millisecond))

@@ -35,6 +35,8 @@ type Lines struct {
 	Refused chan error
 	// Told rings when News has something new.
 	Told chan struct{}
+	// Rings are the calls of other peers.
+	Rings chan Ring
 
 	ctx         context.Context
 	source      net.IP
@@ -74,7 +76,7 @@ type line struct {
 // The source is as for DialFrom.
 func NewLines(ctx context.Context, running *sync.WaitGroup, source net.IP, credentials *identity.Credentials, invited []string, obey func(*pb.Order)) *Lines {
 	l := &Lines{
-		Refused: make(chan error, 1), Told: make(chan struct{}, 1),
+		Refused: make(chan error, 1), Told: make(chan struct{}, 1), Rings: make(chan Ring, mostRings),
 		ctx: ctx, source: source, credentials: credentials, invited: invited, obey: obey, running: running, all: map[string]*line{},
 	}
 	l.mu.Lock()
@@ -291,6 +293,18 @@ func (l *Lines) Client() pb.CoordinatorClient {
 		}
 	}
 	return nil
+}
+
+// Up lists the coordinators that have been heard lately.
+func (l *Lines) Up() (addresses []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for address, line := range l.all {
+		if line.client != nil && time.Since(line.heardAt) < 2*HeartbeatEvery {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 // LastOrderAt is when a conductor was last heard.

@@ -80,8 +80,9 @@ func MergeOrders(older, newer *pb.Order) *pb.Order {
 	}
 	newer.HistoryLost = newer.HistoryLost || older.HistoryLost
 	newer.SeenAs = cmp.Or(newer.SeenAs, older.SeenAs)
+	newer.Rings = append(older.Rings[max(0, len(older.Rings)-mostRings):], newer.Rings...)
 	if newer.Epoch == 0 { // no conductor's, so it replaces only news
-		older.Coordinators, older.Revoked, older.SeenAs = newer.Coordinators, newer.Revoked, newer.SeenAs
+		older.Coordinators, older.Revoked, older.SeenAs, older.Rings = newer.Coordinators, newer.Revoked, newer.SeenAs, newer.Rings
 		return older
 	}
 	if older.Epoch == newer.Epoch {

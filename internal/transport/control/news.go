@@ -30,6 +30,15 @@ type News struct {
 	LedgerIsOld bool
 }
 
+// So many rings wait for a peer at most.
+const mostRings = 1024
+
+// A Ring is from the switchboard of the coordinator at Board.
+type Ring struct {
+	*pb.Ring
+	Board string
+}
+
 // News returns all that the coordinators have told.
 func (l *Lines) News() News {
 	l.mu.Lock()
@@ -56,6 +65,12 @@ func (l *Lines) note(line *line, order *pb.Order) {
 	if old := told || (l.news.LedgerIsOld && order.Epoch == 0); old != l.news.LedgerIsOld {
 		l.news.LedgerIsOld = old
 		l.tell()
+	}
+	for _, ring := range order.Rings {
+		select {
+		case l.Rings <- Ring{ring, line.address}:
+		default: // its caller tries again
+		}
 	}
 	if order.SeenAs != "" {
 		l.news.Greetings++

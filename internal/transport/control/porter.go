@@ -12,6 +12,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/transport/backlog"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/switchboard"
 )
 
 // A porter does the server's handshakes, and keeps count of who is in.
@@ -20,6 +21,7 @@ type porter struct {
 	own        *identity.Credentials
 	lobby      *backlog.Backlog
 	colleagues *colleagues
+	board      *switchboard.Board
 
 	mu      sync.Mutex
 	callers map[identity.ID]*Caller
@@ -40,6 +42,9 @@ func (p *porter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, 
 		p.lobby.Leave(raw)
 		return nil, nil, err
 	}
+	if info.(credentials.TLSInfo).State.NegotiatedProtocol == switchboard.Protocol {
+		return nil, nil, p.putThrough(who, conn, raw)
+	}
 	caller, admitted := p.admit(who, raw)
 	if !admitted {
 		rationed.Add(strangerBytes)
@@ -54,6 +59,19 @@ func (p *porter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, 
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	return conn, pass{caller, raw}, nil
+}
+
+// putThrough leaves a connection in the lobby until the switchboard has read its request.
+func (p *porter) putThrough(who identity.Party, conn, raw net.Conn) error {
+	defer p.lobby.Leave(raw)
+	p.mu.Lock()
+	isBarred := p.barred[who.ID]
+	p.mu.Unlock()
+	if p.board == nil || who.Role != identity.Peer || isBarred {
+		return errors.New("the switchboard is for the run's peers")
+	}
+	p.board.Take(who.ID, conn, raw)
+	return credentials.ErrConnDispatched
 }
 
 func newCaller(who identity.Party) *Caller {
@@ -102,6 +120,9 @@ func (p *porter) release(c *Caller, conn net.Conn) {
 }
 
 func (p *porter) bar(id identity.ID) {
+	if p.board != nil {
+		p.board.Bar(id)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.barred[id] = true; p.callers[id] != nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/door"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/transport/switchboard"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -64,13 +65,18 @@ type Server struct {
 
 // NewServer returns a server that has no service yet.
 func NewServer(own *identity.Credentials) *Server {
-	secure := credentials.NewTLS(own.AcceptAnyone())
+	config := own.AcceptAnyone()
+	config.NextProtos = []string{switchboard.Protocol} // gRPC adds its own
+	secure := credentials.NewTLS(config)
 	p := &porter{
 		TransportCredentials: secure, colleagues: newColleagues(secure),
 		own: own, lobby: backlog.New(mostStrangers), callers: map[identity.ID]*Caller{}, barred: map[identity.ID]bool{},
 	}
 	return &Server{p, newGRPC(p, mostStreams), newGRPC(p.colleagues, math.MaxUint32)}
 }
+
+// Host has a switchboard share the port. Call it before Serve and Bar.
+func (s *Server) Host(board *switchboard.Board) { s.porter.board = board }
 
 // Serve answers calls until Stop.
 func (s *Server) Serve(listener net.Listener) error {

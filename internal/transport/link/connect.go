@@ -28,7 +28,7 @@ const (
 // Serve accepts other peers until the mesh's context ends, and then waits for all lanes to close.
 func (m *Mesh) Serve(listener net.Listener) {
 	context.AfterFunc(m.ctx, func() { listener.Close() })
-	config, strangers := forLanes(m.credentials.AcceptRun()), backlog.New(mostStrangers)
+	strangers := backlog.New(mostStrangers)
 	for m.ctx.Err() == nil {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -37,7 +37,7 @@ func (m *Mesh) Serve(listener net.Listener) {
 		}
 		if strangers.Enter(time.Now(), conn) {
 			m.running.Go(func() {
-				l, err := m.handshake(m.ctx, conn, func(c net.Conn) *tls.Conn { return tls.Server(c, config) })
+				l, err := m.handshake(m.ctx, conn, m.asServer)
 				strangers.Leave(conn)
 				if err == nil {
 					m.run(l)
@@ -56,40 +56,70 @@ func (m *Mesh) connect(now time.Time, n *neighbour) {
 	if n.wish.Address == "" || m.barred[n.id] || now.Before(n.dialAt) || m.ctx.Err() != nil {
 		return
 	}
-	if n.wish.Defer && (len(n.lanes) > 0 || now.Sub(n.awaitedAt) < deferTo) {
+	lanes := min(max(1, n.wish.Lanes), mostDialled)
+	switch {
+	case n.isRelayed() && n.wish.Address != ByRelay:
+		n.dialAt, lanes = now.Add(min(max(now.Sub(n.lanes[0].openedAt), soonestRetry), latestRetry)), len(n.lanes)+1
+	case n.wish.Defer && (len(n.lanes) > 0 || now.Sub(n.awaitedAt) < deferTo):
 		return
+	case n.mayRelay(now) || n.wish.Address == ByRelay:
+		lanes = 1 // until it is known that there is a direct way
 	}
-	for ; len(n.lanes)+n.dialling < min(max(1, n.wish.Lanes), mostDialled); n.dialling++ {
+	for ; len(n.lanes)+n.dialling < lanes; n.dialling++ {
 		address, lastWay, outside := n.wish.Address, n.way, m.outside
 		m.running.Go(func() { m.dial(n, waysOf(address, outside, isOnOwnNetwork), lastWay) })
 	}
 }
 
-// dial opens a lane by one of the ways, and serves it. The way that worked last has a head start.
+// dial opens a lane by one of the ways, or else through a relay, and serves it. The way that worked last has a head start.
 func (m *Mesh) dial(n *neighbour, ways []string, lastWay string) {
 	if i := slices.Index(ways, lastWay); i > 0 {
 		ways[0], ways[i] = ways[i], ways[0]
 	}
 	config := forLanes(m.credentials.DialPeer(n.id))
-	l, way, err := race(m.ctx, ways, func(ctx context.Context, way string) (*lane, error) {
-		dialling, cancel := context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
-		conn, err := Dial(dialling, m.Source, way)
+	open := func(ctx context.Context, way string) (*lane, error) {
+		conn, err := m.reach(ctx, n.id, way)
 		if err != nil {
 			return nil, err
 		}
 		return m.handshake(ctx, conn, func(c net.Conn) *tls.Conn { return tls.Client(c, config) })
-	})
+	}
+	l, way, err := race(m.ctx, ways, open)
+	m.mu.Lock()
+	mayRelay := n.mayRelay(time.Now())
+	m.mu.Unlock()
+	if err != nil && mayRelay && !slices.Contains(ways, ByRelay) {
+		l, way, err = race(m.ctx, []string{ByRelay}, open)
+	}
 	if err == nil {
-		l.dialled, l.way = true, way
+		l.dialled, l.way, l.relayed = true, way, way == ByRelay
 		m.run(l)
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	n.dialling--
-	n.failedDials++
-	n.dialAt = time.Now().Add(min(time.Duration(n.failedDials)*redialStep, redialWithin))
+	if n.failedDials++; !n.isRelayed() {
+		n.dialAt = time.Now().Add(min(time.Duration(n.failedDials)*redialStep, redialWithin))
+	}
+}
+
+func (m *Mesh) reach(ctx context.Context, id uint64, way string) (net.Conn, error) {
+	switch {
+	case way != ByMeeting && way != ByRelay:
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		return Dial(ctx, m.Source, way)
+	case m.Switchboard == nil:
+		return nil, errNoWay
+	case way == ByMeeting:
+		return m.Switchboard.Meet(ctx, id)
+	}
+	return m.Switchboard.Relay(ctx, id)
+}
+
+func (m *Mesh) asServer(conn net.Conn) *tls.Conn {
+	return tls.Server(conn, forLanes(m.credentials.AcceptRun()))
 }
 
 func forLanes(config *tls.Config) *tls.Config {

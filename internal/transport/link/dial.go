@@ -2,26 +2,68 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"net/netip"
+	"net/url"
 	"time"
+
+	"github.com/libp2p/go-reuseport"
+
+	"github.com/commonweal/swarmweave/internal/transport/backlog"
 )
 
 // headStart is how long one way has to itself before the next is tried beside it, as in RFC 8305.
 const headStart = 300 * time.Millisecond
 
-// Dial opens a TCP connection from one address of this machine, or with nil from any.
-// It prefers IPv4, so that coordinators see the one address which a machine behind NAT cannot know by itself.
+// Dial opens a TCP connection from one address of this machine, or with nil from any. It prefers IPv4, so that coordinators
+// see the one address which a machine behind NAT cannot know by itself. The proxy in HTTPS_PROXY comes last.
 func Dial(ctx context.Context, source net.IP, address string) (net.Conn, error) {
-	dialer := &net.Dialer{}
-	if source != nil {
-		dialer.LocalAddr = &net.TCPAddr{IP: source}
+	return dial(ctx, dialerAt(source), address, proxyFor(address))
+}
+
+// DialToShare is Dial without a proxy, from a port that other sockets may then use too.
+func DialToShare(ctx context.Context, source net.IP, address string) (net.Conn, error) {
+	dialer := dialerAt(source)
+	dialer.Control = reuseport.Control
+	return dial(ctx, dialer, address, nil)
+}
+
+func dialerAt(source net.IP) *net.Dialer {
+	if source == nil {
+		return &net.Dialer{}
 	}
-	conn, _, err := race(ctx, []string{"tcp4", "tcp6"}, func(ctx context.Context, network string) (net.Conn, error) {
-		return dialer.DialContext(ctx, network, address)
+	return &net.Dialer{LocalAddr: &net.TCPAddr{IP: source}}
+}
+
+func dial(ctx context.Context, dialer *net.Dialer, address string, proxy *url.URL) (net.Conn, error) {
+	const byProxy = "proxy"
+	ways := []string{"tcp4", "tcp6"}
+	if proxy != nil {
+		ways = append(ways, byProxy)
+	}
+	conn, _, err := race(ctx, ways, func(ctx context.Context, way string) (net.Conn, error) {
+		if way == byProxy {
+			return dialThrough(ctx, dialer, proxy, address)
+		}
+		return dialer.DialContext(ctx, way, address)
 	})
 	return conn, err
+}
+
+// Knock shakes hands with the peer at an address, and hangs up.
+func Knock(ctx context.Context, config *tls.Config, address string) error {
+	_, _, err := race(ctx, waysOf(address, netip.Addr{}, isOnOwnNetwork), func(ctx context.Context, way string) (net.Conn, error) {
+		conn, err := Dial(ctx, nil, way)
+		if err == nil {
+			defer conn.Close()
+			err = tls.Client(backlog.Ration(conn), config).HandshakeContext(ctx)
+		}
+		return conn, err
+	})
+	return err
 }
 
 // race tries the ways in order, each when the last has failed or had its head start, and keeps the first that works.

@@ -44,6 +44,7 @@ type lane struct {
 	mesh    *Mesh
 	to      uint64
 	dialled bool
+	relayed bool
 	way     string // by which it was dialled
 	socket  *socket
 	tls     *tls.Conn

@@ -41,6 +41,8 @@ type Wish struct {
 type Mesh struct {
 	// Source, if it is set before the mesh is used, is the address from which it dials.
 	Source net.IP
+	// Switchboard is set likewise. Without one, a neighbour that cannot be dialled is out of reach.
+	Switchboard Switchboard
 
 	credentials *identity.Credentials
 	handler     Handler
@@ -88,6 +90,11 @@ func (m *Mesh) Tend(now time.Time, wishes map[uint64]Wish) {
 func (m *Mesh) SeenAs(outside netip.Addr) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if outside != m.outside {
+		for _, n := range m.neighbours {
+			n.directAt = time.Time{} // that was from another place
+		}
+	}
 	m.outside = outside
 }
 

@@ -28,7 +28,8 @@ type neighbour struct {
 	wishedAt  time.Time // the last time
 	awaitedAt time.Time // since when it has been wished for and not heard; zero once it is
 
-	way         string // the last that worked
+	way         string    // the last that worked
+	directAt    time.Time // when it last had a lane that is not relayed, at these addresses
 	dialling    int
 	failedDials int
 	dialAt      time.Time // the earliest for the next
@@ -58,9 +59,10 @@ func (n *neighbour) isUnwanted(now time.Time) bool { return now.Sub(n.wishedAt) 
 // tend fits the lanes that are open to the latest wish.
 func (n *neighbour) tend(now time.Time, wish Wish) {
 	if wish.Address != n.wish.Address {
-		n.dialAt, n.failedDials = time.Time{}, 0
+		n.dialAt, n.directAt, n.failedDials = time.Time{}, time.Time{}, 0
 	}
 	n.wish = wish
+	n.preferDirect(now)
 	for _, l := range n.lanes {
 		l.socket.congestion.suit(now, l.socket.seen, wish)
 		l.tend(now, wish.Watch)
@@ -105,6 +107,9 @@ func (m *Mesh) admit(l *lane) (n *neighbour, admitted bool) {
 	}
 	l.meter.baseline = &n.baseline
 	n.lanes, n.awaitedAt = append(n.lanes, l), time.Time{}
+	if n.dialAt = (time.Time{}); l.relayed {
+		n.dialAt = time.Now().Add(soonestRetry)
+	}
 	for _, letter := range n.letters {
 		l.post(letter)
 	}
@@ -120,6 +125,9 @@ func (m *Mesh) retire(n *neighbour, l *lane) {
 	n.lanes, n.lost = slices.DeleteFunc(n.lanes, func(other *lane) bool { return other == l }), true
 	if len(n.lanes) == 0 {
 		n.awaitedAt = l.awaitedSince(now)
+	}
+	if l.relayed {
+		n.dialAt = time.Time{}
 	}
 	if now.Sub(l.openedAt) > deferTo {
 		m.connect(now, n) // at once, but not over and over if the neighbour keeps hanging up

@@ -15,6 +15,8 @@ type socket struct {
 	net.Conn
 	tcp  net.Conn // the same, for asking the kernel about it
 	born time.Time
+	// prefaceBytes were sent to a proxy or a switchboard, before the lane began.
+	prefaceBytes uint64
 
 	received, written atomic.Uint64
 	lastRead          atomic.Int64 // since born
@@ -31,7 +33,8 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn, born time.Time) *socket {
-	return &socket{Conn: quick.Conn(conn), tcp: conn, born: born, congestion: tune(conn)}
+	before, _ := inspect(conn)
+	return &socket{Conn: quick.Conn(conn), tcp: conn, born: born, prefaceBytes: before.sentBytes + uint64(before.unsentBytes), congestion: tune(conn)}
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -103,6 +106,8 @@ func (s *socket) uncork() error {
 func (s *socket) inspect() kernelInfo {
 	const bytesPerAckByte = 55
 	if info, ok := inspect(s.tcp); ok {
+		info.sentBytes -= min(info.sentBytes, s.prefaceBytes)
+		info.deliveredBytes -= min(info.deliveredBytes, s.prefaceBytes)
 		s.seen = info
 	}
 	if s.seen != (kernelInfo{}) {

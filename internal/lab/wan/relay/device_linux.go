@@ -89,13 +89,17 @@ func configure(addr netip.Addr, mtu int) error {
 		QdiscType:  "noqueue",
 		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: tun.Attrs().Index, Parent: netlink.HANDLE_ROOT},
 	}
-	network := &net.IPNet{IP: addr.AsSlice(), Mask: net.CIDRMask(frame.PrefixBits, addr.BitLen())}
+	mask := net.CIDRMask(frame.PrefixBits, addr.BitLen())
+	address := &netlink.Addr{IPNet: &net.IPNet{IP: addr.AsSlice(), Mask: mask}}
+	if addr == frame.Home { // which is not on the network that it sends to
+		address.Peer = &net.IPNet{IP: net.IP(frame.Addr(0).AsSlice()).Mask(mask), Mask: mask}
+	}
 	return errors.Join(
 		netlink.LinkSetUp(loopback),
 		netlink.LinkSetMTU(tun, mtu),
 		netlink.LinkSetTxQLen(tun, deviceQueuePackets),
 		netlink.QdiscReplace(noQueue),
-		netlink.AddrAdd(tun, &netlink.Addr{IPNet: network}),
+		netlink.AddrAdd(tun, address),
 		netlink.LinkSetUp(tun),
 	)
 }

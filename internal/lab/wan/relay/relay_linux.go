@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"io"
+	"net/netip"
 	"net/rpc"
 	"os"
 	"runtime"
@@ -42,7 +43,9 @@ type Relay struct {
 }
 
 type host struct {
-	worker *worker // nil if it runs on another machine
+	worker  *worker // nil if it runs on another machine
+	addr    netip.Addr
+	routers []frame.Router
 
 	mu     sync.Mutex
 	device *device // nil until first used, and while off
@@ -107,6 +110,7 @@ func (r *Relay) Start(c Config, _ *None) error {
 	}
 	local := 0
 	for i, h := range c.Hosts {
+		r.hosts[i].addr, r.hosts[i].routers = frame.RoutersOf(i, h)
 		if h.Machine == c.Machine {
 			r.hosts[i].worker = r.workers[local%workers]
 			local++
@@ -131,7 +135,7 @@ func (r *Relay) Namespace(index int, path *string) error {
 		return fmt.Errorf("host %s is powered off: power it on first", name)
 	}
 	if h.device == nil {
-		d, err := newDevice(frame.Addr(index), r.config.MTU)
+		d, err := newDevice(h.addr, r.config.MTU)
 		if err != nil {
 			return fmt.Errorf("boot host %s: %w", name, err)
 		}

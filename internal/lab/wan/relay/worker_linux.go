@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,6 +120,9 @@ func (w *worker) read(host int, previous, now time.Duration) {
 		if !ok {
 			return
 		}
+		for _, router := range w.relay.hosts[host].routers {
+			router.Out(w.scratch[:size])
+		}
 		if train, ok := frame.Parse(w.scratch[:size], len(w.ports)); ok && train.From == host {
 			train.At = max(port.unreadSince, clock()-tick)
 			w.send(train, w.scratch[:size], train.At-port.unreadSince)
@@ -176,7 +180,11 @@ func (w *worker) write(p *parcel) {
 	if !port.attached {
 		return
 	}
-	_, ok := transfer(unix.SYS_WRITE, port.tun, p.trimmed())
+	arriving := p.trimmed()
+	for _, router := range slices.Backward(w.relay.hosts[p.To].routers) {
+		router.In(arriving)
+	}
+	_, ok := transfer(unix.SYS_WRITE, port.tun, arriving)
 	w.packets.Add(uint64(p.Segments()))
 	if !ok || clock()-p.At+p.behind >= lateAfter {
 		w.late.Add(uint64(p.Segments()))

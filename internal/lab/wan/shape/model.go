@@ -29,6 +29,7 @@ type Host struct {
 	Name             string
 	UpMbit, DownMbit float64
 	Reachable        bool   // false: behind a NAT, which admits only flows that the host opened
+	NAT              NAT    // its kind, if the host is not reachable
 	SharedLink       string // a key of SharedLinks, or ""
 	Machine          int    // which of the lab's machines runs it; hosts behind one shared link must agree
 	Line             line.Line
@@ -36,6 +37,19 @@ type Host struct {
 	// talks to, but no shared link and no detour, and does not count as that host's own.
 	Server bool
 }
+
+// NAT is a kind of address translation. Without one, a host that is not reachable keeps its address, and its ports change as with Symmetric.
+type NAT string
+
+// The kinds of NAT.
+const (
+	Cone      NAT = "cone"      // one outside port for each inside one
+	Symmetric NAT = "symmetric" // and for each far end
+	Double    NAT = "double"    // a cone behind a provider's cone
+)
+
+// AllowsMeeting reports whether a host behind it can connect directly to another such.
+func (n NAT) AllowsMeeting() bool { return n == Cone || n == Double }
 
 // SharedLink is one port in front of several hosts. Traffic among them does not cross it.
 type SharedLink struct {
