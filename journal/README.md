@@ -14,6 +14,7 @@ The bugs have [a list of their own](bugs.md).
 - [Rates for flows, or levels for links](60-rates-or-levels.md)
 - [Where a short round's processor time went](88-where-the-time-went.md)
 - [The fixed costs of a round](89-the-fixed-costs.md)
+- [A volunteer alone](113-a-volunteer-alone.md)
 - [Where the bars stand](99-where-the-bars-stand.md)
 - [A line that falls, and comes back](86-a-line-that-falls-and-comes-back.md)
 - [The tail of the rough story](87-a-wrong-guess-should-be-cheap.md)
@@ -67,6 +68,7 @@ The bugs have [a list of their own](bugs.md).
 - [Who stays, who can be dialled, and the crowd's lost step](94-tenure-nat-and-the-crowd.md), with twenty drawn pipelines and where placement stands
 - [Every stage applies a step, or none does](69-all-stages-or-none.md)
 - [A pipeline from a Hugging Face model](70-hugging-face-pipelines.md)
+- [Activations in eight bits, without a bias](112-unbiased-activations.md)
 - [A stage's state](16-stage-state.md)
 - [Drift: each hand-in shows its weights](42-drift.md)
 - [Checking all that a state holds](51-all-that-a-state-holds.md)

@@ -53,9 +53,9 @@ class Stage:
         # Off by default, as it is in torch: it changes the updates. Set it if you would clip on one machine, against
         # spikes. Its gain was not measured (journal/70-hugging-face-pipelines.md).
         max_grad_norm: float | None = None,
-        # Off by default, as it moved gradients by up to 0.7% (bfloat16) or 2.8% (int8), and no long run has shown what
+        # Off by default, as it adds noise to gradients, 2% with int8 in SmolLM2-135M, and no long run has shown what
         # that does to the loss. It sends a half or about a quarter of the bytes: set it when the links between stages
-        # set the pace. The time that it gains was not measured (journal/70-hugging-face-pipelines.md).
+        # set the pace. The time that it gains was not measured (journal/112-unbiased-activations.md).
         codec: Codec = None,
         most_graphs: int = 8,
         **declined: Never,
