@@ -212,6 +212,8 @@ type Recipe struct {
 	Tensors []Tensor `json:"tensors"`
 	// ExtraValues follow the tensors' in the vector, for the trainers' own use.
 	ExtraValues uint64 `json:"extra_values,omitempty"`
+	// Implied names the settings that are as they would be if they did not exist. The run's recipe may lack those.
+	Implied []string `json:"implied,omitempty"`
 	// Settings say how an average changes the weights, in any words. A trainer that only averages has none.
 	Settings map[string]string `json:"settings,omitempty"`
 	// Ring, in the first stage of a pipeline, says that it has the model's end too, and so computes the loss.
@@ -243,6 +245,8 @@ type Run struct {
 	StageValues []uint64 `json:"stage_values,omitempty"`
 	// ExtraValues has those of each stage's recipe.
 	ExtraValues []uint64 `json:"extra_values,omitempty"`
+	// NamesDigests has for each stage the SHA-256 of its tensors' names, sorted and joined by newlines, in hexadecimal.
+	NamesDigests []string `json:"names_digests,omitempty"`
 }
 
 // A SketchPart is a few random projections of one kind of tensor in a state, which all trainers of a stage make alike.

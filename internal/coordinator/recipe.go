@@ -43,6 +43,7 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, theirs *pb.Recipe) (*pb.R
 	reply := &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values, StageValues: run.StageValues}
 	for stage := range run.Stages {
 		reply.ExtraValues = append(reply.ExtraValues, recipe.Of(kept, stage).GetExtraValues())
+		reply.NamesDigests = append(reply.NamesDigests, recipe.NamesDigest(recipe.Of(kept, stage)))
 	}
 	return reply, nil
 }

@@ -199,7 +199,9 @@ type RecipeReply struct {
 	// If the stages have lengths of their own.
 	StageValues []uint64 `protobuf:"varint,90,rep,packed,name=stage_values,json=stageValues,proto3" json:"stage_values,omitempty"`
 	// By stage: those of its recipe, or 0 if it has none.
-	ExtraValues   []uint64 `protobuf:"varint,200,rep,packed,name=extra_values,json=extraValues,proto3" json:"extra_values,omitempty"`
+	ExtraValues []uint64 `protobuf:"varint,200,rep,packed,name=extra_values,json=extraValues,proto3" json:"extra_values,omitempty"`
+	// Likewise: see recipe.NamesDigest.
+	NamesDigests  []string `protobuf:"bytes,201,rep,name=names_digests,json=namesDigests,proto3" json:"names_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *RecipeReply) GetStageValues() []uint64 {
 func (x *RecipeReply) GetExtraValues() []uint64 {
 	if x != nil {
 		return x.ExtraValues
+	}
+	return nil
+}
+
+func (x *RecipeReply) GetNamesDigests() []string {
+	if x != nil {
+		return x.NamesDigests
 	}
 	return nil
 }
@@ -702,7 +711,9 @@ type Recipe_Stage struct {
 	// The first few keys that have given it: see package claims. The coordinator fills them in too.
 	Backers []uint64 `protobuf:"fixed64,6,rep,packed,name=backers,proto3" json:"backers,omitempty"`
 	// Only in the first stage of a pipeline: it has the model's end too, so the stages make a ring.
-	Ring          bool `protobuf:"varint,90,opt,name=ring,proto3" json:"ring,omitempty"`
+	Ring bool `protobuf:"varint,90,opt,name=ring,proto3" json:"ring,omitempty"`
+	// Names the settings that are as they would be if they did not exist. The run's recipe may lack those.
+	Implied       []string `protobuf:"bytes,200,rep,name=implied,proto3" json:"implied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,14 +797,21 @@ func (x *Recipe_Stage) GetRing() bool {
 	return false
 }
 
+func (x *Recipe_Stage) GetImplied() []string {
+	if x != nil {
+		return x.Implied
+	}
+	return nil
+}
+
 var File_swarmweave_v1_recipe_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\x9f\x03\n" +
+	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xba\x03\n" +
 	"\x06Recipe\x123\n" +
 	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x12\"\n" +
-	"\freplacements\x18\x02 \x01(\x04R\freplacements\x1a\xbb\x02\n" +
+	"\freplacements\x18\x02 \x01(\x04R\freplacements\x1a\xd6\x02\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12!\n" +
@@ -801,7 +819,8 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\bsettings\x18\x04 \x03(\v2).swarmweave.v1.Recipe.Stage.SettingsEntryR\bsettings\x12\x16\n" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x18\n" +
 	"\abackers\x18\x06 \x03(\x06R\abackers\x12\x12\n" +
-	"\x04ring\x18Z \x01(\bR\x04ring\x1a;\n" +
+	"\x04ring\x18Z \x01(\bR\x04ring\x12\x19\n" +
+	"\aimplied\x18\xc8\x01 \x03(\tR\aimplied\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xee\x01\n" +
@@ -816,13 +835,14 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"tied_names\x18\a \x03(\tR\ttiedNames\x12\x18\n" +
 	"\adigests\x18\b \x01(\fR\adigests\x12 \n" +
 	"\ftype_in_file\x18\t \x01(\tR\n" +
-	"typeInFile\"\x9e\x01\n" +
+	"typeInFile\"\xc4\x01\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
 	"\x06values\x18\x03 \x01(\x04R\x06values\x12!\n" +
 	"\fstage_values\x18Z \x03(\x04R\vstageValues\x12\"\n" +
-	"\fextra_values\x18\xc8\x01 \x03(\x04R\vextraValues\"\xa8\x01\n" +
+	"\fextra_values\x18\xc8\x01 \x03(\x04R\vextraValues\x12$\n" +
+	"\rnames_digests\x18\xc9\x01 \x03(\tR\fnamesDigests\"\xa8\x01\n" +
 	"\fFirstWeights\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x14\n" +

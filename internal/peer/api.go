@@ -75,7 +75,7 @@ func (c *call) checkCaller() error {
 func readRequest(r io.Reader) (request trainer.Request, err error) {
 	line, err := bufio.NewReader(io.LimitReader(r, largestRequestBytes)).ReadBytes('\n')
 	if err != nil {
-		return request, fmt.Errorf("a request is one line of at most %d bytes", largestRequestBytes)
+		return request, fmt.Errorf("a request is one line of at most %d bytes. If it is a recipe, %s", largestRequestBytes, fewerTensors)
 	}
 	if err := json.Unmarshal(line, &request); err != nil {
 		return request, fmt.Errorf("the request is not valid JSON (%w)", err)

@@ -8,17 +8,25 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/trainer"
 )
+
+const fewerTensors = "join small tensors into larger ones, as fused experts are, or give adapters to fewer layers"
 
 // checkRecipe has a coordinator compare the trainer's recipe with the run's.
 //
 // A peer whose trainer is refused leaves the run until one is accepted. So no step waits for it, no stage counts on
 // it, and nobody is sent to it for a state.
 func (c *call) checkRecipe() (trainer.Reply, error) {
-	reply, err := askCoordinator(c, pb.CoordinatorClient.CheckRecipe, recipeMessage(c.Recipe))
+	recipe := recipeMessage(c.Recipe)
+	if size := proto.Size(recipe); size > control.WindowBytes { // a coordinator would hang up, as if the network had failed
+		return trainer.Reply{}, failure(trainer.CodeBadRequest, "the recipe has %d bytes, and a run takes %d: %s", size, control.WindowBytes, fewerTensors)
+	}
+	reply, err := askCoordinator(c, pb.CoordinatorClient.CheckRecipe, recipe)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer ring(c.reportBell)
@@ -36,7 +44,10 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	if s := c.member.Schedule(); s != nil && reply.Values > 0 && s.Values != reply.Values && !slices.Contains(reply.StageValues, s.Values) {
 		c.voidEpoch = s.Epoch
 	}
-	return trainer.Reply{Run: &trainer.Run{Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues, ExtraValues: reply.ExtraValues}}, nil
+	return trainer.Reply{Run: &trainer.Run{
+		Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues,
+		ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests,
+	}}, nil
 }
 
 // checkAccepted fails any call of a trainer whose recipe was refused.
@@ -52,7 +63,7 @@ func (c *call) checkAccepted() error {
 func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
 	recipe := &pb.Recipe{}
 	for _, given := range stages {
-		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings, Ring: given.Ring}
+		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings, Ring: given.Ring, Implied: given.Implied}
 		for _, t := range given.Tensors {
 			stage.Tensors = append(stage.Tensors, &pb.Tensor{
 				Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen, BaseName: t.BaseName, Buffer: t.Buffer, TiedNames: t.TiedNames,

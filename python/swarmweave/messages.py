@@ -49,6 +49,7 @@ class Run(Message):
     missing: Sequence[int] = ()
     stage_values: Sequence[int] = ()  # in a pipeline, whose stages are not padded to the longest
     extra_values: Sequence[int] = ()  # by stage, those of its recipe
+    names_digests: Sequence[str] = ()  # likewise, of its tensors' names
 
 
 @dataclass(frozen=True)

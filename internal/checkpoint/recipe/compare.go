@@ -15,7 +15,7 @@ const mostListed = 4
 
 // compare says how a recipe differs from the one that came first in its stage, or is nil.
 func compare(theirs, first *pb.Recipe_Stage, file *pb.WeightsFile) error {
-	differences := append(compareTensors(theirs, first), compareSettings(theirs.Settings, first.Settings)...)
+	differences := append(compareTensors(theirs, first), compareSettings(stated(theirs, first), first.Settings)...)
 	if theirs.Ring != first.Ring {
 		differences = append(differences, "it computes the loss in another stage")
 	}
@@ -56,6 +56,17 @@ func compareTensors(theirs, first *pb.Recipe_Stage) (differences []string) {
 		}
 	}
 	return differences
+}
+
+// stated leaves out the settings that go without saying, where the first recipe has not said them.
+func stated(theirs, first *pb.Recipe_Stage) map[string]string {
+	settings := maps.Clone(theirs.Settings)
+	for _, name := range theirs.Implied {
+		if first.Settings[name] == "" {
+			delete(settings, name)
+		}
+	}
+	return settings
 }
 
 func compareSettings(theirs, first map[string]string) (differences []string) {

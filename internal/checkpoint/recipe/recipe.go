@@ -4,9 +4,12 @@ package recipe
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -28,6 +31,12 @@ func Of(recipe *pb.Recipe, stage uint32) *pb.Recipe_Stage {
 
 // HasState reports whether a stage's trainers keep weights, and do not only average.
 func HasState(stage *pb.Recipe_Stage) bool { return len(stage.GetSettings()) > 0 }
+
+// NamesDigest lets a trainer that could name its tensors in two ways find out which is the run's.
+func NamesDigest(stage *pb.Recipe_Stage) string {
+	names := slices.Sorted(maps.Keys(byName(stage.GetTensors())))
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.Join(names, "\n"))))
+}
 
 // Merge returns the run's recipe, with the stages that it lacked taken from a trainer's.
 // If the trainer's differs in any stage, nothing of it is taken, and the error says what differs.

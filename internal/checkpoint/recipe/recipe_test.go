@@ -28,6 +28,9 @@ func TestATrainerIsToldWhatDiffers(t *testing.T) {
 		"<nil>": unchanged,
 		"eve has another recipe than ada, who came first in stage 0: lr is 0.1 in place of 0.001": func(s *pb.Recipe_Stage) { s.Settings["lr"] = "0.1" },
 		"ada has another recipe than an earlier trainer of that name, who came first in stage 0":  func(s *pb.Recipe_Stage) { s.Author, s.Settings = "ada", nil },
+		"lr is 9 in place of 0.001. Train": func(s *pb.Recipe_Stage) {
+			s.Settings["lr"], s.Settings["new"], s.Implied = "9", "0", []string{"lr", "new"}
+		},
 		"eps is 1 in place of unset":             func(s *pb.Recipe_Stage) { s.Settings["eps"] = "1" },
 		"lr is unset in place of 0.001":          func(s *pb.Recipe_Stage) { s.Settings = nil },
 		`"w" [3 2] in place of "w" [2 3]`:        func(s *pb.Recipe_Stage) { s.Tensors[0].Shape = []uint64{3, 2} },

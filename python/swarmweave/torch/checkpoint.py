@@ -24,6 +24,7 @@ from torch.utils._pytree import tree_map_only
 from .. import devices
 from ..errors import Error
 from ..messages import Json
+from . import setups
 
 Tensors = dict[str, torch.Tensor]
 
@@ -69,7 +70,7 @@ def begin_save(
     if (rest := rest_of(saved)) != {"state": {}}:
         training["optimizer"]["rest"] = rest
     if scheduler:
-        training["scheduler"] = scheduler.state_dict()
+        training["scheduler"] = setups.schedule(scheduler.state_dict())
     metadata = {
         name: json.dumps(_encode(value, f"settings/{name}", tensors), sort_keys=True)
         for name, value in training.items()

@@ -73,6 +73,7 @@ class DiLoCo(Wrapper):
                 f"only the inner optimizer has {own[0]}, so it would never be averaged: give the outer one it too"
             )
         self._id = peer.status().id
+        self._local.take_names(peer.check_recipe().names_digests[0])
         if recipe.forget_if_set_anew(self._local, self._id) and scheduler:
             _beginnings.pop(scheduler, None)
         described = recipe.describe(self._local, 0, saved=False)["settings"]

@@ -57,8 +57,8 @@ class Optimizer(Wrapper):
         self.part.max_grad_norm = max_grad_norm
         self.part.settings = {**(settings or {}), "global_batch": global_batch}
         self.part.figures = [0.0] * Pace.FIGURES if global_batch else []
-        recipe.forget_if_set_anew(self.part, peer.status().id)
         usage.fit_to_run(self.part, run, 0)
+        recipe.forget_if_set_anew(self.part, peer.status().id)
         # Check before catching up, so that no step comes to wait for a peer with the wrong recipe.
         recipe.check(peer, recipe.describe(self.part, 0))
         self._replica = Replica(peer, lambda _: self.part)

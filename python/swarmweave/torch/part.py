@@ -10,7 +10,7 @@ import torch
 
 from ..errors import Error
 from ..messages import Json
-from . import arithmetic, beginning, checkpoint, draws, factor, norms, pretrained, rehearsal, ties
+from . import arithmetic, beginning, checkpoint, draws, factor, norms, pretrained, rehearsal, setups, ties
 from .checkpoint import raw_bytes
 
 
@@ -22,6 +22,11 @@ class Ends(torch.nn.Module):
 
     def end(self, activation: Any) -> Any:
         raise NotImplementedError
+
+
+def ends_of(module: torch.nn.Module) -> Ends | None:
+    """It may be wrapped, as by `torch.compile`."""
+    return next((inner for inner in module.modules() if isinstance(inner, Ends)), None)
 
 
 @dataclass
@@ -39,8 +44,12 @@ class Part:
     def __post_init__(self, model: torch.nn.Module | None) -> None:
         if model is not None:
             ties.refuse(self.module, model)
+        setups.level(self.optimizer, self.scheduler)
+        self._plain = dict([*setups.plain_names(self.module), *([] if model is None else setups.plain_names(model))])
         in_model = {} if model is None else {id(tensor): name for name, tensor in _tensors(model)}
-        self.model_names = set() if model is self.module else set(in_model.values())  # those of a larger model
+        self.model_names = (
+            set() if model is self.module else {*in_model.values(), *map(self._plainly, in_model.values())}
+        )  # those of a larger model
         self._names = {name: in_model.get(id(tensor), name) for name, tensor in _tensors(self.module)}
         named = (self.module if model is None else model).named_parameters(remove_duplicate=False)
         optimized = [id(parameter) for parameter in checkpoint.parameters_of(self.optimizer)]
@@ -72,15 +81,29 @@ class Part:
         own = {id(tensor): (self._names.get(name, name), tensor) for name, tensor in _tensors(self.module)}
         optimized = [p for group in self.optimizer.param_groups for p in group["params"]]
         first = [own.pop(id(p), (self._in_model.get(id(p), f"parameter {i}"), p)) for i, p in enumerate(optimized)]
-        return dict([*first, *own.values()])
+        return {self._plainly(name): weight for name, weight in [*first, *own.values()]}
+
+    def _plainly(self, name: str) -> str:
+        return self._plain.get(name, name)
+
+    def wrapped_names(self) -> dict[str, str]:
+        """Gives the name that each weight has with what wraps it, such as `torch.compile`, if that is another."""
+        weights = self.weights()
+        return {plain: wrapped for wrapped, plain in self._plain.items() if plain in weights}
+
+    def take_names(self, digest: str) -> None:
+        """A run that an older release began has its first trainer's wrappers in its names."""
+        wrapped = self.wrapped_names()
+        if wrapped and digest == setups.names_digest(wrapped.get(name, name) for name in self.weights()):
+            self._plain, self.saved_as = {}, {wrapped.get(name, name): names for name, names in self.saved_as.items()}
 
     def tied_names(self) -> dict[str, list[str]]:
         """Gives the other names of each weight that several layers share."""
         names = {id(weight): name for name, weight in self.weights().items()}
         tied: dict[str, list[str]] = {}
         for name, parameter in self._all_names:
-            if parameter in names and name != names[parameter]:
-                tied.setdefault(names[parameter], []).append(name)
+            if parameter in names and self._plainly(name) != names[parameter]:
+                tied.setdefault(names[parameter], []).append(self._plainly(name))
         return tied
 
     def parameters(self) -> dict[str, torch.Tensor]:

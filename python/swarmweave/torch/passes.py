@@ -15,7 +15,7 @@ from ..errors import Error
 from ..messages import Json, Receipt
 from . import activations, arithmetic, norms, sketch
 from .activations import LOSS, LOST, Activation, Codec, Tensors
-from .part import Ends
+from .part import ends_of
 
 log = logging.getLogger("swarmweave")
 
@@ -106,6 +106,7 @@ class Passes:
         """`trained` may have weights that are not the module's, such as a criterion's."""
         self._weights = list(dict.fromkeys([*module.parameters(), *trained]))
         self._job, self._module, self._work, self._estimates = job, module, work, estimates
+        self._ends = ends_of(module)
         self._device = next(module.parameters()).device
         self._kept: dict[int, _Pass] = {}
         self._coarse = [p for p in self._weights if p.requires_grad and p.element_size() < 4]
@@ -233,10 +234,10 @@ class Passes:
         return answer if work.stage > 0 else {}
 
     def _end(self, microbatch: int, inputs: Tensors) -> Tensors:
-        assert isinstance(self._module, Ends)
+        assert self._ends is not None
         labels = self._labels(microbatch)
         with _trusting_nothing():
-            loss = self._loss(_call(self._module.end, _tracked(inputs)), labels)
+            loss = self._loss(_call(self._ends.end, _tracked(inputs)), labels)
         return self._back(inputs, loss, {})
 
     def _labels(self, microbatch: int) -> torch.Tensor:
@@ -259,7 +260,7 @@ class Passes:
                 torch.autograd.backward([outputs[name] for name in names], [gradients[name] for name in names])
                 self._add_up()
             # A microbatch visits the first stage of a ring twice, and perhaps not the same peer.
-            self.weight += weight / 2 if isinstance(self._module, Ends) else weight
+            self.weight += weight / 2 if self._ends is not None else weight
         return {name: x.grad for name, x in inputs.items() if x.grad is not None} | {LOSS: loss}
 
 

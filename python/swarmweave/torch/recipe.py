@@ -17,9 +17,9 @@ import torch
 from ..errors import Error, WrongRecipe
 from ..messages import Json
 from ..peer import Peer
-from . import rehearsal, usage
+from . import rehearsal, setups, usage
 from .checkpoint import SWITCHES, parameters_of
-from .part import Ends, Part
+from .part import Part, ends_of
 from .pretrained import WRAPPERS
 
 log = logging.getLogger("swarmweave")
@@ -82,6 +82,8 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
         tied[name] |= {saved_as} - {bases[name]}
     for name, renamed in part.saved_as.items():
         tied[name] = tied.get(name, set()) | renamed
+    for name, wrapped in part.wrapped_names().items():  # first weights may be of such a model's state_dict
+        tied[name] = tied.get(name, set()) | {wrapped}
     tensors = [
         {"name": name, "shape": list(weight.shape), "type": str(weight.dtype), "frozen": name not in trained}
         | ({"base_name": bases[name]} if name in bases else {})
@@ -92,7 +94,7 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
     others = part.settings | {"max_grad_norm": part.max_grad_norm or None}
     settings = _first_settings[part.optimizer] | {name: _text(v) for name, v in others.items() if v is not None}
     described = {"stage": stage, "tensors": tensors, "extra_values": usage.extra_values(part), "settings": settings}
-    return described | {"ring": isinstance(part.module, Ends)}
+    return described | {"ring": ends_of(part.module) is not None, "implied": setups.implied(settings)}
 
 
 def check(peer: Peer, described: Json) -> None:

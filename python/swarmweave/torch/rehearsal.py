@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import torch
+from torch.utils._pytree import tree_leaves
 
 from ..errors import Error
 from . import arithmetic, checkpoint
@@ -20,6 +21,8 @@ if TYPE_CHECKING:
     from .part import Part
 
 STEPS = 2
+# An optimizer may keep another kind of state for a tensor of so many values, as those with 8 bits do.
+LARGE = 4096
 # A group's rate counts as unread if a quarter of it alters an update by less than this share.
 RATE, LEAST_SHARE = 2.0**-6, 0.05
 
@@ -42,8 +45,18 @@ def check_state(part: Part) -> None:
         # One that cannot be copied, or that needs all its tensors, shows nothing here.
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
             rehearsed = _rehearse(part)
+        _check_plain((rehearsed or (None, part.optimizer))[1])
         if rehearsed:
             checkpoint.begin_save(nowhere, *rehearsed, {})
+
+
+def _check_plain(optimizer: torch.optim.Optimizer) -> None:
+    tensors = filter(torch.is_tensor, tree_leaves(list(optimizer.state.values())))
+    if kinds := {type(tensor) for tensor in tensors} - {torch.Tensor, torch.nn.Parameter}:
+        raise Error(
+            f"{type(optimizer).__name__} keeps its state in a {kinds.pop().__name__}, whose values cannot be saved or "
+            "compared: choose a class whose state is plain tensors, such as Adafactor if memory is short"
+        )
 
 
 def check_first_state(part: Part) -> None:
@@ -117,7 +130,7 @@ def _small_copy(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, 
     groups = []
     for group in original.param_groups:
         by_size = sorted((p for p in group["params"] if id(p) in names), key=torch.numel, reverse=True)
-        smallest = list({parameter.dim(): parameter for parameter in by_size}.values())
+        smallest = list({(parameter.dim(), parameter.numel() >= LARGE): parameter for parameter in by_size}.values())
         groups.append(group | {"params": smallest})
         for parameter in smallest:
             weights[names[id(parameter)]] = stand_ins[id(parameter)] = torch.nn.Parameter(parameter.detach().clone())

@@ -10,7 +10,7 @@ import torch
 from ..errors import Error, WrongRecipe
 from ..messages import Json
 from ..peer import Peer
-from . import recipe, ties, usage
+from . import recipe, setups, ties, usage
 from .activations import Activation, Codec
 from .part import Part
 from .passes import Job, Passes, Work, mean_loss
@@ -119,6 +119,7 @@ class Stage:
         """The step that is next, as receipts and `batch` number it: aborted ones have numbers too."""
         return self._replica.shown().step + 1
 
+    @setups.uncompiled
     def step(self) -> Work:
         """Works on the next step's microbatches, and updates the part with the mean gradient of all its stage's.
 

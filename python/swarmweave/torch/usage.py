@@ -27,6 +27,7 @@ def fit_to_run(part: Part, run: Run, stage: int) -> None:
     """A run that an older release began may have no room for running statistics, or more than they take."""
     if stage in run.missing:
         return
+    part.take_names(run.names_digests[stage])
     own, *of_norms, _ = _counts(part)
     room = run.extra_values[stage] // BLOCK - own
     if room == 0:

@@ -9,6 +9,7 @@ import torch
 
 from ..errors import BadInput, Error
 from ..messages import Receipt
+from . import setups
 from .replica import LATE_HOOK
 
 
@@ -37,6 +38,7 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
     @abc.abstractmethod
     def _step(self, weight: float, loss: float | None) -> Receipt | None: ...
 
+    @setups.uncompiled
     def step(  # type: ignore[override]
         self,
         closure: Callable[[], Any] | None = None,

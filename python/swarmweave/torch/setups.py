@@ -1,0 +1,67 @@
+"""Hides how a volunteer's set-up differs where the training does not: its release of torch, and its wrappers."""
+
+import hashlib
+import re
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any, TypeVar, cast
+
+import torch
+
+# The classes that only change how a module runs, and the name under which each holds it.
+WRAPPERS = {
+    "OptimizedModule": "_orig_mod",
+    "ActivationWrapper": "_checkpoint_wrapped_module",
+    "DataParallel": "module",
+    "DistributedDataParallel": "module",
+}
+GAINED = re.compile(r"((?:inner\.)?)(optimizer\.\d+\.decoupled_weight_decay|scheduler\.(\d+\.)*_is_initial)")
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+
+def uncompiled(function: Function) -> Function:
+    """A loop may compile its step, but ours waits for a swarm, and updates as every other replica does."""
+    return cast(Function, torch.compiler.disable(function))
+
+
+def plain_names(module: torch.nn.Module, prefix: str = "", plain: str = "") -> Iterator[tuple[str, str]]:
+    """Pairs the name of each tensor within a wrapper with the one that it would have without any."""
+    if prefix != plain:
+        yield from ((prefix + name, plain + name) for name in module._parameters | module._buffers)
+    holds = {WRAPPERS.get(kind.__name__) for kind in type(module).__mro__ if kind.__module__.startswith("torch.")}
+    for name, child in module._modules.items():
+        if child is not None:
+            yield from plain_names(child, f"{prefix}{name}.", plain if name in holds else f"{plain}{name}.")
+
+
+def names_digest(names: Iterable[str]) -> str:
+    return hashlib.sha256("\n".join(sorted(names)).encode()).hexdigest()
+
+
+def level(optimizer: torch.optim.Optimizer, scheduler: object) -> None:
+    """Gives an older torch the settings that later ones have gained, at the values by which it acts anyway."""
+    if isinstance(optimizer, torch.optim.Adam | torch.optim.AdamW):
+        for group in optimizer.param_groups:
+            group.setdefault("decoupled_weight_decay", isinstance(optimizer, torch.optim.AdamW))
+    for inner in getattr(scheduler, "_schedulers", ()):
+        level(optimizer, inner)
+    if hasattr(scheduler, "_step_count"):
+        vars(scheduler).setdefault("_is_initial", False)
+
+
+def implied(settings: Mapping[str, str]) -> list[str]:
+    """Names those that `level` would have given, and that a run which began on an older torch lacks."""
+    found = filter(None, map(GAINED.fullmatch, settings))
+    return [name[0] for name in found if (settings[f"{name[1]}optimizer"], settings[name[0]]) != ("Adam", "True")]
+
+
+def schedule(state: dict[str, Any], *, is_inner: bool = False) -> dict[str, Any]:
+    """Gives a scheduler's `state_dict` as every release would, since two computations of a state are compared."""
+    state = {key: value for key, value in state.items() if key != "verbose"}
+    if isinstance(state.get("eta_min"), int):
+        state["eta_min"] = float(state["eta_min"])
+    if is_inner and "_step_count" in state:  # an older SequentialLR counts the change of scheduler as a step
+        state["_step_count"] = max(1, state["last_epoch"] + 1)
+    if "_schedulers" in state:
+        state["_schedulers"] = [schedule(inner, is_inner=True) for inner in state["_schedulers"]]
+    return state
