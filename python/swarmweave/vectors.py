@@ -1,6 +1,7 @@
 """Turns many tensors into one file of float32 values, and back. It uses torch only if the caller does."""
 
 import contextlib
+import ctypes
 import io
 import math
 import mmap
@@ -57,7 +58,10 @@ class _MemoryFile(io.BufferedRandom):
     """Its path has its descriptor's number, which the next file would get."""
 
     def __init__(self) -> None:
-        descriptor = os.memfd_create("swarmweave")
+        # A Python that was built against an old C library, as conda's may be, has no `os.memfd_create`.
+        close_on_exec = 1
+        if (descriptor := ctypes.CDLL(None, use_errno=True).memfd_create(b"swarmweave", close_on_exec)) < 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         super().__init__(io.FileIO(descriptor, "r+", closefd=False))
         self.path = f"/proc/{os.getpid()}/fd/{descriptor}"
 

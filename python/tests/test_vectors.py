@@ -1,3 +1,5 @@
+import os
+
 import numpy as np
 import pytest
 import torch
@@ -40,3 +42,12 @@ def test_aligned_tensors_have_zeros_between_them():
 def test_what_is_no_float_tensor_is_refused_by_name(wrong):
     with pytest.raises(TypeError, match="bias is of"):
         vectors.named({"weight": np.ones(2), "bias": wrong})
+
+
+def test_a_python_without_memfd_create_has_files_for_its_peer_that_no_child_inherits(monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    file, path = vectors.memory_file()
+    with file:
+        np.ones(2).tofile(file)
+        assert np.fromfile(path).tolist() == [1, 1]
+        assert not os.get_inheritable(file.fileno())
