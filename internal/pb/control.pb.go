@@ -2830,7 +2830,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"R\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"R\n" +
 	"\x04Bans\x12\x18\n" +
 	"\arevoked\x18\x01 \x03(\x06R\arevoked\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x03(\x06R\twithdrawn\x12\x12\n" +
@@ -3099,7 +3099,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x18\n" +
-	"\x16_over_limit_with_aside2\xb4\x05\n" +
+	"\x16_over_limit_with_aside2\x86\x06\n" +
 	"\vCoordinator\x12?\n" +
 	"\x05Enrol\x12\x1b.swarmweave.v1.EnrolRequest\x1a\x19.swarmweave.v1.EnrolReply\x12H\n" +
 	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x12@\n" +
@@ -3108,7 +3108,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\vReadWeights\x12\x1d.swarmweave.v1.WeightsRequest\x1a\x1b.swarmweave.v1.WeightsPiece0\x01\x128\n" +
 	"\x04Deal\x12\x1a.swarmweave.v1.DealRequest\x1a\x14.swarmweave.v1.Dealt\x129\n" +
 	"\x06Attend\x12\x15.swarmweave.v1.Report\x1a\x14.swarmweave.v1.Order(\x010\x01\x12@\n" +
-	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12@\n" +
+	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12P\n" +
+	"\x0fReadCheckpoints\x12!.swarmweave.v1.CheckpointsRequest\x1a\x1a.swarmweave.v1.Checkpoints\x12@\n" +
 	"\x06Revoke\x12\x1c.swarmweave.v1.RevokeRequest\x1a\x18.swarmweave.v1.Volunteer\x125\n" +
 	"\tTradeBans\x12\x13.swarmweave.v1.Bans\x1a\x13.swarmweave.v1.BansB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
@@ -3178,11 +3179,13 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*FirstWeightsRequest)(nil), // 49: swarmweave.v1.FirstWeightsRequest
 	(*WeightsRequest)(nil),      // 50: swarmweave.v1.WeightsRequest
 	(*DealRequest)(nil),         // 51: swarmweave.v1.DealRequest
-	(*RecipeReply)(nil),         // 52: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 53: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 54: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 55: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 56: swarmweave.v1.Volunteer
+	(*CheckpointsRequest)(nil),  // 52: swarmweave.v1.CheckpointsRequest
+	(*RecipeReply)(nil),         // 53: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 54: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 55: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 56: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 57: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 58: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	30, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3243,20 +3246,22 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	51, // 55: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
 	19, // 56: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
 	5,  // 57: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	6,  // 58: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 59: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 60: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 61: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	52, // 62: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	53, // 63: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	54, // 64: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	55, // 65: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	12, // 66: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	38, // 67: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	56, // 68: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 69: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	60, // [60:70] is the sub-list for method output_type
-	50, // [50:60] is the sub-list for method input_type
+	52, // 58: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 59: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 60: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 61: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 62: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	53, // 63: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	54, // 64: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	55, // 65: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	56, // 66: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	12, // 67: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	38, // 68: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	57, // 69: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	58, // 70: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 71: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	61, // [61:72] is the sub-list for method output_type
+	50, // [50:61] is the sub-list for method input_type
 	50, // [50:50] is the sub-list for extension type_name
 	50, // [50:50] is the sub-list for extension extendee
 	0,  // [0:50] is the sub-list for field type_name
@@ -3268,6 +3273,7 @@ func file_swarmweave_v1_control_proto_init() {
 		return
 	}
 	file_swarmweave_v1_archive_proto_init()
+	file_swarmweave_v1_checkpoint_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()
 	file_swarmweave_v1_recipe_proto_init()

@@ -30,6 +30,7 @@ const (
 	Coordinator_Deal_FullMethodName                = "/swarmweave.v1.Coordinator/Deal"
 	Coordinator_Attend_FullMethodName              = "/swarmweave.v1.Coordinator/Attend"
 	Coordinator_Outcome_FullMethodName             = "/swarmweave.v1.Coordinator/Outcome"
+	Coordinator_ReadCheckpoints_FullMethodName     = "/swarmweave.v1.Coordinator/ReadCheckpoints"
 	Coordinator_Revoke_FullMethodName              = "/swarmweave.v1.Coordinator/Revoke"
 	Coordinator_TradeBans_FullMethodName           = "/swarmweave.v1.Coordinator/TradeBans"
 )
@@ -54,6 +55,8 @@ type CoordinatorClient interface {
 	Attend(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Order], error)
 	// Outcome reads the receipt of the caller's stage for a decided step.
 	Outcome(ctx context.Context, in *OutcomeRequest, opts ...grpc.CallOption) (*Receipt, error)
+	// ReadCheckpoints lists what the ledger has of them.
+	ReadCheckpoints(ctx context.Context, in *CheckpointsRequest, opts ...grpc.CallOption) (*Checkpoints, error)
 	// Revoke puts a peer out of the run for good. It needs the run's key.
 	Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*Volunteer, error)
 	// TradeBans adds those that the caller has kept to the ledger's, and gives it all of them to keep.
@@ -160,6 +163,16 @@ func (c *coordinatorClient) Outcome(ctx context.Context, in *OutcomeRequest, opt
 	return out, nil
 }
 
+func (c *coordinatorClient) ReadCheckpoints(ctx context.Context, in *CheckpointsRequest, opts ...grpc.CallOption) (*Checkpoints, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Checkpoints)
+	err := c.cc.Invoke(ctx, Coordinator_ReadCheckpoints_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *coordinatorClient) Revoke(ctx context.Context, in *RevokeRequest, opts ...grpc.CallOption) (*Volunteer, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Volunteer)
@@ -200,6 +213,8 @@ type CoordinatorServer interface {
 	Attend(grpc.BidiStreamingServer[Report, Order]) error
 	// Outcome reads the receipt of the caller's stage for a decided step.
 	Outcome(context.Context, *OutcomeRequest) (*Receipt, error)
+	// ReadCheckpoints lists what the ledger has of them.
+	ReadCheckpoints(context.Context, *CheckpointsRequest) (*Checkpoints, error)
 	// Revoke puts a peer out of the run for good. It needs the run's key.
 	Revoke(context.Context, *RevokeRequest) (*Volunteer, error)
 	// TradeBans adds those that the caller has kept to the ledger's, and gives it all of them to keep.
@@ -237,6 +252,9 @@ func (UnimplementedCoordinatorServer) Attend(grpc.BidiStreamingServer[Report, Or
 }
 func (UnimplementedCoordinatorServer) Outcome(context.Context, *OutcomeRequest) (*Receipt, error) {
 	return nil, status.Error(codes.Unimplemented, "method Outcome not implemented")
+}
+func (UnimplementedCoordinatorServer) ReadCheckpoints(context.Context, *CheckpointsRequest) (*Checkpoints, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadCheckpoints not implemented")
 }
 func (UnimplementedCoordinatorServer) Revoke(context.Context, *RevokeRequest) (*Volunteer, error) {
 	return nil, status.Error(codes.Unimplemented, "method Revoke not implemented")
@@ -391,6 +409,24 @@ func _Coordinator_Outcome_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_ReadCheckpoints_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckpointsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ReadCheckpoints(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ReadCheckpoints_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ReadCheckpoints(ctx, req.(*CheckpointsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Coordinator_Revoke_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeRequest)
 	if err := dec(in); err != nil {
@@ -457,6 +493,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Outcome",
 			Handler:    _Coordinator_Outcome_Handler,
+		},
+		{
+			MethodName: "ReadCheckpoints",
+			Handler:    _Coordinator_ReadCheckpoints_Handler,
 		},
 		{
 			MethodName: "Revoke",

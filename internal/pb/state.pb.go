@@ -731,6 +731,300 @@ func (x *Probe) GetUndecided() bool {
 	return false
 }
 
+// A Save is a state that a peer's own trainer has computed, whole and synced. Nobody else loads it unless a checkpoint names it.
+type Save struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Sketch   *Sketch                `protobuf:"bytes,2,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// An archive has it from an older release, which had borne it out.
+	Inherited     bool `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Save) Reset() {
+	*x = Save{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Save) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Save) ProtoMessage() {}
+
+func (x *Save) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Save.ProtoReflect.Descriptor instead.
+func (*Save) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Save) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Save) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
+}
+
+func (x *Save) GetInherited() bool {
+	if x != nil {
+		return x.Inherited
+	}
+	return false
+}
+
+// A Verdict is what came of comparing a file with one's own computation of that step.
+type Verdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the Appointment, or 0 in an audit.
+	Attempt uint64 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The very bytes that were compared.
+	Compared *Snapshot `protobuf:"bytes,2,opt,name=compared,proto3" json:"compared,omitempty"`
+	Agrees   bool      `protobuf:"varint,3,opt,name=agrees,proto3" json:"agrees,omitempty"`
+	// What differs.
+	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Verdict) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Verdict) GetCompared() *Snapshot {
+	if x != nil {
+		return x.Compared
+	}
+	return nil
+}
+
+func (x *Verdict) GetAgrees() bool {
+	if x != nil {
+		return x.Agrees
+	}
+	return false
+}
+
+func (x *Verdict) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+// An Appointment is a peer's part in the checkpoint that is being made. Every replica saves its step as it comes by.
+type Appointment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and new after each disagreement.
+	Attempt uint64 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Step    uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// Its save is needed, so a trainer that has passed the step without one replays to it.
+	Needed bool `protobuf:"varint,3,opt,name=needed,proto3" json:"needed,omitempty"`
+	// Having saved, it replays to the step, saves again, and gives a verdict on its first file.
+	Twice bool `protobuf:"varint,4,opt,name=twice,proto3" json:"twice,omitempty"`
+	// Another's save, to fetch and give a verdict on.
+	Check         *Source `protobuf:"bytes,5,opt,name=check,proto3" json:"check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Appointment) Reset() {
+	*x = Appointment{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Appointment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Appointment) ProtoMessage() {}
+
+func (x *Appointment) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
+func (*Appointment) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Appointment) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Appointment) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Appointment) GetNeeded() bool {
+	if x != nil {
+		return x.Needed
+	}
+	return false
+}
+
+func (x *Appointment) GetTwice() bool {
+	if x != nil {
+		return x.Twice
+	}
+	return false
+}
+
+func (x *Appointment) GetCheck() *Source {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
+// A Named is one stage's part of a checkpoint of the present history.
+type Named struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With some of its holders.
+	Source  *Source          `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Sketch  *Sketch          `protobuf:"bytes,2,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Settled bool             `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	Basis   Checkpoint_Basis `protobuf:"varint,4,opt,name=basis,proto3,enum=swarmweave.v1.Checkpoint_Basis" json:"basis,omitempty"`
+	// The peer that is advised was among those who computed it.
+	Own           bool `protobuf:"varint,5,opt,name=own,proto3" json:"own,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Named) Reset() {
+	*x = Named{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Named) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Named) ProtoMessage() {}
+
+func (x *Named) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Named.ProtoReflect.Descriptor instead.
+func (*Named) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Named) GetSource() *Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Named) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
+}
+
+func (x *Named) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+func (x *Named) GetBasis() Checkpoint_Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return Checkpoint_BASIS_UNSPECIFIED
+}
+
+func (x *Named) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
+}
+
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -786,14 +1080,28 @@ type Standing struct {
 	// An archive is still being given what would check its newest state, which is one replica's word.
 	Mending bool `protobuf:"varint,160,opt,name=mending,proto3" json:"mending,omitempty"`
 	// A conductor has told the peer of an archive, which the next may not have heard yet.
-	KnowsArchive  bool `protobuf:"varint,161,opt,name=knows_archive,json=knowsArchive,proto3" json:"knows_archive,omitempty"`
+	KnowsArchive bool    `protobuf:"varint,161,opt,name=knows_archive,json=knowsArchive,proto3" json:"knows_archive,omitempty"`
+	Saves        []*Save `protobuf:"bytes,300,rep,name=saves,proto3" json:"saves,omitempty"`
+	// On the last appointment that asked for one.
+	Verdict *Verdict `protobuf:"bytes,301,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// A trainer is there, and could be asked to save or to replay.
+	Computes bool `protobuf:"varint,302,opt,name=computes,proto3" json:"computes,omitempty"`
+	// Its trainer has done its last step, and waits only for what a checkpoint needs of it.
+	Finishing bool `protobuf:"varint,303,opt,name=finishing,proto3" json:"finishing,omitempty"`
+	// It cannot replay to the appointed step, for want of a file or a result.
+	CannotReplay bool `protobuf:"varint,304,opt,name=cannot_replay,json=cannotReplay,proto3" json:"cannot_replay,omitempty"`
+	// Its disk has no room for another state.
+	Full bool `protobuf:"varint,305,opt,name=full,proto3" json:"full,omitempty"`
+	// Only from an archive: the sketch of its trainer's state, and its verdict against a checkpoint that it has audited.
+	Sketch        *Sketch  `protobuf:"bytes,306,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Objection     *Verdict `protobuf:"bytes,307,opt,name=objection,proto3" json:"objection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +1113,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +1126,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -1017,6 +1325,62 @@ func (x *Standing) GetKnowsArchive() bool {
 	return false
 }
 
+func (x *Standing) GetSaves() []*Save {
+	if x != nil {
+		return x.Saves
+	}
+	return nil
+}
+
+func (x *Standing) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *Standing) GetComputes() bool {
+	if x != nil {
+		return x.Computes
+	}
+	return false
+}
+
+func (x *Standing) GetFinishing() bool {
+	if x != nil {
+		return x.Finishing
+	}
+	return false
+}
+
+func (x *Standing) GetCannotReplay() bool {
+	if x != nil {
+		return x.CannotReplay
+	}
+	return false
+}
+
+func (x *Standing) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *Standing) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
+}
+
+func (x *Standing) GetObjection() *Verdict {
+	if x != nil {
+		return x.Objection
+	}
+	return nil
+}
+
 // A Source is a snapshot, and some of the peers that hold it.
 type Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1028,7 +1392,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1404,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1417,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -1083,7 +1447,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1459,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1472,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveCopy) GetHolder() *Source_Holder {
@@ -1167,14 +1531,29 @@ type Advice struct {
 	// For a large state, while nobody is behind: how many results that a safe snapshot contains are worth keeping.
 	MostResults uint64 `protobuf:"varint,111,opt,name=most_results,json=mostResults,proto3" json:"most_results,omitempty"`
 	// For a stuck peer: some of other stages that may have the result which it lacks. No receipt names one that had replayed it.
-	Strays        []*Source_Holder `protobuf:"bytes,160,rep,name=strays,proto3" json:"strays,omitempty"`
+	Strays []*Source_Holder `protobuf:"bytes,160,rep,name=strays,proto3" json:"strays,omitempty"`
+	// Of the goal's stage, oldest first: the last two that are settled, and the last two since that are not.
+	Checkpoints []*Named `protobuf:"bytes,300,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// By stage: the step of the older settled checkpoint. Nothing of that step or a later one may be deleted.
+	Floors      []uint64     `protobuf:"varint,301,rep,packed,name=floors,proto3" json:"floors,omitempty"`
+	Appointment *Appointment `protobuf:"bytes,302,opt,name=appointment,proto3" json:"appointment,omitempty"`
+	// Save every step, so that there are saves of the last whenever the run rests or ends.
+	SavesEachStep bool `protobuf:"varint,303,opt,name=saves_each_step,json=savesEachStep,proto3" json:"saves_each_step,omitempty"`
+	// The peer is a custodian: it fetches and holds those checkpoints, and every result since the first of them.
+	Custodian bool `protobuf:"varint,304,opt,name=custodian,proto3" json:"custodian,omitempty"`
+	// A save that is about to be named, and is to be on this disk first.
+	Take *Source `protobuf:"bytes,305,opt,name=take,proto3" json:"take,omitempty"`
+	// The last attempt in which this peer's save was unlike another's, or 0. It replays once for each.
+	DisagreedIn uint64 `protobuf:"fixed64,306,opt,name=disagreed_in,json=disagreedIn,proto3" json:"disagreed_in,omitempty"`
+	// Custodians and archives, to ask for results beside a receipt's members.
+	Custodians    []*Source_Holder `protobuf:"bytes,307,rep,name=custodians,proto3" json:"custodians,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1565,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1578,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Advice) GetGoal() *Position {
@@ -1321,6 +1700,62 @@ func (x *Advice) GetStrays() []*Source_Holder {
 	return nil
 }
 
+func (x *Advice) GetCheckpoints() []*Named {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return nil
+}
+
+func (x *Advice) GetFloors() []uint64 {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+func (x *Advice) GetAppointment() *Appointment {
+	if x != nil {
+		return x.Appointment
+	}
+	return nil
+}
+
+func (x *Advice) GetSavesEachStep() bool {
+	if x != nil {
+		return x.SavesEachStep
+	}
+	return false
+}
+
+func (x *Advice) GetCustodian() bool {
+	if x != nil {
+		return x.Custodian
+	}
+	return false
+}
+
+func (x *Advice) GetTake() *Source {
+	if x != nil {
+		return x.Take
+	}
+	return nil
+}
+
+func (x *Advice) GetDisagreedIn() uint64 {
+	if x != nil {
+		return x.DisagreedIn
+	}
+	return 0
+}
+
+func (x *Advice) GetCustodians() []*Source_Holder {
+	if x != nil {
+		return x.Custodians
+	}
+	return nil
+}
+
 type Source_Holder struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1333,7 +1768,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1780,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1793,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -1386,7 +1821,7 @@ var File_swarmweave_v1_state_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x19swarmweave/v1/state.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"4\n" +
+	"\x19swarmweave/v1/state.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/sketch.proto\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\"J\n" +
@@ -1447,7 +1882,29 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06forged\x18\x05 \x01(\bR\x06forged\x12 \n" +
 	"\vprovisional\x18\x06 \x01(\bR\vprovisional\x12\x15\n" +
 	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\x12\x1d\n" +
-	"\tundecided\x18\xa0\x01 \x01(\bR\tundecided\"\xe1\a\n" +
+	"\tundecided\x18\xa0\x01 \x01(\bR\tundecided\"\x88\x01\n" +
+	"\x04Save\x123\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12-\n" +
+	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x1c\n" +
+	"\tinherited\x18\x03 \x01(\bR\tinherited\"\x88\x01\n" +
+	"\aVerdict\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x06R\aattempt\x123\n" +
+	"\bcompared\x18\x02 \x01(\v2\x17.swarmweave.v1.SnapshotR\bcompared\x12\x16\n" +
+	"\x06agrees\x18\x03 \x01(\bR\x06agrees\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x96\x01\n" +
+	"\vAppointment\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
+	"\x06needed\x18\x03 \x01(\bR\x06needed\x12\x14\n" +
+	"\x05twice\x18\x04 \x01(\bR\x05twice\x12+\n" +
+	"\x05check\x18\x05 \x01(\v2\x15.swarmweave.v1.SourceR\x05check\"\xc8\x01\n" +
+	"\x05Named\x12-\n" +
+	"\x06source\x18\x01 \x01(\v2\x15.swarmweave.v1.SourceR\x06source\x12-\n" +
+	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\x125\n" +
+	"\x05basis\x18\x04 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12\x10\n" +
+	"\x03own\x18\x05 \x01(\bR\x03own\"\x9e\n" +
+	"\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1480,7 +1937,15 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vmakes_first\x18L \x01(\bR\n" +
 	"makesFirst\x12\x19\n" +
 	"\amending\x18\xa0\x01 \x01(\bR\amending\x12$\n" +
-	"\rknows_archive\x18\xa1\x01 \x01(\bR\fknowsArchive\"\xdd\x01\n" +
+	"\rknows_archive\x18\xa1\x01 \x01(\bR\fknowsArchive\x12*\n" +
+	"\x05saves\x18\xac\x02 \x03(\v2\x13.swarmweave.v1.SaveR\x05saves\x121\n" +
+	"\averdict\x18\xad\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\averdict\x12\x1b\n" +
+	"\bcomputes\x18\xae\x02 \x01(\bR\bcomputes\x12\x1d\n" +
+	"\tfinishing\x18\xaf\x02 \x01(\bR\tfinishing\x12$\n" +
+	"\rcannot_replay\x18\xb0\x02 \x01(\bR\fcannotReplay\x12\x13\n" +
+	"\x04full\x18\xb1\x02 \x01(\bR\x04full\x12.\n" +
+	"\x06sketch\x18\xb2\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x125\n" +
+	"\tobjection\x18\xb3\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +
@@ -1491,7 +1956,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xb8\x05\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xa0\b\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -1511,7 +1976,17 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"save_every\x18n \x01(\x04R\tsaveEvery\x12!\n" +
 	"\fmost_results\x18o \x01(\x04R\vmostResults\x125\n" +
-	"\x06strays\x18\xa0\x01 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x06straysB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x06strays\x18\xa0\x01 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x06strays\x127\n" +
+	"\vcheckpoints\x18\xac\x02 \x03(\v2\x14.swarmweave.v1.NamedR\vcheckpoints\x12\x17\n" +
+	"\x06floors\x18\xad\x02 \x03(\x04R\x06floors\x12=\n" +
+	"\vappointment\x18\xae\x02 \x01(\v2\x1a.swarmweave.v1.AppointmentR\vappointment\x12'\n" +
+	"\x0fsaves_each_step\x18\xaf\x02 \x01(\bR\rsavesEachStep\x12\x1d\n" +
+	"\tcustodian\x18\xb0\x02 \x01(\bR\tcustodian\x12*\n" +
+	"\x04take\x18\xb1\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x04take\x12\"\n" +
+	"\fdisagreed_in\x18\xb2\x02 \x01(\x06R\vdisagreedIn\x12=\n" +
+	"\n" +
+	"custodians\x18\xb3\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\n" +
+	"custodiansB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once
@@ -1525,7 +2000,7 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),      // 0: swarmweave.v1.Position
 	(*Mark)(nil),          // 1: swarmweave.v1.Mark
@@ -1535,44 +2010,64 @@ var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Span)(nil),          // 5: swarmweave.v1.Span
 	(*Snapshot)(nil),      // 6: swarmweave.v1.Snapshot
 	(*Probe)(nil),         // 7: swarmweave.v1.Probe
-	(*Standing)(nil),      // 8: swarmweave.v1.Standing
-	(*Source)(nil),        // 9: swarmweave.v1.Source
-	(*ArchiveCopy)(nil),   // 10: swarmweave.v1.ArchiveCopy
-	(*Advice)(nil),        // 11: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 12: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),        // 13: swarmweave.v1.Sketch
+	(*Save)(nil),          // 8: swarmweave.v1.Save
+	(*Verdict)(nil),       // 9: swarmweave.v1.Verdict
+	(*Appointment)(nil),   // 10: swarmweave.v1.Appointment
+	(*Named)(nil),         // 11: swarmweave.v1.Named
+	(*Standing)(nil),      // 12: swarmweave.v1.Standing
+	(*Source)(nil),        // 13: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),   // 14: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),        // 15: swarmweave.v1.Advice
+	(*Source_Holder)(nil), // 16: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),        // 17: swarmweave.v1.Sketch
+	(Checkpoint_Basis)(0), // 18: swarmweave.v1.Checkpoint.Basis
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	5,  // 0: swarmweave.v1.Dispute.earlier:type_name -> swarmweave.v1.Span
-	13, // 1: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
+	17, // 1: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
 	6,  // 2: swarmweave.v1.Probe.snapshot:type_name -> swarmweave.v1.Snapshot
-	13, // 3: swarmweave.v1.Probe.sketch:type_name -> swarmweave.v1.Sketch
-	0,  // 4: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	6,  // 5: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	6,  // 6: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	6,  // 7: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	7,  // 8: swarmweave.v1.Standing.probe:type_name -> swarmweave.v1.Probe
-	7,  // 9: swarmweave.v1.Standing.answers:type_name -> swarmweave.v1.Probe
-	5,  // 10: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	0,  // 11: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Position
-	6,  // 12: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	12, // 13: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	12, // 14: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 15: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 16: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	10, // 17: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	6,  // 18: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
-	9,  // 19: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	6,  // 20: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	9,  // 21: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	3,  // 22: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
-	12, // 23: swarmweave.v1.Advice.strays:type_name -> swarmweave.v1.Source.Holder
-	12, // 24: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	17, // 3: swarmweave.v1.Probe.sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 4: swarmweave.v1.Save.snapshot:type_name -> swarmweave.v1.Snapshot
+	17, // 5: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 6: swarmweave.v1.Verdict.compared:type_name -> swarmweave.v1.Snapshot
+	13, // 7: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
+	13, // 8: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
+	17, // 9: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
+	18, // 10: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	0,  // 11: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	6,  // 12: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	6,  // 13: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	6,  // 14: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	7,  // 15: swarmweave.v1.Standing.probe:type_name -> swarmweave.v1.Probe
+	7,  // 16: swarmweave.v1.Standing.answers:type_name -> swarmweave.v1.Probe
+	5,  // 17: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	0,  // 18: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Position
+	8,  // 19: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
+	9,  // 20: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
+	17, // 21: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
+	9,  // 22: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
+	6,  // 23: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	16, // 24: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	16, // 25: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 26: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 27: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	14, // 28: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	6,  // 29: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
+	13, // 30: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
+	6,  // 31: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
+	13, // 32: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
+	3,  // 33: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
+	16, // 34: swarmweave.v1.Advice.strays:type_name -> swarmweave.v1.Source.Holder
+	11, // 35: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
+	10, // 36: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
+	13, // 37: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
+	16, // 38: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
+	16, // 39: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -1580,6 +2075,7 @@ func file_swarmweave_v1_state_proto_init() {
 	if File_swarmweave_v1_state_proto != nil {
 		return
 	}
+	file_swarmweave_v1_checkpoint_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1587,7 +2083,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
