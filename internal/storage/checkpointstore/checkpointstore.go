@@ -15,7 +15,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -29,8 +28,6 @@ import (
 const (
 	nameFormat    = "stage-%d-step-%d-bytes-%d-%x-history-%x-"
 	bitsFormat    = "%dbit-" // follows it in the name of an archive's quantized result
-	giverFormat   = "from-%x-"
-	copiedInName  = "copied-"
 	markSuffix    = ".in-use"
 	checksumBytes = 4
 	// A snapshot has 1 TB at most.
@@ -41,7 +38,7 @@ const (
 type Store struct {
 	Dir   string
 	Quota *quota.Quota
-	// Home is the folder from which its files were set aside, if they were. Their records stay beside that.
+	// Home is the folder from which its files were set aside, if they were. Their sketches stay beside that.
 	Home string
 	// ReadOnly opens files for reading alone.
 	ReadOnly bool
@@ -54,6 +51,9 @@ type File struct {
 	*os.File
 	Snapshot *pb.Snapshot
 	Layout   vector.Layout
+	Origin   Origin
+	// Sketch is its trainer's. It is nil for a Fetched file, and if there was none or it has been lost.
+	Sketch *pb.Sketch
 
 	store    Store
 	path     string
@@ -85,7 +85,7 @@ func isValid(s *pb.Snapshot) bool {
 
 // ownName fits the names that a store makes, and no others: the folder may also have a person's files.
 // A name without a history is still a snapshot's, and only the ledger can say what it is worth.
-var ownName = regexp.MustCompile(`^stage-\d+-step-\d+-bytes-\d+-[0-9a-f]{64}-(history-[0-9a-f]+-)?(\d+bit-)?(?:from-([0-9a-f]{1,16})-)?(copied-)?(doubted-)?\d+$`)
+var ownName = regexp.MustCompile(`^stage-\d+-step-\d+-bytes-\d+-[0-9a-f]{64}-(history-[0-9a-f]+-)?(\d+bit-)?(own-|fetched-|(from-[0-9a-f]{1,16}-)?(copied-)?(doubted-)?)\d+$`)
 
 // named returns the snapshot that a file should be, or nil if it is not the store's.
 func named(name string) *pb.Snapshot {
@@ -93,12 +93,9 @@ func named(name string) *pb.Snapshot {
 	if _, err := fmt.Sscanf(name, nameFormat+bitsFormat, &s.Stage, &s.Step, &s.SizeBytes, &s.Digest, &s.History, &s.ResultBits); err != nil {
 		s.ResultBits = 0
 	}
-	parts := ownName.FindStringSubmatch(name)
-	if parts == nil || !isValid(s) {
+	if !ownName.MatchString(name) || !isValid(s) {
 		return nil
 	}
-	s.GivenBy, _ = strconv.ParseUint(parts[3], 16, 64)
-	s.Copied = parts[4] != ""
 	return s
 }
 
@@ -140,7 +137,7 @@ func (v Store) open(path string) *File {
 	file, err := os.OpenFile(path, mode, 0)
 	f := newFile(file, named(filepath.Base(path)))
 	f.store, f.path, f.unopened = v, path, err
-	f.readRecords(f.Snapshot)
+	f.readOrigin()
 	return f
 }
 
@@ -155,54 +152,54 @@ func (v Store) IsMarked() bool {
 	return !errors.Is(err, os.ErrNotExist)
 }
 
-// Create returns an empty file for a snapshot.
-func (v Store) Create(s *pb.Snapshot) (*File, error) {
+// Create returns an empty file to fetch a snapshot into. Write its chunks, and Seal it once its digest is right.
+func (v Store) Create(s *pb.Snapshot) (*File, error) { return v.create(s, Fetched, nil) }
+
+func (v Store) create(s *pb.Snapshot, origin Origin, sketch *pb.Sketch) (*File, error) {
 	if !isValid(s) {
 		return nil, fmt.Errorf("a state has 1 byte to 1 TB, not %d bytes", s.SizeBytes)
 	}
 	if err := os.MkdirAll(v.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(v.Dir, nameOf(s))
+	file, err := os.CreateTemp(v.Dir, nameOf(s, origin))
 	if err != nil {
 		return nil, err
 	}
 	f := newFile(file, s)
-	f.store, f.path = v, file.Name()
-	unsealedBytes := f.unsealedSize() // from the start, or half a save would look damaged
-	if err := errors.Join(v.Quota.Grow(file, unsealedBytes), f.Truncate(unsealedBytes), f.writeRecords()); err != nil {
+	f.store, f.path, f.Origin, f.Sketch = v, file.Name(), origin, sketch
+	if err := f.prepare(); err != nil {
 		f.Remove()
 		return nil, err
 	}
 	return f, nil
 }
 
+// prepare gives a new file its unsealed size from the start, or half a save would look damaged.
+func (f *File) prepare() error {
+	return errors.Join(f.store.Quota.Grow(f.File, f.unsealedSize()), f.Truncate(f.unsealedSize()), f.writeSketch())
+}
+
 // nameOf is all of a file's name but the number at its end.
-func nameOf(s *pb.Snapshot) string {
+func nameOf(s *pb.Snapshot, origin Origin) string {
 	name := fmt.Sprintf(nameFormat, s.Stage, s.Step, s.SizeBytes, s.Digest, s.History)
 	if s.ResultBits != 0 {
 		name += fmt.Sprintf(bitsFormat, s.ResultBits)
 	}
-	if s.GivenBy != 0 {
-		name += fmt.Sprintf(giverFormat, s.GivenBy)
+	if origin == Own {
+		return name + ownInName
 	}
-	if s.Copied {
-		name += copiedInName
-	}
-	if s.Sketch != nil {
-		name += doubtedInName
-	}
-	return name
+	return name + fetchedInName
 }
 
 // Adopt moves a sealed file here, under another name for the same bytes. After a loss of power it may have either.
 // Nothing else may use the file meanwhile.
 func (v Store) Adopt(f *File, as *pb.Snapshot) error {
-	path := filepath.Join(v.Dir, nameOf(as)+f.path[strings.LastIndex(f.path, "-")+1:])
+	path := filepath.Join(v.Dir, nameOf(as, Fetched)+f.path[strings.LastIndex(f.path, "-")+1:])
 	if err := errors.Join(os.MkdirAll(v.Dir, 0o700), os.Rename(f.path, path)); err != nil {
 		return err
 	}
-	f.store, f.path, f.Snapshot = v, path, as
+	f.store, f.path, f.Snapshot, f.Origin = v, path, as, Fetched
 	return nil
 }
 
@@ -210,7 +207,7 @@ func (v Store) Adopt(f *File, as *pb.Snapshot) error {
 // It calls confirm once the digest has fixed the bytes, and writes nothing if that fails.
 func (v Store) Save(input *os.File, sizeBytes int64, at *pb.Mark, sketch *pb.Sketch, confirm func() error) (*File, Contents, error) {
 	defer quick.Hurry()()
-	source := newFile(input, &pb.Snapshot{Stage: at.Stage, Step: at.Step, History: at.History, SizeBytes: uint64(sizeBytes), Sketch: sketch})
+	source := newFile(input, &pb.Snapshot{Stage: at.Stage, Step: at.Step, History: at.History, SizeBytes: uint64(sizeBytes)})
 	scanned, err := vector.Scan(source, source.Layout, func(int, []byte) error { return nil })
 	if err == nil {
 		err = confirm()
@@ -220,7 +217,7 @@ func (v Store) Save(input *os.File, sizeBytes int64, at *pb.Mark, sketch *pb.Ske
 	}
 	digest := scanned.Digest()
 	source.Snapshot.Digest = digest[:]
-	f, err := v.Create(source.Snapshot)
+	f, err := v.create(source.Snapshot, Own, sketch)
 	if err != nil {
 		return nil, Contents{}, err
 	}
@@ -271,11 +268,7 @@ func (f *File) WriteAt(chunk []byte, offset int64) (int, error) {
 
 // Seal makes a whole file the snapshot and no more, and returns once it would survive a loss of power.
 func (f *File) Seal() error {
-	var recorded error
-	if f.Snapshot.WordStep > 0 {
-		recorded = syncNewDir(f.recordsDir())
-	}
-	return errors.Join(recorded, f.Truncate(f.size()), f.Sync(), syncNewDir(filepath.Dir(f.Name())))
+	return errors.Join(f.Truncate(f.size()), f.Sync(), syncNewDir(filepath.Dir(f.Name())))
 }
 
 // syncNewDir syncs a folder, and the one above, in which it may just have been made.
@@ -303,10 +296,10 @@ func (f *File) Inspect() Contents {
 	return c
 }
 
-// IsUnsealed reports whether a file has the length of one that is still being fetched or checked.
+// IsUnsealed reports whether a file has the length of one that is still being written.
 func (f *File) IsUnsealed() bool {
 	info, err := f.Stat()
-	return err == nil && info.Size() == f.size()+int64(checksumBytes*f.Layout.Chunks())
+	return err == nil && info.Size() == f.unsealedSize()
 }
 
 // readWritten finds the chunks of an unsealed file that fit their checksums. It reads none that was never written.
@@ -416,17 +409,23 @@ func (f *File) Reopen() (*File, error) {
 		}
 		return again, nil
 	}
-	s := named(filepath.Base(f.Name()))
-	f.readRecords(s)
-	again, err := f.store.Create(s)
+	if err := os.MkdirAll(filepath.Dir(f.Name()), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(f.Name(), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600) // by its name, which says where it came from
 	if err != nil {
 		return nil, err
 	}
-	if _, err := again.fill(io.NewSectionReader(f.File, 0, f.size())); err != nil {
+	again := *f
+	again.File, again.aside = file, false
+	if err = again.prepare(); err == nil {
+		_, err = again.fill(io.NewSectionReader(f.File, 0, f.size()))
+	}
+	if err != nil {
 		again.Remove()
 		return nil, err
 	}
-	return again, nil
+	return &again, nil
 }
 
 // SetAside closes the file and moves it to a folder from which nothing is removed. It returns where the file now is.
