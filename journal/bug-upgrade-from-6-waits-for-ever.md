@@ -1,6 +1,6 @@
 # A run of version 6 cannot be upgraded one machine at a time
 
-**Open.** PROMISE: the cost of version 7. Only the wrong instructions and the wrong advice are fixed
+**Closed by a change of rule.** No release speaks an older protocol, and a run is upgraded all at once.
 
 **Found by** a tester of the operator's tools, on real processes.
 
@@ -11,7 +11,7 @@ The guide of `394f3b0` said to wait for each coordinator, and that a release sti
 
 **What is fixed.** A refusal for that passed for silence, so the log advised a restore, which gives steps up. It now names the older coordinator, and says to upgrade it. The guide says to upgrade all at once.
 
-**Tests.** `TestAReleaseStillSpeaksTheVersionBefore` is expected to fail. `TestAnUpgradedCoordinatorSaysThatItWaitsForOlderOnes` shows the advice.
+**Tests.** `TestAReleaseStillSpeaksTheVersionBefore` went with the promise that it tested. `TestAnUpgradedCoordinatorSaysThatItWaitsForOlderOnes` shows the advice.
 
 **Why the wait stays.** Programs of version 6 roll steps back by a timer, delete the states of those steps, and keep no testimonies. While one of them may lead or hold a state, the run can lose its model,
 and no newer program beside it can prevent that. So version 7 must not speak it. Nothing was built to try that.

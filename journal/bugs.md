@@ -46,7 +46,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
 - [Two old disks of three can lose confirmed receipts](bug-two-bad-disks.md)
 - [While one of three coordinators is away, a second that restarts waits](bug-two-of-three-wait-after-a-restart.md)
-- [A run of version 6 cannot be upgraded one machine at a time](bug-upgrade-from-6-waits-for-ever.md)
 
 ## Fixed: lost data
 

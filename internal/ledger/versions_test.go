@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
-	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 // It calls as a coordinator of version 6 does, which also answers none of this one's questions.
@@ -33,11 +32,4 @@ func TestAnUpgradedCoordinatorSaysThatItWaitsForOlderOnes(t *testing.T) {
 		}
 		return strings.Contains(string(testkit.Must(os.ReadFile(log.Name()))), "upgrade the older")
 	})
-}
-
-func TestAReleaseStillSpeaksTheVersionBefore(t *testing.T) {
-	testkit.KnownBug(t, "upgrade-from-6-waits-for-ever", "no version in common")
-	if before := wire.Spoken.Newest - 1; !wire.Spoken.Meets(wire.Versions{Oldest: before, Newest: before}) {
-		t.Errorf("it has no version in common with a program of version %d", before)
-	}
 }

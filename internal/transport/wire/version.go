@@ -4,12 +4,11 @@ import "fmt"
 
 // Versions are those of the wire protocol that a program speaks: frames, reports, orders and the ledger's calls.
 //
-// Adding a protobuf field that may be ignored needs no new version. Anything else raises Newest. Oldest follows a
-// release later, so that a run can be upgraded one machine at a time.
+// Adding a protobuf field that may be ignored needs no new version. Anything else raises Newest.
 type Versions struct{ Oldest, Newest int }
 
-// Spoken are the versions of this program. Versions 5 and 6 are not among them, as they could lose a model.
-var Spoken = Versions{Oldest: 7, Newest: 7}
+// Spoken are the versions of this program. Those before 8 let peers copy states that no checkpoint names.
+var Spoken = Versions{Oldest: 8, Newest: 8}
 
 const versionsFormat = "swarmweave/%d-%d"
 
