@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/commonweal/swarmweave/internal/storage/agreement"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/safetensors"
 )
@@ -56,7 +57,7 @@ func (m Model) join() (weights, training safetensors.File, err error) {
 	weights.Metadata, training.Metadata = map[string]string{"format": "pt", "step": step}, map[string]string{"format": "pt", "step": step}
 	stageOf := map[string]int{}
 	for stage, snapshot := range m.Stages {
-		state, err := safetensors.Read(snapshot.Checked(m.found[snapshot]), int64(snapshot.Snapshot.SizeBytes))
+		state, err := safetensors.Read(snapshot.Checked(*snapshot.contents), int64(snapshot.Snapshot.SizeBytes))
 		if err != nil && !snapshot.Inspect().Sound {
 			return weights, training, fmt.Errorf("%s has changed since it was checked: check the archive's disk, and export again", snapshot.Name())
 		} else if err != nil {
@@ -68,7 +69,7 @@ func (m Model) join() (weights, training safetensors.File, err error) {
 			weights.Metadata[ofStage(stage, "after-step")], training.Metadata[ofStage(stage, "after-step")] = own, own
 		}
 		for key, value := range state.Metadata {
-			if key != "format" {
+			if key != "format" && key != agreement.NotesKey {
 				training.Metadata[ofStage(stage, key)] = value
 			}
 		}

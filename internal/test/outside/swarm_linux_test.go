@@ -51,7 +51,8 @@ type swarm struct {
 	ctx                  context.Context
 	dir, address, invite string
 	coordinator          *process
-	step                 uint64 // the last
+	step                 uint64             // the last
+	truth                map[uint64]float32 // by step: the weight that a learner should have
 }
 
 type process struct {
@@ -78,7 +79,7 @@ func newSwarm(t *testing.T, address string, flags ...string) *swarm {
 func newRun(t *testing.T, address string, flags ...string) *swarm {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testkit.Patience)
 	t.Cleanup(cancel)
-	s := &swarm{T: t, ctx: ctx, address: address, dir: testkit.Must(os.MkdirTemp("", "swarm-"))} // t.TempDir may be too long for a socket
+	s := &swarm{T: t, ctx: ctx, address: address, truth: map[uint64]float32{}, dir: testkit.Must(os.MkdirTemp("", "swarm-"))} // t.TempDir may be too long for a socket
 	t.Cleanup(func() { os.RemoveAll(s.dir) })
 	s.invite = s.say(append([]string{"init", "--dir=run", "--address=" + address, fmt.Sprint("--values=", values)}, flags...)...)
 	return s

@@ -1,0 +1,305 @@
+package archivestore
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+)
+
+// Stages that drift apart soon have no step in common. One that is further back than this is not worth having.
+const mostLost = 32
+
+// A Model is a state of every stage. Its files stay readable until it is closed, whatever the archive removes.
+type Model struct {
+	// Step is that of all, unless they are apart. It is then the earliest.
+	Step   uint64
+	Stages []*State
+	// Damage says which newer state was passed over as damaged or unreadable, if any was.
+	Damage string
+	// HasLater says that Choice.Latest would give some stage a later state.
+	HasLater bool
+	// Doubted is a newer state that only Choice.Step would give, or nil.
+	Doubted *State
+}
+
+// A State is a file that a checkpoint names, or that an older release has archived.
+type State struct {
+	*checkpointstore.File
+	Basis pb.Checkpoint_Basis
+	// Doubt says why it may not be the run's, or is empty.
+	Doubt string
+
+	settled  bool
+	contents *checkpointstore.Contents // once it has been read
+}
+
+func (s *State) step() uint64 { return s.Snapshot.Step }
+
+func (s *State) isSound() bool {
+	if s.contents == nil {
+		s.contents = new(s.Inspect())
+	}
+	return s.contents.Sound
+}
+
+// isFlawed is true of a state that has been read, and is neither sound, half fetched, nor just removed by a running archive.
+func (s *State) isFlawed() bool {
+	c := s.contents
+	return c != nil && !c.Sound && (c.Sealed || c.Empty || c.Err != nil) && !errors.Is(c.Err, os.ErrNotExist)
+}
+
+// A Choice is the organiser's word on what to export.
+type Choice struct {
+	// Step is 0 for the newest.
+	Step uint64
+	// Latest takes each stage's newest state, up to Step if that is given.
+	Latest bool
+}
+
+// Choose returns the newest model of the choice whose files all have their digests. It only reads.
+func (s Store) Choose(choice Choice) (Model, error) {
+	stages, err := s.Stages()
+	if err != nil {
+		return Model{}, err
+	}
+	if choice.Latest && stages > 1 && !s.isIndependent() {
+		return Model{}, errors.New("if this run's stages are a pipeline, only states of one step make a model: leave --latest out. " +
+			"If they pass no microbatches, start the archive once more beside a coordinator, so that its folder says so")
+	}
+	records, unread := s.Checkpoints().All()
+	all, err := s.states(records)
+	if err != nil {
+		return Model{}, err
+	}
+	model := s.pick(slices.DeleteFunc(slices.Clone(all), choice.excludes), stages, choice)
+	for _, state := range all {
+		if !slices.Contains(model.Stages, state) {
+			state.Close()
+		}
+	}
+	if choice.Step == 0 {
+		model.Doubted = model.firstBeyond(all, func(state *State) bool { return state.Doubt != "" && state.Doubt != wasGivenUp })
+	}
+	if model.Damage = s.damage(model, all, choice); model.Damage == "" && unread != nil {
+		model.Damage = fmt.Sprintf("a checkpoint's record cannot be read (%v), so a state may have been passed over", unread)
+	}
+	if model.Stages == nil {
+		return Model{}, model.whyNone(all, stages, choice)
+	}
+	return model, nil
+}
+
+func (c Choice) excludes(state *State) bool {
+	if c.Step == 0 || (c.Latest && state.step() < c.Step) {
+		return state.Doubt != ""
+	}
+	return state.step() != c.Step
+}
+
+const wasGivenUp = "its step was given up, or lost in a restore"
+
+// states opens all that could be exported: the newest first, and of one step the best.
+func (s Store) states(records []*pb.Checkpoint) (all []*State, _ error) {
+	objections, err := s.Objections().All()
+	if err != nil {
+		return nil, fmt.Errorf("the archive has objected to a checkpoint, but cannot tell which (%w): delete that file, and choose with --step", err)
+	}
+	for _, folder := range []struct {
+		checkpointstore.Store
+		doubt string
+	}{
+		{s.Snapshots(), ""},
+		{s.TooOld().Snapshots(), ""},
+		{s.unvouched(), wasUnconfirmed},
+		{s.TooOld().unvouched(), wasUnconfirmed},
+		{s.Lost().Snapshots(), wasGivenUp},
+	} {
+		if err := folder.Check(); err != nil {
+			return nil, fmt.Errorf("cannot read the archive's states (check its disk, and the folder's permissions): %w", err)
+		}
+		folder.ReadOnly = true
+		for _, file := range folder.Files() {
+			if state := stateOf(file, records, objections); state != nil {
+				state.Doubt, all = cmp.Or(folder.doubt, state.Doubt), append(all, state)
+			} else {
+				file.Close()
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *State) int { return cmp.Or(cmp.Compare(b.step(), a.step()), cmp.Compare(a.rank(), b.rank())) })
+	return all, nil
+}
+
+func (s *State) rank() int {
+	switch {
+	case s.Doubt != "":
+		return 2
+	case !s.settled:
+		return 1
+	}
+	return 0
+}
+
+const wasUnconfirmed = "an older release archived it, and had found nothing to bear it out"
+
+// stateOf is nil for a file that nothing names. First weights are no model.
+func stateOf(file *checkpointstore.File, records []*pb.Checkpoint, objections []*pb.Snapshot) *State {
+	at, state := file.Snapshot, &State{File: file}
+	for _, record := range records {
+		for _, named := range record.Files {
+			if record.Step == at.Step && named.Stage == at.Stage && named.History == at.History && bytes.Equal(named.Digest, at.Digest) && !state.settled {
+				state.Basis, state.settled = named.Basis, record.Settled
+			}
+		}
+	}
+	isObjected := func(to *pb.Snapshot) bool { return to.Stage == at.Stage && to.Step <= at.Step }
+	switch isNamed := state.Basis != pb.Checkpoint_BASIS_UNSPECIFIED; {
+	case at.Step == 0, !isNamed && file.Origin < checkpointstore.Inherited:
+		return nil
+	case !isNamed && file.Origin == checkpointstore.Unconfirmed:
+		state.Doubt = wasUnconfirmed
+	case state.Basis != pb.Checkpoint_BASIS_ARCHIVE && slices.ContainsFunc(objections, isObjected):
+		state.Doubt = "the archive's own script has computed other weights than the volunteers did"
+	}
+	return state
+}
+
+// pick reads as few files as it can.
+func (s Store) pick(states []*State, stages int, choice Choice) Model {
+	var model Model
+	for _, state := range states {
+		if model.Stages == nil && model.Step != state.step() {
+			ofStep := slices.DeleteFunc(slices.Clone(states), func(other *State) bool { return other.step() != state.step() })
+			model = Model{Step: state.step(), Stages: newestOfEach(ofStep, stages).Stages}
+		}
+	}
+	if model.Stages == nil {
+		model.Step = 0
+	}
+	if !s.isIndependent() {
+		return model
+	}
+	latest := newestOfEach(states, stages)
+	if model.HasLater = latest.IsApart(); model.HasLater && (choice.Latest || latest.Step > model.Step+mostLost) {
+		return latest
+	}
+	return model
+}
+
+// newestOfEach has no stages unless it has all.
+func newestOfEach(states []*State, stages int) Model {
+	model := Model{Stages: make([]*State, stages)}
+	for _, state := range states {
+		if stage := state.Snapshot.Stage; int(stage) < stages && model.Stages[stage] == nil && state.isSound() {
+			model.Stages[stage], model.Step = state, state.step()
+		}
+	}
+	if slices.Contains(model.Stages, nil) {
+		return Model{}
+	}
+	return model
+}
+
+// isBehind reports whether a state is newer than the model's of its stage.
+func (m Model) isBehind(at *pb.Snapshot) bool {
+	return int(at.Stage) >= len(m.Stages) || at.Step > m.Stages[at.Stage].step()
+}
+
+func (m Model) firstBeyond(states []*State, fits func(*State) bool) *State {
+	if i := slices.IndexFunc(states, func(state *State) bool { return m.isBehind(state.Snapshot) && fits(state) }); i >= 0 {
+		return states[i]
+	}
+	return nil
+}
+
+// damage describes the newest state that would have been taken but for the disk.
+func (s Store) damage(model Model, all []*State, choice Choice) string {
+	var newest *pb.Snapshot
+	flawed := model.firstBeyond(all, (*State).isFlawed)
+	if flawed != nil {
+		newest = flawed.Snapshot
+	}
+	for _, at := range s.Damaged().Snapshots().List() {
+		if model.isBehind(at) && at.Step > newest.GetStep() && (choice.Step == 0 || at.Step == choice.Step) {
+			newest, flawed = at, nil
+		}
+	}
+	switch {
+	case newest == nil:
+		return ""
+	case flawed != nil && flawed.contents.Err != nil:
+		return fmt.Sprintf("stage %d's state of step %d cannot be read (%v), but may be sound. Check the disk and the file's "+
+			"permissions, and export again", newest.Stage, newest.Step, flawed.contents.Err)
+	}
+	return fmt.Sprintf("stage %d's state of step %d is damaged. A running archive replaces it "+
+		"if any peer has it, and keeps the damaged file in %s", newest.Stage, newest.Step, s.Damaged().Dir)
+}
+
+func (m Model) whyNone(all []*State, stages int, choice Choice) error {
+	remedy := "keep it running beside the run, until `swarmweave status` names a step to export"
+	switch {
+	case m.HasLater:
+		remedy = "--latest takes each stage's newest"
+	case m.Damage != "":
+		remedy = m.Damage
+	case m.Doubted != nil:
+		remedy = m.Doubted.Offer()
+	case choice.Step > 0 && len(all) > 0:
+		remedy = "it has " + describeSteps(all, stages)
+	}
+	if choice.Step > 0 {
+		return fmt.Errorf("the archive has no checkpoint of step %d, whole and undamaged: %s", choice.Step, remedy)
+	}
+	return errors.New("the archive has no step of which it holds every stage's state, whole and undamaged: " + remedy)
+}
+
+// describeSteps lists those of which every stage has a file.
+func describeSteps(all []*State, stages int) string {
+	var steps []string
+	stagesOf := map[uint64][]uint32{}
+	for _, state := range slices.Backward(all) {
+		if at := state.Snapshot; state.Doubt == "" && !slices.Contains(stagesOf[at.Step], at.Stage) {
+			if stagesOf[at.Step] = append(stagesOf[at.Step], at.Stage); len(stagesOf[at.Step]) == stages {
+				steps = append(steps, strconv.FormatUint(at.Step, 10))
+			}
+		}
+	}
+	if len(steps) == 0 {
+		return "none with every stage. If the stages pass no microbatches, add --latest"
+	}
+	return "those of steps " + strings.Join(steps, ", ")
+}
+
+// Offer says how to export a state that is in doubt.
+func (s *State) Offer() string {
+	return fmt.Sprintf("the archive has a state of stage %d after step %d, but %s, so it may be wrong. To export it all the same, add --step %[2]d",
+		s.Snapshot.Stage, s.step(), s.Doubt)
+}
+
+// IsApart reports whether the states are of several steps.
+func (m Model) IsApart() bool {
+	return slices.ContainsFunc(m.Stages, func(s *State) bool { return s.step() != m.Step })
+}
+
+// Snapshots names the model's files, by stage.
+func (m Model) Snapshots() (snapshots []*pb.Snapshot) {
+	for _, state := range m.Stages {
+		snapshots = append(snapshots, state.Snapshot)
+	}
+	return snapshots
+}
+
+// Close lets go of the model's files.
+func (m Model) Close() {
+	for _, state := range m.Stages {
+		state.Close()
+	}
+}

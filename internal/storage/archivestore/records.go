@@ -1,0 +1,103 @@
+package archivestore
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+)
+
+// A Drawer is a folder of small records. Each one's name ends in a hash of its bytes, so that damage shows.
+type Drawer[R Record] struct {
+	dir   string
+	blank func() R
+}
+
+// A Record is kept in a Drawer.
+type Record interface {
+	proto.Message
+	GetStep() uint64
+}
+
+// Checkpoints has the ledger's sealed records of the states. They stay here when their files are set aside.
+func (s Store) Checkpoints() Drawer[*pb.Checkpoint] {
+	return Drawer[*pb.Checkpoint]{filepath.Join(s.Dir, "checkpoint-records"), func() *pb.Checkpoint { return &pb.Checkpoint{} }}
+}
+
+// Receipts has those of the results, and of the aborted steps among them.
+func (s Store) Receipts() Drawer[*pb.Receipt] {
+	return Drawer[*pb.Receipt]{filepath.Join(s.Dir, "receipts"), func() *pb.Receipt { return &pb.Receipt{} }}
+}
+
+// Objections names the checkpoints' files that are unlike what the archive's own script has computed.
+func (s Store) Objections() Drawer[*pb.Snapshot] {
+	return Drawer[*pb.Snapshot]{filepath.Join(s.Dir, "objections"), func() *pb.Snapshot { return &pb.Snapshot{} }}
+}
+
+const recordPrefix = "step-"
+
+func endingOf(encoded []byte) string {
+	sum := sha256.Sum256(encoded)
+	return fmt.Sprintf("-%x.pb", sum[:16])
+}
+
+func (d Drawer[R]) encode(record R) (path string, encoded []byte) {
+	encoded, _ = proto.MarshalOptions{Deterministic: true}.Marshal(record) // it was decoded once
+	return filepath.Join(d.dir, fmt.Sprint(recordPrefix, record.GetStep(), endingOf(encoded))), encoded
+}
+
+// Put returns once a record would survive a loss of power. It writes only if the drawer has no sound copy.
+func (d Drawer[R]) Put(record R) error {
+	path, encoded := d.encode(record)
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, encoded) {
+		return nil
+	}
+	if err := os.MkdirAll(d.dir, 0o700); err != nil {
+		return err
+	}
+	return errors.Join(atomicfile.Write(path, bytes.NewReader(encoded)), atomicfile.SyncDir(filepath.Dir(d.dir)))
+}
+
+// Jot is Put without a sync, for what the ledger has too.
+func (d Drawer[R]) Jot(record R) error {
+	path, encoded := d.encode(record)
+	return errors.Join(os.MkdirAll(d.dir, 0o700), os.WriteFile(path, encoded, 0o600))
+}
+
+// Remove deletes a record. One that stays only takes room.
+func (d Drawer[R]) Remove(record R) {
+	path, _ := d.encode(record)
+	_ = os.Remove(path)
+}
+
+// All returns the sound records. The error names those that are damaged, or cannot be read.
+func (d Drawer[R]) All() (records []R, flaws error) {
+	entries, err := os.ReadDir(d.dir)
+	if !errors.Is(err, os.ErrNotExist) {
+		flaws = err
+	}
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), recordPrefix) || !strings.HasSuffix(entry.Name(), ".pb") {
+			continue
+		}
+		path, record := filepath.Join(d.dir, entry.Name()), d.blank()
+		switch encoded, err := os.ReadFile(path); {
+		case errors.Is(err, os.ErrNotExist): // a running archive has just removed it
+		case err != nil:
+			flaws = errors.Join(flaws, err)
+		case !strings.HasSuffix(path, endingOf(encoded)) || proto.Unmarshal(encoded, record) != nil:
+			flaws = errors.Join(flaws, fmt.Errorf("%s is damaged", path))
+		default:
+			records = append(records, record)
+		}
+	}
+	return records, flaws
+}
