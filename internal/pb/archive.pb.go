@@ -287,7 +287,9 @@ type ArchiveAdvice struct {
 	// Its snapshots on one replica's word that another's recomputed state goes against.
 	Opposed []*Snapshot `protobuf:"bytes,150,rep,name=opposed,proto3" json:"opposed,omitempty"`
 	// Those of the last that newcomers agree on, though none has trained. One counts once a probe finds it like another's.
-	Replayed      []*Source `protobuf:"bytes,155,rep,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed []*Source `protobuf:"bytes,155,rep,name=replayed,proto3" json:"replayed,omitempty"`
+	// The ledger's records of the advice's checkpoints, but for step 0. A pipeline's come with its first stage.
+	Records       []*Checkpoint `protobuf:"bytes,300,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (x *ArchiveAdvice) GetReplayed() []*Source {
 	return nil
 }
 
+func (x *ArchiveAdvice) GetRecords() []*Checkpoint {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // An ArchiveGlance shows those who watch how safe the stages' states are. A run without state has none.
 type ArchiveGlance struct {
 	state       protoimpl.MessageState      `protogen:"open.v1"`
@@ -441,7 +450,8 @@ type ArchiveGlance struct {
 	Losses      []*ArchiveGlance_Loss       `protobuf:"bytes,2,rep,name=losses,proto3" json:"losses,omitempty"`
 	LastHolders []*ArchiveGlance_LastHolder `protobuf:"bytes,3,rep,name=last_holders,json=lastHolders,proto3" json:"last_holders,omitempty"`
 	// The stages whose newcomers wait, as only peers that have not trained have a state.
-	HeldBack      []uint32 `protobuf:"varint,170,rep,packed,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	HeldBack      []uint32               `protobuf:"varint,170,rep,packed,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	Stages        []*ArchiveGlance_Stage `protobuf:"bytes,300,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +514,13 @@ func (x *ArchiveGlance) GetHeldBack() []uint32 {
 	return nil
 }
 
+func (x *ArchiveGlance) GetStages() []*ArchiveGlance_Stage {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
 type ArchiveGlance_Archive struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -516,8 +533,10 @@ type ArchiveGlance_Archive struct {
 	// The steps whose states it can make.
 	Spans []*Span `protobuf:"bytes,140,rep,name=spans,proto3" json:"spans,omitempty"`
 	// Those that it can make without taking one volunteer's word.
-	Firm          []*Span      `protobuf:"bytes,150,rep,name=firm,proto3" json:"firm,omitempty"`
-	Doubt         *ExportDoubt `protobuf:"bytes,151,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Firm  []*Span      `protobuf:"bytes,150,rep,name=firm,proto3" json:"firm,omitempty"`
+	Doubt *ExportDoubt `protobuf:"bytes,151,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// It runs the training script.
+	Computes      bool `protobuf:"varint,300,opt,name=computes,proto3" json:"computes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +634,13 @@ func (x *ArchiveGlance_Archive) GetDoubt() *ExportDoubt {
 	return nil
 }
 
+func (x *ArchiveGlance_Archive) GetComputes() bool {
+	if x != nil {
+		return x.Computes
+	}
+	return false
+}
+
 // A Loss is a stage whose trainers cannot get beyond a step.
 type ArchiveGlance_Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -632,9 +658,11 @@ type ArchiveGlance_Loss struct {
 	// Every stage would, as they are a pipeline.
 	AllStages bool `protobuf:"varint,8,opt,name=all_stages,json=allStages,proto3" json:"all_stages,omitempty"`
 	// Its replicas are tied, so states that rest on one side's word are withheld.
-	Tied          bool `protobuf:"varint,9,opt,name=tied,proto3" json:"tied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tied bool `protobuf:"varint,9,opt,name=tied,proto3" json:"tied,omitempty"`
+	// A later checkpoint that rests on one machine, and that the organiser may accept instead, or 0.
+	AcceptableStep uint64 `protobuf:"varint,300,opt,name=acceptable_step,json=acceptableStep,proto3" json:"acceptable_step,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveGlance_Loss) Reset() {
@@ -723,6 +751,13 @@ func (x *ArchiveGlance_Loss) GetTied() bool {
 	return false
 }
 
+func (x *ArchiveGlance_Loss) GetAcceptableStep() uint64 {
+	if x != nil {
+		return x.AcceptableStep
+	}
+	return 0
+}
+
 // A LastHolder is the only one, archives included, that has a stage's last steps.
 type ArchiveGlance_LastHolder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -784,11 +819,142 @@ func (x *ArchiveGlance_LastHolder) GetName() string {
 	return ""
 }
 
+// How one stage's checkpoints stand.
+type ArchiveGlance_Stage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest of the present history, and the newest that is settled.
+	NewestStep  uint64           `protobuf:"varint,1,opt,name=newest_step,json=newestStep,proto3" json:"newest_step,omitempty"`
+	Basis       Checkpoint_Basis `protobuf:"varint,2,opt,name=basis,proto3,enum=swarmweave.v1.Checkpoint_Basis" json:"basis,omitempty"`
+	SettledStep uint64           `protobuf:"varint,3,opt,name=settled_step,json=settledStep,proto3" json:"settled_step,omitempty"`
+	// How many disks have the settled one.
+	Copies uint32 `protobuf:"varint,4,opt,name=copies,proto3" json:"copies,omitempty"`
+	// The step of the one that is being made, and how many steps are meant to pass between two.
+	AppointedStep uint64 `protobuf:"varint,5,opt,name=appointed_step,json=appointedStep,proto3" json:"appointed_step,omitempty"`
+	Interval      uint64 `protobuf:"varint,6,opt,name=interval,proto3" json:"interval,omitempty"`
+	// Since the newest: the names of those whose computations have differed, what last did, and who has failed to give one.
+	Disagreeing []string `protobuf:"bytes,7,rep,name=disagreeing,proto3" json:"disagreeing,omitempty"`
+	Difference  string   `protobuf:"bytes,8,opt,name=difference,proto3" json:"difference,omitempty"`
+	Failing     []string `protobuf:"bytes,9,rep,name=failing,proto3" json:"failing,omitempty"`
+	// The checkpoints whose files somebody who answers has.
+	HeldSteps []uint64 `protobuf:"varint,10,rep,packed,name=held_steps,json=heldSteps,proto3" json:"held_steps,omitempty"`
+	// An archive's, for which the run was paused, until those steps are given up or the archive withdraws it.
+	Objection     *Verdict `protobuf:"bytes,11,opt,name=objection,proto3" json:"objection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveGlance_Stage) Reset() {
+	*x = ArchiveGlance_Stage{}
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveGlance_Stage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveGlance_Stage) ProtoMessage() {}
+
+func (x *ArchiveGlance_Stage) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveGlance_Stage.ProtoReflect.Descriptor instead.
+func (*ArchiveGlance_Stage) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 3}
+}
+
+func (x *ArchiveGlance_Stage) GetNewestStep() uint64 {
+	if x != nil {
+		return x.NewestStep
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_Stage) GetBasis() Checkpoint_Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return Checkpoint_BASIS_UNSPECIFIED
+}
+
+func (x *ArchiveGlance_Stage) GetSettledStep() uint64 {
+	if x != nil {
+		return x.SettledStep
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_Stage) GetCopies() uint32 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_Stage) GetAppointedStep() uint64 {
+	if x != nil {
+		return x.AppointedStep
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_Stage) GetInterval() uint64 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_Stage) GetDisagreeing() []string {
+	if x != nil {
+		return x.Disagreeing
+	}
+	return nil
+}
+
+func (x *ArchiveGlance_Stage) GetDifference() string {
+	if x != nil {
+		return x.Difference
+	}
+	return ""
+}
+
+func (x *ArchiveGlance_Stage) GetFailing() []string {
+	if x != nil {
+		return x.Failing
+	}
+	return nil
+}
+
+func (x *ArchiveGlance_Stage) GetHeldSteps() []uint64 {
+	if x != nil {
+		return x.HeldSteps
+	}
+	return nil
+}
+
+func (x *ArchiveGlance_Stage) GetObjection() *Verdict {
+	if x != nil {
+		return x.Objection
+	}
+	return nil
+}
+
 var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\x89\x03\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/state.proto\"\x89\x03\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
@@ -810,7 +976,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
 	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\x12\"\n" +
 	"\flacks_result\x18\x96\x01 \x01(\x04R\vlacksResult\x12\"\n" +
-	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xd0\x05\n" +
+	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\x86\x06\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
@@ -830,12 +996,14 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
 	"makesFirst\x122\n" +
 	"\aopposed\x18\x96\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\aopposed\x122\n" +
-	"\breplayed\x18\x9b\x01 \x03(\v2\x15.swarmweave.v1.SourceR\breplayed\"\xc9\a\n" +
+	"\breplayed\x18\x9b\x01 \x03(\v2\x15.swarmweave.v1.SourceR\breplayed\x124\n" +
+	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\"\xde\v\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
 	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x12\x1c\n" +
-	"\theld_back\x18\xaa\x01 \x03(\rR\bheldBack\x1a\xf5\x02\n" +
+	"\theld_back\x18\xaa\x01 \x03(\rR\bheldBack\x12;\n" +
+	"\x06stages\x18\xac\x02 \x03(\v2\".swarmweave.v1.ArchiveGlance.StageR\x06stages\x1a\x92\x03\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +
@@ -846,8 +1014,9 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x12*\n" +
 	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12(\n" +
 	"\x04firm\x18\x96\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x04firm\x121\n" +
-	"\x05doubt\x18\x97\x01 \x01(\v2\x1a.swarmweave.v1.ExportDoubtR\x05doubtB\x0e\n" +
-	"\f_export_step\x1a\x90\x02\n" +
+	"\x05doubt\x18\x97\x01 \x01(\v2\x1a.swarmweave.v1.ExportDoubtR\x05doubt\x12\x1b\n" +
+	"\bcomputes\x18\xac\x02 \x01(\bR\bcomputesB\x0e\n" +
+	"\f_export_step\x1a\xba\x02\n" +
 	"\x04Loss\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12\x1c\n" +
 	"\tunvouched\x18\x03 \x01(\bR\tunvouched\x12\x18\n" +
@@ -857,12 +1026,30 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x06waiver\x18\a \x01(\v2\x15.swarmweave.v1.WaiverR\x06waiver\x12\x1d\n" +
 	"\n" +
 	"all_stages\x18\b \x01(\bR\tallStages\x12\x12\n" +
-	"\x04tied\x18\t \x01(\bR\x04tiedJ\x04\b\x02\x10\x03\x1aF\n" +
+	"\x04tied\x18\t \x01(\bR\x04tied\x12(\n" +
+	"\x0facceptable_step\x18\xac\x02 \x01(\x04R\x0eacceptableStepJ\x04\b\x02\x10\x03\x1aF\n" +
 	"\n" +
 	"LastHolder\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04nameB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x04name\x18\x03 \x01(\tR\x04name\x1a\x8e\x03\n" +
+	"\x05Stage\x12\x1f\n" +
+	"\vnewest_step\x18\x01 \x01(\x04R\n" +
+	"newestStep\x125\n" +
+	"\x05basis\x18\x02 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12!\n" +
+	"\fsettled_step\x18\x03 \x01(\x04R\vsettledStep\x12\x16\n" +
+	"\x06copies\x18\x04 \x01(\rR\x06copies\x12%\n" +
+	"\x0eappointed_step\x18\x05 \x01(\x04R\rappointedStep\x12\x1a\n" +
+	"\binterval\x18\x06 \x01(\x04R\binterval\x12 \n" +
+	"\vdisagreeing\x18\a \x03(\tR\vdisagreeing\x12\x1e\n" +
+	"\n" +
+	"difference\x18\b \x01(\tR\n" +
+	"difference\x12\x18\n" +
+	"\afailing\x18\t \x03(\tR\afailing\x12\x1d\n" +
+	"\n" +
+	"held_steps\x18\n" +
+	" \x03(\x04R\theldSteps\x124\n" +
+	"\tobjection\x18\v \x01(\v2\x16.swarmweave.v1.VerdictR\tobjectionB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_archive_proto_rawDescOnce sync.Once
@@ -876,7 +1063,7 @@ func file_swarmweave_v1_archive_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_archive_proto_rawDescData
 }
 
-var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*ArchiveReport)(nil),            // 0: swarmweave.v1.ArchiveReport
 	(*ExportDoubt)(nil),              // 1: swarmweave.v1.ExportDoubt
@@ -886,48 +1073,56 @@ var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*ArchiveGlance_Archive)(nil),    // 5: swarmweave.v1.ArchiveGlance.Archive
 	(*ArchiveGlance_Loss)(nil),       // 6: swarmweave.v1.ArchiveGlance.Loss
 	(*ArchiveGlance_LastHolder)(nil), // 7: swarmweave.v1.ArchiveGlance.LastHolder
-	(*Standing)(nil),                 // 8: swarmweave.v1.Standing
-	(*Snapshot)(nil),                 // 9: swarmweave.v1.Snapshot
-	(*Span)(nil),                     // 10: swarmweave.v1.Span
-	(*Advice)(nil),                   // 11: swarmweave.v1.Advice
-	(*Source)(nil),                   // 12: swarmweave.v1.Source
-	(*Source_Holder)(nil),            // 13: swarmweave.v1.Source.Holder
-	(*Position)(nil),                 // 14: swarmweave.v1.Position
-	(*Waiver)(nil),                   // 15: swarmweave.v1.Waiver
+	(*ArchiveGlance_Stage)(nil),      // 8: swarmweave.v1.ArchiveGlance.Stage
+	(*Standing)(nil),                 // 9: swarmweave.v1.Standing
+	(*Snapshot)(nil),                 // 10: swarmweave.v1.Snapshot
+	(*Span)(nil),                     // 11: swarmweave.v1.Span
+	(*Advice)(nil),                   // 12: swarmweave.v1.Advice
+	(*Source)(nil),                   // 13: swarmweave.v1.Source
+	(*Source_Holder)(nil),            // 14: swarmweave.v1.Source.Holder
+	(*Checkpoint)(nil),               // 15: swarmweave.v1.Checkpoint
+	(*Position)(nil),                 // 16: swarmweave.v1.Position
+	(*Waiver)(nil),                   // 17: swarmweave.v1.Waiver
+	(Checkpoint_Basis)(0),            // 18: swarmweave.v1.Checkpoint.Basis
+	(*Verdict)(nil),                  // 19: swarmweave.v1.Verdict
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
-	8,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
+	9,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
 	2,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
-	9,  // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
-	10, // 3: swarmweave.v1.ArchiveReport.firm:type_name -> swarmweave.v1.Span
+	10, // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
+	11, // 3: swarmweave.v1.ArchiveReport.firm:type_name -> swarmweave.v1.Span
 	1,  // 4: swarmweave.v1.ArchiveReport.doubt:type_name -> swarmweave.v1.ExportDoubt
-	11, // 5: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
-	12, // 6: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
-	13, // 7: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
-	12, // 8: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
-	12, // 9: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
-	10, // 10: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
-	10, // 11: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
-	12, // 12: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
-	12, // 13: swarmweave.v1.ArchiveAdvice.last:type_name -> swarmweave.v1.Source
-	12, // 14: swarmweave.v1.ArchiveAdvice.first:type_name -> swarmweave.v1.Source
-	9,  // 15: swarmweave.v1.ArchiveAdvice.opposed:type_name -> swarmweave.v1.Snapshot
-	12, // 16: swarmweave.v1.ArchiveAdvice.replayed:type_name -> swarmweave.v1.Source
-	5,  // 17: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	6,  // 18: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	7,  // 19: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	14, // 20: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	2,  // 21: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	10, // 22: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
-	10, // 23: swarmweave.v1.ArchiveGlance.Archive.firm:type_name -> swarmweave.v1.Span
-	1,  // 24: swarmweave.v1.ArchiveGlance.Archive.doubt:type_name -> swarmweave.v1.ExportDoubt
-	14, // 25: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	15, // 26: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	12, // 5: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
+	13, // 6: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
+	14, // 7: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
+	13, // 8: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
+	13, // 9: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
+	11, // 10: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
+	11, // 11: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
+	13, // 12: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
+	13, // 13: swarmweave.v1.ArchiveAdvice.last:type_name -> swarmweave.v1.Source
+	13, // 14: swarmweave.v1.ArchiveAdvice.first:type_name -> swarmweave.v1.Source
+	10, // 15: swarmweave.v1.ArchiveAdvice.opposed:type_name -> swarmweave.v1.Snapshot
+	13, // 16: swarmweave.v1.ArchiveAdvice.replayed:type_name -> swarmweave.v1.Source
+	15, // 17: swarmweave.v1.ArchiveAdvice.records:type_name -> swarmweave.v1.Checkpoint
+	5,  // 18: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	6,  // 19: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	7,  // 20: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	8,  // 21: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
+	16, // 22: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	2,  // 23: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	11, // 24: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	11, // 25: swarmweave.v1.ArchiveGlance.Archive.firm:type_name -> swarmweave.v1.Span
+	1,  // 26: swarmweave.v1.ArchiveGlance.Archive.doubt:type_name -> swarmweave.v1.ExportDoubt
+	16, // 27: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	17, // 28: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	18, // 29: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	19, // 30: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }
@@ -935,6 +1130,7 @@ func file_swarmweave_v1_archive_proto_init() {
 	if File_swarmweave_v1_archive_proto != nil {
 		return
 	}
+	file_swarmweave_v1_checkpoint_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
 	file_swarmweave_v1_archive_proto_msgTypes[1].OneofWrappers = []any{}
@@ -945,7 +1141,7 @@ func file_swarmweave_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_archive_proto_rawDesc), len(file_swarmweave_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

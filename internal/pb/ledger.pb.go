@@ -489,7 +489,9 @@ type Controls struct {
 	// By stage: the last backup ends at one of these steps, so archives keep the way to them. It waits for no plan either.
 	BackedUp []*Span `protobuf:"bytes,10,rep,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	// The same for each backup that is being made. The last one keeps its place until one of those is whole.
-	BackingUp     []*Span `protobuf:"bytes,140,rep,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
+	BackingUp []*Span `protobuf:"bytes,140,rep,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
+	// By stage, the last objection of an archive for which the run has been paused.
+	Objections    []*Verdict `protobuf:"bytes,300,rep,name=objections,proto3" json:"objections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +571,13 @@ func (x *Controls) GetBackedUp() []*Span {
 func (x *Controls) GetBackingUp() []*Span {
 	if x != nil {
 		return x.BackingUp
+	}
+	return nil
+}
+
+func (x *Controls) GetObjections() []*Verdict {
+	if x != nil {
+		return x.Objections
 	}
 	return nil
 }
@@ -963,7 +972,9 @@ type Receipt struct {
 	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
 	Norm float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
 	// Only in a pipeline: the keys that have spoilt steps, with the longest sentences first, so that the next leader knows them.
-	Conducts      []*Conduct `protobuf:"bytes,191,rep,name=conducts,proto3" json:"conducts,omitempty"`
+	Conducts []*Conduct `protobuf:"bytes,191,rep,name=conducts,proto3" json:"conducts,omitempty"`
+	// The stage's last step that a release without checkpoints has decided, or 0. Those releases leave it out.
+	InheritedStep *uint64 `protobuf:"varint,300,opt,name=inherited_step,json=inheritedStep,proto3,oneof" json:"inherited_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1290,6 +1301,13 @@ func (x *Receipt) GetConducts() []*Conduct {
 		return x.Conducts
 	}
 	return nil
+}
+
+func (x *Receipt) GetInheritedStep() uint64 {
+	if x != nil && x.InheritedStep != nil {
+		return *x.InheritedStep
+	}
+	return 0
 }
 
 // A Conduct is a key's probation after some step. All lengths are in steps.
@@ -2138,7 +2156,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\x85\x03\n" +
+	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\xbe\x03\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -2149,7 +2167,10 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\tbacked_up\x18\n" +
 	" \x03(\v2\x13.swarmweave.v1.SpanR\bbackedUp\x123\n" +
 	"\n" +
-	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\"?\n" +
+	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x127\n" +
+	"\n" +
+	"objections\x18\xac\x02 \x03(\v2\x16.swarmweave.v1.VerdictR\n" +
+	"objections\"?\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
@@ -2196,7 +2217,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xe3\x0e\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xa3\x0f\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2246,7 +2267,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x0etrained_before\x18\xac\x01 \x03(\x06R\rtrainedBefore\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
-	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x1a\xfe\x01\n" +
+	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x12+\n" +
+	"\x0einherited_step\x18\xac\x02 \x01(\x04H\x00R\rinheritedStep\x88\x01\x01\x1a\xfe\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2262,7 +2284,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x01(\rR\amembers\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x17\n" +
 	"\x04loss\x18\x03 \x01(\x01H\x00R\x04loss\x88\x01\x01B\a\n" +
-	"\x05_loss\"p\n" +
+	"\x05_lossB\x11\n" +
+	"\x0f_inherited_step\"p\n" +
 	"\aConduct\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tprobation\x18\x02 \x01(\rR\tprobation\x12\x1a\n" +
@@ -2348,11 +2371,12 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Pipeline)(nil),       // 25: swarmweave.v1.Pipeline
 	(*Waiver)(nil),         // 26: swarmweave.v1.Waiver
 	(*Span)(nil),           // 27: swarmweave.v1.Span
-	(*Rollback)(nil),       // 28: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 29: swarmweave.v1.Sketch
-	(*Dispute)(nil),        // 30: swarmweave.v1.Dispute
-	(*Snapshot)(nil),       // 31: swarmweave.v1.Snapshot
-	(*Mark)(nil),           // 32: swarmweave.v1.Mark
+	(*Verdict)(nil),        // 28: swarmweave.v1.Verdict
+	(*Rollback)(nil),       // 29: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 30: swarmweave.v1.Sketch
+	(*Dispute)(nil),        // 31: swarmweave.v1.Dispute
+	(*Snapshot)(nil),       // 32: swarmweave.v1.Snapshot
+	(*Mark)(nil),           // 33: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	24, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -2362,40 +2386,41 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	26, // 4: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
 	27, // 5: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
 	27, // 6: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	20, // 7: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	6,  // 8: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	1,  // 9: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	21, // 10: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	8,  // 11: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	8,  // 12: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	9,  // 13: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	21, // 14: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	22, // 15: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	28, // 16: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	29, // 17: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	29, // 18: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 19: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	30, // 20: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
-	31, // 21: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
-	10, // 22: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	12, // 23: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	23, // 24: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	16, // 25: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	16, // 26: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	32, // 27: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	16, // 28: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	16, // 29: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	16, // 30: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	32, // 31: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	16, // 32: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	16, // 33: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	19, // 34: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 35: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	28, // 7: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	20, // 8: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	6,  // 9: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	1,  // 10: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	21, // 11: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	8,  // 12: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	8,  // 13: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	9,  // 14: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	21, // 15: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	22, // 16: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	29, // 17: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	30, // 18: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	30, // 19: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 20: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	31, // 21: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
+	32, // 22: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
+	10, // 23: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	12, // 24: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	23, // 25: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	16, // 26: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	16, // 27: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	33, // 28: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	16, // 29: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	16, // 30: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	16, // 31: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	33, // 32: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	16, // 33: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	16, // 34: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	19, // 35: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 36: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2407,6 +2432,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}

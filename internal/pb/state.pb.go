@@ -278,7 +278,11 @@ type Waiver struct {
 	ToStep   uint64                 `protobuf:"varint,2,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
 	LastStep uint64                 `protobuf:"varint,3,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
 	// When the conductor found the stall. It names the one for which the word is given, and for no later one.
-	StalledAtMs   uint64 `protobuf:"varint,4,opt,name=stalled_at_ms,json=stalledAtMs,proto3" json:"stalled_at_ms,omitempty"`
+	StalledAtMs uint64 `protobuf:"varint,4,opt,name=stalled_at_ms,json=stalledAtMs,proto3" json:"stalled_at_ms,omitempty"`
+	// It needs no stall: to_step is a checkpoint's.
+	Rewinds bool `protobuf:"varint,300,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
+	// It gives nothing up, but settles the checkpoint of to_step.
+	Accepts       bool `protobuf:"varint,301,opt,name=accepts,proto3" json:"accepts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +343,20 @@ func (x *Waiver) GetStalledAtMs() uint64 {
 		return x.StalledAtMs
 	}
 	return 0
+}
+
+func (x *Waiver) GetRewinds() bool {
+	if x != nil {
+		return x.Rewinds
+	}
+	return false
+}
+
+func (x *Waiver) GetAccepts() bool {
+	if x != nil {
+		return x.Accepts
+	}
+	return false
 }
 
 // A Span is the steps of a stage whose states one disk can make: it has a snapshot of the first, and the results since.
@@ -1546,7 +1564,9 @@ type Advice struct {
 	// The last attempt in which this peer's save was unlike another's, or 0. It replays once for each.
 	DisagreedIn uint64 `protobuf:"fixed64,306,opt,name=disagreed_in,json=disagreedIn,proto3" json:"disagreed_in,omitempty"`
 	// Custodians and archives, to ask for results beside a receipt's members.
-	Custodians    []*Source_Holder `protobuf:"bytes,307,rep,name=custodians,proto3" json:"custodians,omitempty"`
+	Custodians []*Source_Holder `protobuf:"bytes,307,rep,name=custodians,proto3" json:"custodians,omitempty"`
+	// The conductor has heard that the trainer is finishing, and no checkpoint wants anything more of it.
+	Released      bool `protobuf:"varint,308,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1756,6 +1776,13 @@ func (x *Advice) GetCustodians() []*Source_Holder {
 	return nil
 }
 
+func (x *Advice) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
 type Source_Holder struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1840,12 +1867,14 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\aearlier\x18\x03 \x03(\v2\x13.swarmweave.v1.SpanR\aearlier\x12\x12\n" +
 	"\x04side\x18\x04 \x03(\x06R\x04side\x12\x1f\n" +
 	"\vshared_step\x18\x05 \x01(\x04R\n" +
-	"sharedStep\"x\n" +
+	"sharedStep\"\xae\x01\n" +
 	"\x06Waiver\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
 	"\ato_step\x18\x02 \x01(\x04R\x06toStep\x12\x1b\n" +
 	"\tlast_step\x18\x03 \x01(\x04R\blastStep\x12\"\n" +
-	"\rstalled_at_ms\x18\x04 \x01(\x04R\vstalledAtMs\"R\n" +
+	"\rstalled_at_ms\x18\x04 \x01(\x04R\vstalledAtMs\x12\x19\n" +
+	"\arewinds\x18\xac\x02 \x01(\bR\arewinds\x12\x19\n" +
+	"\aaccepts\x18\xad\x02 \x01(\bR\aaccepts\"R\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
@@ -1956,7 +1985,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xa0\b\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xbd\b\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -1986,7 +2015,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\fdisagreed_in\x18\xb2\x02 \x01(\x06R\vdisagreedIn\x12=\n" +
 	"\n" +
 	"custodians\x18\xb3\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\n" +
-	"custodiansB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"custodians\x12\x1b\n" +
+	"\breleased\x18\xb4\x02 \x01(\bR\breleasedB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once
