@@ -19,8 +19,6 @@ type Verdict struct {
 	Last []*pb.Receipt
 	// Traces are nil, history.ErrLost or history.ErrTooOld.
 	Traces []error
-	// Revoked are the keys whose word no longer counts.
-	Revoked []uint64
 }
 
 // Judge asks the ledger about each stage's snapshot, with the key in a peer's folder. The peer need not run.
@@ -51,11 +49,6 @@ func judgeAt(ctx context.Context, address string, credentials *identity.Credenti
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout) // One that has just started first waits 10 s for its peers.
 	defer cancel()
 	client := pb.NewCoordinatorClient(conn)
-	bans, err := client.TradeBans(ctx, &pb.Bans{})
-	if err != nil {
-		return v, err
-	}
-	v.Revoked = bans.Revoked
 	read := func(stage uint32, step uint64) (*pb.Receipt, error) {
 		receipt, err := client.Outcome(ctx, &pb.OutcomeRequest{Stage: stage, Step: step, Exact: true})
 		return receipt, asHistoryError(err)

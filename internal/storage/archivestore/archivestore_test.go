@@ -10,7 +10,9 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/agreement"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/storage/safetensors"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
@@ -27,9 +29,23 @@ func newArchive(t *testing.T) archive {
 	return a
 }
 
-// save stores a state in which each tensor's bytes say where it comes from, and returns its path.
+// save stores a state that a checkpoint names, and returns its path.
 func (a archive) save(stage uint32, step uint64, names ...string) string {
-	state := safetensors.File{Metadata: map[string]string{"optimizer": fmt.Sprint("of ", stage)}}
+	file := a.saveUnnamed(stage, step, names...)
+	a.name(file, pb.Checkpoint_BASIS_TWO_KEYS)
+	return file.Name()
+}
+
+func (a archive) name(file *checkpointstore.File, basis pb.Checkpoint_Basis) {
+	at := file.Snapshot
+	testkit.Check(a, a.Checkpoints().Put(&pb.Checkpoint{
+		Step: at.Step, Settled: basis != pb.Checkpoint_BASIS_SINGLE, Files: []*pb.Checkpoint_File{{Stage: at.Stage, Digest: at.Digest, Basis: basis}},
+	}))
+}
+
+// saveUnnamed stores a state in which each tensor's bytes say where it comes from.
+func (a archive) saveUnnamed(stage uint32, step uint64, names ...string) *checkpointstore.File {
+	state := safetensors.File{Metadata: map[string]string{"optimizer": fmt.Sprint("of ", stage), agreement.NotesKey: "{}"}}
 	for _, name := range names {
 		data := fmt.Sprint(stage, "@", step)
 		state.Tensors = append(state.Tensors, safetensors.Tensor{
@@ -43,8 +59,8 @@ func (a archive) save(stage uint32, step uint64, names ...string) string {
 	defer input.Close()
 	file, _, err := a.Snapshots().Save(input, int64(len(data)), &pb.Mark{Stage: stage, Step: step}, nil, func() error { return nil })
 	testkit.Check(a, err)
-	defer file.Close()
-	return file.Name()
+	file.Close()
+	return file
 }
 
 // export describes the two files.
@@ -107,7 +123,7 @@ func TestAnExportOnlyReads(t *testing.T) {
 	copied := a.save(0, 1, "embed") + ".bak"
 	notes := filepath.Join(filepath.Dir(copied), "notes")
 	testkit.Check(t, errors.Join(os.WriteFile(copied, nil, 0o600), os.WriteFile(notes, nil, 0o600)))
-	model := testkit.Must(a.Model())
+	model := testkit.Must(a.Choose(archivestore.Choice{}))
 	defer model.Close()
 	if _, err := model.Stages[0].Write([]byte{0}); err == nil {
 		t.Error("it opens a state for writing, which a read-only disk would refuse")
@@ -124,7 +140,7 @@ func TestAnExportNamesANewerStateThatItCannotRead(t *testing.T) {
 	a.save(0, 2, "embed")
 	path := a.save(1, 2, "head")
 	testkit.Check(t, errors.Join(os.Remove(path), os.Symlink(path, path))) // nobody can open a loop
-	model := testkit.Must(a.Model())
+	model := testkit.Must(a.Choose(archivestore.Choice{}))
 	if model.Close(); model.Step != 1 || !strings.Contains(model.Damage, "step 2 cannot be read") {
 		t.Errorf("it exports step %d, and says %q", model.Step, model.Damage)
 	}
@@ -132,8 +148,9 @@ func TestAnExportNamesANewerStateThatItCannotRead(t *testing.T) {
 
 func TestStatesThatAreTooOldToTraceCanStillBeExported(t *testing.T) {
 	a := newArchive(t)
-	old := archive{T: t, Store: archivestore.Store{Dir: filepath.Join(a.Dir, "set-aside", "too-old")}}
-	old.save(0, 16, "embed")
+	old := a.saveUnnamed(0, 16, "embed")
+	a.name(old, pb.Checkpoint_BASIS_TWO_KEYS)
+	testkit.Must(old.SetAside(a.TooOld().Snapshots().Dir))
 	a.save(1, 16, "head")
 	testkit.Must(a.export(t.TempDir()))
 }
@@ -175,7 +192,7 @@ func TestStagesThatEndedALittleApartAreExportedSoOnRequest(t *testing.T) {
 	a.wantError(t.TempDir(), "--latest")
 	a.save(0, 16, "embed")
 	a.save(1, 16, "head")
-	model := testkit.Must(a.Model())
+	model := testkit.Must(a.Choose(archivestore.Choice{}))
 	if model.Close(); model.Step != 16 || model.IsApart() || !model.HasLater {
 		t.Errorf("it exports %+v", model)
 	}
@@ -193,7 +210,7 @@ func TestAStateThatIsDamagedAfterItsCheckIsNotExported(t *testing.T) {
 		a, dir := newArchive(t), t.TempDir()
 		a.save(0, 1, "a")
 		path := a.save(1, 1, "b")
-		model := testkit.Must(a.Model())
+		model := testkit.Must(a.Choose(archivestore.Choice{}))
 		testkit.Check(t, os.WriteFile(path, damage(testkit.Must(os.ReadFile(path))), 0o600))
 		if err := model.Export(dir); err == nil || len(testkit.Must(os.ReadDir(dir))) > 0 {
 			t.Errorf("when %s, the export gives %v", name, err)
@@ -213,22 +230,78 @@ func TestADamagedCountOfStagesLeavesNoneOutOfAnExport(t *testing.T) {
 	}
 }
 
-func TestAStateThatIsTooOldToTraceKeepsWhatSpeaksForAndAgainstIt(t *testing.T) {
+func newArchiveOfOneStage(t *testing.T) archive {
 	a := newArchive(t)
 	testkit.Check(t, a.SetStages(1))
 	a.save(0, 16, "w")
+	return a
+}
+
+// wantModel returns what is said of it.
+func (a archive) wantModel(choice archivestore.Choice, want string) archivestore.Model {
+	a.Helper()
+	if a.choice = choice; !strings.HasPrefix(testkit.Must(a.export(a.TempDir())), want+" ") {
+		a.Errorf("with %+v, it exports %s", choice, testkit.Must(a.export(a.TempDir())))
+	}
+	model := testkit.Must(a.Choose(choice))
+	model.Close()
+	return model
+}
+
+func TestOnlyWhatACheckpointNamesIsExported(t *testing.T) {
+	a := newArchiveOfOneStage(t)
+	file := a.saveUnnamed(0, 32, "w")
+	a.name(a.saveUnnamed(0, 48, "named"), pb.Checkpoint_BASIS_TWO_KEYS)
+	testkit.Check(t, os.Remove(testkit.Must(filepath.Glob(filepath.Join(a.Snapshots().Dir, "*step-48-*")))[0]))
+	a.saveUnnamed(0, 48, "other")
+	a.wantModel(archivestore.Choice{}, "w=0@16")
+	a.choice.Step = 32
+	a.wantError(t.TempDir(), "it has those of steps 16")
+	a.name(file, pb.Checkpoint_BASIS_SINGLE)
+	if model := a.wantModel(archivestore.Choice{}, "w=0@32"); model.Stages[0].Basis != pb.Checkpoint_BASIS_SINGLE {
+		t.Errorf("its basis is %v", model.Stages[0].Basis)
+	}
+	a.wantModel(archivestore.Choice{Step: 16}, "w=0@16")
+	a.save(0, 32, "better")
+	a.wantModel(archivestore.Choice{}, "better=0@32")
+}
+
+func TestAnExportSaysIfARecordIsDamaged(t *testing.T) {
+	a := newArchiveOfOneStage(t)
 	a.save(0, 32, "w")
-	for _, file := range a.Snapshots().Files() {
-		if file.Snapshot.Step == 16 {
-			file.Vouch(&pb.Snapshot{Agreed: true, Twice: true})
-		} else {
-			file.Vouch(&pb.Snapshot{WordStep: 20, Opposed: true})
+	testkit.Check(t, os.Truncate(testkit.Must(filepath.Glob(filepath.Join(a.Dir, "*", "step-32-*")))[0], 2))
+	if model := a.wantModel(archivestore.Choice{}, "w=0@16"); !strings.Contains(model.Damage, "is damaged") {
+		t.Errorf("it says %q", model.Damage)
+	}
+}
+
+func TestAStateInDoubtIsExportedOnlyByItsStep(t *testing.T) {
+	older := func(a archive, inName string) *checkpointstore.File {
+		file := a.saveUnnamed(0, 32, "w")
+		testkit.Check(t, os.Rename(file.Name(), strings.Replace(file.Name(), "own-", inName, 1)))
+		return file
+	}
+	for why, doubt := range map[string]func(archive){
+		"the archive's own script": func(a archive) {
+			a.save(0, 32, "w")
+			testkit.Check(t, a.Objections().Put(&pb.Snapshot{Step: 20}))
+		},
+		"an older release": func(a archive) { older(a, "doubted-") },
+		"given up": func(a archive) {
+			file := a.saveUnnamed(0, 32, "w")
+			a.name(file, pb.Checkpoint_BASIS_ARCHIVE)
+			testkit.Must(file.SetAside(a.Lost().Snapshots().Dir))
+		},
+	} {
+		a := newArchiveOfOneStage(t)
+		doubt(a)
+		a.wantModel(archivestore.Choice{}, "w=0@16")
+		if model := a.wantModel(archivestore.Choice{Step: 32}, "w=0@32"); !strings.Contains(model.Stages[0].Doubt, why) {
+			t.Errorf("it says %q, and not %q", model.Stages[0].Doubt, why)
 		}
-		testkit.Must(file.SetAside(a.TooOld().Snapshots().Dir))
 	}
-	model := testkit.Must(a.Model())
-	defer model.Close()
-	if taken := model.Snapshots()[0]; taken.Step != 16 || archivestore.IsRevocable(taken) {
-		t.Errorf("it exports %v", taken)
-	}
+	a := newArchiveOfOneStage(t)
+	older(a, "from-ab-")
+	a.wantModel(archivestore.Choice{}, "w=0@32")
+	a.wantModel(archivestore.Choice{Last: []*pb.Receipt{{Rollbacks: []*pb.Rollback{{ToStep: 16, AtStep: 40}}}}}, "w=0@16")
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 )
@@ -62,6 +63,13 @@ type Choice struct {
 	Step uint64
 	// Latest takes each stage's newest state, up to Step if that is given.
 	Latest bool
+	// Last has the stages' last receipts, as far as they are known.
+	Last []*pb.Receipt
+}
+
+// IsGivenUp reports whether the last receipts say so of a state's step.
+func (c Choice) IsGivenUp(at *pb.Snapshot) bool {
+	return int(at.Stage) < len(c.Last) && checkpoint.Rollbacks(c.Last[at.Stage].GetRollbacks()).Undid(at.Step)
 }
 
 // Choose returns the newest model of the choice whose files all have their digests. It only reads.
@@ -75,7 +83,7 @@ func (s Store) Choose(choice Choice) (Model, error) {
 			"If they pass no microbatches, start the archive once more beside a coordinator, so that its folder says so")
 	}
 	records, unread := s.Checkpoints().All()
-	all, err := s.states(records)
+	all, err := s.states(records, choice)
 	if err != nil {
 		return Model{}, err
 	}
@@ -107,7 +115,7 @@ func (c Choice) excludes(state *State) bool {
 const wasGivenUp = "its step was given up, or lost in a restore"
 
 // states opens all that could be exported: the newest first, and of one step the best.
-func (s Store) states(records []*pb.Checkpoint) (all []*State, _ error) {
+func (s Store) states(records []*pb.Checkpoint, choice Choice) (all []*State, _ error) {
 	objections, err := s.Objections().All()
 	if err != nil {
 		return nil, fmt.Errorf("the archive has objected to a checkpoint, but cannot tell which (%w): delete that file, and choose with --step", err)
@@ -127,10 +135,13 @@ func (s Store) states(records []*pb.Checkpoint) (all []*State, _ error) {
 		}
 		folder.ReadOnly = true
 		for _, file := range folder.Files() {
-			if state := stateOf(file, records, objections); state != nil {
-				state.Doubt, all = cmp.Or(folder.doubt, state.Doubt), append(all, state)
-			} else {
+			state := stateOf(file, records, objections)
+			if state == nil {
 				file.Close()
+				continue
+			}
+			if state.Doubt, all = cmp.Or(folder.doubt, state.Doubt), append(all, state); choice.IsGivenUp(file.Snapshot) {
+				state.Doubt = wasGivenUp
 			}
 		}
 	}

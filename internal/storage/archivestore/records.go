@@ -37,6 +37,18 @@ func (s Store) Receipts() Drawer[*pb.Receipt] {
 	return Drawer[*pb.Receipt]{filepath.Join(s.Dir, "receipts"), func() *pb.Receipt { return &pb.Receipt{} }}
 }
 
+// LastReceipts has the newest of each stage that is here, or nil.
+func (s Store) LastReceipts(stages int) []*pb.Receipt {
+	last := make([]*pb.Receipt, stages)
+	all, _ := s.Receipts().All() // they only add to an export's warnings
+	for _, receipt := range all {
+		if int(receipt.Stage) < stages && receipt.Step > last[receipt.Stage].GetStep() {
+			last[receipt.Stage] = receipt
+		}
+	}
+	return last
+}
+
 // Objections names the checkpoints' files that are unlike what the archive's own script has computed.
 func (s Store) Objections() Drawer[*pb.Snapshot] {
 	return Drawer[*pb.Snapshot]{filepath.Join(s.Dir, "objections"), func() *pb.Snapshot { return &pb.Snapshot{} }}

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/storage/archivestore"
+)
+
+type exportCommand struct {
+	To string `arg:"" type:"path" help:"The folder in which to create model.safetensors and optimizer.safetensors."`
+	archiveFlags
+	Step uint64 `placeholder:"N" help:"Take the checkpoint of this step. The default is the newest."`
+	// Off by default, as the model is then of no one step. Turn it on when stages have ended apart, to have all that each has
+	// learnt. The gain was not measured (journal/bug-last-step-needs-two.md).
+	Latest bool `help:"Take each stage's newest state, up to --step if that is given, though their steps differ. Not for a pipeline."`
+}
+
+func (c exportCommand) Run(ctx context.Context) error {
+	store, choice := archivestore.Store{Dir: c.Dir}, archivestore.Choice{Step: c.Step, Latest: c.Latest}
+	model, err := store.Choose(choice)
+	if err != nil {
+		return err
+	}
+	defer model.Close()
+	verdict, unanswered := peer.Judge(ctx, c.Dir, model.Snapshots())
+	if unanswered != nil {
+		verdict.Last = store.LastReceipts(len(model.Stages))
+	}
+	if choice.Last = verdict.Last; slices.ContainsFunc(model.Snapshots(), choice.IsGivenUp) { // while the archive was off
+		if model, err = store.Choose(choice); err != nil {
+			return err
+		}
+		defer model.Close()
+		verdict.Traces = nil
+	}
+	if err := model.Export(c.To); err != nil {
+		return err
+	}
+	c.describe(model)
+	if unanswered != nil {
+		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", unanswered)
+	}
+	warnings := observe.TraceWarnings(model.Step, verdict.Traces)
+	if c.Step == 0 {
+		warnings = append(warnings, behind(model, verdict.Last)...)
+	}
+	for _, warning := range warnings {
+		fmt.Println("Warning:", warning)
+	}
+	return nil
+}
+
+// behind says how the newest model differs from all that was trained.
+func behind(model archivestore.Model, last []*pb.Receipt) (warnings []string) {
+	if !model.IsApart() {
+		return observe.ExportWarnings(model.Step, last)
+	}
+	for stage := range last {
+		warnings = append(warnings, observe.ExportWarnings(model.Stages[stage].Snapshot.Step, last[stage:stage+1])...)
+	}
+	return warnings
+}
+
+// notes are about the states that rest on less than two keys or the archive's own script.
+var notes = map[pb.Checkpoint_Basis]string{
+	pb.Checkpoint_BASIS_UNSPECIFIED: "was archived by an older release, and no checkpoint names it",
+	pb.Checkpoint_BASIS_MIGRATED:    "is the one that an older release left, and was not computed again",
+	pb.Checkpoint_BASIS_SINGLE:      "rests on one volunteer, which was alone in its stage, and computed it twice",
+	pb.Checkpoint_BASIS_ONCE:        "rests on one volunteer, which was alone in its stage, and computed it only once",
+	pb.Checkpoint_BASIS_ACCEPTED:    "rests on one volunteer, whose word the organiser has accepted",
+}
+
+// describe says what was exported, and what else the folder has.
+func (c exportCommand) describe(model archivestore.Model) {
+	if model.IsApart() {
+		fmt.Printf("Exported each stage's newest state to %s. They are not of one step.\n", c.To)
+	} else {
+		fmt.Printf("Exported the model and its optimizer's state after step %d to %s.\n", model.Step, c.To)
+	}
+	for stage, state := range model.Stages {
+		if model.IsApart() {
+			fmt.Printf("Stage %d's is of step %d.\n", stage, state.Snapshot.Step)
+		}
+		if state.Doubt != "" {
+			fmt.Printf("Warning: stage %d's state may not be the run's, as %s.\n", stage, state.Doubt)
+		} else if note := notes[state.Basis]; note != "" {
+			fmt.Printf("Note: stage %d's state %s.\n", stage, note)
+		}
+	}
+	if model.Damage != "" {
+		fmt.Printf("Warning: %s.\n", model.Damage)
+	}
+	if model.HasLater {
+		fmt.Println("Note: the archive has later states of some stages. To export each stage's newest, add --latest.")
+	}
+	if model.Doubted != nil {
+		fmt.Printf("Warning: %s.\n", model.Doubted.Offer())
+	}
+}
