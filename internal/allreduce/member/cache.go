@@ -145,6 +145,26 @@ func (m *Member) Find(step uint64, digest []byte) *Result {
 	return m.cache.find(func(r *Result) bool { return r.step == step && r.whole() && bytes.Equal(r.digest[:], digest) })
 }
 
+// FindOwn is Find without the copies.
+func (m *Member) FindOwn(step uint64, digest []byte) *Result {
+	for _, r := range slices.Backward(m.cache.results) {
+		if r.step == step && r.whole() && bytes.Equal(r.digest[:], digest) {
+			return r
+		}
+	}
+	return nil
+}
+
+// BeginSyncsAfter returns the committed results of later steps that the caller should sync.
+func (m *Member) BeginSyncsAfter(step uint64) (due []*Result) {
+	for _, r := range m.cache.results {
+		if o := m.cache.outcomes[r.step]; r.step > step && o != nil && o.Result() == r && r.BeginSync() {
+			due = append(due, r)
+		}
+	}
+	return due
+}
+
 // HeldSteps lists the steps of which it has a whole result.
 func (m *Member) HeldSteps() (steps []uint64) {
 	for _, r := range m.cache.results {
@@ -165,7 +185,7 @@ func (a *cache) find(wanted func(*Result) bool) *Result {
 		return a.results[i]
 	}
 	for _, c := range a.copies {
-		if wanted(c.result) {
+		if !c.IsPrivate && wanted(c.result) {
 			return c.result
 		}
 	}

@@ -15,7 +15,9 @@ type Copy struct {
 	Outcome
 	// IsReplayed marks a step's result, which is synced, and read again after a failed read. The others' files are Doubters.
 	IsReplayed bool
-	inflow     inflow
+	// IsPrivate keeps it from being served.
+	IsPrivate bool
+	inflow    inflow
 }
 
 // AddCopy takes the file for the vector with this step and digest. It has the given chunks already.
@@ -40,6 +42,9 @@ func (m *Member) DropCopy(c *Copy) {
 		c.result.discard()
 	}
 }
+
+// EndSync is that of its Result, which may no longer be whole.
+func (c *Copy) EndSync(ok bool) { c.result.EndSync(ok) }
 
 // BeginReplayedSyncs returns the replayed results that the caller should sync. Their keepers may all be lost by now.
 func (m *Member) BeginReplayedSyncs() (due []*Result) {

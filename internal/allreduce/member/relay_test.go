@@ -41,7 +41,7 @@ func TestAPeerAsksTheWayToHoldersOutsideItsStage(t *testing.T) {
 func TestADetourEndsWithItsFetch(t *testing.T) {
 	const me, holder, relay = 1, 2, 3
 	m, now := member.New(me, fuzzedChunkValues, smallStorage{}), time.Unix(1e9, 0)
-	m.Relay(now, map[uint64]uint64{holder: relay})
+	m.Relay(now, holder, relay)
 	m.Report(now, &pb.Report{})
 	during := m.WayTo(holder)
 	if m.Report(now.Add(time.Minute), &pb.Report{}); during != relay || m.WayTo(holder) != holder {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -19,6 +20,8 @@ type Result struct {
 	syncing, syncFailed bool
 	wasOnDisk           bool // until it was spoilt
 	restored            bool // from an earlier life
+	// AskedAt is when another peer last wanted some of it.
+	AskedAt time.Time
 
 	source
 	step uint64

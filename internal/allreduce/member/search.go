@@ -32,9 +32,12 @@ func (m *Member) Seek(now time.Time, holder uint64) {
 	}
 }
 
-// Relay names, by holder, the peers through which to ask. Call it for as long as that holds.
-func (m *Member) Relay(now time.Time, through map[uint64]uint64) {
-	m.search.detours, m.search.detoursUntil = through, now.Add(fetchLease)
+// Relay names the peer through which to ask a holder, or 0 for none. Call it for as long as that holds.
+func (m *Member) Relay(now time.Time, holder, through uint64) {
+	if m.search.detours == nil {
+		m.search.detours = map[uint64]uint64{}
+	}
+	m.search.detours[holder], m.search.detoursUntil = through, now.Add(fetchLease)
 }
 
 func (s *search) sought(now time.Time) []uint64 {

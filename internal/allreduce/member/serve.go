@@ -50,6 +50,7 @@ func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
 		}
 		return
 	}
+	result.AskedAt = now
 	set, _, _ := vector.ParseSet(f.Payload)
 	r := &request{result: result, name: f.Name, mayRefer: f.Coding == 0, back: back, madeAt: now}
 	isAlike := func(earlier *request) bool { return earlier.result == result && earlier.back == back }

@@ -182,13 +182,11 @@ func (h *Holder) fetchSnapshot(now time.Time, source *pb.Source) (Leg, error) {
 	}
 	h.patience.Look(now, source.Snapshot, uint64(h.fetching.HeldBytes()))
 	var holders []uint64
-	relays := map[uint64]uint64{}
 	for _, holder := range source.Holders {
 		if holders = append(holders, holder.Id); !h.host.CanReach(holder.Id) && holder.Relay.GetId() != h.member.ID() {
-			relays[holder.Id] = holder.Relay.GetId()
+			h.member.Relay(now, holder.Id, holder.Relay.GetId())
 		}
 	}
-	h.member.Relay(now, relays)
 	leg, stalled := h.fetch(now, h.fetching.Copy, holders)
 	if stalled > giveUpAfter {
 		return leg, errors.New("no holder of the stage's state answers, or this disk is full; check both, and ask again")

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"maps"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A binding has the stage for which each step's hand-in was computed, if the trainer said.
+type binding struct{ madeIn map[uint64]uint32 }
+
+// rebind withdraws a hand-in that was computed for another stage than a schedule's, which may be nil.
+func (r *Replica) rebind(s *pb.Schedule) {
+	if s == nil {
+		return
+	}
+	followed := r.member.Schedule()
+	if stage, ok := r.madeIn[s.Step]; ok && stage != s.Stage && (followed == nil || s.Plan >= followed.Plan) {
+		r.member.Withdraw(s.Step)
+		delete(r.madeIn, s.Step)
+	}
+	maps.DeleteFunc(r.madeIn, func(step uint64, _ uint32) bool { return step+1 < s.Step })
+}
+
+// Bind comes before the hand-in of a gradient that was computed on a state, and sees that no other stage can count it.
+// It reports false if the peer is in another stage already.
+func (r *Replica) Bind(now time.Time, t Trainer) bool {
+	r.NoteTrainer(now, t)
+	r.journey.from = t.At.Step
+	return r.BindStage(t.At.Step+1, t.At.Stage)
+}
+
+// BindStage is Bind for a trainer that has no state.
+func (r *Replica) BindStage(step uint64, stage uint32) bool {
+	if s := r.member.Schedule(); s.Step == step && s.Stage != stage {
+		return false
+	}
+	if _, bound := r.madeIn[step]; !bound {
+		r.madeIn[step] = stage
+	}
+	return true
+}
+
+// IsStale reports whether a hand-in that was computed on this state has been refused or withdrawn.
+func (r *Replica) IsStale(at *pb.Position) bool {
+	s := r.member.Schedule()
+	_, stands := r.madeIn[at.Step+1]
+	return s.Step == at.Step+1 && (!stands || s.Stage != at.Stage)
+}

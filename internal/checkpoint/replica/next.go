@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// A fetch that is stuck, with no other way open, is given this much longer: 20 s in all.
+	giveUpAfter = 20*time.Second - member.StuckAfter
+	// Results are fetched this many steps ahead of the trainer.
+	stepsAhead = 16
+)
+
+// A Move is what must be done next to bring a trainer to its stage.
+type Move int
+
+// The moves. The first two are the peer's, and the others are answers to the trainer.
+const (
+	// Wait is for advice, a schedule or a fetch. Do the chores, and ask again.
+	Wait Move = iota
+	// Ask the ledger the Request, and call LearnFirst.
+	Ask
+	// Initialise makes the state before step 1 of the stage At. Call Loaded, and Offer it once it is saved.
+	Initialise
+	// Load the File, if its Result passes an audit. Then call Loaded.
+	Load
+	// Apply the Receipt and, unless the step was aborted, the Result, if that passes an audit. Then call Told.
+	Apply
+	// Train, for the trainer is current. With Save, an archive's or a finishing trainer saves, and asks again.
+	Train
+)
+
+// A Leg is a move, and what it needs.
+type Leg struct {
+	Move
+	At      *pb.Position
+	File    *shelf.Item
+	Receipt *pb.Receipt
+	Result  *member.Result
+	Request *pb.FirstWeightsRequest
+	// Save asks for the state that the trainer has after an Initialise or a Train. FromOrganiser goes with Initialise.
+	Save, FromOrganiser bool
+	// Again says that nothing was wrong with the state that a Load or an Initialise replaces.
+	Again bool
+
+	why reason
+}
+
+// A journey is the trainer's way to its goal.
+type journey struct {
+	// The results after from, and the file, are what it is about to be given.
+	from uint64
+	file *shelf.Item
+	// resumeAt is the step that it has given up for a replay.
+	resumeAt uint64
+	// isAgain says that nothing was wrong with that state.
+	isAgain    bool
+	stuckSince time.Time
+	// isWithheld says that its state is wrong, and it waits for another.
+	isWithheld bool
+	// isAdrift says that an archive's own computations lead no further.
+	isAdrift bool
+	// currentAt is the state that it was last told is current, and ledAt when it was last given anything else to do.
+	currentAt  *pb.Position
+	ledAt      time.Time
+	isFinished bool
+}
+
+// Next returns the next leg for a trainer that asks to catch up. A fetch for it goes on only while Next is called.
+// An error wraps shelf.ErrNoRoom, shelf.ErrStuck or ErrNoFirst.
+func (r *Replica) Next(now time.Time, t Trainer) (Leg, error) {
+	j := &r.journey
+	if t.Last != r.trainer.Last {
+		j.ledAt = now
+	}
+	r.NoteTrainer(now, t)
+	if j.isWithheld, j.isFinished = false, false; r.goal() == nil {
+		return Leg{}, nil
+	}
+	if r.goalOrigin().FirstWeightsReply == nil {
+		return r.askAboutFirst(), nil
+	}
+	leg, err := r.next(now)
+	if leg.Move > Ask {
+		j.stuckSince = time.Time{}
+	}
+	if leg.Move > Ask && (leg.Move < Train || leg.Save) {
+		j.ledAt, j.currentAt = now, nil
+	}
+	r.pin(now)
+	return leg, err
+}
+
+func (r *Replica) next(now time.Time) (Leg, error) {
+	j := &r.journey
+	step, isLive := r.live()
+	if !isLive || r.shelf.Rollbacks().Undid(j.resumeAt) {
+		j.resumeAt = 0
+	}
+	r.review()
+	end := r.goal().Step
+	if r.trainer.Last {
+		if end = max(step, j.resumeAt); !isLive || step < r.goal().Step && step == end {
+			j.isFinished = true // others have gone on
+			return Leg{Move: Train}, nil
+		}
+	}
+	if j.from, j.file = math.MaxUint64, nil; isLive {
+		j.from = step
+	}
+	if e := r.errand(now); e.why != none {
+		if leg := r.prepare(now, e); leg.Move != Wait || r.duty.owed.why == wrong {
+			j.isWithheld = leg.Move == Wait
+			return leg, nil
+		}
+	}
+	w := r.cheapest(end)
+	if w.step == 0 {
+		if leg, due, err := r.begin(now, w); due {
+			return leg, err
+		}
+	}
+	if w.start != held {
+		leg, err := r.load(now, w)
+		return leg, r.endure(now, err)
+	}
+	if r.goalOrigin().found(); step < end {
+		return r.apply(now, step, min(end, step+stepsAhead))
+	}
+	return r.arrive(now, step), nil
+}
+
+// load fetches the state that a way begins with, and returns the leg that gives it to the trainer once it is here.
+func (r *Replica) load(now time.Time, w way) (Leg, error) {
+	if r.journey.from = min(r.journey.from, w.step); w.start == scratch {
+		return r.initialise(), nil
+	}
+	item, err := r.shelf.FetchState(now, w.source)
+	if r.journey.file = item; item == nil {
+		return Leg{}, err
+	}
+	return Leg{Move: Load, File: item, Result: item.Result()}, nil
+}
+
+func (r *Replica) apply(now time.Time, step, upTo uint64) (Leg, error) {
+	reached, err := r.shelf.FetchResults(now, step, upTo)
+	if reached == step {
+		return Leg{}, r.endure(now, err)
+	}
+	receipt := r.shelf.Next(step)
+	return Leg{Move: Apply, Receipt: receipt, Result: r.shelf.Result(receipt)}, nil
+}
+
+// endure returns a fetch's error once the trainer should hear of it.
+func (r *Replica) endure(now time.Time, err error) error {
+	j := &r.journey
+	if !errors.Is(err, shelf.ErrStuck) {
+		j.stuckSince = time.Time{}
+		return err
+	}
+	if j.stuckSince = cmp.Or(j.stuckSince, now); now.Sub(j.stuckSince) <= giveUpAfter {
+		return nil
+	}
+	j.stuckSince, j.isAdrift = now, true
+	return fmt.Errorf("%w, or a later checkpoint; check that this disk is not full, bring back the stage's peers with their disks, "+
+		"or have the organiser see `swarmweave status` and give the lost steps up, and ask again", err)
+}
+
+// arrive is the leg of a trainer that has all the steps that it is to have.
+func (r *Replica) arrive(now time.Time, step uint64) Leg {
+	j := &r.journey
+	j.stuckSince = time.Time{}
+	switch s := r.member.Schedule(); {
+	case r.trainer.Last, r.isArchive:
+	case s == nil, s.Stage != r.goal().Stage, s.Step != step+1, r.member.IsPast(s.Step):
+		return Leg{}
+	}
+	switch {
+	case r.wantsSaveAsItIs(now, step):
+		return Leg{Move: Train, Save: true}
+	case r.trainer.Last && r.isStillNeeded(now), r.isArchive && j.currentAt != nil:
+		return Leg{}
+	}
+	j.currentAt, j.isFinished = r.trainer.At, r.trainer.Last
+	return Leg{Move: Train}
+}
+
+// isStillNeeded reports whether a checkpoint may yet want something of a trainer that has finished at the goal.
+func (r *Replica) isStillNeeded(now time.Time) bool {
+	return !r.shelf.Advice().Released && now.Sub(r.journey.ledAt) < 3*r.patience()
+}
+
+// Loaded says that the trainer is given the state of a Load or an Initialise in place of its own.
+func (r *Replica) Loaded(leg Leg) {
+	var step uint64
+	if leg.File != nil {
+		step = leg.File.Step
+	}
+	j := &r.journey
+	reached, isLive := r.live()
+	if !isLive {
+		reached = 0
+	}
+	reached = max(reached, j.resumeAt)
+	r.lineage = lineage{
+		loaded: leg.File, loadedAt: step, toldUpTo: step, gaveUpAt: reached, excusedUpTo: max(r.lineage.excusedUpTo, r.goal().Step),
+		sketches: map[uint64]*pb.Sketch{},
+	}
+	if leg.why == wrong {
+		r.shelf.Disown(step)
+		r.duty.asked = request{}
+	}
+	if leg.why != none && leg.why != again {
+		r.duty.owed = errand{}
+	}
+	j.resumeAt, j.isAgain, j.isAdrift = reached, leg.Again, false
+	r.trainer.At, r.trainer.Sketch = &pb.Position{Stage: r.goal().Stage, Step: step}, nil
+	if leg.File != nil {
+		r.trainer.Start = StartOf(leg.File.Snapshot)
+	}
+}

@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A reason is why a trainer should give its state up for an earlier one. Each outranks those before it.
+type reason int
+
+const (
+	none    reason = iota
+	drifted        // rounding has added up
+	again          // a checkpoint needs a step that it has passed
+	back           // it has computed a step again, without the forward passes that its buffers come from
+	wrong          // its state is not to be trusted
+)
+
+// An errand is a replay, from a state of some step between two.
+type errand struct {
+	why         reason
+	least, most uint64
+}
+
+func (r *Replica) owe(why reason, least, most uint64) {
+	if why >= r.duty.owed.why {
+		r.duty.owed = errand{why, least, most}
+	}
+}
+
+// review holds the trainer's state against all that has become known.
+func (r *Replica) review() {
+	advice, d, l := r.shelf.Advice(), &r.duty, &r.lineage
+	if d.stage != advice.Goal.Stage {
+		r.forgetSecond()
+		*d = duty{stage: advice.Goal.Stage, disagreedIn: d.disagreedIn, comparing: d.comparing}
+	}
+	if advice.DisagreedIn != 0 && advice.DisagreedIn != d.disagreedIn {
+		d.disagreedIn = advice.DisagreedIn
+		r.owe(wrong, 0, math.MaxUint64)
+	}
+	if r.shelf.Rollbacks().Undid(d.objection.GetCompared().GetStep()) {
+		d.objection = nil
+	}
+	step, isLive := r.live()
+	if !isLive || r.isArchive {
+		return
+	}
+	for _, receipt := range []*pb.Receipt{r.shelf.Receipt(step), r.shelf.Receipt(step + 1)} {
+		if receipt.GetStep() > l.excusedUpTo && refuses(receipt, r.member.ID()) {
+			l.excusedUpTo = receipt.Step
+			r.owe(wrong, 0, math.MaxUint64)
+		}
+	}
+	for _, n := range advice.Checkpoints {
+		if at := n.GetSource().GetSnapshot().GetStep(); n.Settled && at > d.judgedUpTo && l.sketches[at] != nil && drift.Check(n.Sketch) == nil {
+			d.judgedUpTo = at
+			r.judge(at, drift.Between(l.sketches[at], n.Sketch))
+		}
+	}
+}
+
+func refuses(receipt *pb.Receipt, id uint64) bool {
+	return slices.ContainsFunc(receipt.Dropped, func(d *pb.Drop) bool { return d.Id == id && d.Reason == pb.Drop_REASON_DIVERGED }) ||
+		slices.ContainsFunc(receipt.Tie, func(v *pb.Volunteer) bool { return v.Id == id })
+}
+
+// judge takes the gap between the trainer's state and a checkpoint's. In a replica that has rounded as the others do,
+// any gap is a mishap.
+func (r *Replica) judge(step uint64, gap drift.Gap) {
+	switch l := &r.lineage; {
+	case gap.Diverged():
+		r.owe(wrong, step, math.MaxUint64)
+	case gap.Drifted(), l.isExact && !gap.None():
+		r.owe(drifted, step, math.MaxUint64)
+	default:
+		l.isExact = gap.None() && step > l.loadedAt
+	}
+}
+
+// errand returns the most urgent replay that is due.
+func (r *Replica) errand(now time.Time) errand {
+	owed, a := r.duty.owed, r.shelf.Advice().Appointment
+	step, isLive := r.live()
+	switch {
+	case owed.why == wrong:
+		return owed
+	case !isLive:
+		return errand{}
+	case owed.why == back:
+		return owed
+	case step < r.journey.resumeAt:
+		return errand{}
+	case !r.cannotReplay() && r.hasPassed(now, a, step):
+		return errand{again, 0, a.Step - 1}
+	case r.trainer.Last:
+		return errand{}
+	}
+	return owed
+}
+
+// hasPassed reports whether only a replay gives the computation that an appointment wants.
+func (r *Replica) hasPassed(now time.Time, a *pb.Appointment, step uint64) bool {
+	want := r.wanted(now)
+	return want.step > 0 && (want.isSecond && step >= a.Step || a.Needed && step > a.Step)
+}
+
+// cannotReplay holds until the next attempt.
+func (r *Replica) cannotReplay() bool {
+	return r.duty.failedIn != nil && *r.duty.failedIn == r.shelf.Advice().GetAppointment().GetAttempt()
+}
+
+// bases lists the ways from which an errand may begin.
+func (r *Replica) bases(e errand) []way {
+	ways := r.fromCheckpoints()
+	if e.why == back {
+		ways = r.fromSaves()
+	}
+	ways = slices.DeleteFunc(ways, func(w way) bool {
+		isUnsettled := w.start == named && !w.named.Settled // it may have the very fault that the replay is to undo
+		return w.step < e.least || w.step > e.most || (isUnsettled && e.why != again)
+	})
+	return prefer(ways, func(w way) bool { return w.named.GetBasis() != pb.Checkpoint_BASIS_ONCE || r.duty.isStuck() })
+}
+
+// prepare fetches all that an errand needs, up to the last state that it replaces, and then returns its first leg.
+// If that is not to be had, the trainer keeps what it has.
+func (r *Replica) prepare(now time.Time, e errand) Leg {
+	d, upTo := &r.duty, r.journey.resumeAt
+	if step, isLive := r.live(); isLive {
+		upTo = max(upTo, step)
+	}
+	for _, item := range r.shelf.Saves() {
+		upTo = max(upTo, item.Step)
+	}
+	if r.goalOrigin().FirstWeightsReply == nil {
+		return Leg{}
+	}
+	ways := r.bases(e)
+	if len(ways) == 0 {
+		return r.abandon(e)
+	}
+	w := r.best(ways, upTo)
+	leg, stateErr := r.load(now, w)
+	reached, resultErr := r.shelf.FetchResults(now, w.step, upTo)
+	if cmp.Or(stateErr, resultErr) == nil {
+		d.stuckSince = time.Time{}
+	} else if d.stuckSince = cmp.Or(d.stuckSince, now); now.Sub(d.stuckSince) > giveUpAfter {
+		return r.abandon(e)
+	}
+	if reached < upTo {
+		return Leg{}
+	}
+	leg.why, leg.Again = e.why, e.why == again || e.why == back
+	return leg
+}
+
+func (r *Replica) abandon(e errand) Leg {
+	d := &r.duty
+	if d.stuckSince = (time.Time{}); e.why != again {
+		d.owed = errand{}
+	}
+	if e.why == again || e.why == wrong {
+		d.failedIn = new(r.shelf.Advice().GetAppointment().GetAttempt())
+	}
+	return Leg{}
+}

@@ -1,0 +1,191 @@
+// Package replica leads one trainer: to its stage's state, through the saves and replays that checkpoints need, and back
+// to a checkpoint when it has gone wrong. It does no I/O of its own and reads no clock.
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// What a trainer was on its way through stays on disk for this long after its last word.
+const pinnedFor = 2 * time.Minute
+
+// A Trainer is what a trainer says of itself with a request.
+type Trainer struct {
+	// At is nil if it has no state.
+	At *pb.Position
+	// Start is the history that it names. At step 0 that says which first weights it has.
+	Start  uint64
+	Sketch *pb.Sketch
+	// Last says that it has done its last step.
+	Last bool
+}
+
+// A Replica is not safe for concurrent use, nor for use beside its shelf.
+type Replica struct {
+	member    *member.Member
+	shelf     *shelf.Shelf
+	isArchive bool
+	bornAt    time.Time
+	inUse     bool
+
+	trainer    Trainer
+	heardAt    time.Time
+	movedAfter uint64
+	lineage    lineage
+	journey    journey
+	duty       duty
+	binding
+	parting
+	origins map[uint32]*origin // by stage
+}
+
+// A lineage is what is known of the trainer's state since it last loaded one.
+type lineage struct {
+	// loaded is the file that it came from, which stays until the trainer speaks again.
+	loaded   *shelf.Item
+	loadedAt uint64
+	// gaveUpAt is how far the trainer had come before, and toldUpTo the last step whose outcome it has been given since.
+	gaveUpAt, toldUpTo uint64
+	// Receipts up to excusedUpTo speak of the state that it gave up.
+	excusedUpTo uint64
+	sketches    map[uint64]*pb.Sketch // by step
+	// isExact says that it has computed the very state of the last checkpoint.
+	isExact bool
+}
+
+// New returns the replica of a peer that has just started. That of an archive has no seat, trusts its own computations
+// before any checkpoint, and audits those of others.
+func New(now time.Time, m *member.Member, s *shelf.Shelf, isArchive bool) *Replica {
+	return &Replica{
+		member: m, shelf: s, isArchive: isArchive, bornAt: now, inUse: isArchive, origins: map[uint32]*origin{},
+		lineage: lineage{sketches: map[uint64]*pb.Sketch{}}, binding: binding{madeIn: map[uint64]uint32{}},
+	}
+}
+
+// Use says that the run has a state. Until the conductor says what is safe, every result is kept.
+func (r *Replica) Use() {
+	if !r.inUse {
+		r.inUse = true
+		r.member.KeepAfter(0)
+	}
+}
+
+// Heed takes what a volunteer's order says of the state, and reports whether it had advice.
+// It must come before the member follows the order's schedule. An archive gives each shelf its advice instead.
+func (r *Replica) Heed(order *pb.Order) bool {
+	r.rebind(order.Schedule)
+	r.parting.heed(order)
+	if order.Advice.GetGoal() == nil {
+		return false
+	}
+	r.shelf.Heed(order.Advice)
+	return true
+}
+
+// NoteTrainer takes a trainer's word. Next and Bind do so too.
+func (r *Replica) NoteTrainer(now time.Time, t Trainer) {
+	const mostSketches = 512
+	r.Use()
+	if was := r.trainer.At; was != nil && t.At != nil && was.Stage != t.At.Stage {
+		r.movedAfter = t.At.Step
+	}
+	r.trainer, r.heardAt, r.lineage.loaded = t, now, nil
+	if t.Sketch != nil {
+		r.lineage.sketches[t.At.GetStep()] = t.Sketch
+		delete(r.lineage.sketches, t.At.GetStep()-mostSketches)
+	}
+}
+
+// live returns the step of the trainer's state, and whether that leads to the goal.
+func (r *Replica) live() (uint64, bool) {
+	at := r.trainer.At
+	return at.GetStep(), at != nil && at.Stage == r.goal().GetStage() && !r.shelf.Rollbacks().Undid(at.Step) && !r.isOutdated(at, r.trainer.Start)
+}
+
+func (r *Replica) goal() *pb.Position { return r.shelf.Advice().GetGoal() }
+
+// Chores are a shelf's, and one more.
+type Chores struct {
+	shelf.Chores
+	// Compare is nil, or two files to compare. Then call Compared or NotCompared.
+	Compare *Comparison
+}
+
+// Tick goes on with all that needs no trainer. Call it after each Next, and as often as a shelf's, which it includes.
+func (r *Replica) Tick(now time.Time) (chores Chores) {
+	if r.goal() != nil {
+		r.review()
+		if e := r.errand(now); e.why != none && now.Sub(r.heardAt) < pinnedFor {
+			r.prepare(now, e) // beside the trainer's work
+		}
+		chores.Compare = r.nextComparison(now)
+		r.pin(now)
+	}
+	chores.Chores = r.shelf.Tick(now)
+	return chores
+}
+
+func (r *Replica) pin(now time.Time) {
+	after, files := uint64(math.MaxUint64), r.duty.files(r)
+	if now.Sub(r.heardAt) < pinnedFor {
+		after, files = r.journey.from, append(files, r.lineage.loaded, r.journey.file)
+	}
+	r.shelf.Pin(after, files...)
+}
+
+// Standing is what the peer reports of its state: nothing, in a run that has none.
+func (r *Replica) Standing(now time.Time) *pb.Standing {
+	if !r.inUse {
+		return nil
+	}
+	o, j := r.goalOrigin(), &r.journey
+	standing := &pb.Standing{
+		Trainer: r.position(), Stuck: !j.stuckSince.IsZero() || o.lost, MovedAfter: r.movedAfter, AgeMs: uint64(now.Sub(r.bornAt).Milliseconds()),
+		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.IsParting(), KnowsArchive: r.knowsArchive,
+		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(),
+		Verdict: r.duty.verdict, Objection: r.duty.objection,
+	}
+	if r.isArchive {
+		standing.Sketch = r.trainer.Sketch
+	}
+	r.shelf.Report(now, standing)
+	for _, item := range r.saves() {
+		standing.Saves = append(standing.Saves, item.Save)
+	}
+	return standing
+}
+
+// position is the state that the trainer can be counted on to have.
+func (r *Replica) position() *pb.Position {
+	switch at := r.trainer.At; {
+	case at == nil, r.journey.isWithheld, r.isOutdated(at, r.trainer.Start) && r.originOf(at.Stage).GetFirst() != nil:
+		return nil
+	case at.Step < r.journey.resumeAt: // the results up to there are on this disk
+		return &pb.Position{Stage: at.Stage, Step: r.journey.resumeAt}
+	default:
+		return at
+	}
+}
+
+// computes goes by an archive's trainer, which does nothing but ask. A volunteer's may be silent for a whole step.
+func (r *Replica) computes(now time.Time) bool {
+	if r.isArchive {
+		return now.Sub(r.heardAt) < r.patience()
+	}
+	return r.trainer.At != nil && !r.journey.isFinished
+}
+
+// patience is how long a trainer may take to save or to load its state.
+func (r *Replica) patience() time.Duration {
+	const least, bytesPerS = 10 * time.Second, 20e6
+	var sizeBytes uint64
+	for _, item := range r.shelf.States() {
+		sizeBytes = max(sizeBytes, uint64(item.HeldBytes()))
+	}
+	return least + time.Duration(sizeBytes/bytesPerS)*time.Second
+}

@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A duty is the replica's part in its stage's checkpoints.
+type duty struct {
+	stage uint32
+	// asked is the last appointed save that the trainer was asked for, and askedAt when.
+	asked   request
+	askedAt time.Time
+	// lastAsked is the last step of which it was asked for any save.
+	lastAsked uint64
+	// second is its second computation of the appointed step, which is on no shelf.
+	second    *shelf.Item
+	comparing *Comparison
+	compareAt time.Time // after a failed read, no sooner
+	verdict   *pb.Verdict
+
+	owed        errand
+	stuckSince  time.Time
+	failedIn    *uint64 // the attempt in which a replay was given up
+	disagreedIn uint64
+	judgedUpTo  uint64
+
+	// An archive has audited the checkpoints up to a step. It has replayed to doubtedAt, as its first save was unlike that one.
+	auditedUpTo, doubtedAt uint64
+	objection              *pb.Verdict
+}
+
+func (d *duty) isStuck() bool { return !d.stuckSince.IsZero() }
+
+// A request is for one computation of a step.
+type request struct {
+	step     uint64
+	isSecond bool
+}
+
+// wanted is the computation that the appointment lacks, unless the trainer may still be saving it.
+func (r *Replica) wanted(now time.Time) request {
+	a, d := r.shelf.Advice().GetAppointment(), &r.duty
+	first := r.shelf.Saved(d.stage, a.GetStep())
+	want := request{a.GetStep(), first != nil}
+	isDone := want.isSecond && (!a.GetTwice() || d.second != nil || r.hasJudged(first.Snapshot))
+	if isDone || d.owed.why == wrong || (want == d.asked && now.Sub(d.askedAt) < r.patience()) {
+		return request{}
+	}
+	return want
+}
+
+func (r *Replica) hasJudged(s *pb.Snapshot) bool {
+	return r.duty.verdict.GetAttempt() == r.shelf.Advice().GetAppointment().GetAttempt() && checkpoint.Same(r.duty.verdict.GetCompared(), s)
+}
+
+// Told says that the trainer is given a step's outcome, by any request that names its state. It reports whether the
+// trainer should save what comes of that, and whether that may wait to see if another step follows.
+func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) {
+	step, d, advice := receipt.Step, &r.duty, r.shelf.Advice()
+	if advice == nil || receipt.Stage != d.stage {
+		return false, false
+	}
+	r.lineage.toldUpTo, r.journey.isAdrift = max(r.lineage.toldUpTo, step), false
+	if want := r.wanted(now); want.step == step {
+		if d.asked, d.askedAt, d.lastAsked = want, now, step; want.isSecond && !r.isArchive {
+			r.owe(back, step, math.MaxUint64)
+		}
+		return true, false
+	}
+	isAudited := slices.ContainsFunc(r.unaudited(), func(n *pb.Named) bool { return n.Source.Snapshot.Step == step })
+	if r.shelf.Saved(d.stage, step) != nil || !isAudited && (!advice.SavesEachStep || step < advice.Goal.Step) {
+		return false, false
+	}
+	d.lastAsked = step
+	return true, !isAudited && slices.ContainsFunc(r.shelf.Saves(), func(i *shelf.Item) bool { return i.SizeBytes >= checkpoint.LargeBytes })
+}
+
+// wantsSaveAsItIs is for a trainer that stands at a step, and was not asked for that as it came by.
+func (r *Replica) wantsSaveAsItIs(now time.Time, step uint64) bool {
+	d := &r.duty
+	switch {
+	case step == 0:
+		return false
+	case r.wanted(now) == request{step: step}:
+		d.asked, d.askedAt = request{step: step}, now
+	case !r.shelf.Advice().SavesEachStep, d.lastAsked == step, r.shelf.Saved(d.stage, step) != nil:
+		return false
+	}
+	d.lastAsked = step
+	return true
+}
+
+// AddSaved takes a state that the trainer has just saved, from the shelf's Hold.
+func (r *Replica) AddSaved(item *shelf.Item, sketch *pb.Sketch) {
+	r.Use()
+	d, l := &r.duty, &r.lineage
+	isOfStage := item.Stage == d.stage
+	first := r.shelf.Saved(item.Stage, item.Step)
+	switch {
+	case isOfStage && l.toldUpTo < item.Step && item.Step <= l.gaveUpAt && !r.journey.isAgain: // of the state that it has given up
+		r.shelf.Drop(item)
+	case first == nil || item.Step == 0:
+		r.shelf.Add(item, &pb.Save{Snapshot: item.Snapshot, Sketch: sketch})
+		if isOfStage && sketch != nil {
+			l.sketches[item.Step] = sketch
+		}
+	case isOfStage && d.asked == request{item.Step, true} && d.second == nil:
+		if d.second = item; checkpoint.Same(first.Snapshot, item.Snapshot) && d.owed.why == back {
+			d.owed = errand{}
+		}
+	default:
+		r.shelf.Drop(item)
+	}
+}
+
+// A Comparison is of a file that this replica has computed with one that is to be named, or has been.
+type Comparison struct {
+	Own, Theirs *shelf.Item
+
+	attempt uint64 // or 0 in an audit
+}
+
+// unaudited lists the checkpoints that an archive has had no part in, and has yet to compare with its own state.
+func (r *Replica) unaudited() []*pb.Named {
+	return slices.DeleteFunc(slices.Clone(r.shelf.Advice().GetCheckpoints()), func(n *pb.Named) bool {
+		return !r.isArchive || n.Own || n.GetSource().GetSnapshot().GetStep() <= r.duty.auditedUpTo
+	})
+}
+
+// files lists those that comparisons need, and may have nils.
+func (d *duty) files(r *Replica) (files []*shelf.Item) {
+	for _, n := range r.unaudited() {
+		files = append(files, r.shelf.Saved(d.stage, n.Source.Snapshot.Step))
+	}
+	if c := d.comparing; c != nil {
+		files = append(files, c.Own, c.Theirs)
+	}
+	return files
+}
+
+func (r *Replica) forgetSecond() {
+	if d := &r.duty; d.second != nil {
+		r.shelf.Drop(d.second)
+		d.second = nil
+	}
+}
+
+func (r *Replica) nextComparison(now time.Time) *Comparison {
+	a, d := r.shelf.Advice().GetAppointment(), &r.duty
+	if d.comparing != nil || d.owed.why == wrong || now.Before(d.compareAt) {
+		return nil
+	}
+	own := r.shelf.Saved(d.stage, a.GetStep())
+	if d.second != nil && (own == nil || d.second.Step != own.Step || d.second.Result() == nil) {
+		r.forgetSecond()
+	}
+	due := []*Comparison{{d.second, own, a.GetAttempt()}}
+	if check := a.GetCheck().GetSnapshot(); !r.hasJudged(check) {
+		due = append(due, &Comparison{own, r.shelf.State(check), a.GetAttempt()})
+	}
+	for _, n := range r.unaudited() {
+		due = append(due, &Comparison{Own: r.shelf.Saved(d.stage, n.Source.Snapshot.Step), Theirs: r.shelf.State(n.Source.Snapshot)})
+	}
+	for _, c := range due {
+		if c.Own == nil || c.Theirs == nil {
+			continue
+		}
+		if d.comparing = c; !checkpoint.Same(c.Own.Snapshot, c.Theirs.Snapshot) {
+			return c
+		}
+		r.Compared(c, true, "")
+	}
+	return nil
+}
+
+// NotCompared says that a file of a comparison could not be read.
+func (r *Replica) NotCompared(now time.Time) {
+	r.duty.comparing, r.duty.compareAt = nil, now.Add(time.Second)
+}
+
+// Compared takes whether two files agree, and if not, what differs.
+func (r *Replica) Compared(c *Comparison, agrees bool, detail string) {
+	d, step := &r.duty, c.Theirs.Step
+	verdict := &pb.Verdict{Attempt: c.attempt, Compared: c.Theirs.Snapshot, Agrees: agrees, Detail: detail}
+	switch d.comparing = nil; {
+	case c.Theirs.Stage != d.stage:
+	case c.Own == d.second:
+		r.forgetSecond()
+		if d.verdict, d.asked = verdict, (request{}); !agrees {
+			r.owe(wrong, 0, math.MaxUint64)
+		}
+	case c.attempt != 0:
+		d.verdict = verdict
+	case agrees:
+		d.auditedUpTo = step
+	case d.doubtedAt != step: // the mishap may be the archive's own
+		d.doubtedAt = step
+		r.owe(wrong, 0, step-1)
+	default:
+		d.auditedUpTo, d.objection = step, verdict
+	}
+}

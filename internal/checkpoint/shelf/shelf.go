@@ -1,0 +1,283 @@
+// Package shelf is what one disk has of a stage: files of its state, and the results that lead on from them. It fetches,
+// serves and deletes them as the conductor's advice says. It does no I/O of its own and reads no clock.
+//
+// A volunteer has one shelf, which follows it from stage to stage. An archive has one for each stage.
+package shelf
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+)
+
+// A Host is the peer that a shelf is part of.
+type Host interface {
+	// NewState and NewResult return an empty file to fetch into.
+	NewState(*pb.Snapshot) (member.File, error)
+	NewResult(*pb.Snapshot, *pb.Receipt) (member.File, error)
+	// CanReach reports whether there is a connection to a peer, or an address to dial.
+	CanReach(id uint64) bool
+	// Keeps reports whether a whole item must stay, though the run no longer needs it.
+	Keeps(*Item) bool
+	// SetUndoneAside moves the file of a step that was given up to where it stays, even when it is then removed.
+	SetUndoneAside(*Item)
+}
+
+// An Item is a state or a result in a file, whole or half fetched.
+type Item struct {
+	*pb.Snapshot
+	File member.File
+	// Save is set if this peer's trainer has computed these bytes.
+	Save *pb.Save
+	// Named is set once a checkpoint has named them in this life.
+	Named *pb.Named
+
+	copy   *member.Copy
+	sealed bool
+	// As they were when it was last wanted.
+	wantedAt  time.Time
+	heldBytes int64
+	stalled   time.Duration
+}
+
+// Result is the item's vector, or nil while that is not whole.
+func (i *Item) Result() *member.Result { return i.copy.Result() }
+
+// IsResult tells a step's result from a state.
+func (i *Item) IsResult() bool { return i.copy.IsReplayed }
+
+// HeldBytes is about how much of the item is here.
+func (i *Item) HeldBytes() int64 { return i.copy.HeldBytes() }
+
+func (i *Item) isKept() bool { return i.sealed && i.Result() != nil }
+
+// A place is a stage after a step.
+type place struct {
+	stage uint32
+	step  uint64
+}
+
+func placeOf(s *pb.Snapshot) place { return place{s.Stage, s.Step} }
+
+func byPlace(a, b place) int {
+	return cmp.Or(cmp.Compare(a.step, b.step), cmp.Compare(a.stage, b.stage))
+}
+
+// A Shelf is not safe for concurrent use, nor for use beside its member.
+type Shelf struct {
+	member      *member.Member
+	host        Host
+	chunkValues int
+	advice      *pb.Advice
+
+	states   []*Item
+	results  map[place]*Item
+	receipts map[place]*pb.Receipt
+	failedAt map[obstacle]time.Time
+
+	pinnedAfter uint64
+	pinned      []*Item
+	reading     bool
+	fullUntil   time.Time
+	readsAt     time.Time // no other Read is due before
+	chores      Chores
+}
+
+// New returns an empty shelf.
+func New(m *member.Member, chunkValues int, host Host) *Shelf {
+	return &Shelf{
+		member: m, host: host, chunkValues: chunkValues, pinnedAfter: math.MaxUint64,
+		results: map[place]*Item{}, receipts: map[place]*pb.Receipt{}, failedAt: map[obstacle]time.Time{},
+	}
+}
+
+// Advice is the last that was heeded, or nil.
+func (s *Shelf) Advice() *pb.Advice { return s.advice }
+
+// Heed takes advice that has a goal. It must come before the member follows the same order's schedule.
+func (s *Shelf) Heed(advice *pb.Advice) {
+	s.advice = advice
+	s.member.KeepAfter(s.keepAfter())
+	s.label()
+}
+
+// NoteReading says whether the files of an earlier life are still being read. Meanwhile nothing counts as lost.
+func (s *Shelf) NoteReading(reading bool) {
+	s.reading = reading
+	s.member.NoteReading(reading)
+}
+
+// NoteFull says that the disk has just refused a file.
+func (s *Shelf) NoteFull(now time.Time) { s.fullUntil = now.Add(fullFor) }
+
+// Pin keeps some files, and the results after a step, until the next call.
+func (s *Shelf) Pin(after uint64, files ...*Item) {
+	s.pinnedAfter, s.pinned = after, files
+	s.member.KeepAfter(s.keepAfter())
+}
+
+func (s *Shelf) keepAfter() uint64 { return min(s.advice.GetSafeStep(), s.pinnedAfter) }
+
+func (s *Shelf) layout(of *pb.Snapshot) vector.Layout {
+	return vector.LayoutOfBytes(int64(of.SizeBytes), s.chunkValues, quantize.Bits(of.ResultBits))
+}
+
+// Hold takes a state's file, which has the given chunks. Add, Resume or Drop must follow.
+func (s *Shelf) Hold(of *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) *Item {
+	return s.hold(of, file, s.layout(of), fingerprint, chunks)
+}
+
+func (s *Shelf) hold(of *pb.Snapshot, file member.File, layout vector.Layout, fingerprint vector.Fingerprint, chunks vector.Set) *Item {
+	c := s.member.AddCopy(of.Step, vector.Digest(of.Digest), file, layout, fingerprint, chunks)
+	c.IsPrivate = true
+	return &Item{Snapshot: of, File: file, copy: c}
+}
+
+// Add shelves a whole state that would survive a loss of power. The save is nil unless this peer's trainer has computed it.
+// Of two saves of one step, the first stands.
+func (s *Shelf) Add(added *Item, save *pb.Save) {
+	if s.Saved(added.Stage, added.Step) == nil || added.Step == 0 {
+		added.Save = save
+	}
+	added.sealed = true
+	added.copy.EndSync(true)
+	switch twin := s.find(added.Snapshot); {
+	case twin == nil:
+	case twin.isKept():
+		twin.Save = cmp.Or(twin.Save, added.Save)
+		s.Drop(added)
+		return
+	default:
+		s.Drop(twin)
+	}
+	s.states = append(s.states, added)
+	s.label()
+}
+
+// Resume shelves a state that an earlier life left unsealed. Its fetch goes on if it is wanted again.
+func (s *Shelf) Resume(begun *Item) {
+	if s.find(begun.Snapshot) != nil {
+		s.Drop(begun)
+		return
+	}
+	s.states = append(s.states, begun)
+	s.label()
+}
+
+// AddResult shelves a result that the host has by other means, whole and synced. It replaces any other of its step.
+func (s *Shelf) AddResult(of *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) *Item {
+	item := s.shelveResult(s.Hold(of, file, fingerprint, chunks))
+	item.sealed = true
+	item.copy.EndSync(true)
+	return item
+}
+
+func (s *Shelf) shelveResult(item *Item) *Item {
+	if other := s.results[placeOf(item.Snapshot)]; other != nil {
+		s.Drop(other)
+	}
+	item.copy.IsReplayed, item.copy.IsPrivate = true, false
+	s.results[placeOf(item.Snapshot)] = item
+	return item
+}
+
+// Drop removes an item and its file.
+func (s *Shelf) Drop(item *Item) {
+	s.states = slices.DeleteFunc(s.states, func(other *Item) bool { return other == item })
+	if at := placeOf(item.Snapshot); s.results[at] == item {
+		delete(s.results, at)
+	}
+	s.member.DropCopy(item.copy)
+}
+
+// Disown forgets that the trainer has computed its stage's states after a step, and removes those that nothing names.
+func (s *Shelf) Disown(after uint64) {
+	for _, item := range s.Saves() {
+		if item.Step <= after {
+			continue
+		}
+		if item.Save = nil; item.Named == nil && !s.isOffered(item) {
+			s.Drop(item)
+		}
+	}
+}
+
+func (s *Shelf) find(wanted *pb.Snapshot) *Item {
+	return first(s.states, func(i *Item) bool { return checkpoint.Same(i.Snapshot, wanted) })
+}
+
+func first(items []*Item, fits func(*Item) bool) *Item {
+	if i := slices.IndexFunc(items, fits); i >= 0 {
+		return items[i]
+	}
+	return nil
+}
+
+func (s *Shelf) statesThat(fit func(*Item) bool) []*Item {
+	return slices.DeleteFunc(slices.Clone(s.states), func(i *Item) bool { return !fit(i) })
+}
+
+// State returns a state that is whole and synced, or nil.
+func (s *Shelf) State(wanted *pb.Snapshot) *Item {
+	return first(s.states, func(i *Item) bool { return i.isKept() && checkpoint.Same(i.Snapshot, wanted) })
+}
+
+// Saved returns the trainer's own save of a step, or nil.
+func (s *Shelf) Saved(stage uint32, step uint64) *Item {
+	return first(s.states, func(i *Item) bool { return i.Save != nil && i.isKept() && placeOf(i.Snapshot) == place{stage, step} })
+}
+
+// Saves lists the trainer's own saves of the stage's present history.
+func (s *Shelf) Saves() []*Item {
+	return s.statesThat(func(i *Item) bool { return i.Save != nil && i.isKept() && s.isPresent(i) })
+}
+
+// States lists all states, whole or not.
+func (s *Shelf) States() []*Item { return slices.Clone(s.states) }
+
+// Results lists the results that the shelf has fetched or been given, whole or not, in order of step.
+func (s *Shelf) Results() (items []*Item) {
+	for _, at := range slices.SortedFunc(maps.Keys(s.results), byPlace) {
+		items = append(items, s.results[at])
+	}
+	return items
+}
+
+// Rollbacks are those of the goal's stage.
+func (s *Shelf) Rollbacks() checkpoint.Rollbacks { return s.advice.GetRollbacks() }
+
+func (s *Shelf) isOfStage(i *Item) bool { return s.advice == nil || i.Stage == s.advice.Goal.Stage }
+
+func (s *Shelf) isPresent(i *Item) bool { return s.isOfStage(i) && !s.Rollbacks().Undid(i.Step) }
+
+// Report says what the disk has.
+func (s *Shelf) Report(now time.Time, standing *pb.Standing) {
+	standing.Full = now.Before(s.fullUntil)
+	if s.advice.GetCustodian() {
+		standing.Stuck = standing.Stuck || !s.FailedAt(s.newestStep(), s.advice.Goal.Step, true).IsZero()
+	}
+	var wantedAt time.Time
+	for _, item := range s.states {
+		switch {
+		case item.isKept() && s.isOffered(item):
+			standing.Saved = append(standing.Saved, item.Snapshot)
+		case !item.sealed && !item.wantedAt.Before(wantedAt):
+			wantedAt, standing.Fetching, standing.FetchedBytes = item.wantedAt, item.Snapshot, uint64(item.HeldBytes())
+		}
+	}
+	for _, item := range s.heldCheckpoints() {
+		standing.Spans = append(standing.Spans, &pb.Span{Stage: item.Stage, FromStep: item.Step, ToStep: s.Reach(item.Step, math.MaxUint64)})
+	}
+}
+
+func (s *Shelf) heldCheckpoints() []*Item {
+	return s.statesThat(func(i *Item) bool { return i.Named != nil && i.isKept() && s.isPresent(i) })
+}
