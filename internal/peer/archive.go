@@ -49,8 +49,6 @@ func (a *archivist) storeOf(folder archivestore.Store, kind archive.Kind) checkp
 		store = folder.Results()
 	case archive.Deposit:
 		store = folder.Deposits()
-	case archive.Unvouched:
-		store = folder.Unvouched()
 	}
 	store.Doubted = func(file *checkpointstore.File) {
 		a.unread.Add(1)
@@ -67,7 +65,7 @@ func (a *archivist) checkFolder() error {
 	if a == nil {
 		return nil
 	}
-	return errors.Join(a.store.Snapshots().Check(), a.store.Results().Check(), a.store.Deposits().Check(), a.store.Unvouched().Check())
+	return errors.Join(a.store.Snapshots().Check(), a.store.Results().Check(), a.store.Deposits().Check())
 }
 
 func (a *archivist) NewFile(kind archive.Kind, s *pb.Snapshot) (member.File, error) {
@@ -322,7 +320,7 @@ func (a *archivist) recordDispute(stage uint32, recorded *pb.Advice) *pb.Advice 
 	if recorded != nil && proto.Equal(recorded.Dispute, advice.Dispute) {
 		return recorded
 	}
-	err := a.store.SetDispute(stage, advice.Dispute)
+	var err error
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.noteWrite(err) != nil {

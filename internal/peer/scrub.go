@@ -88,7 +88,7 @@ func (a *archivist) scrub(ctx context.Context) {
 func (a *archivist) countDamage() {
 	damaged := a.store.Damaged()
 	a.disk.states, a.disk.results = damaged.Snapshots().List(), damaged.Results().List()
-	a.disk.others = slices.Concat(damaged.Deposits().List(), damaged.Unvouched().List())
+	a.disk.others = damaged.Deposits().List()
 }
 
 // SetAside has the file read once more, which tells a failed read from damage.

@@ -138,3 +138,20 @@ func TestAScriptsOutputComesInWholeLines(t *testing.T) {
 		t.Errorf("got %q", &out)
 	}
 }
+
+func TestAScriptThatIsKeptIsStartedAgainEverLaterUnlessItHasLasted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+		defer cancel()
+		began, lasts := time.Now(), []time.Duration{0, 0, 2 * time.Minute, 2 * time.Minute}
+		var starts []float64
+		Keep(ctx, func(context.Context) error {
+			starts = append(starts, time.Since(began).Seconds())
+			time.Sleep(lasts[len(starts)-1])
+			return nil
+		}, slog.New(slog.DiscardHandler))
+		if !slices.Equal(starts, []float64{0, 1, 3, 124}) {
+			t.Errorf("it starts after %v s", starts)
+		}
+	})
+}

@@ -142,3 +142,6 @@ func (in *inflow) batch(now time.Time, c *Copy, holders int) int {
 	requests := max(1, holders) * requestsPerPeer / 2
 	return min(max(1, int(in.chunksPerS*aheadS)/requests), batchChunks)
 }
+
+// Fingerprint is that of a whole result, with which its file can become another copy.
+func (r *Result) Fingerprint() vector.Fingerprint { return r.fingerprint.Clone() }

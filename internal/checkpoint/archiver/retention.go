@@ -1,0 +1,180 @@
+package archiver
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// record keeps those that are new. One that cannot be written counts for nothing until it comes again.
+func (a *Archive) record(records []*pb.Checkpoint) {
+	for _, record := range records {
+		if !slices.ContainsFunc(a.records, func(old *pb.Checkpoint) bool { return proto.Equal(old, record) }) && a.host.Record(record) == nil {
+			a.records = append(a.records, record)
+		}
+	}
+}
+
+// fileOf is nil unless the record names a state.
+func fileOf(record *pb.Checkpoint, at *pb.Snapshot) *pb.Checkpoint_File {
+	for _, file := range record.Files {
+		if record.Step == at.Step && file.Stage == at.Stage && bytes.Equal(file.Digest, at.Digest) {
+			return file
+		}
+	}
+	return nil
+}
+
+// named is what the records say of a state, or nil.
+func (a *Archive) named(item *shelf.Item) (named *pb.Named) {
+	for _, record := range a.records {
+		if file := fileOf(record, item.Snapshot); file != nil && !named.GetSettled() {
+			named = &pb.Named{
+				Source: &pb.Source{Snapshot: item.Snapshot}, Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis,
+				Own: file.Basis == pb.Checkpoint_BASIS_ARCHIVE,
+			}
+		}
+	}
+	return named
+}
+
+// label tells the shelves of the checkpoints that are too old for the advice.
+func (a *Archive) label() {
+	for _, s := range a.advised() {
+		for _, item := range s.states() {
+			if item.Named == nil {
+				item.Named = a.named(item)
+			}
+			if item.Named != nil && item.Step < s.Shelf.Floor() {
+				item.Save = nil
+			}
+		}
+	}
+}
+
+// forget lets the records go that the ledger no longer shows, and whose files are not here.
+func (a *Archive) forget() {
+	a.records = slices.DeleteFunc(a.records, func(record *pb.Checkpoint) bool {
+		isUsed := slices.ContainsFunc(a.stages, func(s *Stage) bool {
+			return slices.ContainsFunc(s.advice.GetRecords(), func(shown *pb.Checkpoint) bool { return shown.Step == record.Step }) ||
+				slices.ContainsFunc(s.Shelf.States(), func(item *shelf.Item) bool { return fileOf(record, item.Snapshot) != nil })
+		})
+		if !isUsed {
+			a.host.Forget(record)
+		}
+		return !isUsed
+	})
+}
+
+// A model is the best files that some stages have of one step.
+type model struct {
+	step               uint64
+	files              []*shelf.Item
+	isWhole, isSettled bool
+}
+
+// models are in order of step. First weights are none.
+func (a *Archive) models(stages []*Stage) []*model {
+	byStep := map[uint64]*model{}
+	for _, s := range stages {
+		best, isSettled := map[uint64]*shelf.Item{}, map[uint64]bool{}
+		for _, item := range s.states() {
+			if named := a.named(item); item.Step > 0 && (named.GetSettled() || !isSettled[item.Step] && (named != nil || a.inherited[item])) {
+				best[item.Step], isSettled[item.Step] = item, named == nil || named.Settled
+			}
+		}
+		for step, item := range best {
+			m := cmp.Or(byStep[step], &model{step: step, isSettled: true})
+			m.files, m.isSettled, byStep[step] = append(m.files, item), m.isSettled && isSettled[step], m
+			m.isWhole = len(m.files) == len(stages)
+		}
+	}
+	return slices.SortedFunc(maps.Values(byStep), func(a, b *model) int { return cmp.Compare(a.step, b.step) })
+}
+
+// lastWhole is the step of the newest whole model up to a step, or 0.
+func lastWhole(models []*model, upTo uint64, mustBeSettled bool) uint64 {
+	for _, m := range slices.Backward(models) {
+		if m.step <= upTo && m.isWhole && (m.isSettled || !mustBeSettled) {
+			return m.step
+		}
+	}
+	return 0
+}
+
+// ways lead to the steps of the last backup, and of those that are being made. Most of the latter have failed, so on a
+// full disk only the newest counts.
+func (s *Stage) ways(models []*model, disk Disk) (ways []*pb.Span) {
+	reserved := s.advice.BackingUp
+	if disk.Full {
+		reserved = reserved[max(len(reserved), 1)-1:]
+	}
+	for _, backup := range append(slices.Clip(reserved), s.advice.BackedUp) {
+		if backup != nil {
+			ways = append(ways, &pb.Span{FromStep: lastWhole(models, backup.FromStep, true), ToStep: backup.ToStep})
+		}
+	}
+	return ways
+}
+
+func covers(ways []*pb.Span, from, to uint64) bool {
+	return slices.ContainsFunc(ways, func(way *pb.Span) bool { return way.FromStep <= from && to <= way.ToStep })
+}
+
+// review marks what a line can spare, and returns what its older checkpoints take. A shelf still keeps what the run needs.
+func (a *Archive) review(line []*Stage, budgetBytes uint64, disk Disk) uint64 {
+	models := a.models(line)
+	base := lastWhole(models, max(lastWhole(models, math.MaxUint64, true), 1)-1, true)
+	pins := []*pb.Span{{FromStep: base, ToStep: math.MaxUint64}}
+	if disk.Full { // the results that only lead on from here may be what keeps a newer checkpoint out
+		base = math.MaxUint64
+	}
+	for _, s := range line {
+		ways := s.ways(models, disk)
+		for _, item := range s.Shelf.Results() {
+			a.spare[item] = !covers(ways, item.Step-1, item.Step)
+		}
+		for _, item := range s.Shelf.States() {
+			a.spare[item] = item.Step > 0
+		}
+		if pins = append(pins, ways...); s.objectedAt > 0 { // the organiser may want to go back to the last that it agreed with
+			agreed := lastWhole(models, s.objectedAt-1, true)
+			pins = append(pins, &pb.Span{FromStep: agreed, ToStep: agreed})
+		}
+		s.follow(base)
+	}
+	kept, keptBytes := choose(models, pins, budgetBytes, disk)
+	for _, m := range kept {
+		for _, item := range m.files {
+			delete(a.spare, item)
+		}
+	}
+	maps.DeleteFunc(a.inherited, func(item *shelf.Item, _ bool) bool { return item.Result() == nil })
+	return keptBytes
+}
+
+// choose thins the settled models first, so that neither a single machine's nor a broken one pushes any of those out.
+// A file that cannot be read may come back, and make its model whole.
+func choose(models []*model, pins []*pb.Span, budgetBytes uint64, disk Disk) (kept []*model, keptBytes uint64) {
+	newest := lastWhole(models, math.MaxUint64, false)
+	for _, isSound := range []bool{true, false} {
+		var all []keepsake
+		for _, m := range models {
+			isOfPass, isPinned := isSound == (m.isSettled && (m.isWhole || disk.Unread)), m.step == newest || isSound && covers(pins, m.step, m.step)
+			if isOfPass || slices.Contains(kept, m) {
+				all = append(all, keepsake{model: m, pinned: isPinned || !isOfPass})
+			}
+		}
+		var sizeBytes uint64
+		kept, sizeBytes = thin(all, budgetBytes-keptBytes)
+		keptBytes += sizeBytes
+	}
+	return kept, keptBytes
+}

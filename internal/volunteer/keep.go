@@ -1,0 +1,23 @@
+package volunteer
+
+import (
+	"context"
+	"log/slog"
+	"time"
+)
+
+// Keep starts a script that has no end of its own again and again, until ctx ends.
+func Keep(ctx context.Context, run func(context.Context) error, log *slog.Logger) {
+	for backoff := firstBackoff; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
+		began := time.Now()
+		log.Info("starting the script")
+		err := run(ctx)
+		if time.Since(began) > progressEvery {
+			backoff = firstBackoff
+		}
+		if ctx.Err() == nil {
+			log.Warn("the script has ended, and will be started again", "error", err, "in", backoff)
+			sleep(ctx, backoff)
+		}
+	}
+}
