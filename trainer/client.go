@@ -71,6 +71,12 @@ func (c Client) CatchUp(ctx context.Context) (Reply, error) {
 	return c.call(ctx, Request{Op: OpCatchUp}, nil)
 }
 
+// Finish is CatchUp for a trainer that has done its last step. Call it until the reply is Current without Save, so that
+// a checkpoint of that step can be made. It never gives a later step.
+func (c Client) Finish(ctx context.Context) (Reply, error) {
+	return c.call(ctx, Request{Op: OpCatchUp, Last: true}, nil)
+}
+
 // A Pass does a task of the given event. The input is good only during the call, and the output until the next.
 type Pass func(event string, task Task, input []byte) (output []byte)
 

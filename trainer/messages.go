@@ -46,6 +46,8 @@ type Request struct {
 	History string `json:"history,omitempty"`
 	// Sketch, with a hand-in, a save or a request for microbatches, shows which weights State really has.
 	Sketch []SketchPart `json:"sketch,omitempty"`
+	// Last, with a catch_up, says that the trainer has done its last step. It is then given only what a checkpoint needs of it.
+	Last bool `json:"last,omitempty"`
 	// Recipe has any number of stages. With none, the request only asks about the run.
 	Recipe []Recipe `json:"recipe,omitempty"`
 	// Count is how many places to deal.
@@ -104,6 +106,8 @@ type Reply struct {
 	State *State `json:"state,omitempty"`
 	// History names the results that State came from.
 	History string `json:"history,omitempty"`
+	// Again says that nothing was wrong with the trainer's own state: a checkpoint needs some steps computed once more.
+	Again bool `json:"again,omitempty"`
 	// Current says that the trainer has its stage's state, and may compute the next step.
 	Current bool `json:"current,omitempty"`
 	// Save asks for the state that comes of applying Result, or that the trainer is told to start afresh.
@@ -142,6 +146,8 @@ type Status struct {
 	Name string `json:"name"`
 	// PID tells whoever has started a peer whether it is that one which answers.
 	PID int `json:"pid"`
+	// Archive says that the peer is the organiser's archive, whose trainer only follows the steps.
+	Archive bool `json:"archive,omitempty"`
 	// Joined is true once a plan has placed the peer, and Ready once its links are measured too.
 	Joined bool   `json:"joined"`
 	Ready  bool   `json:"ready"`

@@ -28,11 +28,11 @@ func listenLocally(dir string) (net.Listener, error) {
 }
 
 // serve answers trainers until ctx ends.
-func (p *Peer) serve(ctx context.Context, listener net.Listener) {
+func (p *Peer) serve(ctx context.Context, listener net.Listener, held *holdings) {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	for ctx.Err() == nil {
 		if conn, err := listener.Accept(); err == nil {
-			p.running.Go(func() { p.answer(ctx, conn) })
+			p.running.Go(func() { p.answer(ctx, conn, held) })
 		} else {
 			sleep(ctx, retryAfter)
 		}
@@ -40,7 +40,7 @@ func (p *Peer) serve(ctx context.Context, listener net.Listener) {
 }
 
 // answer serves the one request of a connection.
-func (p *Peer) answer(ctx context.Context, conn net.Conn) {
+func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
 	defer conn.Close()
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
@@ -49,7 +49,7 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn) {
 	stopClosing()
 	// A trainer that has gone cannot be told so.
 	emit := func(reply trainer.Reply) { _ = json.NewEncoder(conn).Encode(reply) }
-	c := &call{Peer: p, Request: request, ctx: ctx, emit: emit, conn: conn, began: time.Now()}
+	c := &call{Peer: p, Request: request, held: held, ctx: ctx, emit: emit, conn: conn, began: time.Now()}
 	if err == nil && (request.Op == trainer.OpTrial || request.Op == trainer.OpPipeline) {
 		c.conclude(c.work(conn, hangUp))
 		return

@@ -41,7 +41,7 @@ func (p *Peer) serveLate(t *testing.T, request trainer.Request, how string) {
 	case "going":
 		conn = fickleConn{conn, caller.Close}
 	}
-	p.answer(t.Context(), conn)
+	p.answer(t.Context(), conn, p.state)
 }
 
 // A trainer that has given a call up may have put its next batch into the file.

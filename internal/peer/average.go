@@ -218,17 +218,13 @@ func (c *call) stale() error {
 	if c.Op != trainer.OpAverage || at == nil || !c.state.IsStale(at) {
 		return nil
 	}
-	if c.State != nil && c.member.Schedule().Stage == at.Stage {
-		return failure(trainer.CodeStale, "the stage's replicas are tied, so this one must recompute its state: catch up, and compute the step again")
-	}
 	return failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and compute the step again", c.member.Schedule().Stage)
 }
 
 // bind ties a hand-in to the stage that it was computed for, so that no other stage can count it.
 func (c *call) bind() error {
 	if c.State != nil {
-		c.state.CheckOrigin(position(c.State))
-		if c.state.Bind(position(c.State), sketchOf(c.Sketch)) {
+		if c.state.Bind(time.Now(), c.trainer()) {
 			return nil
 		}
 	} else if c.Stage == nil || c.state.BindStage(c.Step, *c.Stage) {

@@ -26,6 +26,7 @@ const (
 type call struct {
 	*Peer
 	trainer.Request
+	held    *holdings // those that its socket is for
 	ctx     context.Context
 	emit    func(trainer.Reply)
 	conn    net.Conn
@@ -70,11 +71,6 @@ func (c *call) run() (trainer.Reply, error) {
 func (c *call) conclude(reply trainer.Reply, err error) {
 	if err != nil && !errors.As(err, &reply.Error) {
 		reply.Error = failure(trainer.CodeUnavailable, "the peer is stopping; ask for the result of step %d when it is back", c.Step)
-	}
-	if reply.Receipt != nil {
-		c.mu.Lock()
-		c.state.NoteOutcome(reply.Receipt.Step)
-		c.mu.Unlock()
 	}
 	if reply.Receipt != nil || reply.State != nil {
 		c.noteTaught(reply)

@@ -96,16 +96,13 @@ func (p *Peer) examine(ctx context.Context, file *checkpointstore.File, stale bo
 	})
 }
 
-// watchDisk syncs replayed results, reads the chunks again that results have lost, and notices states that somebody has deleted.
+// watchDisk reads the chunks again that results have lost, and notices states that somebody has deleted.
 func (p *Peer) watchDisk(ctx context.Context) {
 	for sleep(ctx, watchEvery) {
 		p.makeRoom()
 		p.mu.Lock()
-		rereadings, copies, unsynced := p.member.Rereadings(), p.member.Copies(), p.member.BeginReplayedSyncs()
+		rereadings, copies := p.member.Rereadings(), p.member.Copies()
 		p.mu.Unlock()
-		for _, result := range unsynced {
-			p.running.Go(func() { p.keep(result) })
-		}
 		for _, again := range rereadings {
 			again.Run()
 			p.mu.Lock()

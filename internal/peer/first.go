@@ -8,14 +8,14 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
-	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// askAboutFirst puts a request about a stage's first weights to the ledger, and tells the holder the answer.
+// askAboutFirst puts a request about a stage's first weights to the ledger, and tells the replica the answer.
 func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
 	if request.Offer == nil && request.Fix == nil && !request.Checks {
 		sleep(c.ctx, retryAfter-time.Since(c.askedAt)) // a request that only reads is repeated while the peer waits
@@ -27,21 +27,17 @@ func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.state.LearnFirst(request, reply)
-	c.first, c.state.fromOrganiser = reply, reply.FromOrganiser && !reply.Unrecorded
+	c.held.LearnFirst(request, reply)
+	c.first, c.held.fromOrganiser = reply, reply.FromOrganiser && !reply.Unrecorded
 	ring(c.reportBell)
 	return nil
 }
 
 // mayLoad checks first weights against the organiser's file, as any seat may have made them. It is false if they have
 // been replaced. Once they are found false, so is every later state of their stage.
-func (c *call) mayLoad(leg holder.Leg) (bool, error) {
-	if leg.Move != holder.Load {
-		return true, nil
-	}
-	s := leg.Snapshot
+func (c *call) mayLoad(s *shelf.Item) (bool, error) {
 	c.mu.Lock()
-	forged, checks := c.state.forged[s.Stage], c.state.fromOrganiser && s.Step == 0
+	forged, checks := c.held.forged[s.Stage], c.held.fromOrganiser && s.Step == 0
 	c.mu.Unlock()
 	if forged.snapshot == nil && !checks {
 		return true, nil
@@ -61,28 +57,27 @@ func (c *call) mayLoad(leg holder.Leg) (bool, error) {
 		if !checkpoint.Same(s.Snapshot, first.GetSnapshot()) {
 			return false, c.awaitNews()
 		}
-		if !errors.Is(forged.why, firstweights.ErrFalse) || !s.File.(*checkpointstore.File).Inspect().Sound {
+		if !errors.Is(forged.why, firstweights.ErrFalse) || !s.File.(stateFile).Inspect().Sound {
 			return false, failure(trainer.CodeUnavailable, "cannot read the first weights: check the disk of %s, and ask again", c.config.Dir)
 		}
 		c.mu.Lock()
-		c.state.forged[s.Stage] = forged
+		c.held.forged[s.Stage] = forged
 		c.mu.Unlock()
 	}
 	return false, failure(trainer.CodeUnavailable, "%s has made the first weights of stage %d, and %v. Ask the organiser to `swarmweave revoke` "+
 		"that peer, and ask again. If a step has committed, it takes a new run", first.Author, s.Stage, forged.why)
 }
 
-// withChecked follows mayLoad, and tells the trainer how much of first weights it may believe.
-func (c *call) withChecked(reply trainer.Reply) trainer.Reply {
-	if reply.State == nil || reply.State.Step > 0 || c.first.GetOptimizerState() == "" {
-		return reply
+// checked follows mayLoad, and tells the trainer how much of first weights it may believe.
+func (c *call) checked() *trainer.Checked {
+	if c.first.GetOptimizerState() == "" {
+		return nil
 	}
 	checked := &trainer.Checked{Author: c.first.First.GetAuthor(), Tensors: []string{}, OptimizerState: []byte(c.first.OptimizerState)}
 	for _, tensor := range c.first.Expected {
 		checked.Tensors = append(checked.Tensors, tensor.Name)
 	}
-	reply.State.Checked = checked
-	return reply
+	return checked
 }
 
 // A forgery is first weights that are not the organiser's.
@@ -91,31 +86,31 @@ type forgery struct {
 	why      error
 }
 
-// initialise has the trainer make a stage's state of step 0. The reply has no state if the way must be sought again.
-func (c *call) initialise(leg holder.Leg) (trainer.Reply, error) {
+// initialise has the trainer make a stage's state of step 0. There is no reply if the way must be sought again.
+func (c *call) initialise(leg replica.Leg) (*trainer.Reply, error) {
 	state := &trainer.State{Stage: int(leg.At.Stage)}
 	if leg.FromOrganiser {
 		if read, err := c.readWeights(leg.At.Stage); err != nil {
-			return trainer.Reply{}, err
+			return nil, err
 		} else if !read {
-			return trainer.Reply{}, c.askAboutFirst(&pb.FirstWeightsRequest{Stage: leg.At.Stage})
+			return nil, c.askAboutFirst(&pb.FirstWeightsRequest{Stage: leg.At.Stage})
 		}
-		state.Path = c.weightsPath()
+		state.Path = c.held.weightsPath
 	}
 	c.noteLoad(leg)
-	return trainer.Reply{State: state, Save: leg.Save}, nil
+	return &trainer.Reply{State: state, Save: leg.Save, Again: leg.Again}, nil
 }
 
 // offerFirst proposes a state of step 0 that has just been saved, and reports whether the stage starts from it.
 func (c *call) offerFirst(made *pb.Snapshot) (taken bool, err error) {
-	_ = os.Remove(c.weightsPath()) // there is none unless the organiser gave them
+	_ = os.Remove(c.held.weightsPath) // there is none unless the organiser gave them
 	c.mu.Lock()
-	request := c.state.Offer(made)
+	request := c.held.Offer(made)
 	c.mu.Unlock()
 	err = c.askAboutFirst(request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return err != nil || c.state.Begins(made), err // an offer that was not answered may have been taken
+	return err != nil || c.held.Begins(made), err // an offer that was not answered may have been taken
 }
 
 // clearState returns once the trainer may compute on its state: at step 0, when that is fixed as the stage's first.
@@ -126,9 +121,9 @@ func (c *call) clearState() error {
 			waited = math.MaxInt64 // another trainer has done the waiting
 		}
 		c.mu.Lock()
-		clearance := c.state.Clear(position(c.State), c.start(), waited)
+		clearance := c.held.Clear(position(c.State), c.start(), waited)
 		c.mu.Unlock()
-		if clearance == (holder.Clearance{}) {
+		if clearance == (replica.Clearance{}) {
 			break
 		}
 		if clearance.Outdated {

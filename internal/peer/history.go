@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
-	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/trainer"
@@ -24,7 +23,7 @@ const (
 var errStranded = failure(trainer.CodeLostHistory, "the run has been restored or forced, and has lost steps that this peer has seen: "+
 	"stop the trainer, restart the peer, and start the trainer on weights from before those steps, or on none")
 
-var errUndone = errors.New("its step was given up, or more speaks for another state of that step")
+var errUndone = errors.New("its step was given up")
 
 var errOldLedger = failure(trainer.CodeUnavailable, "the coordinators' ledger is older than what their peers have seen, so the run waits "+
 	"for its organiser to mend that: keep this peer's folder, and ask again later")
@@ -119,20 +118,4 @@ func (p *Peer) setAsideIn(dir string, file *checkpointstore.File, why error) {
 	if err != nil {
 		p.log.Warn("could not move that state; check the disk", "error", err)
 	}
-}
-
-// checkFetched traces a snapshot before the peer holds it. Its step is then among those that the peer has seen.
-func (c *call) checkFetched(whole *holder.Snapshot) error {
-	err := history.Trace(history.MarkOf(whole.Snapshot), c.readHistory)
-	if err == nil || errors.Is(err, history.ErrTooOld) {
-		return nil
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !errors.Is(err, history.ErrLost) {
-		c.state.Postpone(whole)
-		return err
-	}
-	c.member.DropCopy(whole.Copy) // its holders still have it
-	return failure(trainer.CodeUnavailable, "the state that was on offer is of a step that the run has lost; ask again")
 }

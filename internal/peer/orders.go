@@ -86,6 +86,7 @@ func (p *Peer) flush(s *allreduce.Schedule, pace *pb.Pace) {
 
 func (p *Peer) decide(receipt *pb.Receipt) {
 	p.witness(receipt)
+	p.state.shelf.Note(receipt)
 	if p.member.Outcome(receipt.Step) == nil {
 		if me := p.memberOf(receipt); me != nil && vector.ValidWeight(me.Weight) {
 			p.countedSteps, p.countedWeight = p.countedSteps+1, p.countedWeight+me.Weight

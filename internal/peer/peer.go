@@ -96,11 +96,18 @@ type Peer struct {
 	flushedIn map[uint64]uint64    // by neighbour: the last step
 	inputs    map[uint64]*os.File  // by step
 	holding   *member.Result       // the open attempt's, once it is whole
-	state     holdings
+	state     *holdings
 	probing   probing
 	seen      history.Witness
 	dossier   dossier
 	stranded  bool // the ledger has lost a step that it has seen
+
+	openedAt time.Time
+	// traced is closed once the states of an earlier life have been traced in the ledger. They are then checked against their digests.
+	traced chan struct{}
+	// unadvised is set while the peer has such files, and no conductor has said whether it should stay.
+	unadvised    bool
+	readsResults bool // of an earlier life
 
 	countedSteps  uint64 // in this life
 	countedWeight float64
@@ -169,7 +176,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	if err := errors.Join(p.state.store.Check(), p.archivist.checkFolder()); err != nil {
 		return fmt.Errorf("cannot tell what this peer has saved (check its disk): %w", err)
 	}
-	atomicfile.Sweep(p.weightsPath())
+	atomicfile.Sweep(p.state.weightsPath)
 	p.openDossier()
 	earlierSteps := slices.Clone(p.dossier.steps)
 
@@ -200,7 +207,8 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.heedNews(work) })
 	p.running.Go(func() { p.keepBans(work) })
 	p.running.Go(func() { p.learnAddress(work) })
-	p.running.Go(func() { p.serve(work, api) })
+	p.running.Go(func() { p.serve(work, api, p.state) })
+	p.running.Go(func() { p.state.keep(work) })
 	if p.archivist != nil {
 		p.running.Go(func() { p.archivist.keep(work) })
 	}

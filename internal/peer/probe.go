@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
@@ -49,30 +48,6 @@ func sketchFile(file *checkpointstore.File, seed uint64) *pb.Sketch {
 	return likeness.Sketch(file, int64(file.Snapshot.SizeBytes), seed)
 }
 
-// isForged compares a file that has arrived whole, if its giver's word is all that there is for it.
-// One that a later step can better tell of passes for forged too, but its giver is not blamed.
-func (c *call) isForged(file *checkpointstore.File) (forged bool, err error) {
-	at := file.Snapshot
-	if !at.Compare {
-		return false, nil
-	}
-	own := c.beginProbe(file)
-	warn := sync.OnceFunc(func() {
-		c.log.Warn("a fetched state cannot be used until others who have saved that step answer; if that lasts, have the organiser see `swarmweave status`, "+
-			"and revoke the stage's peers that hang", "stage", at.Stage, "step", at.Step)
-	})
-	finding, err := c.awaitFinding(own, func(now time.Time, _ *pb.Probe) bool {
-		if own.isLate(now) {
-			warn()
-		}
-		return false
-	})
-	c.endProbe(own, finding)
-	return finding.GetForged() || finding.GetUndecided(), err
-}
-
-// compare is isForged for an archive, which has results to fetch, and may have the last copy. If the savers take too long,
-// it returns the probe, which is still open: see compareOn.
 func (a *archivist) compare(c *call, item *archive.Item) (final *pb.Probe, open *ownProbe, err error) {
 	if item.Kind != archive.Snapshot || !item.Compare {
 		return nil, nil, nil
@@ -236,20 +211,4 @@ func (p *Peer) heedProbes(order *pb.Order) {
 		return cmp.Compare(uint(place(s.asked, a)), uint(place(s.asked, b))) // a new one comes last
 	})
 	s.answers = slices.DeleteFunc(slices.Clone(s.answers), func(answer *pb.Probe) bool { return place(s.asked, answer) < 0 })
-	for _, asked := range s.asked {
-		file, has := p.state.FileOf(asked.Snapshot).(*checkpointstore.File)
-		if s.answering || !has || place(s.answers, asked) >= 0 {
-			continue
-		}
-		s.answering = true
-		p.running.Go(func() {
-			answer := &pb.Probe{Snapshot: asked.Snapshot, Seed: asked.Seed, Sketch: sketchFile(file, asked.Seed)}
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			if s.answering = false; place(s.asked, asked) >= 0 {
-				s.answers = append(slices.Clip(s.answers), answer)
-			}
-			ring(p.reportBell)
-		})
-	}
 }

@@ -48,7 +48,7 @@ type reporter struct {
 // report is the peer's clock. It reports at a steady beat, with traffic, and at once when there is news.
 func (p *Peer) report(ctx context.Context) {
 	select { // so that the conductor learns at once of the snapshots of an earlier life
-	case <-p.state.traced:
+	case <-p.traced:
 	case <-time.After(tracePatience):
 	}
 	timer := time.NewTimer(0)
@@ -86,9 +86,9 @@ func (p *Peer) report(ctx context.Context) {
 
 func (p *Peer) tick(now time.Time) {
 	p.member.Tick(now)
-	wanted := p.state.Tick(now)
+	var wanted []uint64
 	if p.address == "" { // or no archive could copy a stage that is wholly behind NAT
-		wanted = append(wanted, p.state.Archives()...)
+		wanted = p.state.Archives()
 	}
 	p.connect(now, wanted)
 	if p.pace.GetKeeper() && p.busyAt.Equal(now) {
@@ -108,9 +108,10 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, Seen: p.seen.Latest(), Testimonies: p.dossier.show()}
 	report.Leaving, report.Refusal = p.leaving || p.refusal != "", p.refusal
 	p.member.Report(now, report)
-	report.Standing = p.state.Standing(now)
 	if p.archivist != nil {
 		report.Archive = p.archivist.summary()
+	} else {
+		report.Standing = p.state.Standing(now)
 	}
 	p.admitUnread(report)
 	p.showProbes(now, report)
@@ -215,14 +216,14 @@ func (p *Peer) isForsaken() bool {
 	if p.lines.News().LedgerIsOld {
 		heardAt = p.lines.LastOrderAt()
 	} else if heardAt.IsZero() {
-		heardAt = p.state.openedAt
+		heardAt = p.openedAt
 	}
 	return time.Since(heardAt) > partingSilence
 }
 
 // awaitAdvice waits until a peer that has restarted knows which states it has, and whether to stay. It is false if it gives up.
 func (p *Peer) awaitAdvice() bool {
-	isUnsure := func() bool { return p.isWilling() && (p.state.unadvised || !p.state.checked) }
+	isUnsure := func() bool { return p.isWilling() && (p.unadvised || !p.state.checked) }
 	if isUnsure() && !p.isForsaken() {
 		p.log.Info("leaving as soon as it is known whether the run's archive needs this peer's state; interrupt again to leave at once")
 	}

@@ -52,7 +52,7 @@ func (c *call) awaitOutcome(handIn string) (trainer.Reply, error) {
 		return reply, c.leftOut(receipt)
 	}
 	reply.Result, err = c.awaitResult(receipt)
-	if c.State != nil {
+	if c.State != nil && err == nil {
 		c.askForSave(&reply, receipt)
 	}
 	return reply, err

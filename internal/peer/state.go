@@ -4,49 +4,31 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
-	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// holdings are what a peer has of the stages' states.
-type holdings struct {
-	*holder.Holder
-	store    checkpointstore.Store
-	openedAt time.Time
-	// The files of an earlier life are first traced in the ledger, and then checked against their digests.
-	traced  chan struct{}
-	checked bool
-	// unadvised is set while the peer has such files, and no conductor has said whether it should stay for an archive.
-	unadvised bool
-	doubted   int         // files that have just failed a read, and are being read again
-	marked    atomic.Bool // the store says on disk that the run has a state
-
-	fromOrganiser bool               // the first weights are to be made from the organiser's file
-	forged        map[uint32]forgery // by stage
-}
-
-// openSnapshots returns the snapshots of an earlier life.
+// openSnapshots returns the states of a volunteer's earlier life.
 func (p *Peer) openSnapshots() []*checkpointstore.File {
-	dir, _ := filepath.Abs(filepath.Join(p.config.Dir, "state")) // it worked for the results
-	p.state = holdings{
-		Holder: holder.New(time.Now(), p.member, vector.ChunkValues, host{p}),
-		store:  checkpointstore.Store{Dir: dir, Quota: p.results.Quota, Doubted: p.doubtSnapshot}, traced: make(chan struct{}),
-		forged: map[uint32]forgery{}, openedAt: time.Now(),
-	}
+	dir, _ := filepath.Abs(p.config.Dir) // it worked for the results
+	// The weights are removed once they are used, so they must not have the name of the organiser's own file.
+	store, weightsPath := checkpointstore.Store{Dir: filepath.Join(dir, "state"), Quota: p.results.Quota}, filepath.Join(dir, "swarmweave-"+firstweights.FileName)
+	p.state, p.traced, p.openedAt = p.newHoldings(host{p}, store, weightsPath), make(chan struct{}), time.Now()
 	files := p.state.store.Files()
-	p.state.checked, p.state.unadvised = len(files) == 0, len(files) > 0
+	p.state.checked, p.unadvised = len(files) == 0, len(files) > 0
 	if len(files) > 0 || p.state.store.IsMarked() {
 		p.state.Use()
 	} else {
@@ -63,60 +45,18 @@ func (p *Peer) checkSnapshots(ctx context.Context, files []*checkpointstore.File
 		tracing.Go(func() { usable[i] = p.traceFile(ctx, file) })
 	}
 	tracing.Wait()
-	close(p.state.traced)
+	close(p.traced)
 	for i, file := range files {
 		if usable[i] {
-			p.examine(ctx, file, false, p.restoreSnapshot)
+			p.examine(ctx, file, false, p.state.restore)
 		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.state.checked = true
+	p.state.shelf.NoteReading(p.readsResults)
 	p.announce()
 	ring(p.reportBell)
-}
-
-func (p *Peer) restoreSnapshot(file *checkpointstore.File, contents checkpointstore.Contents) {
-	if contents.Sealed && !contents.Sound {
-		path, err := file.SetAside(filepath.Join(p.config.Dir, asideFolder, "damaged"))
-		p.log.Error("set a damaged state aside; check the disk. Delete it once the run has gone on without it", "path", path, "error", err)
-		return
-	}
-	// One that was sealed before is kept even if the disk now refuses to sync: it may be the last copy.
-	file.Snapshot.Compare = file.Snapshot.GivenBy != 0 && !contents.Sealed
-	whole := contents.Sound && !file.Snapshot.Compare && (file.Seal() == nil || contents.Sealed)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	isRival := func(s *pb.Snapshot) bool {
-		return s.Stage == file.Snapshot.Stage && s.Step == file.Snapshot.Step && s.Step > 0 &&
-			(checkpoint.IsVouched(s) || !checkpoint.IsAgreed(file.Snapshot))
-	}
-	isSame := func(s *pb.Snapshot) bool { return checkpoint.Same(s, file.Snapshot) }
-	if saved := p.state.Standing(time.Now()).GetSaved(); p.state.checked && slices.ContainsFunc(saved, isRival) {
-		if whole && checkpoint.IsVouched(file.Snapshot) && !slices.ContainsFunc(saved, isSame) {
-			p.setAside(file, errors.New("other bytes of its step were saved while it could not be read"))
-		} else {
-			file.Remove()
-		}
-	} else if s := p.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks); whole {
-		p.state.Add(s)
-	} else if p.state.Resume(s) {
-		p.log.Info("resuming the fetch of a state", "step", s.Step, "held_bytes", s.HeldBytes(), "bytes", s.SizeBytes)
-	}
-	p.announce()
-	ring(p.reportBell)
-}
-
-// doubtSnapshot takes a file that the holder has let go because a read of it went wrong. The peer's lock is held.
-func (p *Peer) doubtSnapshot(file *checkpointstore.File) {
-	p.state.doubted++
-	p.running.Go(func() {
-		p.examine(p.working, file, true, p.restoreSnapshot)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.state.doubted--
-		p.announce()
-	})
 }
 
 // noteState comes before a trainer's word can count. It has later lives know that the run has a state, though none may
@@ -128,40 +68,44 @@ func (c *call) noteState() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.member.KeepRestored(false)
-	case !c.state.marked.Load():
-		c.state.marked.Store(c.state.store.Mark() == nil) // or else the next call tries again
+	case !c.held.marked.Load():
+		c.held.marked.Store(c.held.store.Mark() == nil) // or else the next call tries again
 	}
 }
 
 func (p *Peer) noteReading(reading bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.state.NoteReading(reading)
+	p.readsResults = reading
+	p.state.shelf.NoteReading(reading || !p.state.checked)
 }
 
-// A host is the peer as its holder sees it.
+// A host is the peer as its shelf sees it.
 type host struct{ *Peer }
 
-func (h host) NewSnapshot(s *pb.Snapshot) (member.File, error) {
+func (h host) NewState(s *pb.Snapshot) (member.File, error) {
 	file, err := h.state.store.Create(s)
 	if err != nil {
 		return nil, err
 	}
 	h.log.Info("fetching a state", "stage", s.Stage, "step", s.Step, "bytes", s.SizeBytes)
-	ring(h.reportBell) // so that its holders keep it
+	ring(h.reportBell)
 	return file, nil
 }
 
-func (h host) NewResult(step uint64, layout vector.Layout) (member.File, error) {
-	return storage{results: h.results}.NewFile(step, layout)
+func (h host) NewResult(_ *pb.Snapshot, r *pb.Receipt) (member.File, error) {
+	return storage{results: h.results}.NewFile(r.Step, allreduce.LayoutOf(r, vector.ChunkValues))
 }
 
 func (h host) CanReach(id uint64) bool { return h.addresses[id] != "" || h.mesh.IsConnected(id) }
 
-func (host) Vouch(file member.File, as *pb.Snapshot) { file.(*checkpointstore.File).Vouch(as) }
+func (host) Keeps(*shelf.Item) bool { return false }
 
-func (h host) SetUndoneAside(snapshot member.File) {
-	h.setAside(snapshot.(*checkpointstore.File), errUndone)
+// SetUndoneAside leaves results to their store, which has been told to spare them.
+func (h host) SetUndoneAside(item *shelf.Item) {
+	if !item.IsResult() {
+		h.setAside(item.File.(*checkpointstore.File), errUndone)
+	}
 }
 
 // heed takes what an order says of the state. It must come before the order's schedule is followed.
@@ -169,15 +113,12 @@ func (p *Peer) heed(order *pb.Order) {
 	if rollbacks := checkpoint.Rollbacks(order.Advice.GetRollbacks()); len(rollbacks) > 0 {
 		p.results.Spare(resultstore.Undone{Has: rollbacks.Undid, Dir: filepath.Join(p.config.Dir, asideFolder+"-results")})
 	}
-	p.state.unadvised = p.state.unadvised && order.Stay == nil
-	if p.state.NoteTime(time.Now()); !p.state.Heed(order) {
+	p.unadvised = p.unadvised && order.Stay == nil
+	if !p.state.Heed(order) {
 		return
 	}
 	p.member.KeepRestored(false) // the advice says what is safe
-	for _, source := range append([]*pb.Source{order.Advice.Fresh}, order.Advice.Sources...) {
-		p.noteAddresses(source.GetHolders())
-	}
-	p.noteAddresses(order.Advice.Strays)
+	p.noteAddresses(p.state.shelf.Holders())
 	for _, archive := range order.Advice.Archives {
 		p.addresses[archive.Holder.GetId()] = archive.Holder.GetAddress()
 	}
@@ -212,13 +153,16 @@ func sketchOf(parts []trainer.SketchPart) *pb.Sketch {
 	return sketch
 }
 
-// askForSave has a reply ask for the state that comes of a step, if this peer should have it and it is not asked for already.
-func (p *Peer) askForSave(reply *trainer.Reply, receipt *pb.Receipt) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !reply.Save && checkpoint.WantsSave(receipt, p.credentials.ID) {
-		reply.Save, reply.SaveMayWait = true, p.state.SaveMayWait(receipt.Step)
-	}
+// trainer is what the call's trainer says of itself.
+func (c *call) trainer() replica.Trainer {
+	return replica.Trainer{At: position(c.State), Start: c.start(), Sketch: sketchOf(c.Sketch), Last: c.Last}
+}
+
+// askForSave has a reply that gives a step's outcome ask for the state that comes of it, if that is wanted.
+func (c *call) askForSave(reply *trainer.Reply, receipt *pb.Receipt) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	reply.Save, reply.SaveMayWait = c.held.Told(time.Now(), receipt)
 }
 
 // save keeps the trainer's state, and replies once it is on disk.
@@ -241,8 +185,11 @@ func (c *call) save() error {
 			return err
 		}
 	}
-	file, contents, err := c.state.store.Save(input, sizeBytes, mark, sketchOf(c.Sketch), c.checkCaller)
+	file, contents, err := c.held.store.Save(input, sizeBytes, mark, sketchOf(c.Sketch), c.checkCaller)
 	if err != nil {
+		if c.checkCaller() == nil {
+			c.held.conclude(c.held.shelf.NoteFull)
+		}
 		return failure(trainer.CodeNotSaved, "the state was not saved (%v): check the file, and the free space in %s", err, c.config.Dir)
 	}
 	wanted := true
@@ -253,10 +200,9 @@ func (c *call) save() error {
 		file.Remove()
 		return nil
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.state.AddSaved(c.state.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks))
-	ring(c.reportBell)
+	c.held.conclude(func(time.Time) {
+		c.held.AddSaved(c.held.shelf.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks), file.Sketch)
+	})
 	return err
 }
 

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"path/filepath"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,12 +13,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/trainer"
 )
-
-// weightsPath is where the organiser's weights lie until the trainer has made a state of them. The file is then removed,
-// so it must not have the name of the organiser's own.
-func (p *Peer) weightsPath() string {
-	return filepath.Join(filepath.Dir(p.state.store.Dir), "swarmweave-"+firstweights.FileName)
-}
 
 // readWeights downloads a stage's part of the organiser's weights from any coordinator that has them.
 // It reports false if another peer of the stage is doing so, from which they can then be fetched.
@@ -54,7 +47,7 @@ func (c *call) readWeightsFrom(address string, stage uint32) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(c.weightsPath(), &download{stream: stream, watchdog: watchdog, rate: c.config.DownLimit})
+	return atomicfile.Write(c.held.weightsPath, &download{stream: stream, watchdog: watchdog, rate: c.config.DownLimit})
 }
 
 // A download reads a stream's pieces, no faster than its rate unless that is 0.

@@ -43,16 +43,22 @@ type request struct {
 	isSecond bool
 }
 
-// wanted is the computation that the appointment lacks, unless the trainer may still be saving it.
-func (r *Replica) wanted(now time.Time) request {
+// lacked is the computation that the appointment lacks, if any.
+func (r *Replica) lacked() request {
 	a, d := r.shelf.Advice().GetAppointment(), &r.duty
 	first := r.shelf.Saved(d.stage, a.GetStep())
-	want := request{a.GetStep(), first != nil}
-	isDone := want.isSecond && (!a.GetTwice() || d.second != nil || r.hasJudged(first.Snapshot))
-	if isDone || d.owed.why == wrong || (want == d.asked && now.Sub(d.askedAt) < r.patience()) {
+	if d.owed.why == wrong || first != nil && (!a.GetTwice() || d.second != nil || r.hasJudged(first.Snapshot)) {
 		return request{}
 	}
-	return want
+	return request{a.GetStep(), first != nil}
+}
+
+// wanted is the same, unless the trainer may still be saving it.
+func (r *Replica) wanted(now time.Time) request {
+	if want := r.lacked(); want != r.duty.asked || now.Sub(r.duty.askedAt) >= r.patience() {
+		return want
+	}
+	return request{}
 }
 
 func (r *Replica) hasJudged(s *pb.Snapshot) bool {
@@ -66,8 +72,9 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 	if advice == nil || receipt.Stage != d.stage {
 		return false, false
 	}
+	isReplayed := r.journey.isAgain && r.lineage.toldUpTo < step
 	r.lineage.toldUpTo, r.journey.isAdrift = max(r.lineage.toldUpTo, step), false
-	if want := r.wanted(now); want.step == step {
+	if want := r.lacked(); want.step == step && (isReplayed || !want.isSecond) {
 		if d.asked, d.askedAt, d.lastAsked = want, now, step; want.isSecond && !r.isArchive {
 			r.owe(back, step, math.MaxUint64)
 		}

@@ -1,0 +1,219 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/agreement"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// holdings are a shelf, the replica that leads a trainer by it, and the folder of its states. A volunteer has one,
+// and an archive one for each stage. The peer's lock guards them.
+type holdings struct {
+	*replica.Replica
+	peer  *Peer
+	shelf *shelf.Shelf
+	store checkpointstore.Store
+	// weightsPath is where the organiser's weights lie until the trainer has made a state of them.
+	weightsPath string
+	// onReceipt, if set, sees each receipt that is read for the shelf. It is called without the lock.
+	onReceipt func(*pb.Receipt)
+
+	checked bool        // the files of an earlier life have been taken up
+	doubted int         // files that have just failed a read, and are being read again
+	marked  atomic.Bool // the store says on disk that the run has a state
+
+	fromOrganiser bool               // the first weights are to be made from the organiser's file
+	forged        map[uint32]forgery // by stage
+}
+
+// A stateFile is the file of a shelf's state: a checkpointstore.File, or something that embeds one.
+type stateFile interface {
+	Name() string
+	Seal() error
+	IsDeleted() bool
+	IsReplaced() bool
+	Inspect() checkpointstore.Contents
+	Checked(checkpointstore.Contents) io.ReaderAt
+}
+
+func (p *Peer) newHoldings(host shelf.Host, store checkpointstore.Store, weightsPath string) *holdings {
+	h := &holdings{peer: p, shelf: shelf.New(p.member, vector.ChunkValues, host), store: store, weightsPath: weightsPath, forged: map[uint32]forgery{}}
+	h.Replica, h.store.Doubted = replica.New(time.Now(), p.member, h.shelf, p.config.Authority != nil), h.doubt
+	return h
+}
+
+// restore shelves a file that has been read, and is of the ledger's history.
+func (h *holdings) restore(file *checkpointstore.File, contents checkpointstore.Contents) {
+	p := h.peer
+	if contents.Sealed && !contents.Sound {
+		path, err := file.SetAside(filepath.Join(p.config.Dir, asideFolder, "damaged"))
+		p.log.Error("set a damaged state aside; check the disk. Delete it once the run has gone on without it", "path", path, "error", err)
+		return
+	}
+	// One that was sealed before is kept even if the disk now refuses to sync: it may be the last copy.
+	isWhole := contents.Sound && (file.Seal() == nil || contents.Sealed)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch item := h.shelf.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks); {
+	case !isWhole:
+		p.log.Info("resuming the fetch of a state", "step", item.Step, "held_bytes", item.HeldBytes(), "bytes", item.SizeBytes)
+		h.shelf.Resume(item)
+	case file.Origin == checkpointstore.Fetched:
+		h.shelf.Add(item, nil)
+	default:
+		h.shelf.Add(item, file.AsSave())
+	}
+	p.announce()
+	ring(p.reportBell)
+}
+
+// doubt takes a file that the shelf has let go because a read of it went wrong. The peer's lock is held.
+func (h *holdings) doubt(file *checkpointstore.File) {
+	p := h.peer
+	h.doubted++
+	p.running.Go(func() {
+		p.examine(p.working, file, true, h.restore)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		h.doubted--
+		p.announce()
+	})
+}
+
+// keep does the chores until ctx ends.
+func (h *holdings) keep(ctx context.Context) {
+	tick := time.NewTicker(retryAfter)
+	defer tick.Stop()
+	for ctx.Err() == nil {
+		h.peer.mu.Lock()
+		h.tend(time.Now())
+		changed := h.peer.changed
+		h.peer.mu.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-tick.C:
+		}
+	}
+}
+
+// tend begins the chores that are due. The peer's lock is held.
+func (h *holdings) tend(now time.Time) {
+	p, chores := h.peer, h.Tick(now)
+	if len(chores.Asked) > 0 {
+		p.noteAddresses(h.shelf.Holders())
+		p.connect(now, chores.Asked)
+	}
+	p.settle()
+	if chores.Read != nil {
+		p.running.Go(func() { h.read(chores.Read) })
+	}
+	for _, item := range chores.Seal {
+		p.running.Go(func() { h.seal(item) })
+	}
+	for _, result := range chores.Sync {
+		p.running.Go(func() { p.keep(result) })
+	}
+	if chores.Compare != nil {
+		p.running.Go(func() { h.compare(chores.Compare) })
+	}
+}
+
+// conclude gives the cores what has come of a chore.
+func (h *holdings) conclude(tell func(now time.Time)) {
+	h.peer.mu.Lock()
+	defer h.peer.mu.Unlock()
+	tell(time.Now())
+	h.peer.announce()
+	ring(h.peer.reportBell)
+}
+
+func (h *holdings) read(read *shelf.Read) {
+	c := &call{Peer: h.peer, ctx: h.peer.working, began: time.Now()}
+	receipts, errs := make([]*pb.Receipt, read.UpTo-read.From+1), make([]error, read.UpTo-read.From+1)
+	var asking sync.WaitGroup
+	for i := range receipts {
+		asking.Go(func() {
+			receipts[i], errs[i] = c.askLedger(&pb.OutcomeRequest{Stage: read.Stage, Step: read.From + uint64(i), Exact: true})
+			if receipts[i] != nil && h.onReceipt != nil {
+				h.onReceipt(receipts[i])
+			}
+		})
+	}
+	asking.Wait()
+	found := slices.DeleteFunc(receipts, func(r *pb.Receipt) bool { return r == nil })
+	h.conclude(func(now time.Time) { h.shelf.Learn(now, read, isTooOld(errs[0]), found...) })
+}
+
+// seal syncs what has been fetched. Tracing a state puts its step among those that the peer has seen.
+func (h *holdings) seal(item *shelf.Item) {
+	p := h.peer
+	var err error
+	if file, ok := item.File.(*resultstore.File); ok {
+		err = file.Keep()
+	} else if item.IsResult() {
+		err = item.File.(stateFile).Seal()
+	} else if err = p.trace(p.working, item.Snapshot); err == nil || errors.Is(err, history.ErrTooOld) {
+		err = item.File.(stateFile).Seal()
+	}
+	switch {
+	case p.working.Err() != nil: // the next life takes it up
+		return
+	case err != nil:
+		p.log.Warn("cannot store what was fetched; check the disk and its free space", "stage", item.Stage, "step", item.Step, "error", err)
+	case !item.IsResult():
+		p.log.Info("fetched a state", "stage", item.Stage, "step", item.Step)
+	}
+	h.conclude(func(now time.Time) { h.shelf.Sealed(now, item, err == nil) })
+}
+
+func (h *holdings) compare(c *replica.Comparison) {
+	own, theirs := h.open(c.Own), h.open(c.Theirs)
+	err := errUnreadable
+	if own != nil && theirs != nil {
+		err = agreement.Compare(own, theirs)
+	}
+	if err != nil {
+		h.peer.log.Warn("two computations of a state were not found to agree", "stage", c.Own.Stage, "step", c.Own.Step, "why", err)
+	}
+	h.conclude(func(now time.Time) {
+		switch {
+		case err == nil:
+			h.Compared(c, true, "")
+		case errors.Is(err, agreement.ErrUnlike):
+			h.Compared(c, false, err.Error())
+		default:
+			h.NotCompared(now)
+		}
+	})
+}
+
+var errUnreadable = errors.New("a file cannot be read; check the disk")
+
+// open returns a reader that gives only the very bytes of a state's digest, or nil.
+func (h *holdings) open(item *shelf.Item) *io.SectionReader {
+	file := item.File.(stateFile)
+	if contents := file.Inspect(); contents.Sound {
+		return io.NewSectionReader(file.Checked(contents), 0, int64(item.SizeBytes))
+	}
+	h.conclude(func(time.Time) {
+		if result := item.Result(); result != nil {
+			result.Forget(0)
+		}
+	})
+	return nil
+}
