@@ -53,10 +53,23 @@ func (f Fingerprint) Add(chunk int, data []byte) {
 	p.checksums[at] = Checksum(data)
 }
 
+// HashOf is what a fingerprint records of a chunk. Of its Hashes, it is the vector's digest.
+func HashOf(data []byte) Digest { return blake3.Sum256(data) }
+
+// Hash is that of a chunk that has been added.
+func (f Fingerprint) Hash(chunk int) Digest {
+	return Digest(f.pages[chunk/pageChunks].Load().hashes[chunk%pageChunks*len(Digest{}):])
+}
+
 // Has reports whether a chunk that has been added had these bytes.
-func (f Fingerprint) Has(chunk int, data []byte) bool {
-	hash := blake3.Sum256(data)
-	return hash == [len(hash)]byte(f.pages[chunk/pageChunks].Load().hashes[chunk%pageChunks*len(hash):])
+func (f Fingerprint) Has(chunk int, data []byte) bool { return HashOf(data) == f.Hash(chunk) }
+
+// Hashes joins those of all chunks, once each has been added.
+func (f Fingerprint) Hashes() (all []byte) {
+	for i := range f.pages {
+		all = append(all, f.pages[i].Load().hashes...)
+	}
+	return all
 }
 
 // Clone returns a copy that later calls to Add leave alone.

@@ -175,9 +175,10 @@ func (m *Member) HeldSteps() (steps []uint64) {
 	return steps
 }
 
-// Has is Find for the name that a vector has on the wire.
+// Has is Find for the name that a vector, or an index, has on the wire.
 func (m *Member) Has(step, name uint64) bool {
-	return m.cache.find(func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }) != nil
+	named := func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }
+	return m.cache.find(named) != nil || slices.ContainsFunc(m.cache.copies, func(c *Copy) bool { return c.index != nil && named(c.index.result) })
 }
 
 func (a *cache) find(wanted func(*Result) bool) *Result {

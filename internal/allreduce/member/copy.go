@@ -18,10 +18,17 @@ type Copy struct {
 	// IsPrivate keeps it from being served.
 	IsPrivate bool
 	inflow    inflow
+	index     *Copy // or nil
 }
 
 // AddCopy takes the file for the vector with this step and digest. It has the given chunks already.
 func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout vector.Layout, fingerprint vector.Fingerprint, have vector.Set) *Copy {
+	c := newCopy(step, digest, file, layout, fingerprint, have)
+	m.cache.copies = append(m.cache.copies, c)
+	return c
+}
+
+func newCopy(step uint64, digest vector.Digest, file File, layout vector.Layout, fingerprint vector.Fingerprint, have vector.Set) *Copy {
 	r := &Result{
 		File: file, source: source{layout: layout, reader: file, fingerprint: fingerprint}, step: step,
 		have: have, missing: layout.Chunks() - have.CountWithout(),
@@ -29,9 +36,7 @@ func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout ve
 	if r.whole() {
 		r.digest = fingerprint.Digest()
 	}
-	c := &Copy{Outcome: Outcome{Receipt: &pb.Receipt{Step: step, Digest: digest[:], Values: uint64(layout.Values)}, result: r}}
-	m.cache.copies = append(m.cache.copies, c)
-	return c
+	return &Copy{Outcome: Outcome{Receipt: &pb.Receipt{Step: step, Digest: digest[:], Values: uint64(layout.Values)}, result: r}}
 }
 
 // DropCopy removes a copy, and its file unless Fetch has made that a step's result.
@@ -58,6 +63,9 @@ func (m *Member) BeginReplayedSyncs() (due []*Result) {
 
 // StopFetching takes back what was asked for a copy. A holder answers in order, so that would hold up the next fetch.
 func (m *Member) StopFetching(c *Copy) {
+	if c.index != nil {
+		m.StopFetching(c.index)
+	}
 	if c.fetch == nil || c.Result() != nil {
 		return
 	}
@@ -98,10 +106,13 @@ func (c *Copy) AskFirst(isHeard func(id uint64) bool) {
 	c.fetch.holders = append(heard, others...)
 }
 
-// FetchCopy is Fetch for a copy. The holders may change from call to call; the best come first.
+// FetchCopy is Fetch for a copy, and before that for its index. The holders may change from call to call; the best come first.
 func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []uint64, stalled time.Duration) {
 	if c.Result() != nil {
 		return nil, 0
+	}
+	if !c.adoptIndex() {
+		return m.FetchCopy(now, c.index, holders)
 	}
 	if c.fetch == nil || now.After(c.fetch.wantedUntil) {
 		c.fetch = m.newFetch(now, c.Receipt)

@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	holderPatience = 1500 * time.Millisecond
 	// A wary fetch gives a holder at least this long before it turns to the next.
 	leastTurn = 10 * time.Second
+	// One that has given a false chunk is asked nothing for this long.
+	shunnedFor = time.Minute
 	// A fetch goes on for this long after the last call to Fetch.
 	fetchLease = 2 * time.Second
 	// StuckAfter is how long a fetch gets nothing from a result's Holders before it turns to its PossibleHolders.
@@ -333,7 +336,13 @@ func (f *fetch) startOver(chunks int) {
 
 // gain stores a chunk that a holder has given, if it is new.
 func (f *fetch) gain(now time.Time, r *Result, from *holder, chunk int, data []byte) bool {
-	if r.have.Has(chunk) || r.add(chunk, data) != nil {
+	if r.have.Has(chunk) {
+		return false
+	}
+	if err := r.add(chunk, data); err != nil {
+		if errors.Is(err, errFalse) {
+			f.shun(now, from)
+		}
 		return false
 	}
 	if !f.wary {
@@ -347,6 +356,14 @@ func (f *fetch) gain(now time.Time, r *Result, from *holder, chunk int, data []b
 // rest sends a holder to the back of the line.
 func (f *fetch) rest(now time.Time, h *holder) { f.requeue(now, h, len(f.holders)) }
 
+// shun follows a false chunk. The fault may be a relay's, so that is not for good.
+func (f *fetch) shun(now time.Time, h *holder) {
+	if slices.Contains(f.holders, h) {
+		f.rest(now, h)
+	}
+	h.asked, h.silences, h.restUntil = nil, h.silences+1, now.Add(shunnedFor)
+}
+
 // passOver sends a silent holder back, but at first not far. It may only be slow to connect, while those behind it have
 // let the result go or cannot be reached at all.
 func (f *fetch) passOver(now time.Time, h *holder) {
@@ -356,7 +373,7 @@ func (f *fetch) passOver(now time.Time, h *holder) {
 }
 
 func (f *fetch) requeue(now time.Time, h *holder, place int) {
-	h.asked, h.turnAt, h.restUntil = nil, time.Time{}, now.Add(holderPatience/4)
+	h.asked, h.turnAt, h.restUntil = nil, time.Time{}, slices.MaxFunc([]time.Time{h.restUntil, now.Add(holderPatience / 4)}, time.Time.Compare)
 	f.holders = slices.DeleteFunc(f.holders, func(other *holder) bool { return other == h })
 	f.holders = slices.Insert(f.holders, min(place, len(f.holders)), h)
 }
@@ -365,7 +382,9 @@ func (f *fetch) requeue(now time.Time, h *holder, place int) {
 func (a *cache) fetching(step, name uint64) []*Outcome {
 	all := []*Outcome{a.outcomes[step]}
 	for _, c := range a.copies {
-		all = append(all, &c.Outcome)
+		if all = append(all, &c.Outcome); c.index != nil {
+			all = append(all, &c.index.Outcome)
+		}
 	}
 	return slices.DeleteFunc(all, func(o *Outcome) bool {
 		return o == nil || o.fetch == nil || o.Receipt.Step != step || o.fetch.name != name

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,7 @@ type Result struct {
 	have            vector.Set
 	missing         int
 	digest          vector.Digest
+	index           *indexFile // what its chunks must hash to, or nil
 }
 
 func newResult(storage Storage, layout vector.Layout, step, tag uint64) (*Result, error) {
@@ -66,8 +68,13 @@ func (r *Result) matches(receipt *pb.Receipt) bool {
 	return r.whole() && bytes.Equal(r.digest[:], receipt.Digest)
 }
 
+var errFalse = errors.New("the chunk is not the vector's")
+
 // add stores a chunk that the result lacks.
 func (r *Result) add(chunk int, data []byte) error {
+	if r.index != nil && vector.HashOf(data) != r.index.hash(chunk) {
+		return errFalse
+	}
 	if _, err := r.File.WriteAt(data, r.layout.Offset(chunk)); err != nil {
 		return err
 	}
@@ -75,9 +82,17 @@ func (r *Result) add(chunk int, data []byte) error {
 	r.decode(chunk, data)
 	r.have.Add(chunk)
 	if r.missing--; r.whole() {
-		r.digest = r.fingerprint.Digest()
+		r.digest = r.name()
 	}
 	return nil
+}
+
+// name is the digest of a whole result.
+func (r *Result) name() vector.Digest {
+	if index, ok := r.File.(*indexFile); ok {
+		return indexName(vector.HashOf(index.hashes))
+	}
+	return r.fingerprint.Digest()
 }
 
 // chunk reads a chunk, and forgets it if the file has damaged it.

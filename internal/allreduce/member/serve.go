@@ -36,8 +36,9 @@ func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
 	if kept := a.find(named); kept != nil {
 		result = kept
 	}
+	set, _, _ := vector.ParseSet(f.Payload)
 	if !named(result) {
-		result = nil
+		result = a.findIndexed(f.Step, f.Name, int(f.Chunk), set)
 		for _, o := range a.fetching(f.Step, f.Name) {
 			if f.Coding == isReferred && !o.fetch.wary {
 				result = cmp.Or(result, o.result)
@@ -51,7 +52,6 @@ func (a *cache) takeRequest(now time.Time, from uint64, f wire.Frame) {
 		return
 	}
 	result.AskedAt = now
-	set, _, _ := vector.ParseSet(f.Payload)
 	r := &request{result: result, name: f.Name, mayRefer: f.Coding == 0, back: back, madeAt: now}
 	isAlike := func(earlier *request) bool { return earlier.result == result && earlier.back == back }
 	if set.CountWithout() == 0 { // the fetcher has given up

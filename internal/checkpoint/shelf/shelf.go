@@ -132,7 +132,9 @@ func (s *Shelf) layout(of *pb.Snapshot) vector.Layout {
 
 // Hold takes a state's file, which has the given chunks. Add, Resume or Drop must follow.
 func (s *Shelf) Hold(of *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) *Item {
-	return s.hold(of, file, s.layout(of), fingerprint, chunks)
+	item := s.hold(of, file, s.layout(of), fingerprint, chunks)
+	item.copy.Index()
+	return item
 }
 
 func (s *Shelf) hold(of *pb.Snapshot, file member.File, layout vector.Layout, fingerprint vector.Fingerprint, chunks vector.Set) *Item {
@@ -174,7 +176,7 @@ func (s *Shelf) Resume(begun *Item) {
 
 // AddResult shelves a result that the host has by other means, whole and synced. It replaces any other of its step.
 func (s *Shelf) AddResult(of *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) *Item {
-	item := s.shelveResult(s.Hold(of, file, fingerprint, chunks))
+	item := s.shelveResult(s.hold(of, file, s.layout(of), fingerprint, chunks))
 	item.sealed = true
 	item.copy.EndSync(true)
 	return item
