@@ -4,37 +4,70 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 type archiveFlags struct {
-	Dir string `default:"swarmweave-archive" type:"path" help:"The archive's folder. Allow room for 8 states and 96 vectors of each stage, and three times that for states under 256 MiB."`
+	Dir string `default:"swarmweave-archive" type:"path" help:"The archive's folder. Allow room for 8 states and 128 vectors of each stage, and as much as you like for older checkpoints."`
 }
 
 type archiveCommand struct {
-	Token string `arg:"" env:"SWARMWEAVE_JOIN" help:"The run's secret token, from 'invite --coordinator'. It is not stored."`
+	Token  tokenArgument `arg:"" env:"SWARMWEAVE_JOIN" help:"The run's secret token, from 'invite --coordinator'. It is not stored."`
+	Script []string      `arg:"" optional:"" passthrough:"partial" help:"The volunteers' command, such as: python train.py. The archive then computes the weights itself, and they rest on no volunteer."`
 	archiveFlags
-	Port int `default:"7500" help:"The TCP port at which volunteers fetch from it, which must be open; 0 picks a free one."`
+	Port      int      `default:"7500" help:"The TCP port at which volunteers fetch from it, which must be open; 0 picks a free one."`
+	HistoryGB *float64 `name:"history-gb" placeholder:"GB" help:"The room for older checkpoints. The default is: half of what the disk has for them."`
 	// The two limits are off by default, as an archive that lags protects less. Set them to keep a part of a shared line free.
 	// Their gain was not measured, and the archive's entry does not discuss them (journal/43-the-archive.md).
 	UpLimitMbit   float32 `help:"Never upload faster than this."`
 	DownLimitMbit float32 `help:"Never download faster than this."`
 }
 
-func (c archiveCommand) Run(ctx context.Context, log *slog.Logger) error {
+const tokenVariable = "SWARMWEAVE_JOIN"
+
+// A tokenArgument may be left to its variable, though a script follows.
+type tokenArgument string
+
+// Decode leaves an argument that is no token to the script, if the variable has one.
+func (t *tokenArgument) Decode(ctx *kong.DecodeContext) error {
+	next := ctx.Scan.Peek()
+	if *t = tokenArgument(os.Getenv(tokenVariable)); *t == "" || next.Type == kong.FlagValueToken || identity.LooksLikeToken(next.String()) {
+		*t = tokenArgument(ctx.Scan.Pop().String())
+	}
+	return nil
+}
+
+func (c archiveCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Context) error {
 	const mbit = 1e6 / 8
 	asDaemon(log)
-	token, err := identity.ParseToken(c.Token)
+	token, err := identity.ParseToken(string(c.Token))
 	if err != nil {
 		return err
 	}
 	if min(c.UpLimitMbit, c.DownLimitMbit) < 0 {
 		return errors.New("speeds cannot be negative")
 	}
-	return peer.Run(ctx, peer.Config{
+	config := peer.Config{
 		Invite: identity.Invite{Coordinators: token.Coordinators, Pin: token.Authority.Pin()}, Authority: token.Authority,
 		Dir: c.Dir, Port: c.Port, AskRouter: true, UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, Log: log,
-	})
+	}
+	if c.HistoryGB != nil {
+		if gb := *c.HistoryGB; !(0 <= gb && gb < 1e9) {
+			return errors.New("--history-gb is a number of gigabytes, such as 200, or 0 to keep no older checkpoints")
+		}
+		config.HistoryBytes = new(uint64(*c.HistoryGB * 1e9))
+	}
+	if len(c.Script) > 0 {
+		script, err := scriptOf(c.Script, cli.Stderr)
+		if err != nil {
+			return err
+		}
+		config.Script = func(ctx context.Context, dir string) error { return runScript(ctx, script, dir) }
+	}
+	return peer.Run(ctx, config)
 }

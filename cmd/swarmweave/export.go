@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
@@ -45,11 +46,13 @@ func (c exportCommand) Run(ctx context.Context) error {
 	if unanswered != nil {
 		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", unanswered)
 	}
-	warnings := observe.TraceWarnings(model.Step, verdict.Traces)
+	var warnings []string
 	if c.Step == 0 {
-		warnings = append(warnings, behind(model, verdict.Last)...)
+		warnings = behind(model, verdict.Last)
+	} else if !slices.Contains(verdict.Traces, history.ErrLost) {
+		verdict.Traces = nil // older checkpoints are meant to outlast the receipts
 	}
-	for _, warning := range warnings {
+	for _, warning := range append(observe.TraceWarnings(model.Step, verdict.Traces), warnings...) {
 		fmt.Println("Warning:", warning)
 	}
 	return nil

@@ -27,7 +27,7 @@ type commands struct {
 	Peer          peerCommand          `cmd:"" help:"Run only the peer, for a trainer that is started separately."`
 	Coordinator   coordinatorCommand   `cmd:"" help:"Run one of a run's coordinators."`
 	Archive       archiveCommand       `cmd:"" help:"Keep the organiser's own copy of every stage's state, from which new volunteers can go on."`
-	Export        exportCommand        `cmd:"" help:"Write an archive's newest model, and its optimizer's state, as safetensors files."`
+	Export        exportCommand        `cmd:"" help:"Write an archive's newest model or an older one, and its optimizer's state, as safetensors files."`
 	Status        statusCommand        `cmd:"" help:"Say whether a run is healthy and what sets its pace, or what a peer is doing."`
 	Peers         peersCommand         `cmd:"" help:"List a run's peers."`
 	Contributions contributionsCommand `cmd:"" help:"List what each volunteer has given since the run began."`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -32,21 +33,24 @@ func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *termi
 	if err != nil {
 		return err
 	}
-	script, err := c.script()
+	script, err := scriptOf(c.Script, cli.Stderr)
 	if err != nil {
 		return err
 	}
-	script.Output = cli.Stderr
+	dir, err := filepath.Abs(c.Dir)
+	if err != nil {
+		return err
+	}
 	return volunteer.Volunteer{
 		Peer:   func(ctx context.Context) error { return c.run(ctx, config, line) },
 		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },
-		Train:  script.Run, Hours: c.Hours, Log: log,
+		Train:  func(ctx context.Context) error { return runScript(ctx, script, dir) }, Hours: c.Hours, Log: log,
 	}.Run(ctx)
 }
 
-func (c volunteerCommand) script() (script volunteer.Script, err error) {
-	if script.Command = c.Script; c.Script[0] == "--" {
-		script.Command = c.Script[1:]
+func scriptOf(command []string, output io.Writer) (script volunteer.Script, err error) {
+	if script.Command, script.Output = command, output; command[0] == "--" {
+		script.Command = command[1:]
 	}
 	if len(script.Command) == 0 {
 		return script, errors.New("give the trainer's command last, such as: python train.py")
@@ -54,9 +58,15 @@ func (c volunteerCommand) script() (script volunteer.Script, err error) {
 	if _, err := exec.LookPath(script.Command[0]); err != nil {
 		return script, fmt.Errorf("cannot start the trainer (%w): give its whole command, such as: python train.py", err)
 	}
-	dir, err := filepath.Abs(c.Dir)
-	// A script may print its environment, or send it to a logging service, and it has no need of the invite.
-	script.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "SWARMWEAVE_INVITE=") })
-	script.Env = append(script.Env, "SWARMWEAVE_PEER_DIR="+dir, "PYTHONUNBUFFERED=1")
-	return script, err
+	// A script may print its environment, or send it to a logging service, and it has no need of the invite or the token.
+	script.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, "SWARMWEAVE_INVITE=") || strings.HasPrefix(variable, tokenVariable+"=")
+	})
+	return script, nil
+}
+
+// runScript takes the absolute path of the folder that has the script's socket.
+func runScript(ctx context.Context, script volunteer.Script, dir string) error {
+	script.Env = append(slices.Clip(script.Env), "SWARMWEAVE_PEER_DIR="+dir, "PYTHONUNBUFFERED=1")
+	return script.Run(ctx)
 }

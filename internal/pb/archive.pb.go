@@ -289,7 +289,9 @@ type ArchiveAdvice struct {
 	// Those of the last that newcomers agree on, though none has trained. One counts once a probe finds it like another's.
 	Replayed []*Source `protobuf:"bytes,155,rep,name=replayed,proto3" json:"replayed,omitempty"`
 	// The ledger's records of the advice's checkpoints, but for step 0. A pipeline's come with its first stage.
-	Records       []*Checkpoint `protobuf:"bytes,300,rep,name=records,proto3" json:"records,omitempty"`
+	Records []*Checkpoint `protobuf:"bytes,300,rep,name=records,proto3" json:"records,omitempty"`
+	// With the first stage: what a schedule would tell the archive's scripts.
+	Settings      *Settings `protobuf:"bytes,301,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +441,13 @@ func (x *ArchiveAdvice) GetReplayed() []*Source {
 func (x *ArchiveAdvice) GetRecords() []*Checkpoint {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -954,7 +963,7 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/state.proto\"\x89\x03\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\x89\x03\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
@@ -976,7 +985,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
 	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\x12\"\n" +
 	"\flacks_result\x18\x96\x01 \x01(\x04R\vlacksResult\x12\"\n" +
-	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\x86\x06\n" +
+	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xbc\x06\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
 	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
@@ -997,7 +1006,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"makesFirst\x122\n" +
 	"\aopposed\x18\x96\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\aopposed\x122\n" +
 	"\breplayed\x18\x9b\x01 \x03(\v2\x15.swarmweave.v1.SourceR\breplayed\x124\n" +
-	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\"\xde\v\n" +
+	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
+	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xde\v\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -1081,10 +1091,11 @@ var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*Source)(nil),                   // 13: swarmweave.v1.Source
 	(*Source_Holder)(nil),            // 14: swarmweave.v1.Source.Holder
 	(*Checkpoint)(nil),               // 15: swarmweave.v1.Checkpoint
-	(*Position)(nil),                 // 16: swarmweave.v1.Position
-	(*Waiver)(nil),                   // 17: swarmweave.v1.Waiver
-	(Checkpoint_Basis)(0),            // 18: swarmweave.v1.Checkpoint.Basis
-	(*Verdict)(nil),                  // 19: swarmweave.v1.Verdict
+	(*Settings)(nil),                 // 16: swarmweave.v1.Settings
+	(*Position)(nil),                 // 17: swarmweave.v1.Position
+	(*Waiver)(nil),                   // 18: swarmweave.v1.Waiver
+	(Checkpoint_Basis)(0),            // 19: swarmweave.v1.Checkpoint.Basis
+	(*Verdict)(nil),                  // 20: swarmweave.v1.Verdict
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	9,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
@@ -1105,24 +1116,25 @@ var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	10, // 15: swarmweave.v1.ArchiveAdvice.opposed:type_name -> swarmweave.v1.Snapshot
 	13, // 16: swarmweave.v1.ArchiveAdvice.replayed:type_name -> swarmweave.v1.Source
 	15, // 17: swarmweave.v1.ArchiveAdvice.records:type_name -> swarmweave.v1.Checkpoint
-	5,  // 18: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	6,  // 19: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	7,  // 20: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	8,  // 21: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
-	16, // 22: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	2,  // 23: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	11, // 24: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
-	11, // 25: swarmweave.v1.ArchiveGlance.Archive.firm:type_name -> swarmweave.v1.Span
-	1,  // 26: swarmweave.v1.ArchiveGlance.Archive.doubt:type_name -> swarmweave.v1.ExportDoubt
-	16, // 27: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	17, // 28: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	18, // 29: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	19, // 30: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	16, // 18: swarmweave.v1.ArchiveAdvice.settings:type_name -> swarmweave.v1.Settings
+	5,  // 19: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	6,  // 20: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	7,  // 21: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	8,  // 22: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
+	17, // 23: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	2,  // 24: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	11, // 25: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	11, // 26: swarmweave.v1.ArchiveGlance.Archive.firm:type_name -> swarmweave.v1.Span
+	1,  // 27: swarmweave.v1.ArchiveGlance.Archive.doubt:type_name -> swarmweave.v1.ExportDoubt
+	17, // 28: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	18, // 29: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	19, // 30: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	20, // 31: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }
@@ -1131,6 +1143,7 @@ func file_swarmweave_v1_archive_proto_init() {
 		return
 	}
 	file_swarmweave_v1_checkpoint_proto_init()
+	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
 	file_swarmweave_v1_archive_proto_msgTypes[1].OneofWrappers = []any{}

@@ -50,6 +50,10 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
 	// A trainer that has gone cannot be told so.
 	emit := func(reply trainer.Reply) { _ = json.NewEncoder(conn).Encode(reply) }
 	c := &call{Peer: p, Request: request, held: held, ctx: ctx, emit: emit, conn: conn, began: time.Now()}
+	if err == nil && p.archivist != nil && !p.archivist.passesOn(c) {
+		c.conclude(p.archivist.answer(c))
+		return
+	}
 	if err == nil && (request.Op == trainer.OpTrial || request.Op == trainer.OpPipeline) {
 		c.conclude(c.work(conn, hangUp))
 		return

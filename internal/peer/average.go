@@ -80,7 +80,7 @@ func (c *call) handIn(layout vector.Layout) (string, error) {
 	}
 	c.mu.Lock()
 	inspector := c.member.Inspector()
-	c.trimDecoded(layout, decodedResults)
+	c.held.trimDecoded(layout, decodedResults)
 	c.mu.Unlock()
 	begun := time.Now()
 	file, input, endPreview, err := c.inspect(inspector, layout)

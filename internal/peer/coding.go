@@ -19,9 +19,6 @@ import (
 // A large one goes as soon as the next is begun.
 const decodedResults, decodedBudgetBytes = 3, 4 << 30
 
-// coding is what a peer has in a run with a target.
-type coding struct{ decoded []decodedResult }
-
 type decodedResult struct {
 	*resultstore.File
 	// toApply is false if it was asked for by its step. Whoever did that may be another than the trainer, and slower.
@@ -95,8 +92,8 @@ func (p *Peer) checkEarly() {
 func (c *call) keepDecoded(file *resultstore.File, step uint64, layout vector.Layout) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.trimDecoded(layout, decodedResults-1)
-	file.Step, c.decoded = step, append(c.decoded, decodedResult{file, c.Op != trainer.OpResult})
+	c.held.trimDecoded(layout, decodedResults-1)
+	file.Step, c.held.decoded = step, append(c.held.decoded, decodedResult{file, c.Op != trainer.OpResult})
 	return file.Name()
 }
 
@@ -104,7 +101,7 @@ func (c *call) keepDecoded(file *resultstore.File, step uint64, layout vector.La
 func (c *call) dropApplied() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.decoded = slices.DeleteFunc(c.decoded, func(d decodedResult) bool {
+	c.held.decoded = slices.DeleteFunc(c.held.decoded, func(d decodedResult) bool {
 		applied := d.toApply && c.State != nil && d.Step <= c.State.Step
 		if applied {
 			d.Remove()
@@ -114,10 +111,10 @@ func (c *call) dropApplied() {
 }
 
 // trimDecoded keeps no more than so many decoded results, within the budget. A trainer that has one open can go on reading.
-func (p *Peer) trimDecoded(layout vector.Layout, most int) {
-	for len(p.decoded) > most || int64(len(p.decoded))*layout.Plain().Bytes() > decodedBudgetBytes {
-		p.decoded[0].Remove()
-		p.decoded = p.decoded[1:]
+func (h *holdings) trimDecoded(layout vector.Layout, most int) {
+	for len(h.decoded) > most || int64(len(h.decoded))*layout.Plain().Bytes() > decodedBudgetBytes {
+		h.decoded[0].Remove()
+		h.decoded = h.decoded[1:]
 	}
 }
 

@@ -36,6 +36,9 @@ type holdings struct {
 	doubted int         // files that have just failed a read, and are being read again
 	marked  atomic.Bool // the store says on disk that the run has a state
 
+	refusal string // why the last recipe that a trainer gave was refused
+	decoded []decodedResult
+
 	fromOrganiser bool               // the first weights are to be made from the organiser's file
 	forged        map[uint32]forgery // by stage
 }

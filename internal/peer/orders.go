@@ -21,9 +21,8 @@ func (p *Peer) obey(order *pb.Order) {
 		p.introduce, p.epoch = order.Introduce, order.Epoch
 		ring(p.reportBell)
 	}
-	p.heedProbes(order)
 	if p.archivist != nil {
-		p.archivist.heed(now, order)
+		p.archivist.heed(order)
 	}
 	p.heed(order)
 	p.waiting = order.Waiting

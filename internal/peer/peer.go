@@ -39,9 +39,13 @@ type Config struct {
 	Invite identity.Invite
 	// Authority makes the peer an archive, which needs no ticket in its invite. A volunteer has none.
 	Authority *identity.Authority
-	Dir       string
-	Name      string
-	Port      int
+	// Script, in an archive, runs the training script once, for the socket in a folder. It is nil in one that only stores.
+	Script func(ctx context.Context, dir string) error
+	// HistoryBytes bounds an archive's older checkpoints. If it is nil, the disk's room does.
+	HistoryBytes *uint64
+	Dir          string
+	Name         string
+	Port         int
 	// Bind, unless it is nil, is the only address of the machine that the peer uses.
 	Bind net.IP
 	// AskRouter lets a peer behind NAT ask its router to forward a port.
@@ -84,7 +88,6 @@ type Peer struct {
 	sender  pacing.Sender
 	reporter
 	piping
-	coding
 
 	pace      *pb.Pace
 	pacedAt   time.Time
@@ -97,7 +100,6 @@ type Peer struct {
 	inputs    map[uint64]*os.File  // by step
 	holding   *member.Result       // the open attempt's, once it is whole
 	state     *holdings
-	probing   probing
 	seen      history.Witness
 	dossier   dossier
 	stranded  bool // the ledger has lost a step that it has seen

@@ -23,15 +23,15 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	defer c.mu.Unlock()
 	defer ring(c.reportBell)
 	if status.Code(err) == codes.FailedPrecondition {
-		c.refusal = status.Convert(err).Message()
-		c.log.Error("left the run until a trainer has its recipe", "why", c.refusal)
-		return trainer.Reply{}, failure(trainer.CodeWrongRecipe, "%s", c.refusal)
+		c.held.refusal = status.Convert(err).Message()
+		c.log.Error("takes no trainer until one has the run's recipe", "why", c.held.refusal)
+		return trainer.Reply{}, failure(trainer.CodeWrongRecipe, "%s", c.held.refusal)
 	}
 	if err != nil {
 		return trainer.Reply{}, err
 	}
 	if len(c.Recipe) > 0 {
-		c.refusal = ""
+		c.held.refusal = ""
 	}
 	if s := c.member.Schedule(); s != nil && reply.Values > 0 && s.Values != reply.Values && !slices.Contains(reply.StageValues, s.Values) {
 		c.voidEpoch = s.Epoch
@@ -43,8 +43,8 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 func (c *call) checkAccepted() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.refusal != "" {
-		return failure(trainer.CodeWrongRecipe, "%s", c.refusal)
+	if c.held.refusal != "" {
+		return failure(trainer.CodeWrongRecipe, "%s", c.held.refusal)
 	}
 	return nil
 }

@@ -42,7 +42,6 @@ type reporter struct {
 	voidEpoch uint64 // its schedules are for a recipe that has been replaced
 	introduce bool
 	leaving   bool
-	refusal   string // why the last recipe that a trainer gave was refused
 }
 
 // report is the peer's clock. It reports at a steady beat, with traffic, and at once when there is news.
@@ -106,15 +105,14 @@ func (p *Peer) tick(now time.Time) {
 func (p *Peer) newReport(now time.Time) *pb.Report {
 	p.number++
 	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, Seen: p.seen.Latest(), Testimonies: p.dossier.show()}
-	report.Leaving, report.Refusal = p.leaving || p.refusal != "", p.refusal
+	report.Leaving, report.Refusal = p.leaving || p.state.refusal != "", p.state.refusal
 	p.member.Report(now, report)
 	if p.archivist != nil {
-		report.Archive = p.archivist.summary()
+		report.Archive = p.archivist.summary(now)
 	} else {
 		report.Standing = p.state.Standing(now)
 	}
 	p.admitUnread(report)
-	p.showProbes(now, report)
 	if refusal := p.results.Quota.Refused(); refusal != nil {
 		report.OverLimitWithAside = new(uint64(refusal.AsideBytes))
 	}
@@ -208,7 +206,7 @@ func (p *Peer) part() {
 	}
 }
 
-func (p *Peer) isWilling() bool { return p.refusal == "" && !p.stranded }
+func (p *Peer) isWilling() bool { return p.state.refusal == "" && !p.stranded }
 
 // isForsaken says that no order is to be expected.
 func (p *Peer) isForsaken() bool {

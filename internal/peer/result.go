@@ -212,6 +212,10 @@ func measure(receipt *pb.Receipt, reading member.Reading) (damaged []int, square
 
 func (c *call) awaitBounds() (bounds *pb.Bounds, err error) {
 	err = c.await(func(time.Time) (bool, error) {
+		if c.archivist != nil {
+			bounds = c.archivist.settings.GetBounds()
+			return c.archivist.settings != nil, nil
+		}
 		s := c.member.Schedule()
 		if s != nil {
 			bounds = s.Bounds

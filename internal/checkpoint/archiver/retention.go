@@ -33,11 +33,11 @@ func fileOf(record *pb.Checkpoint, at *pb.Snapshot) *pb.Checkpoint_File {
 }
 
 // named is what the records say of a state, or nil.
-func (a *Archive) named(item *shelf.Item) (named *pb.Named) {
+func (a *Archive) named(at *pb.Snapshot) (named *pb.Named) {
 	for _, record := range a.records {
-		if file := fileOf(record, item.Snapshot); file != nil && !named.GetSettled() {
+		if file := fileOf(record, at); file != nil && !named.GetSettled() {
 			named = &pb.Named{
-				Source: &pb.Source{Snapshot: item.Snapshot}, Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis,
+				Source: &pb.Source{Snapshot: at}, Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis,
 				Own: file.Basis == pb.Checkpoint_BASIS_ARCHIVE,
 			}
 		}
@@ -50,7 +50,7 @@ func (a *Archive) label() {
 	for _, s := range a.advised() {
 		for _, item := range s.states() {
 			if item.Named == nil {
-				item.Named = a.named(item)
+				item.Named = a.named(item.Snapshot)
 			}
 			if item.Named != nil && item.Step < s.Shelf.Floor() {
 				item.Save = nil
@@ -86,7 +86,7 @@ func (a *Archive) models(stages []*Stage) []*model {
 	for _, s := range stages {
 		best, isSettled := map[uint64]*shelf.Item{}, map[uint64]bool{}
 		for _, item := range s.states() {
-			if named := a.named(item); item.Step > 0 && (named.GetSettled() || !isSettled[item.Step] && (named != nil || a.inherited[item])) {
+			if named := a.named(item.Snapshot); item.Step > 0 && (named.GetSettled() || !isSettled[item.Step] && (named != nil || a.inherited[item])) {
 				best[item.Step], isSettled[item.Step] = item, named == nil || named.Settled
 			}
 		}

@@ -283,8 +283,9 @@ func TestAStateInDoubtIsExportedOnlyByItsStep(t *testing.T) {
 	}
 	for why, doubt := range map[string]func(archive){
 		"the archive's own script": func(a archive) {
-			a.save(0, 32, "w")
-			testkit.Check(t, a.Objections().Put(&pb.Snapshot{Step: 20}))
+			file := a.saveUnnamed(0, 32, "w")
+			a.name(file, pb.Checkpoint_BASIS_TWO_KEYS)
+			testkit.Check(t, a.Objections().Put(file.Snapshot))
 		},
 		"an older release": func(a archive) { older(a, "doubted-") },
 		"given up": func(a archive) {

@@ -171,7 +171,7 @@ func stateOf(file *checkpointstore.File, records []*pb.Checkpoint, objections []
 			}
 		}
 	}
-	isObjected := func(to *pb.Snapshot) bool { return to.Stage == at.Stage && to.Step <= at.Step }
+	isObjected := func(to *pb.Snapshot) bool { return checkpoint.Same(to, at) }
 	switch isNamed := state.Basis != pb.Checkpoint_BASIS_UNSPECIFIED; {
 	case at.Step == 0, !isNamed && file.Origin < checkpointstore.Inherited:
 		return nil

@@ -137,7 +137,10 @@ func (v Store) open(path string) *File {
 	file, err := os.OpenFile(path, mode, 0)
 	f := newFile(file, named(filepath.Base(path)))
 	f.store, f.path, f.unopened = v, path, err
-	f.readOrigin()
+	// Once it is sealed, an older release's name would pass for that of a file which it had borne out.
+	if f.readOrigin(); f.Origin == Fetched && !v.ReadOnly && !strings.Contains(filepath.Base(path), fetchedInName) {
+		f.unopened = v.Adopt(f, f.Snapshot)
+	}
 	return f
 }
 

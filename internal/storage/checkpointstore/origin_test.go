@@ -48,6 +48,19 @@ func TestAFetchedFileNeverPassesForOwn(t *testing.T) {
 	}
 }
 
+func TestWhatAnOlderReleaseHadNotSealedIsNeverInherited(t *testing.T) {
+	_, saved := saveSketched(t)
+	store := checkpointstore.Store{Dir: t.TempDir()}
+	file := testkit.Must(store.Create(saved.Snapshot))
+	testkit.Must(file.WriteAt([]byte("weights\x00"), 0))
+	testkit.Check(t, os.Rename(file.Name(), strings.Replace(file.Name(), "fetched-", "from-ab-", 1)))
+	file, _ = reopen(t, store)
+	testkit.Check(t, file.Seal())
+	if found, contents := reopen(t, store); found.Origin != checkpointstore.Fetched || !contents.Sound {
+		t.Errorf("it finds origin %d", found.Origin)
+	}
+}
+
 func TestAnOlderReleasesFileIsInheritedOnlyIfThatHadBorneItOut(t *testing.T) {
 	for _, c := range []struct {
 		inName  string

@@ -59,6 +59,9 @@ func ParseToken(text string) (Token, error) {
 	return Token{Coordinators: coordinators, Authority: &Authority{ed25519.NewKeyFromSeed(seed)}}, nil
 }
 
+// LooksLikeToken tells one, whole or not, from other words.
+func LooksLikeToken(text string) bool { return strings.Contains(text, tokenPrefix) }
+
 // pack writes prefix, then in base64: a head of fixed length, the addresses, and a checksum of both.
 func pack(prefix string, head []byte, addresses []string) string {
 	body := append(head, strings.Join(addresses, " ")...)

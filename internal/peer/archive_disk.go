@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint"
-	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 )
@@ -17,6 +17,8 @@ const (
 	scrubEvery = 5 * time.Second
 	// A doubted file is given this long to be read again, before status shows that an export would do without it.
 	rereadingTakes = 3 * time.Second
+	// A failed write is reported for this long. A fetch that cannot write tries again well within that.
+	writeErrorLasts = 10 * time.Second
 )
 
 // A diskRecord is what an archive has seen of its disk.
@@ -29,7 +31,7 @@ type diskRecord struct {
 	exportStep              *uint64 // as last reported
 }
 
-func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < checkpoint.WriteErrorLasts }
+func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < writeErrorLasts }
 
 func (d diskRecord) trouble() *pb.DiskTrouble {
 	trouble := &pb.DiskTrouble{DamagedFiles: uint32(len(d.states) + len(d.results) + len(d.others))}
@@ -54,6 +56,22 @@ func (f archivedFile) WriteAt(chunk []byte, offset int64) (int, error) {
 	return n, f.archivist.noteWrite(err)
 }
 
+// Seal is called without the lock.
+func (f archivedFile) Seal() error {
+	err := f.File.Seal()
+	f.archivist.mu.Lock()
+	defer f.archivist.mu.Unlock()
+	return f.archivist.noteWrite(err)
+}
+
+// storedFile is for any of an archive's files. Those that its scripts save are not wrapped.
+func storedFile(file member.File) *checkpointstore.File {
+	if wrapped, ok := file.(archivedFile); ok {
+		return wrapped.File
+	}
+	return file.(*checkpointstore.File)
+}
+
 // noteWrite returns its argument. The peer's lock must be held.
 func (a *archivist) noteWrite(err error) error {
 	if err != nil {
@@ -71,16 +89,53 @@ func (a *archivist) scrub(ctx context.Context) {
 		began := time.Now()
 		a.mu.Lock()
 		a.countDamage()
-		items := slices.DeleteFunc(a.copies.Items(), func(item *archive.Item) bool { return item.Kind == archive.Deposit }) // it may be renamed
+		stages, records := slices.Clone(a.stages), a.copies.Records()
 		a.mu.Unlock()
-		for _, item := range items {
-			if ctx.Err() == nil && !item.File.(archivedFile).ReadsBack() {
-				a.mu.Lock()
-				a.copies.Condemn(item)
-				a.mu.Unlock()
-			}
+		for _, h := range stages {
+			a.scrubShelf(ctx, h.shelf)
 		}
+		a.scrubRecords(records)
 		rest = max(scrubEvery, scrubRest*time.Since(began))
+	}
+}
+
+func (a *archivist) scrubShelf(ctx context.Context, s *shelf.Shelf) {
+	items := func() []*shelf.Item { return slices.Concat(s.States(), s.Results()) }
+	a.mu.Lock()
+	all := items()
+	a.mu.Unlock()
+	for _, item := range all {
+		file := storedFile(item.File)
+		if ctx.Err() != nil || file.IsUnsealed() || file.ReadsBack() {
+			continue
+		}
+		a.mu.Lock()
+		if slices.Contains(items(), item) {
+			file.Doubt()
+			s.Drop(item)
+		}
+		a.mu.Unlock()
+	}
+}
+
+// scrubRecords writes the checkpoints' records again that are damaged, and removes the receipts of results that have gone.
+func (a *archivist) scrubRecords(records []*pb.Checkpoint) {
+	for _, record := range records {
+		_ = a.store.Checkpoints().Put(record) // a full disk shows by itself
+	}
+	receipts, _ := a.store.Receipts().All()
+	held := map[uint64]bool{} // by history
+	for _, at := range a.store.Results().List() {
+		held[at.History] = true
+	}
+	a.mu.Lock()
+	stages := a.stages[:a.copies.Stages()]
+	spare := slices.DeleteFunc(receipts, func(r *pb.Receipt) bool {
+		return held[r.History] || int(r.Stage) >= len(stages) || stages[r.Stage].shelf.Receipt(r.Step).GetHistory() == r.History
+	})
+	a.mu.Unlock()
+	for _, receipt := range spare {
+		a.store.Receipts().Remove(receipt)
 	}
 }
 
@@ -91,14 +146,18 @@ func (a *archivist) countDamage() {
 	a.disk.others = damaged.Deposits().List()
 }
 
-// SetAside has the file read once more, which tells a failed read from damage.
-func (a *archivist) SetAside(item *archive.Item) {
+// reread has a file read once more, which tells a failed read from damage. The peer's lock is held.
+func (a *archivist) reread(k kind, file *checkpointstore.File) {
 	a.disk.doubtedAt = time.Now()
-	item.File.(archivedFile).Doubt()
+	a.unread.Add(1)
+	a.running.Go(func() {
+		defer a.unread.Add(-1)
+		a.restoreFile(a.working, k, file, true)
+	})
 }
 
-func (a *archivist) setDamagedAside(kind archive.Kind, file *checkpointstore.File) {
-	path, err := file.SetAside(a.storeOf(a.store.Damaged(), kind).Dir)
+func (a *archivist) setDamagedAside(k kind, file *checkpointstore.File) {
+	path, err := file.SetAside(a.storeOf(a.store.Damaged(), k).Dir)
 	a.log.Error("set a damaged file aside, and will replace it if any peer can; check the archive's disk",
 		"stage", file.Snapshot.Stage, "step", file.Snapshot.Step, "path", path)
 	if err != nil {
