@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -21,6 +22,8 @@ type Change struct {
 	LearningRateFactor *float64           `json:"learning_rate_factor,omitempty"`
 	// Waivers let stages roll back. The next change withdraws any that has not been used.
 	Waivers []Waiver `json:"waivers,omitempty"`
+	// Objection is an archive's, and pauses a run that is running.
+	Objection *pb.Verdict `json:"-"`
 	// BackedUp has, by stage, its last step before a backup was made and its last step after.
 	BackedUp map[uint32][2]uint64 `json:"backed_up,omitempty"`
 	// BackingUp reserves the steps between which a backup that is about to be made will end. Releases takes that back.
@@ -35,6 +38,9 @@ type Waiver struct {
 	LastStep uint64 `json:"last_step"`
 	// StalledAtMs names the stall. The word lapses with it.
 	StalledAtMs uint64 `json:"stalled_at_ms"`
+	// One that Rewinds needs no stall, but a checkpoint of ToStep. One that Accepts gives nothing up, and settles that checkpoint.
+	Rewinds bool `json:"rewinds,omitempty"`
+	Accepts bool `json:"accepts,omitempty"`
 }
 
 // Check says what is wrong with a change, in the words of `swarmweave set`.
@@ -63,12 +69,27 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 		next.LearningRateFactor = *c.LearningRateFactor
 	}
 	for _, w := range c.Waivers {
-		next.Waivers = append(next.Waivers, &pb.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs})
+		next.Waivers = append(next.Waivers, &pb.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs, Rewinds: w.Rewinds, Accepts: w.Accepts})
 	}
-	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() {
-		next.Waivers = old.GetWaivers() // a backup may be made by the clock, and withdraws nothing
+	if next.Objections = old.GetObjections(); c.Objection != nil {
+		isReplaced := func(v *pb.Verdict) bool { return v.Compared.GetStage() == c.Objection.Compared.GetStage() }
+		next.Objections = append(slices.DeleteFunc(slices.Clone(next.Objections), isReplaced), c.Objection)
+		next.State = cmp.Or(next.State, pb.Controls_STATE_PAUSED)
+	}
+	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil {
+		next.Waivers = old.GetWaivers() // these are not the organiser's doing, and withdraw nothing
 	}
 	return next
+}
+
+// Objection returns the last of a stage for which the run has been paused, or nil. The controls may be nil.
+func Objection(of *pb.Controls, stage uint32) *pb.Verdict {
+	for _, v := range of.GetObjections() {
+		if v.Compared.GetStage() == stage {
+			return v
+		}
+	}
+	return nil
 }
 
 // Lacks reports whether a plan, which may be nil, is older than the controls.

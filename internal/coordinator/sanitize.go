@@ -30,6 +30,11 @@ func (c *Coordinator) sanitize(from *session, report *pb.Report) {
 	for _, saved := range report.Standing.GetSaved() {
 		saved.ResultBits = 0 // a state is never quantized
 	}
+	for _, save := range report.Standing.GetSaves() {
+		if save.Inherited = false; save.Snapshot != nil {
+			save.Snapshot.ResultBits = 0
+		}
+	}
 	if schedule := report.Hello.GetSchedule(); schedule != nil {
 		shown := schedule.Seal
 		schedule.Seal = nil

@@ -104,6 +104,7 @@ func (c *Coordinator) conduct(ctx context.Context, deposed <-chan struct{}) erro
 		c.notePlan(t, plan)
 	}
 	c.log.Info("conducting", "epoch", claimed.Epoch)
+	c.tendCheckpoints(t) // no advice may go out without the first weights
 	c.startTerm(t)
 	defer c.endTerm()
 	c.running.Go(func() { c.plan(t) })
@@ -151,7 +152,7 @@ func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Confi
 	defer c.watchdog.Begin(writing)()
 	ctx, cancel := context.WithTimeout(ctx, 3*ledgerTimeout)
 	defer cancel()
-	config := conductor.Config{Settings: c.ledger.Settings(), ChunkValues: vector.ChunkValues, Log: c.log, Abreast: inParallel}
+	config := conductor.Config{Settings: c.ledger.Settings(), ChunkValues: vector.ChunkValues, Log: c.log, Abreast: inParallel, Seed: rand.Uint64()}
 	claimed, err := c.ledger.Claim(ctx)
 	if err != nil {
 		return nil, config, err
@@ -162,6 +163,9 @@ func (c *Coordinator) claim(ctx context.Context) (*records.Term, conductor.Confi
 	config.Epoch = claimed.Epoch
 	config.RecordedAt, _ = c.recordedAt.Load().(time.Time)
 	if config.Record, err = claimed.Rounds(ctx); err != nil {
+		return nil, config, err
+	}
+	if config.Checkpoints, err = claimed.Checkpoints(ctx); err != nil {
 		return nil, config, err
 	}
 	config.Plans, config.LastReceipts, err = claimed.Inheritance(ctx)
@@ -212,6 +216,12 @@ func (c *Coordinator) drive(t *term, event func(now time.Time)) {
 		if receipts := t.barrier.Pass(verdict); receipts != nil {
 			c.running.Go(func() { c.commit(t, receipts) })
 		}
+	}
+	for _, record := range out.Checkpoints {
+		c.running.Go(func() { c.name(t, record) })
+	}
+	for _, record := range out.Forgotten {
+		c.running.Go(func() { c.store(t, func(ctx context.Context) error { return t.ledger.ForgetCheckpoint(ctx, record) }) })
 	}
 	if out.Record != nil {
 		c.running.Go(func() { c.record(t, out.Record) })
@@ -268,7 +278,7 @@ func (c *Coordinator) plan(t *term) {
 		}
 		var survey *conductor.Survey
 		latest := c.controls(t.ctx)
-		c.readForLosses(t)
+		c.tendCheckpoints(t)
 		c.drive(t, func(now time.Time) {
 			t.conductor.Control(latest)
 			survey = t.conductor.Survey(now)

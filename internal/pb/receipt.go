@@ -117,3 +117,11 @@ func (r *Receipt) NextDispute(afterStep, beforeStep uint64) *Dispute {
 	}
 	return &Dispute{AfterStep: afterStep, BeforeStep: beforeStep, Earlier: earlier}
 }
+
+// LastInherited is the stage's last step that a release without checkpoints has decided, or 0. The receipt may be nil.
+func (r *Receipt) LastInherited() uint64 {
+	if r != nil && r.InheritedStep != nil {
+		return *r.InheritedStep
+	}
+	return r.GetStep()
+}

@@ -172,9 +172,8 @@ type Membership struct {
 	// The schedule in force, with every hand-in that the leader has heard of.
 	Schedule *Schedule `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	Closed   bool      `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
-	// The state that the hand-ins have elected, if any, and the set of seats whose sketches agree with it.
-	Sketch        *Sketch `protobuf:"bytes,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	AgreeingSeats []byte  `protobuf:"bytes,4,opt,name=agreeing_seats,json=agreeingSeats,proto3" json:"agreeing_seats,omitempty"`
+	// The set of seats whose votes came with the hand-ins that count.
+	SketchedSeats []byte `protobuf:"bytes,4,opt,name=sketched_seats,json=sketchedSeats,proto3" json:"sketched_seats,omitempty"`
 	// The step's votes so far, under whatever plan. Until the round's clock runs, the schedule names only its plan, stage and step.
 	Camps []*Camp `protobuf:"bytes,5,rep,name=camps,proto3" json:"camps,omitempty"`
 	// The states on which its microbatches were done under that plan, each with the first replica to show it.
@@ -229,16 +228,9 @@ func (x *Membership) GetClosed() bool {
 	return false
 }
 
-func (x *Membership) GetSketch() *Sketch {
+func (x *Membership) GetSketchedSeats() []byte {
 	if x != nil {
-		return x.Sketch
-	}
-	return nil
-}
-
-func (x *Membership) GetAgreeingSeats() []byte {
-	if x != nil {
-		return x.AgreeingSeats
+		return x.SketchedSeats
 	}
 	return nil
 }
@@ -342,16 +334,15 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\rR\telapsedMs\x12\x1d\n" +
 	"\n" +
-	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\xc2\x02\n" +
+	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\x99\x02\n" +
 	"\n" +
 	"Membership\x123\n" +
 	"\bschedule\x18\x01 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12\x16\n" +
-	"\x06closed\x18\x02 \x01(\bR\x06closed\x12-\n" +
-	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12%\n" +
-	"\x0eagreeing_seats\x18\x04 \x01(\fR\ragreeingSeats\x12)\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\x12%\n" +
+	"\x0esketched_seats\x18\x04 \x01(\fR\rsketchedSeats\x12)\n" +
 	"\x05camps\x18\x05 \x03(\v2\x13.swarmweave.v1.CampR\x05camps\x12/\n" +
 	"\bworkings\x18\x06 \x03(\v2\x13.swarmweave.v1.CampR\bworkings\x125\n" +
-	"\theirlooms\x18\x14 \x03(\v2\x17.swarmweave.v1.SnapshotR\theirlooms\"\x86\x01\n" +
+	"\theirlooms\x18\x14 \x03(\v2\x17.swarmweave.v1.SnapshotR\theirloomsJ\x04\b\x03\x10\x04\"\x86\x01\n" +
 	"\x04Camp\x12-\n" +
 	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
 	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06voters\x12\x1d\n" +
@@ -377,25 +368,24 @@ var file_swarmweave_v1_record_proto_goTypes = []any{
 	(*Membership)(nil),  // 2: swarmweave.v1.Membership
 	(*Camp)(nil),        // 3: swarmweave.v1.Camp
 	(*Schedule)(nil),    // 4: swarmweave.v1.Schedule
-	(*Sketch)(nil),      // 5: swarmweave.v1.Sketch
-	(*Snapshot)(nil),    // 6: swarmweave.v1.Snapshot
+	(*Snapshot)(nil),    // 5: swarmweave.v1.Snapshot
+	(*Sketch)(nil),      // 6: swarmweave.v1.Sketch
 	(*Volunteer)(nil),   // 7: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_record_proto_depIdxs = []int32{
 	1, // 0: swarmweave.v1.RoundRecord.clocks:type_name -> swarmweave.v1.Clock
 	2, // 1: swarmweave.v1.RoundRecord.memberships:type_name -> swarmweave.v1.Membership
 	4, // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
-	5, // 3: swarmweave.v1.Membership.sketch:type_name -> swarmweave.v1.Sketch
-	3, // 4: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
-	3, // 5: swarmweave.v1.Membership.workings:type_name -> swarmweave.v1.Camp
-	6, // 6: swarmweave.v1.Membership.heirlooms:type_name -> swarmweave.v1.Snapshot
-	5, // 7: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
-	7, // 8: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3, // 3: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
+	3, // 4: swarmweave.v1.Membership.workings:type_name -> swarmweave.v1.Camp
+	5, // 5: swarmweave.v1.Membership.heirlooms:type_name -> swarmweave.v1.Snapshot
+	6, // 6: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
+	7, // 7: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_record_proto_init() }

@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"errors"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
@@ -32,14 +31,11 @@ func (s *stage) reject(now time.Time, seat *seat, why string) {
 	s.refuse(now, seat, seat.rejected)
 }
 
-// hasQuorum reports whether the members are enough to commit, and to end a tie.
+// hasQuorum reports whether the members are enough to commit.
 // If they are not by the deadline, it aborts the step.
 func (s *stage) hasQuorum(now time.Time) bool {
 	overdue := s.elapsed(now) > s.deadline
 	err := s.admission().Shortfall(overdue)
-	if s.isTied() {
-		err = errors.New(s.tie().String())
-	}
 	if s.lacksQuorum = err != nil; s.lacksQuorum && overdue {
 		s.abort(now, err.Error())
 	}

@@ -1,85 +1,123 @@
 package conductor
 
 import (
-	"fmt"
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
+// An archive reports twice a second. It has no seat, so it is given longer than a member.
+const archiveSilentAfter = 5 * time.Second
+
+type heardArchive struct {
+	*pb.Report
+	at time.Time
+}
+
 // hearArchive answers an archive. It is no volunteer, so no plan places it.
 func (c *Conductor) hearArchive(now time.Time, from Arrival) {
-	order := &pb.Order{Epoch: c.epoch, ArchiveAdvice: c.archives.Hear(now, from.ID, from.Report, c.census, c.stages[0].resultBytes())}
-	_, order.Findings = c.census.Probes(from.ID)
-	for stage, advice := range order.ArchiveAdvice {
-		advice.BackedUp, advice.BackingUp = controls.Pins(c.controls, uint32(stage))
-		advice.Deposit, advice.Pipelined = c.stages[stage].offer(), c.isPipelined()
-		if advice.MakesFirst = c.stages[stage].makesFirst(); advice.Deposit != nil {
-			advice.First = c.stages[stage].deposit().first
-		}
+	if old := c.archives[from.ID]; old.GetLife() != from.Report.Life || old.GetNumber() < from.Report.Number {
+		c.archives[from.ID] = heardArchive{from.Report, now}
 	}
-	for stage, standing := range from.Report.Archive.Stages[:min(len(from.Report.Archive.Stages), len(order.ArchiveAdvice))] {
-		for _, saved := range standing.Saved {
-			if c.revoked[saved.GivenBy] {
-				order.ArchiveAdvice[stage].Revoked = append(order.ArchiveAdvice[stage].Revoked, saved.GivenBy)
+	c.orderArchive(from.ID)
+}
+
+func (c *Conductor) orderArchive(id uint64) {
+	order := &pb.Order{Epoch: c.epoch}
+	for _, s := range c.stages {
+		advice := c.registrar.AdviseArchive(id, cmp.Or(standingIn(c.archives[id].Report, s.index), &pb.Standing{}), s.index)
+		advice.BackedUp, advice.BackingUp = controls.Pins(c.controls, uint32(s.index))
+		advice.Deposit, advice.MakesFirst = s.offer(), advice.MakesFirst || s.makesFirst()
+		order.ArchiveAdvice = append(order.ArchiveAdvice, advice)
+	}
+	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{id, order}) })
+}
+
+// standingIn is nil while an archive reads its disk, or has had no conductor to advise it.
+func standingIn(report *pb.Report, stage int) *pb.Standing {
+	if stage >= len(report.Archive.Stages) {
+		return nil
+	}
+	return report.Archive.Stages[stage]
+}
+
+// archivesHeard yields the last reports of the archives that have made one lately, in the order of their IDs.
+func (c *Conductor) archivesHeard(now time.Time, within time.Duration) iter.Seq2[uint64, *pb.Report] {
+	return func(yield func(uint64, *pb.Report) bool) {
+		for _, id := range slices.Sorted(maps.Keys(c.archives)) {
+			if h := c.archives[id]; !h.Leaving && !c.revoked[id] && now.Sub(h.at) <= within && !yield(id, h.Report) {
+				return
 			}
 		}
 	}
-	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{from.ID, order}) })
 }
 
-// serves reports whether a volunteer's snapshots can be had. Those of one that has left can, while it parts.
-// A key that has not introduced itself is in no list of peers, so the organiser could not revoke it.
-func (v *volunteer) serves(now time.Time) bool {
-	return v.hello != nil && (v.silence(now) == nil || (v.last.GetStanding().GetParting() && !v.revoked && !v.IsSilent(now)))
+// isArchived reports whether any archive answers, and can write.
+func (c *Conductor) isArchived(now time.Time) bool {
+	for _, h := range c.archives {
+		if !h.Leaving && now.Sub(h.at) <= archiveSilentAfter && h.Archive.Trouble.GetWriteError() == "" {
+			return true
+		}
+	}
+	return false
 }
 
-// stay is nil for a volunteer without a state, whose orders need not carry it.
-func (c *Conductor) stay(now time.Time, v *volunteer) *bool {
-	if v.last.GetStanding() == nil {
+// Objection returns an archive's finding against the members' states, for which the run should pause, or nil.
+// It is returned until the controls have it.
+func (c *Conductor) Objection() *pb.Verdict {
+	for _, s := range c.stages {
+		heeded := controls.Objection(c.controls, uint32(s.index))
+		if v := s.objection(); v != nil && (heeded == nil || v.Compared.Step > heeded.Compared.GetStep()) {
+			return v
+		}
+	}
+	return nil
+}
+
+// objection is nil once the steps that it is about have been given up.
+func (s *stage) objection() (newest *pb.Verdict) {
+	if len(s.last.GetTie()) > 0 {
+		newest = s.contradiction
+	}
+	for _, report := range s.archivesHeard(s.tickedAt, archiveSilentAfter) {
+		v := standingIn(report, s.index).GetObjection()
+		if at := v.GetCompared(); at.GetStep() > newest.GetCompared().GetStep() && !checkpoint.Rollbacks(s.last.GetRollbacks()).Undid(at.Step) {
+			newest = v
+		}
+	}
+	return newest
+}
+
+// glanceAtStates is nil in a run that has neither a state nor an archive.
+func (c *Conductor) glanceAtStates(now time.Time) *pb.ArchiveGlance {
+	hasState := func(s *stage) bool { return s.last.GetStateful() || s.last.GetSketched() }
+	if len(c.archives) == 0 && c.registrar.Holders() == nil && !slices.ContainsFunc(c.stages, hasState) {
 		return nil
 	}
-	return c.archives.Stay(now, v.id, c.census)
-}
-
-// Unread lists old receipts that would show who had the steps which a stage lacks. Give each to Learn or Miss.
-func (c *Conductor) Unread() []*pb.Position { return c.losses.Unread() }
-
-// Learn takes a receipt that was unread.
-func (c *Conductor) Learn(receipt *pb.Receipt) {
-	if c.losses.Learn(receipt, c.stages[receipt.Stage].last.GetRollbacks()) {
-		c.noteMembers(receipt) // a rollback would make them the last, and they may have been forgotten
+	glance := &pb.ArchiveGlance{Losses: c.Losses(), LastHolders: c.registrar.LastHolders()}
+	for _, s := range c.stages {
+		glance.Stages = append(glance.Stages, c.registrar.Glance(s.index))
+		glance.Stages[s.index].Objection = s.objection()
 	}
-}
-
-// Miss says that a receipt which was unread is too old to be kept.
-func (c *Conductor) Miss(at *pb.Position) { c.losses.Miss(at) }
-
-// Losses are the stages that stall for lack of their states, as a glance would show them.
-func (c *Conductor) Losses() []*pb.ArchiveGlance_Loss { return c.losses.Glance() }
-
-// rollBack ends the open step of a stage whose last steps are given up, and reports whether it did.
-func (s *stage) rollBack(now time.Time) bool {
-	rollback, waived := s.losses.Rollback(s.last, s.controls.GetWaivers())
-	if rollback == nil || s.plan == nil {
-		return false
+	for _, id := range slices.Sorted(maps.Keys(c.archives)) {
+		h := c.archives[id]
+		archive := &pb.ArchiveGlance_Archive{
+			Id: id, Reachable: h.Address != "", Silent: h.Leaving || now.Sub(h.at) > archiveSilentAfter, ExportStep: h.Archive.ExportStep, Trouble: h.Archive.Trouble,
+		}
+		for stage, standing := range h.Archive.Stages {
+			if step, has := registrar.Reach(standing, uint32(stage)); has {
+				archive.Copies = append(archive.Copies, &pb.Position{Stage: uint32(stage), Step: step})
+			}
+			archive.Spans, archive.Computes = append(archive.Spans, standing.Spans...), archive.Computes || standing.Computes
+		}
+		glance.Archives = append(glance.Archives, archive)
 	}
-	why := fmt.Sprintf("all who had the result of step %d are revoked or have lost it", rollback.ToStep+1)
-	if waived {
-		why = "the organiser has given up steps that nobody who answers has"
-	}
-	receipt := s.receipt(now)
-	receipt.Members, receipt.Slices, receipt.Rollbacks = nil, nil, checkpoint.Rollbacks(receipt.Rollbacks).With(rollback)
-	receipt.Aborted = fmt.Sprintf("%s, so the stage goes back to its state after step %d", why, rollback.ToStep)
-	return s.endForRollback(func() { s.store(now, receipt) })
-}
-
-// endForRollback lets a step end even in a run that is paused or stopped, and reports whether it did.
-func (s *stage) endForRollback(end func()) bool {
-	s.rollsBack = true
-	end()
-	s.rollsBack = s.decided
-	return s.decided
+	return glance
 }

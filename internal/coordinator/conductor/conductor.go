@@ -10,7 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth/estimator"
-	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -39,6 +39,12 @@ type Config struct {
 	LargeStage int
 	// LargeStateBytes is checkpoint.LargeBytes, likewise.
 	LargeStateBytes uint64
+	// Interval and SettleAfter are package registrar's, likewise.
+	Interval, SettleAfter uint64
+	// Checkpoints are all that the ledger has.
+	Checkpoints []*pb.Checkpoint
+	// Seed is for the draws of who computes one, so no peer may know it.
+	Seed uint64
 }
 
 // A Dispatch is an order for one peer.
@@ -58,6 +64,8 @@ type Output struct {
 	Receipts []*pb.Receipt
 	// Record, if any, is to be stored too. Call Recorded for it.
 	Record *pb.RoundRecord
+	// Checkpoints are to be stored. Call Named for each. The Forgotten are to be deleted.
+	Checkpoints, Forgotten []*pb.Checkpoint
 }
 
 // A Conductor is not safe for concurrent use.
@@ -98,13 +106,11 @@ type Conductor struct {
 	turns
 	piping
 
-	largeStateBytes uint64
-	census          checkpoint.Census
-	archives        checkpoint.Archives
-	archivedAt      time.Time // see watchArchives
-	deposits        []deposit // by stage
-	losses          checkpoint.Losses
-	countedAt       time.Time
+	registrar  *registrar.Registrar
+	viewedAt   time.Time
+	archives   map[uint64]heardArchive
+	archivedAt time.Time // see watchArchives
+	deposits   []deposit // by stage
 }
 
 // New takes over the run.
@@ -145,7 +151,12 @@ func New(now time.Time, config Config) *Conductor {
 	}
 	c.rehome()
 	c.inheritPipeline()
-	c.losses.Pipelined, c.largeStateBytes = c.isPipelined(), cmp.Or(config.LargeStateBytes, checkpoint.LargeBytes)
+	last := make([]*pb.Receipt, len(c.stages))
+	copy(last, config.LastReceipts)
+	c.archives, c.registrar = map[uint64]heardArchive{}, registrar.New(now, registrar.Config{
+		Last: last, Checkpoints: config.Checkpoints, Pipelined: c.isPipelined(), Seed: config.Seed,
+		Interval: config.Interval, SettleAfter: config.SettleAfter, LargeBytes: config.LargeStateBytes,
+	})
 	return c
 }
 
@@ -154,6 +165,7 @@ func (c *Conductor) Drain() Output {
 	c.refuseSplit(c.tickedAt)
 	out := c.shared.out
 	c.shared.out = Output{}
+	out.Checkpoints, out.Forgotten = c.registrar.Drain()
 	for _, dispatch := range out.Orders {
 		c.ordered++
 		dispatch.Order.Number = c.ordered
@@ -164,9 +176,8 @@ func (c *Conductor) Drain() Output {
 func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
 	order.Course, order.Duties = c.courseOf(v), v.duties(now)
-	order.Advice, order.Stay = c.advise(v), c.stay(now, v)
-	order.Probes, order.Findings = c.census.Probes(v.id)
-	order.Unarchived = v.last.GetStanding() != nil && !c.archives.CanTake(now)
+	order.Advice, order.Stay = c.advise(now, v)
+	order.Unarchived = v.last.GetStanding() != nil && !c.isArchived(now)
 	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.ways, v.calls
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
 }
@@ -242,8 +253,9 @@ func (c *Conductor) Revoke(id uint64) {
 	if v := c.volunteers[id]; v != nil {
 		v.revoked = true
 	}
+	c.registrar.Revoke(id)
 	for _, s := range c.stages {
-		s.ballot.news = true // nor does its vote
+		s.ballot.Strike(id)
 		s.hasRevoked = s.hasRevoked || s.seatOf[id] != nil
 	}
 }
@@ -252,7 +264,7 @@ func (c *Conductor) Revoke(id uint64) {
 func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
 	c.reconsider(now)
-	c.takeCensus(now)
+	c.tendStates(now)
 	c.watchArchives(now)
 	c.beginTick(now)
 	c.estimate(now)
@@ -312,6 +324,7 @@ func (c *Conductor) wake(now time.Time) {
 // Stored says that the ledger holds the receipts. Only now are their steps decided. Send its orders, and then call Resume.
 func (c *Conductor) Stored(now time.Time, receipts ...*pb.Receipt) {
 	c.wake(now)
+	c.registrar.Decided(now, receipts...)
 	for _, receipt := range receipts {
 		c.stages[receipt.Stage].close(now, receipt)
 	}

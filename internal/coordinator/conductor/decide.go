@@ -91,12 +91,16 @@ func (s *stage) assess(now time.Time) bool {
 	if s.screen(now) || (s.awaitsVerdict(now) && (!s.started() || now.Before(s.round.HardEnd()))) || s.refuseDiverged(now) {
 		return false
 	}
-	if why := s.whyHopeless(now); why != "" {
+	if why := cmp.Or(s.whyTied(now), s.whyHopeless(now)); why != "" {
 		s.abort(now, why)
 		return false
 	}
+	if s.tally.Tied {
+		s.lacksQuorum = true // so the membership stays open for a further vote
+		return false
+	}
 	if why := s.whyTainted(); why != "" {
-		if s.ballot.settled { // the receipt must say which state is right
+		if s.tally.Settled { // the receipt must say which state is right
 			s.abort(now, why)
 		}
 		return false
@@ -118,9 +122,6 @@ func (s *stage) assess(now time.Time) bool {
 func (s *stage) whyHopeless(now time.Time) string {
 	switch {
 	case s.count((*seat).isMember) == 0:
-		if tie := s.tie(); len(tie) > 0 {
-			return tie.String()
-		}
 		tooSlow := func(seat *seat) bool { return seat.drop.Reason == pb.Drop_REASON_TOO_SLOW }
 		if err := s.admission().Shortfall(true); err != nil && s.started() && s.elapsed(now) > s.deadline && slices.ContainsFunc(s.seats, tooSlow) {
 			return err.Error()
@@ -145,15 +146,6 @@ func (s *stage) whyHopeless(now time.Time) string {
 // isWeightless reports whether all members have handed in a weight of 0.
 func (s *stage) isWeightless() bool {
 	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight() > 0) })
-}
-
-// hasDiverged reports whether a seat was refused for its state, or would be if it were a member.
-func (s *stage) hasDiverged(seat *seat) bool {
-	b := &s.ballot
-	if seat.rejected.GetReason() == pb.Drop_REASON_DIVERGED {
-		return true
-	}
-	return !seat.isMember() && b.winner != nil && b.sketches[seat] != nil && b.verdict(seat).GetReason() == pb.Drop_REASON_DIVERGED
 }
 
 // describeDrops gives the commonest reasons why the seats are no members, each in the words of the first that has it.
@@ -228,8 +220,10 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 	if s.awaitsPlan() {
 		return
 	}
-	s.noteTrust(receipt)
-	receipt.Stateful = s.last.GetStateful() || slices.ContainsFunc(s.seats, func(seat *seat) bool { return len(seat.last.GetStanding().GetSaved()) > 0 })
+	receipt.AbortsBefore, receipt.InheritedStep = s.last.Aborts(), new(s.last.LastInherited())
+	s.noteSketches(receipt)
+	s.noteConducts(receipt)
+	receipt.Stateful = s.last.GetStateful() || slices.ContainsFunc(s.seats, s.hasFile)
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
 	s.took, s.verdict = s.elapsed(now), receipt
 	s.decided = true
@@ -243,7 +237,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
 		Rollbacks: s.last.GetRollbacks(), Scale: s.last.GetScale(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
 	}
-	if receipt.Sketch, receipt.LoneSketch = s.reference(); s.started() {
+	if s.started() {
 		receipt.ElapsedMs, receipt.ForecastMs = uint32(s.elapsed(now).Milliseconds()), uint32(s.foretold.Milliseconds())
 	}
 	for _, seat := range s.seats {

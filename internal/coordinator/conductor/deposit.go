@@ -8,7 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -18,7 +18,6 @@ import (
 // A deposit is the result that a stage last offered.
 type deposit struct {
 	*pb.Source
-	first     *pb.Source // see firstOf
 	offeredAt time.Time
 	told      bool
 	standstill
@@ -52,23 +51,15 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	}
 	isOffered, heard, able := isResult(s.deposit().GetSnapshot()), false, false
 	mayHaveFailed := isOffered && now.Sub(s.deposit().offeredAt) > commit.QuietAfter // or else it speaks of an earlier result
-	var first *pb.Source
-	offersState := s.offersState()
-	if !offersState {
-		first = s.firstOf(commitment)
-	}
-	mayBeUncounted := !isOffered || now.Sub(s.deposit().offeredAt) < commit.SilentAfter // a saved state, by the census
-	// With nothing to fetch, an archive begins at once or never: it may have a damaged state that it hopes to read again.
-	mayBegin := first.GetSnapshot() != nil || (first != nil && mayBeUncounted)
-	isGiven := mayBegin || (isAlone && (offersState || mayBeUncounted) && s.hasSaved(commitment.Members[0].Id))
+	isGiven := s.registrar.HasStart(s.index) || s.makesFirst()
 	var progress uint64
-	for _, archive := range s.archives.Heard(now, commit.SilentAfter) {
+	for _, archive := range s.archivesHeard(now, commit.SilentAfter) {
 		if commitment.Deposited = slices.ContainsFunc(archive.Archive.Deposits, isResult); commitment.Deposited {
 			s.deposit().standstill = standstill{}
 			return false
 		}
-		if heard = true; s.canDeposit(now, archive.Archive, isAlone, isGiven, mayHaveFailed) {
-			able, progress = true, progress+s.progressOf(archive.Archive)
+		if heard = true; s.canDeposit(now, archive, isAlone, isGiven, mayHaveFailed) {
+			able, progress = true, progress+s.progressOf(archive)
 		}
 	}
 	able = able && !s.deposit().outlasts(now, s.step, progress)
@@ -80,56 +71,17 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	if !isOffered {
 		*s.deposit() = deposit{Source: s.sourceOf(commitment), offeredAt: now, standstill: s.deposit().standstill}
 	}
-	if s.deposit().first = first; isAlone {
+	if isAlone {
 		return now.Before(s.round.LastCall())
 	}
 	return now.Before(s.round.LastCall()) && (s.elapsed(now) < s.deadline || now.Sub(s.deposit().offeredAt) < commit.QuietAfter)
 }
 
 // progressOf changes whenever an archive gets on.
-func (s *stage) progressOf(archive *pb.ArchiveReport) uint64 {
-	if s.index >= len(archive.Stages) {
-		return archive.WorkDone
-	}
-	return archive.WorkDone + archive.Stages[s.index].Trainer.GetStep() + archive.Stages[s.index].FetchedBytes
-}
-
-// hasSaved reports whether a member has a state that an archive will take once it hears of it.
-func (s *stage) hasSaved(id uint64) bool {
-	return slices.ContainsFunc(s.seatOf[id].last.GetStanding().GetSaved(), func(saved *pb.Snapshot) bool {
-		isOwnWord := saved.Step == s.last.GetStep() && s.last.OnlySeat() == id
-		return int(saved.Stage) == s.index && saved.Step > 0 && (checkpoint.IsVouched(saved) || isOwnWord)
-	})
-}
-
-// offersState reports whether an archive without a copy would be offered a state of some step after 0.
-func (s *stage) offersState() bool {
-	advice := s.census.Advise(&pb.Standing{}, &pb.Position{Stage: uint32(s.index), Step: s.last.GetStep()}, 0)
-	return slices.ContainsFunc(advice.Sources, func(source *pb.Source) bool { return source.Snapshot.GetStep() > 0 })
-}
-
-// firstOf is what an archive can begin its copy with while no later state is offered, or nil. It has no snapshot
-// if every trainer makes that. A hand-in has fixed the first weights that its peer names.
-func (s *stage) firstOf(commitment *pb.Receipt) (first *pb.Source) {
-	for _, member := range commitment.Members {
-		seat := s.seatOf[member.Id]
-		standing := seat.last.GetStanding()
-		i := slices.IndexFunc(standing.GetSaved(), func(saved *pb.Snapshot) bool {
-			return int(saved.Stage) == s.index && saved.Step == 0 && checkpoint.IsVouched(saved) && checkpoint.Same(saved, standing.First)
-		})
-		switch {
-		case standing.GetMakesFirst():
-			first = cmp.Or(first, &pb.Source{})
-		case i >= 0 && first.GetSnapshot() == nil:
-			named := standing.First
-			first = &pb.Source{Snapshot: &pb.Snapshot{Stage: named.Stage, Digest: named.Digest, SizeBytes: named.SizeBytes, History: named.History, GivenBy: member.Id}}
-		}
-		if i >= 0 && checkpoint.Same(first.GetSnapshot(), standing.First) {
-			first.Holders = append(first.Holders, &pb.Source_Holder{Id: member.Id, Address: seat.address()})
-			sortHolders(first)
-		}
-	}
-	return first
+func (s *stage) progressOf(archive *pb.Report) uint64 {
+	standing := standingIn(archive, s.index)
+	reach, _ := registrar.Reach(standing, uint32(s.index))
+	return archive.Archive.WorkDone + reach + standing.GetFetchedBytes()
 }
 
 func (s *stage) makesFirst() bool {
@@ -137,19 +89,21 @@ func (s *stage) makesFirst() bool {
 }
 
 // canDeposit reports whether an archive has a copy of the stage, or is given a state to begin one with, and knows of nothing in its way.
-func (s *stage) canDeposit(now time.Time, archive *pb.ArchiveReport, evenIfBehind, isGiven, mayHaveFailed bool) bool {
+func (s *stage) canDeposit(now time.Time, report *pb.Report, evenIfBehind, isGiven, mayHaveFailed bool) bool {
+	archive, standing := report.Archive, standingIn(report, s.index)
 	if archive.Trouble.GetWriteError() != "" {
 		return false
 	}
-	if s.index >= len(archive.Stages) { // it has just started, and is reading its disk, or has had no conductor to advise it
+	if standing == nil {
 		return evenIfBehind || now.Sub(s.bornAt) < commit.SilentAfter
 	}
-	standing, fails := archive.Stages[s.index], slices.Contains(archive.FailingDeposits, uint32(s.index))
-	if standing.Trainer == nil {
+	fails := slices.Contains(archive.FailingDeposits, uint32(s.index))
+	reach, hasCopy := registrar.Reach(standing, uint32(s.index))
+	if !hasCopy {
 		return (isGiven || (evenIfBehind && standing.Fetching != nil)) && !fails
 	}
 	// It learns of a commit with the next deposit, at the latest. So one that keeps up may lack the last.
-	keepsUp := standing.Trainer.GetStep()+1+s.last.Aborts() >= s.last.GetStep()
+	keepsUp := reach+1+s.last.Aborts() >= s.last.GetStep()
 	return !standing.Stuck && (!fails || !mayHaveFailed) && (keepsUp || evenIfBehind)
 }
 
@@ -189,8 +143,8 @@ func (c *Conductor) offerDeposits(now time.Time) {
 	if !isNews {
 		return
 	}
-	for id, report := range c.archives.Heard(now, commit.SilentAfter) {
-		c.hearArchive(now, Arrival{ID: id, Report: report})
+	for id := range c.archivesHeard(now, commit.SilentAfter) {
+		c.orderArchive(id)
 	}
 }
 

@@ -14,9 +14,9 @@
 //  3. Keep time: a late sender is dropped, a stuck owner loses its slices, and a slow download is not
 //     waited for (deadline, blame, downloads). Then the round reviews its members (membership).
 //  4. Slice: show the planner the situation, and follow its plan (situation, links, slices, flows, precision).
-//  5. Decide: check the hand-ins, and commit or abort (admission, drift, bounds, decide, keepers, record).
+//  5. Decide: check the hand-ins, and commit or abort (admission, sketches, bounds, decide, keepers, record).
 //  6. Pace: give every flow its rate (pace, rates, headstarts, standins, large).
 //
-// Around the rounds are the plans (plans, survey), the microbatches (pipeline), the archives, the start of an epoch
+// Around the rounds are the plans (plans, survey), the microbatches (pipeline), the checkpoints and archives, the start of an epoch
 // (takeover), and the sharing of the conductor's own time among stages (turns, abreast).
 package conductor

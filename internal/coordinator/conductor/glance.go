@@ -13,13 +13,10 @@ import (
 func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	glance := &pb.Glance{
 		Epoch: c.epoch, AgeMs: uint64(now.Sub(c.bornAt).Milliseconds()), NewestPlan: c.newestPlan().GetVersion(),
-		VectorBytes: uint64(c.stages[0].resultsBytes(c.layout.Chunks())), Archive: c.archives.Glance(now, c.census, &c.losses),
+		VectorBytes: uint64(c.stages[0].resultsBytes(c.layout.Chunks())), Archive: c.glanceAtStates(now),
 	}
 	for _, s := range c.stages {
 		glance.Stages = append(glance.Stages, s.glance(now))
-		if glance.Archive == nil && (s.last.GetStateful() || s.last.GetSketched()) { // though all who have a state are away
-			glance.Archive = &pb.ArchiveGlance{}
-		}
 	}
 	for _, v := range c.volunteers {
 		if v.seat == nil && v.hello != nil {

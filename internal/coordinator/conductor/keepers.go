@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -118,8 +119,9 @@ func (s *stage) describeFullDisks(now time.Time) string {
 	if len(full) > 1 {
 		why += fmt.Sprintf("; %d peers of the stage lack room", len(full))
 	}
-	if name := s.census.NonSaver(uint32(s.index)); name != "" {
-		why += fmt.Sprintf(". Results pile up because %s saves no state: start an archive, add a volunteer, or consider `swarmweave revoke`", name)
+	if g := s.registrar.Glance(s.index); len(g.Failing)+len(g.Disagreeing) > 0 {
+		why += fmt.Sprintf(". Results pile up because %s make no checkpoint: add a volunteer, run the script in the archive, or consider `swarmweave revoke`",
+			strings.Join(slices.Concat(g.Failing, g.Disagreeing), " and "))
 	}
 	return fmt.Sprintf(". %s has no room: %s", full[0].name, why)
 }

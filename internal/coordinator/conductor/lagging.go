@@ -139,7 +139,7 @@ const archiveAwaitedFor = 5 * time.Minute
 // watchArchives notes when there last was an archive that could keep a stage's state.
 func (c *Conductor) watchArchives(now time.Time) {
 	hadOne := func(s *stage) bool { return s.lastBeforeTerm.GetDeposited() }
-	if c.archives.CanTake(now) || (c.archivedAt.IsZero() && slices.ContainsFunc(c.stages, hadOne)) {
+	if c.isArchived(now) || (c.archivedAt.IsZero() && slices.ContainsFunc(c.stages, hadOne)) {
 		c.archivedAt = now
 	}
 }

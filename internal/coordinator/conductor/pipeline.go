@@ -131,14 +131,9 @@ func (c *Conductor) courseOf(v *volunteer) *pb.Course {
 	}
 	course := c.dealer.Course(v.id)
 	if course != nil && v.seat != nil && v.seat.stage.isAt(course.Plan, course.Step) {
-		course.Cleared, course.Sketched = v.seat.cleared, v.seat.stage.demandsSketches()
+		course.Cleared, course.Sketched = v.seat.cleared, v.seat.stage.last.GetSketched()
 	}
 	return course
-}
-
-// demandsSketches is true once a hand-in without a sketch would be refused, whatever a single key has shown.
-func (s *stage) demandsSketches() bool {
-	return s.last.GetSketched() && (s.last.IsAgreed() || s.last.AgreedStep > 0)
 }
 
 // isPiping reports whether the step's microbatches have begun, or may have under an earlier conductor.

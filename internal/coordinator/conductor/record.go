@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -26,12 +25,11 @@ type recorder struct {
 
 // recorded is what has been sent to the ledger of a round's membership.
 type recorded struct {
-	fixedIn   uint64 // the serial of the schedule, if the membership is fixed
-	gone      int    // how many members cannot say again what they handed in
-	camps     int
-	workings  int
-	votes     int // up to recordedVotes
-	heirlooms int // their serial
+	fixedIn  uint64 // the serial of the schedule, if the membership is fixed
+	gone     int    // how many members cannot say again what they handed in
+	camps    int
+	workings int
+	votes    int // up to recordedVotes
 }
 
 // The first votes of a step are news each. Later ones are when they form a camp, or else go with other news.
@@ -107,8 +105,8 @@ func (s *stage) toRecord() (news recorded) {
 		return s.recorded
 	}
 	s.countVotes()
-	news.workings, news.heirlooms = len(s.workings.distinct), s.heirlooms.serial
-	if news.camps, news.votes = len(s.ballot.camps), min(len(s.ballot.votes), recordedVotes); !s.round.IsTimed() {
+	news.workings = len(s.workings.distinct)
+	if news.camps, news.votes = len(s.tally.Camps), min(len(s.tally.Voters()), recordedVotes); !s.round.IsTimed() {
 		return news
 	}
 	if s.round.IsFixed() {
@@ -119,40 +117,25 @@ func (s *stage) toRecord() (news recorded) {
 }
 
 func (s *stage) membership() *pb.Membership {
+	camps := s.tally.Camps[:min(len(s.tally.Camps), recordedCamps)] // one sketch for each, so that a record does not grow by one for each vote
 	if !s.round.IsTimed() {
 		schedule := &pb.Schedule{Plan: s.plan.GetVersion(), Stage: uint32(s.index), Step: s.step}
-		return &pb.Membership{Schedule: schedule, Camps: s.ballot.messages(), Workings: s.workings.distinct, Heirlooms: s.heirlooms.known}
+		return &pb.Membership{Schedule: schedule, Camps: camps, Workings: s.workings.distinct}
 	}
 	schedule := s.schedule
-	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: s.ballot.messages(), Workings: s.workings.distinct, Schedule: &pb.Schedule{
+	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: camps, Workings: s.workings.distinct, Schedule: &pb.Schedule{
 		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
 		Values: schedule.Values, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors,
 	}}
-	m.Heirlooms = s.heirlooms.known
 	for _, seat := range s.peers {
 		m.Schedule.Seats = append(m.Schedule.Seats, seat.message())
 	}
-	if b := &s.ballot; b.settled && b.winner != nil {
-		var agreeing vector.Set
-		for _, seat := range s.seats {
-			if b.sketches[seat] != nil && b.verdict(seat) == nil {
-				agreeing.Add(seat.index)
-			}
+	var bound vector.Set
+	for _, seat := range s.seats {
+		if seat.sketch() != nil {
+			bound.Add(seat.index)
 		}
-		m.Sketch, m.AgreeingSeats = drift.Reference(b.votes, b.winner), agreeing.Append(nil)
 	}
+	m.SketchedSeats = bound.Append(nil)
 	return m
-}
-
-// messages has one sketch for each camp, so that a record does not grow by one for each vote.
-func (b *ballot) messages() (camps []*pb.Camp) {
-	for _, camp := range b.camps[:min(len(b.camps), recordedCamps)] {
-		m := &pb.Camp{Sketch: drift.Reference(b.votes, camp)}
-		for _, vote := range camp {
-			m.Voters = append(m.Voters, &pb.Volunteer{Id: b.voters[vote].id, Name: b.voters[vote].name})
-			m.WordSteps = append(m.WordSteps, b.wordStepOf(vote))
-		}
-		camps = append(camps, m)
-	}
-	return camps
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -33,9 +34,8 @@ type stage struct {
 	firstBurdens   map[uint64]burden // by ID, as its last round began
 	lastBeforeTerm *pb.Receipt       // all that this conductor knows of a peer that it has yet to hear
 	inquiry        *inquiry
-	culprits       []uint64 // those whom inquiries have found at fault
-	heirlooms      heirlooms
-	widest         widest
+	culprits       []uint64    // those whom inquiries have found at fault
+	contradiction  *pb.Verdict // see noteSketches
 	rehearsal
 
 	attempt
@@ -52,7 +52,9 @@ type attempt struct {
 	seatOf   map[uint64]*seat // by ID
 	groups   int
 	round    *commit.Round
-	ballot   ballot
+	ballot   alarm.Ballot
+	tally    alarm.Tally // as last counted
+	auditor  uint64      // the archive whose sketch that went by, or 0
 	workings workings
 	legacy   legacy
 	recorded recorded
@@ -126,9 +128,9 @@ func (s *stage) count(counts func(*seat) bool) (count int) {
 // open begins the step after the last receipt, under the plan in force for it.
 func (s *stage) open(now time.Time) {
 	step := s.last.GetStep() + 1
-	var shown ballot
+	var shown alarm.Ballot
 	if step == s.step { // a new plan changes the seats, but not the state that the step is computed on
-		shown = ballot{earliest: s.ballot.earliest, news: true}
+		shown = s.ballot.Unbound()
 	}
 	s.wantsGuests = s.wantsGuests || len(s.guests()) > 0
 	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown}
@@ -249,9 +251,6 @@ func (s *stage) hear(now time.Time, seat *seat) {
 }
 
 func (s *stage) noteHandIn(now time.Time, seat *seat) {
-	if offer := seat.offer(); controls.Halts(s.plan) || (seat.Known() && !seat.hasNamed(offer)) {
-		s.ballot.testify(seat.volunteer, offer.GetSketch(), seat.last.GetStanding()) // the hand-in cannot count, but its sketch does
-	}
 	h := seat.handIn()
 	named := allreduce.Contribution{HandIn: h.GetId(), Weight: h.GetWeight()}
 	if !named.Known() || allreduce.CheckWeight(s.settings.Bounds, named.Weight) != nil {
@@ -271,7 +270,9 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 			s.reroute(now)
 		}
 	}
-	s.ballot.note(seat, h)
+	if !seat.revoked {
+		s.ballot.Vote(seat.id, seat.name, h.Sketch, seat.hasNamed(h))
+	}
 	seat.handedInAt = seat.ReportedAt.Add(-time.Duration(h.AgeMs) * time.Millisecond)
 	if seat.isMember() {
 		s.startFor(now, seat)
@@ -312,8 +313,7 @@ func (s *stage) hasWayToState(seat *seat) bool {
 		return true
 	}
 	inMemory := standing.Trainer != nil && int(standing.Trainer.Stage) == s.index
-	onDisk := slices.ContainsFunc(standing.Saved, func(saved *pb.Snapshot) bool { return int(saved.Stage) == s.index })
-	return !standing.Stuck && (inMemory || onDisk || s.lag(seat.volunteer, s.position()).StateBytes > 0)
+	return !standing.Stuck && (inMemory || s.hasFile(seat) || s.lag(seat.volunteer, s.position()).StateBytes > 0)
 }
 
 // start gets the round under way, and sets its clock going at some time, unless that is zero.

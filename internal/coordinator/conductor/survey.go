@@ -10,7 +10,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/bandwidth/estimator"
 	"github.com/commonweal/swarmweave/internal/bandwidth/latency"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
-	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/placement"
@@ -85,7 +84,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, work: c.work()}
 	survey.work.MovesAreFree = trial
 	hazard := c.hazard()
-	survey.swarm.Holders, survey.swarm.Ports = c.census.Holders(), map[int]placement.Port{}
+	survey.swarm.Holders, survey.swarm.Ports = c.registrar.Holders(), map[int]placement.Port{}
 	for _, v := range present {
 		survey.add(now, v, v.form.steadied(now, c.figuresOf(v)), c.estimator, hazard*c.frailty(now, v))
 		v.surveyedLandmarks = len(v.landmarks)
@@ -117,7 +116,7 @@ func (c *Conductor) work() placement.Work {
 	return placement.Work{
 		Stages: len(c.stages), GroupMin: int(c.settings.GroupMin), GroupMax: int(c.settings.GroupMax),
 		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: float64(c.settings.TargetMs) / 1000,
-		StateBytes: float64(c.census.LargestBytes()),
+		StateBytes: float64(c.registrar.LargestBytes()),
 	}
 }
 
@@ -164,14 +163,14 @@ func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator
 
 // summon keeps the parties to a tie in its stage, or brings them back, and gives it a newcomer if there is one.
 // Only their votes can end it.
-func (s *Survey) summon(stage int, tie drift.Tie) {
+func (s *Survey) summon(stage int, tie []*pb.Volunteer) {
 	if len(tie) == 0 {
 		return
 	}
 	stageOf, hasNewcomer := s.start.StageOf(), false
 	for i, peer := range s.swarm.Peers {
 		was, isPlaced := stageOf[peer.ID]
-		if _, isHolder := s.swarm.Holders[peer.ID]; !tie.Has(peer.ID) && (isPlaced || isHolder || hasNewcomer) {
+		if _, isHolder := s.swarm.Holders[peer.ID]; !isAmong(tie, peer.ID) && (isPlaced || isHolder || hasNewcomer) {
 			continue
 		}
 		if s.swarm.Peers[i].JustMoved, hasNewcomer = true, hasNewcomer || !isPlaced; !isPlaced || was != stage {

@@ -86,18 +86,13 @@ func (s *stage) inheritWorkings(camps []*pb.Camp) {
 
 // workedAstray reports whether a seat sat down to the microbatches with a state that is not the stage's, and no hand-in has shown or may yet show that.
 func (s *stage) workedAstray(seat *seat) bool {
-	b := &s.ballot
-	if b.winner == nil || (seat.isActive() && !seat.Known()) || seat.wasExcused() {
+	winner := s.tally.Winner
+	if winner == nil || (seat.isActive() && !seat.Known()) || seat.wasExcused() {
 		return false
 	}
 	return slices.ContainsFunc(s.workings.bySeat[seat], func(sketch *pb.Sketch) bool {
-		if shown := b.sketches[seat]; shown != nil && !drift.Between(sketch, shown).Diverged() {
-			return false
-		}
-		return !slices.ContainsFunc(b.winner, func(vote int) bool {
-			pair := drift.Loosened([]*pb.Sketch{sketch, b.votes[vote]}, s.slack())
-			return !drift.Between(pair[0], pair[1]).Diverged()
-		})
+		isAlike := func(other *pb.Sketch) bool { return other != nil && !drift.Between(sketch, other).Diverged() }
+		return !isAlike(seat.sketch()) && !isAlike(winner.Sketch)
 	})
 }
 
@@ -121,8 +116,8 @@ func (s *stage) whyTainted() string {
 // workedUnchecked reports whether a seat is out, and has shown no sketch of the state on which it did microbatches, where
 // others have. Once two replicas have agreed on one, its peer gives such a trainer no tasks.
 func (s *stage) workedUnchecked(seat *seat) bool {
-	isOut := (!seat.isMember() && s.ballot.sketches[seat] == nil) || seat.stint.life != seat.last.GetLife()
-	return seat.stint.unshown && isOut && s.ballot.winner != nil && len(s.workings.bySeat[seat]) == 0 && !seat.wasExcused()
+	isOut := (!seat.isMember() && seat.sketch() == nil) || seat.stint.life != seat.last.GetLife()
+	return seat.stint.unshown && isOut && s.tally.Winner != nil && len(s.workings.bySeat[seat]) == 0 && !seat.wasExcused()
 }
 
 func (s *stage) hasSpoilt(seat *seat) bool {

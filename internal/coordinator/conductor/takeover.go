@@ -42,11 +42,8 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 		if s.isOwn(m.Schedule) {
 			s.legacy.membership = m
 		}
-		if int(m.Schedule.GetStage()) == s.index {
-			s.heirlooms = heirlooms{known: m.Heirlooms, serial: len(m.Heirlooms)}
-		}
 		if int(m.Schedule.GetStage()) == s.index && m.Schedule.GetStep() == s.step {
-			if s.inheritVotes(m.Camps); s.isAt(m.Schedule.Plan, m.Schedule.Step) {
+			if s.inheritVotes(m); s.isAt(m.Schedule.Plan, m.Schedule.Step) {
 				s.inheritWorkings(m.Workings)
 			}
 		}
@@ -54,17 +51,12 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 }
 
 // inheritVotes counts what earlier conductors were shown. Those who showed it may never be heard again.
-func (s *stage) inheritVotes(camps []*pb.Camp) {
-	b := &s.ballot
-	for _, camp := range camps {
-		for i, was := range camp.Voters {
-			voter := cmp.Or(s.volunteers[was.Id], &volunteer{id: was.Id})
-			voter.name = was.Name
-			shown := testimony{volunteer: voter, sketch: camp.Sketch}
-			if i < len(camp.WordSteps) {
-				shown.wordStep = camp.WordSteps[i]
-			}
-			b.earliest, b.news = append(b.earliest, shown), true
+func (s *stage) inheritVotes(m *pb.Membership) {
+	bound, _, _ := vector.ParseSet(m.SketchedSeats)
+	for _, camp := range m.Camps {
+		for _, was := range camp.Voters {
+			seat := s.seatOf[was.Id]
+			s.ballot.Vote(was.Id, was.Name, camp.Sketch, m == s.legacy.membership && seat != nil && bound.Has(seat.index))
 		}
 	}
 }
@@ -173,13 +165,9 @@ func (s *stage) isOwn(m *pb.Schedule) bool {
 func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	record := s.legacy.membership
 	closed := record.GetClosed() && record.Schedule.Attempt == schedule.Attempt
-	agreeing, _, _ := vector.ParseSet(record.GetAgreeingSeats())
 	handover := commit.Handover{Attempt: schedule.Attempt, Closed: closed, Codings: schedule.Codings[:len(s.seats)], ResultBits: schedule.Layout.Bits}
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
-		if agreeing.Has(i) {
-			s.ballot.presume(seat, record.Sketch)
-		}
 		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
 		// The last conductor may only have presumed it gone.
 		seat.presumed, seat.presumedAt = was.Drop.GetReason() == pb.Drop_REASON_SILENT, s.bornAt

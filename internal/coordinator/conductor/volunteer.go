@@ -49,8 +49,6 @@ type volunteer struct {
 	roundTrip map[uint64]time.Duration
 	landmarks map[string]uint32
 	pursuit   pursuit
-	past      past
-	comparing comparing
 	ways      []*pb.Source_Holder // to the peers that it seeks
 	calls     []*pb.Source_Holder // for those that seek it
 	sitsOut   sittingOut

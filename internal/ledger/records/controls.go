@@ -75,6 +75,6 @@ func HasState(database Database, stages uint32) (bool, error) {
 
 // mayHaveState is true too of a receipt of an older release, which does not say. Those name no keepers of the commit before.
 func mayHaveState(r *pb.Receipt) bool {
-	isOld := len(r.KeepersBefore) == 0 && r.Step > r.AbortsBefore+1
+	isOld := r.InheritedStep == nil && len(r.KeepersBefore) == 0 && r.Step > r.AbortsBefore+1
 	return r.Stateful || r.Sketched || r.Sketch != nil || r.LoneSketch != nil || isOld
 }

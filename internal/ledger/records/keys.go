@@ -7,6 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
@@ -22,13 +23,14 @@ const (
 	// recordedKey holds the number of this epoch's last round record.
 	recordedKey = "recorded"
 
-	planPrefix      = "plan/"
-	firstStepPrefix = "first-step/"
-	earliestPrefix  = "earliest/"
-	volunteerPrefix = "volunteer/"
-	revokedPrefix   = "revoked/"
-	withdrawnPrefix = "withdrawn/"
-	receiptPrefix   = "receipt/"
+	planPrefix       = "plan/"
+	firstStepPrefix  = "first-step/"
+	earliestPrefix   = "earliest/"
+	volunteerPrefix  = "volunteer/"
+	revokedPrefix    = "revoked/"
+	withdrawnPrefix  = "withdrawn/"
+	checkpointPrefix = "checkpoint/"
+	receiptPrefix    = "receipt/"
 
 	// never is the first step of the plan that is not yet stored, and the latest step of a stage that has not begun.
 	never = math.MaxUint64
@@ -47,6 +49,13 @@ func latestKey(stage uint32) string   { return "latest/" + number(uint64(stage))
 func receiptKey(stage uint32, step uint64) string {
 	return receiptPrefix + number(uint64(stage)) + "/" + number(step)
 }
+
+func checkpointKey(record *pb.Checkpoint) string {
+	return checkpointPrefix + number(record.Step) + "/" + number(uint64(record.Files[0].Stage))
+}
+
+// settledKey is there once a checkpoint's record is final.
+func settledKey(record *pb.Checkpoint) string { return "settled-" + checkpointKey(record) }
 
 func membershipKey(stage uint32) string { return "membership/" + number(uint64(stage)) }
 

@@ -51,6 +51,10 @@ func (b *Book) Prune(ctx context.Context, keep Retention) error {
 func (b *Book) receiptDeletes(ctx context.Context, keep Retention) (deletes []clientv3.Op, oldestStep uint64, err error) {
 	var keptFrom []uint64
 	notBegun := map[int]bool{}
+	checkpoints, err := b.Checkpoints(ctx, 0)
+	if err != nil {
+		return nil, 0, err
+	}
 	for stage := range b.Settings().Stages {
 		sizes, err := b.readSizes(ctx, stage)
 		if err != nil {
@@ -65,8 +69,8 @@ func (b *Book) receiptDeletes(ctx context.Context, keep Retention) (deletes []cl
 			return nil, 0, err
 		}
 		count := keep.ReceiptsPerStage
-		if len(last.Tie) > 0 { // the replicas must recompute their states from before it, however long it lasts
-			count = len(sizes)
+		if last.Stateful {
+			count = max(count, int(last.Step+1-replayedFrom(checkpoints, last)))
 		}
 		whole, all := receiptsToKeep(sizes, count, keep.ReceiptBytes/uint64(b.Settings().Stages))
 		abridged, err := b.abridge(ctx, stage, sizes[len(sizes)-all:len(sizes)-whole])

@@ -1,5 +1,5 @@
 // Package records is what the ledger holds, and the rules for adding to it: settings, roster, recipe, controls, plans,
-// open rounds and receipts.
+// open rounds, receipts and checkpoints.
 //
 // It knows etcd only as a Store that runs transactions. Its tests are in package ledger, which has a real one.
 package records

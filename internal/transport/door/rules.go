@@ -37,7 +37,8 @@ var rules = map[protoreflect.FullName]rule{
 	"Report.seen":                {most: mostStages},
 	"Report.sought":              {most: 64},
 	"Report.landmarks_us":        {most: 64},
-	"Standing.saved":             {most: 64},
+	"Standing.saved":             {most: 256},
+	"Standing.saves":             {most: 64},
 	"Standing.answers":           {most: 16},
 	"Standing.forgers":           {most: 16},
 	"Standing.spans":             {most: 256},
@@ -50,6 +51,7 @@ var rules = map[protoreflect.FullName]rule{
 	"Recipe.stages":              {most: mostStages},
 
 	"Report.LandmarksUsEntry.key": {longest: 300},
+	"Verdict.detail":              {longest: 400},
 	"Progress.digest":             {longest: sha256.Size},
 	"Hello.schedule":              {sealed: true},
 	"Schedule.moved_chunks":       {longest: unbounded},

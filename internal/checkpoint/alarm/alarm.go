@@ -1,0 +1,141 @@
+// Package alarm compares the sketches that came with one step's hand-ins. It is pure.
+//
+// A sketch makes nothing true. A replica that is unlike most others is left out of the step, and replays from a checkpoint.
+// If no state has a majority, the step aborts and all replay.
+package alarm
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A Ballot has one vote for each key. The zero value has none.
+type Ballot struct {
+	votes map[uint64]vote
+	// These are of the last count, which is repeated only when something has changed.
+	counted bool
+	others  Others
+	tally   Tally
+}
+
+type vote struct {
+	name   string
+	sketch *pb.Sketch
+	binds  bool
+}
+
+// Others are what bears on a count beside the votes.
+type Others struct {
+	// ToCome is how many members have yet to hand in, and Unsketched how many have without a sketch.
+	ToCome, Unsketched int
+	// Archive is a computing archive's sketch of the state on which the step is computed, or nil.
+	Archive *pb.Sketch
+}
+
+// A Tally is what the votes so far say.
+type Tally struct {
+	// Settled means that the votes to come cannot change the outcome.
+	Settled bool
+	// Camps are the keys whose states agree, each with the sketch in its middle. The largest is first, or else the winner.
+	Camps []*pb.Camp
+	// Winner is nil in a tie, and if most trainers send no sketches.
+	Winner *pb.Camp
+	// Tied means that all voters must replay. Contradicted means that this is because none is like the archive.
+	Tied, Contradicted bool
+}
+
+// Vote takes a key's sketch, if it is sound. One that binds came with the hand-in that counts, and no other replaces it.
+func (b *Ballot) Vote(id uint64, name string, sketch *pb.Sketch, binds bool) {
+	was, has := b.votes[id]
+	if was.binds || (has && !binds) || drift.Check(sketch) != nil {
+		return
+	}
+	if b.votes == nil {
+		b.votes = map[uint64]vote{}
+	}
+	b.votes[id], b.counted = vote{name, sketch, binds}, false
+}
+
+// Unbound returns a ballot with the same votes, which later hand-ins may replace.
+func (b *Ballot) Unbound() (kept Ballot) {
+	for id, v := range b.votes {
+		kept.Vote(id, v.name, v.sketch, false)
+	}
+	return kept
+}
+
+// Strike takes a key's vote out.
+func (b *Ballot) Strike(id uint64) {
+	if b.Of(id) != nil {
+		delete(b.votes, id)
+		b.counted = false
+	}
+}
+
+// Of returns a key's sketch, or nil.
+func (b *Ballot) Of(id uint64) *pb.Sketch { return b.votes[id].sketch }
+
+// Binding returns a key's sketch if that binds, or nil.
+func (b *Ballot) Binding(id uint64) *pb.Sketch {
+	if !b.votes[id].binds {
+		return nil
+	}
+	return b.Of(id)
+}
+
+// Count returns the tally. Do not change it.
+func (b *Ballot) Count(others Others) Tally {
+	if b.counted && others == b.others {
+		return b.tally
+	}
+	camps, isLikeArchive := b.camps(others.Archive)
+	t, votes := Tally{Camps: camps, Settled: others.ToCome == 0}, len(b.votes)
+	switch hasMost := votes > 0 && 2*len(camps[0].Voters) > votes+others.ToCome; {
+	case votes < others.Unsketched+others.ToCome && !isLikeArchive, votes == 0: // or one key could have all refused in a run that only averages
+	case isLikeArchive || (hasMost && others.Archive == nil):
+		t.Settled, t.Winner = true, camps[0]
+	default:
+		t.Tied, t.Contradicted = t.Settled, t.Settled && others.Archive != nil
+	}
+	b.counted, b.others, b.tally = true, others, t
+	return t
+}
+
+// camps sorts the votes. If any is like the archive's sketch, those make the first camp.
+func (b *Ballot) camps(archive *pb.Sketch) (camps []*pb.Camp, isLikeArchive bool) {
+	ids := slices.Sorted(maps.Keys(b.votes))
+	votes := make([]*pb.Sketch, len(ids))
+	for i, id := range ids {
+		votes[i] = b.votes[id].sketch
+	}
+	sorted := sortVotes(votes)
+	if isLikeArchive = archive != nil && slices.ContainsFunc(votes, func(v *pb.Sketch) bool { return agree(v, archive) }); isLikeArchive {
+		sorted = campsAround(votes, archive)
+	}
+	for _, members := range sorted {
+		camp := &pb.Camp{Sketch: middle(votes, members)}
+		for _, i := range members {
+			camp.Voters = append(camp.Voters, &pb.Volunteer{Id: ids[i], Name: b.votes[ids[i]].name})
+		}
+		camps = append(camps, camp)
+	}
+	return camps, isLikeArchive
+}
+
+// Has reports whether a camp, which may be nil, has a key.
+func Has(camp *pb.Camp, id uint64) bool {
+	_, found := slices.BinarySearchFunc(camp.GetVoters(), id, func(v *pb.Volunteer, id uint64) int { return cmp.Compare(v.Id, id) })
+	return found
+}
+
+// Voters lists all who have voted.
+func (t Tally) Voters() (all []*pb.Volunteer) {
+	for _, camp := range t.Camps {
+		all = append(all, camp.Voters...)
+	}
+	return all
+}

@@ -1,0 +1,132 @@
+package registrar
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// An archive is told of so many peers that may have a stage's results.
+const mostPeers = 32
+
+// Advise answers a peer's standing. Its goal is the stage's last step.
+func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advice {
+	s := r.stages[stage]
+	advice := &pb.Advice{
+		Goal: &pb.Position{Stage: s.index, Step: s.decided()}, Rollbacks: s.rollbacks(), ResultBytes: s.resultBytes(), Stalled: s.shown != nil,
+		Floors: r.floors, SafeStep: s.safeStep(), Appointment: &pb.Appointment{Attempt: s.id, Step: s.step}, DisagreedIn: s.faults[id].disagreedIn,
+		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil,
+	}
+	for _, other := range r.stagesOf(standing, -1) { // its disk may not know of which stage a result is
+		advice.SafeStep = min(advice.SafeStep, other.safeStep())
+	}
+	for _, l := range s.listed {
+		named := &pb.Named{Source: l.Source, Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id)}
+		if l.record != nil && slices.ContainsFunc(standing.Saved, func(saved *pb.Snapshot) bool { return checkpoint.Same(saved, l.Source.Snapshot) }) {
+			named.Source = &pb.Source{Snapshot: l.Source.Snapshot} // every order has advice, so it should be short
+		}
+		advice.Checkpoints = append(advice.Checkpoints, named)
+	}
+	for _, p := range s.custodians {
+		if advice.Custodians = append(advice.Custodians, p.Holder); p.Archive {
+			step, _ := Reach(p.Standing, s.index)
+			advice.Archives = append(advice.Archives, &pb.ArchiveCopy{Holder: p.Holder, Step: step, FetchedBytes: p.FetchedBytes})
+		}
+	}
+	if advice.Custodian || s.team.has(id) {
+		advice.Take = s.take
+	}
+	if a := advice.Appointment; s.team.has(id) && s.file == nil {
+		a.Needed, a.Twice = s.saveOf(&Peer{Standing: standing}, s.step) == nil, s.author == s.checker
+		if id == s.checker {
+			a.Check = s.check
+		}
+	}
+	if standing.Finishing {
+		p := find(s.peers, id)
+		advice.Released = p != nil && p.Finishing && s.releases(p)
+	}
+	return advice
+}
+
+// Awaits reports whether a checkpoint waits for a peer of the last view, or the peer for its leave. It should then be told often.
+func (r *Registrar) Awaits(p *Peer) bool {
+	if p.Stage < 0 {
+		return false
+	}
+	s := r.stages[p.Stage]
+	return p.isLeaving() || s.team.has(p.id()) || (s.take != nil && slices.Contains(s.lacking(), p))
+}
+
+func (s *stage) isOwn(l listing, id uint64) bool {
+	return l.record != nil && slices.ContainsFunc(s.fileIn(l.record).ComputedBy, func(c *pb.Checkpoint_Computer) bool { return c.Id == id })
+}
+
+// AdviseArchive answers an archive's standing in one stage.
+func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *pb.ArchiveAdvice {
+	s := r.stages[stage]
+	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), Pipelined: r.config.Pipelined}
+	advice.Advice.Custodian, advice.Advice.Take = true, s.take // also before a view has it
+	for _, p := range s.stock {
+		if advice.MakesFirst = advice.MakesFirst || p.MakesFirst; !p.Archive && len(advice.Peers) < mostPeers {
+			advice.Peers = append(advice.Peers, p.Holder)
+		}
+	}
+	for _, l := range s.listed {
+		if l.record != nil && s == s.members[0] {
+			advice.Records = append(advice.Records, l.record)
+		}
+	}
+	return advice
+}
+
+// A way leads from the state after a step to the stage's.
+type way struct{ step, bytes, stateBytes uint64 }
+
+// Lag returns what a peer must download, by the cheapest way that is open to it. It knows nothing of its link or its past.
+func (r *Registrar) Lag(id uint64, standing *pb.Standing, stage int) checkpoint.Lag {
+	s := r.stages[stage]
+	lag := checkpoint.Lag{ResultBytes: s.resultBytes(), WholeBytes: s.stateBytes(), RolledBack: s.last.Rollback() != nil}
+	ways := s.ways(id, standing)
+	isClosed := func(w way) bool { return standing.Stuck && w.step <= standing.Trainer.GetStep() }
+	best := way{bytes: s.rollbacks().Results(0, s.decided()) * lag.ResultBytes}
+	if len(ways) > 0 {
+		best = slices.MinFunc(ways, func(a, b way) int { return cmp.Or(first(!isClosed(a), !isClosed(b)), cmp.Compare(a.bytes, b.bytes)) })
+	}
+	// If nobody has the state, the step waits for all alike.
+	if lag.Bytes, lag.StateBytes = best.bytes, best.stateBytes; isClosed(best) || (len(ways) == 0 && s.first != nil && s.decided() > 0) {
+		lag.Sourceless = slices.ContainsFunc(s.peers, func(p *Peer) bool { return s.hasPassed(p, s.changedAt()) })
+	}
+	return lag
+}
+
+func (s *stage) ways(id uint64, standing *pb.Standing) (ways []way) {
+	add := func(stage uint32, step, missingBytes, stateBytes uint64) {
+		if stage == s.index && !s.rollbacks().Undid(step) {
+			ways = append(ways, way{step, missingBytes + s.rollbacks().Results(step, s.decided())*s.resultBytes(), stateBytes})
+		}
+	}
+	if at := standing.Trainer; at != nil {
+		add(at.Stage, at.Step, 0, 0)
+	}
+	for _, save := range standing.Saves {
+		add(save.Snapshot.GetStage(), save.Snapshot.GetStep(), 0, 0)
+	}
+	for _, l := range s.listed {
+		switch at := l.Source.Snapshot; {
+		case !l.Settled && !s.isOwn(l, id):
+		case Holds(standing, at):
+			add(at.Stage, at.Step, 0, 0)
+		case checkpoint.Same(at, standing.Fetching):
+			add(at.Stage, at.Step, at.SizeBytes-min(at.SizeBytes, standing.FetchedBytes), at.SizeBytes)
+		case len(l.Source.Holders) > 0:
+			add(at.Stage, at.Step, at.SizeBytes, at.SizeBytes)
+		}
+	}
+	if standing.MakesFirst && s.floor == 0 {
+		add(s.index, 0, 0, 0)
+	}
+	return ways
+}

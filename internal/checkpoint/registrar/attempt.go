@@ -1,0 +1,188 @@
+package registrar
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// A run rests if it has had no commit for this long, and for three steps' time.
+	restsAfter = 2 * time.Second
+	// The interval of a large state is within these.
+	shortestInterval, longestInterval = 4, 256
+)
+
+// An attempt is the checkpoint that a line is making, or will make when its step comes.
+type attempt struct{ id, step uint64 }
+
+func (l *line) open(step uint64) {
+	// Trainers replay once for each name, so it stays the same if the step is tried again.
+	l.attempt = attempt{id: l.chance(l.disagreements, step) | 1, step: step}
+	for _, s := range l.members {
+		s.part = part{}
+	}
+}
+
+// interval is longer for a large state, so that checkpoints weigh about as much as the results between them.
+// It is a power of two, so stages that are no pipeline still have checkpoints of the same steps.
+func (l *line) interval() uint64 {
+	var stateBytes, resultBytes uint64
+	isLarge := false
+	for _, s := range l.members {
+		stateBytes, resultBytes, isLarge = stateBytes+s.stateBytes(), resultBytes+s.resultBytes(), isLarge || s.stateBytes() >= l.config.LargeBytes
+	}
+	if !isLarge {
+		return l.config.Interval
+	}
+	return 1 << (bits.Len64(min(max(stateBytes/resultBytes, shortestInterval), longestInterval)) - 1)
+}
+
+func (l *line) nextRegular() uint64 { return (l.decided()/l.interval() + 1) * l.interval() }
+
+// pass takes the receipt of the line's first stage.
+func (l *line) pass(now time.Time, receipt *pb.Receipt) {
+	if receipt.ChangesState() {
+		l.gaps, l.changedTime = [3]time.Duration{l.gaps[1], l.gaps[2], now.Sub(l.changedTime)}, now
+	}
+	switch {
+	case receipt.Rollback() != nil:
+		l.sift()
+		l.open(l.nextRegular())
+		l.review()
+	case receipt.Step == l.step && !receipt.ChangesState(): // no trainer is given a result to save after
+		l.open(l.step + 1)
+	}
+	for _, s := range l.members {
+		wanted := s.wanted()
+		maps.DeleteFunc(s.receipts, func(step uint64, _ *pb.Receipt) bool { return !slices.Contains(wanted, step) })
+	}
+}
+
+// stepTakes is a median, as one gap may be a pause.
+func (l *line) stepTakes() time.Duration { return slices.Sorted(slices.Values(l.gaps[:]))[1] }
+
+// rests reports whether no step is to be counted on soon.
+func (l *line) rests(now time.Time) bool {
+	return l.isEnding() || now.Sub(l.changedTime) > max(restsAfter, 3*l.stepTakes()) || slices.ContainsFunc(l.members, (*stage).isThinning)
+}
+
+// isEnding reports whether the last step is the last for some time to come.
+func (l *line) isEnding() bool {
+	return l.view.Controls.GetState() != pb.Controls_STATE_RUNNING ||
+		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() && len(s.stayers()) == 0 })
+}
+
+// isThinning reports whether a replica is leaving with the present state, and leaves too few to agree on it.
+func (s *stage) isThinning() bool {
+	return slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.isLeaving() && s.hasPassed(p, s.changedAt()) }) && len(s.stayers()) < 2
+}
+
+func (p *Peer) isLeaving() bool { return p.Parting || p.Finishing }
+
+// stayers are the volunteers' replicas that go on.
+func (s *stage) stayers() []*Peer {
+	return those(s.peers, func(p *Peer) bool { return !p.Archive && !p.isLeaving() && s.isNear(p, s.changedAt()) })
+}
+
+// hasPassed reports whether a peer has come as far as a step.
+func (s *stage) hasPassed(p *Peer, step uint64) bool {
+	return (s.hasState(p) && p.Trainer.Step >= step) || s.saveOf(p, step) != nil
+}
+
+func (s *stage) hasState(p *Peer) bool {
+	return p.Trainer != nil && p.Trainer.Stage == s.index && !s.rollbacks().Undid(p.Trainer.Step)
+}
+
+func (l *line) tick(now time.Time) {
+	if l.accept(); l.writing != nil {
+		return
+	}
+	if step := l.dueStep(now); step != l.step {
+		l.open(step)
+	}
+	if l.step > l.decided() {
+		return
+	}
+	l.resumes = false
+	for _, s := range l.members {
+		switch s.advance(now) {
+		case disagreed:
+			l.disagreements++
+			l.open(s.retryStep())
+			return
+		case hopeless:
+			l.inheritedBelow = min(l.inheritedBelow, l.step)
+			l.open(l.nextRegular())
+			return
+		case pending:
+		}
+	}
+	if !slices.ContainsFunc(l.members, func(s *stage) bool { return !s.isSpread(now) }) {
+		l.write()
+	}
+}
+
+// dueStep is the step to appoint. An attempt that is under way yields only to the end, as large files take long to move.
+func (l *line) dueStep(now time.Time) uint64 {
+	isAhead, missed := l.step > l.decided(), l.decided()/l.interval()*l.interval()
+	switch inherited := l.inheritedStep(); {
+	case inherited > 0:
+		return inherited
+	case (l.isEnding() || (isAhead && l.rests(now))) && l.wantsLast():
+		return l.changedAt()
+	case l.resumes && missed > l.newest().GetStep() && !l.rollbacks().Undid(missed) && l.isSaved(missed):
+		return missed // or leaders that change often would make none
+	}
+	return l.step
+}
+
+func (l *line) isSaved(step uint64) bool {
+	return !slices.ContainsFunc(l.members, func(s *stage) bool {
+		return !slices.ContainsFunc(s.peers, func(p *Peer) bool { return s.saveOf(p, step) != nil })
+	})
+}
+
+// wantsLast reports whether the present state can be given a checkpoint, or a better one.
+func (l *line) wantsLast() bool {
+	return !slices.ContainsFunc(l.members, func(s *stage) bool { return len(s.teams(l.changedAt())) == 0 })
+}
+
+// isMigrating reports whether the run comes from a release without checkpoints, and has had none since.
+func (l *line) isMigrating() bool {
+	return l.members[0].last.LastInherited() > 0 && len(l.present) == 0
+}
+
+// inheritedStep is the newest of which an archive has every stage's state from such a release, or 0.
+func (l *line) inheritedStep() (newest uint64) {
+	if !l.isMigrating() {
+		return 0
+	}
+	for _, p := range those(l.members[0].peers, func(p *Peer) bool { return p.Archive }) {
+		for _, save := range p.Saves {
+			step := save.Snapshot.GetStep()
+			lacks := func(s *stage) bool {
+				return !slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.Archive && s.saveOf(p, step).GetInherited() })
+			}
+			if step < l.inheritedBelow && !l.rollbacks().Undid(step) && !slices.ContainsFunc(l.members, lacks) {
+				newest = max(newest, step)
+			}
+		}
+	}
+	return newest
+}
+
+// retryStep follows a disagreement. A third computation may settle it. Without one, rounding has half as long to add up.
+func (s *stage) retryStep() uint64 {
+	if slices.ContainsFunc(s.peers, func(p *Peer) bool { return s.faults[p.id()].count == 0 && s.saveOf(p, s.step) != nil }) {
+		return s.step
+	}
+	step := s.newest().GetStep()
+	for range max(1, s.rollbacks().Results(step, s.step)/2) {
+		step = s.rollbacks().Next(step)
+	}
+	return min(step, s.step)
+}

@@ -1,0 +1,202 @@
+package registrar
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// Saves are given this long to be reported, and the time to write them, or the quickest key would always be drawn.
+	gatherFor           = time.Second
+	savedBytesPerSecond = 100e6
+	// An attempt is given up once a stage has had no team for this long, or so many that were too slow.
+	hopelessAfter = 2 * time.Second
+	mostTimeouts  = 3
+	// While the run rests, a lone member's first computation is written after this long. Its second may follow.
+	onceAfter = 3 * time.Second
+	// A transfer may take so many times as long as its links need. What a peer says of its progress counts for nothing.
+	transferSlack = 4
+	// Each fault of a key doubles its time, in case that was short, and its rest after a disagreement, up to so many times.
+	mostDoublings = 5
+	leastRest     = 500 * time.Millisecond
+)
+
+// A part is one stage's share of an attempt.
+type part struct {
+	team
+	// begunAt is when saves could first be judged, since when the team was drawn or had agreed, and hopedAt when one last could be had.
+	begunAt, since, hopedAt time.Time
+	timeouts                int
+	file                    *pb.Checkpoint_File // once it is agreed
+	check, take             *pb.Source
+}
+
+type outcome int
+
+const (
+	pending outcome = iota
+	disagreed
+	hopeless
+)
+
+// advance does what the peers' latest reports allow.
+func (s *stage) advance(now time.Time) outcome {
+	if s.file != nil {
+		if s.take = s.source(snapshotOf(s.step, s.file)); len(s.take.Holders) > 0 {
+			return pending
+		}
+		s.part = part{}
+	}
+	awaitsSketch := s.receipts[s.step+1] == nil && (s.step < s.decided() || !s.rests(now))
+	if s.receipts[s.step] == nil || (awaitsSketch && s.begunAt.IsZero()) {
+		return pending
+	}
+	s.begunAt, s.hopedAt = cmp.Or(s.begunAt, now), cmp.Or(s.hopedAt, now)
+	author, checker := find(s.peers, s.author), find(s.peers, s.checker)
+	if author != nil && checker != nil {
+		if why := s.objection(author, checker); why != "" {
+			return s.disagree(now, why, author, checker)
+		}
+		if s.isAgreed(now, author, checker) || s.carriesOn(now, author, checker) {
+			s.hopedAt = now
+			return pending
+		}
+	}
+	if s.draw(now); now.Sub(s.hopedAt) > hopelessAfter || s.timeouts >= mostTimeouts {
+		return hopeless
+	}
+	return pending
+}
+
+// draw appoints a team, unless it is too soon.
+func (s *stage) draw(now time.Time) {
+	s.team, s.check = team{}, nil
+	teams := s.teams(s.step)
+	if len(teams) == 0 {
+		return
+	}
+	best := teams[0]
+	waitsForOthers := best.isLone() && s.hasCompany(now, best.author)
+	if !waitsForOthers || s.rests(now) {
+		s.hopedAt = now
+	}
+	isSaving := func(p *Peer) bool { return s.isCandidate(p, s.step) && s.saveOf(p, s.step) == nil }
+	gathers := best.author != best.checker && slices.ContainsFunc(s.peers, isSaving) &&
+		now.Sub(s.begunAt) < gatherFor+moving(s.stateBytes(), savedBytesPerSecond, savedBytesPerSecond)
+	if !waitsForOthers && !gathers && s.isRested(now, best.author) && s.isRested(now, best.checker) {
+		s.team, s.since = best, now
+	}
+}
+
+// isRested reports whether a key has had the time to hear of its last disagreement, and to drop its saves.
+func (s *stage) isRested(now time.Time, id uint64) bool {
+	f := s.faults[id]
+	return now.Sub(f.disagreedAt) > leastRest<<min(f.count, mostDoublings)
+}
+
+// verdict is the checker's on a save in this attempt, or nil.
+func (s *stage) verdict(checker *Peer, on *pb.Save) *pb.Verdict {
+	v := checker.Verdict
+	// A key whose two computations differ has dropped the first.
+	isOwnFailure := s.author == s.checker && !v.GetAgrees()
+	if v.GetAttempt() == s.id && (isOwnFailure || checkpoint.Same(v.Compared, on.GetSnapshot())) {
+		return v
+	}
+	return nil
+}
+
+// objection says how the team's computations differ, or is empty.
+func (s *stage) objection(author, checker *Peer) string {
+	theirs, own := s.saveOf(author, s.step), s.saveOf(checker, s.step)
+	if v := s.verdict(checker, theirs); v != nil && !v.Agrees {
+		return cmp.Or(v.Detail, "the files differ")
+	}
+	if differ(theirs.GetSketch(), own.GetSketch()) {
+		return "their sketches differ"
+	}
+	return ""
+}
+
+func (s *stage) disagree(now time.Time, why string, author, checker *Peer) outcome {
+	for _, p := range slices.Compact([]*Peer{author, checker}) {
+		s.blame(p, func(f *fault) { f.disagreedIn, f.disagreedAt = s.id, now })
+	}
+	s.difference = why
+	return disagreed
+}
+
+// isAgreed notes the file if the team has done all that its basis asks.
+func (s *stage) isAgreed(now time.Time, author, checker *Peer) bool {
+	theirs, own := s.saveOf(author, s.step), s.saveOf(checker, s.step)
+	if theirs == nil || own == nil || !s.isCandidate(author, s.step) {
+		return false
+	}
+	basis, isOverdue := s.basis, s.rests(now) && now.Sub(s.since) > onceAfter
+	switch {
+	case s.verdict(checker, theirs) != nil, basis == pb.Checkpoint_BASIS_MIGRATED, basis == pb.Checkpoint_BASIS_ONCE:
+	case author != checker && checkpoint.Same(theirs.Snapshot, own.Snapshot):
+	case s.isLone() && isOverdue && s.recorded(s.step) == unrecorded:
+		basis = pb.Checkpoint_BASIS_ONCE
+	default:
+		return false
+	}
+	if basis == pb.Checkpoint_BASIS_ONCE && s.isMigrating() { // it has no checkpoint to replay from
+		basis = pb.Checkpoint_BASIS_MIGRATED
+	}
+	at := theirs.Snapshot
+	s.file = &pb.Checkpoint_File{Stage: s.index, History: at.History, Digest: at.Digest, SizeBytes: at.SizeBytes, Basis: basis}
+	if len(own.Sketch.GetParts()) > 0 && len(theirs.Sketch.GetParts()) > 0 { // or one key could have all replicas replay
+		s.file.Sketch = theirs.Sketch
+	}
+	for _, p := range slices.Compact([]*Peer{author, checker}) {
+		s.file.ComputedBy = append(s.file.ComputedBy, &pb.Checkpoint_Computer{Id: p.id(), Name: p.Name})
+	}
+	s.since, s.check, s.take = now, nil, s.source(snapshotOf(s.step, s.file))
+	return true
+}
+
+// carriesOn reports whether the team can still do its task, and has time left.
+func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
+	theirs, own := s.saveOf(author, s.step), s.saveOf(checker, s.step)
+	if !s.isCandidate(author, s.step) || !s.isCandidate(checker, s.step) || (author == checker && !s.canReplay(author, s.step)) {
+		return false
+	}
+	if s.isLone() && slices.ContainsFunc(s.teams(s.step), func(t team) bool { return t.author != t.checker }) {
+		return false // it is alone no longer
+	}
+	if s.check = nil; author != checker && theirs != nil {
+		s.check = &pb.Source{Snapshot: theirs.Snapshot, Holders: []*pb.Source_Holder{author.Holder}}
+	}
+	bytes := max(s.stateBytes(), min(theirs.GetSnapshot().GetSizeBytes(), own.GetSnapshot().GetSizeBytes()))
+	limit := s.patience() + transferSlack*moving(bytes, author.Up, checker.Down)
+	if now.Sub(s.since) < limit<<min(s.faults[s.author].count, s.faults[s.checker].count, mostDoublings) {
+		return true
+	}
+	for _, p := range slices.Compact([]*Peer{author, checker}) {
+		if s.saveOf(p, s.step) == nil || (theirs != nil && own != nil) {
+			s.blame(p, func(*fault) {})
+		}
+	}
+	s.timeouts++
+	return false
+}
+
+// isSpread reports whether the agreed file is on enough disks, or on all that have taken it in time.
+func (s *stage) isSpread(now time.Time) bool {
+	if s.file == nil {
+		return false
+	}
+	source := find(s.stock, s.take.Holders[0].Id)
+	return len(s.take.Holders) >= Copies || !slices.ContainsFunc(s.lacking(), func(p *Peer) bool {
+		return now.Sub(s.since) < s.patience()+transferSlack*moving(s.file.SizeBytes, source.Up, p.Down)
+	})
+}
+
+// lacking are the custodians that have yet to take the agreed file.
+func (s *stage) lacking() []*Peer {
+	return those(s.custodians, func(p *Peer) bool { return !p.Full && !Holds(p.Standing, s.take.Snapshot) })
+}

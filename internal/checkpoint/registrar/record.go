@@ -1,0 +1,211 @@
+package registrar
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// A lone member's checkpoints settle sooner if the results that wait for that would weigh more than this.
+	mostUnsettledBytes = 8 << 30
+	// The ledger keeps the records of about so many files, but so many of each line at least.
+	mostFiles, leastRecords = 4096, 16
+)
+
+// A grade is how much a checkpoint rests on. A record gives way only to a higher one of its step.
+type grade int
+
+const (
+	unrecorded grade = iota
+	once
+	single
+	sound
+)
+
+func gradeOf(basis pb.Checkpoint_Basis) grade {
+	switch basis {
+	case pb.Checkpoint_BASIS_ONCE:
+		return once
+	case pb.Checkpoint_BASIS_SINGLE:
+		return single
+	default:
+		return sound
+	}
+}
+
+// Weakest returns the basis of a checkpoint's file that rests on least.
+func Weakest(record *pb.Checkpoint) pb.Checkpoint_Basis {
+	return slices.MinFunc(record.Files, func(a, b *pb.Checkpoint_File) int { return cmp.Compare(gradeOf(a.Basis), gradeOf(b.Basis)) }).Basis
+}
+
+// recorded is the grade of what the ledger has of the state after a step. Nothing is written behind the newest record.
+func (l *line) recorded(step uint64) grade {
+	switch newest := l.newest(); {
+	case l.rollbacks().Results(newest.GetStep(), step) > 0:
+		return unrecorded
+	case newest == nil || newest.Settled:
+		return sound
+	default:
+		return gradeOf(Weakest(newest))
+	}
+}
+
+// newest is nil while there is only checkpoint 0.
+func (l *line) newest() *pb.Checkpoint {
+	if len(l.present) == 0 {
+		return nil
+	}
+	return l.present[len(l.present)-1]
+}
+
+func byStep(record *pb.Checkpoint, step uint64) int { return cmp.Compare(record.Step, step) }
+
+// at returns the present record of a step, or nil.
+func (l *line) at(step uint64) *pb.Checkpoint {
+	if i, found := slices.BinarySearchFunc(l.present, step, byStep); found {
+		return l.present[i]
+	}
+	return nil
+}
+
+func (l *line) insert(record *pb.Checkpoint) {
+	if i, found := slices.BinarySearchFunc(l.records, record.Step, byStep); found {
+		l.records[i] = record
+	} else {
+		l.records = slices.Insert(l.records, i, record)
+	}
+}
+
+func (l *line) sift() {
+	l.present = slices.DeleteFunc(slices.Clone(l.records), func(record *pb.Checkpoint) bool { return l.rollbacks().Undid(record.Step) })
+}
+
+func (s *stage) fileIn(record *pb.Checkpoint) *pb.Checkpoint_File {
+	return record.Files[s.index-s.members[0].index]
+}
+
+func snapshotOf(step uint64, file *pb.Checkpoint_File) *pb.Snapshot {
+	return &pb.Snapshot{Stage: file.Stage, Step: step, History: file.History, Digest: file.Digest, SizeBytes: file.SizeBytes}
+}
+
+// stateBytes goes by the ledger, so no peer can make it up.
+func (s *stage) stateBytes() uint64 {
+	if newest := s.newest(); newest != nil {
+		return s.fileIn(newest).SizeBytes
+	}
+	return s.first.GetSizeBytes()
+}
+
+func (l *line) write() {
+	record := &pb.Checkpoint{Step: l.step}
+	for _, s := range l.members {
+		record.Files = append(record.Files, s.file)
+		if len(s.take.Holders) < Copies {
+			for _, p := range s.lacking() {
+				s.blame(p, func(f *fault) { f.lapsed = true })
+			}
+		}
+	}
+	weakest := gradeOf(Weakest(record))
+	record.Settled = weakest == sound || (weakest == single && l.hasLongBeenAlone())
+	l.store(record)
+}
+
+func (l *line) store(record *pb.Checkpoint) {
+	l.writing, l.toStore = record, append(l.toStore, record)
+}
+
+// hasLongBeenAlone reports whether all checkpoints of the last many steps have rested on one machine, and none has been disputed.
+func (l *line) hasLongBeenAlone() bool {
+	from, resultBytes := l.step, uint64(0)
+	for _, record := range slices.Backward(l.present) {
+		if gradeOf(Weakest(record)) == sound {
+			break
+		}
+		from = record.Step
+	}
+	for _, s := range l.members {
+		if resultBytes = max(resultBytes, s.resultBytes()); len(s.disagreeing()) > 1 {
+			return false
+		}
+	}
+	return l.rollbacks().Results(from, l.step) >= min(l.config.SettleAfter, max(mostUnsettledBytes/resultBytes, 2*l.interval()))
+}
+
+// accept settles a checkpoint that rests on one machine, if the organiser says so.
+func (l *line) accept() {
+	for _, w := range l.waivers() {
+		if record := l.at(w.ToStep); w.Accepts && record != nil && !record.Settled && l.writing == nil {
+			record = proto.CloneOf(record)
+			for _, file := range record.Files {
+				if gradeOf(file.Basis) < sound {
+					file.Basis = pb.Checkpoint_BASIS_ACCEPTED
+				}
+			}
+			record.Settled = true
+			l.store(record)
+		}
+	}
+}
+
+// Named says that the ledger holds a record. Only now is any peer told of it.
+func (r *Registrar) Named(now time.Time, record *pb.Checkpoint) {
+	l := r.lineOf(record)
+	l.writing = nil
+	l.insert(record)
+	l.sift()
+	if record.Step >= l.step {
+		for _, s := range l.members {
+			s.forgive(now)
+		}
+		l.open(l.nextRegular())
+	}
+	l.thin()
+	r.review()
+}
+
+// forgive clears those who have just agreed, and the archives, which must not be passed over for long.
+func (s *stage) forgive(now time.Time) {
+	maps.DeleteFunc(s.faults, func(id uint64, f fault) bool {
+		p := find(s.peers, id)
+		return s.team.has(id) || (p != nil && p.Archive && !f.lapsed) || f.step+faultsLast*s.interval() < s.decided()
+	})
+	for id, f := range s.faults {
+		f.isNews = false
+		s.faults[id] = f
+	}
+	maps.DeleteFunc(s.ableAt, func(id uint64, at time.Time) bool { return now.Sub(at) > goneAfter && now.Sub(s.bornAt) > goneAfter })
+	s.difference = ""
+}
+
+// thin keeps the records within their bound. What goes is of steps that were given up, or else leaves the smallest gap
+// for its age. A record whose file somebody has goes last.
+func (l *line) thin() {
+	if len(l.records) <= max(leastRecords, mostFiles/len(l.stages)) {
+		return
+	}
+	held, floor := l.members[0].heldSteps(), l.members[0].floor
+	cheapest, least := -1, 0.0
+	for i := 1; i < len(l.records)-1; i++ {
+		step := l.records[i].Step
+		worth := float64(l.records[i+1].Step-l.records[i-1].Step) / float64(l.decided()+1-l.records[i-1].Step)
+		switch _, isHeld := slices.BinarySearch(held, step); {
+		case l.rollbacks().Undid(step):
+			worth = 0
+		case isHeld || step >= floor && l.records[i].Settled:
+			worth++
+		}
+		if cheapest < 0 || worth < least {
+			cheapest, least = i, worth
+		}
+	}
+	l.toDelete = append(l.toDelete, l.records[cheapest])
+	l.records = slices.Delete(l.records, cheapest, cheapest+1)
+	l.sift()
+}

@@ -1,0 +1,174 @@
+package registrar
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// A member that has been unable to save for this long no longer keeps another from computing alone.
+	goneAfter = 30 * time.Second
+	// Whatever is asked of a peer, it is given this long beside the work.
+	leastPatience = 10 * time.Second
+	// A link is taken to carry at least so many bytes a second.
+	slowestLink = 1e5
+	// A key's faults are forgotten after so many intervals without another.
+	faultsLast = 16
+)
+
+// A team makes one stage's file, which is the author's. One key that computes twice, or once, is both.
+type team struct {
+	author, checker uint64
+	basis           pb.Checkpoint_Basis
+}
+
+func (t team) has(id uint64) bool { return id == t.author || id == t.checker }
+
+func (t team) isLone() bool { return gradeOf(t.basis) < sound }
+
+// A fault is what is held against a key. Of two that fail together nothing shows which is to blame, so it is held
+// against both. One that is always wrong soon has more than any other, and is drawn last.
+type fault struct {
+	name        string
+	count       int
+	step        uint64
+	disagreedIn uint64 // an attempt, or 0
+	disagreedAt time.Time
+	lapsed      bool // as a custodian
+	isNews      bool // no checkpoint has been written since
+}
+
+// saveOf returns a peer's computation of a step, or nil. Of two, it is the one on which the peer has given a verdict.
+func (s *stage) saveOf(p *Peer, step uint64) (found *pb.Save) {
+	for _, save := range p.Saves {
+		at, receipt := save.Snapshot, s.receipts[step]
+		fits := at != nil && at.Stage == s.index && at.Step == step && (receipt == nil || at.History == receipt.History)
+		if fits && (found == nil || checkpoint.Same(at, p.Verdict.GetCompared())) {
+			found = save
+		}
+	}
+	return found
+}
+
+// isNear reports whether a peer's trainer has come to a step, or soon will.
+func (s *stage) isNear(p *Peer, step uint64) bool {
+	return p.Computes && !p.Stuck && s.hasState(p) && s.rollbacks().Results(p.Trainer.Step, step) <= s.interval()
+}
+
+func (s *stage) canReplay(p *Peer, step uint64) bool {
+	return s.isNear(p, step) && !p.CannotReplay && (!p.Finishing || s.hasPassed(p, step))
+}
+
+// isCandidate reports whether a peer has a computation of the step that its sketches allow, or can make one.
+func (s *stage) isCandidate(p *Peer, step uint64) bool {
+	if save := s.saveOf(p, step); save != nil {
+		return !differ(save.Sketch, s.receipts[step+1].GetSketch())
+	}
+	return s.canReplay(p, step) && !p.Full
+}
+
+func differ(a, b *pb.Sketch) bool {
+	return len(a.GetParts()) > 0 && len(b.GetParts()) > 0 && drift.Between(a, b).Diverged()
+}
+
+// teams lists those that could make the stage's file of a step, and would better what the ledger has. The best is first.
+func (s *stage) teams(step uint64) (teams []team) {
+	var members []*Peer
+	for _, p := range those(s.peers, func(p *Peer) bool { return s.isCandidate(p, step) }) {
+		switch {
+		case !p.Archive:
+			members = append(members, p)
+		case s.isMigrating() && s.saveOf(p, step).GetInherited():
+			teams = append(teams, team{p.id(), p.id(), pb.Checkpoint_BASIS_MIGRATED})
+		case s.canReplay(p, step):
+			teams = append(teams, team{p.id(), p.id(), pb.Checkpoint_BASIS_ARCHIVE})
+		}
+	}
+	if len(members) > 1 {
+		teams = append(teams, s.pair(members, step))
+	} else if len(members) == 1 && s.hasTrained(members[0], step) {
+		teams = append(teams, s.alone(members[0], step))
+	}
+	faults := func(t team) int { return s.faults[t.author].count + s.faults[t.checker].count }
+	slices.SortStableFunc(teams, func(a, b team) int { return cmp.Compare(faults(a), faults(b)) })
+	return slices.DeleteFunc(teams, func(t team) bool { return gradeOf(t.basis) <= s.recorded(step) })
+}
+
+// hasTrained is true of anybody in a rollback, which has no members.
+func (s *stage) hasTrained(p *Peer, step uint64) bool {
+	members := s.receipts[step].GetMembers()
+	return len(members) == 0 || slices.ContainsFunc(members, func(m *pb.Receipt_Member) bool { return m.Id == p.id() })
+}
+
+func (s *stage) alone(p *Peer, step uint64) team {
+	if s.canReplay(p, step) {
+		return team{p.id(), p.id(), pb.Checkpoint_BASIS_SINGLE}
+	}
+	return team{p.id(), p.id(), pb.Checkpoint_BASIS_ONCE}
+}
+
+// pair draws two keys among the fittest. Only one that had weight in the step has its running statistics.
+func (s *stage) pair(members []*Peer, step uint64) team {
+	type entrant struct {
+		*Peer
+		faults, slowness int
+		hasSaved         bool
+		lot              uint64
+	}
+	entrants, budget := make([]entrant, len(members)), s.patience()
+	for i, p := range members {
+		slowness := int(2 * moving(s.stateBytes(), p.Up, p.Down) / budget)
+		entrants[i] = entrant{p, s.faults[p.id()].count, slowness, s.saveOf(p, step) != nil, s.chance(s.id, p.id())}
+	}
+	slices.SortFunc(entrants, func(a, b entrant) int {
+		return cmp.Or(a.faults-b.faults, first(a.hasSaved, b.hasSaved), first(!a.Full, !b.Full), a.slowness-b.slowness, cmp.Compare(a.lot, b.lot))
+	})
+	weighs := weighty(s.receipts[step])
+	author := slices.MinFunc(entrants, func(a, b entrant) int { return cmp.Or(a.faults-b.faults, first(weighs[a.id()], weighs[b.id()])) })
+	checker := entrants[slices.IndexFunc(entrants, func(e entrant) bool { return e.Peer != author.Peer })]
+	if checker.Full { // it could not take the other's file
+		author, checker = checker, author
+	}
+	return team{author.id(), checker.id(), pb.Checkpoint_BASIS_TWO_KEYS}
+}
+
+// weighty has the members that had weight in a step.
+func weighty(receipt *pb.Receipt) map[uint64]bool {
+	weighs := map[uint64]bool{}
+	for _, m := range receipt.GetMembers() {
+		weighs[m.Id] = m.Weight > 0
+	}
+	return weighs
+}
+
+// hasCompany reports whether a member of the step other than this one is there, or lately was.
+func (s *stage) hasCompany(now time.Time, id uint64) bool {
+	return slices.ContainsFunc(s.receipts[s.step].GetMembers(), func(m *pb.Receipt_Member) bool {
+		at, isHeard := s.ableAt[m.Id]
+		if !isHeard {
+			at = s.bornAt
+		}
+		return m.Id != id && now.Sub(at) < goneAfter
+	})
+}
+
+// patience is the time for a task that moves no file. A replay takes no longer than the steps did.
+func (l *line) patience() time.Duration {
+	return leastPatience + time.Duration(l.interval())*l.stepTakes()
+}
+
+func moving(bytes uint64, up, down float64) time.Duration {
+	return time.Duration(float64(bytes) / max(slowestLink, min(up, down)) * float64(time.Second))
+}
+
+func (s *stage) blame(p *Peer, change func(*fault)) {
+	f := s.faults[p.id()]
+	f.name, f.count, f.step, f.isNews = p.Name, f.count+1, s.decided(), true
+	change(&f)
+	s.faults[p.id()] = f
+}

@@ -1,0 +1,207 @@
+package registrar
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Silence is not loss, so no timer gives a step up. The organiser is shown how far each stage can get, and decides.
+
+const (
+	// The disks are given this long to come no further, before a rollback is offered.
+	countingTakes = 2 * time.Second
+	// What a disk says that it leads to is believed for this long against trainers that are all stuck.
+	claimsLast = 20 * time.Second
+	// The organiser is shown so many of the peers that a stage waits for.
+	mostAwaited = 8
+)
+
+// A stall is a stage in which somebody cannot get on, and no disk that answers leads to the present state.
+type stall struct {
+	reach           uint64
+	reachAt, hungAt time.Time // since when it has been that, and since when all trainers have been stuck
+	shown           *pb.ArchiveGlance_Loss
+}
+
+// spans are the steps whose states those who answer can make from checkpoints that anybody may load.
+func (s *stage) spans(now time.Time) (spans []*pb.Span) {
+	var stuckAt uint64
+	for _, p := range s.stock {
+		for _, span := range p.Spans {
+			if span.Stage == s.index && (span.FromStep == 0 || s.at(span.FromStep).GetSettled()) && span.ToStep <= s.decided() {
+				spans = append(spans, span)
+			}
+		}
+		if p.MakesFirst {
+			spans = append(spans, &pb.Span{})
+		}
+		if p.Stuck && s.hasState(p) {
+			spans, stuckAt = append(spans, &pb.Span{FromStep: p.Trainer.Step, ToStep: p.Trainer.Step}), max(stuckAt, p.Trainer.Step)
+		}
+	}
+	if now.Sub(s.hungAt) < claimsLast {
+		return spans
+	}
+	for i, span := range spans {
+		spans[i] = &pb.Span{FromStep: span.FromStep, ToStep: min(span.ToStep, stuckAt)}
+	}
+	return spans
+}
+
+// furthest returns the last step that all of some stages' spans have.
+func (l *line) furthest(stages ...[]*pb.Span) (step uint64, found bool) {
+	for _, span := range slices.Concat(stages...) {
+		lacks := func(spans []*pb.Span) bool {
+			return !slices.ContainsFunc(spans, func(other *pb.Span) bool { return other.FromStep <= span.ToStep && span.ToStep <= other.ToStep })
+		}
+		if span.ToStep >= step && !l.rollbacks().Undid(span.ToStep) && !slices.ContainsFunc(stages, lacks) {
+			step, found = span.ToStep, true
+		}
+	}
+	return step, found
+}
+
+func (l *line) watch(now time.Time) {
+	for _, s := range l.members {
+		trainers := those(s.peers, func(p *Peer) bool { return p.Computes && !p.Archive })
+		if s.hungAt.IsZero() || len(trainers) == 0 || slices.ContainsFunc(trainers, func(p *Peer) bool { return !p.Stuck }) {
+			s.hungAt = now
+		}
+		was := s.shown
+		if s.shown = nil; !slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.Stuck }) {
+			continue
+		}
+		reach, found := l.furthest(s.spans(now))
+		if was == nil || reach != s.reach {
+			s.reach, s.reachAt = reach, now
+		}
+		if l.isBehind(reach) || !found {
+			s.shown = s.describe(now)
+		}
+	}
+}
+
+func (s *stage) describe(now time.Time) *pb.ArchiveGlance_Loss {
+	loss := &pb.ArchiveGlance_Loss{
+		At: &pb.Position{Stage: s.index, Step: s.reach}, AllStages: s.config.Pipelined, Counting: s.view.Incomplete || now.Sub(s.reachAt) < countingTakes,
+	}
+	for _, m := range s.receipts[s.changedAt()].GetMembers() {
+		if find(s.stock, m.Id) == nil {
+			loss.Awaited = append(loss.Awaited, m.Name)
+		}
+	}
+	loss.Awaited, loss.AwaitedCount = loss.Awaited[:min(len(loss.Awaited), mostAwaited)], uint32(len(loss.Awaited))
+	if newest := s.newest(); newest.GetStep() > s.reach && !newest.Settled && slices.Contains(s.heldSteps(), newest.Step) {
+		loss.AcceptableStep = newest.Step
+	}
+	var all [][]*pb.Span
+	for _, member := range s.members {
+		all = append(all, member.spans(now))
+	}
+	if to, found := s.furthest(all...); found && !loss.Counting && s.isBehind(to) {
+		loss.Waiver = &pb.Waiver{Stage: s.index, ToStep: to, LastStep: s.changedAt(), StalledAtMs: uint64(s.reachAt.UnixMilli())}
+	}
+	return loss
+}
+
+// Losses are the stages that stall for lack of their states.
+func (r *Registrar) Losses() (all []*pb.ArchiveGlance_Loss) {
+	for _, s := range r.stages {
+		if s.shown != nil {
+			all = append(all, s.shown)
+		}
+	}
+	return all
+}
+
+// waivers are the organiser's for any of the line's stages.
+func (l *line) waivers() []*pb.Waiver {
+	return slices.DeleteFunc(slices.Clone(l.view.Controls.GetWaivers()), func(w *pb.Waiver) bool {
+		return int(w.Stage) >= len(l.stages) || l.stages[w.Stage].line != l
+	})
+}
+
+// Rollback returns the one that the organiser wants of a stage's open step, or nil, and whether it is a rewind.
+func (r *Registrar) Rollback(stage int) (_ *pb.Rollback, rewinds bool) {
+	s := r.stages[stage]
+	for _, w := range s.waivers() {
+		isSpent := slices.ContainsFunc(s.rollbacks(), func(b *pb.Rollback) bool { return b.AtStep > w.LastStep })
+		// The word for a stall lapses with it. A checkpoint that is not settled is replayed to, so its results must be there.
+		isOffered := proto.Equal(w, s.shown.GetWaiver()) && w.LastStep == s.changedAt()
+		record := s.at(w.ToStep)
+		isCheckpoint := w.ToStep == 0 || record.GetSettled() || (record != nil && w.ToStep >= s.floor)
+		if w.Stage == s.index && !isSpent && w.ToStep < s.decided() && (isOffered || (w.Rewinds && isCheckpoint)) {
+			return &pb.Rollback{ToStep: w.ToStep, AtStep: s.decided() + 1}, w.Rewinds
+		}
+	}
+	return nil, false
+}
+
+// heldSteps are those of the present checkpoints whose file of this stage somebody has, in order.
+func (s *stage) heldSteps() []uint64 {
+	held := map[uint64]bool{}
+	for _, p := range s.stock {
+		for _, saved := range p.Saved {
+			file := s.first
+			if record := s.at(saved.Step); record != nil {
+				file = snapshotOf(record.Step, s.fileIn(record))
+			}
+			if file != nil && Holds(p.Standing, file) {
+				held[file.Step] = true
+			}
+		}
+		if p.MakesFirst {
+			held[0] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(held))
+}
+
+func (s *stage) disagreeing() []string {
+	return s.namesOf(func(f fault) bool { return f.disagreedIn != 0 })
+}
+
+// namesOf lists keys by their faults since the newest checkpoint.
+func (s *stage) namesOf(is func(fault) bool) (names []string) {
+	for _, f := range s.faults {
+		if is(f) && f.isNews {
+			names = append(names, f.name)
+		}
+	}
+	slices.Sort(names)
+	return names[:min(len(names), mostAwaited)]
+}
+
+// Glance shows a stage's checkpoints to those who watch.
+func (r *Registrar) Glance(stage int) *pb.ArchiveGlance_Stage {
+	s := r.stages[stage]
+	glance := &pb.ArchiveGlance_Stage{
+		NewestStep: s.newest().GetStep(), SettledStep: s.settled().GetSnapshot().GetStep(), Copies: uint32(len(s.settled().GetHolders())),
+		AppointedStep: s.step, Interval: s.interval(), HeldSteps: s.heldSteps(), Disagreeing: s.disagreeing(), Difference: s.difference,
+		Failing: s.namesOf(func(f fault) bool { return f.disagreedIn == 0 && !f.lapsed }),
+	}
+	if newest := s.newest(); newest != nil {
+		glance.Basis = s.fileIn(newest).Basis
+	}
+	return glance
+}
+
+// LastHolders lists the volunteers without which nobody would come within a step of a stage's present state.
+func (r *Registrar) LastHolders() (all []*pb.ArchiveGlance_LastHolder) {
+	for _, s := range r.stages {
+		before := max(s.changedAt(), 1) - 1
+		near := those(s.stock, func(p *Peer) bool {
+			reach, _ := Reach(p.Standing, s.index)
+			return reach >= before || s.hasPassed(p, before)
+		})
+		if len(near) == 1 && !near[0].Archive && before > 0 {
+			all = append(all, &pb.ArchiveGlance_LastHolder{Stage: s.index, Id: near[0].id(), Name: near[0].Name})
+		}
+	}
+	return all
+}

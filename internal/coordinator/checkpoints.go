@@ -1,0 +1,81 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
+	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// ReadCheckpoints lists what the ledger has of them.
+func (c *Coordinator) ReadCheckpoints(ctx context.Context, request *pb.CheckpointsRequest) (*pb.Checkpoints, error) {
+	if _, err := c.clientOrExport(ctx, identity.Peer); err != nil {
+		return nil, err
+	}
+	all, err := c.ledger.Checkpoints(ctx, request.FromStep)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
+	return &pb.Checkpoints{Checkpoints: all}, nil
+}
+
+// name seals a checkpoint and stores it, and only then lets the conductor tell anybody.
+func (c *Coordinator) name(t *term, record *pb.Checkpoint) {
+	record = proto.CloneOf(record)
+	write := func(ctx context.Context) error {
+		kept, err := c.ledger.Recipe(ctx)
+		if err != nil {
+			return err
+		}
+		record.Recipe, record.Seal = recipe.Digest(kept), nil
+		encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(record) // what fails here cannot be stored either
+		record.Seal = c.authority.Seal(encoded)
+		return t.ledger.StoreCheckpoint(ctx, record)
+	}
+	if c.store(t, write) {
+		c.log.Info("checkpoint", "stage", record.Files[0].Stage, "step", record.Step, "basis", registrar.Weakest(record), "settled", record.Settled)
+		c.drive(t, func(now time.Time) { t.conductor.Named(now, record) })
+	}
+}
+
+// tendCheckpoints gives the conductor what it needs of the ledger for them, and pauses the run if an archive objects.
+// What fails is still to do the next time.
+func (c *Coordinator) tendCheckpoints(t *term) {
+	ctx, cancel := context.WithTimeout(t.ctx, ledgerTimeout)
+	defer cancel()
+	firsts, err := c.ledger.FirstWeightsAtHand(ctx)
+	if err != nil {
+		return
+	}
+	var unread []*pb.Position
+	var objection *pb.Verdict
+	c.drive(t, func(time.Time) {
+		t.conductor.FirstWeights(firsts)
+		unread, objection = t.conductor.Unread(), t.conductor.Objection()
+	})
+	for _, at := range unread {
+		if receipt, err := c.ledger.ReceiptAtHand(ctx, at.Stage, at.Step); err == nil {
+			c.drive(t, func(time.Time) { t.conductor.Learn(receipt) })
+		} else if errors.Is(err, records.ErrPruned) {
+			c.drive(t, func(time.Time) { t.conductor.Miss(at) })
+		}
+	}
+	if objection == nil {
+		return
+	}
+	c.log.Warn("the archive has computed another state than the volunteers, so the run pauses: see `swarmweave status`",
+		"stage", objection.Compared.Stage, "step", objection.Compared.Step, "difference", objection.Detail)
+	if paused, err := c.ledger.ChangeControls(ctx, controls.Change{Objection: objection}.After); err == nil {
+		c.drive(t, func(time.Time) { t.conductor.Control(paused) })
+	}
+}

@@ -1,0 +1,160 @@
+package conductor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// Package registrar decides all about checkpoints. This file shows it the peers, and passes on what it says.
+
+const viewEvery = 100 * time.Millisecond
+
+// FirstWeights gives what the ledger has of them. They are checkpoint 0.
+func (c *Conductor) FirstWeights(all []*pb.FirstWeights) { c.registrar.FirstWeights(all) }
+
+// Named says that the ledger holds a checkpoint.
+func (c *Conductor) Named(now time.Time, record *pb.Checkpoint) { c.registrar.Named(now, record) }
+
+// Unread lists old receipts that a checkpoint needs. Give each to Learn or Miss.
+func (c *Conductor) Unread() []*pb.Position { return c.registrar.Unread() }
+
+// Learn takes a receipt that was unread.
+func (c *Conductor) Learn(receipt *pb.Receipt) { c.registrar.Learn(receipt) }
+
+// Miss says that a receipt which was unread is too old to be kept.
+func (c *Conductor) Miss(at *pb.Position) { c.registrar.Miss(at) }
+
+// Losses are the stages that stall for lack of their states, as a glance would show them.
+func (c *Conductor) Losses() []*pb.ArchiveGlance_Loss { return c.registrar.Losses() }
+
+// HasHolder reports whether a peer or an archive that answers has a file on its disk.
+func (c *Conductor) HasHolder(now time.Time, file *pb.Snapshot) bool {
+	return slices.ContainsFunc(c.view(now).Peers, func(p *registrar.Peer) bool { return registrar.Holds(p.Standing, file) })
+}
+
+// tendStates moves the checkpoints on, and tells at once those for whom one waits. A run without state has no standings, and pays one loop.
+func (c *Conductor) tendStates(now time.Time) {
+	if now.Sub(c.viewedAt) < viewEvery {
+		return
+	}
+	c.viewedAt = now
+	view := c.view(now)
+	c.registrar.Tick(now, view)
+	for _, id := range c.withStandings() {
+		c.pursue(now, c.volunteers[id])
+	}
+	told := map[uint64]bool{}
+	for _, p := range view.Peers {
+		id := p.Holder.Id
+		if told[id] || !c.registrar.Awaits(p) {
+			continue
+		}
+		if told[id] = true; p.Archive {
+			c.orderArchive(id)
+		} else if v := c.volunteers[id]; now.Sub(v.orderedAt) >= viewEvery {
+			c.order(v, now, v.reminder(now))
+		}
+	}
+}
+
+// withStandings is in order, so that the same events send the same orders.
+func (c *Conductor) withStandings() (ids []uint64) {
+	for id, v := range c.volunteers {
+		if v.last.GetStanding() != nil {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (c *Conductor) view(now time.Time) registrar.View {
+	view := registrar.View{Controls: c.controls, Incomplete: now.Sub(c.bornAt) < archiveSilentAfter}
+	for _, s := range c.stages {
+		view.ResultBytes = append(view.ResultBytes, s.resultBytes())
+	}
+	for _, v := range c.volunteers {
+		if v.last.GetStanding() != nil && v.serves(now) {
+			view.Peers = append(view.Peers, &registrar.Peer{
+				Standing: v.last.Standing, Holder: &pb.Source_Holder{Id: v.id, Address: v.address(), Relay: v.relay()}, Name: v.name, Stage: c.advisedStage(v),
+				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely,
+			})
+		}
+	}
+	for id, report := range c.archivesHeard(now, archiveSilentAfter) {
+		holder := &pb.Source_Holder{Id: id, Address: report.Address}
+		view.Incomplete = view.Incomplete || len(report.Archive.Stages) < len(c.stages)
+		for stage, standing := range report.Archive.Stages[:min(len(report.Archive.Stages), len(c.stages))] {
+			view.Peers = append(view.Peers, &registrar.Peer{Standing: standing, Holder: holder, Name: identity.ArchiveName, Stage: stage, Archive: true, Up: boundless, Down: boundless})
+		}
+	}
+	return view
+}
+
+// serves reports whether a volunteer's files can be had. Those of one that has left can, while it parts.
+// A key that has not introduced itself is in no list of peers, so the organiser could not revoke it.
+func (v *volunteer) serves(now time.Time) bool {
+	return v.hello != nil && (v.silence(now) == nil || (v.last.GetStanding().GetParting() && !v.revoked && !v.IsSilent(now)))
+}
+
+// advisedStage is the one that a volunteer is in or about to enter, or else the one from which it parts, or -1.
+func (c *Conductor) advisedStage(v *volunteer) int {
+	if v.seat != nil {
+		return v.seat.stage.index
+	}
+	if stage, isPlaced := c.stageByID[v.id]; isPlaced {
+		return stage
+	}
+	if standing := v.last.GetStanding(); standing.GetParting() && len(standing.Saves) > 0 {
+		newest := slices.MaxFunc(standing.Saves, func(a, b *pb.Save) int { return cmp.Compare(a.Snapshot.GetStep(), b.Snapshot.GetStep()) })
+		return min(int(newest.Snapshot.GetStage()), len(c.stages)-1)
+	}
+	return -1
+}
+
+// advise answers a volunteer's standing, and says whether it should wait if it wants to leave. That is nil while
+// an archive may only be unheard yet.
+func (c *Conductor) advise(now time.Time, v *volunteer) (_ *pb.Advice, stay *bool) {
+	standing, stage := v.last.GetStanding(), c.advisedStage(v)
+	switch {
+	case standing == nil || v.pursuit.life != v.last.Life: // no view has had it
+		return nil, nil
+	case stage < 0:
+		return nil, new(!standing.Parting)
+	}
+	if needs := c.registrar.Needs(v.id, stage); needs || len(c.archives) > 0 || now.Sub(c.bornAt) > archiveSilentAfter {
+		stay = &needs
+	}
+	return c.registrar.Advise(v.id, standing, stage), stay
+}
+
+// rollBack ends the open step of a stage whose last steps the organiser gives up, and reports whether it did.
+func (s *stage) rollBack(now time.Time) bool {
+	rollback, rewinds := s.registrar.Rollback(s.index)
+	if rollback == nil || s.plan == nil {
+		return false
+	}
+	why := "the organiser has given up steps that nobody who answers has"
+	if rewinds {
+		why = "the organiser has rewound the run"
+	}
+	receipt := s.receipt(now)
+	receipt.Members, receipt.Slices, receipt.Rollbacks = nil, nil, checkpoint.Rollbacks(receipt.Rollbacks).With(rollback)
+	receipt.Aborted = fmt.Sprintf("%s, so the stage goes back to its state after step %d", why, rollback.ToStep)
+	return s.endForRollback(func() { s.store(now, receipt) })
+}
+
+// endForRollback lets a step end even in a run that is paused or stopped, and reports whether it did.
+func (s *stage) endForRollback(end func()) bool {
+	s.rollsBack = true
+	end()
+	s.rollsBack = s.decided
+	return s.decided
+}

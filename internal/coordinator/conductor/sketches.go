@@ -1,0 +1,137 @@
+package conductor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// Package alarm counts a step's sketches. This file passes them to it, and drops whom it finds. A new conductor has them from
+// the ledger: see record.go.
+
+// testify takes the sketch of any report as it arrives: a late hand-in is as good a witness as any.
+func (v *volunteer) testify(report *pb.Report) {
+	if seat := v.seat; seat != nil && !seat.stage.decided && report.Step == seat.stage.step && int(report.Stage) == seat.stage.index {
+		seat.stage.ballot.Vote(v.id, v.name, report.HandIn.GetSketch(), false)
+	}
+}
+
+// hasNamed reports whether a reported hand-in is the one that the step knows of this seat.
+func (s *seat) hasNamed(h *pb.HandIn) bool {
+	return s.Known() && h.GetId() == s.Contribution().HandIn && h.GetWeight() == s.Weight()
+}
+
+// sketch is that of the hand-in which the step knows of the seat, or nil.
+func (s *seat) sketch() *pb.Sketch { return s.stage.ballot.Binding(s.id) }
+
+// withholdsSketch reports whether that hand-in came without a sound sketch. That the ballot has none does not show it:
+// a new conductor counts no report from before a peer's hello.
+func (s *seat) withholdsSketch() bool {
+	return s.sketch() == nil && s.hasNamed(s.handIn()) && drift.Check(s.handIn().GetSketch()) != nil
+}
+
+// countVotes brings the tally up to date.
+func (s *stage) countVotes() {
+	others := alarm.Others{
+		ToCome:     s.count(func(seat *seat) bool { return seat.isActive() && seat.sketch() == nil && !seat.withholdsSketch() }),
+		Unsketched: s.count(func(seat *seat) bool { return seat.Weight() > 0 && seat.withholdsSketch() }),
+	}
+	s.auditor = 0
+	for id, report := range s.archivesHeard(s.tickedAt, archiveSilentAfter) {
+		if standing := standingIn(report, s.index); standing.GetTrainer().GetStep()+1 == s.step && drift.Check(standing.GetSketch()) == nil {
+			s.auditor, others.Archive = id, standing.Sketch
+		}
+	}
+	s.tally = s.ballot.Count(others)
+}
+
+// refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
+// whether the step must wait: because there were any, or for a vote. It must come before each attempt to commit.
+func (s *stage) refuseDiverged(now time.Time) (wait bool) {
+	if s.countVotes(); s.tally.Winner == nil {
+		return false
+	}
+	for _, seat := range s.seats {
+		if why := s.verdictOn(seat); why != nil && seat.isMember() && seat.Known() {
+			seat.rejected = why
+			s.refuse(now, seat, why)
+			wait = true
+		}
+	}
+	// To be the first to have replayed after a tie does not make a replica right.
+	isReplaying := func(party *pb.Volunteer) bool {
+		seat := s.seatOf[party.Id]
+		return seat != nil && s.ballot.Of(seat.id) == nil && seat.silence(now) == nil
+	}
+	return wait || (len(s.tally.Winner.Voters) == 1 && s.elapsed(now) <= s.deadline && slices.ContainsFunc(s.last.GetTie(), isReplaying))
+}
+
+// verdictOn says why a member's hand-in cannot count beside the winners', or is nil.
+func (s *stage) verdictOn(seat *seat) *pb.Drop {
+	switch sketch := seat.sketch(); {
+	case seat.revoked: // and so it had no vote
+		return seat.silence(seat.ReportedAt)
+	case sketch == nil && seat.Weight() == 0, sketch != nil && alarm.Has(s.tally.Winner, seat.id):
+		return nil
+	case seat.withholdsSketch():
+		return seat.dropped(pb.Drop_REASON_BAD_INPUT, "it sent no sketch of its weights, as its stage's other trainers do: use the same client")
+	case sketch == nil:
+		return seat.gone // it showed its sketch only to an earlier conductor
+	default:
+		return seat.dropped(pb.Drop_REASON_DIVERGED, "its state is not the stage's (%v), so it reloads; if that recurs, check its training loop and its hardware",
+			drift.Between(sketch, s.tally.Winner.Sketch))
+	}
+}
+
+// hasDiverged reports whether a seat was refused for its state, or would be if it were a member.
+func (s *stage) hasDiverged(seat *seat) bool {
+	return seat.rejected.GetReason() == pb.Drop_REASON_DIVERGED ||
+		(!seat.isMember() && s.tally.Winner != nil && s.verdictOn(seat).GetReason() == pb.Drop_REASON_DIVERGED)
+}
+
+// awaitsSketch reports whether a member is unjudged: no state has a majority yet, or its hand-in is known only from an earlier
+// conductor's schedule.
+func (s *stage) awaitsSketch() bool {
+	if s.tally.Winner == nil {
+		return !s.tally.Settled && len(s.tally.Camps) > 0
+	}
+	return slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isMember() && seat.Weight() > 0 && seat.sketch() == nil })
+}
+
+// whyTied is empty unless the step is to abort for a tie. One right after another waits for the deadline, as only a further vote can help.
+func (s *stage) whyTied(now time.Time) string {
+	if !s.tally.Tied || (len(s.last.GetTie()) > 0 && s.elapsed(now) <= s.deadline) {
+		return ""
+	}
+	names := s.nameSome(func(seat *seat) bool { return s.ballot.Of(seat.id) != nil })
+	if s.tally.Contradicted {
+		return fmt.Sprintf("the weights of %s differed from the archive's, so each replays from a checkpoint. If they differ again, the run pauses", names)
+	}
+	return fmt.Sprintf("the weights of %s differed and no state has a majority, so each replays from a checkpoint. "+
+		"Steps abort until most agree, or another replica joins the stage, or the organiser runs `swarmweave revoke` on the one that is faulty", names)
+}
+
+// noteSketches has a receipt say what they have shown.
+func (s *stage) noteSketches(receipt *pb.Receipt) {
+	t := s.tally
+	receipt.Sketch = t.Winner.GetSketch()
+	receipt.Sketched = len(t.Winner.GetVoters()) > 1 || (s.last.GetSketched() && (t.Winner != nil || receipt.Aborted != ""))
+	if !t.Tied || receipt.Rollback() != nil {
+		return
+	}
+	if receipt.Tie = t.Voters(); t.Contradicted {
+		receipt.Tie = append(receipt.Tie, &pb.Volunteer{Id: s.auditor, Name: identity.ArchiveName})
+	}
+	if t.Contradicted && isAmong(s.last.GetTie(), s.auditor) {
+		s.contradiction = &pb.Verdict{Compared: &pb.Snapshot{Stage: receipt.Stage, Step: s.last.Step}, Detail: "its state is unlike every trainer's, also after a replay"}
+	}
+}
+
+func isAmong(parties []*pb.Volunteer, id uint64) bool {
+	return slices.ContainsFunc(parties, func(party *pb.Volunteer) bool { return party.Id == id })
+}
