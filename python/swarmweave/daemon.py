@@ -8,7 +8,7 @@ import os
 import shutil
 import subprocess
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from . import forks
@@ -52,13 +52,21 @@ class Daemon:
     """
 
     def __init__(
-        self, role: str, log: Path, secrets: dict[str, str], answers: Check = lambda: False, /, **flags: Flag
+        self,
+        role: str,
+        log: Path,
+        secrets: dict[str, str],
+        answers: Check = lambda: False,
+        /,
+        *,
+        command: Sequence[str | Path] = (),
+        **flags: Flag,
     ) -> None:
         self.role, self.log = role, log.absolute()
         with log.open("ab") as output:
             self._log_start = output.tell()
             self.process = subprocess.Popen(
-                _command((role, "--tethered"), flags),
+                [*_command((role, "--tethered"), flags), *command],
                 env=os.environ | secrets,  # any user can read a command line
                 stdin=subprocess.PIPE,
                 stdout=output,

@@ -47,10 +47,10 @@ class LocalSwarm:
         flags = {"port": 0, "ask_router": False, "up_limit_mbit": LINK_MBIT, "down_limit_mbit": LINK_MBIT} | flags
         return self._cleanup.enter_context(Peer.start(self.invite, self.dir / name, name=name, **flags))
 
-    def add_archive(self) -> Daemon:
-        """Starts the run's archive, or starts it again."""
+    def add_archive(self, *command: str | Path) -> Daemon:
+        """Starts the run's archive, or starts it again. Given the training script's command, it computes the model."""
         token = {"SWARMWEAVE_JOIN": daemon.run("invite", "--coordinator", dir=self._folder(0))}
-        archive = Daemon("archive", self.dir / "archive.log", token, dir=self.dir / "archive", port=0)
+        archive = Daemon("archive", self.dir / "archive.log", token, command=command, dir=self.dir / "archive", port=0)
         self._cleanup.callback(archive.kill)
         return archive
 

@@ -38,6 +38,7 @@ class Status(Message):
     paused: bool
     stopped: bool
     bits: float = 32  # a value, in this peer's upload. Only a run with a target has fewer.
+    archive: bool = False  # the script runs under `swarmweave archive`, where it only follows the run
 
 
 @dataclass(frozen=True)

@@ -1,10 +1,12 @@
 """A trainer's handle on its peer."""
 
+import atexit
 import contextlib
 import functools
 import hashlib
 import math
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -57,6 +59,7 @@ class Peer:
         self.client = Client(self.dir / SOCKET, timeout_s, daemon.last_words if daemon else lambda: "")
         # Waits for a state that is being saved in the background, which may be the run's last.
         self.finish_save: Callable[[], None] = lambda: None
+        self._last_duty: tuple[int, Callable[[], None]] | None = None  # with the process that has it
         self._spare_inputs: list[vectors.Input] = []
         self._checked_shapes: Json | None = None
         self._awaited_peers = 0  # by a `wait_for` that came before the recipe
@@ -95,7 +98,7 @@ class Peer:
         def lingers() -> bool:
             return bool(_answers(folder, GOODBYE_S))
 
-        daemon = Daemon("peer", folder / "peer.log", secrets, lingers, dir=dir, **flags)
+        daemon = Daemon("peer", folder / "peer.log", secrets, lingers, command=(), dir=dir, **flags)
         peer = cls(dir, timeout_s, daemon)
         with contextlib.ExitStack() as unless_started:
             unless_started.callback(peer.close)
@@ -119,10 +122,24 @@ class Peer:
 
         If the run's archive still needs the peer's last state, that waits until it has been copied.
         """
-        self.finish_save()
+        self._leave()
         self.client.closed = True
         if self.daemon:
             self.daemon.stop()
+
+    def before_leaving(self, duty: Callable[[], None]) -> None:
+        """Has `close` or the program's end call this, in place of any earlier one, unless an error has led there."""
+        atexit.unregister(self._leave)
+        atexit.register(self._leave)
+        self._last_duty = os.getpid(), duty
+
+    def _leave(self) -> None:
+        atexit.unregister(self._leave)
+        last, self._last_duty = self._last_duty, None
+        self.finish_save()
+        error = sys.exception() or getattr(sys, "last_value", None)
+        if last and last[0] == os.getpid() and (error is None or isinstance(error, SystemExit)):
+            last[1]()
 
     def __enter__(self) -> Self:
         return self
@@ -142,7 +159,9 @@ class Peer:
 
         A run has no stages before it has a recipe. Then this returns at once, and the call that gives one waits.
         """
-        if not (status := self.status()).joined and not self.check_recipe().values:
+        if (status := self.status()).archive:
+            return status
+        if not status.joined and not self.check_recipe().values:
             self._awaited_peers = peers
             return status
         return self._await(lambda status: status.ready and status.stage_peers >= peers, f"{peers} peers in its stage")

@@ -73,7 +73,7 @@ def test_a_state_that_does_not_count_its_updates_goes_on_from_its_step(swarm_of,
     begin_save = checkpoint.begin_save
 
     def uncounted(*state):
-        state[-1].pop("updates")
+        state[-2].pop("updates")
         return begin_save(*state)
 
     monkeypatch.setattr(checkpoint, "begin_save", uncounted)

@@ -32,6 +32,9 @@ log = logging.getLogger("swarmweave")
 # These choose how an update is computed, or name its tensors. Each trainer has its own, so no state has them.
 SWITCHES = {"param_names", "foreach", "fused", "capturable", "differentiable", "verbose"}
 
+# The metadata by which a peer compares two states.
+AGREEMENT = "swarmweave.agreement"
+
 DTYPES = {
     torch.float64: "F64",
     torch.float32: "F32",
@@ -50,7 +53,7 @@ DTYPES = {
 
 
 def begin_save(
-    file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None, notes: dict[str, Any]
+    file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None, notes: Json, agreement: Json
 ) -> Callable[[], None]:
     """Writes the weights, which must include the optimizer's. Returns what writes the state of their training."""
     tensors, names, saved = dict(weights), _names_in(optimizer, weights), optimizer.state_dict()
@@ -62,7 +65,7 @@ def begin_save(
     for index, state in _of_weights(saved).items():
         for key, value in state.items():
             if isinstance(value, torch.Tensor):
-                tensors[f"optimizer/{names[index]}/{key}"] = value
+                tensors[_state_name(names[index], key)] = value
             else:
                 others.setdefault(names[index], {})[key] = value
     training = {"optimizer": {"groups": groups, "state": others, **notes}}
@@ -74,9 +77,23 @@ def begin_save(
         name: json.dumps(_encode(value, f"settings/{name}", tensors), sort_keys=True)
         for name, value in training.items()
     }
-    places = _write_header(file, tensors, metadata)
+    places = _write_header(file, tensors, metadata | {AGREEMENT: json.dumps(agreement, sort_keys=True)})
     _write(file, places, weights)
     return lambda: _write(file, places, {name: tensor for name, tensor in tensors.items() if name not in weights})
+
+
+def optimizer_tensors(optimizer: Optimizer, weights: Tensors) -> Tensors:
+    """Those that it keeps for each of the weights."""
+    return {
+        _state_name(name, key): value
+        for name, weight in weights.items()
+        for key, value in optimizer.state.get(weight, {}).items()
+        if isinstance(value, torch.Tensor)
+    }
+
+
+def _state_name(weight: str, key: object) -> str:
+    return f"optimizer/{weight}/{key}"
 
 
 def rest_of(saved: dict[str, Any]) -> dict[str, Any]:

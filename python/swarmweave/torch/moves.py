@@ -35,7 +35,7 @@ def _samples(tensors: Mapping[str, torch.Tensor]) -> dict[str, np.ndarray]:
         if tensor.is_floating_point() and (size := tensor.numel()):
             # An odd stride does not fall into step with rows whose length is a power of two.
             by_device[tensor.device][name] = tensor.reshape(-1)[:: size // SAMPLED | 1].float()
-    samples = {}
+    samples: dict[str, np.ndarray] = {}
     for pieces in by_device.values():
         values = np.frombuffer(raw_bytes(torch.cat(list(pieces.values()))), np.float32).astype(np.float64)
         ends = np.cumsum([len(piece) for piece in pieces.values()])

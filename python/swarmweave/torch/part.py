@@ -1,8 +1,8 @@
 """A module with its optimizer: what is averaged, stepped, saved and loaded together."""
 
+import contextlib
 import functools
 import hashlib
-import secrets
 from collections.abc import Callable
 from dataclasses import InitVar, dataclass
 from typing import IO, Any
@@ -11,7 +11,7 @@ import torch
 
 from ..errors import Error
 from ..messages import Json
-from . import arithmetic, beginning, buffers, checkpoint, draws, factor, norms, pretrained, rehearsal, ties
+from . import arithmetic, beginning, buffers, checkpoint, draws, factor, moves, norms, pretrained, rehearsal, ties
 from .checkpoint import raw_bytes
 
 
@@ -64,6 +64,7 @@ class Part:
         self.copies = buffers.Copies(functools.partial(_own_statistics, self.module), self._trained_values())
         self._marks = self._nans()  # the script's way to say that one is not set yet
         self._places = _places(self.optimizer)
+        self._moves: dict[str, float] = {}  # of the last update, if its state was to be saved
         self.max_grad_norm: float | None = None
         self.settings: dict[str, object] = {}  # whatever else the recipe is to hold
         self.guesser: torch.optim.Optimizer | None = None  # looks ahead in a copy's place, with overlap
@@ -128,11 +129,18 @@ class Part:
                 if parameter.grad is not None:
                     parameter.grad.mul_(share)
 
-    def update(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
-        self.step_optimizer(learning_rate_factor, norm)
+    def update(self, learning_rate_factor: float = 1.0, norm: float | None = None, *, to_save: bool = False) -> None:
+        self._moves = {}
+        with moves.measuring(self._updated, self._moves) if to_save else contextlib.nullcontext():
+            self.step_optimizer(learning_rate_factor, norm)
         if self.scheduler:
             self.scheduler.step()
         self.updates += 1
+
+    def _updated(self) -> dict[str, torch.Tensor]:
+        """What an update changes, under the names that a saved state has."""
+        trained = self.parameters()
+        return trained | checkpoint.optimizer_tensors(self.optimizer, trained)
 
     def step_optimizer(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
         """Clips the gradients, and steps with them."""
@@ -186,25 +194,35 @@ class Part:
         return digest.hexdigest()[:32]
 
     def save(self, file: IO[bytes]) -> None:
-        self.begin_save(file)()
+        """Writes the same bytes for the same state, however the part came by it."""
+        self._begin_save(file, {})()
 
     def begin_save(self, file: IO[bytes]) -> Callable[[], None]:
-        """Writes the weights, and returns a function that writes the optimizer's state."""
+        """Writes the weights, and returns a function that writes the optimizer's state. It is for the peer."""
+        return self._begin_save(file, self._moves)
+
+    def _begin_save(self, file: IO[bytes], last_moves: dict[str, float]) -> Callable[[], None]:
         notes: Json = {"arithmetic": self.arithmetic, "updates": self.updates} | (
             {"idle_updates": self.idle_updates} if self.idle_updates else {}
         )
-        if self.is_idle and self.statistics():
-            # Idle peers have the same old statistics. As the same bytes, theirs would be preferred to a worker's.
-            notes["idle"] = secrets.token_hex(8)
         newer = {buffer: value for estimate in self.estimates for buffer, value in estimate.to_save().items()}
         newer |= self.copies.to_save(is_idle=self.is_idle)
         weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
-        return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes)
+        agreement = self._kinds() | {"moves": last_moves}
+        return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes, agreement)
+
+    def _kinds(self) -> Json:
+        """Tells the peer how to compare another's computation of this state: see docs/local-api.md."""
+        frozen, statistics, weights = set(map(id, self.frozen())), set(map(id, self.statistics())), self.weights()
+        return {
+            "frozen": {name: True for name, weight in weights.items() if id(weight) in frozen},
+            "statistics": {name: True for name, weight in weights.items() if id(weight) in statistics},
+        }
 
     def load(self, path: str) -> None:
         notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
         self.arithmetic, self.idle_updates = notes.get("arithmetic"), notes.get("idle_updates", 0)
-        self.updates = notes.get("updates", self.updates)
+        self.updates, self._moves = notes.get("updates", self.updates), {}
         self._places = _places(self.optimizer)
 
     def beginning(self) -> beginning.Beginning:

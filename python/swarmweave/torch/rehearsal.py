@@ -43,7 +43,7 @@ def check_state(part: Part) -> None:
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
             rehearsed = _rehearse(part)
         if rehearsed:
-            checkpoint.begin_save(nowhere, *rehearsed, {})
+            checkpoint.begin_save(nowhere, *rehearsed, {}, {})
 
 
 def check_first_state(part: Part) -> None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -16,7 +17,7 @@ from ..client import Pass, Patience
 from ..errors import Aborted, BadInput, Dropped, Error, Gone, Stale, Stopped, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer, in_background
-from . import recipe, rehearsal, usage
+from . import recipe, rehearsal, second, usage
 from .lookahead import Lookahead
 from .part import Part
 from .saver import Saver
@@ -46,6 +47,16 @@ class State:
         return {"state": {"stage": self.stage, "step": self.step}, "history": self.history}
 
 
+@dataclass(frozen=True)
+class Departure:
+    """Where a replica was when it went back to compute a state again."""
+
+    state: State
+    sketch: list[Json]
+    loads: int
+    statistics: second.OwnStatistics
+
+
 class Replica:
     """Follows a stage's state: the loop of docs/local-api.md. `build` makes a stage's part, with any weights."""
 
@@ -56,7 +67,9 @@ class Replica:
 
     def __init__(self, peer: Peer, build: Callable[[int], Part]) -> None:
         self.peer, self._build, self._saver = peer, build, Saver(peer)
-        self._id = peer.status().id
+        self._id, self._follows = (status := peer.status()).id, status.archive
+        self._departure: Departure | None = None
+        self._is_last = False  # the script has ended, or closed its peer
         # None while the part holds no whole state, as after an interrupted update. Catching up then loads one.
         self.state: State | None = None
         # Counts the loads. What was computed before one is of other weights, even if they are of the same step.
@@ -76,6 +89,9 @@ class Replica:
         self._has_passed_on = False  # other stages have what it computed for the next step
         self._left_out = False  # of the last step. A load for mere rounding follows one that counted.
         self._resting_thread: int | None = None  # the script's, between its calls
+        peer.before_leaving(self._end)
+        if self._follows:
+            peer.client.timeout_s = math.inf  # an archive outlasts any rest of its run
 
     @contextlib.contextmanager
     def in_use(self) -> Iterator[None]:
@@ -145,23 +161,58 @@ class Replica:
             self._has_passed_on = False
 
     def catch_up(self) -> None:
-        """Loads states and applies missed steps until the next gradient would count."""
+        """Loads states and applies missed steps until the next gradient would count.
+
+        In an archive it never returns, so the script follows the run with no data and no forward pass.
+        """
         while True:
             try:
-                reply = self.call("catch_up")
-                if reply.get("current"):
-                    self._save_if_asked(reply)
-                    if self.state:
-                        return
-                elif "state" in reply:
-                    self._load(reply)
-                else:
-                    self._apply(reply)
+                if self._follows:
+                    self.verify()
+                    self._heed(self.call("catch_up", sketch=self._seal.sketch if self.state else None))
+                elif self._heed(self.call("catch_up")):
+                    return
             except MENDABLE as error:
                 self.tolerate(error)
             except Stopped as stopped:
                 stopped.behind = True
                 raise
+
+    def _heed(self, reply: Json) -> bool:
+        """Does what a `catch_up` says, and returns whether the replica is then current."""
+        if reply.get("current"):
+            self._save_if_asked(reply)
+            return self.state is not None
+        if "state" in reply:
+            self._load(reply)
+        else:
+            self._apply(reply)
+        return False
+
+    def _end(self) -> None:
+        """Does what a checkpoint of the last step needs of this trainer, if the script has left its model as it was."""
+        threads = {thread.ident for thread in threading.enumerate()} - {threading.get_ident()}
+        if self._resting_thread in threads | {None} or not self.state or self.under_way:
+            return
+        self._is_last = True
+        try:
+            reply = self.call("catch_up", last=True)
+            if (reply.get("save") or reply.get("again")) and self._is_untouched():
+                with second.undone_on_failure(self.part):
+                    self._compute_last(reply)
+        except Error as error:
+            log.info("leaves the last checkpoint to others: %s", error)
+
+    def _is_untouched(self) -> bool:
+        is_set_as_before = self.part.hooks() == self._hooks and recipe.dials(self.part) == self._settled
+        return is_set_as_before and not (self.part.has_moved() or self._seal.check_step() or self._seal.check_save())
+
+    def _compute_last(self, reply: Json) -> None:
+        last = self.state
+        while not self._heed(reply) or reply.get("save"):
+            reply = self.call("catch_up", last=True)
+        if self.state != last:
+            raise Error("the replay has not come back to the last step")
 
     def step(self, weight: float, loss: float | None = None) -> Receipt | None:
         """Hands in the part's gradients, and applies the average. Returns the receipt, if the step committed with them.
@@ -261,13 +312,18 @@ class Replica:
 
     def _load(self, reply: Json) -> None:
         state = State(reply["state"]["stage"], reply["state"]["step"], reply.get("history", ""))
-        self.doubts, self._left_out = self.doubts + bool(self.state and self._left_out), False
+        if not (is_again := bool(reply.get("again") and self.state)):
+            self._departure = None
+            self.doubts, self._left_out = self.doubts + bool(self.state and self._left_out), False
+        elif self.state and not self._departure:
+            self._departure = Departure(self.state, self._seal.sketch, self.loads, second.OwnStatistics(self.part))
         self.state, self.loads, path = None, self.loads + 1, reply["state"].get("path")
         with vectors.held(path) if path else contextlib.nullcontext() as path:  # at once, as the rest may take long
             self.peer.finish_save()  # it may still be reading the part
             vars(self).pop("_seal", None)  # which would keep the old state in memory beside the new
-            self.part = self._build(state.stage)
-            recipe.check(self.peer, recipe.describe(self.part, state.stage))
+            if not (is_again and path):
+                self.part = self._build(state.stage)
+                recipe.check(self.peer, recipe.describe(self.part, state.stage))
             beginning = self.part.beginning()
             if path:  # what a file lacks is as it was at first, and not as this trainer has left it
                 beginning.restore(self.part.optimizer, self.part.scheduler)
@@ -287,9 +343,10 @@ class Replica:
         torch.clear_autocast_cache()  # it has 16-bit copies of the weights from before
         if reply.get("save"):
             # Another trainer's weights may come first, so the state stays None until the peer gives the stage's.
-            self._offer_first(state.stage)
+            self._save_now(state={"stage": state.stage, "step": 0})
             return
-        log.info("has the state of stage %d after step %d", state.stage, state.step)
+        where = state.stage, state.step
+        log.log(logging.DEBUG if is_again else logging.INFO, "has the state of stage %d after step %d", *where)
         self._seal, self.part.is_idle = Seal(self.part), True
         self._reach(state)
 
@@ -306,7 +363,7 @@ class Replica:
             self._saver.before_update()
             self.state, self._learning_rate_factor = None, receipt.learning_rate_factor
             with self._seal.updating(), self.part.copies.updating():
-                self.part.update(receipt.learning_rate_factor, receipt.norm)
+                self.part.update(receipt.learning_rate_factor, receipt.norm, to_save=reply.get("save", False))
         self._reach(State(receipt.stage, receipt.step, receipt.history))
         self._save_if_asked(reply)
         return receipt
@@ -317,7 +374,9 @@ class Replica:
 
     def _save(self, may_wait: bool) -> None:
         self._give_up_if(self._seal.check_save())
-        if self.state:
+        if self.state and self._is_last:  # no thread can be started once the program has ended
+            self._save_now(sketch=self._seal.sketch)
+        elif self.state:
             request = self.state.fields() | {"sketch": self._seal.sketch}
             self._saver.start(self.part, self._seal, request, may_wait=may_wait)
 
@@ -326,9 +385,21 @@ class Replica:
         self.state, self._settled, self._hooks = state, recipe.dials(self.part), self.part.hooks()
         recipe.note_left(self.part, self._id, self._settled)
         self._patience, self._has_passed_on = Patience(self.peer.client), False
+        if (departure := self._departure) and departure.state == state:
+            self._departure = None
+            self._come_back(departure)
 
-    def _offer_first(self, stage: int) -> None:
+    def _come_back(self, departure: Departure) -> None:
+        """If the replay has found the same state, all that was computed on the first one still holds."""
+        if self._seal.sketch == departure.sketch:
+            self.peer.finish_save()
+            departure.statistics.restore(self.part)
+            self.loads = departure.loads
+        else:
+            self.doubts += 1
+
+    def _save_now(self, **request: Any) -> None:
         file, path = vectors.memory_file()
         with file:
-            self.part.save(file)
-            self.call("save", input=path, state={"stage": stage, "step": 0})
+            self.part.begin_save(file)()
+            self.call("save", input=path, **request)
