@@ -38,6 +38,7 @@ class Status(Message):
     paused: bool
     stopped: bool
     bits: float = 32  # a value, in this peer's upload. Only a run with a target has fewer.
+    archive: bool = False  # the script runs under `swarmweave archive`, where it only follows the run
 
 
 @dataclass(frozen=True)
@@ -48,6 +49,7 @@ class Run(Message):
     values: int
     missing: Sequence[int] = ()
     stage_values: Sequence[int] = ()  # in a pipeline, whose stages are not padded to the longest
+    extra_values: Sequence[int] = ()  # by stage, those of its recipe
 
 
 @dataclass(frozen=True)

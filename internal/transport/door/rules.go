@@ -52,6 +52,8 @@ var rules = map[protoreflect.FullName]rule{
 
 	"Report.LandmarksUsEntry.key": {longest: 300},
 	"Verdict.detail":              {longest: 400},
+	"Dataset.name":                {longest: 200},
+	"Dataset.description":         {longest: 200},
 	"Progress.digest":             {longest: sha256.Size},
 	"Hello.schedule":              {sealed: true},
 	"Schedule.moved_chunks":       {longest: unbounded},
