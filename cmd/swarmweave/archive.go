@@ -22,6 +22,7 @@ type archiveCommand struct {
 	archiveFlags
 	Port      int      `default:"7500" help:"The TCP port at which volunteers fetch from it, which must be open; 0 picks a free one."`
 	HistoryGB *float64 `name:"history-gb" placeholder:"GB" help:"The room for older checkpoints. The default is: half of what the disk has for them."`
+	announceFlag
 	// The two limits are off by default, as an archive that lags protects less. Set them to keep a part of a shared line free.
 	// Their gain was not measured, and the archive's entry does not discuss them (journal/43-the-archive.md).
 	UpLimitMbit   float32 `help:"Never upload faster than this."`
@@ -54,7 +55,7 @@ func (c archiveCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Con
 	}
 	config := peer.Config{
 		Invite: identity.Invite{Coordinators: token.Coordinators, Pin: token.Authority.Pin()}, Authority: token.Authority,
-		Dir: c.Dir, Port: c.Port, AskRouter: true, UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, Log: log,
+		Dir: c.Dir, Port: c.Port, Announce: c.Announce, AskRouter: true, UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, Log: log,
 	}
 	if c.HistoryGB != nil {
 		if gb := *c.HistoryGB; !(0 <= gb && gb < 1e9) {

@@ -33,15 +33,16 @@ const (
 
 // A reporter is what goes into the next report besides the round.
 type reporter struct {
-	number    uint64
-	readings  uint64
-	readAt    time.Time
-	busyAt    time.Time
-	wake      func() // set while the peer rests
-	epoch     uint64
-	voidEpoch uint64 // its schedules are for a recipe that has been replaced
-	introduce bool
-	leaving   bool
+	number       uint64
+	readings     uint64
+	readAt       time.Time
+	busyAt       time.Time
+	outOfFilesAt time.Time
+	wake         func() // set while the peer rests
+	epoch        uint64
+	voidEpoch    uint64 // its schedules are for a recipe that has been replaced
+	introduce    bool
+	leaving      bool
 }
 
 // report is the peer's clock. It reports at a steady beat, with traffic, and at once when there is news.
@@ -104,9 +105,10 @@ func (p *Peer) tick(now time.Time) {
 
 func (p *Peer) newReport(now time.Time) *pb.Report {
 	p.number++
-	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, Seen: p.seen.Latest(), Testimonies: p.dossier.show()}
+	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, AddressSeal: p.proof, Seen: p.seen.Latest(), Testimonies: p.dossier.show()}
 	report.Leaving, report.Refusal = p.leaving || p.state.refusal != "", p.state.refusal
 	p.member.Report(now, report)
+	p.explainLackOfRoom(now, report)
 	if p.archivist != nil {
 		report.Archive = p.archivist.summary(now)
 	} else {

@@ -1,8 +1,7 @@
 """A module with its optimizer: what is averaged, stepped, saved and loaded together."""
 
-import functools
+import contextlib
 import hashlib
-import secrets
 from collections.abc import Callable
 from dataclasses import InitVar, dataclass
 from typing import IO, Any
@@ -11,7 +10,7 @@ import torch
 
 from ..errors import Error
 from ..messages import Json
-from . import arithmetic, beginning, buffers, checkpoint, draws, factor, norms, pretrained, rehearsal, ties
+from . import arithmetic, beginning, checkpoint, draws, factor, moves, norms, pretrained, rehearsal, ties
 from .checkpoint import raw_bytes
 
 
@@ -57,12 +56,13 @@ class Part:
         self.saved_as = pretrained.saved_as(modules, self.weights(), self.adapters)
         # The coarsest type in which any weight's first update computed. It is saved, so every replica has the same.
         self.arithmetic: str | None = None
-        self.idle_updates = 0  # those that touched no weight. It is saved too.
+        self.updates = 0  # one for each committed step. It is saved too.
+        self.idle_updates = 0  # those that touched no weight. Likewise.
         self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
         self.estimates = norms.of(self.module)
-        self.copies = buffers.Copies(functools.partial(_own_statistics, self.module), self._trained_values())
-        self._marks = self._nans()  # the script's way to say that one is not set yet
+        self.spare_blocks = 0  # at the end of the vector, in a run that an older release began
         self._places = _places(self.optimizer)
+        self._moves: dict[str, float] = {}  # of the last update, if its state was to be saved
         self.max_grad_norm: float | None = None
         self.settings: dict[str, object] = {}  # whatever else the recipe is to hold
         self.guesser: torch.optim.Optimizer | None = None  # looks ahead in a copy's place, with overlap
@@ -90,23 +90,22 @@ class Part:
         return {name: p for name, p in self.weights().items() if p.requires_grad and id(p) in optimized}
 
     def frozen(self) -> list[torch.Tensor]:
-        """The weights that nothing may change: all that are neither trained nor running statistics."""
+        """The weights that nothing may change: all that are neither trained nor small buffers."""
         optimized = {id(p) for group in self.optimizer.param_groups for p in group["params"] if p.requires_grad}
-        return [w for w in self.weights().values() if id(w) not in optimized and not _is_statistic(w)]
+        return [w for w in self.weights().values() if id(w) not in optimized and not _is_small_buffer(w)]
 
     def statistics(self) -> list[torch.Tensor]:
-        """The buffers that each peer moves with its own samples, such as batch norm's."""
-        return [tensor for _, tensor in _tensors(self.module) if _is_statistic(tensor)]
+        """The buffers that each peer moves with its own samples, which are those of torch's norm layers."""
+        normed = {id(getattr(norm, name)) for norm in norms.layers(self.module) for name in norms.STATISTICS}
+        return [tensor for _, tensor in _tensors(self.module) if id(tensor) in normed]
 
-    def _trained_values(self) -> int:
-        return sum(parameter.numel() for parameter in self.parameters().values())
+    def updated_buffers(self) -> dict[str, torch.Tensor]:
+        """The other small buffers. Only a hook of the optimizer may change them, so they follow from the results."""
+        normed = set(map(id, self.statistics()))
+        return {name: t for name, t in _tensors(self.module) if _is_small_buffer(t) and id(t) not in normed}
 
     def has_spoilt_statistics(self) -> bool:
-        return bool(self._nans() - self._marks)
-
-    def _nans(self) -> set[str]:
-        dense = [(name, t) for name, t in _tensors(self.module) if t.layout == torch.strided and not t.is_meta]
-        return {name for name, tensor in dense if _is_statistic(tensor) and tensor.isnan().any()}
+        return any(tensor.isnan().any() for tensor in self.statistics() if not tensor.is_meta)
 
     def hooks(self) -> list[int]:
         """Names the hooks of the optimizer's step."""
@@ -127,10 +126,18 @@ class Part:
                 if parameter.grad is not None:
                     parameter.grad.mul_(share)
 
-    def update(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
-        self.step_optimizer(learning_rate_factor, norm)
+    def update(self, learning_rate_factor: float = 1.0, norm: float | None = None, *, to_save: bool = False) -> None:
+        self._moves = {}
+        with moves.measuring(self._updated, self._moves) if to_save else contextlib.nullcontext():
+            self.step_optimizer(learning_rate_factor, norm)
         if self.scheduler:
             self.scheduler.step()
+        self.updates += 1
+
+    def _updated(self) -> dict[str, torch.Tensor]:
+        """What an update changes, under the names that a saved state has."""
+        trained = self.parameters()
+        return trained | self.updated_buffers() | checkpoint.optimizer_tensors(self.optimizer, trained)
 
     def step_optimizer(self, learning_rate_factor: float = 1.0, norm: float | None = None) -> None:
         """Clips the gradients, and steps with them."""
@@ -184,24 +191,34 @@ class Part:
         return digest.hexdigest()[:32]
 
     def save(self, file: IO[bytes]) -> None:
-        self.begin_save(file)()
+        """Writes the same bytes for the same state, however the part came by it."""
+        self._begin_save(file, {})()
 
     def begin_save(self, file: IO[bytes]) -> Callable[[], None]:
-        """Writes the weights, and returns a function that writes the optimizer's state."""
-        notes: Json = {"arithmetic": self.arithmetic} | (
+        """Writes the weights, and returns a function that writes the optimizer's state. It is for the peer."""
+        return self._begin_save(file, self._moves)
+
+    def _begin_save(self, file: IO[bytes], last_moves: dict[str, float]) -> Callable[[], None]:
+        notes: Json = {"arithmetic": self.arithmetic, "updates": self.updates} | (
             {"idle_updates": self.idle_updates} if self.idle_updates else {}
         )
-        if self.is_idle and self.statistics():
-            # Idle peers have the same old statistics. As the same bytes, theirs would be preferred to a worker's.
-            notes["idle"] = secrets.token_hex(8)
         newer = {buffer: value for estimate in self.estimates for buffer, value in estimate.to_save().items()}
-        newer |= self.copies.to_save(is_idle=self.is_idle)
         weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
-        return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes)
+        agreement = self._kinds() | {"moves": last_moves}
+        return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes, agreement)
+
+    def _kinds(self) -> Json:
+        """Tells the peer how to compare another's computation of this state: see docs/local-api.md."""
+        frozen, statistics, weights = set(map(id, self.frozen())), set(map(id, self.statistics())), self.weights()
+        return {
+            "frozen": {name: True for name, weight in weights.items() if id(weight) in frozen},
+            "statistics": {name: True for name, weight in weights.items() if id(weight) in statistics},
+        }
 
     def load(self, path: str) -> None:
         notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
         self.arithmetic, self.idle_updates = notes.get("arithmetic"), notes.get("idle_updates", 0)
+        self.updates, self._moves = notes.get("updates", self.updates), {}
         self._places = _places(self.optimizer)
 
     def beginning(self) -> beginning.Beginning:
@@ -221,6 +238,7 @@ class Part:
                 "from a folder that it has written with save_original_format=False"
             )
         self.load(path)
+        self.updates = 0  # an export has those of its own run
         for name in draws.replaceable(new, surely=False):
             draws.redraw(name, new[name])
         self.beginning().complete(self.optimizer)
@@ -231,7 +249,7 @@ class Part:
             self.beginning().check_new(file, checked, has_begun=has_begun)
             checkpoint.load_checked(file, checked, self.weights(), self.optimizer)
         self.beginning().complete(self.optimizer)
-        self.arithmetic, self.idle_updates, self._places = None, 0, _places(self.optimizer)
+        self.arithmetic, self.updates, self.idle_updates, self._places = None, 0, 0, _places(self.optimizer)
 
 
 def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:
@@ -244,16 +262,10 @@ def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:
     return list(found.values())
 
 
-def _own_statistics(module: torch.nn.Module) -> dict[str, torch.Tensor]:
-    """Those that no norm layer of torch's has."""
-    normed = {id(buffer) for norm in norms.layers(module) for buffer in norm.buffers(recurse=False)}
-    return {name: tensor for name, tensor in _tensors(module) if _is_statistic(tensor) and id(tensor) not in normed}
-
-
 def _places(optimizer: torch.optim.Optimizer) -> list[tuple[torch.device, tuple[int, ...]]]:
     return [(parameter.device, parameter.stride()) for parameter in checkpoint.parameters_of(optimizer)]
 
 
-def _is_statistic(tensor: torch.Tensor) -> bool:
+def _is_small_buffer(tensor: torch.Tensor) -> bool:
     """A buffer of more dimensions is a mask, a table or a quantised weight, which must be the same everywhere."""
     return tensor.dim() <= 1 and not isinstance(tensor, torch.nn.Parameter)
