@@ -24,6 +24,8 @@ type learner struct {
 	weight float32
 	// A faulty one adds drift in each step. A forger adds lie to what it saves, under a true sketch.
 	drift, lie float32
+	// rounding flips the last bits of the first weight that it saves, so that its digests are its own.
+	rounding byte
 	// loaded has the steps of the states that it has been given.
 	loaded []uint64
 }
@@ -42,6 +44,7 @@ func (l *learner) move(state *trainer.State, history string, weight float32) {
 
 func (l *learner) save(ctx context.Context) error {
 	data := filled(l.weight+l.lie, values)
+	data[0] ^= l.rounding
 	state := safetensors.File{Tensors: []safetensors.Tensor{
 		{Name: "w", Type: "F32", Shape: []uint64{values}, Data: io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))},
 	}}
@@ -93,7 +96,7 @@ func (l *learner) catchUp(ctx context.Context, ask func(trainer.Client, context.
 		if err == nil {
 			err = l.heed(ctx, reply)
 		}
-		if err != nil || reply.Current {
+		if err != nil || (reply.Current && !reply.Save) {
 			return err
 		}
 	}

@@ -189,7 +189,7 @@ func (l *lackCounter) Receive(_ uint64, f wire.Frame) {
 func TestAnArchiveThatIsStillReadingItsFolderSaysOfNothingThatItLacksIt(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
-	ada, archive := s.archiveLoneWord()
+	ada, archive := s.archiveFirstStep()
 	killAll(ada.process, archive, s.coordinator)
 	address := testkit.CoordinatorAddress(t)
 	_, port, _ := net.SplitHostPort(address)

@@ -34,6 +34,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv(trapVariable) != "" {
 		runTrappedCoordinator()
 	}
+	if os.Getenv(scriptVariable) != "" {
+		log.Fatal(runScript(context.Background()))
+	}
 	if os.Getenv(binaryVariable) == "" {
 		dir := testkit.Must(os.MkdirTemp("", "outside-"))
 		defer os.RemoveAll(dir)
@@ -50,6 +53,7 @@ type swarm struct {
 	*testing.T
 	ctx                  context.Context
 	dir, address, invite string
+	restored             string // the folder that has taken the place of the run's, if any
 	coordinator          *process
 	step                 uint64             // the last
 	truth                map[uint64]float32 // by step: the weight that a learner should have

@@ -1,6 +1,7 @@
 package outside_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,6 +25,84 @@ func isOnOwnLoopback(t *testing.T) bool {
 	}
 	testkit.Check(t, netlink.LinkSetUp(testkit.Must(netlink.LinkByName("lo"))))
 	return true
+}
+
+// upgrade unpacks what an older release has left.
+func upgrade(t *testing.T, release string) *swarm {
+	s := newRun(t, olderAddress)
+	testkit.Check(t, os.RemoveAll(filepath.Join(s.dir, "run")))
+	testkit.Check(t, exec.Command("tar", "-xzf", filepath.Join("testdata", release+".tar.gz"), "-C", s.dir).Run())
+	s.invite, s.step = string(testkit.Must(os.ReadFile(filepath.Join(s.dir, "invite")))), olderSteps
+	for step := range uint64(olderSteps) {
+		s.truth[step+1] = update(s.truthAt(step), 2, step+1)
+	}
+	return s
+}
+
+// wantToGoOn has two learners train from the last step.
+func (s *swarm) wantToGoOn(names ...string) {
+	s.Helper()
+	one, other := s.enlist(names[0], 1), s.enlist(names[1], 3)
+	s.follow(one, other)
+	s.wantTrue(one, other)
+	s.train(3, one, other)
+	s.finish(one, other)
+	s.wantTrue(one, other)
+}
+
+func TestWhatOlderReleasesHaveStoredGoesOnFromItsLastStep(t *testing.T) {
+	start := func(s *swarm) { s.coordinator = s.start((*exec.Cmd).Start, "coordinator", "--dir=run", "--force") } // its files are a copy
+	for name, goOn := range map[string]func(*swarm){
+		"everything": func(s *swarm) {
+			start(s)
+			s.startArchive("0")
+			s.wantToGoOn("ada", "ben")
+		},
+		"volunteers": func(s *swarm) {
+			testkit.Check(s, os.RemoveAll(filepath.Join(s.dir, "archive")))
+			start(s)
+			s.wantToGoOn("ada", "ben")
+			s.wantNewcomerTrue("cai")
+			s.startArchive("0")
+		},
+		"one_volunteer_and_a_newcomer": func(s *swarm) {
+			testkit.Check(s, os.RemoveAll(filepath.Join(s.dir, "archive")))
+			start(s)
+			s.wantToGoOn("ada", "cai")
+			s.startArchive("0")
+		},
+		"archive": func(s *swarm) {
+			start(s)
+			s.startArchive("0")
+			s.wantToGoOn("cai", "dov")
+		},
+		"computing_archive": func(s *swarm) {
+			start(s)
+			s.startArchive("0", script(0)...)
+			s.awaitExportable()
+			s.wantExport(olderSteps)
+			s.wantToGoOn("cai", "dov")
+		},
+		"backup": func(s *swarm) {
+			start(s)
+			s.restore("backup.zip", backupStep)
+			s.startArchive("0")
+			s.wantToGoOn("cai", "dov")
+		},
+	} {
+		for _, release := range []string{"394f3b0", "4ce75f1", "6bd6e28e"} {
+			t.Run(name+"_of_"+release, func(t *testing.T) {
+				if !isOnOwnLoopback(t) {
+					return
+				}
+				s := upgrade(t, release)
+				s.wantExport(backupStep, fmt.Sprint("--step=", backupStep)) // with nothing running
+				goOn(s)
+				s.awaitExportable()
+				s.wantExport(s.step)
+			})
+		}
+	}
 }
 
 // TestMakeOlderFolders is run by testdata/make.sh, with an older release's binary.

@@ -1,112 +1,145 @@
 package outside_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-func TestALateArchiveLetsANewcomerRecomputeALoneFirstReplica(t *testing.T) {
-	t.Parallel()
+// rewind takes the run back, which is a step of its own.
+func (s *swarm) rewind(to uint64) {
+	s.Helper()
+	s.say("rewind", "--dir=run", fmt.Sprint("--to=", to), "--yes")
+	s.step++
+	s.truth[s.step] = s.truthAt(to)
+	s.coordinator.awaitLine(s.T, fmt.Sprintf("decided stage=0 step=%d ", s.step))
+}
+
+func TestARunGoesBackToACheckpointThatOnlyTheArchiveStillHas(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
-	ada, file := s.join("ada", 1), weightsFile(t, values)
-	testkit.Check(t, s.begin(ada, file))
-	ada.Sketch = []trainer.SketchPart{{Name: "weights", Values: []float32{1}}}
+	ada, ben, archive := s.enlist("ada", 1), s.enlist("ben", 3), s.startArchive("0")
 	for range 5 {
-		receipt := s.wantCommit(ada)
-		ada.State, ada.History = &trainer.State{Step: s.step}, receipt.History
+		s.archiveSteps(2, ada, ben)
 	}
-	testkit.Check(t, ada.Save(s.ctx, file))
-	s.startArchive("0")
-	s.awaitStatus("export would be of step 5.")
-	testkit.Check(t, ada.Process.Signal(os.Interrupt))
-	ada.awaitLine(t, "msg=left")
+	killAll(archive)
+	s.startArchive("0").awaitLine(t, "msg=started")
+	s.archiveSteps(1, ada, ben)
+	s.wantExport(4, "--step=4")
+	s.wantRefusal("it has those of steps 2, 4, 6", "export", "--dir=archive", "--step=3", "model")
+	if found := testkit.Must(filepath.Glob(filepath.Join(s.dir, "???", "state", "stage-0-step-2-*"))); found != nil {
+		t.Fatal("volunteers still have ", found)
+	}
 
-	ben := s.join("ben", 2)
-	for step := uint64(0); step <= 5; step++ {
-		reply := testkit.Must(ben.CatchUp(s.ctx))
-		if (reply.State != nil) != (step == 0) || (step == 0 && reply.State.Step != 0) {
-			t.Fatalf("for step %d it is given the state %+v", step, reply.State)
+	s.rewind(2)
+	s.archiveSteps(2, ada, ben)
+	s.wantTrue(ada, ben)
+	s.wantExport(s.step)
+	if printed := s.wantExport(10, "--step=10"); !strings.Contains(printed, "was given up") || s.archived("set-aside/lost/steps/stage-0-step-11") == nil {
+		t.Errorf("what was given up is not set aside, or passes for the run's: %s", printed)
+	}
+}
+
+// scriptVariable makes the test's binary a training script. Its value is added to the weights in each step.
+const scriptVariable = "OUTSIDE_TEST_SCRIPT"
+
+func script(drift float32) []string {
+	return []string{"env", fmt.Sprint(scriptVariable, "=", drift), testkit.Must(os.Executable()), "-test.v"}
+}
+
+// runScript is the loop of docs/local-api.md, which knows nothing of archives.
+func runScript(ctx context.Context) error {
+	dir := os.Getenv("SWARMWEAVE_PEER_DIR")
+	l := &learner{volunteer: &volunteer{Client: trainer.Client{Socket: filepath.Join(dir, trainer.SocketName)}}}
+	l.drift = float32(testkit.Must(strconv.ParseFloat(os.Getenv(scriptVariable), 32)))
+	input := filepath.Join(dir, "input")
+	_, err := l.CheckRecipe(ctx, learnersRecipe)
+	err = errors.Join(err, os.WriteFile(input, filled(1000, values), 0o600), os.WriteFile(filepath.Join(dir, "pid"), fmt.Append(nil, os.Getpid()), 0o600))
+	for err == nil {
+		if err = l.catchUp(ctx, trainer.Client.CatchUp); err != nil {
+			break
 		}
-		ben.State, ben.History = &trainer.State{Step: step}, reply.History
-		if reply.Receipt != nil {
-			ben.History = reply.Receipt.History
+		if reply, refused := l.Average(ctx, l.State.Step+1, input, 1); refused == nil {
+			err = l.heed(ctx, reply)
 		}
 	}
+	return err
 }
 
-func TestFirstWeightsReachTheArchiveBeforeTheyAreFixed(t *testing.T) {
-	t.Parallel()
+func TestAComputingArchiveHasTheLastStepOfAForgerThatWasAloneAndIsKilled(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
-	ada, archive, file := s.join("ada", 1), s.startArchive("0"), weightsFile(t, values)
-	testkit.Must(ada.CheckRecipe(s.ctx, trainer.Recipe{Tensors: []trainer.Tensor{{Name: "w", Shape: []uint64{values}}}, Settings: map[string]string{"lr": "1"}}))
-	s.awaitStatus("has a copy of 0 of")
-	s.say("pause", "--dir=run")
-	testkit.Check(t, s.begin(ada, file))
-	s.handIn(ada)
-	killAll(ada.process, archive)
-	s.startArchive("0")
-	ben := s.join("ben", 2)
-	if reply := testkit.Must(ben.CatchUp(s.ctx)); reply.State == nil || reply.State.Path == "" {
-		t.Errorf("it is given the state %+v", reply.State)
+	archive := s.startArchive("0", script(0)...)
+	s.awaitStatus("up to date, at step 0")
+	eve := s.enlist("eve", 1)
+	eve.lie = 666
+	s.train(20, eve)
+	pid := testkit.Must(strconv.Atoi(string(testkit.Must(os.ReadFile(filepath.Join(s.dir, "archive", "stage-0", "pid"))))))
+	testkit.Check(t, syscall.Kill(pid, syscall.SIGKILL))
+	archive.awaitLine(t, "will be started again")
+	s.train(3, eve)
+	killAll(eve.process)
+	s.awaitExportable()
+	if printed := s.wantExport(s.step); strings.Contains(printed, "Note") || strings.Contains(printed, "Warning") {
+		t.Errorf("it prints %q", printed)
+	}
+	if ben := s.wantNewcomerTrue("ben"); slices.Max(ben.loaded) == 0 {
+		t.Errorf("a newcomer is given the states of steps %v", ben.loaded)
 	}
 }
 
-func TestAPeerThatIsStoppedAsTheArchiveStartsHandsItsStateOver(t *testing.T) {
-	t.Parallel()
+// The two lie alike, so only the archive can tell.
+func TestAnArchiveThatReturnsObjectsToWhatTwoKeysHaveAgreedOn(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
-	ada := s.join("ada", 1)
-	ada.State = &trainer.State{}
-	s.wantCommit(ada)
-	s.saveState(ada)
-	archive := s.startArchive("0")
-	archive.awaitLine(t, "msg=started")
-	testkit.Check(t, ada.Process.Signal(os.Interrupt))
-	ada.awaitLine(t, "msg=left")
-	s.say("export", "--dir=archive", "model")
+	archive := s.startArchive("0", script(0)...)
+	s.awaitStatus("up to date, at step 0")
+	eve, mal := s.enlist("eve", 1), s.enlist("mal", 3)
+	s.archiveSteps(2, eve, mal)
+	archive.signal(syscall.SIGTERM)
+	<-archive.exited
+	eve.lie, mal.lie = 666, 666
+	s.train(2, eve, mal)
+	s.finish(eve, mal)
+	s.startArchive("0", script(0)...)
+	s.awaitStatus("rewind")
+	s.await(eve.volunteer, "paused", func(status trainer.Status) bool { return status.Paused })
+	if printed := s.wantExport(2); !strings.Contains(printed, "own script has computed other weights") {
+		t.Errorf("it prints %q", printed)
+	}
+	s.rewind(2)
+	s.say("resume", "--dir=run")
+	s.archiveSteps(1, eve, mal)
+	s.wantExport(s.step)
 }
 
-func TestARestoreBringsBackFirstWeightsThatOthersHadReplaced(t *testing.T) {
-	t.Parallel()
+func TestAnArchiveWhoseScriptHasAnotherRecipeGoesOnStoring(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
-	s.say("backup", "--dir=run", "earlier.zip")
-	archive, file := s.startArchive("0"), weightsFile(t, values)
-	restore := func(backup string) {
-		killAll(archive, s.coordinator)
-		s.say("restore", "--dir="+backup, "--address="+s.address, backup+".zip")
-		s.coordinator, archive = s.start((*exec.Cmd).Start, "coordinator", "--dir="+backup), s.startArchive("0")
-	}
-	begin := func(v *volunteer) []byte {
-		testkit.Check(t, s.begin(v, file))
-		archive.awaitLine(t, "archived a state")
-		return testkit.Must(os.ReadFile(file))
-	}
-	ada := s.join("ada", 1)
-	first := begin(ada)
-	s.wantCommit(ada)
-	s.say("backup", "--dir=run", "last.zip")
-	killAll(ada.process)
+	ada := &learner{volunteer: s.join("ada", 1)}
+	testkit.Must(ada.CheckRecipe(s.ctx, trainer.Recipe{Tensors: learnersRecipe.Tensors, Settings: map[string]string{"lr": "2"}}))
+	s.startArchive("0", script(0)...).awaitLine(t, "will be started again")
+	s.archiveSteps(2, ada)
+	s.wantExport(2)
+}
 
-	restore("earlier")
-	other := append(first[:len(first)-4:len(first)-4], 0, 0, 0, 1)
-	file = filepath.Join(t.TempDir(), "other.safetensors")
-	testkit.Check(t, os.WriteFile(file, other, 0o600))
-	ben := s.join("ben", 2)
-	begin(ben)
-	killAll(ben.process)
-
-	restore("last")
-	testkit.Eventually(t, "the archive's copy of step 1", func() bool {
-		printed, _ := s.command("status", "--dir=last").Output()
-		return strings.Contains(string(printed), "The archive is up to date, at step 1")
-	})
-	reply := testkit.Must(s.join("cai", 3).CatchUp(s.ctx))
-	if reply.State == nil || reply.State.Path == "" || string(testkit.Must(os.ReadFile(reply.State.Path))) != string(first) {
-		t.Errorf("it is given the state %+v, and not the first weights of that backup", reply.State)
+func TestAnArchivesScriptIsNotShownTheToken(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	token := s.say("invite", "--dir=run", "--coordinator")
+	archive := s.start(func(cmd *exec.Cmd) error {
+		cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "SWARMWEAVE_JOIN=" + token}
+		return cmd.Start()
+	}, "archive", "--dir=archive", "--port=0", "env", "-u", "PATH")
+	if archive.awaitLine(t, "PYTHONUNBUFFERED=1"); strings.Contains(archive.logged(), token) {
+		t.Error("the script has printed it")
 	}
+	s.wantRefusal("cannot start the trainer", "archive", "--dir=other", token, "no-such-program")
+	s.wantRefusal("the token does not begin with", "archive", "--dir=other", "python", "train.py")
 }
