@@ -10,9 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
-	"github.com/commonweal/swarmweave/internal/transport/door"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -53,7 +51,7 @@ func (g *garbler) report(from *peer, honest *pb.Report) *pb.Report {
 	if dice == nil {
 		return honest
 	}
-	sent, heard := proto.CloneOf(honest), &pb.Report{}
+	sent := proto.CloneOf(honest)
 	for range 1 + dice.Roll(3) {
 		parts := []proto.Message{sent, sent.HandIn, sent.Progress, sent.Standing, sent.Traffic, sent.Shift, sent.Hello}
 		if part := garble.Pick(dice, parts...); part.ProtoReflect().IsValid() {
@@ -63,10 +61,7 @@ func (g *garbler) report(from *peer, honest *pb.Report) *pb.Report {
 	if sent.Archive = nil; sent.Hello != nil && !proto.Equal(sent.Hello.Schedule, honest.Hello.GetSchedule()) {
 		sent.Hello.Schedule = nil // its seal would be broken
 	}
-	if err := testkit.Must(door.Rebuild(heard, testkit.Must(proto.Marshal(sent)))).Decode(heard); err != nil {
-		panic(err)
-	}
-	return heard
+	return throughTheDoor(sent)
 }
 
 func (g *garbler) frame(from *peer, f wire.Frame) wire.Frame {

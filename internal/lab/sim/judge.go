@@ -29,7 +29,6 @@ const (
 	allOrNone    Promise = "every stage applies a step, or none"
 	countedOnce  Promise = "a stage counts a microbatch once"
 	rightState   Promise = "gradients come from the stage's state"
-	stateKept    Promise = "a stage's state is kept"
 	nobodyLeft   Promise = "nobody is dropped without cause"
 	recordKept   Promise = "what is recorded outlives its leader"
 	nothingTwice Promise = "a takeover costs no bytes"
@@ -59,7 +58,6 @@ type judge struct {
 	averages     map[stepKey][]byte // as they travel
 	results      map[stepKey][]byte // as trainers get them
 	finestResult map[stepKey]uint32 // in bits, of all that were announced
-	updated      map[update]model
 	acknowledged map[acknowledgement]bool
 	sentParts    map[sentPart][]uint64 // to whom
 	firstEpochs  map[uint64]uint64     // by step, the earliest under which a part was sent
@@ -68,16 +66,8 @@ type judge struct {
 	origins      map[handInKey]*call
 	finished     map[pass]bool
 	firstTasks   map[*peer]firstTask
-	witnesses    map[ballotKey][]uint64
-	lasting      map[stepKey][]uint64 // the witnesses that hold for every later epoch
-	savedAstray  []*astraySave
-	copiedAt     map[uint64]uint64    // the last step whose state each peer has loaded on one replica's word
-	loneWords    [][]byte             // what a replica has saved since it went astray with nobody else in its stage
-	adopted      [mostStages]bool     // a lone replica's wrong weights have been elected, loaded or archived
-	copiedWrong  [mostStages]bool     // another peer has loaded them
-	leftWith     map[stepKey]int      // how many trainers have ended with a true state
-	wronged      [mostStages][]uint64 // the sound replicas that were refused in a tie that still stands
 
+	casebook
 	admissions
 	verdicts map[stepKey][]verdict // by each conductor that has come to one
 
@@ -110,14 +100,15 @@ type acknowledgement struct{ id, plan, step uint64 }
 
 func newJudge(w *world) judge {
 	return judge{
-		w: w, copiedAt: map[uint64]uint64{}, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, updated: map[update]model{}, acknowledged: map[acknowledgement]bool{},
+		w: w, handIns: map[handInKey]handIn{}, averages: map[stepKey][]byte{}, acknowledged: map[acknowledgement]bool{},
 		sentParts: map[sentPart][]uint64{}, firstEpochs: map[uint64]uint64{},
 		rotted: map[*file]bool{}, clocks: map[stepKey]*roundClock{}, answered: map[uint64]int{},
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
-		waitedUntil: map[uint64]time.Duration{}, witnesses: map[ballotKey][]uint64{}, lasting: map[stepKey][]uint64{}, leftWith: map[stepKey]int{},
+		waitedUntil: map[uint64]time.Duration{},
+		casebook: casebook{updated: map[update]uint64{}, appointments: map[appointment]bool{}, votes: map[stepKey][]vote{}},
 	}
 }
 
@@ -243,6 +234,7 @@ func (j *judge) followed(p *peer, before *allreduce.Schedule) {
 }
 
 func (j *judge) sent(p *peer, to uint64, f wire.Frame) {
+	j.served(p, f)
 	followed := p.member.Schedule()
 	switch f.Kind { // the same rules hold for what stands in for a part or a result
 	case wire.Preview:
@@ -293,10 +285,10 @@ func (j *judge) decided(r *pb.Receipt) {
 	j.checkDrops(verdict)
 	j.countAvoidable(r)
 	j.checkAdmission(verdict)
-	j.checkRollback(verdict)
+	j.checkRollback(r)
 	j.checkRollbacksAreKept(r)
 	if w.hasState() {
-		j.checkRefusals(verdict)
+		j.checkAlarm(verdict)
 	}
 	if r.Aborted != "" {
 		w.tally.Aborts++
@@ -317,7 +309,6 @@ func (j *judge) decided(r *pb.Receipt) {
 		}
 	}
 	j.checkSlices(r.Stage, r.Slices, j.checkMembers(r), guests)
-	j.noteForgerAlone(r)
 	j.checkAverage(r)
 	j.checkOrigins(r)
 	j.checkCopies(r)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -48,21 +47,15 @@ func (j *judge) checkCopies(r *pb.Receipt) {
 	j.checkDeposit(r)
 }
 
-// removed checks that a peer does not throw away a copy on which a receipt counts.
+// removed checks that a peer does not throw away a copy on which a receipt or a stage's state counts.
 func (j *judge) removed(f *file) {
-	if f.machine == j.w.archive {
-		j.removedFromArchive(f)
-	}
 	if f.synced == nil || j.rotted[f] {
 		return
 	}
-	if s := f.snapshot; s != nil && !f.setAside && j.rollbacks(s.Stage).Undid(s.Step) && j.isState(s.Stage, s.Step, f.data) && !j.hasNewerState(f) {
-		j.violate(stateKept, "%s deletes its state of step %d, which was given up", f.machine.name, s.Step)
-	}
 	j.synced = slices.DeleteFunc(j.synced, func(c copyOnDisk) bool { return c.file == f })
-	if j.w.hasState() {
-		j.checkStates(f.machine)
-		j.checkRealStates(f)
+	if j.w.hasState() && !f.setAside && !f.machine.isForger() {
+		j.checkNeeded(f)
+		j.checkUndone(f)
 	}
 	id := f.machine.id
 	r := j.w.ledger.receipt(j.w.ledger.stageOf(id, f.step, 0), f.step)
@@ -82,133 +75,108 @@ func (j *judge) isWithinReach(r *pb.Receipt) bool {
 	})
 }
 
-// leadsToPresent reports whether the files that pass for sound have a stage's state: a snapshot, or first weights
-// that anyone can make, and every result since.
-func (j *judge) leadsToPresent(stage int, files []*file, holds func(f *file, data []byte) bool) bool {
-	return j.leadsTo(stage, j.w.ledger.openStep(stage)-1, files, holds)
+// A piece is a state or a result that a stage needs.
+type piece struct {
+	step    uint64
+	isState bool
+	data    []byte
 }
 
-func (j *judge) leadsTo(stage int, goal uint64, files []*file, holds func(f *file, data []byte) bool) bool {
-	hasResult := func(step uint64, data []byte) bool {
-		return slices.ContainsFunc(files, func(f *file) bool { return f.step == step && f.snapshot == nil && holds(f, data) })
+func (p piece) isIn(f *file, data []byte) bool {
+	return f.step == p.step && (f.snapshot != nil) == p.isState && bytes.Equal(data, p.data)
+}
+
+// pieces lists what must be kept of a stage from a floor on: the settled checkpoints, and every result.
+func (j *judge) pieces(stage uint32, floor uint64) (needed []piece) {
+	if floor == 0 && j.w.firsts[stage].GetFixed() {
+		needed = append(needed, piece{0, true, j.w.firstModel(stage).dump(j.w.stateBytes)})
 	}
-	hasState := func(m model) bool {
-		return slices.ContainsFunc(files, func(f *file) bool {
-			if f.step != m.at.Step || f.snapshot == nil {
-				return false
+	for _, n := range j.settled(stage) {
+		if n.step >= floor && n.data != nil {
+			needed = append(needed, piece{n.step, true, n.data})
+		}
+	}
+	for step := j.w.ledger.lastStep(stage); step > floor; step = j.stepBefore(stage, step) {
+		if average := j.averages[stepKey{stage, step}]; average != nil {
+			needed = append(needed, piece{step, false, average})
+		}
+	}
+	return needed
+}
+
+// checkNeeded holds that what a stage needs is removed only if three other disks have it. Those that a fault has
+// destroyed count until there has been time to notice that. A rollback lowers the floor only for those who have heard of it.
+func (j *judge) checkNeeded(removed *file) {
+	const noticeTakes = 10 * time.Second
+	w := j.w
+	for stage := range w.settings.Stages {
+		floor := j.floor(stage)
+		if removed.machine.peer.knownRollbacks < w.tally.Rollbacks {
+			floor = j.highestFloor[stage]
+		}
+		needed := j.pieces(stage, floor)
+		i := slices.IndexFunc(needed, func(p piece) bool { return p.isIn(removed, removed.synced) })
+		if i < 0 {
+			continue
+		}
+		disks := j.disksWith(func(c copyOnDisk) bool {
+			if c.removed || !slices.Contains(c.machine.files, c.file) {
+				c.missedAt = cmp.Or(c.missedAt, w.now)
 			}
-			m.rounded = f.data[0] // it is the state, however it was rounded
-			return holds(f, m.dump(j.w.stateBytes))
+			return needed[i].isIn(c.file, c.synced) && (c.missedAt == 0 || w.now < c.missedAt+noticeTakes)
 		})
+		if !disks[removed.machine.id] && len(disks) < copiesOnDisk {
+			j.violate(stateKept, "%s removes a file of step %d (a state: %v), which stage %d needs from step %d on, and %d other disks have",
+				removed.machine.name, removed.step, needed[i].isState, stage, floor, len(disks))
+		}
 	}
-	for step := goal; step > 0; step = j.stepBefore(uint32(stage), step) {
-		if hasState(j.modelAfter(uint32(stage), step)) {
+}
+
+// reach is the last step to which some files lead a stage from a settled checkpoint, and whether they lead to any.
+func (j *judge) reach(stage uint32, files []*file) (last uint64, leads bool) {
+	for step := j.w.ledger.lastStep(stage); ; step = j.stepBefore(stage, step) {
+		if j.leadsTo(stage, step, files) || step == 0 {
+			return step, j.leadsTo(stage, step, files)
+		}
+	}
+}
+
+// leadsTo reports whether some files have a settled checkpoint, or first weights that anyone can make, and every result up to a step.
+func (j *judge) leadsTo(stage uint32, goal uint64, files []*file) bool {
+	has := func(p piece) bool { return slices.ContainsFunc(files, func(f *file) bool { return p.isIn(f, f.data) }) }
+	settled := j.settled(stage)
+	for step := goal; step > 0; step = j.stepBefore(stage, step) {
+		if slices.ContainsFunc(settled, func(n *named) bool { return n.step == step && has(piece{step, true, n.data}) }) {
 			return true
 		}
-		if average := j.averages[stepKey{uint32(stage), step}]; average != nil && !hasResult(step, average) {
+		if average := j.averages[stepKey{stage, step}]; average != nil && !has(piece{step, false, average}) {
 			return false
 		}
 	}
-	return !j.w.firsts[stage].GetFixed() || hasState(j.w.firstModel(uint32(stage)))
+	return !j.w.firsts[stage].GetFixed() || has(piece{0, true, j.w.firstModel(stage).dump(j.w.stateBytes)})
 }
 
-// checkStates sees that what the peers have synced, and not removed themselves, still makes every stage's state.
-func (j *judge) checkStates(by *machine) {
-	var files []*file
-	for _, c := range j.synced {
-		files = append(files, c.file)
-	}
-	for stage := range j.w.ledger.receipts {
-		if !j.adopted[stage] && !j.leadsToPresent(stage, files, func(f *file, data []byte) bool { return j.rotted[f] || bytes.Equal(f.synced, data) }) {
-			j.violate(stateKept, "%s removes the last copy of something that the state of stage %d needs", by.name, stage)
-		}
-	}
-}
-
-// checkRealStates is checkStates without the files that faults have destroyed, once there has been time to notice that.
-// A file that has rotted unread still counts.
-func (j *judge) checkRealStates(removed *file) {
-	const noticeTakes = 10 * time.Second
-	var files []*file
-	for _, c := range j.synced {
-		if isThere := !c.removed && slices.Contains(c.machine.files, c.file); isThere {
-			files = append(files, c.file)
-		} else if c.missedAt = cmp.Or(c.missedAt, j.w.now); j.w.now < c.missedAt+noticeTakes {
-			files = append(files, c.file)
-		}
-	}
-	holds := func(f *file, data []byte) bool { return j.rotted[f] || bytes.Equal(f.synced, data) }
-	for stage := range j.w.ledger.receipts {
-		if !j.adopted[stage] && !j.leadsToPresent(stage, files, holds) && j.leadsToPresent(stage, append(files, removed), holds) {
-			j.violate(stateKept, "%s removes what the faults have left as the last copy of step %d of stage %d", removed.machine.name, removed.step, stage)
-		}
-	}
-}
-
-// isRuined reports whether the faults have left some peer, for good, no way to its stage's state.
-func (j *judge) isRuined() bool {
-	w := j.w
-	return w.hasState() && slices.ContainsFunc(w.machines, func(m *machine) bool {
-		if m.peer == nil || m.peer.member.Schedule() == nil {
-			return false
-		}
-		s, at := m.peer.member.Schedule(), m.peer.trainer.model.at
-		var files []*file
-		for _, other := range w.machines {
-			for _, f := range other.files {
-				// Only a receipt says who has a result.
-				named := slices.ContainsFunc(w.ledger.receipt(int(s.Stage), f.step).GetMembers(), func(in *pb.Receipt_Member) bool { return in.Id == other.id })
-				if other == m || (!other.gone && (named || f.snapshot != nil)) {
-					files = append(files, f)
-				}
-			}
-		}
-		files = append(j.withoutUnvouched(int(s.Stage), files), j.inTrainers()...)
-		current := at != nil && at.Stage == s.Stage && at.Step+1 >= s.Step
-		return !current && !j.leadsToPresent(int(s.Stage), files, func(f *file, data []byte) bool { return !f.removed && bytes.Equal(f.data, data) })
-	})
-}
-
-// inTrainers lists the states that sound trainers have in memory, as if they had saved them.
-func (j *judge) inTrainers() (files []*file) {
-	for _, m := range j.w.machines {
-		if p := m.peer; p != nil && !m.gone && !m.isForger() && p.trainer.model.at != nil && !p.trainer.model.astray {
-			at, data := p.trainer.model.at, p.trainer.model.dump(j.w.stateBytes)
-			files = append(files, &file{machine: m, step: at.Step, data: data, synced: data, snapshot: &pb.Snapshot{Stage: at.Stage, Step: at.Step}})
+// filesAtHand lists what the honest peers that run have on their disks.
+func (w *world) filesAtHand() (files []*file) {
+	for _, m := range w.machines {
+		if m.peer != nil && !m.gone && !m.isForger() {
+			files = append(files, m.onDisk()...)
 		}
 	}
 	return files
 }
 
-// withoutUnvouched leaves out the snapshots that neither a receipt nor a second disk bears out, unless their holder
-// has the stage to itself. Such a one may be right, but nobody can know, so the state must be recomputed.
-func (j *judge) withoutUnvouched(stage int, files []*file) []*file {
-	open := j.w.ledger.openStep(stage)
-	last := j.w.ledger.receipt(stage, open-1)
-	isAlone := func(f *file) bool {
-		return len(last.GetMembers()) == 1 && len(last.Dropped) == 0 && f.step > last.DisputedStep &&
-			slices.Equal(j.w.ledger.placed(stage, open), []uint64{f.machine.id})
-	}
-	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool {
-		isSecond := func(o *file) bool {
-			return o.machine != f.machine && !o.removed && o.snapshot != nil && o.step == f.step &&
-				len(o.data) >= 8 && len(f.data) >= 8 && bytes.Equal(o.data[1:8], f.data[1:8]) // the weights, however they were rounded
-		}
-		if f.snapshot.GetSketch() == nil || isAlone(f) {
-			return false
-		}
-		elected := j.electedAfter(stage, f.step)
-		isBorneOut := elected != nil && !drift.Between(f.snapshot.Sketch, elected).Drifted()
-		return !isBorneOut && !slices.ContainsFunc(files, isSecond)
-	})
+// onDisk lists the files that a machine has synced, and has neither removed nor set aside.
+func (m *machine) onDisk() []*file {
+	return slices.DeleteFunc(slices.Clone(m.files), func(f *file) bool { return f.removed || f.setAside || f.synced == nil })
 }
 
-// electedAfter returns the sketch that was elected for the state after a step, by the next step or by a later one
-// if only aborts lie between. The judge reads the receipts itself, or a holder that failed to would be excused.
-func (j *judge) electedAfter(stage int, step uint64) *pb.Sketch {
-	r := j.w.ledger.receipt(stage, step+1)
-	if r.GetSketch() == nil && r.GetAborted() != "" && r.Rollback() == nil {
-		return j.electedAfter(stage, step+1)
+// isRuined reports whether the faults have left some stage no checkpoint at all.
+func (j *judge) isRuined() bool {
+	for stage := range j.w.settings.Stages {
+		if _, leads := j.reach(stage, j.w.filesAtHand()); j.w.hasState() && !leads {
+			return true
+		}
 	}
-	return r.GetSketch()
+	return false
 }

@@ -28,7 +28,7 @@ func (j *judge) isStillAbsent(r *pb.Receipt, drop *pb.Drop, t *trainer) bool {
 // checkDrops holds the mild climates to more than the promises, once the swarm has come together.
 func (j *judge) checkDrops(r *pb.Receipt) {
 	w := j.w
-	drops := slices.DeleteFunc(slices.Clone(r.Dropped), func(drop *pb.Drop) bool { return j.isMoving(r, drop) || j.isReloading(r, drop) })
+	drops := slices.DeleteFunc(slices.Clone(r.Dropped), func(drop *pb.Drop) bool { return j.isMoving(r, drop) || j.isReplaying(r, drop) })
 	for _, drop := range drops {
 		p := w.running(drop.Id)
 		if p != nil && !p.isForger() && p.trainer.backIn != 0 && r.Step >= p.trainer.backIn+backWithinRounds && !j.isStillAbsent(r, drop, &p.trainer) {

@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -80,7 +79,7 @@ func (j *judge) proposed(t *term, plan *pb.Plan) {
 func (j *judge) madeBy(p *peer, c *call, named allreduce.Contribution) {
 	key := handInKey{p.id, c.step, named}
 	// All hand-ins of weight 0 have one name. One on wrong weights is rightly refused, whatever a later life hands in.
-	if earlier := j.origins[key]; earlier == nil || named.Weight > 0 || !earlier.model.astray {
+	if earlier := j.origins[key]; earlier == nil || named.Weight > 0 || !j.w.hasState() || j.looksTrue(earlier.model) {
 		j.origins[key] = c
 	}
 }
@@ -97,8 +96,8 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 		if m.Weight == 0 {
 			continue
 		}
-		if w.hasState() && c.model.weights != j.modelAfter(r.Stage, r.Step-1).weights && !j.isOneWrongWord(r) {
-			j.violate(rightState, "%s is counted in step %d of stage %d, with a gradient of stage %d after step %d", name, r.Step, r.Stage, c.model.at.Stage, c.model.at.Step)
+		if w.hasState() {
+			j.checkCounted(m.Id, c.model, r)
 		}
 		if w.isPipelined() && m.Weight*float64(visits) != float64(len(c.finished)) {
 			j.violate(countedOnce, "%s has weight %g in step %d, but finished %d microbatches", name, m.Weight, r.Step, len(c.finished))
@@ -125,58 +124,4 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 // isComplete reports whether a receipt has all the step's microbatches, if there are any.
 func (j *judge) isComplete(r *pb.Receipt) bool {
 	return r.Totals().Weight >= float64(j.w.settings.Pipeline.GetMicrobatches())
-}
-
-// modelAfter works a stage's state out from the averages that the judge has worked out.
-func (j *judge) modelAfter(stage uint32, step uint64) model {
-	if step == 0 {
-		return j.w.firstModel(stage)
-	}
-	before, average := j.modelAfter(stage, j.stepBefore(stage, step)), j.results[stepKey{stage, step}]
-	if average == nil {
-		return before.after(step, nil)
-	}
-	key := update{before.weights, &average[0]}
-	if _, known := j.updated[key]; !known {
-		j.updated[key] = before.after(step, average)
-	}
-	return j.updated[key]
-}
-
-// An update is an average that is applied to some weights. Each is worked out once, as every check goes back to step 0.
-type update struct {
-	weights uint64
-	average *byte
-}
-
-func (j *judge) checkModel(name string, m model) {
-	if m.at.Step >= j.w.ledger.openStep(int(m.at.Stage)) || m.weights != j.modelAfter(m.at.Stage, m.at.Step).weights {
-		j.violate(rightState, "%s has weights that are not those of stage %d after step %d", name, m.at.Stage, m.at.Step)
-	}
-}
-
-func (j *judge) loaded(p *peer, was model, f *file) {
-	m, data := p.trainer.model, f.data
-	j.w.say(p.name, "loads the state of stage %d after step %d", m.at.Stage, m.at.Step)
-	switch {
-	case f.snapshot.Agreed || m.at.Step == 0:
-		delete(j.copiedAt, p.id)
-	case f.fetched || m.at.Step < j.copiedAt[p.id]:
-		j.copiedAt[p.id] = m.at.Step
-	}
-	if j.w.isForged(data) {
-		j.loadedForgery(p, f)
-		return
-	}
-	if j.w.tally.Loads++; j.isBelieved(m.at.Stage, data) && m.at.Step > 0 && !j.isState(m.at.Stage, m.at.Step, data) && bytes.Equal(data, m.dump(j.w.stateBytes)) {
-		j.checkWrongLoad(p, was, f)
-		return
-	}
-	// First weights that the ledger once named may since have given way. Then no gradient of them may count.
-	if m.at.Step > 0 || !slices.Contains(j.w.named[m.at.Stage], m.weights) {
-		j.checkModel(p.name, m)
-	}
-	if !bytes.Equal(data, m.dump(j.w.stateBytes)) {
-		j.violate(rightState, "%s loads a damaged state", p.name)
-	}
 }

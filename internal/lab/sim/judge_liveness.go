@@ -1,0 +1,147 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+)
+
+// What must come about once the faults are over, in the stories that are about states.
+
+// Beside its checkpoints, a volunteer's disk has no more states of a stage than this: its saves, and those that it checks or takes.
+const mostUnnamed = 5
+
+// A want is something that has yet to come about.
+type want struct {
+	promise Promise
+	detail  string
+}
+
+// mend goes on with the run until nothing is wanting.
+func (w *world) mend() {
+	began := w.now
+	for lookedAt := began - reportIdle; ; w.advance() {
+		if w.now < lookedAt+reportIdle {
+			continue
+		}
+		lookedAt = w.now
+		wanting := w.judge.wants()
+		if wanting == nil {
+			return
+		}
+		if waited := w.now - began; waited > recoverWithin {
+			w.judge.violate(wanting.promise, "%v after the run was well again, %s", waited, wanting.detail)
+		}
+	}
+}
+
+func (j *judge) wants() *want {
+	for stage := range j.w.settings.Stages {
+		if len(j.w.crew(stage)) == 0 {
+			continue // it stands still
+		}
+		for _, look := range []func(uint32) *want{j.wantsCheckpoint, j.wantsCopies, j.wantsReplay, j.wantsRoom} {
+			if wanting := look(stage); wanting != nil {
+				return wanting
+			}
+		}
+	}
+	return nil
+}
+
+// crew lists the honest volunteers that run in a stage.
+func (w *world) crew(stage uint32) (peers []*peer) {
+	for _, id := range w.ledger.placed(int(stage), w.ledger.openStep(int(stage))) {
+		if p := w.running(id); p != nil && !p.gone && !p.isForger() {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+// isBlocked reports whether a forger has fewer than two honest replicas beside it, in some stage of a line, and no archive computes.
+func (w *world) isBlocked(stage uint32) bool {
+	if f := w.forger; f == nil || f.gone || w.archiveComputes() {
+		return false
+	}
+	return slices.ContainsFunc(w.lineOf(stage), func(other uint32) bool { return len(w.crew(other)) < 2 })
+}
+
+func (j *judge) wantsCheckpoint(stage uint32) *want {
+	newest, isShared := newestStep(j.present(stage)), !slices.ContainsFunc(j.w.lineOf(stage), func(other uint32) bool { return len(j.w.crew(other)) < 2 })
+	if isShared {
+		newest = newestStep(j.settled(stage))
+	}
+	if newest <= j.lastStormyRound && !j.w.isBlocked(stage) {
+		return &want{keepComing, fmt.Sprintf("stage %d is at step %d, and its last checkpoint of step %d", stage, j.w.ledger.lastStep(stage), newest)}
+	}
+	return nil
+}
+
+// wantsCopies has all that the faults have left of what a stage needs made good, but for the steps that are still on their way.
+func (j *judge) wantsCopies(stage uint32) *want {
+	w := j.w
+	holders := len(w.crew(stage))
+	if w.archive != nil && w.archive.peer != nil {
+		holders++
+	}
+	if w.forger != nil && !w.forger.gone { // it may pass for one of the three
+		holders = min(holders, copiesOnDisk-1)
+	}
+	files := w.filesAtHand()
+	for _, p := range j.pieces(stage, j.floor(stage)) {
+		disks := map[*machine]bool{}
+		for _, f := range files {
+			if p.isIn(f, f.synced) {
+				disks[f.machine] = true
+			}
+		}
+		isSound := slices.ContainsFunc(files, func(f *file) bool { return p.isIn(f, f.data) })
+		if p.step <= j.lastStormyRound+1 && isSound && len(disks) < min(copiesOnDisk, holders) {
+			return &want{stateKept, fmt.Sprintf("a file of step %d (a state: %v), which stage %d needs, is on %d disks", p.step, p.isState, stage, len(disks))}
+		}
+	}
+	return nil
+}
+
+// wantsReplay has no trainer go on with an error that a comparison has shown, or its sketch shows.
+func (j *judge) wantsReplay(stage uint32) *want {
+	for _, p := range j.w.crew(stage) {
+		m := p.trainer.model
+		if m.at == nil || m.at.Stage != stage || j.isTrue(m) || j.rollbacks(stage).Undid(m.at.Step) || len(j.w.crew(stage)) < 2 {
+			continue
+		}
+		isShown := func(c comparison) bool {
+			return c.at > j.w.calmAt && !c.own.agrees(c.theirs) && (c.own.flaw == m.flaw || c.theirs.flaw == m.flaw)
+		}
+		if m.flaw == 0 || slices.ContainsFunc(j.comparisons, isShown) {
+			return &want{nobodyWins, fmt.Sprintf("%s still has a wrong state", p.name)}
+		}
+	}
+	return nil
+}
+
+// wantsRoom has no volunteer keep states that nothing needs, nor results beyond those that it keeps for others.
+func (j *judge) wantsRoom(stage uint32) *want {
+	const keptAtMost = 100 // steps of results
+	safeStep := j.floor(stage)
+	for other := range j.w.settings.Stages {
+		safeStep = min(safeStep, j.floor(other))
+	}
+	for _, p := range j.w.crew(stage) {
+		unnamed := 0
+		for _, f := range p.onDisk() {
+			s := f.snapshot
+			isNamed := s != nil && (len(j.namesOf(s)) > 0 || j.wasFirst(s))
+			switch {
+			case s != nil && s.Stage == stage && !isNamed:
+				unnamed++
+			case s != nil && s.Stage == stage && s.Step+2*j.w.interval < safeStep, s == nil && f.step+keptAtMost < safeStep:
+				return &want{disksBounded, fmt.Sprintf("%s keeps a file of step %d (a state: %v), though nothing before step %d is needed", p.name, f.step, s != nil, safeStep)}
+			}
+		}
+		if unnamed > mostUnnamed {
+			return &want{disksBounded, fmt.Sprintf("%s keeps %d states that no checkpoint names", p.name, unnamed)}
+		}
+	}
+	return nil
+}
