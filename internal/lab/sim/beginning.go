@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
-	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -31,7 +31,7 @@ type beginning struct {
 
 // firstModel is the one that a stage starts from. It has no weights while the ledger names none.
 func (w *world) firstModel(stage uint32) model {
-	m := model{at: &pb.Position{Stage: stage}, weights: uint64(stage) << 8}
+	m := model{at: &pb.Position{Stage: stage}, weights: uint64(stage) << spareBits}
 	if w.story == Beginning {
 		m.weights = w.offered[string(w.firsts[stage].GetSnapshot().GetDigest())]
 	}
@@ -39,35 +39,46 @@ func (w *world) firstModel(stage uint32) model {
 }
 
 // initialise makes a state of step 0. One that is to be saved counts only once it has been offered and loaded.
-func (t *trainer) initialise(leg holder.Leg) {
+func (t *trainer) initialise(leg replica.Leg) {
 	p, w := t.peer, t.peer.w
-	p.w.judge.gaveUp(p)
-	delete(w.judge.copiedAt, p.id)
-	p.holder.Loaded(nil)
+	w.judge.checkGivenUp(p, t.model, w.firstModel(leg.At.Stage))
+	t.replica.Loaded(leg)
 	if !leg.Save {
+		w.say(p.name, "makes the state of stage %d before step 1", leg.At.Stage)
 		t.model = w.firstModel(leg.At.Stage)
+		t.model.lineage = w.judge.newLineage(0)
 		return
 	}
 	t.model = model{}
-	made := model{at: leg.At, weights: w.Uint64() << 8}
-	saved := p.write(made)
+	made := model{at: leg.At, weights: w.Uint64() << spareBits}
+	saved := t.write(made)
 	if saved == nil {
 		return
 	}
 	w.offered[string(saved.Digest)] = made.weights
-	request := p.holder.Offer(saved.Snapshot)
+	request := t.replica.Offer(saved.Snapshot)
 	t.askAboutFirst(request, func() {
-		if !p.holder.Begins(saved.Snapshot) {
-			p.member.DropCopy(saved.Copy)
+		if !t.replica.Begins(saved.Snapshot) {
+			t.shelf.Drop(saved)
 			return
 		}
-		p.holder.Add(saved)
+		t.replica.AddSaved(saved, made.sketch())
 		if kind := pick(w.dice, crash, crash, pause, cut, leave); w.climate == stormy && w.chance(0.5) {
 			w.after(w.upTo(pick(w.dice, time.Millisecond, time.Second)), func() {
 				w.strikeOne(p.machine, fault{"@, which has made first weights, fails", kind}, w.upTo(w.calmAt))
 			})
 		}
 	})
+}
+
+// ask is for a leg. Only one story has first weights in its ledger, and the others spend no time on that.
+func (t *trainer) ask(request *pb.FirstWeightsRequest) (isCurrent bool) {
+	if t.peer.w.story == Beginning {
+		t.askAboutFirst(request, func() {})
+		return false
+	}
+	t.replica.LearnFirst(request, &pb.FirstWeightsReply{Unrecorded: true})
+	return t.catchUp()
 }
 
 // askAboutFirst puts a request to the ledger, as package peer does, until it is answered.
@@ -80,7 +91,7 @@ func (t *trainer) askAboutFirst(request *pb.FirstWeightsRequest, then func()) {
 		}
 		reply := &pb.FirstWeightsReply{First: w.agreeOnFirst(request, p.name), DeadlineMs: w.settings.DeadlineMs}
 		t.think(w.ledger.latency(w.dice)+p.delay, func() {
-			p.holder.LearnFirst(request, reply)
+			t.replica.LearnFirst(request, reply)
 			then()
 			p.ring()
 		})
@@ -110,7 +121,7 @@ func (t *trainer) clear(c *call) (cleared, void bool) {
 	if w.story != Beginning || c.cleared {
 		return true, false
 	}
-	clearance := p.holder.Clear(c.model.at, c.model.start, w.now-c.beganAt)
+	clearance := t.replica.Clear(c.model.at, c.model.start, w.now-c.beganAt)
 	if request := clearance.Request; request != nil {
 		// A request for first weights that have given way meanwhile fixes nothing.
 		if named := w.firsts[request.Stage]; checkpoint.Same(request.Fix, named.GetSnapshot()) && !named.Fixed && w.now-c.beganAt <= w.deadline() {
@@ -118,7 +129,7 @@ func (t *trainer) clear(c *call) (cleared, void bool) {
 		}
 		t.askAboutFirst(request, func() {})
 	}
-	c.cleared = clearance == holder.Clearance{}
+	c.cleared = clearance == replica.Clearance{}
 	return c.cleared, clearance.Outdated
 }
 

@@ -61,6 +61,9 @@ func (w *world) describeReceipt(r *pb.Receipt) string {
 	if r.Aborted != "" {
 		words = []string{"aborted: " + r.Aborted}
 	}
+	if rollback := r.Rollback(); rollback != nil {
+		words = append(words, fmt.Sprintf("(back to step %d)", rollback.ToStep))
+	}
 	for _, m := range r.Members {
 		switch name := w.nameOf(m.Id); {
 		case m.OnDisk:
@@ -75,6 +78,41 @@ func (w *world) describeReceipt(r *pb.Receipt) string {
 		words = append(words, w.describeDrop(drop))
 	}
 	return fmt.Sprintf("step %d of stage %d, attempt %d, %s", r.Step, r.Stage, r.Attempt, strings.Join(words, " "))
+}
+
+func (w *world) describeCheckpoint(c *pb.Checkpoint) string {
+	if w.transcript == nil {
+		return ""
+	}
+	var words []string
+	for _, f := range c.Files {
+		words = append(words, fmt.Sprintf("stage %d is %.4x, %s,", f.Stage, f.Digest, strings.ToLower(strings.TrimPrefix(f.Basis.String(), "BASIS_"))))
+		for _, by := range f.ComputedBy {
+			words = append(words, w.nameOf(by.Id))
+		}
+	}
+	return fmt.Sprintf("the checkpoint of step %d (settled: %v): %s", c.Step, c.Settled, strings.Join(words, " "))
+}
+
+// describeAdvice leaves out what changes with every step.
+func (w *world) describeAdvice(a *pb.Advice) string {
+	var steps []uint64
+	for _, n := range a.Checkpoints {
+		steps = append(steps, n.Source.Snapshot.Step)
+	}
+	words := fmt.Sprintf("stage %d has the checkpoints %v; save step %d", a.Goal.GetStage(), steps, a.Appointment.GetStep())
+	for _, flag := range []struct {
+		isSet bool
+		name  string
+	}{
+		{a.Appointment.GetNeeded(), "needed"}, {a.Appointment.GetTwice(), "twice"}, {a.Appointment.GetCheck() != nil, "check"}, {a.Take != nil, "take"},
+		{a.Custodian, "custodian"}, {a.SavesEachStep, "each step"}, {a.DisagreedIn != 0, fmt.Sprintf("disagreed in %04x", uint16(a.DisagreedIn))}, {a.Released, "released"}, {a.Stalled, "stalled"},
+	} {
+		if flag.isSet {
+			words += ", " + flag.name
+		}
+	}
+	return words
 }
 
 func (w *world) describeDrop(drop *pb.Drop) string {

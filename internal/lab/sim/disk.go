@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 var errDiskFull = errors.New("the disk is full")
@@ -34,7 +36,7 @@ type file struct {
 	// failedRead means that a read of it has failed since its peer last took it up. An audit reads on several cores.
 	failedRead atomic.Bool
 
-	fetched   bool
+	save      *pb.Save // if its own trainer has saved it
 	snapshot  *pb.Snapshot
 	archived  *pb.Snapshot     // what an archive calls it, be it a snapshot or a result
 	kind      archive.Kind     // likewise
@@ -67,6 +69,27 @@ func (f *file) Remove() {
 	}
 	f.removed = true
 	f.machine.w.judge.removed(f)
+}
+
+// inspect reads a file as package checkpointstore does: until it is sealed, checksums say which chunks reached the disk.
+func (f *file) inspect() (fingerprint vector.Fingerprint, chunks vector.Set) {
+	layout := vector.LayoutOfBytes(int64(len(f.data)), f.machine.w.chunkValues, quantize.Bits(f.archived.GetResultBits()))
+	fingerprint = vector.NewFingerprint(layout)
+	for chunk := range layout.Chunks() {
+		data := f.data[layout.Offset(chunk):layout.Offset(chunk+1)]
+		checksum, written := f.checksums[layout.Offset(chunk)]
+		if fingerprint.Add(chunk, data); f.checksums == nil || (written && checksum == vector.Checksum(data)) {
+			chunks.Add(chunk)
+		}
+	}
+	return fingerprint, chunks
+}
+
+// isDamaged is for a state, or any file of an archive.
+func (f *file) isDamaged() bool {
+	fingerprint, _ := f.inspect()
+	digest := fingerprint.Digest()
+	return !bytes.Equal(digest[:], cmp.Or(f.snapshot, f.archived).Digest)
 }
 
 // keep syncs the file, and reports whether that worked.
@@ -153,6 +176,7 @@ func (p *peer) restore(files []*file) {
 	for _, f := range files {
 		p.restoreFile(f)
 	}
+	p.trainer.shelf.NoteReading(false)
 	if p.restored = true; p.archivist != nil {
 		p.archivist.scrub()
 	}

@@ -1,123 +1,144 @@
 package sim
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"time"
-
-	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
-	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// The end of a run that has an archive: nobody announces it, and yet its last step must be there to export.
+// The end of a run: nobody announces it, and yet its last step must be there to export.
 
-// end opens no more rounds. Each volunteer leaves soon after its trainer has the last step.
+// As in package peer.
+const partingPatience = time.Minute
+
+// end opens no more rounds. Each volunteer leaves soon after its trainer has finished. Some runs whose archive computes
+// lose all their volunteers instead, as soon as it has the last result.
 func (w *world) end() {
 	w.isEnding = true
 	w.say("world", "round %d is the last", w.round)
 	var trained []uint32 // a stage that has no peers stands still
-	for stage := range w.ledger.receipts {
-		if w.ledger.openStep(stage) > w.round {
-			trained = append(trained, uint32(stage))
+	for stage := range w.settings.Stages {
+		if len(w.crew(stage)) > 0 {
+			trained = append(trained, stage)
 		}
 	}
-	for _, m := range w.machines {
-		if m.peer != nil && m.habits.hungUntil == never {
-			m.peer.leave()
-		} else if m != w.archive && m.peer != nil {
-			m.peer.leaveWhenDone()
+	w.await(func() bool {
+		return !slices.ContainsFunc(trained, func(stage uint32) bool { return w.ledger.lastStep(stage) < w.round && len(w.crew(stage)) > 0 })
+	})
+	trained = slices.DeleteFunc(trained, func(stage uint32) bool { return len(w.crew(stage)) == 0 || w.isBlocked(stage) })
+	if w.archiveComputes() && w.chance(0.3) {
+		w.killAllVolunteers(trained)
+	}
+	for _, m := range w.volunteers() {
+		if p := m.peer; p != nil && !m.isForger() && m.habits.hungUntil == never {
+			p.leave()
+		} else if p != nil && !m.isForger() {
+			p.finish()
 		}
 	}
-	remains := func(m *machine) bool { return m != w.archive && m.peer != nil }
-	for began := w.now; slices.ContainsFunc(w.machines, remains); w.advance() {
-		if w.now > began+w.patience()+partingPatience {
-			w.judge.stalled()
-		}
+	w.await(func() bool {
+		return !slices.ContainsFunc(w.volunteers(), func(m *machine) bool { return m.peer != nil && !m.isForger() })
+	})
+	for until := w.now + w.deadline(); w.now < until && w.judge.wantsLastStep(trained) != nil; {
+		w.advance()
 	}
-	w.judge.checkLastStep(trained)
+	if wanting := w.judge.wantsLastStep(trained); wanting != nil {
+		w.judge.violate(wanting.promise, "the run has ended with step %d, and %s", w.round, wanting.detail)
+	}
+	w.tally.Endings++
 }
 
-func (p *peer) leaveWhenDone() {
-	const saveTakes = 300 * time.Millisecond
-	if p.trainer.model.at.GetStep() < p.w.round {
-		p.soon(10*time.Millisecond, p.leaveWhenDone)
+func (w *world) await(isOver func() bool) {
+	for began := w.now; !isOver(); w.advance() {
+		if w.now > began+w.patience()+partingPatience {
+			w.judge.violate(lastStepKept, "%v after its last round opened, the run has not ended", w.now-began)
+		}
+	}
+}
+
+func (w *world) killAllVolunteers(trained []uint32) {
+	w.await(func() bool {
+		files := w.archive.onDisk()
+		return !slices.ContainsFunc(trained, func(stage uint32) bool { return !w.judge.leadsTo(stage, w.ledger.lastStep(stage), files) })
+	})
+	w.say("FAULT", "all the volunteers are killed")
+	for _, m := range w.volunteers() {
+		m.gone = true
+		m.stop()
+	}
+}
+
+// finish has the trainer say, once it has applied the last step, that it has done so, and end when it is told that it is current.
+func (p *peer) finish() {
+	t := &p.trainer
+	switch {
+	case t.isDone:
+		p.soon(max(0, t.savedAt-p.w.now)+p.w.upTo(pick(p.w.dice, 0, 3*time.Second)), p.leave)
 		return
+	case t.call == nil && t.model.at.GetStep() >= p.w.round:
+		t.isLast = true
 	}
-	if m := p.trainer.model; !m.astray {
-		p.w.judge.leftWith[stepKey{m.at.GetStage(), m.at.GetStep()}]++
-	}
-	p.trainer = trainer{peer: p, life: p.trainer.life + 1, model: p.trainer.model, busy: true}
-	p.soon(saveTakes+p.w.upTo(pick(p.w.dice, 0, 3*time.Second)), p.leave)
+	p.soon(10*time.Millisecond, p.finish)
 }
 
 // leave has the peer part for as long as it is told to, and then say goodbye.
 func (p *peer) leave() {
-	began := p.w.now
+	began, replica := p.w.now, p.trainer.replica
 	p.leaving = true
-	p.holder.Part(true)
+	replica.Part(true)
 	p.ring()
 	var wait func()
 	wait = func() {
-		if p.holder.IsParting() && p.w.now < began+partingPatience {
+		if stays := replica.IsParting() || (p.w.isEnding && replica.Lingers(p.w.now-began)); stays && p.w.now < began+partingPatience {
 			p.w.after(20*time.Millisecond, wait)
 			return
 		}
-		p.holder.Part(false)
+		p.w.say(p.name, "leaves")
+		replica.Part(false)
 		p.ring()
 		p.w.after(400*time.Millisecond, p.stop)
 	}
 	wait()
 }
 
-// checkLastStep holds that the archive has the undamaged state of every stage that took the last step.
-// If the faults had destroyed that, and the stage has rolled back since, it must have the state that took its place.
-func (j *judge) checkLastStep(stages []uint32) {
-	j.w.tally.Endings++
-	lasts := map[uint64]int{} // how many stages end with each step
-	for _, stage := range stages {
-		last := j.w.round
-		for _, rollback := range j.w.ledger.receipt(int(stage), j.w.ledger.openStep(int(stage))-1).GetRollbacks() {
-			if rollback.ToStep < j.w.round {
-				last = max(last, rollback.AtStep)
-			}
+// wantsLastStep has the ledger name the last state of each line that trained, and an archive that runs offer it as an export.
+func (j *judge) wantsLastStep(trained []uint32) *want {
+	w := j.w
+	for _, stage := range trained {
+		if slices.ContainsFunc(w.lineOf(stage), func(other uint32) bool { return !slices.Contains(trained, other) }) {
+			continue
 		}
-		if !slices.ContainsFunc(j.w.archive.files, func(f *file) bool {
-			return !f.removed && f.synced != nil && f.snapshot != nil && f.snapshot.Stage == stage && f.step == last && !f.isDamaged()
-		}) {
-			if j.awaitsTrust(stage, last) {
-				continue
-			}
-			j.violate(stateKept, "the run has ended with step %d, and the archive lacks that state of stage %d", last, stage)
+		last, present := j.lastChange(stage), j.present(stage)
+		if last == 0 {
+			continue
 		}
-		j.checkLastBytes(stage, last)
-		if lasts[last]++; lasts[last] == int(j.w.settings.Stages) {
-			j.checkExport(last)
+		if newestStep(present) < last {
+			return &want{lastStepKept, fmt.Sprintf("the last checkpoint of stage %d is of step %d, not %d", stage, newestStep(present), last)}
+		}
+		newest := present[len(present)-1]
+		isIt := func(f *file) bool { return f.snapshot != nil && f.step == newest.step && bytes.Equal(f.data, newest.data) }
+		keepers := w.machines
+		if w.archive != nil && w.archive.peer != nil {
+			keepers = []*machine{w.archive}
+		}
+		if !slices.ContainsFunc(keepers, func(m *machine) bool { return slices.ContainsFunc(m.onDisk(), isIt) }) {
+			return &want{lastStepKept, fmt.Sprintf("the file of stage %d is not on the archive's disk, or without one on any", stage)}
 		}
 	}
+	if a := w.archive; a != nil && a.peer != nil && len(trained) == int(w.settings.Stages) && len(w.lines()) == 1 {
+		if step := a.peer.archivist.summary().GetExportStep(); step < j.lastChange(0) {
+			return &want{lastStepKept, fmt.Sprintf("the archive offers an export of step %d", step)}
+		}
+	}
+	return nil
 }
 
-// awaitsTrust reports whether the archive keeps a stage's true state under its saver's name, and could do no better:
-// no other trainer had come to that state, and that one did not have the stage to itself.
-func (j *judge) awaitsTrust(stage uint32, step uint64) bool {
-	isTrue := func(f *file, named *pb.Snapshot) bool {
-		return !f.removed && f.synced != nil && named != nil && named.Stage == stage && f.step == step && j.isState(stage, step, f.data)
+// lastChange is the last step of a stage's present history that committed, or 0.
+func (j *judge) lastChange(stage uint32) uint64 {
+	step := j.w.ledger.lastStep(stage)
+	for step > 0 && j.averages[stepKey{stage, step}] == nil {
+		step = j.stepBefore(stage, step)
 	}
-	var savers []uint64
-	for _, m := range j.w.machines {
-		if m != j.w.archive && slices.ContainsFunc(m.files, func(f *file) bool { return !f.fetched && isTrue(f, f.snapshot) }) {
-			savers = append(savers, m.id)
-		}
-	}
-	if len(savers) != 1 || j.leftWith[stepKey{stage, step}] > 1 || j.w.ledger.receipt(int(stage), step).OnlySeat() != 0 {
-		return false
-	}
-	return slices.ContainsFunc(j.w.archive.files, func(f *file) bool {
-		return f.kind == archive.Unvouched && isTrue(f, f.archived) && f.archived.GivenBy == savers[0]
-	})
-}
-
-// checkExport holds that the archive offers as one model the step with which all stages have ended.
-func (j *judge) checkExport(last uint64) {
-	if step := j.w.archive.peer.archivist.copies.Report().GetExportStep(); step < last {
-		j.violate(stateKept, "every stage has ended with step %d, and the archive offers an export of step %d", last, step)
-	}
+	return step
 }

@@ -38,7 +38,7 @@ func (h host) enter(l links, deadline time.Duration) (e entry) {
 	w.layout = vector.Layout{Values: h.chunks * w.chunkValues, ChunkValues: w.chunkValues}
 	w.stateBytes = h.stateChunks * w.layout.Size(0)
 	w.settings = &pb.Settings{Values: uint64(w.layout.Values), Stages: 1, GroupMin: 16, GroupMax: 64, DeadlineMs: uint32(deadline.Milliseconds())}
-	w.ledger, w.judge = ledger{world: w, recordDice: w.dice, receipts: make([][]*pb.Receipt, 1)}, newJudge(w)
+	w.found(1)
 	start := func(downS, upS float64) *machine {
 		m := w.newMachine()
 		m.open, m.declared, m.habits = true, nil, habits{}

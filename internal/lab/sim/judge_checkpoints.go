@@ -48,7 +48,14 @@ type casebook struct {
 }
 
 // advised notes an order as a conductor sends it.
-func (j *judge) advised(to uint64, advice *pb.Advice) {
+func (j *judge) advised(to uint64, order *pb.Order) {
+	j.noteAdvice(to, order.Advice)
+	for _, stage := range order.ArchiveAdvice {
+		j.noteAdvice(to, stage.Advice)
+	}
+}
+
+func (j *judge) noteAdvice(to uint64, advice *pb.Advice) {
 	if a := advice.GetAppointment(); a != nil {
 		j.appointments[appointment{step: a.Step}] = true
 	}
@@ -286,7 +293,7 @@ func (j *judge) checkSettling(step uint64, f *pb.Checkpoint_File) {
 			better = n.step
 		}
 	}
-	if step < better+j.w.aloneSteps() {
+	if step < better+j.w.settleAfter {
 		j.violate(singleWaits, "step %d of stage %d is settled on one machine's word, though step %d had two", step, f.Stage, better)
 	}
 }
@@ -311,5 +318,18 @@ func (j *judge) storedCheckpoint(c *pb.Checkpoint) {
 			j.adopted[f.Stage] = append(j.adopted[f.Stage], author.model)
 			j.w.tally.Adopted++
 		}
+	}
+}
+
+// objected holds that an archive pauses the run only if some machine has erred or lied.
+func (j *judge) objected(objection *pb.Verdict) {
+	w := j.w
+	w.tally.Objections++
+	j.disturbances = append(j.disturbances, span{w.now, w.now + 2*w.deadline()})
+	mayErr := func(m *machine) bool {
+		return m.habits.faultyUntil > 0 || (m.isForger() && w.forger.trains) || (m.habits.roundsDifferently && w.round >= roundingSteps)
+	}
+	if !w.hasScript || (w.tally.Mishaps == 0 && !slices.ContainsFunc(w.machines, mayErr)) {
+		j.violate(onlyAnAlarm, "the run is paused for an objection to step %d, though no trainer has erred", objection.Compared.GetStep())
 	}
 }

@@ -42,7 +42,7 @@ func (j *judge) loads(p *peer, was model, s *pb.Snapshot, f *file) model {
 	w.say(p.name, "loads the state of stage %d after step %d", s.Stage, s.Step)
 	w.tally.Loads++
 	m, isWhole := undump(s, f.data)
-	if digest := f.digest(); !isWhole || !bytes.Equal(digest[:], s.Digest) || f.step != s.Step || f.snapshot.Stage != s.Stage {
+	if !isWhole || f.isDamaged() || !bytes.Equal(f.snapshot.Digest, s.Digest) || f.step != s.Step || f.snapshot.Stage != s.Stage {
 		j.violate(onlyNamed, "%s loads a damaged state, or one of another position", p.name)
 	}
 	if m.lineage = j.newLineage(s.Step); was.at != nil && m.rounded != was.rounded && m.at.Step <= was.at.Step {
@@ -50,11 +50,12 @@ func (j *judge) loads(p *peer, was model, s *pb.Snapshot, f *file) model {
 	}
 	j.checkGivenUp(p, was, m)
 	names := j.namesOf(s)
-	own := slices.IndexFunc(j.computations, func(c computation) bool { return c.file == f })
+	saves := j.computationsOf(p.id, s.Stage, s.Step)
+	own := slices.IndexFunc(saves, func(c computation) bool { return bytes.Equal(c.data, f.data) })
 	switch {
 	case j.wasFirst(s) || slices.ContainsFunc(names, func(n *named) bool { return n.settled || n.isBy(p.id) }):
 	case own >= 0:
-		m.lineage = j.computations[own].lineage
+		m.lineage = saves[own].lineage
 	case len(names) > 0:
 		j.violate(singleWaits, "%s loads another's checkpoint of step %d, which is not settled", p.name, s.Step)
 	default:

@@ -73,12 +73,8 @@ func (j *judge) checkUndone(removed *file) {
 }
 
 // setUndoneAside takes a file from its peer without removing it.
-func (j *judge) setUndoneAside(f *file) {
-	of := f.snapshot
-	if of == nil {
-		of = f.archived
-	}
-	if of != nil && !j.rollbacks(of.Stage).Undid(f.step) {
+func (j *judge) setUndoneAside(of *pb.Snapshot, f *file) {
+	if !j.rollbacks(of.Stage).Undid(f.step) {
 		j.violate(stateKept, "%s sets a file of step %d aside, which was not given up", f.machine.name, f.step)
 	}
 	f.setAside = true

@@ -141,9 +141,8 @@ func (j *judge) noteAnswer(step uint64) {
 }
 
 func (j *judge) stalled() {
-	hasNoState := func(loss *pb.ArchiveGlance_Loss) bool { return loss.Waiver == nil && !loss.Counting }
-	if j.w.archive == nil && j.isRuined() && slices.ContainsFunc(j.w.losses, hasNoState) { // any other loss ends in a rollback
-		j.w.say("world", "the faults have destroyed a stage's state")
+	if j.isRuined() { // any other loss ends in a rollback
+		j.w.say("world", "the faults have destroyed every checkpoint of a stage")
 		j.w.tally.Ruined++
 		j.satisfied = true
 		return

@@ -119,6 +119,11 @@ type named struct {
 	data     []byte
 }
 
+func (n *named) model() model {
+	m, _ := undump(&pb.Snapshot{Stage: n.Stage, Step: n.step}, n.data)
+	return m
+}
+
 func (n *named) isBy(id uint64) bool {
 	return slices.ContainsFunc(n.ComputedBy, func(c *pb.Checkpoint_Computer) bool { return c.Id == id })
 }

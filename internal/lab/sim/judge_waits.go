@@ -82,5 +82,6 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 func canGoOn(report *pb.Report) bool {
 	s := report.Standing
 	isOfStage := func(saved *pb.Snapshot) bool { return saved.Stage == report.Stage }
-	return !report.Leaving && (s == nil || (!s.Stuck && ((s.Trainer != nil && s.Trainer.Stage == report.Stage) || slices.ContainsFunc(s.Saved, isOfStage))))
+	isSaveOfStage := func(save *pb.Save) bool { return isOfStage(save.Snapshot) }
+	return !report.Leaving && (s == nil || (!s.Stuck && ((s.Trainer != nil && s.Trainer.Stage == report.Stage) || slices.ContainsFunc(s.Saved, isOfStage) || slices.ContainsFunc(s.Saves, isSaveOfStage))))
 }

@@ -14,6 +14,7 @@ type ledger struct {
 	epoch      uint64
 	plans      []*pb.Plan
 	receipts   [][]*pb.Receipt // by stage; the first is step 1
+	checkpoints []*pb.Checkpoint
 	record     *pb.RoundRecord
 	recordedAt time.Duration
 	// Records have dice of their own, so that how often they are written changes no seed's faults.
@@ -23,6 +24,8 @@ type ledger struct {
 }
 
 func (l *ledger) openStep(stage int) uint64 { return uint64(len(l.receipts[stage])) + 1 }
+
+func (l *ledger) lastStep(stage uint32) uint64 { return uint64(len(l.receipts[stage])) }
 
 func (l *ledger) receipt(stage int, step uint64) *pb.Receipt {
 	if step == 0 || step >= l.openStep(stage) {
@@ -89,6 +92,15 @@ func (l *ledger) store(receipt *pb.Receipt) {
 	}
 	l.receipts[stage] = append(l.receipts[stage], receipt)
 	l.judge.decided(receipt)
+}
+
+// storeCheckpoint puts a record in the place of any other of its line and step.
+func (l *ledger) storeCheckpoint(c *pb.Checkpoint) {
+	l.say("ledger", "stores %s", l.describeCheckpoint(c))
+	l.judge.storedCheckpoint(c)
+	l.checkpoints = append(slices.DeleteFunc(l.checkpoints, func(old *pb.Checkpoint) bool {
+		return old.Step == c.Step && old.Files[0].Stage == c.Files[0].Stage
+	}), c)
 }
 
 func (l *ledger) storeRecord(record *pb.RoundRecord) {

@@ -7,7 +7,8 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
-	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 )
@@ -21,14 +22,13 @@ const (
 )
 
 // A peer is one life of a machine's daemon. It stands in for package peer, and drives the real member, pacer,
-// station and holder.
+// station, shelf and replica.
 type peer struct {
 	*machine
 	process
 	id        uint64
 	member    *member.Member
 	station   *station.Station
-	holder    *holder.Holder
 	trainer   trainer
 	archivist *archivist // nil for a volunteer
 
@@ -56,6 +56,10 @@ type peer struct {
 	fillUntil time.Duration
 
 	holding *member.Result
+
+	advice *pb.Advice // the last that a volunteer has heeded
+	// knownRollbacks is how many receipts had given steps up, as far as the conductor knew when it gave its last advice.
+	knownRollbacks int
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -67,9 +71,10 @@ func (m *machine) boot() {
 		return
 	}
 	p := &peer{machine: m, process: w.newProcess(), id: m.id, life: w.Uint64() | 1, pumpAt: never, readAt: w.now, startedAt: w.now}
-	p.member, p.trainer = member.New(m.id, w.chunkValues, m), trainer{peer: p}
+	p.member = member.New(m.id, w.chunkValues, m)
 	p.sender.Uplink.FrameBytes = max(w.magnified()*w.layout.Size(0), 1000)
-	p.station, p.holder = station.New(m.id, p.life), holder.New(p.clock(), p.member, w.chunkValues, p)
+	p.station, p.trainer = station.New(m.id, p.life), trainer{peer: p, shelf: shelf.New(p.member, w.chunkValues, p)}
+	p.trainer.replica = replica.New(p.clock(), p.member, p.trainer.shelf, false)
 	if w.isPipelined() && w.chance(0.8) && !m.habits.isUntimed {
 		p.station.Trial(m.computeTakes)
 	}
@@ -88,8 +93,9 @@ func (m *machine) boot() {
 	}
 	files := slices.Clone(m.files)
 	if m != w.archive && slices.ContainsFunc(files, func(f *file) bool { return f.snapshot != nil && !f.removed }) {
-		p.holder.Use()
+		p.trainer.replica.Use()
 	}
+	p.trainer.shelf.NoteReading(true)
 	p.soon(w.upTo(time.Second), func() { p.restore(files) })
 	if m.open {
 		p.soon(6*m.delay, func() {
@@ -109,8 +115,7 @@ func (p *peer) tick() {
 	p.fill(min(interval, reportIdle))
 	p.watchDisk()
 	p.member.Tick(p.clock())
-	p.holder.Tick(p.clock())
-	p.settle()
+	p.tend()
 	p.wake()
 	p.trainer.poll()
 	p.report(p.traffic(interval))
@@ -139,7 +144,7 @@ func (p *peer) report(traffic *pb.Traffic) {
 		report.Leaving, report.Refusal = true, "it has another recipe"
 	}
 	p.member.Report(p.clock(), report)
-	report.Standing, report.Shift = p.holder.Standing(p.clock()), p.station.Report(p.clock())
+	report.Standing, report.Shift = p.trainer.replica.Standing(p.clock()), p.station.Report(p.clock())
 	if p.archivist != nil {
 		report.Archive = p.archivist.summary()
 	}
@@ -164,9 +169,12 @@ func (p *peer) report(traffic *pb.Traffic) {
 // hasWitness reports whether the round has another member. Nothing could expose the error of a lone one.
 func (p *peer) hasWitness() bool { return p.member.Schedule().CountMembers() > 1 }
 
-func (p *peer) obey(from *term, order *pb.Order) {
+func (p *peer) obey(from *term, order *pb.Order, knownRollbacks int) {
 	if !p.rank.Admit(order) {
 		return
+	}
+	if order.Advice != nil || order.ArchiveAdvice != nil {
+		p.knownRollbacks = knownRollbacks
 	}
 	if order.Introduce != p.introduce || from != p.term {
 		p.ring()
@@ -175,10 +183,11 @@ func (p *peer) obey(from *term, order *pb.Order) {
 	if p.archivist != nil {
 		p.archivist.heed(order)
 	}
-	p.holder.NoteTime(p.clock())
-	p.holder.Heed(order)
+	if p.trainer.replica.Heed(order) {
+		p.noteAdvice(order.Advice)
+	}
 	if order.Receipt != nil {
-		p.member.Decide(order.Receipt)
+		p.decide(order.Receipt)
 	}
 	before := p.member.Schedule()
 	if order.Schedule != nil && p.member.Follow(p.clock(), order.Schedule) {
@@ -201,6 +210,18 @@ func (p *peer) obey(from *term, order *pb.Order) {
 	p.station.Measure(p.pace.GetEstimate())
 	p.settle()
 	p.trainer.poll()
+}
+
+func (p *peer) noteAdvice(advice *pb.Advice) {
+	if w := p.w; w.transcript != nil && (p.advice == nil || w.describeAdvice(p.advice) != w.describeAdvice(advice)) {
+		w.say(p.name, "is advised that %s", w.describeAdvice(advice))
+	}
+	p.advice = advice
+}
+
+func (p *peer) decide(receipt *pb.Receipt) {
+	p.member.Decide(receipt)
+	p.trainer.shelf.Note(receipt)
 }
 
 func (p *peer) followPaces() {

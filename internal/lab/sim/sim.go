@@ -1,5 +1,5 @@
-// Package sim runs the product's member, conductor, station and holder in a made-up world, and holds them to
-// the four promises.
+// Package sim runs the product's member, conductor, station, shelf, replica and archive in a made-up world, and holds them to
+// the four promises and the ten invariants of checkpoints.
 //
 // A seed fixes a swarm and a storm of faults. When the storm is over, everybody must be averaging again.
 // Nothing here reads a clock or depends on a goroutine's timing, so a seed replays exactly.
@@ -56,6 +56,7 @@ type Tally struct {
 // A world is everything that one seed makes up.
 type world struct {
 	beginning
+	organiser
 	agenda
 	dice
 	network
@@ -70,6 +71,7 @@ type world struct {
 	isHeavy   bool
 	isFickle  bool
 	isExodus  bool
+	isMixed   bool // the story of states
 	lag       *lag // mostly nil
 	// These make an archive story the one of disks.
 	hasBadDisks, isBehindNAT bool
@@ -78,15 +80,8 @@ type world struct {
 	attrition  attrition
 	stateBytes int
 	isLong     bool // enough for old results to go
-	skipped    []skip
-	tiedAt     [mostStages]time.Duration
-	revoked    []uint64
-	controls   *pb.Controls
-	waivers    []*pb.Waiver             // all that the organiser has given
-	losses     []*pb.ArchiveGlance_Loss // as the organiser is shown them
-	waivedAt   time.Duration
-	stalledAt  [mostStages]uint64 // as the organiser was told then
-	saveless   spell              // trainers skip the saves that they are asked for
+	// The steps between checkpoints, and for which a lone machine's are not settled.
+	interval, settleAfter uint64
 	activePlan uint64             // the newest that has been announced
 
 	settings *pb.Settings
@@ -95,6 +90,7 @@ type world struct {
 	chunkValues int
 	machines    []*machine
 	archive     *machine // one of them, or nil
+	hasScript   bool     // the archive computes
 	isEnding    bool
 	byID        map[uint64]*machine
 	ledger      ledger
@@ -151,8 +147,8 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isExodus {
 		story = Hangs
 	}
-	hasBadDisks, hasForger := story == Disks, story == Lies
-	if hasBadDisks || hasForger {
+	hasBadDisks, hasForger, isMixed := story == Disks, story == Lies, story == States
+	if hasBadDisks || hasForger || isMixed {
 		story = Archiving
 	}
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134}
@@ -172,9 +168,8 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 		result.Seed, result.Story, result.Tally = seed, name, w.tally
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
-	w.offered = map[string]uint64{}
 	w.hasBadDisks, w.isBehindNAT = hasBadDisks, hasBadDisks && seed%4 < 2
-	w.isExodus = isExodus
+	w.isExodus, w.isMixed = isExodus, isMixed
 	if isLagging {
 		w.lag = &lag{}
 	}
@@ -183,18 +178,27 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isLagging {
 		w.brewLag()
 	}
-	if story != Hangs {
-		w.brewDrift(seed, !hasForger)
-	}
-	if story == Ties {
-		w.brewTies()
-	}
-	if story == Archiving {
-		w.brewArchive(!hasForger || seed%4 < 2)
-		w.brewRot(seed)
-	}
-	if hasForger {
+	switch {
+	case isMixed:
+		w.brewStates(seed)
+	case hasForger:
+		w.brewMishaps(seed, 0)
+		if w.brewArchive(seed%3 == 0); seed%4 < 2 {
+			w.brewWipeOuts()
+		}
 		w.brewLies(seed)
+	case story == Archiving:
+		w.brewArchive(seed%3 == 0)
+		w.brewWipeOuts()
+		w.brewMishaps(seed, 3)
+	case story == Ties:
+		w.brewMishaps(seed, 0)
+		w.brewFaulty(w.dice)
+	case story != Hangs:
+		w.brewMishaps(seed, 3)
+	}
+	if w.archive != nil {
+		w.brewRot(seed)
 	}
 	if hasBadDisks {
 		w.brewDisks()
@@ -204,7 +208,8 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 			w.judge.stalled()
 		}
 	}
-	if story == Archiving && w.tally.Misled == 0 && w.now > w.saveless.until {
+	if (story == Archiving || story == Ties || w.isLong) && w.tally.Ruined == 0 {
+		w.mend()
 		w.end()
 	}
 	return result
@@ -218,8 +223,7 @@ func (w *world) populate(seed uint64) {
 		s.TargetMs = uint32(w.chooseTarget().Milliseconds())
 		w.say("world", "the target is %d ms", s.TargetMs)
 	}
-	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, s.Stages)}, newJudge(w)
-	w.ledger.recordDice = dice{rand.New(rand.NewPCG(seed, math.MaxUint64))}
+	w.found(seed)
 	w.previews = w.hasTarget || seed%2 == 1
 	w.say("world", "%s: %d peers, %d stages, groups of up to %d, %d chunks of %d values, a deadline of %v",
 		w.climate, peers, s.Stages, s.GroupMax, w.layout.Chunks(), w.layout.ChunkValues, w.deadline())
@@ -232,6 +236,13 @@ func (w *world) populate(seed uint64) {
 	} else {
 		w.after(pick(w.dice, time.Second/2, time.Second, time.Second, 4*time.Second), w.openRound)
 	}
+}
+
+// found makes the ledger and the judge of a run whose settings are chosen.
+func (w *world) found(seed uint64) {
+	w.offered, w.accepted = map[string]uint64{}, map[uint64]bool{}
+	w.ledger, w.judge = ledger{world: w, receipts: make([][]*pb.Receipt, w.settings.Stages)}, newJudge(w)
+	w.ledger.recordDice = dice{rand.New(rand.NewPCG(seed, math.MaxUint64))}
 }
 
 func (w *world) newStarter(i int) *machine {
@@ -266,6 +277,9 @@ func (w *world) chooseRun(seed uint64) int {
 	if w.hasTarget { // only with large chunks are the links too slow to send without loss
 		w.chunkValues = pick(w.dice, 16, 128, 128, 512, 512)
 	}
+	if w.isMixed { // its seeds are many, and need no large vectors
+		w.chunkValues = min(w.chunkValues, 16)
+	}
 	w.layout = w.chunked()
 	w.layout.Values = 1 + w.IntN(pick(w.dice, 3, 12, 24)*w.layout.ChunkValues)
 	groupMax := pick[uint32](w.dice, 2, 3, 4, 64, 64)
@@ -289,10 +303,15 @@ func (w *world) chooseRun(seed uint64) int {
 		} else if w.story == Overlap {
 			peers = max(peers, 6)
 		}
-		w.chooseTraining(peers, seed)
+		if w.chooseTraining(peers, seed); w.isMixed {
+			peers = w.chooseCrews()
+		}
 	}
 	if w.story == Guests && seed%2 == 0 {
 		w.stateBytes, w.climate = 4*(2+w.IntN(max(1, w.layout.Values*w.bulkValues()/w.layout.ChunkValues))), pick(w.dice, stormy, hiccups)
+	}
+	if w.hasState() {
+		w.chooseIntervals(seed)
 	}
 	if w.climate == hiccups {
 		w.settings.DeadlineMs = 10000

@@ -1,50 +1,34 @@
 package sim
 
 import (
-	"bytes"
-	"encoding/binary"
+	"fmt"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/proto"
-
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
-	"github.com/commonweal/swarmweave/internal/checkpoint"
-	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
-	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
-// A model is a trainer's weights: a hash of its stage and of all the averages that it has applied.
-type model struct {
-	at      *pb.Position // nil until it has any
-	weights uint64       // the lowest byte is 0, and holds rounded in a dump
-	rounded uint8        // the steps that were rounded differently
-	astray  bool         // a step was skipped
-	alone   bool         // with nobody else in the stage
-	start   uint64       // names the first weights, at step 0
-}
+// A trainer's way to its stage's state, and its part in checkpoints, as package peer serves them.
 
-// after takes a step's average, or nil if it was aborted.
-func (m model) after(step uint64, average []byte) model {
-	next := m
-	next.at = &pb.Position{Stage: m.at.Stage, Step: step}
-	if average != nil {
-		next.weights = xxhash.Sum64(append(binary.LittleEndian.AppendUint64(nil, m.weights), average...)) << 8
+const (
+	saveTakes = 300 * time.Millisecond // at most
+	// A trainer with a large state saves a step only if no other has followed within this long.
+	restsAfter = time.Second
+)
+
+// word is what the trainer says of a state.
+func (t *trainer) word(m model) replica.Trainer {
+	said := replica.Trainer{At: m.at, Start: m.start, Last: t.isLast}
+	if m.at != nil {
+		said.Sketch = m.sketch()
 	}
-	return next
+	return said
 }
 
-// dump is the model as a trainer saves it.
-func (m model) dump(sizeBytes int) (data []byte) {
-	for i := m.weights | uint64(m.rounded); len(data) < sizeBytes; i++ {
-		data = binary.LittleEndian.AppendUint64(data, i)
-	}
-	return data[:sizeBytes]
-}
-
-// catchUp follows the holder's legs, as package peer does, and reports whether the trainer may compute the open step.
+// catchUp follows the replica's legs, and reports whether the trainer is current.
 func (t *trainer) catchUp() bool {
 	p, w := t.peer, t.peer.w
 	if !w.hasState() {
@@ -53,56 +37,42 @@ func (t *trainer) catchUp() bool {
 	if !p.restored || w.now < p.habits.refusedUntil {
 		return false
 	}
-	p.member.MeetTrainer()
-	p.holder.NoteTrainer(t.model.at)
-	p.holder.NoteStart(t.model.start)
-	leg, _ := p.holder.Next(p.clock(), t.model.at) // after an error it asks again
-	p.settle()
-	var data []byte
-	var damaged []int
-	if leg.Move == holder.Load {
-		data, damaged = leg.Result.File.(*file).data, leg.Result.Reading().Audit()
-	} else if leg.Result != nil {
-		data, damaged = w.readBack(leg.Receipt, leg.Result)
+	if p.archivist == nil {
+		p.member.MeetTrainer()
 	}
-	if !passes(leg.Result, damaged) {
-		return false
-	}
+	leg, _ := t.replica.Next(p.clock(), t.word(t.model)) // after an error it asks again
+	p.tend()
 	switch leg.Move {
-	case holder.Wait, holder.Fetch, holder.Train:
-		if leg.Save && w.now >= p.unsyncedUntil && !w.befalls(w.saveless) {
-			p.save(t.model)
-		}
-		return leg.Move == holder.Train
-	case holder.Read:
-		t.readSteps(leg.At, leg.UpTo)
+	case replica.Wait:
 		return false
-	case holder.Ask:
-		if w.story == Beginning {
-			t.askAboutFirst(leg.Request, func() {})
-			return false
+	case replica.Train:
+		if leg.Save {
+			t.saveSoon()
 		}
-		p.holder.LearnFirst(leg.Request, &pb.FirstWeightsReply{Unrecorded: true})
-		return t.catchUp()
-	case holder.Seal:
-		p.seal(leg.Snapshot)
-	case holder.Initialise:
+		return !leg.Save || !t.isLast
+	case replica.Ask:
+		return t.ask(leg.Request)
+	case replica.Initialise:
 		if t.initialise(leg); t.busy {
 			return false
 		}
-	case holder.Load:
-		was := t.model
-		t.model = model{at: &pb.Position{Stage: leg.Snapshot.Stage, Step: leg.Snapshot.Step}, weights: binary.LittleEndian.Uint64(data) &^ 0xff, rounded: data[0]}
-		if t.model.rounded < was.rounded && t.model.at.Step <= was.at.Step {
-			w.tally.Reloads++
+	case replica.Load:
+		if !passes(leg.Result, leg.Result.Reading().Audit()) {
+			return false
 		}
-		t.model.start = holder.StartOf(leg.Snapshot.Snapshot)
-		w.judge.loaded(p, was, leg.Result.File.(*file))
-		w.judge.gaveUp(p)
-		p.holder.Loaded(leg.Snapshot)
-	case holder.Apply:
+		t.model = w.judge.loads(p, t.model, leg.File.Snapshot, leg.File.File.(*file))
+		t.model.start = replica.StartOf(leg.File.Snapshot)
+		t.replica.Loaded(leg)
+	case replica.Apply:
+		var data []byte
+		if leg.Result != nil {
+			var damaged []int
+			if data, damaged = w.readBack(leg.Receipt, leg.Result); !passes(leg.Result, damaged) {
+				return false
+			}
+		}
 		w.tally.Replays++
-		t.apply(leg.Receipt, data, leg.Save)
+		t.apply(leg.Receipt, data)
 	}
 	t.think(w.upTo(20*time.Millisecond), p.ring)
 	return false
@@ -116,118 +86,162 @@ func passes(result *member.Result, damaged []int) bool {
 	return len(damaged) == 0
 }
 
-// readSteps asks a coordinator for the receipts of steps that the trainer must replay.
-func (t *trainer) readSteps(from *pb.Position, upTo uint64) {
-	p := t.peer
-	var receipts []*pb.Receipt
-	for step := from.Step; step <= upTo; step++ {
-		if receipt := p.w.ledger.receipt(int(from.Stage), step); receipt != nil {
-			receipts = append(receipts, receipt)
-		}
-	}
-	if len(receipts) > 0 && p.reachesLedger() {
-		t.think(p.held()+2*p.delay, func() { p.holder.Learn(receipts...) })
-	}
-}
-
-func (p *peer) seal(whole *holder.Snapshot) {
-	if whole.File.(*file).keep() {
-		p.holder.Add(whole)
-	} else {
-		p.member.DropCopy(whole.Copy)
-	}
-}
-
 // apply is the optimizer's step. The average is nil if the step was aborted.
-func (t *trainer) apply(receipt *pb.Receipt, average []byte, save bool) {
+func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
 	p, w := t.peer, t.peer.w
-	p.holder.NoteOutcome(receipt.Step)
-	t.stepModel(receipt.Step, average)
-	save = save || (average != nil && checkpoint.WantsSave(receipt, p.id))
-	if saved := t.model; save && !w.befalls(w.saveless) {
-		p.soon(w.upTo(300*time.Millisecond), func() { p.save(saved) })
+	w.judge.applies(p, t.model, receipt, average)
+	save, mayWait := t.replica.Told(p.clock(), receipt)
+	t.model = p.stepModel(t.model, receipt.Step, average)
+	switch at := t.model.at; {
+	case save && (mayWait || (w.isHeavy && p.archivist == nil && p.advice.GetAppointment().GetStep() != at.Step)):
+		p.soon(restsAfter, func() {
+			if t.model.at == at {
+				t.saveSoon()
+			}
+		})
+	case save:
+		t.saveSoon()
 	}
 }
 
-func (p *peer) save(m model) {
-	if hangs := p.unsyncedUntil - p.w.now; hangs > 0 {
-		p.soon(hangs, func() { p.save(m) })
-	} else if saved := p.write(m); saved != nil {
-		p.holder.AddSaved(saved)
-		p.w.judge.saved(p, m)
+// saveSoon saves beside the trainer's work, one state after another. A restart loses what is under way.
+func (t *trainer) saveSoon() {
+	p, m, life := t.peer, t.model, t.life
+	t.savedAt = max(t.savedAt, p.w.now+p.w.upTo(saveTakes), p.unsyncedUntil)
+	p.soon(t.savedAt-p.w.now, func() {
+		if t.life == life {
+			t.save(m)
+		}
+	})
+}
+
+func (t *trainer) save(m model) {
+	p := t.peer
+	if saved := t.write(m); saved != nil {
+		p.w.judge.saved(p, m, saved.File.(*file))
+		t.replica.AddSaved(saved, m.sketch())
+		p.tend()
 		p.ring()
 	}
 }
 
 // write puts a state on disk, or returns nil.
-func (p *peer) write(m model) *holder.Snapshot {
+func (t *trainer) write(m model) *shelf.Item {
+	p := t.peer
 	f := &file{machine: p.machine, step: m.at.Step, data: p.dump(m), madeAt: p.w.now}
 	fingerprint, chunks := f.inspect()
 	digest := fingerprint.Digest()
-	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, SizeBytes: uint64(len(f.data)), Digest: digest[:]}
-	if m.at.Step > 0 {
-		f.snapshot.Sketch = m.sketch()
-	}
-	if !f.keep() {
+	history := p.w.ledger.receipt(int(m.at.Stage), m.at.Step).GetHistory()
+	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, History: history, SizeBytes: uint64(len(f.data)), Digest: digest[:]}
+	if f.save = (&pb.Save{Snapshot: f.snapshot, Sketch: m.sketch()}); !f.keep() {
+		t.shelf.NoteFull(p.clock())
 		return nil
 	}
-	p.w.say(p.name, "saves the state of stage %d after step %d", m.at.Stage, m.at.Step)
+	p.w.say(p.name, "saves the state of stage %d after step %d, as %.4x", m.at.Stage, m.at.Step, digest[:])
 	p.files = append(p.files, f)
-	return p.holder.Hold(f.snapshot, f, fingerprint, chunks)
+	return t.shelf.Hold(f.snapshot, f, fingerprint, chunks)
 }
 
-// inspect reads a snapshot as package checkpointstore does: until it is sealed, checksums say which chunks reached the disk.
-func (f *file) inspect() (fingerprint vector.Fingerprint, chunks vector.Set) {
-	layout := vector.LayoutOfBytes(int64(len(f.data)), f.machine.w.chunkValues, quantize.Bits(f.archived.GetResultBits()))
-	fingerprint = vector.NewFingerprint(layout)
-	for chunk := range layout.Chunks() {
-		data := f.data[layout.Offset(chunk):layout.Offset(chunk+1)]
-		checksum, written := f.checksums[layout.Offset(chunk)]
-		if fingerprint.Add(chunk, data); f.checksums == nil || (written && checksum == vector.Checksum(data)) {
-			chunks.Add(chunk)
+// tend does the chores of a peer's shelves and replicas.
+func (p *peer) tend() {
+	if p.archivist != nil {
+		p.archivist.tend()
+	} else if p.w.hasState() {
+		p.trainer.do(p.trainer.replica.Tick(p.clock()))
+	}
+	p.settle()
+}
+
+func (t *trainer) do(chores replica.Chores) {
+	p := t.peer
+	synced := func(then func()) {
+		p.soon(max(0, p.unsyncedUntil-p.w.now)+p.w.upTo(20*time.Millisecond), func() {
+			then()
+			p.ring()
+			t.poll()
+		})
+	}
+	for _, item := range chores.Seal {
+		synced(func() { t.shelf.Sealed(p.clock(), item, item.File.(*file).keep()) })
+	}
+	for _, r := range chores.Sync {
+		synced(func() { r.EndSync(r.File.(*file).keep()) })
+	}
+	if chores.Read != nil {
+		t.read(chores.Read)
+	}
+	if c := chores.Compare; c != nil {
+		p.soon(p.w.upTo(100*time.Millisecond), func() { t.compare(c) })
+	}
+}
+
+// read asks a coordinator for receipts.
+func (t *trainer) read(read *shelf.Read) {
+	p := t.peer
+	var receipts []*pb.Receipt
+	for step := read.From; step <= read.UpTo && p.reachesLedger(); step++ {
+		if receipt := p.w.ledger.receipt(int(read.Stage), step); receipt != nil {
+			receipts = append(receipts, receipt)
 		}
 	}
-	return fingerprint, chunks
+	p.soon(p.held()+2*p.delay, func() {
+		t.shelf.Learn(p.clock(), read, false, receipts...)
+		p.tend()
+		t.poll()
+	})
 }
 
-// restoreSnapshot offers the holder a file of an earlier life.
-func (p *peer) restoreSnapshot(f *file) {
+// compare reads both files against their digests, as a verdict is on the very bytes.
+func (t *trainer) compare(c *replica.Comparison) {
+	p := t.peer
+	var models []model
+	for _, item := range []*shelf.Item{c.Own, c.Theirs} {
+		if r := item.Result(); r == nil || !passes(r, r.Reading().Audit()) {
+			t.replica.NotCompared(p.clock())
+			return
+		}
+		m, _ := undump(item.Snapshot, item.File.(*file).data)
+		models = append(models, m)
+	}
+	own, theirs := models[0], models[1]
+	p.w.say(p.name, "compares its state of step %d with %.4x: they agree: %v", own.at.Step, c.Theirs.Digest, own.agrees(theirs))
+	p.w.judge.compared(p, own, theirs, c.Theirs.Digest)
+	t.replica.Compared(c, own.agrees(theirs), fmt.Sprintf("flaws %d and %d", own.flaw, theirs.flaw))
+	p.ring()
+}
+
+// restoreState offers a shelf a file of an earlier life.
+func (t *trainer) restoreState(f *file) {
 	fingerprint, chunks := f.inspect()
-	digest := fingerprint.Digest()
-	if s := p.holder.Hold(f.snapshot, f, fingerprint, chunks); bytes.Equal(digest[:], f.snapshot.Digest) && (f.keep() || f.checksums == nil) {
-		p.holder.Add(s)
-	} else {
-		p.holder.Resume(s)
+	item := t.shelf.Hold(f.snapshot, f, fingerprint, chunks)
+	switch {
+	case f.synced == nil:
+		t.shelf.Resume(item)
+	case f.isDamaged():
+		t.shelf.Drop(item)
+	default:
+		t.shelf.Add(item, f.save)
 	}
 }
 
-// NewSnapshot, NewResult, Vouch and CanReach make a peer its holder's host.
-func (p *peer) NewSnapshot(s *pb.Snapshot) (member.File, error) {
+// NewState, NewResult, CanReach, Keeps and SetUndoneAside make a peer its shelf's host.
+func (p *peer) NewState(s *pb.Snapshot) (member.File, error) {
+	p.w.judge.fetches(p, s)
 	made, err := p.newFile(s.Step, int64(s.SizeBytes))
 	if f, ok := made.(*file); ok {
-		p.w.say(p.name, "fetches the state of stage %d after step %d", s.Stage, s.Step)
-		f.snapshot, f.checksums, f.fetched = s, map[int64]uint32{}, true
-		p.w.judge.fetches(f)
+		p.w.say(p.name, "fetches the state of stage %d after step %d, as %.4x", s.Stage, s.Step, s.Digest)
+		f.snapshot, f.checksums = s, map[int64]uint32{}
 		p.ring()
 	}
 	return made, err
 }
 
-func (p *peer) NewResult(step uint64, layout vector.Layout) (member.File, error) {
-	return p.NewFile(step, layout)
+func (p *peer) NewResult(_ *pb.Snapshot, r *pb.Receipt) (member.File, error) {
+	return p.NewFile(r.Step, allreduce.LayoutOf(r, p.w.chunkValues))
 }
-
-func (p *peer) Vouch(snapshot member.File, as *pb.Snapshot) {
-	f := snapshot.(*file)
-	if f.snapshot = proto.CloneOf(f.snapshot); checkpoint.IsVouched(as) {
-		f.snapshot = checkpoint.Vouched(f.snapshot, as.Agreed)
-	}
-	f.snapshot.Traced, f.snapshot.WordStep, f.snapshot.VoidedBy = as.Traced, as.WordStep, as.VoidedBy
-	if f.snapshot.Twice, f.snapshot.Disowned = as.Twice, as.Disowned; f.archived != nil {
-		f.archived = f.snapshot
-	}
-}
-
-func (p *peer) SetUndoneAside(snapshot member.File) { p.w.judge.setUndoneAside(snapshot.(*file)) }
 
 func (p *peer) CanReach(id uint64) bool { return p.w.byID[id].open || p.isConnected(p.w.running(id)) }
+
+func (p *peer) Keeps(*shelf.Item) bool { return false }
+
+func (p *peer) SetUndoneAside(item *shelf.Item) { p.w.judge.setUndoneAside(item.Snapshot, item.File.(*file)) }

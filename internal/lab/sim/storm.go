@@ -30,6 +30,7 @@ const (
 	writingReceipt
 	writingPlan
 	storingPlan // only the training stories wait for this one
+	writingCheckpoint
 	moments
 )
 

@@ -13,7 +13,11 @@ import (
 	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
 )
 
-const surveyEvery = 200 * time.Millisecond
+// As in package coordinator.
+const (
+	surveyEvery = 200 * time.Millisecond
+	readEvery   = 100 * time.Millisecond
+)
 
 // A term is one epoch of conducting. It stands in for package coordinator, and drives the real conductor.
 // One that has been replaced goes on, as a zombie, until it is ended or tries to write.
@@ -30,6 +34,8 @@ type term struct {
 	wholes      map[uint64]*pb.Schedule // by serial
 	electedAt   time.Duration
 	reached     map[uint32]time.Duration // by stage: when it first heard one of its peers
+	knownStep   [mostStages]uint64 // the last that it knows to be stored
+	knownRollbacks int
 	proposed    uint64                   // the version of its last plan
 }
 
@@ -49,12 +55,18 @@ func (w *world) elect() *term {
 	if w.isHeavy {
 		config.LargeStateBytes = 1
 	}
+	config.Seed, config.Interval, config.SettleAfter = l.recordDice.Uint64(), w.interval, w.settleAfter
+	for _, c := range l.checkpoints {
+		config.Checkpoints = append(config.Checkpoints, proto.CloneOf(c))
+	}
+	t.knownRollbacks = w.tally.Rollbacks
 	config.RecordedAt = t.clock().Add(l.recordedAt - w.now)
 	for _, plan := range l.plans {
 		config.Plans = append(config.Plans, proto.CloneOf(plan))
 	}
 	for stage := range l.receipts {
 		config.LastReceipts = append(config.LastReceipts, proto.CloneOf(l.receipt(stage, l.openStep(stage)-1)))
+		t.knownStep[stage] = l.openStep(stage) - 1
 	}
 	w.say(t.name, "conducts")
 	t.conductor, t.barrier = conductor.New(t.clock(), config), barrier.New(w.settings, config.LastReceipts)
@@ -69,6 +81,9 @@ func (w *world) elect() *term {
 	})
 	t.soon(conductor.TickEvery, t.tick)
 	t.soon(surveyEvery, t.plan)
+	if w.hasState() || w.isTraining() {
+		t.soon(0, t.readLedger)
+	}
 	return t
 }
 
@@ -99,6 +114,7 @@ func (t *term) drain() {
 			w.noteActivation(s)
 		}
 		w.judge.noteClose(t, dispatch.Order.Course)
+		w.judge.advised(dispatch.To, dispatch.Order)
 		t.sendOrder(w.running(dispatch.To), dispatch.Order)
 	}
 	for _, stage := range out.Withdrawn {
@@ -114,10 +130,44 @@ func (t *term) drain() {
 		}
 		w.strikeAt(writingReceipt)
 	}
+	for _, c := range out.Checkpoints {
+		t.writeCheckpoint(c)
+	}
 	if record := out.Record; record != nil {
 		written := proto.CloneOf(record)
 		w.ledger.write(t, w.ledger.recordDice, func() { w.ledger.storeRecord(written) }, func() { t.conductor.Recorded(t.clock(), record) })
 	}
+}
+
+func (t *term) writeCheckpoint(c *pb.Checkpoint) {
+	w, written := t.w, proto.CloneOf(c)
+	if w.say(t.name, "writes the checkpoint of step %d", c.Step); t.epoch == w.ledger.epoch {
+		w.judge.proposedCheckpoint(t, written)
+	}
+	w.ledger.write(t, w.ledger.recordDice, func() { w.ledger.storeCheckpoint(written) }, func() {
+		t.conductor.Named(t.clock(), c)
+		t.drain()
+	})
+	w.strikeAt(writingCheckpoint)
+}
+
+// readLedger keeps the conductor up with what others write there, and reads old receipts for it.
+func (t *term) readLedger() {
+	w := t.w
+	if t.soon(readEvery, t.readLedger); w.now < w.ledger.downUntil {
+		return
+	}
+	for _, at := range t.conductor.Unread() {
+		t.conductor.Learn(proto.CloneOf(w.ledger.receipt(int(at.Stage), at.Step)))
+	}
+	t.conductor.FirstWeights(slices.DeleteFunc(slices.Clone(w.firsts[:]), func(first *pb.FirstWeights) bool { return first == nil }))
+	if t.epoch == w.ledger.epoch {
+		if objection := t.conductor.Objection(); objection != nil {
+			w.object(objection)
+		}
+		w.attend(t)
+	}
+	t.conductor.Control(w.controls)
 }
 
 // commit stores receipts together.
@@ -129,6 +179,11 @@ func (t *term) commit(receipts []*pb.Receipt) {
 		t.w.reduce(nil, written[len(written)-1])
 	}
 	t.w.ledger.write(t, t.w.dice, func() { t.w.ledger.commit(written) }, func() {
+		for _, r := range receipts {
+			if t.knownStep[r.Stage] = r.Step; r.Rollback() != nil {
+				t.knownRollbacks++
+			}
+		}
 		t.conductor.Stored(t.clock(), receipts...)
 		t.drain()
 		t.conductor.Resume(t.clock())
@@ -138,7 +193,6 @@ func (t *term) commit(receipts []*pb.Receipt) {
 
 // plan keeps the plan up with the swarm. The conductor goes on during the search and during the write.
 func (t *term) plan() {
-	t.tendLosses()
 	w, survey := t.w, t.conductor.Survey(t.clock())
 	if survey == nil {
 		t.soon(surveyEvery, t.plan)
@@ -175,9 +229,9 @@ func (t *term) sendOrder(to *peer, order *pb.Order) {
 	if to == nil || t.w.isCut(coordinators, to.index) || t.w.now < t.hiddenUntil[to.index] {
 		return
 	}
-	sent := proto.CloneOf(order)
+	sent, knownRollbacks := proto.CloneOf(order), t.knownRollbacks
 	t.w.reduce(sent.Schedule, sent.Receipt)
-	t.w.travel(to.held()+to.delay+t.w.extraDelay(&to.down), func() { to.soon(0, func() { to.obey(t, sent) }) })
+	t.w.travel(to.held()+to.delay+t.w.extraDelay(&to.down), func() { to.soon(0, func() { to.obey(t, sent, knownRollbacks) }) })
 }
 
 func (t *term) sendReport(from *peer, report *pb.Report) {

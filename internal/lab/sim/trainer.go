@@ -9,6 +9,8 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -26,8 +28,9 @@ type habits struct {
 	absurdUntil       time.Duration
 	absurdity         absurdity
 	sluggishUntil     time.Duration // its microbatches take ten times as long
-	skipsUntil        time.Duration // it leaves out one step of its optimizer
-	faultyUntil       time.Duration // it gets every step of its optimizer wrong
+	slipsUntil        time.Duration // it gets one step of its optimizer wrong
+	faultyUntil       time.Duration // it gets every one wrong
+	errsUnseen        bool          // in a way that no sketch shows
 	refusedUntil      time.Duration // it has another recipe
 	roundsDifferently bool          // for good
 }
@@ -42,7 +45,16 @@ type trainer struct {
 	busy     bool   // computing
 	life     int    // counts its restarts
 	model    model
+	savedAt  time.Duration // when its last save is done
+	// isLast says that it has done its last step, and isDone that it has since been told that it is current.
+	isLast, isDone bool
+
+	shelf   *shelf.Shelf
+	replica *replica.Replica
 }
+
+// restart begins a life with no state.
+func (t *trainer) restart() { *t = trainer{peer: t.peer, life: t.life + 1, shelf: t.shelf, replica: t.replica} }
 
 // A call is one wait for one step, as package peer serves it.
 type call struct {
@@ -75,10 +87,13 @@ func (t *trainer) poll() {
 		return
 	}
 	s := p.member.Schedule()
-	if t.busy || p.w.now < p.habits.hungUntil || (t.call != nil && (t.call.step > s.Step+1 || !t.advance())) {
+	if t.busy || t.isDone || p.w.now < p.habits.hungUntil || (t.call != nil && (t.call.step > s.Step+1 || !t.advance())) {
 		return
 	}
-	if t.call = nil; !t.busy && t.catchUp() && s != nil {
+	if t.call = nil; t.busy || !t.catchUp() {
+		return
+	}
+	if t.isDone = t.isLast; s != nil && !t.isDone {
 		t.begin(s.Step)
 	}
 }
@@ -140,7 +155,7 @@ func (t *trainer) advance() bool {
 	if c.averaging && !c.inspected {
 		return false
 	}
-	if c.model.at != nil && p.holder.IsStale(c.model.at) {
+	if c.model.at != nil && t.replica.IsStale(c.model.at) {
 		p.w.say(p.name, "has computed step %d for a stage that it has left", c.step)
 		return true
 	}
@@ -176,7 +191,7 @@ func (t *trainer) collect(outcome *member.Outcome) bool {
 		if data, damaged := p.w.readBack(outcome.Receipt, result); passes(result, damaged) {
 			p.w.judge.delivered(p, outcome.Receipt, data, c.fetching)
 			if c.model.at != nil {
-				t.apply(outcome.Receipt, data, false)
+				t.apply(outcome.Receipt, data)
 			}
 			return true
 		}
@@ -255,8 +270,9 @@ func (t *trainer) offer(at time.Time, c *call, data []byte, absurd absurdity, in
 	p, w, step := t.peer, t.peer.w, c.step
 	if c.inspected = true; c.model.at != nil {
 		input.Sketch = c.model.sketch()
+		w.judge.shown(p, c.model)
 	}
-	bound := c.model.at == nil || p.holder.Bind(c.model.at, input.Sketch)
+	bound := c.model.at == nil || t.replica.Bind(p.clock(), t.word(c.model))
 	switch {
 	case err != nil && bound:
 		w.say(p.name, "is refused for step %d: %v", step, err)
@@ -302,7 +318,7 @@ func (p *peer) readReceipt(step uint64) {
 	w, stage := p.w, int(p.member.Schedule().Stage)
 	if receipt := w.ledger.receipt(w.ledger.stageOf(p.id, step, stage), step); receipt != nil && p.reachesLedger() {
 		p.soon(p.held()+2*p.delay, func() {
-			p.member.Decide(receipt)
+			p.decide(receipt)
 			p.trainer.poll()
 		})
 	}

@@ -43,19 +43,23 @@ type TrainingTally struct {
 	// Moves are of a peer to another stage. Overslept counts the peers that were paused while a plan came into force,
 	// and Orphaned the plans whose conductor was lost between proposing one and its first receipt.
 	Moves, Overslept, Orphaned int
-	// Ruined counts the stories that ended because the faults had left a peer no copy of its stage's state.
+	// Ruined counts the stories that ended because the faults had left a stage no checkpoint at all.
 	Ruined int
 	// Replaced counts the first weights that gave way to others.
 	Replaced int
-	// Refusals are of hand-ins as diverged, and Reloads end a drift. Unopposed counts the stories in which
-	// the wrong weights of a replica that was alone have been copied.
-	Refusals, Reloads, Unopposed int
-	// Tied counts the steps that a tie aborted, and Revoked the peers that the organiser put out to end one.
+	// Checkpoints counts the records, and Bases their files by why they are believed.
+	Checkpoints int
+	Bases       [pb.Checkpoint_BASIS_ACCEPTED + 1]int
+	// Mishaps are steps that a trainer got wrong once. Disagreements are comparisons that failed, and Objections an archive's.
+	Mishaps, Disagreements, Objections int
+	// Refusals are of hand-ins as diverged, and Reloads end a drift.
+	Refusals, Reloads int
+	// Unopposed counts the stories in which a wrong replica had a step to itself, and Adopted its checkpoints that were settled.
+	Unopposed, Adopted int
+	// Tied counts the steps that a tie aborted, and Revoked the peers that the organiser put out.
 	Tied, Revoked int
-	// Misled counts the stories that ended because a trainer had only a forger's state to load.
-	Misled int
-	// Rollbacks give up steps that were lost before an archive had them.
-	Rollbacks int
+	// Rollbacks are the receipts that give steps up, and Rewinds the organiser's words to do so with no stall.
+	Rollbacks, Rewinds int
 	// Vetoed counts the rounds that could have committed, had not another stage of their pipeline aborted.
 	Vetoed int
 	// SetAside counts the damaged files that an archive has found.
@@ -80,7 +84,15 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Refusals += other.Refusals
 	t.Rollbacks += other.Rollbacks
 	t.Tied += other.Tied
-	t.Misled += other.Misled
+	t.Checkpoints += other.Checkpoints
+	for basis, files := range other.Bases {
+		t.Bases[basis] += files
+	}
+	t.Mishaps += other.Mishaps
+	t.Disagreements += other.Disagreements
+	t.Objections += other.Objections
+	t.Adopted += other.Adopted
+	t.Rewinds += other.Rewinds
 	t.Revoked += other.Revoked
 	t.Vetoed += other.Vetoed
 	t.SetAside += other.SetAside
@@ -129,9 +141,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 	if w.story == Hitches && seed%2 == 0 {
 		w.settings.Bounds = &pb.Bounds{Norm: hitchesNorm}
 	}
-	if w.isLong = (w.isLong || (seed%31 == 0 && w.lag == nil)) && !w.isPipelined() && w.climate == stormy; w.isLong {
-		w.saveless = spell{2 * keptSteps * time.Second, pick(w.dice, 0, 0.9, 1)}
-	}
+	w.isLong = (w.isLong || (seed%31 == 0 && w.lag == nil && !w.isMixed)) && !w.isPipelined() && w.climate == stormy
 	w.say("world", "each step has %d microbatches, and each stage a state of %d bytes", w.settings.Pipeline.GetMicrobatches(), w.stateBytes)
 }
 
@@ -172,7 +182,7 @@ func restartTrainer(_ *world, m *machine, _ time.Duration) {
 	if p := m.peer; p != nil {
 		p.soon(0, func() {
 			p.station.Rise()
-			p.trainer = trainer{peer: p, life: p.trainer.life + 1}
+			p.trainer.restart()
 			p.settle()
 		})
 	}

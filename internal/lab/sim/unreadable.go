@@ -78,13 +78,13 @@ func (p *peer) restoreLater(f *file) {
 func (p *peer) restoreFile(f *file) {
 	f.failedRead.Store(false)
 	switch f.doubted = false; {
-	case f.removed:
+	case f.removed || f.setAside:
 	case f.failsRead():
 		p.restoreLater(f)
 	case p.archivist != nil:
 		p.archivist.restoreItem(f)
 	case f.snapshot != nil:
-		p.restoreSnapshot(f)
+		p.trainer.restoreState(f)
 	default:
 		p.restoreResult(f)
 	}
@@ -92,11 +92,6 @@ func (p *peer) restoreFile(f *file) {
 
 // watchDisk and admitUnread do as in package peer.
 func (p *peer) watchDisk() {
-	if p.w.now >= p.unsyncedUntil {
-		for _, r := range p.member.BeginReplayedSyncs() {
-			r.EndSync(r.File.(*file).keep())
-		}
-	}
 	for _, again := range p.member.Rereadings() {
 		again.Run()
 		again.End()

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// An organiser does what `status` says when steps are lost, replicas are tied, or an archive objects.
+type organiser struct {
+	controls   *pb.Controls
+	revoked    []uint64
+	words      []*word
+	accepted   map[uint64]bool // by step
+	spokeAt    time.Duration
+	objectedAt time.Duration // or 0 if no objection has paused the run
+	rewindsAt  []time.Duration
+}
+
+// A word lets some stages go back to a step, each once.
+type word struct {
+	toStep uint64
+	stages []uint32
+}
+
+// attend shows the organiser the conductor in office.
+func (w *world) attend(t *term) {
+	if w.now < w.spokeAt+w.deadline() {
+		return
+	}
+	switch losses := t.conductor.Losses(); {
+	case w.objectedAt != 0:
+		w.answerObjection(t)
+	case len(losses) > 0:
+		w.giveUp(losses)
+	case len(w.rewindsAt) > 0 && w.rewindsAt[0] < w.now && w.now < w.calmAt:
+		w.rewindsAt = w.rewindsAt[1:]
+		stage := uint32(w.IntN(int(w.settings.Stages)))
+		if held := t.heldSteps(stage); len(held) > 0 {
+			w.rewind(stage, pick(w.dice, held...))
+		}
+	}
+}
+
+// heldSteps are the settled checkpoints that somebody has in every stage of a line.
+func (t *term) heldSteps(stage uint32) []uint64 {
+	stages := t.conductor.Glance(t.clock()).GetArchive().GetStages()
+	if len(stages) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(stages[stage].HeldSteps), func(step uint64) bool {
+		isSettled := step == 0 || slices.ContainsFunc(t.w.judge.settled(stage), func(n *named) bool { return n.step == step })
+		return !isSettled || slices.ContainsFunc(t.w.lineOf(stage), func(other uint32) bool { return !slices.Contains(stages[other].HeldSteps, step) })
+	})
+}
+
+// giveUp does what `swarmweave rollback --yes` does, with `--accept` if that is offered.
+// In some storms with an archive the organiser does not wait for the peers to return.
+func (w *world) giveUp(losses []*pb.ArchiveGlance_Loss) {
+	if isHasty := w.archive != nil && w.stateBytes%8 != 0 && w.now < w.calmAt; !isHasty && w.now < w.calmAt+2*w.deadline() {
+		return
+	}
+	var waivers []*pb.Waiver
+	for _, loss := range losses {
+		if step := loss.AcceptableStep; step != 0 && !w.accepted[step] {
+			w.say("world", "the organiser accepts step %d of stage %d", step, loss.At.Stage)
+			waivers, w.accepted[step] = append(waivers, &pb.Waiver{Stage: loss.At.Stage, ToStep: step, Accepts: true}), true
+		} else if offer := loss.Waiver; offer != nil {
+			w.say("world", "the organiser gives up steps %d to %d of stage %d, and %v", offer.ToStep+1, offer.LastStep, offer.Stage, loss.Awaited)
+			w.judge.checkOffer(offer.Stage, offer.ToStep)
+			waivers = append(waivers, offer)
+		}
+	}
+	w.waive(waivers...)
+}
+
+// rewind does what `swarmweave rewind --yes` does.
+func (w *world) rewind(stage uint32, toStep uint64) {
+	if last := w.ledger.lastStep(stage); toStep < last {
+		w.say("world", "the organiser rewinds stage %d from step %d to step %d", stage, last, toStep)
+		w.tally.Rewinds++
+		w.judge.disturbances = append(w.judge.disturbances, span{w.now, w.now + w.deadline()})
+		w.waive(&pb.Waiver{Stage: stage, ToStep: toStep, LastStep: last, Rewinds: true})
+	}
+}
+
+func (w *world) waive(waivers ...*pb.Waiver) {
+	if len(waivers) == 0 {
+		return
+	}
+	for _, waiver := range waivers {
+		if !waiver.Accepts {
+			w.words = append(w.words, &word{waiver.ToStep, w.lineOf(waiver.Stage)})
+		}
+	}
+	w.controls, w.spokeAt = controls.Change{}.After(w.controls), w.now
+	w.controls.Waivers = waivers
+}
+
+// object pauses the run for an archive, as package coordinator does.
+func (w *world) object(objection *pb.Verdict) {
+	w.say("world", "the run is paused, as the archive objects to step %d: %s", objection.Compared.GetStep(), objection.Detail)
+	w.judge.objected(objection)
+	w.controls, w.objectedAt = controls.Change{Objection: objection}.After(w.controls), w.now
+}
+
+// answerObjection takes each stage back to before its first wrong checkpoint, and resumes the run.
+func (w *world) answerObjection(t *term) {
+	if w.now < w.objectedAt+w.deadline() {
+		return
+	}
+	w.controls, w.objectedAt = controls.Change{State: pb.Controls_STATE_RUNNING.Enum()}.After(w.controls), 0
+	for stage := range w.settings.Stages {
+		isWrong := func(n *named) bool {
+			return n.data == nil || !w.judge.modelAfter(stage, n.step).is(n.model())
+		}
+		present := w.judge.present(stage)
+		if i := slices.IndexFunc(present, isWrong); i >= 0 {
+			if held := slices.DeleteFunc(t.heldSteps(stage), func(step uint64) bool { return step >= present[i].step }); len(held) > 0 {
+				w.rewind(stage, slices.Max(held))
+				return
+			}
+		}
+	}
+}
+
+// endTie revokes, sooner or later, the party to a recurring tie that is faulty.
+func (w *world) endTie(r *pb.Receipt) {
+	if len(r.Tie) == 0 || len(w.ledger.receipt(int(r.Stage), r.Step-1).GetTie()) == 0 || w.chance(0.7) {
+		return
+	}
+	for _, party := range r.Tie {
+		if w.now < w.byID[party.Id].habits.faultyUntil && !slices.Contains(w.revoked, party.Id) {
+			w.revoke(party.Id)
+		}
+	}
+}
+
+func (w *world) revoke(id uint64) {
+	w.say("world", "the organiser revokes %s", w.nameOf(id))
+	w.tally.Revoked++
+	w.revoked = append(w.revoked, id)
+	for _, t := range w.terms {
+		t.conductor.Revoke(id)
+	}
+	if m := w.byID[id]; m.id == id && !m.gone {
+		m.gone = true
+		m.stop()
+		w.after(max(0, w.calmAt-w.now), w.findOwner) // nobody may be left to abort a step
+	}
+}
