@@ -8,13 +8,14 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/sim"
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 type labSimCommand struct {
 	Seed     uint64      `default:"1" help:"The first seed."`
 	Seeds    int         `default:"1" help:"How many seeds to run."`
 	Failures int         `default:"10" help:"Stop after this many have failed."`
-	Story    []sim.Story `enum:"averaging,training,long,rough,dips,archive,disks,lies,beginning,ties,ring,idling,overlap,hangs,exodus,lagging,hitches,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, the same for a hundred steps, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, the same with a key that lies about states, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, 40% that leave in mid-step, a stage that falls far behind, pauses and hung disks, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
+	Story    []sim.Story `enum:"averaging,training,long,rough,dips,archive,disks,lies,states,beginning,ties,ring,idling,overlap,hangs,exodus,lagging,hitches,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, the same for a hundred steps, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, the same with a key that lies about states, all that can befall checkpoints, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, 40% that leave in mid-step, a stage that falls far behind, pauses and hung disks, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
 	// Off by default, as a run's target is. Turn it on after a change to codings, which no other story uses. Its gain was not
 	// measured (journal/77-judging-targets.md).
 	Target bool `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
@@ -57,10 +58,13 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("%d of %d seeds passed: %.1f simulated hours, %d faults, %d takeovers, %d plans, %d commits (%d after a retry), %d aborts, %d results (%d fetched), %d guests\n",
 		s.Seeds-len(s.Failures), s.Seeds, s.Simulated.Hours(), s.Faults, s.Takeovers, s.Plans, s.Commits, s.Retried, s.Aborts, s.Results, s.Fetched, s.Guests)
-	fmt.Printf("%d microbatches, %d loads of a state, %d steps replayed, %d moves, %d pauses across a plan, %d plans that lost their conductor, %d states destroyed by faults\n",
+	fmt.Printf("%d microbatches, %d loads of a state, %d steps replayed, %d moves, %d pauses across a plan, %d plans that lost their conductor, %d stages left with no checkpoint\n",
 		s.Microbatches, s.Loads, s.Replays, s.Moves, s.Overslept, s.Orphaned, s.Ruined)
-	fmt.Printf("%d hand-ins refused as diverged, %d reloads for rounding, %d skipped steps that nobody was there to outvote\n", s.Refusals, s.Reloads, s.Unopposed)
-	fmt.Printf("%d steps aborted by a tie, %d peers revoked to end one, %d trainers that had only a forger's word\n", s.Tied, s.Revoked, s.Misled)
+	fmt.Printf("%d checkpoints, whose files rest on two keys (%d), an archive (%d), one machine twice (%d) or once (%d), or were accepted (%d)\n", s.Checkpoints,
+		s.Bases[pb.Checkpoint_BASIS_TWO_KEYS], s.Bases[pb.Checkpoint_BASIS_ARCHIVE], s.Bases[pb.Checkpoint_BASIS_SINGLE], s.Bases[pb.Checkpoint_BASIS_ONCE], s.Bases[pb.Checkpoint_BASIS_ACCEPTED])
+	fmt.Printf("%d mishaps, %d disagreements, %d hand-ins refused as diverged, %d ties, %d reloads for rounding, %d wrong states of a lone machine that were settled\n",
+		s.Mishaps, s.Disagreements, s.Refusals, s.Tied, s.Reloads, s.Adopted)
+	fmt.Printf("%d objections of an archive, %d peers revoked, %d rewinds, %d runs that ended with their last step\n", s.Objections, s.Revoked, s.Rewinds, s.Endings)
 	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d for another stage's sake, %d rollbacks\n",
 		s.Absurd, s.Shortfalls, s.Vetoed, s.Rollbacks)
 	if s.StormSteps > 0 {

@@ -76,7 +76,7 @@ func (g *garbler) frame(from *peer, f wire.Frame) wire.Frame {
 func FuzzLies(f *testing.F) {
 	garble.Fuzz(f, func(t *testing.T, dice *garble.Dice) {
 		seed := uint64(dice.Roll(256)<<8 | dice.Roll(256))
-		story := garble.Pick(dice, Averaging, Training, Guests, Archiving, Beginning, Ties, Ring, Idling, Overlap) +
+		story := garble.Pick(dice, Averaging, Training, Guests, Archiving, States, Beginning, Ties, Ring, Idling, Overlap) +
 			garble.Pick[Story](dice, "", "", withTarget) + garble.Pick[Story](dice, "", "", asLarge)
 		var transcript io.Writer
 		if *tellLies {

@@ -208,7 +208,7 @@ func (p *peer) obey(from *term, order *pb.Order, knownRollbacks int) {
 	}
 	p.station.Steer(p.clock(), order.Course, p.member)
 	p.station.Measure(p.pace.GetEstimate())
-	p.settle()
+	p.tend()
 	p.trainer.poll()
 }
 

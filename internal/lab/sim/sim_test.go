@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -140,8 +141,17 @@ func TestDiskSeeds(t *testing.T) {
 
 func TestLieSeeds(t *testing.T) {
 	t.Parallel()
-	if s := runSeeds(t, Lies, *seeds/20); s.Endings == 0 || s.Misled > s.Seeds/3 {
-		t.Errorf("the forger is too seldom withstood: %+v", s.TrainingTally)
+	if s := runSeeds(t, Lies, *seeds/20); s.Endings < s.Seeds*9/10 || s.Disagreements == 0 {
+		t.Errorf("the forger is too seldom found out: %+v", s.TrainingTally)
+	}
+}
+
+func TestStateSeeds(t *testing.T) {
+	t.Parallel()
+	s := runSeeds(t, States, *seeds/4).TrainingTally
+	bases := s.Bases[pb.Checkpoint_BASIS_TWO_KEYS : pb.Checkpoint_BASIS_SINGLE+1]
+	if min(slices.Min(bases), s.Disagreements, s.Refusals, s.Tied, s.Rewinds, s.Rollbacks, s.Reloads) == 0 || s.Endings < *seeds/5 {
+		t.Errorf("the stories of states are too tame, or too cruel: %+v", s)
 	}
 }
 
@@ -241,23 +251,13 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}
 }
 
-func TestTheJudgeLooksPastAbortsForTheReceiptThatBearsASnapshotOut(t *testing.T) {
-	state, w := model{weights: 256}, &world{}
-	tie := &pb.Receipt{Step: 2, Aborted: "tie", Dropped: []*pb.Drop{{Reason: pb.Drop_REASON_DIVERGED}}}
-	w.ledger.receipts = [][]*pb.Receipt{{{Step: 1}, tie, {Step: 3, Sketch: state.sketch()}}}
-	j, saved := newJudge(w), &file{step: 1, snapshot: &pb.Snapshot{Sketch: state.sketch()}}
-	if len(j.withoutUnvouched(0, []*file{saved})) == 0 {
-		t.Error("a stall would be excused, though step 3 vouches for the snapshot")
-	}
-}
-
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds/10); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var first, second bytes.Buffer
-			story := []Story{Training, Averaging, Averaging, Averaging}[seed%4]
+			story := []Story{Training, Averaging, States, Averaging}[seed%4]
 			if seed%50 == 0 {
 				story = Attrition
 			}
