@@ -21,9 +21,8 @@ func (p *Peer) obey(order *pb.Order) {
 		p.introduce, p.epoch = order.Introduce, order.Epoch
 		ring(p.reportBell)
 	}
-	p.heedProbes(order)
 	if p.archivist != nil {
-		p.archivist.heed(now, order)
+		p.archivist.heed(order)
 	}
 	p.heed(order)
 	p.waiting = order.Waiting
@@ -86,6 +85,7 @@ func (p *Peer) flush(s *allreduce.Schedule, pace *pb.Pace) {
 
 func (p *Peer) decide(receipt *pb.Receipt) {
 	p.witness(receipt)
+	p.state.shelf.Note(receipt)
 	if p.member.Outcome(receipt.Step) == nil {
 		if me := p.memberOf(receipt); me != nil && vector.ValidWeight(me.Weight) {
 			p.countedSteps, p.countedWeight = p.countedSteps+1, p.countedWeight+me.Weight

@@ -39,11 +39,17 @@ type Config struct {
 	Invite identity.Invite
 	// Authority makes the peer an archive, which needs no ticket in its invite. A volunteer has none.
 	Authority *identity.Authority
-	Dir       string
-	Name      string
-	Port      int
+	// Script, in an archive, runs the training script once, for the socket in a folder. It is nil in one that only stores.
+	Script func(ctx context.Context, dir string) error
+	// HistoryBytes bounds an archive's older checkpoints. If it is nil, the disk's room does.
+	HistoryBytes *uint64
+	Dir          string
+	Name         string
+	Port         int
 	// Bind, unless it is nil, is the only address of the machine that the peer uses.
 	Bind net.IP
+	// Announce has the HOST:PORTs from which a provider forwards to Port.
+	Announce []string
 	// AskRouter lets a peer behind NAT ask its router to forward a port.
 	AskRouter bool
 	// Declared is a first guess at the link, or nil. Zero means that the peer will not aggregate.
@@ -84,23 +90,29 @@ type Peer struct {
 	sender  pacing.Sender
 	reporter
 	piping
-	coding
 
 	pace      *pb.Pace
 	pacedAt   time.Time
 	wantedAt  time.Time            // when somebody last asked for a file
 	waiting   *pb.Position         // the stage that it will have, while it has no seat
 	address   string               // at which others can dial it, or empty
+	proof     []byte               // a coordinator's seal on that
 	addresses map[uint64]string    // of peers seen in schedules
 	fetching  map[uint64]time.Time // the holders that were asked for a result, and when last
 	flushedIn map[uint64]uint64    // by neighbour: the last step
 	inputs    map[uint64]*os.File  // by step
 	holding   *member.Result       // the open attempt's, once it is whole
-	state     holdings
-	probing   probing
+	state     *holdings
 	seen      history.Witness
 	dossier   dossier
 	stranded  bool // the ledger has lost a step that it has seen
+
+	openedAt time.Time
+	// traced is closed once the states of an earlier life have been traced in the ledger. They are then checked against their digests.
+	traced chan struct{}
+	// unadvised is set while the peer has such files, and no conductor has said whether it should stay.
+	unadvised    bool
+	readsResults bool // of an earlier life
 
 	countedSteps  uint64 // in this life
 	countedWeight float64
@@ -169,7 +181,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	if err := errors.Join(p.state.store.Check(), p.archivist.checkFolder()); err != nil {
 		return fmt.Errorf("cannot tell what this peer has saved (check its disk): %w", err)
 	}
-	atomicfile.Sweep(p.weightsPath())
+	atomicfile.Sweep(p.state.weightsPath)
 	p.openDossier()
 	earlierSteps := slices.Clone(p.dossier.steps)
 
@@ -200,7 +212,8 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.heedNews(work) })
 	p.running.Go(func() { p.keepBans(work) })
 	p.running.Go(func() { p.learnAddress(work) })
-	p.running.Go(func() { p.serve(work, api) })
+	p.running.Go(func() { p.serve(work, api, p.state) })
+	p.running.Go(func() { p.state.keep(work) })
 	if p.archivist != nil {
 		p.running.Go(func() { p.archivist.keep(work) })
 	}

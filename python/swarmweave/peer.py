@@ -1,10 +1,12 @@
 """A trainer's handle on its peer."""
 
+import atexit
 import contextlib
 import functools
 import hashlib
 import math
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -53,10 +55,11 @@ class Peer:
     """
 
     def __init__(self, dir: str | Path, timeout_s: float, daemon: Daemon | None = None) -> None:
-        self.dir, self.daemon = Path(dir).absolute(), daemon
+        self.dir, self.daemon = _folder(dir).absolute(), daemon
         self.client = Client(self.dir / SOCKET, timeout_s, daemon.last_words if daemon else lambda: "")
         # Waits for a state that is being saved in the background, which may be the run's last.
         self.finish_save: Callable[[], None] = lambda: None
+        self._last_duty: tuple[int, Callable[[], None]] | None = None  # with the process that has it
         self._spare_inputs: list[vectors.Input] = []
         self._checked_shapes: Json | None = None
         self._awaited_peers = 0  # by a `wait_for` that came before the recipe
@@ -87,7 +90,7 @@ class Peer:
             return cls.attach(volunteered, timeout_s=timeout_s)
         if not (invite := invite or os.environ.get("SWARMWEAVE_INVITE")):
             raise Error("a peer needs the run's invite: pass it, or set SWARMWEAVE_INVITE")
-        if _answers(dir):
+        if _answers(dir := _folder(dir)):
             raise Error(f"a peer already runs in {dir}: use Peer.attach, or give this one another dir")
         Path(dir).mkdir(mode=0o700, parents=True, exist_ok=True)
         secrets, folder = {"SWARMWEAVE_INVITE": invite}, Path(dir).absolute()
@@ -95,7 +98,7 @@ class Peer:
         def lingers() -> bool:
             return bool(_answers(folder, GOODBYE_S))
 
-        daemon = Daemon("peer", folder / "peer.log", secrets, lingers, dir=dir, **flags)
+        daemon = Daemon("peer", folder / "peer.log", secrets, lingers, command=(), dir=dir, **flags)
         peer = cls(dir, timeout_s, daemon)
         with contextlib.ExitStack() as unless_started:
             unless_started.callback(peer.close)
@@ -119,10 +122,24 @@ class Peer:
 
         If the run's archive still needs the peer's last state, that waits until it has been copied.
         """
-        self.finish_save()
+        self._leave()
         self.client.closed = True
         if self.daemon:
             self.daemon.stop()
+
+    def before_leaving(self, duty: Callable[[], None]) -> None:
+        """Has `close` or the program's end call this, in place of any earlier one, unless an error has led there."""
+        atexit.unregister(self._leave)
+        atexit.register(self._leave)
+        self._last_duty = os.getpid(), duty
+
+    def _leave(self) -> None:
+        atexit.unregister(self._leave)
+        last, self._last_duty = self._last_duty, None
+        self.finish_save()
+        error = sys.exception() or getattr(sys, "last_value", None)
+        if last and last[0] == os.getpid() and (error is None or isinstance(error, SystemExit)):
+            last[1]()
 
     def __enter__(self) -> Self:
         return self
@@ -142,7 +159,9 @@ class Peer:
 
         A run has no stages before it has a recipe. Then this returns at once, and the call that gives one waits.
         """
-        if not (status := self.status()).joined and not self.check_recipe().values:
+        if (status := self.status()).archive:
+            return status
+        if not status.joined and not self.check_recipe().values:
             self._awaited_peers = peers
             return status
         return self._await(lambda status: status.ready and status.stage_peers >= peers, f"{peers} peers in its stage")
@@ -190,9 +209,12 @@ class Peer:
             self.wait_for(peers)
         return run
 
-    def deal(self, count: int) -> range:
-        """Takes places in the run's endless stream of samples. No trainer is ever given the same ones."""
-        end = self.client.insist("deal", count=count)["dealt"]
+    def deal(self, count: int, *, dataset: str = "", description: str = "") -> range:
+        """Takes places in the run's endless stream of samples. No trainer is ever given the same ones.
+
+        It raises `WrongRecipe` if another trainer has given another `description` of that `dataset`.
+        """
+        end = self.client.insist("deal", count=count, dataset=dataset, description=description)["dealt"]
         return range(end - count, end)
 
     @contextlib.contextmanager
@@ -326,6 +348,13 @@ def in_background(call: Callable[[], Result]) -> futures.Future[Result]:
 def _hash(hand_in: Json) -> bytes:
     with Path(hand_in.get("input", os.devnull)).open("rb") as file:
         return hashlib.file_digest(file, "sha256").digest()
+
+
+def _folder(dir: str | Path) -> Path:
+    """A folder named ~ may have a peer's key, which would be left behind."""
+    if (meant := Path(dir).expanduser()) != Path(dir) and Path(dir).exists():
+        raise Error(f"{dir} is also in a folder named ~ here: move ./{dir} to {meant}")
+    return meant
 
 
 def _answers(dir: str | Path, within_s: float = 1) -> Json | None:
