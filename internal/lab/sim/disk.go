@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
-	"github.com/commonweal/swarmweave/internal/checkpoint/archive"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
@@ -38,8 +37,8 @@ type file struct {
 
 	save      *pb.Save // if its own trainer has saved it
 	snapshot  *pb.Snapshot
-	archived  *pb.Snapshot     // what an archive calls it, be it a snapshot or a result
-	kind      archive.Kind     // likewise
+	archived  *pb.Snapshot // what an archive calls a result
+	isDeposit bool
 	checksums map[int64]uint32 // by offset, of a snapshot that is being fetched
 }
 

@@ -117,7 +117,9 @@ func (j *judge) wantsLastStep(trained []uint32) *want {
 			return &want{lastStepKept, fmt.Sprintf("the last checkpoint of stage %d is of step %d, not %d", stage, newestStep(present), last)}
 		}
 		newest := present[len(present)-1]
-		isIt := func(f *file) bool { return f.snapshot != nil && f.step == newest.step && bytes.Equal(f.data, newest.data) }
+		isIt := func(f *file) bool {
+			return f.snapshot != nil && f.step == newest.step && bytes.Equal(f.data, newest.data)
+		}
 		keepers := w.machines
 		if w.archive != nil && w.archive.peer != nil {
 			keepers = []*machine{w.archive}

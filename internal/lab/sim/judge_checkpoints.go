@@ -239,7 +239,9 @@ func (j *judge) checkSketch(t *term, step uint64, f *pb.Checkpoint_File, author 
 // checkDisks holds that a file has been synced where it was computed, and in fair weather on three machines.
 func (j *judge) checkDisks(step uint64, f *pb.Checkpoint_File, author computation) {
 	w := j.w
-	disks := j.disksWith(func(c copyOnDisk) bool { return c.step == step && c.snapshot != nil && bytes.Equal(c.synced, author.data) })
+	disks := j.disksWith(func(c copyOnDisk) bool {
+		return c.step == step && c.snapshot != nil && bytes.Equal(c.synced, author.data)
+	})
 	if len(disks) == 0 && author.data != nil && j.isQuiet(w.deadline()) {
 		j.violate(twoAgree, "the checkpoint of step %d of stage %d is on no disk", step, f.Stage)
 	}
@@ -274,10 +276,14 @@ func (j *judge) couldHold(stage uint32, step uint64) (able int) {
 	return able
 }
 
-// checkPreference holds that an archive which has kept up, in fair weather, computes the checkpoint.
+// checkPreference holds that an archive which has kept up, long after the last fault, computes the checkpoint.
 func (j *judge) checkPreference(step uint64, f *pb.Checkpoint_File) {
-	keptUpSince, computes := j.w.archiveKeepsUp(f.Stage)
-	if computes && f.Basis != pb.Checkpoint_BASIS_ARCHIVE && f.Basis != pb.Checkpoint_BASIS_ACCEPTED && keptUpSince+2*j.w.interval < step && j.isQuiet(3*j.w.deadline()) {
+	w := j.w
+	if !w.archiveComputes() || f.Basis == pb.Checkpoint_BASIS_ARCHIVE || f.Basis == pb.Checkpoint_BASIS_ACCEPTED || !j.isQuiet(3*w.deadline()) {
+		return
+	}
+	saves := j.computationsOf(w.archive.id, f.Stage, step)
+	if step > j.lastStormyRound+2*w.interval && len(saves) > 0 && j.isTrue(saves[0].model) && !w.isEnding {
 		j.violate(appointed, "step %d of stage %d is %v, though the archive computes", step, f.Stage, f.Basis)
 	}
 }

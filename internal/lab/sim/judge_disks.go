@@ -49,6 +49,9 @@ func (j *judge) checkCopies(r *pb.Receipt) {
 
 // removed checks that a peer does not throw away a copy on which a receipt or a stage's state counts.
 func (j *judge) removed(f *file) {
+	if f.machine == j.w.archive {
+		j.removedFromArchive(f)
+	}
 	if f.synced == nil || j.rotted[f] {
 		return
 	}

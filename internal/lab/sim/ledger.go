@@ -11,12 +11,12 @@ import (
 // A ledger has the rules of package ledger without its replicas: each write is fenced by the epoch, and must fit.
 type ledger struct {
 	*world
-	epoch      uint64
-	plans      []*pb.Plan
-	receipts   [][]*pb.Receipt // by stage; the first is step 1
+	epoch       uint64
+	plans       []*pb.Plan
+	receipts    [][]*pb.Receipt // by stage; the first is step 1
 	checkpoints []*pb.Checkpoint
-	record     *pb.RoundRecord
-	recordedAt time.Duration
+	record      *pb.RoundRecord
+	recordedAt  time.Duration
 	// Records have dice of their own, so that how often they are written changes no seed's faults.
 	recordDice dice
 	downUntil  time.Duration // it has no quorum

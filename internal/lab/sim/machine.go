@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -32,7 +33,8 @@ type machine struct {
 	outUntil time.Duration // the end of a hiccup
 
 	files           []*file
-	unsyncedUntil   time.Duration // no sync returns before
+	records         []*pb.Checkpoint // of an archive
+	unsyncedUntil   time.Duration    // no sync returns before
 	fullUntil       time.Duration
 	unreadableUntil time.Duration
 	rottingUntil    time.Duration
@@ -89,7 +91,7 @@ func (m *machine) isNeeded() bool {
 func (m *machine) mayOwn() bool { return m.open && (m.declared == nil || *m.declared > 0) }
 
 func (m *machine) enrol() {
-	m.id = m.w.Uint64()
+	m.id, m.records = m.w.Uint64(), nil
 	m.w.byID[m.id] = m
 }
 

@@ -72,4 +72,3 @@ const (
 // Ties is a training story of two replicas, one of which gets every update wrong for much of the storm.
 // Others may join, and the organiser may lose patience.
 const Ties Story = "ties"
-

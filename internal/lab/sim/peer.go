@@ -184,7 +184,8 @@ func (p *peer) obey(from *term, order *pb.Order, knownRollbacks int) {
 		p.archivist.heed(order)
 	}
 	if p.trainer.replica.Heed(order) {
-		p.noteAdvice(order.Advice)
+		p.noteAdvice(p.advice, order.Advice)
+		p.advice = order.Advice
 	}
 	if order.Receipt != nil {
 		p.decide(order.Receipt)
@@ -212,11 +213,10 @@ func (p *peer) obey(from *term, order *pb.Order, knownRollbacks int) {
 	p.trainer.poll()
 }
 
-func (p *peer) noteAdvice(advice *pb.Advice) {
-	if w := p.w; w.transcript != nil && (p.advice == nil || w.describeAdvice(p.advice) != w.describeAdvice(advice)) {
-		w.say(p.name, "is advised that %s", w.describeAdvice(advice))
+func (p *peer) noteAdvice(was, is *pb.Advice) {
+	if w := p.w; w.transcript != nil && (was == nil || w.describeAdvice(was) != w.describeAdvice(is)) {
+		w.say(p.name, "is advised that %s", w.describeAdvice(is))
 	}
-	p.advice = advice
 }
 
 func (p *peer) decide(receipt *pb.Receipt) {

@@ -82,7 +82,7 @@ type world struct {
 	isLong     bool // enough for old results to go
 	// The steps between checkpoints, and for which a lone machine's are not settled.
 	interval, settleAfter uint64
-	activePlan uint64             // the newest that has been announced
+	activePlan            uint64 // the newest that has been announced
 
 	settings *pb.Settings
 	layout   vector.Layout

@@ -154,18 +154,11 @@ func (p *peer) tend() {
 
 func (t *trainer) do(chores replica.Chores) {
 	p := t.peer
-	synced := func(then func()) {
-		p.soon(max(0, p.unsyncedUntil-p.w.now)+p.w.upTo(20*time.Millisecond), func() {
-			then()
-			p.ring()
-			t.poll()
-		})
-	}
 	for _, item := range chores.Seal {
-		synced(func() { t.shelf.Sealed(p.clock(), item, item.File.(*file).keep()) })
+		p.sync(func() { t.shelf.Sealed(p.clock(), item, item.File.(*file).keep()) })
 	}
 	for _, r := range chores.Sync {
-		synced(func() { r.EndSync(r.File.(*file).keep()) })
+		p.sync(func() { r.EndSync(r.File.(*file).keep()) })
 	}
 	if chores.Read != nil {
 		t.read(chores.Read)
@@ -173,6 +166,15 @@ func (t *trainer) do(chores replica.Chores) {
 	if c := chores.Compare; c != nil {
 		p.soon(p.w.upTo(100*time.Millisecond), func() { t.compare(c) })
 	}
+}
+
+// sync does something once the disk has had the time.
+func (p *peer) sync(then func()) {
+	p.soon(max(0, p.unsyncedUntil-p.w.now)+p.w.upTo(20*time.Millisecond), func() {
+		then()
+		p.ring()
+		p.trainer.poll()
+	})
 }
 
 // read asks a coordinator for receipts.
@@ -244,4 +246,6 @@ func (p *peer) CanReach(id uint64) bool { return p.w.byID[id].open || p.isConnec
 
 func (p *peer) Keeps(*shelf.Item) bool { return false }
 
-func (p *peer) SetUndoneAside(item *shelf.Item) { p.w.judge.setUndoneAside(item.Snapshot, item.File.(*file)) }
+func (p *peer) SetUndoneAside(item *shelf.Item) {
+	p.w.judge.setUndoneAside(item.Snapshot, item.File.(*file))
+}

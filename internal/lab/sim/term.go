@@ -29,14 +29,14 @@ type term struct {
 	conductor *conductor.Conductor
 	barrier   *barrier.Barrier
 	// hiddenUntil is, by machine, when it can first reach this coordinator.
-	hiddenUntil [mostMachines]time.Duration
-	announced   map[uint32]uint64       // by stage: the serial of the last schedule
-	wholes      map[uint64]*pb.Schedule // by serial
-	electedAt   time.Duration
-	reached     map[uint32]time.Duration // by stage: when it first heard one of its peers
-	knownStep   [mostStages]uint64 // the last that it knows to be stored
+	hiddenUntil    [mostMachines]time.Duration
+	announced      map[uint32]uint64       // by stage: the serial of the last schedule
+	wholes         map[uint64]*pb.Schedule // by serial
+	electedAt      time.Duration
+	reached        map[uint32]time.Duration // by stage: when it first heard one of its peers
+	knownStep      [mostStages]uint64       // the last that it knows to be stored
 	knownRollbacks int
-	proposed    uint64                   // the version of its last plan
+	proposed       uint64 // the version of its last plan
 }
 
 // elect claims a new epoch and starts a conductor from what the ledger then holds.

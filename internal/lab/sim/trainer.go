@@ -54,7 +54,9 @@ type trainer struct {
 }
 
 // restart begins a life with no state.
-func (t *trainer) restart() { *t = trainer{peer: t.peer, life: t.life + 1, shelf: t.shelf, replica: t.replica} }
+func (t *trainer) restart() {
+	*t = trainer{peer: t.peer, life: t.life + 1, shelf: t.shelf, replica: t.replica}
+}
 
 // A call is one wait for one step, as package peer serves it.
 type call struct {

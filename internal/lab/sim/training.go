@@ -182,7 +182,11 @@ func restartTrainer(_ *world, m *machine, _ time.Duration) {
 	if p := m.peer; p != nil {
 		p.soon(0, func() {
 			p.station.Rise()
-			p.trainer.restart()
+			if p.trainer.restart(); p.archivist != nil {
+				for _, script := range p.archivist.scripts {
+					script.restart()
+				}
+			}
 			p.settle()
 		})
 	}

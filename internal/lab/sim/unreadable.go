@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -98,11 +99,12 @@ func (p *peer) watchDisk() {
 	}
 }
 
+func (p *peer) hasUnread() bool {
+	return p.member.HasSpoilt() || slices.ContainsFunc(p.files, func(f *file) bool { return f.doubted && !f.removed })
+}
+
 func (p *peer) admitUnread(report *pb.Report) {
-	unread := p.member.HasSpoilt()
-	for _, f := range p.files {
-		unread = unread || (f.doubted && !f.removed)
-	}
+	unread := p.hasUnread()
 	for _, standing := range append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...) {
 		if standing != nil {
 			standing.Unread = unread
