@@ -32,6 +32,7 @@ type commands struct {
 	Peers         peersCommand         `cmd:"" help:"List a run's peers."`
 	Contributions contributionsCommand `cmd:"" help:"List what each volunteer has given since the run began."`
 	Receipts      receiptsCommand      `cmd:"" help:"List the outcomes of a run's last steps."`
+	Checkpoints   checkpointsCommand   `cmd:"" help:"List a run's checkpoints, to which it can be rewound."`
 	Doctor        doctorCommand        `cmd:"" help:"Check this machine's port, link, disk and socket buffers, and say what to change."`
 	Plan          planCommand          `cmd:"" help:"Say how long a swarm's steps would take, how it would be placed, and what would make it faster."`
 	Lab           labCommands          `cmd:"" help:"Run swarms on an emulated network, and judge them."`
@@ -42,6 +43,7 @@ type commands struct {
 	Stop          stopCommand          `cmd:"" help:"End a run before its next step. Trainers exit."`
 	Set           setCommand           `cmd:"" help:"Change a run's deadline or learning rate, from its next step on."`
 	Rollback      rollbackCommand      `cmd:"" help:"Show the steps that a stalled stage has lost, and with --yes give them up."`
+	Rewind        rewindCommand        `cmd:"" help:"Show what going back to a checkpoint would give up, and with --yes go back."`
 	Revoke        revokeCommand        `cmd:"" help:"Put a peer out of the run, within seconds and for good."`
 	Retire        retireCommand        `cmd:"" help:"Take the vote of a coordinator that is gone for good."`
 	Backup        backupCommand        `cmd:"" help:"Save a run's ledger and keys to a file."`

@@ -18,6 +18,8 @@ import (
 
 const askAgainAfter = 200 * time.Millisecond
 
+var errNoConductor = errors.New("no conductor answers this coordinator: check that most of them run")
+
 // No file or variable may give up steps, so these flags have neither.
 type rollbackCommand struct {
 	controlFlags
@@ -26,6 +28,9 @@ type rollbackCommand struct {
 	// (journal/bug-away-holders-lose-steps.md).
 	Yes bool    `env:"-" help:"Give the steps up. Without this, nothing changes."`
 	To  *uint64 `env:"-" placeholder:"STEP" help:"Do so only for a stage that would go on from this step."`
+	// Off by default, as nothing has checked that state. It saves the steps since a lost result, so there is no figure for its
+	// gain. Give it if you trust the machine that `checkpoints` names (journal/130-checkpoints-that-the-ledger-names.md).
+	Accept bool `env:"-" help:"Give nothing up, but let all volunteers load the checkpoint that one machine has computed since."`
 }
 
 func (c rollbackCommand) Run(ctx context.Context) error {
@@ -34,6 +39,9 @@ func (c rollbackCommand) Run(ctx context.Context) error {
 	losses, err := c.awaitLosses(ctx)
 	if err != nil {
 		return err
+	}
+	if c.Accept {
+		return c.accept(ctx, losses)
 	}
 	var change controls.Change
 	for _, loss := range losses {
@@ -49,11 +57,45 @@ func (c rollbackCommand) Run(ctx context.Context) error {
 		fmt.Printf("Nothing has changed. To give those steps up, repeat this with --yes --to %d.\n", change.Waivers[0].ToStep)
 		return nil
 	}
-	var fromStep uint64
-	if err := local.PostJSON(ctx, filepath.Join(c.Dir, coordinator.SocketName), coordinator.ControlsPath, change, &fromStep); err != nil {
+	return c.giveUp(ctx, change.Waivers)
+}
+
+func (c rollbackCommand) accept(ctx context.Context, losses []observe.Stall) error {
+	var waivers []controls.Waiver
+	for _, loss := range losses {
+		fmt.Println(loss.Text)
+		if w := loss.Acceptance; w != nil && (c.To == nil || *c.To == w.ToStep) {
+			waivers = append(waivers, *w)
+		}
+	}
+	switch {
+	case len(waivers) == 0:
+		return errors.New("nothing was accepted, as no stalled stage has such a checkpoint beyond its lost result")
+	case !c.Yes:
+		fmt.Println("Nothing has changed. To accept it, repeat this with --yes.")
+		return nil
+	}
+	if err := c.post(ctx, waivers); err != nil {
 		return err
 	}
-	return c.awaitRollbacks(ctx, change.Waivers)
+	for ; len(waivers) > 0; time.Sleep(askAgainAfter) {
+		var all []observe.Checkpoint
+		if err := askCoordinator(ctx, c.Dir, coordinator.CheckpointsPath, &all); err != nil {
+			return fmt.Errorf("no checkpoint was seen to settle: see `swarmweave status`, and repeat this if the stage still stalls (%w)", err)
+		}
+		waivers = slices.DeleteFunc(waivers, func(w controls.Waiver) bool {
+			return slices.ContainsFunc(all, func(one observe.Checkpoint) bool {
+				return one.Stage == int(w.Stage) && one.Step == w.ToStep && one.Settled
+			})
+		})
+	}
+	fmt.Println("It is accepted, and volunteers go on from it.")
+	return nil
+}
+
+func (f controlFlags) post(ctx context.Context, waivers []controls.Waiver) error {
+	var fromStep uint64
+	return local.PostJSON(ctx, filepath.Join(f.Dir, coordinator.SocketName), coordinator.ControlsPath, controls.Change{Waivers: waivers}, &fromStep)
 }
 
 // awaitLosses returns the stalled stages, once it is known what each would give up.
@@ -64,13 +106,10 @@ func (c rollbackCommand) awaitLosses(ctx context.Context) ([]observe.Stall, erro
 		case err != nil:
 			return nil, err
 		case !overview.InTouch:
-			return nil, errors.New("no conductor answers this coordinator: check that most of them run")
-		case len(overview.Losses) == 0 && overview.Health.Verdict == observe.Stopped:
-			return nil, errors.New("no trainer is stuck for lack of a step, so there is nothing to give up. In a stopped run, one that is stuck soon exits. " +
-				"To have it wait, run `swarmweave pause` and start it again; then repeat this, and `stop`")
+			return nil, errNoConductor
 		case len(overview.Losses) == 0:
-			return nil, errors.New("no trainer is stuck for lack of a step, so there is nothing to give up. " +
-				"If a stage has lost all its volunteers, start a new one's trainer first")
+			return nil, errors.New("nobody is stuck for lack of a step, so there is nothing to give up. If a stage has lost all its volunteers, " +
+				"start the archive or a new volunteer first. To go back for another reason, use `swarmweave rewind`")
 		case !slices.ContainsFunc(overview.Losses, func(l observe.Stall) bool { return l.Counting }):
 			return overview.Losses, nil
 		case time.Now().After(giveUpAt):
@@ -79,12 +118,16 @@ func (c rollbackCommand) awaitLosses(ctx context.Context) ([]observe.Stall, erro
 	}
 }
 
-func (c rollbackCommand) awaitRollbacks(ctx context.Context, waivers []controls.Waiver) error {
+// giveUp returns once each stage has the receipt of its rollback.
+func (f controlFlags) giveUp(ctx context.Context, waivers []controls.Waiver) error {
+	if err := f.post(ctx, waivers); err != nil {
+		return err
+	}
 	for ; len(waivers) > 0; time.Sleep(askAgainAfter) {
 		var last []trainer.Receipt
-		if err := askCoordinator(ctx, c.Dir, "/receipts?last=1", &last); err != nil {
+		if err := askCoordinator(ctx, f.Dir, "/receipts?last=1", &last); err != nil {
 			return fmt.Errorf("no rollback was seen; a peer with the steps may have come back, or the leader changed, "+
-				"so see `swarmweave status`, and repeat this if the stage still stalls (%w)", err)
+				"so see `swarmweave status`, and repeat this if need be (%w)", err)
 		}
 		for _, receipt := range last {
 			waivers = slices.DeleteFunc(waivers, func(w controls.Waiver) bool {

@@ -43,6 +43,7 @@ func (c *Coordinator) serveAdmin(dir string, watched page.Source) (*http.Server,
 	}))
 	routes.Handle("GET /plans", c.unlessOld(asJSON(c.plans)))
 	routes.Handle("GET /contributions", c.unlessOld(asJSON(c.contributions)))
+	routes.Handle("GET "+CheckpointsPath, c.unlessOld(asJSON(c.checkpoints)))
 	routes.HandleFunc("POST "+ControlsPath, c.serveControls)
 	page.Mount(routes, watched)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: ledgerTimeout}

@@ -13,9 +13,28 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
+
+// CheckpointsPath lists those of the present history, on the socket of any coordinator.
+const CheckpointsPath = "/checkpoints"
+
+func (c *Coordinator) checkpoints(ctx context.Context) ([]observe.Checkpoint, error) {
+	all, err := c.ledger.Checkpoints(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	last := make([]*pb.Receipt, c.ledger.Settings().Stages)
+	for stage := range last {
+		if last[stage], err = c.ledger.LastReceipt(ctx, uint32(stage)); err != nil && !errors.Is(err, records.ErrUndecided) {
+			return nil, err
+		}
+	}
+	firsts, err := c.ledger.FirstWeightsAtHand(ctx)
+	return observe.CheckpointsIn(firsts, all, last), err
+}
 
 // ReadCheckpoints lists what the ledger has of them.
 func (c *Coordinator) ReadCheckpoints(ctx context.Context, request *pb.CheckpointsRequest) (*pb.Checkpoints, error) {

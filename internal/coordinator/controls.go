@@ -53,6 +53,9 @@ func (c *Coordinator) changeControls(ctx context.Context, change controls.Change
 	if len(change.BackingUp) == 0 && len(change.BackedUp)+len(change.Releases) > 0 { // the archives keep those steps already
 		return 0, nil
 	}
+	if len(change.Waivers) > 0 { // they wait for no plan
+		return 0, nil
+	}
 	for ; ctx.Err() == nil && before.Version > 0; time.Sleep(surveyEvery) {
 		plans, _ := c.ledger.Plans(ctx, before.Version+1) // the next try may do better
 		for _, plan := range plans {

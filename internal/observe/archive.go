@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -17,6 +17,8 @@ type Archive struct {
 	// Running says that one answers, and Whole that it has a copy of every stage.
 	Running bool `json:"running"`
 	Whole   bool `json:"whole"`
+	// Computes says that it runs the training script.
+	Computes bool `json:"computes"`
 	// Step is the last that it has of the hindmost stage. The stage that lacks most lacks StepsBehind, for AgeS now.
 	Step        uint64  `json:"step"`
 	StepsBehind uint64  `json:"steps_behind"`
@@ -57,10 +59,8 @@ func (r *Record) archive(now time.Time) *Archive {
 func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive) *Archive {
 	stages := r.glance.Stages
 	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep}
-	if shown.Doubt != nil {
-		a.ExportStep = shown.Doubt.SoundStep
-	}
-	a.Spans, a.FirmSpans = byStage(shown.Spans), byStage(shown.Firm)
+	a.Spans, a.Computes = byStage(shown.Spans), shown.Computes
+	a.FirmSpans = a.Spans
 	for index, stage := range stages {
 		var step uint64
 		if i := slices.IndexFunc(shown.Copies, func(at *pb.Position) bool { return int(at.Stage) == index }); i >= 0 {
@@ -79,19 +79,19 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	default:
 		a.Text = fmt.Sprintf("The archive's copy is of step %d, which is %s and %s old.", a.Step, counted(int(a.StepsBehind), "step"), Duration(a.AgeS))
 	}
-	if isApart := shown.ExportStep == nil || a.Step > *shown.ExportStep+4*checkpoint.SaveEvery; a.Whole && isApart && r.settings.GetPipeline().GetMicrobatches() == 0 && len(stages) > 1 {
+	if isApart := shown.ExportStep == nil || a.Step > *shown.ExportStep+4*registrar.Interval; a.Whole && isApart && r.settings.GetPipeline().GetMicrobatches() == 0 && len(stages) > 1 {
 		a.Text += " The stages are apart: `export --latest` takes each one's newest state."
 	} else if a.ExportStep != nil {
 		a.Text += fmt.Sprintf(" An export would be of step %d.", *a.ExportStep)
 	}
+	if a.Computes {
+		a.Text += " It computes the checkpoints itself."
+	}
 	switch {
 	case !a.Running:
 		a.Warning = "The archive does not answer, so new steps are only on the volunteers' disks: start it again."
-	case a.StepsBehind > checkpoint.SaveEvery:
+	case a.StepsBehind > registrar.Interval:
 		a.Warning = fmt.Sprintf("The archive is %d steps behind: check its log, its link and its disk.", a.StepsBehind)
-	case shown.Doubt != nil:
-		a.Warning = fmt.Sprintf("The archive's model of step %d has a state from a volunteer that was revoked or contradicted, so an export passes it over. "+
-			"Have other volunteers of that stage keep their folders, and run until this ends.", shown.GetExportStep())
 	case !shown.Reachable && a.Whole:
 		a.Warning = "Nothing can dial the archive, so no volunteer could go on from it: open its port."
 	}
@@ -163,7 +163,7 @@ func ExportWarnings(step uint64, last []*pb.Receipt) (warnings []string) {
 	for _, receipt := range last {
 		reached = max(reached, receipt.GetStep())
 		for _, r := range receipt.GetRollbacks() {
-			warnings = append(warnings, fmt.Sprintf("stage %d gave up %s, as nobody had the results any more.", receipt.Stage, stepsAfter(r.ToStep, r.AtStep-1)))
+			warnings = append(warnings, fmt.Sprintf("stage %d gave up %s, at the organiser's word.", receipt.Stage, StepsAfter(r.ToStep, r.AtStep-1)))
 		}
 	}
 	if reached > step {

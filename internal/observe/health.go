@@ -50,11 +50,11 @@ func (r *Record) health(now time.Time, o Overview) Health {
 			"Rounds need a majority of the coordinators: check that they run, and reach each other."}}
 	}
 	if halt := r.halt(o.Step); halt != nil {
-		halt.Concerns = slices.Concat(halt.Concerns, r.losses(), r.heldBack(), r.archiveStrains())
+		halt.Concerns = slices.Concat(r.objections(), halt.Concerns, r.losses(), r.checkpointStrains(), r.archiveStrains())
 		return *halt
 	}
 	stalls, idleness := append(r.losses(), stallsOf(o)...), r.idleness(now, o)
-	strains := slices.Concat(r.heldBack(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.strains(o))
+	strains := slices.Concat(r.objections(), r.checkpointStrains(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.strains(o))
 	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains)...)}
 	if o.Archive != nil && o.Archive.Warning != "" { // no step suffers for it, so the verdict stands
 		health.Concerns = append(health.Concerns, o.Archive.Warning)

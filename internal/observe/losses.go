@@ -18,6 +18,8 @@ type Stall struct {
 	// Counting says that the cost will soon be known. Waiver is nil if there can be no rollback now.
 	Counting bool             `json:"counting,omitempty"`
 	Waiver   *controls.Waiver `json:"waiver,omitempty"`
+	// Acceptance is the other way on, if there is one.
+	Acceptance *controls.Waiver `json:"acceptance,omitempty"`
 }
 
 // A LastHolder is a peer that alone has a stage's last steps.
@@ -44,14 +46,9 @@ func (r *Record) describeLosses() (losses []Stall) {
 		if !hasArchive {
 			loss.Text += " If the run has an archive, start it."
 		}
-		if shown.Unvouched {
-			loss.Text += " A later state is saved, but no receipt and no second replica shows that it is the right one, so it is not used."
-			if shown.AwaitedCount > 0 {
-				loss.Text += " Before you give up a step, revoke those that are gone for good: that may let it be used."
-			}
-		}
-		if shown.Tied {
-			loss.Text += " The stage is tied: revoking the side that is faulty or gone may end this at no cost."
+		if step := shown.AcceptableStep; step > 0 {
+			loss.Text += fmt.Sprintf(" One machine has computed a checkpoint of step %d since, which nothing can check. To have the others load it, run `swarmweave rollback --accept`.", step)
+			loss.Acceptance = &controls.Waiver{Stage: shown.At.GetStage(), ToStep: step, Accepts: true}
 		}
 		if w := shown.Waiver; w != nil {
 			loss.Waiver = &controls.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs}
@@ -89,11 +86,11 @@ func costOf(loss *pb.ArchiveGlance_Loss) string {
 	if w.ToStep == 0 {
 		to = "its first weights"
 	}
-	return fmt.Sprintf("In a rollback, %s gives up %s, and goes on from %s.", who, stepsAfter(w.ToStep, w.LastStep), to)
+	return fmt.Sprintf("In a rollback, %s gives up %s, and goes on from %s.", who, StepsAfter(w.ToStep, w.LastStep), to)
 }
 
-// stepsAfter names the steps after one, up to another.
-func stepsAfter(step, last uint64) string {
+// StepsAfter names the steps after one, up to another.
+func StepsAfter(step, last uint64) string {
 	if last == step+1 {
 		return fmt.Sprint("step ", last)
 	}
@@ -110,13 +107,4 @@ func (r *Record) losses() (stalls []string) {
 		stalls = append(stalls, text)
 	}
 	return stalls
-}
-
-// heldBack names the stages that could go on, though nobody can join them.
-func (r *Record) heldBack() (strains []string) {
-	for _, stage := range r.glance.GetArchive().GetHeldBack() {
-		strains = append(strains, fmt.Sprintf("Stage %d's newcomers are given no state, as only peers that have not trained have one. "+
-			"Let those train a step, or bring back one of its last members. If all of them are gone for good, revoke them all.", stage))
-	}
-	return strains
 }

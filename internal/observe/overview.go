@@ -33,12 +33,15 @@ type Overview struct {
 	Peers        map[string]int `json:"peers"` // by state
 	Coordinators []Coordinator  `json:"coordinators"`
 	Archive      *Archive       `json:"archive,omitempty"`
-	Losses       []Stall        `json:"losses,omitempty"`
-	LastHolders  []LastHolder   `json:"last_holders,omitempty"`
-	Stages       []Stage        `json:"stages"`
-	Totals       Totals         `json:"totals"`
-	Rounds       []*Round       `json:"rounds,omitempty"`
-	Notes        []Note         `json:"notes,omitempty"`
+	// Checkpoints are by stage. Pipelined stages have theirs of the same steps.
+	Checkpoints []Checkpointing `json:"checkpoints,omitempty"`
+	Pipelined   bool            `json:"pipelined,omitempty"`
+	Losses      []Stall         `json:"losses,omitempty"`
+	LastHolders []LastHolder    `json:"last_holders,omitempty"`
+	Stages      []Stage         `json:"stages"`
+	Totals      Totals          `json:"totals"`
+	Rounds      []*Round        `json:"rounds,omitempty"`
+	Notes       []Note          `json:"notes,omitempty"`
 }
 
 // The states of a coordinator.
@@ -81,6 +84,7 @@ func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 	o.WaitS, o.Ratio = r.medians()
 	o.Pacing = r.pacing(o.Step - 1)
 	o.Archive, o.Losses, o.LastHolders = r.archive(now), r.describeLosses(), r.lastHolders()
+	o.Checkpoints, o.Pipelined = r.checkpointing(), r.settings.GetPipeline().GetMicrobatches() > 0
 	o.Health = r.health(now, o)
 	o.Learning = r.learning(o.Health.Verdict)
 	return o

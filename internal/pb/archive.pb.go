@@ -847,7 +847,9 @@ type ArchiveGlance_Stage struct {
 	// The checkpoints whose files somebody who answers has.
 	HeldSteps []uint64 `protobuf:"varint,10,rep,packed,name=held_steps,json=heldSteps,proto3" json:"held_steps,omitempty"`
 	// An archive's, for which the run was paused, until those steps are given up or the archive withdraws it.
-	Objection     *Verdict `protobuf:"bytes,11,opt,name=objection,proto3" json:"objection,omitempty"`
+	Objection *Verdict `protobuf:"bytes,11,opt,name=objection,proto3" json:"objection,omitempty"`
+	// The results since this step are kept.
+	FloorStep     uint64 `protobuf:"varint,12,opt,name=floor_step,json=floorStep,proto3" json:"floor_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,6 +961,13 @@ func (x *ArchiveGlance_Stage) GetObjection() *Verdict {
 	return nil
 }
 
+func (x *ArchiveGlance_Stage) GetFloorStep() uint64 {
+	if x != nil {
+		return x.FloorStep
+	}
+	return 0
+}
+
 var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
@@ -1007,7 +1016,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\aopposed\x18\x96\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\aopposed\x122\n" +
 	"\breplayed\x18\x9b\x01 \x03(\v2\x15.swarmweave.v1.SourceR\breplayed\x124\n" +
 	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
-	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xde\v\n" +
+	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xfd\v\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -1042,7 +1051,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"LastHolder\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\x1a\x8e\x03\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x1a\xad\x03\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vnewest_step\x18\x01 \x01(\x04R\n" +
 	"newestStep\x125\n" +
@@ -1059,7 +1068,9 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"held_steps\x18\n" +
 	" \x03(\x04R\theldSteps\x124\n" +
-	"\tobjection\x18\v \x01(\v2\x16.swarmweave.v1.VerdictR\tobjectionB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\tobjection\x18\v \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\x12\x1d\n" +
+	"\n" +
+	"floor_step\x18\f \x01(\x04R\tfloorStepB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_archive_proto_rawDescOnce sync.Once

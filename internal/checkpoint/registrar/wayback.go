@@ -182,7 +182,7 @@ func (r *Registrar) Glance(stage int) *pb.ArchiveGlance_Stage {
 	s := r.stages[stage]
 	glance := &pb.ArchiveGlance_Stage{
 		NewestStep: s.newest().GetStep(), SettledStep: s.settled().GetSnapshot().GetStep(), Copies: uint32(len(s.settled().GetHolders())),
-		AppointedStep: s.step, Interval: s.interval(), HeldSteps: s.heldSteps(), Disagreeing: s.disagreeing(), Difference: s.difference,
+		FloorStep: s.floor, AppointedStep: s.step, Interval: s.interval(), HeldSteps: s.heldSteps(), Disagreeing: s.disagreeing(), Difference: s.difference,
 		Failing: s.namesOf(func(f fault) bool { return f.disagreedIn == 0 && !f.lapsed }),
 	}
 	if newest := s.newest(); newest != nil {

@@ -83,6 +83,9 @@ func OfRun(look func() observe.Overview) http.Handler {
 		for index, stage := range o.Stages {
 			s.stage(stage, "stage", strconv.Itoa(index))
 		}
+		for index, c := range o.Checkpoints {
+			s.checkpoints(c, "stage", strconv.Itoa(index))
+		}
 	}).handler()
 }
 
@@ -106,6 +109,13 @@ func (s sheet) stage(stage observe.Stage, labels ...string) {
 			s.gauge("stage_floor_seconds", "The least that the last round could have taken on the estimated links.", last.FloorS, labels...)
 		}
 	}
+}
+
+func (s sheet) checkpoints(c observe.Checkpointing, labels ...string) {
+	s.gauge("stage_checkpoint_step", "The step of the stage's newest checkpoint.", float64(c.Step), labels...)
+	s.gauge("stage_settled_step", "That of the newest which anybody may load.", float64(c.SettledStep), labels...)
+	s.gauge("stage_checkpoint_copies", "How many disks that answer have that one, up to 12.", float64(c.Copies), labels...)
+	s.flag("stage_disputed", "1 if two computations have differed since the newest checkpoint, or an archive objects.", len(c.Disagreeing) > 0 || c.Objected, labels...)
 }
 
 // MountPeer adds a volunteer's metrics and health checks to some routes.

@@ -60,6 +60,12 @@ func Run(to io.Writer, o observe.Overview) error {
 	if o.Archive != nil {
 		fmt.Fprintln(to, o.Archive.Text)
 	}
+	if len(o.Checkpoints) > 0 {
+		oldest := slices.MinFunc(o.Checkpoints, func(a, b observe.Checkpointing) int {
+			return cmp.Or(cmp.Compare(a.SettledStep, b.SettledStep), a.Copies-b.Copies)
+		})
+		fmt.Fprintf(to, "Last checkpoint: %s.\n", oldest.Text)
+	}
 	fmt.Fprintln(to)
 	return stages(to, o.Stages)
 }
@@ -134,6 +140,23 @@ func Receipts(to io.Writer, receipts []trainer.Receipt) error {
 		}
 		digest := cmp.Or(r.Digest[:min(len(r.Digest), digestDigits)], "-")
 		t.row(r.Step, r.Stage, r.Plan, observe.Duration(r.ElapsedS), r.Attempt, len(r.Members), digest, strings.Join(remarks, ", "))
+	}
+	return t.Flush()
+}
+
+// Checkpoints writes a line on each.
+func Checkpoints(to io.Writer, all []observe.Checkpoint) error {
+	const digestDigits = 12
+	t := newTable(to, "STEP", "STAGE", "BASIS", "COMPUTED BY", "MB", "DIGEST", "REMARK")
+	for _, c := range all {
+		var remarks []string
+		if !c.Settled {
+			remarks = append(remarks, "not settled")
+		}
+		if !c.Held {
+			remarks = append(remarks, "nobody who answers has it")
+		}
+		t.row(c.Step, c.Stage, c.Basis, strings.Join(c.ComputedBy, ", "), observe.Figure(float64(c.Bytes)/1e6), c.Digest[:min(len(c.Digest), digestDigits)], strings.Join(remarks, ", "))
 	}
 	return t.Flush()
 }

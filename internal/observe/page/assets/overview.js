@@ -39,12 +39,18 @@ function tiles(run) {
     tile("Peers at work", member.toLocaleString("en"), away.join(", ") || "nobody is left out"),
     tile("Rounds committed", committed.toLocaleString("en"), `${repaired} repaired, ${aborted} aborted`),
     tile("Coordinators", `${up.length} of ${run.coordinators.length}`, conducting ? `${conducting.address} conducts` : "none conducts"),
+    run.checkpoints && checkpointTile(run.checkpoints),
     run.archive && tile("Archive", archiveAge(run.archive), run.archive.text));
 }
 
 function precisionCard({stages}) {
   const lines = stages.map(({precision}, index) => precision && h("p", stages.length > 1 && `Stage ${index}: `, precision.text)).filter(Boolean);
   return lines.length > 0 && card("Precision", "The list of peers has each one's bits, and the noise that it adds.", lines);
+}
+
+function checkpointTile(stages) {
+  const oldest = stages.reduce((a, b) => (b.settled_step < a.settled_step ? b : a));
+  return tile("Checkpoint", `step ${oldest.settled_step}`, `Volunteers join from ${oldest.text}.`);
 }
 
 function archiveAge({running, whole, steps_behind, age_s}) {

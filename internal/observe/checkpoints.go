@@ -1,0 +1,122 @@
+package observe
+
+import (
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A Checkpoint is one stage's file of one.
+type Checkpoint struct {
+	Stage int    `json:"stage"`
+	Step  uint64 `json:"step"`
+	// Basis is why it is believed. Unless it is Settled, only the machine that computed it loads it.
+	Basis      string   `json:"basis"`
+	Settled    bool     `json:"settled"`
+	ComputedBy []string `json:"computed_by"`
+	Bytes      uint64   `json:"bytes"`
+	Digest     string   `json:"digest"`
+	// Held says that somebody who answers has the file. The ledger does not know that.
+	Held bool `json:"held"`
+}
+
+// CheckpointsIn lists the ledger's that are of the present history, given each stage's last receipt or nil.
+func CheckpointsIn(firsts []*pb.FirstWeights, records []*pb.Checkpoint, last []*pb.Receipt) []Checkpoint {
+	all := []Checkpoint{}
+	for _, first := range firsts {
+		at := first.Snapshot
+		all = append(all, Checkpoint{
+			Stage: int(at.GetStage()), Basis: basisOf(pb.Checkpoint_BASIS_FIRST), Settled: true, ComputedBy: []string{Printable(first.Author)},
+			Bytes: at.GetSizeBytes(), Digest: hex.EncodeToString(at.GetDigest()),
+		})
+	}
+	for _, record := range records {
+		for _, file := range record.Files {
+			if checkpoint.Rollbacks(last[file.Stage].GetRollbacks()).Undid(record.Step) {
+				continue
+			}
+			shown := Checkpoint{
+				Stage: int(file.Stage), Step: record.Step, Basis: basisOf(file.Basis), Settled: record.Settled, Bytes: file.SizeBytes, Digest: hex.EncodeToString(file.Digest),
+			}
+			for _, computer := range file.ComputedBy {
+				shown.ComputedBy = append(shown.ComputedBy, Printable(computer.Name))
+			}
+			all = append(all, shown)
+		}
+	}
+	return all
+}
+
+func basisOf(basis pb.Checkpoint_Basis) string {
+	return strings.ToLower(strings.TrimPrefix(max(basis, pb.Checkpoint_BASIS_FIRST).String(), "BASIS_"))
+}
+
+// Checkpointing is how one stage's checkpoints stand.
+type Checkpointing struct {
+	// Step is the newest one's. SettledStep is that of the newest which anybody may load, and Copies how many disks have that.
+	Step        uint64 `json:"step"`
+	Basis       string `json:"basis"`
+	SettledStep uint64 `json:"settled_step"`
+	Copies      int    `json:"copies"`
+	// FloorStep is the one since which all results are kept, and NextStep that of the checkpoint which is being made.
+	FloorStep uint64 `json:"floor_step"`
+	NextStep  uint64 `json:"next_step"`
+	// HeldSteps are those of the checkpoints whose files somebody who answers has.
+	HeldSteps []uint64 `json:"held_steps"`
+	// Disagreeing names those whose computations have differed since the newest.
+	Disagreeing []string `json:"disagreeing,omitempty"`
+	// Objected says that an archive has computed another state than the volunteers.
+	Objected bool   `json:"objected,omitempty"`
+	Text     string `json:"text"`
+}
+
+func (r *Record) checkpointing() (all []Checkpointing) {
+	for _, g := range r.glance.GetArchive().GetStages() {
+		c := Checkpointing{
+			Step: g.NewestStep, Basis: basisOf(g.Basis), SettledStep: g.SettledStep, Copies: int(g.Copies), NextStep: g.AppointedStep, HeldSteps: g.HeldSteps,
+			FloorStep: g.FloorStep, Objected: g.Objection != nil,
+		}
+		for _, name := range g.Disagreeing {
+			c.Disagreeing = append(c.Disagreeing, Printable(name))
+		}
+		c.Text = fmt.Sprintf("step %d, on %s", c.SettledStep, counted(c.Copies, "disk"))
+		if c.Step > c.SettledStep {
+			c.Text += fmt.Sprintf("; step %d from one machine", c.Step)
+		}
+		all = append(all, c)
+	}
+	return all
+}
+
+// checkpointStrains names the stages whose checkpoints do not get made, and who is in the way.
+func (r *Record) checkpointStrains() (strains []string) {
+	const mostStrains, overdueIntervals = 3, 4
+	for index, g := range r.glance.GetArchive().GetStages() {
+		switch isOverdue := r.lastStep(index) > g.NewestStep+overdueIntervals*g.Interval; {
+		case len(g.Disagreeing) > 0:
+			strains = append(strains, fmt.Sprintf("Stage %d has no checkpoint since step %d, as the computations of %s have differed (%s). They replay, and others are tried. "+
+				"If that recurs, one has a faulty loop or faulty hardware: add a volunteer or run the script in the archive, or revoke the one at fault.",
+				index, g.NewestStep, Printable(strings.Join(g.Disagreeing, " and ")), Printable(g.Difference)))
+		case isOverdue && len(g.Failing) > 0:
+			strains = append(strains, fmt.Sprintf("Stage %d has no checkpoint since step %d, as %s did not give one in time, so results pile up on the disks. "+
+				"Add a volunteer or run the script in the archive, or consider `swarmweave revoke`.", index, g.NewestStep, Printable(strings.Join(g.Failing, " and "))))
+		}
+	}
+	return strains[:min(len(strains), mostStrains)]
+}
+
+// objections say what an archive has found against the volunteers' states, and what the organiser can do.
+func (r *Record) objections() (concerns []string) {
+	for index, g := range r.glance.GetArchive().GetStages() {
+		if v := g.Objection; v != nil {
+			concerns = append(concerns, fmt.Sprintf("The archive has computed another state of stage %d after step %d than the volunteers (%s). "+
+				"If its script, its settings and its hardware are sound, theirs is wrong: find an earlier step with `swarmweave checkpoints`, revoke who computed the later ones, "+
+				"and run `swarmweave rewind --to` that step. Otherwise start the archive again with the volunteers' script, or with none. Then run `swarmweave resume`.",
+				index, v.Compared.GetStep(), Printable(v.Detail)))
+		}
+	}
+	return concerns
+}
