@@ -197,7 +197,7 @@ func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]u
 		}
 		for stage, steps := range wanted {
 			covers := func(has [2]uint64) bool { return has[0] <= steps[0] && steps[1] <= has[1] }
-			if slices.ContainsFunc(archive.FirmSpans[stage], covers) {
+			if slices.ContainsFunc(archive.Spans[stage], covers) {
 				continue
 			}
 			if isFirm = false; slices.ContainsFunc(archive.Spans[stage], covers) {

@@ -153,7 +153,7 @@ func TestABackupWhoseLastAnswerIsLostAsksAgain(t *testing.T) {
 	var stored atomic.Pointer[pb.Controls]
 	spans := map[uint32][][2]uint64{0: {{0, 50}}}
 	playCoordinator(t, dir, func(r *http.Request) any {
-		var answer any = observe.Overview{InTouch: true, Archive: &observe.Archive{Running: true, Whole: true, Spans: spans, FirmSpans: spans}}
+		var answer any = observe.Overview{InTouch: true, Archive: &observe.Archive{Running: true, Whole: true, Spans: spans}}
 		if r.URL.Path == coordinator.ControlsPath {
 			var change controls.Change
 			if err := json.NewDecoder(r.Body).Decode(&change); err != nil {
@@ -197,7 +197,7 @@ func TestABackupWhoseLastWriteIsNeverAnsweredSaysToKeepBoth(t *testing.T) {
 			interrupt() // which spares the test the repeats
 			panic(http.ErrAbortHandler)
 		}
-		return observe.Overview{InTouch: true, Archive: &observe.Archive{Running: true, Whole: true, Spans: spans, FirmSpans: spans}}
+		return observe.Overview{InTouch: true, Archive: &observe.Archive{Running: true, Whole: true, Spans: spans}}
 	})
 
 	backup := &backupCommand{File: filepath.Join(dir, "backup.zip"), Dir: dir}

@@ -27,8 +27,6 @@ type Archive struct {
 	ExportStep *uint64 `json:"export_step,omitempty"`
 	// Spans are the first and last steps of each stretch whose states it can make, by stage.
 	Spans map[uint32][][2]uint64 `json:"spans,omitempty"`
-	// FirmSpans are those that rest on no one volunteer's word.
-	FirmSpans map[uint32][][2]uint64 `json:"firm_spans,omitempty"`
 	// Text says all that in a sentence. Warning is empty unless the organiser should act.
 	Text    string `json:"text"`
 	Warning string `json:"warning,omitempty"`
@@ -60,7 +58,6 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	stages := r.glance.Stages
 	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep}
 	a.Spans, a.Computes = byStage(shown.Spans), shown.Computes
-	a.FirmSpans = a.Spans
 	for index, stage := range stages {
 		var step uint64
 		if i := slices.IndexFunc(shown.Copies, func(at *pb.Position) bool { return int(at.Stage) == index }); i >= 0 {
@@ -172,18 +169,4 @@ func ExportWarnings(step uint64, last []*pb.Receipt) (warnings []string) {
 			"Then export again.", reached))
 	}
 	return warnings
-}
-
-// OneWordNotes names the states of a model whose bytes no second volunteer was seen to have, or which no second one has computed.
-func OneWordNotes(model []*pb.Snapshot) (notes []string) {
-	for _, s := range model {
-		if !s.Twice {
-			notes = append(notes, fmt.Sprintf("stage %d's state rests on one key's word: no second volunteer was seen with the same bytes.", s.Stage))
-		}
-		if s.WordStep > 0 {
-			notes = append(notes, fmt.Sprintf("stage %d's state rests on one replica's word for step %d: no other was seen to compute that state. "+
-				"Either it trained alone, or an older release saved that step, and kept no record of who agreed.", s.Stage, s.WordStep))
-		}
-	}
-	return notes
 }

@@ -15,6 +15,9 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 			{Reachable: true, Silent: silent, Copies: []*pb.Position{{Step: step}}, ExportStep: new(uint64(1))},
 		}}
 	}
+	stage := func(g *pb.ArchiveGlance_Stage) *pb.ArchiveGlance {
+		return &pb.ArchiveGlance{Stages: []*pb.ArchiveGlance_Stage{g}}
+	}
 	lost := copyOf(2, false)
 	lost.Losses = []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, Awaited: []string{"ada"}, AwaitedCount: 1, Waiver: &pb.Waiver{ToStep: 2, LastStep: 4}}}
 	for _, c := range []struct {
@@ -22,7 +25,10 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		text, concern string
 	}{
 		{&pb.ArchiveGlance{}, "No archive answers.", "start one with `swarmweave archive`"},
-		{&pb.ArchiveGlance{HeldBack: []uint32{0}}, "", "Stage 0's newcomers are given no state"},
+		{stage(&pb.ArchiveGlance_Stage{NewestStep: 2, Disagreeing: []string{"ada", "bo"}, Difference: "w"}), "", "no checkpoint since step 2, as the computations of ada and bo have differed (w)"},
+		{stage(&pb.ArchiveGlance_Stage{Failing: []string{"bo"}}), "", "as bo did not give one in time"},
+		{stage(&pb.ArchiveGlance_Stage{Objection: &pb.Verdict{Compared: &pb.Snapshot{Step: 3}}}), "", "another state of stage 0 after step 3"},
+		{&pb.ArchiveGlance{Losses: []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, AcceptableStep: 4}}}, "", "checkpoint of step 4 since, which nothing can check"},
 		{copyOf(4, false), "The archive is up to date, at step 4. An export would be of step 1.", ""},
 		{copyOf(2, true), "The archive's copy is of step 2, which is 2 steps and 20 s old. An export would be of step 1.", "start it again"},
 		{lost, "2 steps and 20 s old", "bring back its peers (ada)"},
@@ -41,13 +47,5 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		if concerns := strings.Join(o.Health.Concerns, " "); !strings.Contains(o.Archive.Text, c.text) || !strings.Contains(concerns, c.concern) {
 			t.Errorf("it says %q and %q, want %q and %q", o.Archive.Text, concerns, c.text, c.concern)
 		}
-	}
-}
-
-// A state of an older release has no record of agreement, and so counts as one replica's word however many saved it.
-func TestTheNoteOnOneReplicasWordAllowsForAnOlderRelease(t *testing.T) {
-	notes := observe.OneWordNotes([]*pb.Snapshot{{Step: 55, Twice: true, Agreed: true, WordStep: 18}})
-	if len(notes) != 1 || !strings.Contains(notes[0], "step 18") || !strings.Contains(notes[0], "or an older release") {
-		t.Errorf("the notes are %q", notes)
 	}
 }

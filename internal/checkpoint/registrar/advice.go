@@ -23,11 +23,7 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 		advice.SafeStep = min(advice.SafeStep, other.safeStep())
 	}
 	for _, l := range s.listed {
-		named := &pb.Named{Source: l.Source, Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id)}
-		if l.record != nil && slices.ContainsFunc(standing.Saved, func(saved *pb.Snapshot) bool { return checkpoint.Same(saved, l.Source.Snapshot) }) {
-			named.Source = &pb.Source{Snapshot: l.Source.Snapshot} // every order has advice, so it should be short
-		}
-		advice.Checkpoints = append(advice.Checkpoints, named)
+		advice.Checkpoints = append(advice.Checkpoints, &pb.Named{Source: l.sourceFor(id, standing), Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id)})
 	}
 	for _, p := range s.custodians {
 		if advice.Custodians = append(advice.Custodians, p.Holder); p.Archive {
@@ -49,6 +45,23 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 		advice.Released = p != nil && p.Finishing && s.releases(p)
 	}
 	return advice
+}
+
+// sourceFor names no holders to a peer that has the file, as every order has advice. One that fetches it is also told of those just ahead.
+func (l listing) sourceFor(id uint64, standing *pb.Standing) *pb.Source {
+	const mostAhead = 3
+	file := l.Source.Snapshot
+	if l.record != nil && slices.ContainsFunc(standing.Saved, func(saved *pb.Snapshot) bool { return checkpoint.Same(saved, file) }) {
+		return &pb.Source{Snapshot: file}
+	}
+	source := &pb.Source{Snapshot: file, Holders: slices.Clip(l.Source.Holders)}
+	ahead := l.fetchers[slices.IndexFunc(l.fetchers, func(p *Peer) bool { return p.id() == id })+1:]
+	for _, p := range ahead[:min(len(ahead), mostAhead)] {
+		if checkpoint.Same(standing.Fetching, file) {
+			source.Holders = append(source.Holders, p.Holder)
+		}
+	}
+	return source
 }
 
 // Awaits reports whether a checkpoint waits for a peer of the last view, or the peer for its leave. It should then be told often.

@@ -28,6 +28,8 @@ type custody struct {
 type listing struct {
 	*pb.Named
 	record *pb.Checkpoint
+	// fetchers serve the part that they have. They are in order of how much that is.
+	fetchers []*Peer
 }
 
 // Holds reports whether a peer says that it has a file, whole and synced.
@@ -82,7 +84,7 @@ func (s *stage) listCheckpoints() {
 			continue
 		}
 		named := &pb.Named{Source: s.source(snapshotOf(record.Step, file)), Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis}
-		if s.listed, s.floor = append(s.listed, listing{named, record}), record.Step; settled == 2 {
+		if s.listed, s.floor = append(s.listed, listing{Named: named, record: record}), record.Step; settled == 2 {
 			break
 		}
 	}
@@ -93,6 +95,10 @@ func (s *stage) listCheckpoints() {
 		}
 	}
 	slices.Reverse(s.listed)
+	for i, l := range s.listed {
+		s.listed[i].fetchers = those(s.peers, func(p *Peer) bool { return p.Holder.Address != "" && checkpoint.Same(p.Fetching, l.Source.Snapshot) })
+		slices.SortStableFunc(s.listed[i].fetchers, func(a, b *Peer) int { return cmp.Compare(a.FetchedBytes, b.FetchedBytes) })
+	}
 	for _, p := range those(s.peers, func(p *Peer) bool { return p.Archive && p.Computes && s.hasState(p) }) {
 		s.archivedAt = &p.Trainer.Step
 	}

@@ -37,6 +37,7 @@ func (c *Conductor) orderArchive(id uint64) {
 		advice.Deposit, advice.MakesFirst = s.offer(), advice.MakesFirst || s.makesFirst()
 		order.ArchiveAdvice = append(order.ArchiveAdvice, advice)
 	}
+	order.ArchiveAdvice[0].Settings = c.settings
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{id, order}) })
 }
 
