@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/ledger"
@@ -24,9 +23,9 @@ import (
 type backupCommand struct {
 	File string `arg:"" type:"path" help:"The file to create."`
 	Dir  string `required:"" type:"path" help:"A coordinator's folder. It may be running."`
-	// Off by default, as a job that runs by the clock reads no warnings. Give it in a run that has no archive, or a stage of one,
+	// Off by default, as a job that runs by the clock reads no warnings. Give it in a run that has no archive,
 	// and keep weights of your own (journal/bug-backup-passes-without-its-weights.md).
-	BestEffort bool `help:"Succeed, with a warning, even if no archive has the weights of its last step, or has only one volunteer's word for them."`
+	BestEffort bool `help:"Succeed, with a warning, even if no archive has the weights of its last step."`
 
 	reserved map[uint32][2]uint64
 	hasState bool // as a conductor has said
@@ -62,7 +61,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if unpinned != nil || len(after) == 0 { // or else an archive has its steps
 		if err := c.checkWeights(needs, unpinned); err != nil && !c.BestEffort {
 			return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup, as %w. "+
-				"If you keep the weights yourself, or trust those that there are, add --best-effort", c.File, err)
+				"If you keep the weights yourself, add --best-effort", c.File, err)
 		} else if err != nil {
 			fmt.Fprintf(os.Stderr, "Warning: %v.\n", err)
 		}
@@ -71,14 +70,9 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-var errOneWord = errors.New("it has only one volunteer's word for them, which may be false, or be taken back by a tie")
-
 // checkWeights is for a backup whose steps no archive is known to keep. It fails unless the run can do without.
 func (c *backupCommand) checkWeights(needs ledger.Needs, unpinned error) error {
 	switch {
-	case errors.Is(unpinned, errOneWord):
-		return fmt.Errorf("no archive is known to keep sound weights of its last step (%w). Back the run up again once each stage has had two volunteers at work. "+
-			"If each has, upgrade the archive. States that differ in rounding can be compared only as safetensors files: with others, add --best-effort", unpinned)
 	case unpinned != nil && (needs.State || c.hasState):
 		return fmt.Errorf("no archive is known to keep the weights of its last step (%w). Back the run up again once `status` says that the archive is up to date", unpinned)
 	case needs.FirstWeights:
@@ -97,6 +91,19 @@ func (c *backupCommand) lastSteps(ctx context.Context) (steps, error) {
 	return at, err
 }
 
+// settledSteps has each stage's newest checkpoint that anybody may load. A backup that is made later has its record.
+func (c *backupCommand) settledSteps(ctx context.Context) (steps, error) {
+	var all []observe.Checkpoint
+	err := askCoordinator(ctx, c.Dir, coordinator.CheckpointsPath, &all)
+	at := steps{}
+	for _, one := range all {
+		if one.Settled {
+			at[uint32(one.Stage)] = max(at[uint32(one.Stage)], one.Step)
+		}
+	}
+	return at, err
+}
+
 // steps has a number for each stage.
 type steps = map[uint32]uint64
 
@@ -109,18 +116,21 @@ func between(from, to steps) map[uint32][2]uint64 {
 	return spans
 }
 
-// reserve has the archives keep the way to the run's next steps, beside the last backup's. It returns where the run is
-// once they know. There is an end to it, so a backup that is killed fills no disk.
-func (c *backupCommand) reserve(ctx context.Context) (at steps, err error) {
+// reserve has the archives keep the way to the run's next steps, beside the last backup's. It returns the checkpoints
+// with which that begins. There is an end to it, so a backup that is killed fills no disk.
+func (c *backupCommand) reserve(ctx context.Context) (settled steps, _ error) {
 	const tries, slack = 3, 4
-	ahead := uint64(2 * checkpoint.SaveEvery)
-	at, err = c.lastSteps(ctx)
+	ahead := uint64(32)
+	at, err := c.lastSteps(ctx)
 	for try := 0; try < tries && err == nil && len(at) > 0; try++ {
+		if settled, err = c.settledSteps(ctx); err != nil {
+			break
+		}
 		from, limit, gone := at, steps{}, uint64(0)
 		for stage, step := range from {
 			limit[stage] = step + ahead
 		}
-		change := controls.Change{BackingUp: between(from, limit), Releases: c.reserved}
+		change := controls.Change{BackingUp: between(settled, limit), Releases: c.reserved}
 		if c.reserved, err = change.BackingUp, c.change(ctx, change); err == nil {
 			at, err = c.lastSteps(ctx)
 		}
@@ -132,7 +142,7 @@ func (c *backupCommand) reserve(ctx context.Context) (at steps, err error) {
 		}
 		ahead = 2 * slack * gone // the run is fast
 	}
-	return at, err
+	return settled, err
 }
 
 // release takes back any reservation that is left.
@@ -151,13 +161,13 @@ func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
 	own, reserved := between(before, after), c.reserved
 	change := controls.Change{BackingUp: own, Releases: reserved}
 	c.reserved = nil
-	archived, why := c.awaitArchive(ctx, own)
+	why := c.awaitArchive(ctx, own)
 	for stage, span := range reserved {
-		if archived && after[stage] > span[1] {
-			archived, why = false, errors.New("the run went on too fast; pause it first")
+		if why == nil && after[stage] > span[1] {
+			why = errors.New("the run went on too fast; pause it first")
 		}
 	}
-	if !archived {
+	if why != nil {
 		return cmp.Or(c.change(ctx, change), why)
 	}
 	// A write whose answer is lost may have cost the backup before its states, so this one must not just fail.
@@ -169,7 +179,7 @@ func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
 	if err != nil {
 		return fmt.Errorf("%w (%w)", errUnpinned, err)
 	}
-	return why
+	return nil
 }
 
 // pinningTakes allows for a change of leader, or a restart.
@@ -177,45 +187,37 @@ const pinningTakes = 10 * time.Second
 
 var errUnpinned = errors.New("it is not known whether the archive keeps its weights, or those of another backup")
 
-// awaitArchive waits while an archive may be on its way to some steps.
-// With the organiser's word, they count as archived even though they come with errOneWord.
-func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]uint64) (archived bool, _ error) {
+// awaitArchive waits while an archive may be on its way to having some checkpoints, and the results since.
+func (c *backupCommand) awaitArchive(ctx context.Context, wanted map[uint32][2]uint64) error {
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		var overview observe.Overview
 		if err := askCoordinator(ctx, c.Dir, page.OverviewPath, &overview); err != nil {
-			return false, err
+			return err
 		}
-		archive, isBehind, isFirm := overview.Archive, false, true
+		archive := overview.Archive
 		isLate := time.Since(began).Seconds() > max(askPatience.Seconds(), overview.DeadlineS)
 		switch c.hasState = c.hasState || archive != nil; {
 		case !overview.InTouch && !isLate:
-			continue
 		case !overview.InTouch:
-			return false, errors.New("no coordinator conducts")
+			return errors.New("no coordinator conducts")
 		case archive == nil || !archive.Running || !archive.Whole:
-			return false, errors.New("none answers that has a copy of every stage")
-		}
-		for stage, steps := range wanted {
-			covers := func(has [2]uint64) bool { return has[0] <= steps[0] && steps[1] <= has[1] }
-			if slices.ContainsFunc(archive.Spans[stage], covers) {
-				continue
-			}
-			if isFirm = false; slices.ContainsFunc(archive.Spans[stage], covers) {
-				continue
-			}
-			if isBehind = true; slices.ContainsFunc(archive.Spans[stage], func(has [2]uint64) bool { return has[1] >= steps[1] }) {
-				return false, errors.New("the archive has had to skip it")
-			}
-		}
-		switch {
-		case isFirm:
-			return true, nil
-		case !isBehind && (time.Since(began) > askPatience || c.BestEffort): // until then, a second key may yet speak
-			return c.BestEffort, errOneWord
+			return errors.New("none answers that has a copy of every stage")
+		case hasWays(archive, wanted):
+			return nil
 		case isLate:
-			return false, errors.New("the archive is still behind")
+			return errors.New("the archive is still behind, or has had to skip it")
 		}
 	}
+}
+
+// hasWays asks for those very checkpoints: a restored ledger would lack later ones, and offer no older.
+func hasWays(archive *observe.Archive, wanted map[uint32][2]uint64) bool {
+	for stage, way := range wanted {
+		if !slices.ContainsFunc(archive.Spans[stage], func(has [2]uint64) bool { return has[0] == way[0] && way[1] <= has[1] }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *backupCommand) change(ctx context.Context, change controls.Change) error {

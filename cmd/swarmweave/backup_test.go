@@ -151,7 +151,7 @@ func TestABackupWhoseLastAnswerIsLostAsksAgain(t *testing.T) {
 	defer os.RemoveAll(dir)
 	testkit.Check(t, ledger.Init(dir, testkit.CoordinatorAddress(t), &pb.Settings{Values: 10, Stages: 1, GroupMin: 1, GroupMax: 4, DeadlineMs: 1000}))
 	var stored atomic.Pointer[pb.Controls]
-	spans := map[uint32][][2]uint64{0: {{0, 50}}}
+	spans := map[uint32][][2]uint64{0: {{40, 50}}}
 	playCoordinator(t, dir, func(r *http.Request) any {
 		var answer any = observe.Overview{InTouch: true, Archive: &observe.Archive{Running: true, Whole: true, Spans: spans}}
 		if r.URL.Path == coordinator.ControlsPath {
@@ -184,12 +184,14 @@ func TestABackupWhoseLastWriteIsNeverAnsweredSaysToKeepBoth(t *testing.T) {
 	defer testkit.Must(ledger.Open(t.Context(), config)).Close()
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
-	spans := map[uint32][][2]uint64{0: {{0, 50}}}
+	spans := map[uint32][][2]uint64{0: {{40, 50}}}
 	playCoordinator(t, dir, func(r *http.Request) any {
 		var change controls.Change
 		switch r.URL.Path {
 		case "/receipts":
 			return []trainer.Receipt{{Step: 40}}
+		case coordinator.CheckpointsPath:
+			return []observe.Checkpoint{{Step: 40, Settled: true}}
 		case coordinator.ControlsPath:
 			if json.NewDecoder(r.Body).Decode(&change) == nil && change.BackedUp == nil {
 				return 0

@@ -106,6 +106,3 @@ func (f *File) remove() {
 	}
 	os.Remove(f.sketchPath())
 }
-
-// Vouch does nothing. It goes with its last caller.
-func (*File) Vouch(*pb.Snapshot) {}

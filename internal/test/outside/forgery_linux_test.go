@@ -15,8 +15,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// forge has three replicas train, of which one saves false weights under the true sketch. No two save the same bytes.
-func (s *swarm) forge(steps int) (honest []*learner, eve *learner) {
+// trainBesideAForger has three replicas train, of which one saves false weights under the true sketch. No two save the same bytes.
+func (s *swarm) trainBesideAForger(steps int) (honest []*learner, eve *learner) {
 	ada, ben, eve := s.enlist("ada", 2), s.enlist("ben", 2), s.enlist("eve", 2)
 	s.train(2, ada, ben)
 	eve.lie, ada.rounding = 666, 1
@@ -38,7 +38,7 @@ func (s *swarm) wantUnforged() {
 func TestOneMembersForgeryReachesNeitherAJoinerNorTheExport(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	s.startArchive("0")
-	honest, eve := s.forge(50)
+	honest, eve := s.trainBesideAForger(50)
 	s.archiveSteps(0, append(honest, eve)...)
 	s.wantTrue(honest...)
 	s.wantNewcomerTrue("joe")
@@ -50,7 +50,7 @@ func TestAPauseOfTheHonestSaversLetsNoForgeryThrough(t *testing.T) {
 		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
 			s := newSwarm(t, testkit.CoordinatorAddress(t))
 			archive := s.startArchive("0")
-			honest, eve := s.forge(3)
+			honest, eve := s.trainBesideAForger(3)
 			s.awaitStatus(fmt.Sprintf("up to date, at step %d.", s.step))
 			for _, l := range honest {
 				l.signal(syscall.SIGSTOP)
@@ -72,7 +72,7 @@ func TestAPauseOfTheHonestSaversLetsNoForgeryThrough(t *testing.T) {
 // A member reports a save of each step, and then neither gives it nor answers.
 func TestAStateThatIsWithheldKeepsNeitherAJoinerNorTheArchiveOut(t *testing.T) {
 	s := newQuietSiege(t)
-	honest, eve := s.forge(2)
+	honest, eve := s.trainBesideAForger(2)
 	claim := madeUp(1)
 	claim.Step, claim.History, claim.SizeBytes = s.step+1, 0, 4*values
 	killAll(eve.process)

@@ -78,7 +78,7 @@ func TestWhatOlderReleasesHaveStoredGoesOnFromItsLastStep(t *testing.T) {
 		},
 		"computing_archive": func(s *swarm) {
 			start(s)
-			s.startArchive("0", script(0)...)
+			s.startArchive("0", scriptWith(0)...)
 			s.awaitExportable()
 			s.wantExport(olderSteps)
 			s.wantToGoOn("cai", "dov")

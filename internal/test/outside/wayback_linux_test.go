@@ -53,7 +53,7 @@ func TestARunGoesBackToACheckpointThatOnlyTheArchiveStillHas(t *testing.T) {
 // scriptVariable makes the test's binary a training script. Its value is added to the weights in each step.
 const scriptVariable = "OUTSIDE_TEST_SCRIPT"
 
-func script(drift float32) []string {
+func scriptWith(drift float32) []string {
 	return []string{"env", fmt.Sprint(scriptVariable, "=", drift), testkit.Must(os.Executable()), "-test.v"}
 }
 
@@ -78,7 +78,7 @@ func runScript(ctx context.Context) error {
 
 func TestAComputingArchiveHasTheLastStepOfAForgerThatWasAloneAndIsKilled(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
-	archive := s.startArchive("0", script(0)...)
+	archive := s.startArchive("0", scriptWith(0)...)
 	s.awaitStatus("up to date, at step 0")
 	eve := s.enlist("eve", 1)
 	eve.lie = 666
@@ -100,7 +100,7 @@ func TestAComputingArchiveHasTheLastStepOfAForgerThatWasAloneAndIsKilled(t *test
 // The two lie alike, so only the archive can tell.
 func TestAnArchiveThatReturnsObjectsToWhatTwoKeysHaveAgreedOn(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
-	archive := s.startArchive("0", script(0)...)
+	archive := s.startArchive("0", scriptWith(0)...)
 	s.awaitStatus("up to date, at step 0")
 	eve, mal := s.enlist("eve", 1), s.enlist("mal", 3)
 	s.archiveSteps(2, eve, mal)
@@ -109,7 +109,7 @@ func TestAnArchiveThatReturnsObjectsToWhatTwoKeysHaveAgreedOn(t *testing.T) {
 	eve.lie, mal.lie = 666, 666
 	s.train(2, eve, mal)
 	s.finish(eve, mal)
-	s.startArchive("0", script(0)...)
+	s.startArchive("0", scriptWith(0)...)
 	s.awaitStatus("rewind")
 	s.await(eve.volunteer, "paused", func(status trainer.Status) bool { return status.Paused })
 	if printed := s.wantExport(2); !strings.Contains(printed, "own script has computed other weights") {
@@ -125,7 +125,7 @@ func TestAnArchiveWhoseScriptHasAnotherRecipeGoesOnStoring(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada := &learner{volunteer: s.join("ada", 1)}
 	testkit.Must(ada.CheckRecipe(s.ctx, trainer.Recipe{Tensors: learnersRecipe.Tensors, Settings: map[string]string{"lr": "2"}}))
-	s.startArchive("0", script(0)...).awaitLine(t, "will be started again")
+	s.startArchive("0", scriptWith(0)...).awaitLine(t, "will be started again")
 	s.archiveSteps(2, ada)
 	s.wantExport(2)
 }
