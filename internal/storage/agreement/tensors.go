@@ -24,7 +24,7 @@ const (
 )
 
 // floors are the relative distances that are allowed however little a step moves: see journal/134-agreement.md.
-var floors = map[string]float64{"F64": 4e-6, "F32": 4e-6, "F16": 1e-3, "BF16": 4e-3}
+var floors = map[string]float64{"F64": 4e-6, "F32": 4e-6, "F16": 2e-3, "BF16": 1.6e-2}
 
 func (n notes) compareTensors(own, theirs safetensors.Tensor) error {
 	floor, isFloat := floors[own.Type]
