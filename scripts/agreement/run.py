@@ -11,9 +11,9 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-import language_model
 import torch
 
+import language_model
 from swarmweave.torch import Part
 
 STEPS = (4, 16, 64, 256, 1000)
