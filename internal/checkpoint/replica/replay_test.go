@@ -1,0 +1,195 @@
+package replica_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+// afterACheckpoint has a trainer at step 20, with a checkpoint of step 16 that it has not fetched.
+func afterACheckpoint(t *testing.T) *rig {
+	r := newRig(t, false)
+	r.train(16)
+	r.name(8)
+	r.name(16)
+	r.train(20)
+	return r
+}
+
+func TestAReplicaThatIsFoundWrongReplaysOnceFromACheckpoint(t *testing.T) {
+	for name, find := range map[string]func(*rig){
+		"refused":   (*rig).refuse,
+		"tied":      func(r *rig) { r.refuse(); r.ledger[22].Dropped, r.ledger[22].Tie = nil, []*pb.Volunteer{{Id: me}} },
+		"disagreed": func(r *rig) { r.advice.DisagreedIn = 5 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := afterACheckpoint(t)
+			r.advice.SavesEachStep, r.slip = true, 1e9
+			r.train(21)
+			r.advice.SavesEachStep = false
+			find(r)
+			if r.tick(); len(r.standing().Saves) > 0 {
+				t.Error("it still reports its saves")
+			}
+			r.want("load 16")
+			r.wantTrueWeights()
+			r.wantStates(16)
+			r.want("")
+		})
+	}
+}
+
+func TestAWrongStateIsKeptIfWhatWouldReplaceItIsLost(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(20)
+	r.name(8)
+	r.name(16)
+	r.at, r.weights, r.advice.SavesEachStep = &pb.Position{Step: 20}, trueWeights(20), true
+	r.want("save 20")
+	r.lose(18)
+	r.advice.DisagreedIn = 5
+	if testkit.Must(r.step()); r.standing().Trainer != nil {
+		t.Error("it counts as current while it waits")
+	}
+	if r.want(""); !r.standing().CannotReplay || len(r.standing().Saves) != 1 {
+		t.Errorf("it reports %v", r.standing())
+	}
+}
+
+func TestAForcedReplayDoesNotBeginWithTheReplicasOwnUnsettledCheckpoint(t *testing.T) {
+	r := afterACheckpoint(t)
+	r.advice.Checkpoints = append(r.advice.Checkpoints, &pb.Named{Source: r.offer(20, 666), Own: true, Basis: pb.Checkpoint_BASIS_ONCE})
+	r.advice.DisagreedIn = 5
+	r.want("load 16")
+}
+
+func TestACheckpointsSketchHasAReplicaReloadOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		slip       uint64
+		wasExact   bool
+		atOnce, or string
+	}{
+		"diverged":            {slip: 1e9, atOnce: "load 32"},
+		"drifted":             {slip: 2e6, or: "load 32"},
+		"rounded":             {slip: 100},
+		"no longer the equal": {slip: 100, wasExact: true, or: "load 32"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, false)
+			if r.train(16); c.wasExact {
+				r.name(16)
+			}
+			r.slip = c.slip
+			r.train(33)
+			r.name(32)
+			r.want(c.atOnce)
+			r.wait(time.Second)
+			r.want(c.or)
+			r.wait(time.Second)
+			r.want("")
+		})
+	}
+}
+
+func TestEveryReplicaSavesTheAppointedStep(t *testing.T) {
+	r := afterACheckpoint(t)
+	r.advice.Appointment = &pb.Appointment{Attempt: 1, Step: 22}
+	r.commit(23)
+	r.want("save 22")
+	r.advice.Appointment = &pb.Appointment{Attempt: 2, Step: 23}
+	r.want("save 23")
+	r.advice.Appointment = &pb.Appointment{Attempt: 3, Step: 21}
+	r.want("")
+	r.advice.Appointment.Needed = true
+	r.catchUp()
+	r.wait(time.Second)
+	r.want("again 16, save 21")
+	r.wantTrueWeights()
+}
+
+func TestALoneMemberComputesTwice(t *testing.T) {
+	for name, c := range map[string]struct {
+		slip   uint64
+		did    string
+		agrees bool
+	}{
+		"the same":    {0, "again 16, save 22", true},
+		"other bytes": {1, "again 16, save 22, again 23", true},
+		"a mishap":    {1e4, "again 16, save 22, load 16, save 22, save 23, again 16, save 22", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := afterACheckpoint(t)
+			r.advice.Appointment, r.advice.SavesEachStep, r.slip = &pb.Appointment{Attempt: 1, Step: 22}, true, c.slip
+			r.train(23)
+			r.advice.Appointment.Twice = true
+			r.wait(time.Second)
+			r.catchUp()
+			r.wait(time.Second)
+			r.want(c.did)
+			first := r.disk.Saved(0, 22)
+			if v := r.standing().Verdict; v.GetAgrees() != c.agrees || v.GetCompared() != first.Snapshot {
+				t.Errorf("the verdict is %v", v)
+			}
+		})
+	}
+}
+
+func TestASaveOfAStateThatWasGivenUpIsNotKept(t *testing.T) {
+	r := afterACheckpoint(t)
+	r.advice.DisagreedIn = 5
+	for r.at.Step == 20 {
+		testkit.Must(r.step())
+	}
+	r.AddSaved(r.disk.Hold(filled(20, 666, stateBytes)), nil)
+	r.wantStates(16)
+}
+
+func TestAFinishingTrainerStaysOnlyForTheCheckpointOfItsLastStep(t *testing.T) {
+	r := afterACheckpoint(t)
+	r.last, r.advice.Appointment = true, &pb.Appointment{Attempt: 1, Step: 20, Twice: true}
+	for r.standing().Verdict == nil {
+		if testkit.Must(r.step()) {
+			t.Fatal("it is let go")
+		}
+	}
+	r.advice.Released = true
+	if r.want("save 20, again 16, save 20"); r.standing().Computes {
+		t.Error("it is still counted on")
+	}
+	r.advice.Released = false
+	r.commit(21)
+	if r.want(""); r.at.Step != 20 {
+		t.Error("it is given a later step")
+	}
+}
+
+func TestAnArchiveGoesOnFromItsOwnStateAndIsToldCurrentOnce(t *testing.T) {
+	r := newRig(t, true)
+	r.want("load 0")
+	r.commit(40)
+	r.name(32)
+	r.want("save 32")
+	if err := r.tryToCatchUp(); !errors.Is(err, errNeverCurrent) || !r.standing().Computes {
+		t.Errorf("asked again, it ends with %v", err)
+	}
+}
+
+func TestAnArchiveReplaysBeforeItObjects(t *testing.T) {
+	for name, c := range map[string]struct{ slip, lie uint64 }{"its own mishap": {slip: 1e4}, "a false checkpoint": {lie: 1e4}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, true)
+			r.advice.Custodian, r.slip = true, c.slip
+			r.want("load 0")
+			r.commit(40)
+			r.nameAs(32, trueWeights(32)+c.lie)
+			r.want("save 32, load 0, save 32")
+			r.wantTrueWeights()
+			if objection := r.standing().Objection; (objection != nil) != (c.lie > 0) {
+				t.Errorf("its objection is %v", objection)
+			}
+		})
+	}
+}

@@ -1,0 +1,113 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// serves reports whether the peer gives a stranger the first chunk of a state.
+func (r *rig) serves(s *pb.Snapshot) bool {
+	const stranger = 77
+	want := wire.Frame{Kind: wire.Want, Step: s.Step, Name: vector.Digest(s.Digest).Short(), Payload: vector.Set{1}.Append(nil)}
+	want.Checksum = vector.Checksum(want.Payload)
+	r.disk.member.Receive(r.now, stranger, want)
+	_, ok := r.disk.member.NextKept(stranger, nil)
+	return ok
+}
+
+func TestACustodianHoldsTwoCheckpointsAndEveryResultSinceWithNoTrainer(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.Custodian = true
+	for _, step := range []uint64{16, 32, 48} {
+		r.commit(step + 2)
+		r.name(step)
+		r.wait(3 * time.Second)
+	}
+	r.wantStates(32, 48)
+	spans := r.standing().Spans
+	if results := r.disk.Results(); len(results) != 18 || len(spans) != 2 || spans[0].ToStep != 50 || spans[1].ToStep != 50 {
+		t.Errorf("it has %d results, and the spans %v", len(results), spans)
+	}
+}
+
+func TestACustodianSaysWhereALostResultEndsItsSpan(t *testing.T) {
+	r := newRig(t, false)
+	r.lose(19)
+	r.commit(20)
+	r.name(16)
+	r.advice.Custodian = true
+	if r.wait(5 * time.Second); !r.standing().Stuck || r.standing().Spans[0].ToStep != 18 {
+		t.Errorf("it reports %v", r.standing())
+	}
+}
+
+func TestASaveIsServedOnlyWhileItIsAppointedOrOnceItIsNamed(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.SavesEachStep = true
+	r.train(2)
+	save := r.disk.Saved(0, 2).Snapshot
+	if r.serves(save) || len(r.standing().Saved) > 0 {
+		t.Error("it is on offer unasked")
+	}
+	r.advice.Appointment = &pb.Appointment{Attempt: 1, Step: 2}
+	if r.advise(); !r.serves(save) || len(r.standing().Saved) > 0 {
+		t.Error("its checker cannot have it, or anybody is sent to it")
+	}
+	if r.name(2); !r.serves(save) || len(r.standing().Saved) != 1 {
+		t.Error("it is not the checkpoint's file")
+	}
+}
+
+func TestTwoUnnamedStatesStayOfWhichOneIsTheAppointed(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.SavesEachStep, r.advice.Appointment = true, &pb.Appointment{Attempt: 1, Step: 2}
+	r.train(6)
+	r.wantStates(2, 6)
+	r.name(2)
+	r.train(9)
+	r.wantStates(2, 8, 9)
+}
+
+func TestAdviceFromBeforeACheckpointDoesNotDeleteIt(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.Custodian = true
+	r.commit(32)
+	r.name(16)
+	r.name(32)
+	r.wait(3 * time.Second)
+	r.advice.Checkpoints = r.advice.Checkpoints[:1]
+	r.wait(3 * time.Second)
+	r.wantStates(16, 32)
+}
+
+func TestAnOldCheckpointStaysWhileItIsBeingTakenOrItsHostKeepsIt(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.Custodian, r.disk.kept = true, []uint64{2}
+	r.commit(4)
+	oldest := r.name(1).Source.Snapshot
+	for step := uint64(2); step <= 4; step++ {
+		r.wait(2 * time.Second)
+		r.serves(oldest)
+		r.name(step)
+	}
+	r.wait(2 * time.Second)
+	r.wantStates(1, 2, 3, 4)
+	r.wait(5 * time.Second)
+	r.wantStates(2, 3, 4)
+}
+
+func TestAMovedPeerKeepsItsOldStagesFilesUntilThatStagesFloorPassesThem(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.SavesEachStep = true
+	r.train(3)
+	r.disk.Heed(&pb.Advice{Goal: &pb.Position{Stage: 1, Step: 40}, Floors: []uint64{3, 32}})
+	r.wait(3 * time.Second)
+	r.wantStates(3)
+	if s := r.standing(); len(s.Saves) > 0 || len(s.Spans) > 0 {
+		t.Errorf("it reports %v for its new stage", s)
+	}
+}
