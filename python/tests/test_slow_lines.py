@@ -142,7 +142,7 @@ def test_looking_ahead_calls_no_hook_outlives_a_nan_and_hides_no_change(swarm_of
         (scale * loss_of(model, 0)).backward()
         optimizer.step()
         assert loss_of(model, 0).isfinite()
-    assert (optimizer.steps, len(hooked)) == (3, 2)
+    assert (optimizer.steps, optimizer.next_step, len(hooked)) == (2, 4, 2)
     model.spare.data.clamp_(max=0)
     optimizer.step()
     assert "changed outside" in caplog.text
@@ -182,7 +182,7 @@ class Alike:
     under_way, loads, false_guesses, state, values, bits, up_mbit, stage_peers = None, 0, 0, True, 0, 32, 0, 8
 
     def __init__(self, monkeypatch):
-        self.peer, self.part = self, SimpleNamespace(parameters=dict)
+        self.peer, self.part = self, SimpleNamespace(parameters=dict, updates=0)
         self.now, self.begun, self.totals, self.lie = 0, False, [], None
         monkeypatch.setattr(batch, "time", SimpleNamespace(monotonic=lambda: self.now))
         self.gatherer = Gatherer(self, 800, 0)
