@@ -13,6 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -32,7 +33,8 @@ func peerWithAState(t *testing.T) (*Peer, string) {
 func (p *Peer) offersAState() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.state.Standing(time.Now()).GetSaved()) == 1
+	p.state.tend(time.Now())
+	return len(p.state.Standing(time.Now()).GetSaves()) == 1
 }
 
 // A descriptor that is closed fails every read, as one does whose disk was unplugged for a moment.
@@ -44,7 +46,7 @@ func TestAStateOutlastsReadsThatFail(t *testing.T) {
 			if atStart {
 				file.Close()
 			}
-			if p.examine(t.Context(), file, false, p.restoreSnapshot); !atStart {
+			if p.examine(t.Context(), file, false, p.state.restore); !atStart {
 				file.Close()
 				result := p.member.Copies()[0]
 				if (&call{Peer: p}).passes(result, result.Reading().Audit()) {
@@ -61,7 +63,7 @@ func TestAStateOutlastsReadsThatFail(t *testing.T) {
 
 func TestAStateThatRotsUnreadStopsCountingAsACopy(t *testing.T) {
 	p, path := peerWithAState(t)
-	p.examine(t.Context(), p.state.store.Files()[0], false, p.restoreSnapshot)
+	p.examine(t.Context(), p.state.store.Files()[0], false, p.state.restore)
 	if p.scrubStates(); !p.offersAState() {
 		t.Fatal("a sound state is not offered")
 	}
@@ -172,17 +174,19 @@ func TestAResultThatIsCutShortIsSetAside(t *testing.T) {
 	}
 }
 
-func TestAStateThatIsReplacedWhileItCannotBeReadIsSetAside(t *testing.T) {
+func TestACheckpointThatCouldNotBeReadIsOfferedThoughItsStepWasSavedAgain(t *testing.T) {
 	p, path := peerWithAState(t)
 	unread, input := p.state.store.Files()[0], testkit.Must(os.Create(filepath.Join(t.TempDir(), "input")))
 	defer input.Close()
 	testkit.Must(input.WriteAt([]byte("other"), 0))
 	second, contents, err := p.state.store.Save(input, int64(len("other")), &pb.Mark{Step: 1}, nil, func() error { return nil })
 	testkit.Check(t, err)
-	p.restoreSnapshot(second, contents)
-	p.examine(t.Context(), unread, false, p.restoreSnapshot)
-	if data, err := os.ReadFile(filepath.Join(p.config.Dir, asideFolder, filepath.Base(path))); string(data) != "the only copy" {
-		t.Errorf("it has set aside %q (%v)", data, err)
+	p.state.restore(second, contents)
+	p.state.shelf.Heed(&pb.Advice{Goal: &pb.Position{Step: 1}, Checkpoints: []*pb.Named{{Source: &pb.Source{Snapshot: unread.Snapshot}}}})
+	p.examine(t.Context(), unread, false, p.state.restore)
+	p.offersAState()
+	if data, err := os.ReadFile(path); string(data) != "the only copy" || len(p.nextReport().Standing.Saved) != 1 {
+		t.Errorf("its file has %q (%v)", data, err)
 	}
 }
 
@@ -198,19 +202,21 @@ func TestTheCoordinatorsThatAnEarlierBuildNotedAreKnown(t *testing.T) {
 
 // Its keepers may be lost by then, and a pipeline may roll back to a state that only this result leads to.
 func TestAReplayedResultIsSynced(t *testing.T) {
-	p, layout, digest := isolatedPeer(t), vector.Layout{Values: 1, ChunkValues: 1}, zeroDigest()
+	p, digest := isolatedPeer(t), zeroDigest()
 	store, _, err := resultstore.Open(t.TempDir())
 	testkit.Check(t, err)
-	file := testkit.Must(store.New(7, 0, layout.Bytes()))
-	defer file.Close()
-	var whole vector.Set
-	whole.Add(0)
-	replayed := p.member.AddCopy(7, digest, file, layout, testkit.Must(vector.Scan(file, layout, func(int, []byte) error { return nil })), whole)
-	replayed.IsReplayed = true
-	p.running.Go(func() { p.watchDisk(t.Context()) })
+	p.working, p.results = t.Context(), store
+	receipt := &pb.Receipt{Step: 7, Values: 1, Digest: digest[:]}
+	p.state.shelf.Heed(&pb.Advice{Goal: &pb.Position{Step: 7}, Custodians: []*pb.Source_Holder{{Id: 2, Address: "127.0.0.1:1"}}})
+	p.state.shelf.Note(receipt)
+	p.addresses[2] = "127.0.0.1:1"
+	testkit.Must(p.state.shelf.FetchResults(time.Now(), 6, 7))
+	chunk := make([]byte, 4)
+	p.member.Receive(time.Now(), 2, wire.Frame{Kind: wire.Kept, Step: 7, Name: digest.Short(), Payload: chunk, Checksum: vector.Checksum(chunk)})
 	testkit.Eventually(t, "the result on disk", func() bool {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		return replayed.Result().OnDisk
+		p.state.tend(time.Now())
+		return p.state.shelf.Result(receipt).OnDisk
 	})
 }

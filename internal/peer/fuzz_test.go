@@ -118,7 +118,7 @@ func FuzzRequest(f *testing.F) {
 		p := isolatedPeer(t)
 		p.obey(soundOrder(1, 2))
 		var replies bytes.Buffer
-		p.answer(t.Context(), &scriptedConn{request: iotest.OneByteReader(bytes.NewReader(append(line, '\n'))), replies: &replies})
+		p.answer(t.Context(), &scriptedConn{request: iotest.OneByteReader(bytes.NewReader(append(line, '\n'))), replies: &replies}, p.state)
 
 		last := trainer.Reply{Event: "none"}
 		for lines := bufio.NewScanner(&replies); lines.Scan(); {

@@ -68,6 +68,7 @@ func (h *holdings) restore(file *checkpointstore.File, contents checkpointstore.
 	isWhole := contents.Sound && (file.Seal() == nil || contents.Sealed)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	h.Use()
 	switch item := h.shelf.Hold(file.Snapshot, file, contents.Fingerprint, contents.Chunks); {
 	case !isWhole:
 		p.log.Info("resuming the fetch of a state", "step", item.Step, "held_bytes", item.HeldBytes(), "bytes", item.SizeBytes)

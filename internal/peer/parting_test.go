@@ -34,10 +34,11 @@ func (p *Peer) hearStay(stay, checked bool) {
 // The conductor would let it go if the archive has the older states, which are read first.
 func TestAPeerAsksToBeLetGoOnlyOnceItHasReadAllItsStates(t *testing.T) {
 	p, _ := peerWithAState(t)
-	p.examine(t.Context(), p.openSnapshots()[0], false, p.restoreSnapshot)
+	files := p.openSnapshots()
+	p.examine(t.Context(), files[0], false, p.state.restore)
 	p.hearStay(true, false)
 	left := partInTheBackground(t, p)
-	if standing := p.nextReport().Standing; len(standing.Saved) != 1 || standing.Parting {
+	if standing := p.nextReport().Standing; len(standing.Saves) != 1 || standing.Parting {
 		t.Errorf("it is still reading, and reports %v", standing)
 	}
 	p.hearStay(true, true)

@@ -79,7 +79,7 @@ func (r *Replica) Use() {
 // It must come before the member follows the order's schedule. An archive gives each shelf its advice instead.
 func (r *Replica) Heed(order *pb.Order) bool {
 	r.rebind(order.Schedule)
-	r.parting.heed(order)
+	r.heed(order)
 	if order.Advice.GetGoal() == nil {
 		return false
 	}
