@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -78,13 +79,13 @@ func (p *peer) restoreLater(f *file) {
 func (p *peer) restoreFile(f *file) {
 	f.failedRead.Store(false)
 	switch f.doubted = false; {
-	case f.removed:
+	case f.removed || f.setAside:
 	case f.failsRead():
 		p.restoreLater(f)
 	case p.archivist != nil:
 		p.archivist.restoreItem(f)
 	case f.snapshot != nil:
-		p.restoreSnapshot(f)
+		p.trainer.restoreState(f)
 	default:
 		p.restoreResult(f)
 	}
@@ -92,22 +93,18 @@ func (p *peer) restoreFile(f *file) {
 
 // watchDisk and admitUnread do as in package peer.
 func (p *peer) watchDisk() {
-	if p.w.now >= p.unsyncedUntil {
-		for _, r := range p.member.BeginReplayedSyncs() {
-			r.EndSync(r.File.(*file).keep())
-		}
-	}
 	for _, again := range p.member.Rereadings() {
 		again.Run()
 		again.End()
 	}
 }
 
+func (p *peer) hasUnread() bool {
+	return p.member.HasSpoilt() || slices.ContainsFunc(p.files, func(f *file) bool { return f.doubted && !f.removed })
+}
+
 func (p *peer) admitUnread(report *pb.Report) {
-	unread := p.member.HasSpoilt()
-	for _, f := range p.files {
-		unread = unread || (f.doubted && !f.removed)
-	}
+	unread := p.hasUnread()
 	for _, standing := range append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...) {
 		if standing != nil {
 			standing.Unread = unread
