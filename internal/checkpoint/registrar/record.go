@@ -49,7 +49,7 @@ func (l *line) recorded(step uint64) grade {
 	switch newest := l.newest(); {
 	case l.rollbacks().Results(newest.GetStep(), step) > 0:
 		return unrecorded
-	case newest == nil || newest.Settled:
+	case newest == nil || newest.Settled || step < newest.Step:
 		return sound
 	default:
 		return gradeOf(Weakest(newest))

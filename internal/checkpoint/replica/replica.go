@@ -150,7 +150,7 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(),
 		Verdict: r.duty.verdict, Objection: r.duty.objection,
 	}
-	if r.isArchive {
+	if r.isArchive && standing.Trainer == r.trainer.At { // in a replay it is of an earlier step than the one that is reported
 		standing.Sketch = r.trainer.Sketch
 	}
 	r.shelf.Report(now, standing)

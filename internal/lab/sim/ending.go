@@ -40,7 +40,7 @@ func (w *world) end() {
 	w.await(func() bool {
 		return !slices.ContainsFunc(w.volunteers(), func(m *machine) bool { return m.peer != nil && !m.isForger() })
 	})
-	for until := w.now + w.deadline(); w.now < until && w.judge.wantsLastStep(trained) != nil; {
+	for until := w.now + recoverWithin/3; w.now < until && w.judge.wantsLastStep(trained) != nil; {
 		w.advance()
 	}
 	if wanting := w.judge.wantsLastStep(trained); wanting != nil {

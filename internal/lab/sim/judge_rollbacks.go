@@ -67,7 +67,9 @@ func (j *judge) checkUndone(removed *file) {
 		isKept := (!o.removed || o.setAside) && o != removed && o.snapshot != nil && o.snapshot.Stage == s.Stage
 		return isKept && o.step >= s.Step && j.rollbacks(s.Stage).Undid(o.step)
 	}
-	if removed.machine.peer.knownRollbacks == j.w.tally.Rollbacks && !slices.ContainsFunc(removed.machine.files, isNewer) {
+	p := removed.machine.peer
+	knows := p.knownRollbacks == j.w.tally.Rollbacks && (p.archivist != nil || p.advice.GetGoal().GetStage() == s.Stage)
+	if knows && !slices.ContainsFunc(removed.machine.files, isNewer) {
 		j.violate(organiserOnly, "%s deletes the checkpoint of step %d, which was given up", removed.machine.name, s.Step)
 	}
 }

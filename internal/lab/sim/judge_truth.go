@@ -115,6 +115,7 @@ type named struct {
 	*pb.Checkpoint_File
 	step     uint64
 	settled  bool
+	isLone   bool // some file of its record rests on one machine
 	replaced bool
 	data     []byte
 }

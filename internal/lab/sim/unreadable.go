@@ -57,10 +57,10 @@ func (f *file) failsRead() bool {
 	return fails
 }
 
-// Doubt has a sound state, or any sound file of an archive, taken up again once it can be read.
+// Doubt has a sound state, or any file of an archive, taken up again once it can be read.
 func (f *file) Doubt() {
 	p := f.machine.peer
-	if f.synced == nil || (f.snapshot == nil && f.archived == nil) || f.machine.w.judge.rotted[f] || f.setAside {
+	if f.synced == nil || (f.snapshot == nil && f.archived == nil) || (f.machine.w.judge.rotted[f] && p.archivist == nil) || f.setAside {
 		f.Remove()
 		return
 	}
