@@ -216,7 +216,7 @@ func (r *Replica) Loaded(leg Leg) {
 	}
 	if leg.why == wrong {
 		r.shelf.Disown(step)
-		r.duty.asked = request{}
+		r.duty.asked, r.duty.wrongUpTo = request{}, reached
 	}
 	if leg.why != none && leg.why != again {
 		r.duty.owed = errand{}

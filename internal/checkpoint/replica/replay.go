@@ -125,7 +125,10 @@ func (r *Replica) bases(e errand) []way {
 		isUnsettled := w.start == named && !w.named.Settled // it may have the very fault that the replay is to undo
 		return w.step < e.least || w.step > e.most || (isUnsettled && e.why != again)
 	})
-	return prefer(ways, func(w way) bool { return w.named.GetBasis() != pb.Checkpoint_BASIS_ONCE || r.duty.isStuck() })
+	isSound := func(w way) bool {
+		return w.start != named || w.named.Settled || (w.named.Basis != pb.Checkpoint_BASIS_ONCE && w.step > r.duty.wrongUpTo)
+	}
+	return prefer(ways, func(w way) bool { return isSound(w) || r.duty.isStuck() })
 }
 
 // prepare fetches all that an errand needs, up to the last state that it replaces, and then returns its first leg.

@@ -29,6 +29,7 @@ type duty struct {
 	failedIn    *uint64 // the attempt in which a replay was given up
 	disagreedIn uint64
 	judgedUpTo  uint64
+	wrongUpTo   uint64 // its own checkpoints up to this step are of a state that it has given up as wrong
 
 	// An archive has audited the checkpoints up to a step. It has replayed to doubtedAt, as its first save was unlike that one.
 	auditedUpTo, doubtedAt uint64

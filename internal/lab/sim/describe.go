@@ -101,18 +101,33 @@ func (w *world) describeAdvice(a *pb.Advice) string {
 		steps = append(steps, n.Source.Snapshot.Step)
 	}
 	words := fmt.Sprintf("stage %d has the checkpoints %v; save step %d", a.Goal.GetStage(), steps, a.Appointment.GetStep())
-	for _, flag := range []struct {
-		isSet bool
-		name  string
-	}{
+	return strings.Join(append([]string{words}, marked([]mark{
 		{a.Appointment.GetNeeded(), "needed"}, {a.Appointment.GetTwice(), "twice"}, {a.Appointment.GetCheck() != nil, "check"}, {a.Take != nil, "take"},
-		{a.Custodian, "custodian"}, {a.SavesEachStep, "each step"}, {a.DisagreedIn != 0, fmt.Sprintf("disagreed in %04x", uint16(a.DisagreedIn))}, {a.Released, "released"}, {a.Stalled, "stalled"},
-	} {
-		if flag.isSet {
-			words += ", " + flag.name
+		{a.Custodian, "custodian"}, {a.SavesEachStep, "each step"}, {a.Released, "released"}, {a.Stalled, "stalled"},
+		{a.DisagreedIn != 0, fmt.Sprintf("disagreed in %04x", uint16(a.DisagreedIn))},
+	})...), ", ")
+}
+
+// describeStanding leaves out what other lines tell.
+func describeStanding(s *pb.Standing) string {
+	return strings.Join(marked([]mark{
+		{s.GetStuck(), fmt.Sprintf("stuck after step %d with %v", s.GetTrainer().GetStep(), s.GetSpans())}, {s.GetCannotReplay(), "unable to replay"},
+		{s.GetFull(), "full"}, {s.GetFinishing(), "finishing"}, {s.GetParting(), "parting"},
+	}), ", ")
+}
+
+type mark struct {
+	isSet bool
+	name  string
+}
+
+func marked(marks []mark) (names []string) {
+	for _, f := range marks {
+		if f.isSet {
+			names = append(names, f.name)
 		}
 	}
-	return words
+	return names
 }
 
 func (w *world) describeDrop(drop *pb.Drop) string {

@@ -20,7 +20,9 @@ type vote struct {
 
 func (j *judge) shown(p *peer, m model) {
 	key := stepKey{m.at.Stage, m.at.Step + 1}
-	j.votes[key] = append(j.votes[key], vote{by: p.id, model: m})
+	if v := (vote{by: p.id, model: m}); !slices.Contains(j.votes[key], v) {
+		j.votes[key] = append(j.votes[key], v)
+	}
 }
 
 // noteWitness records that a conductor has been shown a hand-in.

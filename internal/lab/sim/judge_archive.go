@@ -44,11 +44,14 @@ func (j *judge) checkArchive(report *pb.ArchiveReport) {
 	}
 }
 
-// removedFromArchive sees that a settled checkpoint is deleted only for a newer one, even if it is damaged.
+// removedFromArchive sees that a settled checkpoint of which it has been told is deleted only for a newer one, even if it is damaged.
 func (j *judge) removedFromArchive(f *file) {
 	s := f.snapshot
 	isSettled := func(n *named) bool { return n.settled }
-	if s == nil || f.synced == nil || f.setAside || !slices.ContainsFunc(j.namesOf(s), isSettled) {
+	isRecorded := func(c *pb.Checkpoint) bool {
+		return c.Step == f.step && c.Settled && slices.Contains(j.w.lineOf(s.Stage), c.Files[0].Stage)
+	}
+	if s == nil || f.synced == nil || f.setAside || !slices.ContainsFunc(j.namesOf(s), isSettled) || !slices.ContainsFunc(f.machine.records, isRecorded) {
 		return
 	}
 	isNewer := func(o *file) bool {

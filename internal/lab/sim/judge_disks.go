@@ -135,24 +135,16 @@ func (j *judge) checkNeeded(removed *file) {
 	}
 }
 
-// reach is the last step to which some files lead a stage from a settled checkpoint, and whether they lead to any.
-func (j *judge) reach(stage uint32, files []*file) (last uint64, leads bool) {
-	for step := j.w.ledger.lastStep(stage); ; step = j.stepBefore(stage, step) {
-		if j.leadsTo(stage, step, files) || step == 0 {
-			return step, j.leadsTo(stage, step, files)
-		}
-	}
-}
-
-// leadsTo reports whether some files have a settled checkpoint, or first weights that anyone can make, and every result up to a step.
+// leadsTo reports whether some files have a settled checkpoint, or first weights that anyone can make, and every
+// result up to a step. What is below the floor is nobody's to keep, and is not counted on.
 func (j *judge) leadsTo(stage uint32, goal uint64, files []*file) bool {
 	has := func(p piece) bool { return slices.ContainsFunc(files, func(f *file) bool { return p.isIn(f, f.data) }) }
-	settled := j.settled(stage)
+	settled, floor := j.settled(stage), j.floor(stage)
 	for step := goal; step > 0; step = j.stepBefore(stage, step) {
 		if slices.ContainsFunc(settled, func(n *named) bool { return n.step == step && has(piece{step, true, n.data}) }) {
 			return true
 		}
-		if average := j.averages[stepKey{stage, step}]; average != nil && !has(piece{step, false, average}) {
+		if average := j.averages[stepKey{stage, step}]; step <= floor || (average != nil && !has(piece{step, false, average})) {
 			return false
 		}
 	}
@@ -177,7 +169,8 @@ func (m *machine) onDisk() []*file {
 // isRuined reports whether the faults have left some stage no checkpoint at all.
 func (j *judge) isRuined() bool {
 	for stage := range j.w.settings.Stages {
-		if _, leads := j.reach(stage, j.w.filesAtHand()); j.w.hasState() && !leads {
+		isHeld := func(n *named) bool { return j.leadsTo(stage, n.step, j.w.filesAtHand()) }
+		if j.w.hasState() && !isHeld(&named{}) && !slices.ContainsFunc(j.settled(stage), isHeld) {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -57,6 +58,7 @@ type peer struct {
 
 	holding *member.Result
 
+	said   string     // of its standing, in the transcript
 	advice *pb.Advice // the last that a volunteer has heeded
 	// knownRollbacks is how many receipts had given steps up, as far as the conductor knew when it gave its last advice.
 	knownRollbacks int
@@ -149,6 +151,7 @@ func (p *peer) report(traffic *pb.Traffic) {
 		report.Archive = p.archivist.summary()
 	}
 	p.admitUnread(report)
+	p.noteStandings(report)
 	if digest := report.Progress.GetDigest(); len(digest) > 0 && p.w.now < p.garblingUntil && p.hasWitness() {
 		binary.LittleEndian.PutUint64(digest, p.w.Uint64())
 	}
@@ -217,6 +220,20 @@ func (p *peer) noteAdvice(was, is *pb.Advice) {
 	if w := p.w; w.transcript != nil && (was == nil || w.describeAdvice(was) != w.describeAdvice(is)) {
 		w.say(p.name, "is advised that %s", w.describeAdvice(is))
 	}
+}
+
+func (p *peer) noteStandings(report *pb.Report) {
+	if p.w.transcript == nil {
+		return
+	}
+	words := describeStanding(report.Standing)
+	for _, standing := range report.Archive.GetStages() {
+		words += describeStanding(standing)
+	}
+	if words != p.said {
+		p.w.say(p.name, "is %s", cmp.Or(words, "well"))
+	}
+	p.said = words
 }
 
 func (p *peer) decide(receipt *pb.Receipt) {

@@ -39,6 +39,8 @@ func (t *trainer) catchUp() bool {
 	}
 	if p.archivist == nil {
 		p.member.MeetTrainer()
+	} else if t.model.at != nil {
+		w.judge.shown(p, t.model)
 	}
 	leg, _ := t.replica.Next(p.clock(), t.word(t.model)) // after an error it asks again
 	p.tend()
