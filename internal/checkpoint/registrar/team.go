@@ -69,7 +69,7 @@ func (s *stage) isCandidate(p *Peer, step uint64) bool {
 	if save := s.saveOf(p, step); save != nil {
 		return !differ(save.Sketch, s.receipts[step+1].GetSketch())
 	}
-	return s.canReplay(p, step) && !p.Full
+	return !p.Full && (s.canReplay(p, step) || (p.Computes && s.hasState(p) && p.Trainer.Step == step))
 }
 
 func differ(a, b *pb.Sketch) bool {
@@ -79,6 +79,7 @@ func differ(a, b *pb.Sketch) bool {
 // teams lists those that could make the stage's file of a step, and would better what the ledger has. The best is first.
 func (s *stage) teams(step uint64) (teams []team) {
 	var members []*Peer
+	var lastResort []team // an archive that has passed a lost result
 	for _, p := range those(s.peers, func(p *Peer) bool { return s.isCandidate(p, step) }) {
 		switch {
 		case !p.Archive:
@@ -87,6 +88,8 @@ func (s *stage) teams(step uint64) (teams []team) {
 			teams = append(teams, team{p.id(), p.id(), pb.Checkpoint_BASIS_MIGRATED})
 		case s.canReplay(p, step):
 			teams = append(teams, team{p.id(), p.id(), pb.Checkpoint_BASIS_ARCHIVE})
+		default:
+			lastResort = append(lastResort, team{p.id(), p.id(), pb.Checkpoint_BASIS_ONCE})
 		}
 	}
 	if len(members) > 1 {
@@ -96,7 +99,7 @@ func (s *stage) teams(step uint64) (teams []team) {
 	}
 	faults := func(t team) int { return s.faults[t.author].count + s.faults[t.checker].count }
 	slices.SortStableFunc(teams, func(a, b team) int { return cmp.Compare(faults(a), faults(b)) })
-	return slices.DeleteFunc(teams, func(t team) bool { return gradeOf(t.basis) <= s.recorded(step) })
+	return slices.DeleteFunc(append(teams, lastResort...), func(t team) bool { return gradeOf(t.basis) <= s.recorded(step) })
 }
 
 // hasTrained is true of anybody in a rollback, which has no members.

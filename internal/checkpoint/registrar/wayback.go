@@ -40,7 +40,7 @@ func (s *stage) spans(now time.Time) (spans []*pb.Span) {
 		if p.MakesFirst {
 			spans = append(spans, &pb.Span{})
 		}
-		if p.Stuck && s.hasState(p) {
+		if p.Stuck && s.hasState(p) && s.isBehind(p.Trainer.Step) { // a custodian is stuck too, though its trainer has passed what is lost
 			spans, stuckAt = append(spans, &pb.Span{FromStep: p.Trainer.Step, ToStep: p.Trainer.Step}), max(stuckAt, p.Trainer.Step)
 		}
 	}
@@ -87,8 +87,12 @@ func (l *line) watch(now time.Time) {
 }
 
 func (s *stage) describe(now time.Time) *pb.ArchiveGlance_Loss {
+	takes := countingTakes
+	if slices.ContainsFunc(s.peers, func(p *Peer) bool { return s.hasPassed(p, s.changedAt()) }) {
+		takes = s.patience() // a live replica's checkpoint may yet spare those steps
+	}
 	loss := &pb.ArchiveGlance_Loss{
-		At: &pb.Position{Stage: s.index, Step: s.reach}, AllStages: s.config.Pipelined, Counting: s.view.Incomplete || now.Sub(s.reachAt) < countingTakes,
+		At: &pb.Position{Stage: s.index, Step: s.reach}, AllStages: s.config.Pipelined, Counting: s.view.Incomplete || now.Sub(s.reachAt) < takes,
 	}
 	for _, m := range s.receipts[s.changedAt()].GetMembers() {
 		if find(s.stock, m.Id) == nil {

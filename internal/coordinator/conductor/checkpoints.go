@@ -75,13 +75,16 @@ func (c *Conductor) withStandings() (ids []uint64) {
 	return ids
 }
 
+// A conductor that hears no volunteer calls none dead. But an archive's checkpoint does not wait for them longer than this.
+const unheardAfter = 10 * time.Second
+
 func (c *Conductor) view(now time.Time) registrar.View {
 	view := registrar.View{Controls: c.controls, Incomplete: now.Sub(c.bornAt) < archiveSilentAfter}
 	for _, s := range c.stages {
 		view.ResultBytes = append(view.ResultBytes, s.resultBytes())
 	}
 	for _, v := range c.volunteers {
-		if v.last.GetStanding() != nil && v.serves(now) {
+		if v.last.GetStanding() != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
 			view.Peers = append(view.Peers, &registrar.Peer{
 				Standing: v.last.Standing, Holder: &pb.Source_Holder{Id: v.id, Address: v.address(), Relay: v.relay()}, Name: v.name, Stage: c.advisedStage(v),
 				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely,
