@@ -40,7 +40,6 @@ type cache struct {
 	keepAfter     uint64 // the results of later steps stay, however old
 	keepsRestored bool
 	budgetBytes   int64    // for the results that are kept for others
-	mostSteps     uint64   // likewise, or 0
 	followed      []uint64 // the last few steps that the member was in
 	lent          *Result  // the last that a trainer was given, while it may have yet to open it
 	lentAt        time.Time
@@ -165,16 +164,6 @@ func (m *Member) BeginSyncsAfter(step uint64) (due []*Result) {
 	return due
 }
 
-// HeldSteps lists the steps of which it has a whole result.
-func (m *Member) HeldSteps() (steps []uint64) {
-	for _, r := range m.cache.results {
-		if r.whole() {
-			steps = append(steps, r.step)
-		}
-	}
-	return steps
-}
-
 // Has is Find for the name that a vector, or an index, has on the wire.
 func (m *Member) Has(step, name uint64) bool {
 	named := func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }
@@ -204,9 +193,6 @@ func (m *Member) KeepWithin(budgetBytes int64) {
 	m.cache.budgetBytes = min(budgetBytes, keptBudgetBytes)
 }
 
-// KeepAtMost does the same by their number. With 0 there is no such limit.
-func (m *Member) KeepAtMost(steps uint64) { m.cache.mostSteps = min(steps, keptSteps) }
-
 // Lend keeps a result that a trainer is about to be given. A peer that wakes up goes through many steps in a moment.
 func (m *Member) Lend(now time.Time, r *Result) { m.cache.lent, m.cache.lentAt = r, now }
 
@@ -220,7 +206,7 @@ func (a *cache) prune() {
 		a.followed = append(a.followed[max(0, len(a.followed)-recentSteps):], now)
 	}
 	maps.DeleteFunc(a.owed, func(_, step uint64) bool { return step+owedSteps < now })
-	asKeeper := int64(cmp.Or(a.mostSteps, a.stepsToKeep(now)))
+	asKeeper := int64(a.stepsToKeep(now))
 	a.remove(func(r *Result) bool {
 		if r.step+1 < now {
 			r.dropDecoding() // no trainer has come for it

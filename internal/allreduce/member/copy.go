@@ -51,16 +51,6 @@ func (m *Member) DropCopy(c *Copy) {
 // EndSync is that of its Result, which may no longer be whole.
 func (c *Copy) EndSync(ok bool) { c.result.EndSync(ok) }
 
-// BeginReplayedSyncs returns the replayed results that the caller should sync. Their keepers may all be lost by now.
-func (m *Member) BeginReplayedSyncs() (due []*Result) {
-	for _, c := range m.cache.copies {
-		if r := c.Result(); r != nil && c.IsReplayed && r.BeginSync() {
-			due = append(due, r)
-		}
-	}
-	return due
-}
-
 // StopFetching takes back what was asked for a copy. A holder answers in order, so that would hold up the next fetch.
 func (m *Member) StopFetching(c *Copy) {
 	if c.index != nil {
@@ -82,28 +72,6 @@ func (m *Member) StopFetching(c *Copy) {
 // HeldBytes is about how much of the copy is here.
 func (c *Copy) HeldBytes() int64 {
 	return c.result.layout.Offset(c.result.layout.Chunks() - c.result.missing)
-}
-
-// IsLackedBy reports whether a holder has told the fetch under way that it does not have the copy.
-func (c *Copy) IsLackedBy(id uint64) bool {
-	return c.fetch != nil && slices.ContainsFunc(c.fetch.holders, func(h *holder) bool { return h.id == id && h.lacks })
-}
-
-// AskFirst puts the holders that are heard ahead of the others, until each has been asked.
-// Every dead one in the line would hold a small result up for holderPatience.
-func (c *Copy) AskFirst(isHeard func(id uint64) bool) {
-	if c.fetch == nil || !slices.ContainsFunc(c.fetch.holders, func(h *holder) bool { return h.heardAt.IsZero() && isHeard(h.id) }) {
-		return
-	}
-	var heard, others []*holder
-	for _, h := range c.fetch.holders {
-		if h.given > 0 || isHeard(h.id) {
-			heard = append(heard, h)
-		} else {
-			others = append(others, h)
-		}
-	}
-	c.fetch.holders = append(heard, others...)
 }
 
 // FetchCopy is Fetch for a copy, and before that for its index. The holders may change from call to call; the best come first.

@@ -1,10 +1,8 @@
 package member
 
 import (
-	"bytes"
 	"slices"
 
-	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -33,11 +31,6 @@ func (m *Member) spoilt() (all []*Result) {
 
 // HasSpoilt reports whether a kept result has lost chunks.
 func (m *Member) HasSpoilt() bool { return len(m.spoilt()) > 0 }
-
-// MayReread reports whether that is so of a receipt's.
-func (m *Member) MayReread(receipt *pb.Receipt) bool {
-	return slices.ContainsFunc(m.spoilt(), func(r *Result) bool { return r.step == receipt.Step && bytes.Equal(r.digest[:], receipt.Digest) })
-}
 
 // Rereadings returns one for each kept result that is spoilt. Run it, and then End it.
 func (m *Member) Rereadings() (all []*Rereading) {
