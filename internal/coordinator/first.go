@@ -27,7 +27,7 @@ type missing struct {
 }
 
 // AgreeOnFirstWeights names a stage's first weights, after heeding what the request offers or fixes.
-// It only reads for a key that has no seat in the stage.
+// It only reads for a key that has no seat in the stage, unless that is an archive.
 func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.FirstWeightsRequest) (*pb.FirstWeightsReply, error) {
 	if _, err := c.client(ctx, identity.Peer, identity.Coordinator); err != nil {
 		return nil, err
@@ -64,8 +64,8 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 
 func (c *Coordinator) agree(ctx context.Context, key claims.Key, request *pb.FirstWeightsRequest) (told *pb.FirstWeights, inUse bool, err error) {
 	begun, open, err := c.progress(ctx, request.Stage)
-	var seated bool
-	if err == nil && (request.Offer != nil || request.Fix != nil) {
+	seated := key.Name == identity.ArchiveName
+	if err == nil && !seated && (request.Offer != nil || request.Fix != nil) {
 		seated, err = c.isSeated(ctx, key.ID, request.Stage, open)
 	}
 	if err != nil {

@@ -26,6 +26,8 @@ type vote struct {
 	name   string
 	sketch *pb.Sketch
 	binds  bool
+	// torn means that the key has shown another state too, as one may that has restarted. It is then like no other.
+	torn bool
 }
 
 // Others are what bears on a count beside the votes.
@@ -50,20 +52,26 @@ type Tally struct {
 
 // Vote takes a key's sketch, if it is sound. One that binds came with the hand-in that counts, and no other replaces it.
 func (b *Ballot) Vote(id uint64, name string, sketch *pb.Sketch, binds bool) {
-	was, has := b.votes[id]
-	if was.binds || (has && !binds) || drift.Check(sketch) != nil {
+	if drift.Check(sketch) != nil {
 		return
 	}
 	if b.votes == nil {
 		b.votes = map[uint64]vote{}
 	}
-	b.votes[id], b.counted = vote{name, sketch, binds}, false
+	was, has := b.votes[id]
+	now := was
+	if now.torn = was.torn || (has && !agree(was.sketch, sketch)); !has || (binds && !was.binds) {
+		now.name, now.sketch, now.binds = name, sketch, binds
+	}
+	b.votes[id], b.counted = now, b.counted && now == was
 }
 
 // Unbound returns a ballot with the same votes, which later hand-ins may replace.
 func (b *Ballot) Unbound() (kept Ballot) {
-	for id, v := range b.votes {
-		kept.Vote(id, v.name, v.sketch, false)
+	kept.votes = maps.Clone(b.votes)
+	for id, v := range kept.votes {
+		v.binds = false
+		kept.votes[id] = v
 	}
 	return kept
 }
@@ -94,20 +102,27 @@ func (b *Ballot) Count(others Others) Tally {
 	}
 	camps, isLikeArchive := b.camps(others.Archive)
 	t, votes := Tally{Camps: camps, Settled: others.ToCome == 0}, len(b.votes)
-	switch hasMost := votes > 0 && 2*len(camps[0].Voters) > votes+others.ToCome; {
-	case votes < others.Unsketched+others.ToCome && !isLikeArchive, votes == 0: // or one key could have all refused in a run that only averages
+	switch hasMost := len(camps) > 0 && 2*len(camps[0].Voters) > votes+others.ToCome; {
+	case votes == 0, votes == 1 && others.Unsketched+others.ToCome > 1: // or one key could have all refused in a run that only averages
 	case isLikeArchive || (hasMost && others.Archive == nil):
 		t.Settled, t.Winner = true, camps[0]
 	default:
 		t.Tied, t.Contradicted = t.Settled, t.Settled && others.Archive != nil
 	}
+	for _, id := range b.keys(true) {
+		t.Camps = append(t.Camps, &pb.Camp{Sketch: b.Of(id), Voters: []*pb.Volunteer{{Id: id, Name: b.votes[id].name}}})
+	}
 	b.counted, b.others, b.tally = true, others, t
 	return t
 }
 
-// camps sorts the votes. If any is like the archive's sketch, those make the first camp.
+func (b *Ballot) keys(torn bool) []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.votes)), func(id uint64) bool { return b.votes[id].torn != torn })
+}
+
+// camps sorts the votes that are not torn. If any is like the archive's sketch, those make the first camp.
 func (b *Ballot) camps(archive *pb.Sketch) (camps []*pb.Camp, isLikeArchive bool) {
-	ids := slices.Sorted(maps.Keys(b.votes))
+	ids := b.keys(false)
 	votes := make([]*pb.Sketch, len(ids))
 	for i, id := range ids {
 		votes[i] = b.votes[id].sketch

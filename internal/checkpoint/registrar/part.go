@@ -178,7 +178,7 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	}
 	for _, p := range slices.Compact([]*Peer{author, checker}) {
 		if s.saveOf(p, s.step) == nil || (theirs != nil && own != nil) {
-			s.blame(p, func(*fault) {})
+			s.blame(p, func(f *fault) { f.unsaved = s.saveOf(p, s.step) == nil && author != checker })
 		}
 	}
 	s.timeouts++

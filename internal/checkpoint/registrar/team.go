@@ -39,6 +39,7 @@ type fault struct {
 	step        uint64
 	disagreedIn uint64 // an attempt, or 0
 	disagreedAt time.Time
+	unsaved     bool // it has let its time pass without so much as a save, which is nobody else's doing
 	lapsed      bool // as a custodian
 	isNews      bool // no checkpoint has been written since
 }
@@ -69,7 +70,7 @@ func (s *stage) isCandidate(p *Peer, step uint64) bool {
 	if save := s.saveOf(p, step); save != nil {
 		return !differ(save.Sketch, s.receipts[step+1].GetSketch())
 	}
-	return s.canReplay(p, step) && !p.Full
+	return s.canReplay(p, step) && !p.Full && (p.Archive || !s.faults[p.id()].unsaved)
 }
 
 func differ(a, b *pb.Sketch) bool {
@@ -153,7 +154,7 @@ func (s *stage) hasCompany(now time.Time, id uint64) bool {
 		if !isHeard {
 			at = s.bornAt
 		}
-		return m.Id != id && now.Sub(at) < goneAfter
+		return m.Id != id && !s.faults[m.Id].unsaved && now.Sub(at) < goneAfter
 	})
 }
 

@@ -90,6 +90,9 @@ func (s *stage) describe(now time.Time) *pb.ArchiveGlance_Loss {
 	loss := &pb.ArchiveGlance_Loss{
 		At: &pb.Position{Stage: s.index, Step: s.reach}, AllStages: s.config.Pipelined, Counting: s.view.Incomplete || now.Sub(s.reachAt) < countingTakes,
 	}
+	loss.Counting = loss.Counting || slices.ContainsFunc(s.peers, func(p *Peer) bool {
+		return p.Archive && !p.Stuck && !p.Full && (len(p.Spans) > 0 || p.Fetching != nil)
+	})
 	for _, m := range s.receipts[s.changedAt()].GetMembers() {
 		if find(s.stock, m.Id) == nil {
 			loss.Awaited = append(loss.Awaited, m.Name)

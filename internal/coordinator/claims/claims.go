@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // enoughBackers make a claim stand for good, so that the thousands after them need no write.
@@ -111,7 +112,7 @@ func (s Stage) standing(kept *pb.FirstWeights) *pb.FirstWeights {
 	return &pb.FirstWeights{Snapshot: kept.Snapshot, Author: kept.Author, AuthorId: kept.AuthorId}
 }
 
-// Heed returns what a seated peer's request makes of the first weights. That is kept itself if nothing changes.
+// Heed returns what the request of a seated peer or an archive makes of the first weights. That is kept itself if nothing changes.
 func (s Stage) Heed(kept *pb.FirstWeights, request *pb.FirstWeightsRequest, key Key) *pb.FirstWeights {
 	standing := s.standing(kept)
 	next := recipe.FirstWeights(standing, request, key.Name)
@@ -120,6 +121,9 @@ func (s Stage) Heed(kept *pb.FirstWeights, request *pb.FirstWeightsRequest, key 
 	case fixes && (!standing.Fixed || lacks(standing.Backers, key)):
 		next = proto.CloneOf(next)
 		next.AuthorId, next.Backers = standing.AuthorId, append(next.Backers, key.ID)
+	case key.Name == identity.ArchiveName && request.Offer != nil && !standing.GetFixed() && standing.GetAuthor() != key.Name:
+		// The organiser's own are better than any volunteer's.
+		next = &pb.FirstWeights{Snapshot: request.Offer, Author: key.Name, AuthorId: key.ID}
 	case next == standing || (standing != nil && !s.IsLost(standing.Snapshot)):
 		return kept
 	default:

@@ -32,13 +32,14 @@ func TestNoTimerGivesUpTheStepsOfSilentHolders(t *testing.T) {
 func TestTheStatesOfAKeyThatHasNotIntroducedItselfAreOfferedToNobody(t *testing.T) {
 	s := newScript(t, fastLink)
 	s.config.LastReceipts = []*pb.Receipt{{Step: 10, Plan: 1}}
+	s.config.Checkpoints = []*pb.Checkpoint{{Step: 10, Settled: true, Files: []*pb.Checkpoint_File{{SizeBytes: 1}}}}
 	s.takeOver()
 	s.peers[0].idle = true
 	s.play(5*time.Second, waiting)
 	forged := &pb.Standing{Saved: []*pb.Snapshot{{Step: 10, SizeBytes: 1}}}
 	s.Hear(s.now, Arrival{ID: 7, Report: &pb.Report{Life: 1, Number: 1, Address: "open:7400", Standing: forged}})
 	s.Tick(s.now.Add(paceEvery))
-	if sources := s.census.Advise(&pb.Standing{}, s.position(), 1).Sources; len(sources) > 0 {
+	if sources := s.registrar.Advise(1, &pb.Standing{}, 0).Checkpoints[0].Source.Holders; len(sources) > 0 {
 		t.Errorf("it offers %v", sources)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
@@ -18,7 +17,7 @@ func playBeside(t *testing.T, members int, copied uint64, answer func(since time
 	s.takeOver()
 	began := s.now
 	for number := uint64(1); s.outcome == nil && s.now.Sub(began) < 3*scriptedDeadline; number++ {
-		report := &pb.ArchiveReport{Stages: []*pb.Standing{{Trainer: &pb.Position{Step: copied}}}}
+		report := &pb.ArchiveReport{Stages: []*pb.Standing{{Spans: []*pb.Span{{ToStep: copied}}}}}
 		if answer(s.now.Sub(began), report, s.offer().GetSnapshot()) {
 			s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
 		}
@@ -78,7 +77,7 @@ func TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult(t *testing.T) {
 
 func TestNoCommitWaitsForAnArchiveThatCannotTakeItsResult(t *testing.T) {
 	for name, spoil := range map[string]func(*pb.ArchiveReport){
-		"has no copy":     func(r *pb.ArchiveReport) { r.Stages[0].Trainer = nil },
+		"has no copy":     func(r *pb.ArchiveReport) { r.Stages[0].Spans = nil },
 		"is stuck":        func(r *pb.ArchiveReport) { r.Stages[0].Stuck = true },
 		"cannot write":    func(r *pb.ArchiveReport) { r.Trouble = &pb.DiskTrouble{WriteError: "full"} },
 		"gets no chunk":   func(r *pb.ArchiveReport) { r.FailingDeposits = []uint32{0} },
@@ -120,7 +119,7 @@ func TestAnArchiveThatHangsHoldsUpOneStepOnly(t *testing.T) {
 		began := s.now
 		for s.outcome = nil; s.outcome == nil && s.now.Sub(began) < 3*scriptedDeadline; s.play(paceEvery, s.holding) {
 			number++
-			report := &pb.ArchiveReport{Stages: []*pb.Standing{{Trainer: &pb.Position{Step: 20}}}, WorkDone: workDone}
+			report := &pb.ArchiveReport{Stages: []*pb.Standing{{Spans: []*pb.Span{{ToStep: 20}}}}, WorkDone: workDone}
 			s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
 		}
 		if len(s.outcome.GetMembers()) != 1 {
@@ -139,25 +138,6 @@ func TestAnArchiveThatHangsHoldsUpOneStepOnly(t *testing.T) {
 	}
 }
 
-func TestALoneMemberWaitsForAnArchiveThatHasYetToHearOfItsFirstState(t *testing.T) {
-	for _, c := range []struct {
-		saved *pb.Snapshot
-		waits bool
-	}{{&pb.Snapshot{Step: 20}, true}, {&pb.Snapshot{Step: 20, Sketch: sketchOf(1)}, true}, {&pb.Snapshot{Step: 19, Sketch: sketchOf(1)}, false}, {&pb.Snapshot{}, false}} {
-		s := newScript(t, fastLink)
-		s.config.LastReceipts = []*pb.Receipt{{Step: 20, Members: []*pb.Receipt_Member{{Id: 1}}}}
-		s.peers[0].standing = &pb.Standing{Trainer: &pb.Position{Step: 20}, Saved: []*pb.Snapshot{c.saved}}
-		s.takeOver()
-		for number, began := uint64(1), s.now; s.outcome == nil && s.now.Sub(began) < scriptedDeadline/2; number++ {
-			s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: &pb.ArchiveReport{Stages: []*pb.Standing{{}}}}})
-			s.play(paceEvery, s.holding)
-		}
-		if waits := s.outcome == nil; waits != c.waits {
-			t.Errorf("with the state %v, the outcome is %v", c.saved, s.outcome)
-		}
-	}
-}
-
 // It always seems to get on, and never has the result.
 func TestNoArchiveCanMakeAStepAbort(t *testing.T) {
 	for members, longest := range map[int]time.Duration{1: scriptedDeadline*3/2 + 4*time.Second, 2: scriptedDeadline + 2*time.Second, 3: time.Second} {
@@ -169,7 +149,7 @@ func TestNoArchiveCanMakeAStepAbort(t *testing.T) {
 			began := s.now
 			for s.outcome = nil; s.outcome == nil && s.now.Sub(began) < 3*scriptedDeadline; s.play(paceEvery, s.holding) {
 				number++
-				report := &pb.ArchiveReport{Stages: []*pb.Standing{{Trainer: &pb.Position{Step: s.last.Step}}}, WorkDone: number}
+				report := &pb.ArchiveReport{Stages: []*pb.Standing{{Spans: []*pb.Span{{ToStep: s.last.Step}}}}, WorkDone: number}
 				s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
 			}
 			if len(s.outcome.GetMembers()) != members || s.now.Sub(began) > longest {
@@ -184,6 +164,8 @@ func TestNoArchiveCanMakeAStepAbort(t *testing.T) {
 	}
 }
 
+var firstWeights = &pb.Snapshot{Digest: []byte{1}, SizeBytes: 4}
+
 // waitsForEmptyArchive plays the step after a receipt beside an archive without a copy. It returns whether that is still
 // undecided near the deadline, and what the archive is given to begin with.
 func waitsForEmptyArchive(t *testing.T, members int, last *pb.Receipt, standing *pb.Standing) (bool, *pb.Source) {
@@ -191,34 +173,32 @@ func waitsForEmptyArchive(t *testing.T, members int, last *pb.Receipt, standing 
 	for _, p := range s.peers {
 		p.standing = standing
 	}
-	if last != nil {
-		s.config.LastReceipts = []*pb.Receipt{last}
-		s.takeOver()
-	}
+	s.config.LastReceipts = []*pb.Receipt{last}
+	s.takeOver()
+	s.FirstWeights([]*pb.FirstWeights{{Snapshot: firstWeights}})
 	for number, began := uint64(1), s.now; s.outcome == nil && s.now.Sub(began) < scriptedDeadline*3/4; number++ {
 		s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: &pb.ArchiveReport{Stages: []*pb.Standing{{}}}}})
 		s.play(paceEvery, s.holding)
 	}
-	return s.outcome == nil, s.deposit().first
+	return s.outcome == nil, s.registrar.Advise(99, &pb.Standing{}, 0).Checkpoints[0].Source
 }
 
 func TestTheFirstStepOfASmallStageWaitsForAnArchiveThatIsGivenItsFirstWeights(t *testing.T) {
-	first, other := &pb.Snapshot{Digest: []byte{1}, SizeBytes: 4}, &pb.Snapshot{Digest: []byte{2}, SizeBytes: 4}
+	other := &pb.Snapshot{Digest: []byte{2}, SizeBytes: 4}
 	for members := 1; members <= 3; members++ {
-		waits, given := waitsForEmptyArchive(t, members, nil, &pb.Standing{Trainer: &pb.Position{}, First: first, Saved: []*pb.Snapshot{other, first}})
-		if waits != (members < 3) || (waits && (!checkpoint.Same(given.GetSnapshot(), first) || len(given.Holders) != members)) {
+		waits, given := waitsForEmptyArchive(t, members, nil, &pb.Standing{Trainer: &pb.Position{}, Saved: []*pb.Snapshot{other, firstWeights}})
+		if waits != (members < 3) || given.Snapshot != firstWeights || len(given.Holders) != members {
 			t.Errorf("that %d members wait is %v, and the archive is given %v", members, waits, given)
 		}
 	}
-	if waits, _ := waitsForEmptyArchive(t, 1, nil, &pb.Standing{Trainer: &pb.Position{}, First: first, Saved: []*pb.Snapshot{other}}); waits {
+	if waits, _ := waitsForEmptyArchive(t, 1, nil, &pb.Standing{Trainer: &pb.Position{}, Saved: []*pb.Snapshot{other}}); waits {
 		t.Error("it waits, though its member lacks the first weights")
 	}
 }
 
-// Its holder has been a member of no step yet, as all have aborted.
 func TestNoStepWaitsLongForAnArchiveToTakeAStateThatItIsNotOffered(t *testing.T) {
 	last := &pb.Receipt{Step: 3, Aborted: "so", AbortsBefore: 2, Sketched: true}
-	if waits, _ := waitsForEmptyArchive(t, 1, last, &pb.Standing{Trainer: &pb.Position{Step: 3}, Saved: []*pb.Snapshot{{Step: 2}}}); waits {
+	if waits, _ := waitsForEmptyArchive(t, 1, last, &pb.Standing{Trainer: &pb.Position{Step: 3}, Saves: []*pb.Save{{Snapshot: &pb.Snapshot{Step: 2}}}}); waits {
 		t.Error("it waits")
 	}
 }
@@ -263,7 +243,7 @@ func TestALoneMemberWaitsAMomentForAnArchiveThatNoReceiptShows(t *testing.T) {
 		began := s.now
 		for number := uint64(1); s.outcome == nil && s.now.Sub(began) < 4*time.Second; number++ {
 			if offer := s.offer().GetSnapshot(); hasArchive && offer != nil && s.now.Sub(began) >= 2*time.Second {
-				report := &pb.ArchiveReport{Stages: []*pb.Standing{{Trainer: &pb.Position{Step: 20}}}, Deposits: []*pb.Snapshot{offer}}
+				report := &pb.ArchiveReport{Stages: []*pb.Standing{{Spans: []*pb.Span{{ToStep: 20}}}}, Deposits: []*pb.Snapshot{offer}}
 				s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
 			}
 			s.play(paceEvery, s.holding)

@@ -105,7 +105,10 @@ func (p *puppet) report() *pb.Report {
 
 func standingAt(stage uint32, step uint64) *pb.Standing {
 	snapshot := &pb.Snapshot{Stage: stage, Step: step, Digest: make([]byte, len(vector.Digest{})), SizeBytes: 1e6}
-	return &pb.Standing{Trainer: &pb.Position{Stage: stage, Step: step}, Saved: []*pb.Snapshot{snapshot}}
+	return &pb.Standing{
+		Trainer: &pb.Position{Stage: stage, Step: step}, Saved: []*pb.Snapshot{snapshot}, Saves: []*pb.Save{{Snapshot: snapshot}}, Computes: true,
+		Spans: []*pb.Span{{Stage: stage, ToStep: step}}, Verdict: &pb.Verdict{Compared: snapshot},
+	}
 }
 
 func puppetsTag(s *pb.Schedule) uint64 {

@@ -6,18 +6,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestOneKeysSketchesDoNotStopAStageThatHasNone(t *testing.T) {
-	ownTie := &pb.Receipt{Aborted: "tied", Sketched: true, Tie: drift.Tie{{Id: 1}}}
+	ownTie := &pb.Receipt{Aborted: "tied", Tie: []*pb.Volunteer{{Id: 1}}}
 	for name, prepare := range map[string]func(*script){
 		"sends one": func(s *script) { s.peers[0].sketch = sketchOf(1) },
 		"contradicts itself": func(s *script) {
 			s.peers[0].sketch = sketchOf(1)
-			s.ballot.testify(s.seats[0].volunteer, sketchOf(2), nil)
+			s.ballot.Vote(1, "", sketchOf(2), false)
 		},
 		"has tied with itself": func(s *script) { s.last = ownTie },
 		"has tied with itself, and is revoked": func(s *script) {
@@ -29,7 +28,7 @@ func TestOneKeysSketchesDoNotStopAStageThatHasNone(t *testing.T) {
 		prepare(s)
 		s.play(time.Second, waiting)
 		s.play(2*scriptedDeadline, s.holding)
-		if r := s.outcome; len(r.GetMembers()) < 2 || r.Sketched || r.Sketch != nil || r.LoneSketch != nil {
+		if r := s.outcome; len(r.GetMembers()) < 2 || r.Sketched || r.Sketch != nil {
 			t.Errorf("if a key %s, the outcome is %v", name, r)
 		}
 	}
@@ -37,7 +36,7 @@ func TestOneKeysSketchesDoNotStopAStageThatHasNone(t *testing.T) {
 
 func TestHandInsWithoutSketchesAreRefusedInAStageThatHasAgreedOnOne(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink)
-	s.last, s.step = &pb.Receipt{Step: 20, AgreedStep: 19, Sketch: sketchOf(1), Sketched: true}, 21
+	s.last, s.step = &pb.Receipt{Step: 20, Sketch: sketchOf(1), Sketched: true}, 21
 	s.peers[0].sketch = sketchOf(1)
 	s.play(time.Second, waiting)
 	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetDropped()) != 2 {
@@ -49,21 +48,20 @@ func TestTrainersWithoutSketchesDoNotKeepTheOthersFromBeingCompared(t *testing.T
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink, fastLink, fastLink)
 	s.peers[0].sketch, s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1), sketchOf(2)
 	s.play(time.Second, waiting)
-	if s.play(2*scriptedDeadline, s.holding); !drift.WasRefused(s.outcome, 3) || !s.outcome.IsAgreed() {
+	if s.play(2*scriptedDeadline, s.holding); !wasRefused(s.outcome, 3) || !s.outcome.Sketched {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
 
-// Sketches that differ by a little more than the tolerance are votes of their own, and agree once that is widened.
 func TestOneKeyIsNoCampOfSeveral(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink)
 	s.last, s.step = &pb.Receipt{Step: 100}, 101
-	s.peers[0].sketch, s.peers[0].standing = sketchOf(2), &pb.Standing{Trainer: &pb.Position{Step: 100}, ReplayedSteps: 100}
+	s.peers[0].sketch, s.peers[0].standing = sketchOf(2), &pb.Standing{Trainer: &pb.Position{Step: 100}}
 	s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1)
-	s.ballot.testify(s.seats[0].volunteer, sketchOf(2.003), nil)
-	s.ballot.testify(s.seats[0].volunteer, sketchOf(1.997), nil)
+	s.ballot.Vote(1, "", sketchOf(2.001), false)
+	s.ballot.Vote(1, "", sketchOf(2.002), false)
 	s.play(time.Second, waiting)
-	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 2 || !drift.WasRefused(s.outcome, 1) {
+	if s.play(2*scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 2 || !wasRefused(s.outcome, 1) {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
@@ -222,7 +220,7 @@ func TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep(t *testing.T) {
 		for _, p := range s.peers {
 			p.idle, p.shift = false, nil
 		}
-		if s.play(scriptedDeadline, s.holding); s.outcome == nil || (s.outcome.Aborted == "") != excused || !drift.WasRefused(s.outcome, 3) {
+		if s.play(scriptedDeadline, s.holding); s.outcome == nil || (s.outcome.Aborted == "") != excused || !wasRefused(s.outcome, 3) {
 			t.Errorf("if being excused is %v, the outcome is %v", excused, s.outcome)
 		}
 	}
@@ -243,7 +241,7 @@ func sitOutProbation(t *testing.T, leadersChange bool) {
 		if s.seats[liar].probation == 0 {
 			s.peers[liar].sketch = sketchOf(2)
 		}
-		if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "" && !drift.WasRefused(s.outcome, liar+1)) {
+		if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "" && !wasRefused(s.outcome, liar+1)) {
 			t.Fatalf("the outcome is %v", s.outcome)
 		}
 		if s.outcome.Aborted != "" {

@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const (
-	oldKeeper, newcomer, theArchive = 1, 2, 9
-	archivedStep, lostStep          = 7, 10
+	oldKeeper, newcomer, theArchive        = 1, 2, 9
+	checkpointStep, archivedStep, lostStep = 2, 7, 10
 )
 
 // An outage is a stage whose one keeper has gone silent with steps that the archive lacks. A newcomer is stuck.
@@ -23,15 +23,29 @@ type outage struct {
 	now     time.Time
 	reports map[uint64]*pb.Report
 	stored  []*pb.Receipt
-	aborted uint64 // a step in the ledger, or 0
+	named   []*pb.Checkpoint
 }
 
-func stuckAt(stage uint32, step uint64, saved ...*pb.Snapshot) *pb.Standing {
-	return &pb.Standing{Trainer: &pb.Position{Stage: stage, Step: step}, Stuck: true, Saved: saved}
+// fileOf is a stage's file of the checkpoint of a step.
+func fileOf(stage uint32, step uint64) *pb.Snapshot {
+	return &pb.Snapshot{Stage: stage, Step: step, Digest: []byte{byte(step)}, SizeBytes: 1}
+}
+
+func checkpointOf(stages uint32, step uint64, basis pb.Checkpoint_Basis) *pb.Checkpoint {
+	record := &pb.Checkpoint{Step: step, Settled: basis == pb.Checkpoint_BASIS_TWO_KEYS}
+	for stage := range stages {
+		record.Files = append(record.Files, &pb.Checkpoint_File{Stage: stage, Digest: fileOf(stage, step).Digest, SizeBytes: 1, Basis: basis})
+	}
+	return record
+}
+
+// stuckAt has the checkpoint, and the results up to a step.
+func stuckAt(stage uint32, step uint64) *pb.Standing {
+	return &pb.Standing{Stuck: true, Saved: []*pb.Snapshot{fileOf(stage, checkpointStep)}, Spans: []*pb.Span{{Stage: stage, FromStep: checkpointStep, ToStep: step}}}
 }
 
 func keptReceipt(stage uint32, step uint64) *pb.Receipt {
-	return &pb.Receipt{Stage: stage, Step: step, Plan: 1, Members: []*pb.Receipt_Member{{Id: oldKeeper, Name: "ada"}}}
+	return &pb.Receipt{Stage: stage, Step: step, Plan: 1, Members: []*pb.Receipt_Member{{Id: oldKeeper, Name: "ada"}}, InheritedStep: new(uint64(0))}
 }
 
 func outageConfig(state pb.Controls_State, stages uint32) Config {
@@ -43,6 +57,7 @@ func outageConfig(state pb.Controls_State, stages uint32) Config {
 		seats := &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: []uint64{newcomer + uint64(stage)}}}}
 		config.Plans[0].Stages, config.LastReceipts = append(config.Plans[0].Stages, seats), append(config.LastReceipts, keptReceipt(stage, lostStep))
 	}
+	config.Checkpoints = []*pb.Checkpoint{checkpointOf(stages, checkpointStep, pb.Checkpoint_BASIS_TWO_KEYS)}
 	if stages > 1 {
 		config.Settings.Pipeline = &pb.Pipeline{Microbatches: 1}
 	}
@@ -52,8 +67,6 @@ func outageConfig(state pb.Controls_State, stages uint32) Config {
 func newOutage(state pb.Controls_State, stages uint32) *outage {
 	now := time.Unix(1e9, 0)
 	c := New(now, outageConfig(state, stages))
-	inOfficeSince := slices.Repeat([]*pb.Receipt{{Step: archivedStep}}, int(stages))
-	c.losses.Watch(now, checkpoint.Take(nil, inOfficeSince), &c.archives, nil, time.Second)
 	return &outage{Conductor: c, now: now, reports: map[uint64]*pb.Report{
 		newcomer:   {Standing: stuckAt(0, archivedStep)},
 		theArchive: {Archive: &pb.ArchiveReport{Stages: []*pb.Standing{stuckAt(0, archivedStep)}}},
@@ -69,13 +82,13 @@ func (o *outage) wait() (rollbacks []string) {
 		}
 		o.Tick(o.now)
 		for _, at := range o.Unread() {
-			receipt := keptReceipt(at.Stage, at.Step)
-			if at.Step == o.aborted {
-				receipt.Aborted, receipt.Members = "so", nil
-			}
-			o.Learn(receipt)
+			o.Learn(keptReceipt(at.Stage, at.Step))
 		}
-		o.stored = append(o.stored, o.Drain().Receipts...)
+		out := o.Drain()
+		for _, record := range out.Checkpoints {
+			o.Named(o.now, record)
+		}
+		o.stored, o.named = append(o.stored, out.Receipts...), append(o.named, out.Checkpoints...)
 	}
 	for _, receipt := range o.stored {
 		if back := receipt.Rollback(); back != nil {
@@ -122,7 +135,6 @@ func TestAStageWhoseHoldersAreGoneForGoodGoesOnUnaided(t *testing.T) {
 }
 
 func TestAStoppedRunsRollbackIsStillOnOfferOnceItsStuckTrainerHasExited(t *testing.T) {
-	testkit.KnownBug(t, "a-stopped-runs-rollback-is-brief", "no rollback is on offer any more")
 	o := newOutage(pb.Controls_STATE_STOPPED, 1)
 	isOnOffer := func() bool { return len(o.Losses()) == 1 && o.Losses()[0].Waiver.GetToStep() == archivedStep }
 	if o.wait(); !isOnOffer() {
@@ -134,45 +146,22 @@ func TestAStoppedRunsRollbackIsStillOnOfferOnceItsStuckTrainerHasExited(t *testi
 	}
 }
 
-func TestAStageRollsBackByItselfOnlyIfAllWhoHadTheStepsAreRevokedOrLackThem(t *testing.T) {
-	unvouched := &pb.Snapshot{Step: lostStep, Sketch: sketchOf(1), Contradicted: true}
-	for name, c := range map[string]struct {
-		change    func(*outage)
-		rollsBack bool
-	}{
-		"nothing else":            {func(*outage) {}, true},
-		"there is no archive":     {func(o *outage) { delete(o.reports, theArchive) }, false},
-		"the archive is reading":  {func(o *outage) { o.reports[theArchive].Archive.Stages = nil }, false},
-		"the archive is counting": {func(o *outage) { o.reports[theArchive].Archive.Stages[0].Stuck = false }, false},
-		"the archive is empty":    {func(o *outage) { o.reports[theArchive].Archive.Stages[0] = &pb.Standing{} }, false},
-		"nobody needs the state":  {func(o *outage) { o.reports[newcomer].Standing.Stuck = false }, false},
-		"a later state is saved":  {func(o *outage) { o.reports[newcomer].Standing = stuckAt(0, archivedStep, unvouched) }, false},
-		"a trainer has the state": {func(o *outage) {
-			o.reports[5] = &pb.Report{Standing: &pb.Standing{Trainer: &pb.Position{Step: lostStep}}}
-		}, false},
-		"only the first weights are left": {func(o *outage) {
-			o.reports[newcomer].Standing, o.reports[theArchive].Archive.Stages[0] = stuckAt(0, 0), &pb.Standing{Stuck: true}
-		}, false},
-	} {
-		o := newOutage(pb.Controls_STATE_RUNNING, 1)
-		o.Revoke(oldKeeper)
-		if c.change(o); (o.wait() != nil) != c.rollsBack {
-			t.Errorf("if the keeper is revoked and %s, the receipts are %v", name, o.stored)
-		}
+func TestNoStageRollsBackByItselfThoughAllWhoHadTheStepsAreRevoked(t *testing.T) {
+	o := newOutage(pb.Controls_STATE_RUNNING, 1)
+	if o.Revoke(oldKeeper); o.wait() != nil {
+		t.Errorf("the receipts are %v", o.stored)
 	}
 }
 
 func TestNoRollbackIsOfferedWhileAnArchiveReadsItsDiskOrToAStateThatNobodyHas(t *testing.T) {
 	for name, change := range map[string]func(*outage){
-		"reading": func(o *outage) { o.reports[theArchive].Archive.Stages = nil },
-		"counting": func(o *outage) {
-			o.reports[theArchive].Archive.Stages[0] = &pb.Standing{Trainer: &pb.Position{Step: 4}}
-		},
-		"it has the next result, though no state": func(o *outage) {
-			o.reports[theArchive].Archive.Stages[0] = &pb.Standing{Results: []*pb.Position{{Step: archivedStep + 1}}}
-		},
+		"reading":  func(o *outage) { o.reports[theArchive].Archive.Stages = nil },
+		"counting": func(o *outage) { o.reports[theArchive].Archive.Stages[0].Stuck = false },
 		"no state": func(o *outage) {
 			o.reports[newcomer].Standing, o.reports[theArchive].Archive.Stages[0] = &pb.Standing{Stuck: true}, &pb.Standing{}
+		},
+		"only a state that no checkpoint names": func(o *outage) {
+			o.reports[newcomer].Standing.Spans[0].FromStep, o.reports[theArchive].Archive.Stages[0] = checkpointStep+1, &pb.Standing{}
 		},
 	} {
 		o := newOutage(pb.Controls_STATE_RUNNING, 1)
@@ -193,41 +182,14 @@ func TestADeadTrainersStepDoesNotKeepTheOrganiserFromRollingBack(t *testing.T) {
 
 func TestAPipelineGoesBackToAStepThatEveryStageCanReach(t *testing.T) {
 	o := newOutage(pb.Controls_STATE_STOPPED, 2)
-	lost, other := stuckAt(0, archivedStep), &pb.Standing{Trainer: &pb.Position{Stage: 1, Step: lostStep}}
-	lost.Spans = []*pb.Span{{FromStep: 2, ToStep: archivedStep}}
-	other.Spans = []*pb.Span{{Stage: 1, FromStep: 2, ToStep: 5}, {Stage: 1, FromStep: 9, ToStep: lostStep}}
+	lost, other := stuckAt(0, archivedStep), stuckAt(1, 5)
 	o.reports[theArchive].Archive.Stages, o.reports[newcomer+1] = []*pb.Standing{lost, other}, &pb.Report{Standing: &pb.Standing{}}
 	o.Revoke(oldKeeper)
 	if o.wait() != nil || o.Losses()[0].Waiver.GetToStep() != 5 {
 		t.Fatalf("the organiser is shown %v, and the receipts are %v", o.Losses(), o.stored)
 	}
-	if o.waive(5, lostStep); !slices.Equal(o.wait(), []string{"5 at 11"}) || len(o.stored) != 2 {
+	if o.waive(5, lostStep); !slices.Contains(o.wait(), "5 at 11") || len(o.stored) != 2 {
 		t.Errorf("the receipts are %v", o.stored)
-	}
-}
-
-func TestNoStageRollsBackByItselfWhileSomebodyMayBeAwayWithTheSteps(t *testing.T) {
-	for name, change := range map[string]func(*outage){
-		"a second archive, or a newcomer, that only an earlier conductor heard": func(o *outage) { o.losses = checkpoint.Losses{} },
-		"a peer that is in no receipt, and has been forgotten": func(o *outage) {
-			o.reports[5] = &pb.Report{Standing: &pb.Standing{Saved: []*pb.Snapshot{{Step: lostStep}}}}
-			o.wait()
-			delete(o.reports, 5)
-			o.wait()
-			delete(o.volunteers, 5)
-		},
-		"a peer that went silent as it fetched the state": func(o *outage) {
-			o.reports[5] = &pb.Report{Standing: &pb.Standing{Fetching: &pb.Snapshot{Step: lostStep}}}
-			o.wait()
-			delete(o.reports, 5)
-			o.wait()
-		},
-	} {
-		o := newOutage(pb.Controls_STATE_STOPPED, 1)
-		change(o)
-		if o.Revoke(oldKeeper); o.wait() != nil {
-			t.Errorf("it gives up the steps of %s", name)
-		}
 	}
 }
 
@@ -235,7 +197,7 @@ func TestTheOrganisersWordLapsesWithTheStallThatItWasGivenFor(t *testing.T) {
 	o := newOutage(pb.Controls_STATE_STOPPED, 1)
 	o.wait()
 	word := o.Losses()[0].Waiver
-	o.reports[oldKeeper] = &pb.Report{Standing: &pb.Standing{Saved: []*pb.Snapshot{{Step: lostStep}}}}
+	o.reports[oldKeeper] = &pb.Report{Standing: stuckAt(0, lostStep)}
 	o.wait()
 	o.Control(&pb.Controls{Version: 2, State: o.controls.State, Waivers: []*pb.Waiver{word}})
 	o.wait()
@@ -244,63 +206,65 @@ func TestTheOrganisersWordLapsesWithTheStallThatItWasGivenFor(t *testing.T) {
 	}
 }
 
-func TestOtherFirstWeightsNeitherHideALossNorAreRolledBackTo(t *testing.T) {
-	first, other := &pb.Snapshot{Digest: []byte("first")}, &pb.Snapshot{Digest: []byte("other")}
+func TestADiskThatClaimsTheLostStepsHidesNoStallFromTrainersThatAreAllStuck(t *testing.T) {
 	o := newOutage(pb.Controls_STATE_RUNNING, 1)
-	delete(o.reports, theArchive)
-	o.reports[newcomer].Standing = &pb.Standing{Stuck: true, First: first, Saved: []*pb.Snapshot{other}}
-	if o.wait(); len(o.Losses()) != 1 || o.Losses()[0].Waiver != nil {
+	o.reports[newcomer].Standing.Trainer, o.reports[newcomer].Standing.Computes = &pb.Position{Step: archivedStep}, true
+	o.reports[5] = &pb.Report{Standing: stuckAt(0, lostStep)}
+	if o.wait(); len(o.Losses()) != 1 || o.Losses()[0].Waiver.GetToStep() != archivedStep {
 		t.Errorf("the organiser is shown %v", o.Losses())
 	}
 }
 
-func TestAnArchiveIsToldWhoseStatesAreOfARevokedKey(t *testing.T) {
-	o := newOutage(pb.Controls_STATE_RUNNING, 1)
-	o.wait()
-	o.Revoke(oldKeeper)
-	saved := []*pb.Snapshot{{Step: 6, GivenBy: newcomer}, {Step: 7, GivenBy: oldKeeper}}
-	o.Drain()
-	o.Hear(o.now, Arrival{ID: theArchive, Report: &pb.Report{Archive: &pb.ArchiveReport{Stages: []*pb.Standing{{Saved: saved}}}}})
-	var told []uint64
-	for _, sent := range o.Drain().Orders {
-		for _, advice := range sent.Order.ArchiveAdvice {
-			told = append(told, advice.Revoked...)
+func TestTheOrganiserMayAcceptWhatOneMachineHasComputedBeyondALostResult(t *testing.T) {
+	o, config := newOutage(pb.Controls_STATE_RUNNING, 1), outageConfig(pb.Controls_STATE_RUNNING, 1)
+	config.Checkpoints = append(config.Checkpoints, checkpointOf(1, lostStep, pb.Checkpoint_BASIS_ONCE))
+	o.Conductor, o.reports[oldKeeper] = New(o.now, config), &pb.Report{Standing: &pb.Standing{Saved: []*pb.Snapshot{fileOf(0, lostStep)}}}
+	if o.wait(); o.named != nil || o.Losses()[0].AcceptableStep != lostStep {
+		t.Fatalf("the organiser is shown %v, and the ledger has %v", o.Losses(), o.named)
+	}
+	o.Control(controls.Change{Waivers: []controls.Waiver{{ToStep: lostStep, Accepts: true}}}.After(o.controls))
+	if o.wait() != nil || len(o.named) != 1 || !o.named[0].Settled || o.named[0].Files[0].Basis != pb.Checkpoint_BASIS_ACCEPTED {
+		t.Errorf("the ledger has %v and %v", o.named, o.stored)
+	}
+}
+
+func TestARewindGoesOnceAndOnlyToACheckpoint(t *testing.T) {
+	for to, want := range map[uint64][]string{checkpointStep: {"2 at 11"}, checkpointStep + 1: nil, lostStep: nil} {
+		o := newOutage(pb.Controls_STATE_PAUSED, 1)
+		o.reports[newcomer].Standing, o.reports[theArchive].Archive.Stages[0] = &pb.Standing{}, stuckAt(0, lostStep)
+		word := controls.Change{Waivers: []controls.Waiver{{ToStep: to, LastStep: lostStep, Rewinds: true}}}.After(o.controls)
+		if o.Control(word); !slices.Equal(o.wait(), want) {
+			t.Fatalf("the receipts of a rewind to %d are %v", to, o.stored)
+		}
+		if want == nil {
+			continue
+		}
+		next := outageConfig(pb.Controls_STATE_PAUSED, 1)
+		next.LastReceipts, o.stored = o.stored, nil
+		o.Conductor = New(o.now, next)
+		if o.Control(word); o.wait() != nil || !o.registrar.HasStart(0) {
+			t.Errorf("under the next leader the receipts are %v, and newcomers are told %v", o.stored, o.registrar.Advise(5, &pb.Standing{}, 0))
 		}
 	}
-	if !slices.Equal(told, []uint64{oldKeeper}) {
-		t.Errorf("it is told of %v", told)
-	}
 }
 
-func TestAPipelineGoesNoFurtherBackThanAllDisksTogetherMust(t *testing.T) {
-	o := newOutage(pb.Controls_STATE_STOPPED, 2)
-	o.aborted = 5
-	delete(o.reports, theArchive)
-	o.reports[newcomer].Standing.Spans = []*pb.Span{{FromStep: 2, ToStep: archivedStep}}
-	o.reports[newcomer+1] = &pb.Report{Standing: &pb.Standing{Saved: []*pb.Snapshot{{Stage: 1, Step: 3}}, Results: []*pb.Position{{Stage: 1, Step: 4}}}}
-	o.reports[newcomer+2] = &pb.Report{Standing: &pb.Standing{Results: []*pb.Position{{Stage: 1, Step: 6}}}}
-	if o.wait(); o.Losses()[0].Waiver.GetToStep() != 6 {
-		t.Errorf("the organiser is shown %v", o.Losses())
-	}
-}
-
-func TestAPeerThatIsStuckInOneStageStallsNoOther(t *testing.T) {
-	o := newOutage(pb.Controls_STATE_RUNNING, 2)
-	delete(o.reports, theArchive)
-	o.reports[newcomer].Standing = stuckAt(1, archivedStep) // the next plan has it in stage 0
-	if o.wait(); len(o.Losses()) != 1 || o.Losses()[0].At.Stage != 1 {
-		t.Errorf("the organiser is shown %v", o.Losses())
-	}
-}
-
-func TestAStageWithOnlyAnUnvouchedStateSaysSoAndWaitsForTheWord(t *testing.T) {
+func TestAnObjectionPausesTheRunOnceAndLapsesWithItsStep(t *testing.T) {
 	o := newOutage(pb.Controls_STATE_RUNNING, 1)
-	o.reports[oldKeeper] = &pb.Report{Standing: &pb.Standing{Saved: []*pb.Snapshot{{Step: lostStep, Sketch: sketchOf(1), Contradicted: true}}}}
-	if o.wait() != nil || len(o.Losses()) != 1 || o.Losses()[0].At.Step != archivedStep || !o.Losses()[0].Unvouched {
-		t.Fatalf("the organiser is shown %v, and the receipts are %v", o.Losses(), o.stored)
+	o.reports[newcomer].Standing.Objection = &pb.Verdict{Compared: fileOf(0, checkpointStep)}
+	if o.wait(); o.Objection() != nil {
+		t.Fatal("a volunteer can pause the run")
 	}
-	if o.waive(archivedStep, lostStep); !slices.Equal(o.wait(), []string{"7 at 11"}) {
-		t.Errorf("after the organiser's word, the receipts are %v", o.stored)
+	o.reports[theArchive].Archive.Stages[0].Objection = &pb.Verdict{Compared: fileOf(0, checkpointStep)}
+	o.wait()
+	paused := controls.Change{Objection: o.Objection()}.After(o.controls)
+	o.Control(controls.Change{State: pb.Controls_STATE_RUNNING.Enum()}.After(paused))
+	if o.wait(); paused.State != pb.Controls_STATE_PAUSED || o.Objection() != nil || o.Glance(o.now).Archive.Stages[0].Objection == nil {
+		t.Errorf("the controls were %v, and after a resume the objection is %v", paused, o.Objection())
+	}
+	o.Control(controls.Change{Waivers: []controls.Waiver{{LastStep: lostStep, Rewinds: true}}}.After(o.controls))
+	o.wait()
+	if o.Stored(o.now, o.stored...); o.Glance(o.now).Archive.Stages[0].Objection != nil {
+		t.Error("it is shown after a rewind")
 	}
 }
 
@@ -311,44 +275,5 @@ func TestARollbackKeepsTheStagesScale(t *testing.T) {
 	o.waive(archivedStep, lostStep)
 	if len(o.wait()) != 1 || o.stored[len(o.stored)-1].Scale.GetTotalWeight() != 3 {
 		t.Errorf("the receipts are %v", o.stored)
-	}
-}
-
-// rolledBackFar has given up 50 steps for the state of the peer that is stuck.
-func rolledBackFar(t *testing.T, hadTrained bool) *outage {
-	const farStep = archivedStep + 50
-	o := newOutage(pb.Controls_STATE_STOPPED, 1)
-	o.stages[0].last.Step, o.stages[0].last.Members[0].OnDisk, o.stages[0].step = farStep, true, farStep+1
-	delete(o.reports, theArchive)
-	o.reports[newcomer].Standing.Saved = agreedState(archivedStep, "returner's")
-	if o.wait(); hadTrained {
-		o.Learn(&pb.Receipt{Step: archivedStep, Members: []*pb.Receipt_Member{{Id: newcomer}}})
-	}
-	if o.waive(archivedStep, farStep); o.wait() == nil {
-		t.Fatalf("the organiser is shown %v", o.Losses())
-	}
-	o.Stored(o.now, o.stored...)
-	o.reports[newcomer].Standing.Stuck = false
-	return o
-}
-
-func (o *outage) offersAState() bool {
-	o.wait()
-	return len(o.census.Advise(&pb.Standing{}, o.stages[0].position(), 1).Sources) > 0
-}
-
-func TestTheStateThatAStageRollsBackToIsOfferedOnlyIfItsHolderHadTrained(t *testing.T) {
-	for _, hadTrained := range []bool{true, false} {
-		if rolledBackFar(t, hadTrained).offersAState() != hadTrained {
-			t.Errorf("that it had trained is %v, and that its state is offered is not", hadTrained)
-		}
-	}
-}
-
-func TestTheStateThatAStageRollsBackToIsOfferedByTheNextLeaderToo(t *testing.T) {
-	o, next := rolledBackFar(t, true), outageConfig(pb.Controls_STATE_STOPPED, 1)
-	next.Epoch, next.LastReceipts = 2, o.stored
-	if o.Conductor = New(o.now, next); !o.offersAState() {
-		t.Error("a newcomer is offered nothing")
 	}
 }

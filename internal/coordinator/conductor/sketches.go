@@ -39,7 +39,7 @@ func (s *seat) withholdsSketch() bool {
 func (s *stage) countVotes() {
 	others := alarm.Others{
 		ToCome:     s.count(func(seat *seat) bool { return seat.isActive() && seat.sketch() == nil && !seat.withholdsSketch() }),
-		Unsketched: s.count(func(seat *seat) bool { return seat.Weight() > 0 && seat.withholdsSketch() }),
+		Unsketched: s.count(func(seat *seat) bool { return !s.last.GetSketched() && seat.Weight() > 0 && seat.withholdsSketch() }),
 	}
 	s.auditor = 0
 	for id, report := range s.archivesHeard(s.tickedAt, archiveSilentAfter) {
@@ -107,6 +107,9 @@ func (s *stage) awaitsSketch() bool {
 func (s *stage) whyTied(now time.Time) string {
 	if !s.tally.Tied || (len(s.last.GetTie()) > 0 && s.elapsed(now) <= s.deadline) {
 		return ""
+	}
+	if now.Sub(s.introducedAt) < recoverWithin && len(s.tally.Voters()) < len(s.seats) && s.elapsed(now) <= s.deadline {
+		return "" // the others may be about to find this conductor too
 	}
 	names := s.nameSome(func(seat *seat) bool { return s.ballot.Of(seat.id) != nil })
 	if s.tally.Contradicted {

@@ -117,3 +117,26 @@ func TestAJoinerThatHasMissedADeadlineIsExpectedAgainNowAndThenWhileItFetches(t 
 		}
 	}
 }
+
+func TestAJoinerThatLacksOnlyASmallStateIsExpectedAgain(t *testing.T) {
+	const joiner = 3
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.config.LastReceipts = []*pb.Receipt{{Step: 5, Plan: 1, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1}}}}
+	s.config.Checkpoints = []*pb.Checkpoint{{Step: 5, Settled: true, Files: []*pb.Checkpoint_File{{Digest: []byte("small"), SizeBytes: 100}}}}
+	s.takeOver()
+	s.peers[0].standing = &pb.Standing{Trainer: &pb.Position{Step: 5}, Saved: []*pb.Snapshot{{Step: 5, Digest: []byte("small"), SizeBytes: 100}}}
+	s.peers[joiner].idle, s.peers[joiner].standing = true, &pb.Standing{}
+	s.play(scriptedDeadline+time.Second, waiting)
+	seat := s.seats[joiner]
+	if seat.droppedAt = (time.Time{}); !seat.absent {
+		t.Fatal("it has missed no deadline")
+	}
+	for range 300 {
+		s.openedAt = s.openedAt.Add(time.Second)
+		seat.last.Standing.FetchedBytes = 1 - seat.last.Standing.FetchedBytes // it begins each step's state anew
+		if s.noteGain(seat); !seat.absent {
+			return
+		}
+	}
+	t.Error("no step waits for it again")
+}

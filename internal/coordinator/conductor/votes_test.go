@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -47,14 +46,6 @@ func TestASoundReplicasVoteOutlivesItsLeader(t *testing.T) {
 		faulty.idle = false
 		s.play(2*scriptedDeadline, s.holding)
 		s.checkTied()
-	}
-}
-
-func TestAReplicaThatASuccessorHasNotHeardMayHaveVoted(t *testing.T) {
-	s, _, sound := newFaultyPair(t, afterTheFaultyAlone())
-	sound.dead = true
-	if s.play(2*scriptedDeadline, s.holding); s.outcome == nil || s.outcome.Sketch != nil {
-		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
 
@@ -137,7 +128,7 @@ func TestAReplicaIsClearedForItsMicrobatchesOnceTheLedgerHasItsState(t *testing.
 func TestAReplicaThatWasOutvotedGetsNoMicrobatchesAtFirst(t *testing.T) {
 	s := newPipelineScript(t, 3)
 	s.peers[0].sketch, s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1), sketchOf(2)
-	if s.play(scriptedDeadline, s.holding); !drift.WasRefused(s.outcome, 3) {
+	if s.play(scriptedDeadline, s.holding); !wasRefused(s.outcome, 3) {
 		t.Fatalf("the outcome is %v", s.outcome)
 	}
 	s.Stored(s.now, s.outcome, &pb.Receipt{Stage: 1, Step: 1, Plan: 1, Aborted: "in every stage"})
@@ -160,7 +151,7 @@ func TestAReplicaThatContradictsItselfAfterARestartIsNotElected(t *testing.T) {
 	s.peers[0].sketch = sketchOf(1)
 	s.play(time.Second, waiting)
 	s.peers[0].sketch, s.peers[0].weightless = sketchOf(2), true // another hand-in, on a state that it has recomputed
-	if s.play(scriptedHardEnd, waiting); s.outcome.GetAborted() == "" || s.outcome.Sketch != nil || s.outcome.LoneSketch != nil {
+	if s.play(scriptedHardEnd, waiting); s.outcome.GetAborted() == "" || s.outcome.Sketch != nil {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
