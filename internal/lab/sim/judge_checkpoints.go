@@ -227,6 +227,10 @@ func (j *judge) checkSketch(t *term, step uint64, f *pb.Checkpoint_File, author 
 	if isOneMachines(f.Basis) && j.w.byID[f.ComputedBy[0].Id].isForger() || f.Basis == pb.Checkpoint_BASIS_ACCEPTED {
 		return
 	}
+	isForger := func(c *pb.Checkpoint_Computer) bool { return j.w.byID[c.Id].isForger() }
+	if f.Sketch == nil && slices.ContainsFunc(f.ComputedBy, isForger) { // it may withhold its own, and then the record has none
+		return
+	}
 	if f.Sketch == nil || isUnlike(f.Sketch, author.sketch()) {
 		j.violate(twoAgree, "the checkpoint of step %d of stage %d has a sketch that is not its file's", step, f.Stage)
 	}
