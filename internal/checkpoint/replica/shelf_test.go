@@ -111,3 +111,18 @@ func TestAMovedPeerKeepsItsOldStagesFilesUntilThatStagesFloorPassesThem(t *testi
 		t.Errorf("it reports %v for its new stage", s)
 	}
 }
+
+// A result's file does not name its stage, so a peer that has moved and restarted has others of the same steps.
+func TestAResultOfAnotherStageExtendsNoSpan(t *testing.T) {
+	for number, reach := range map[uint64]uint64{2e6: 2, 666: 1} {
+		r := newRig(t, false)
+		r.commit(2)
+		r.disk.Add(r.disk.Hold(filled(1, trueWeights(1), stateBytes)), nil)
+		r.name(1)
+		_, file, fingerprint, _ := filled(2, number, resultBytes)
+		r.disk.member.Restore(2, file, vector.LayoutOfBytes(resultBytes, chunkValues, 0), fingerprint)
+		if r.wait(time.Second); r.standing().Spans[0].ToStep != reach {
+			t.Errorf("with the result %d, its spans are %v", number, r.standing().Spans)
+		}
+	}
+}

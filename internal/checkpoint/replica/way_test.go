@@ -223,3 +223,62 @@ func TestAPeerThatFindsNoFirstWeightsSaysThatItIsStuck(t *testing.T) {
 		t.Errorf("it ends with %v", err)
 	}
 }
+
+func TestAFetchSpendsNoTimeOnHoldersThatAreKnownToBeSilent(t *testing.T) {
+	const silent = 3
+	r := newRig(t, false)
+	r.train(0)
+	r.commit(1)
+	r.ledger[1].Members = []*pb.Receipt_Member{{Id: silent}}
+	seats := []*pb.Seat{{Id: me}, {Id: giver}, {Id: silent, Drop: &pb.Drop{Reason: pb.Drop_REASON_SILENT}}}
+	r.disk.member.Follow(r.now, &pb.Schedule{Serial: 9, Step: 2, Values: resultBytes / 4, Seats: seats})
+	if r.catchUp(); slices.Contains(r.asked, silent) {
+		t.Errorf("it asks %v", r.asked)
+	}
+}
+
+func TestAPeerThatWasStuckInOneStageIsNotStuckInAnother(t *testing.T) {
+	r := newRig(t, false)
+	r.train(1)
+	r.commit(2)
+	for r.lose(2); !r.standing().Stuck; {
+		testkit.Must(r.step())
+	}
+	r.disk.Heed(&pb.Advice{Goal: &pb.Position{Stage: 1, Step: 2}, Custodian: true})
+	if r.tick(); r.standing().Stuck {
+		t.Error("it is")
+	}
+}
+
+func TestALateFetchDoesNotReplaceTheFirstWeights(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.Custodian = true
+	first, _, _, _ := filled(0, 8, stateBytes)
+	r.first = &pb.FirstWeightsReply{First: &pb.FirstWeights{Snapshot: first, Fixed: true}}
+	r.AddSaved(r.disk.Hold(filled(0, 8, stateBytes)), nil)
+	r.nameAs(0, 7)
+	r.wait(3 * time.Second)
+	for r.at == nil {
+		testkit.Must(r.step())
+	}
+	if r.wantStates(0, 0); r.weights != 8 {
+		t.Errorf("it loads the weights %d", r.weights)
+	}
+}
+
+func TestAFailedReadCostsAReplayNoResult(t *testing.T) {
+	r := newRig(t, false)
+	r.train(3)
+	r.lose(2)
+	r.disk.Result(r.ledger[2]).Forget(0)
+	r.at = nil
+	if err := r.tryToCatchUp(); !errors.Is(err, shelf.ErrStuck) {
+		t.Fatalf("it ends with %v", err)
+	}
+	for _, again := range r.disk.member.Rereadings() {
+		again.Run()
+		again.End()
+	}
+	r.catchUp()
+	r.wantTrueWeights()
+}
