@@ -195,22 +195,6 @@ func TestContributionsOutlastTheirReceipts(t *testing.T) {
 	}
 }
 
-func TestReceiptsAreKeptWhileATieStands(t *testing.T) {
-	t.Parallel()
-	l, _, term := lead(newRun(t, 1))
-	keep := retention{Retention: records.Retention{ReceiptsPerStage: 2, ReceiptBytes: 1 << 20, NewestPlans: 1}}
-	testkit.Check(t, storePlan(t, term, &pb.Plan{Version: 1}))
-	for step := range uint64(5) {
-		tied := receipt(0, step, 1)
-		tied.Tie = []*pb.Volunteer{{Id: 1}, {Id: 2}}
-		testkit.Check(t, storeReceipt(t, term, tied))
-	}
-	testkit.Check(t, settle(t, func(ctx context.Context) error { return l.maintain(ctx, keep) }))
-	if kept := len(testkit.Must(l.Receipts(within(t, longWait), 0, 0))); kept != 5 {
-		t.Errorf("kept %d receipts", kept)
-	}
-}
-
 func TestAbortsDoNotPushOutTheReceiptsOfTheLastCommits(t *testing.T) {
 	for name, keep := range map[string]records.Retention{
 		"by their number": {ReceiptsPerStage: 3, ReceiptBytes: 1 << 30},

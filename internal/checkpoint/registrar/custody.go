@@ -75,9 +75,6 @@ func (s *stage) listCheckpoints() {
 	settled, unsettled := 0, 0
 	for _, record := range slices.Backward(s.present) {
 		file := s.fileIn(record)
-		if file.Basis == pb.Checkpoint_BASIS_ARCHIVE && s.archivedAt == nil {
-			s.archivedAt = &record.Step
-		}
 		if record.Settled {
 			settled++
 		} else if unsettled++; settled > 0 || unsettled > 2 {

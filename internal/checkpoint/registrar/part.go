@@ -191,9 +191,16 @@ func (s *stage) isSpread(now time.Time) bool {
 		return false
 	}
 	source := find(s.stock, s.take.Holders[0].Id)
-	return len(s.take.Holders) >= Copies || !slices.ContainsFunc(s.lacking(), func(p *Peer) bool {
+	return s.copies() >= Copies || !slices.ContainsFunc(s.lacking(), func(p *Peer) bool {
 		return now.Sub(s.since) < s.patience()+transferSlack*moving(s.file.SizeBytes, source.Up, p.Down)
 	})
+}
+
+// copies counts those who have the agreed file, and are told to keep it. Any other's save of the same bytes may go at any time.
+func (s *stage) copies() int {
+	return len(those(s.peers, func(p *Peer) bool {
+		return (s.team.has(p.id()) || slices.Contains(s.custodians, p)) && Holds(p.Standing, s.take.Snapshot)
+	}))
 }
 
 // lacking are the custodians that have yet to take the agreed file.

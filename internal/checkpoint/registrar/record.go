@@ -106,7 +106,7 @@ func (l *line) write() {
 	record := &pb.Checkpoint{Step: l.step}
 	for _, s := range l.members {
 		record.Files = append(record.Files, s.file)
-		if len(s.take.Holders) < Copies {
+		if s.copies() < Copies {
 			for _, p := range s.lacking() {
 				s.blame(p, func(f *fault) { f.lapsed = true })
 			}

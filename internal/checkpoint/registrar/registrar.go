@@ -122,6 +122,11 @@ func New(now time.Time, config Config) *Registrar {
 	}
 	for _, record := range config.Checkpoints {
 		r.lineOf(record).insert(record)
+		for _, file := range record.Files {
+			if s := r.stages[file.Stage]; file.Basis == pb.Checkpoint_BASIS_ARCHIVE {
+				s.archivedAt = new(max(record.Step, *cmp.Or(s.archivedAt, &record.Step)))
+			}
+		}
 	}
 	for _, l := range r.lines {
 		l.sift()

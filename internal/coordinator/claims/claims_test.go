@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator/claims"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 func key(id uint64) claims.Key { return claims.Key{ID: id, Name: fmt.Sprint("peer", id)} }
@@ -83,5 +84,23 @@ func TestClaimsThatAnOlderReleaseStoredStand(t *testing.T) {
 	}
 	if recipe := (&pb.Recipe{Stages: []*pb.Recipe_Stage{{}}}); claims.IsAbandoned(recipe, recipe, everybody) {
 		t.Error("a recipe gave way")
+	}
+}
+
+func TestAnArchivesFirstWeightsReplaceOnlyAVolunteersThatAreNotFixed(t *testing.T) {
+	stage := claims.Stage{Revoked: among(), IsLost: func(*pb.Snapshot) bool { return false }}
+	theirs, own := &pb.Snapshot{Digest: []byte{1}}, &pb.Snapshot{Digest: []byte{2}}
+	for _, c := range []struct {
+		kept     *pb.FirstWeights
+		givesWay bool
+	}{
+		{nil, true},
+		{&pb.FirstWeights{Snapshot: theirs, Author: "ada"}, true},
+		{&pb.FirstWeights{Snapshot: theirs, Author: "ada", Fixed: true}, false},
+		{&pb.FirstWeights{Snapshot: theirs, Author: identity.ArchiveName}, false},
+	} {
+		if got := stage.Heed(c.kept, &pb.FirstWeightsRequest{Offer: own}, claims.Key{ID: 9, Name: identity.ArchiveName}); (got.Snapshot == own) != c.givesWay {
+			t.Errorf("%v becomes %v", c.kept, got)
+		}
 	}
 }
