@@ -200,7 +200,7 @@ func (j *judge) checkAlone(id, step uint64, stage uint32) {
 		if r.Aborted != "" {
 			continue
 		}
-		isOther := func(m *pb.Receipt_Member) bool { return m.Id != id && j.isAtWork(m.Id) }
+		isOther := func(m *pb.Receipt_Member) bool { return m.Id != id && j.isAtWork(m.Id) && j.w.byID[id] != j.w.archive }
 		if other := slices.IndexFunc(r.Members, isOther); other >= 0 {
 			j.violate(singleWaits, "%s alone is believed for step %d, though %s has trained beside it", j.w.nameOf(id), step, j.w.nameOf(r.Members[other].Id))
 		}
@@ -225,6 +225,10 @@ func (j *judge) isQuiet(lately time.Duration) bool {
 // checkSketch holds a record against its own file, and against the sketch that the next step has elected.
 func (j *judge) checkSketch(t *term, step uint64, f *pb.Checkpoint_File, author computation) {
 	if isOneMachines(f.Basis) && j.w.byID[f.ComputedBy[0].Id].isForger() || f.Basis == pb.Checkpoint_BASIS_ACCEPTED {
+		return
+	}
+	isForger := func(c *pb.Checkpoint_Computer) bool { return j.w.byID[c.Id].isForger() }
+	if f.Sketch == nil && slices.ContainsFunc(f.ComputedBy, isForger) { // it may withhold its own, and then the record has none
 		return
 	}
 	if f.Sketch == nil || isUnlike(f.Sketch, author.sketch()) {
