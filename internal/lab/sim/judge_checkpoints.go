@@ -309,7 +309,7 @@ func (j *judge) checkSettling(step uint64, f *pb.Checkpoint_File) {
 }
 
 // storedCheckpoint checks a record as the ledger takes it.
-func (j *judge) storedCheckpoint(c *pb.Checkpoint) {
+func (j *judge) storedCheckpoint(c *pb.Checkpoint, decidedAt time.Duration) {
 	j.w.tally.Checkpoints++
 	isLone := slices.ContainsFunc(c.Files, func(f *pb.Checkpoint_File) bool { return isOneMachines(f.Basis) })
 	for _, f := range c.Files {
@@ -320,7 +320,7 @@ func (j *judge) storedCheckpoint(c *pb.Checkpoint) {
 			}
 			earlier.replaced = earlier.replaced || earlier.step == c.Step
 		}
-		j.named[f.Stage] = append(j.named[f.Stage], &named{Checkpoint_File: f, step: c.Step, settled: c.Settled, isLone: isLone, data: author.data})
+		j.named[f.Stage] = append(j.named[f.Stage], &named{Checkpoint_File: f, step: c.Step, settled: c.Settled, isLone: isLone, decidedAt: decidedAt, data: author.data})
 		slices.SortStableFunc(j.named[f.Stage], func(a, b *named) int { return cmp.Compare(a.step, b.step) })
 		j.highestFloor[f.Stage] = max(j.highestFloor[f.Stage], j.floor(f.Stage))
 		j.w.tally.Bases[f.Basis]++

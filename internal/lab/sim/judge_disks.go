@@ -108,7 +108,8 @@ func (j *judge) pieces(stage uint32, floor uint64) (needed []piece) {
 }
 
 // checkNeeded holds that what a stage needs is removed only if three other disks have it. Those that a fault has
-// destroyed count until there has been time to notice that. A rollback lowers the floor only for those who have heard of it.
+// destroyed count until there has been time to notice that. A rollback lowers the floor, and a checkpoint
+// names a file, only for those who have been advised since.
 func (j *judge) checkNeeded(removed *file) {
 	const noticeTakes = 10 * time.Second
 	w := j.w
@@ -119,7 +120,7 @@ func (j *judge) checkNeeded(removed *file) {
 		}
 		needed := j.pieces(stage, floor)
 		i := slices.IndexFunc(needed, func(p piece) bool { return p.isIn(removed, removed.synced) })
-		if i < 0 {
+		if i < 0 || (needed[i].isState && removed.machine.peer.adviceSentAt < j.namedAt(removed.snapshot)) {
 			continue
 		}
 		disks := j.disksWith(func(c copyOnDisk) bool {
@@ -133,6 +134,14 @@ func (j *judge) checkNeeded(removed *file) {
 				removed.machine.name, removed.step, needed[i].isState, stage, floor, len(disks))
 		}
 	}
+}
+
+// namedAt is when a conductor decided to name a state. From then on its advice has that file.
+func (j *judge) namedAt(s *pb.Snapshot) (at time.Duration) {
+	for _, n := range j.namesOf(s) {
+		at = max(at, n.decidedAt)
+	}
+	return at
 }
 
 // leadsTo reports whether some files have a settled checkpoint, or first weights that anyone can make, and every

@@ -95,9 +95,9 @@ func (l *ledger) store(receipt *pb.Receipt) {
 }
 
 // storeCheckpoint puts a record in the place of any other of its line and step.
-func (l *ledger) storeCheckpoint(c *pb.Checkpoint) {
+func (l *ledger) storeCheckpoint(c *pb.Checkpoint, decidedAt time.Duration) {
 	l.say("ledger", "stores %s", l.describeCheckpoint(c))
-	l.judge.storedCheckpoint(c)
+	l.judge.storedCheckpoint(c, decidedAt)
 	l.checkpoints = append(slices.DeleteFunc(l.checkpoints, func(old *pb.Checkpoint) bool {
 		return old.Step == c.Step && old.Files[0].Stage == c.Files[0].Stage
 	}), c)

@@ -33,6 +33,7 @@ func (w *world) attend(t *term) {
 	switch losses := t.conductor.Losses(); {
 	case w.objectedAt != 0:
 		w.answerObjection(t)
+	case w.isEnding:
 	case len(losses) > 0:
 		w.giveUp(losses)
 	case len(w.rewindsAt) > 0 && w.rewindsAt[0] < w.now && w.now < w.calmAt:

@@ -58,10 +58,9 @@ type peer struct {
 
 	holding *member.Result
 
-	said   string     // of its standing, in the transcript
-	advice *pb.Advice // the last that a volunteer has heeded
-	// knownRollbacks is how many receipts had given steps up, as far as the conductor knew when it gave its last advice.
-	knownRollbacks int
+	said    string     // of its standing, in the transcript
+	advice  *pb.Advice // the last that a volunteer has heeded
+	hearsay            // of its last advice
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -172,12 +171,12 @@ func (p *peer) report(traffic *pb.Traffic) {
 // hasWitness reports whether the round has another member. Nothing could expose the error of a lone one.
 func (p *peer) hasWitness() bool { return p.member.Schedule().CountMembers() > 1 }
 
-func (p *peer) obey(from *term, order *pb.Order, knownRollbacks int) {
+func (p *peer) obey(from *term, order *pb.Order, basis hearsay) {
 	if !p.rank.Admit(order) {
 		return
 	}
 	if order.Advice != nil || order.ArchiveAdvice != nil {
-		p.knownRollbacks = knownRollbacks
+		p.hearsay = basis
 	}
 	if order.Introduce != p.introduce || from != p.term {
 		p.ring()

@@ -140,11 +140,11 @@ func (t *term) drain() {
 }
 
 func (t *term) writeCheckpoint(c *pb.Checkpoint) {
-	w, written := t.w, proto.CloneOf(c)
+	w, written, decidedAt := t.w, proto.CloneOf(c), t.w.now
 	if w.say(t.name, "writes the checkpoint of step %d", c.Step); t.epoch == w.ledger.epoch {
 		w.judge.proposedCheckpoint(t, written)
 	}
-	w.ledger.write(t, w.ledger.recordDice, func() { w.ledger.storeCheckpoint(written) }, func() {
+	w.ledger.write(t, w.ledger.recordDice, func() { w.ledger.storeCheckpoint(written, decidedAt) }, func() {
 		t.conductor.Named(t.clock(), c)
 		t.drain()
 	})
@@ -225,13 +225,27 @@ func (t *term) plan() {
 	})
 }
 
+// A hearsay is how new a conductor's knowledge was when it gave an order.
+type hearsay struct {
+	knownRollbacks int // receipts that have given steps up
+	adviceSentAt   time.Duration
+}
+
+// ledUntil is now, unless the term has been replaced.
+func (t *term) ledUntil() time.Duration {
+	if t.epoch != t.w.ledger.epoch {
+		return t.electedAt
+	}
+	return t.w.now
+}
+
 func (t *term) sendOrder(to *peer, order *pb.Order) {
 	if to == nil || t.w.isCut(coordinators, to.index) || t.w.now < t.hiddenUntil[to.index] {
 		return
 	}
-	sent, knownRollbacks := proto.CloneOf(order), t.knownRollbacks
+	sent, basis := proto.CloneOf(order), hearsay{t.knownRollbacks, t.ledUntil()}
 	t.w.reduce(sent.Schedule, sent.Receipt)
-	t.w.travel(to.held()+to.delay+t.w.extraDelay(&to.down), func() { to.soon(0, func() { to.obey(t, sent, knownRollbacks) }) })
+	t.w.travel(to.held()+to.delay+t.w.extraDelay(&to.down), func() { to.soon(0, func() { to.obey(t, sent, basis) }) })
 }
 
 func (t *term) sendReport(from *peer, report *pb.Report) {
