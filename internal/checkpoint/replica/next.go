@@ -214,7 +214,7 @@ func (r *Replica) Loaded(leg Leg) {
 		loaded: leg.File, loadedAt: step, toldUpTo: step, gaveUpAt: reached, excusedUpTo: max(r.lineage.excusedUpTo, r.goal().Step),
 		sketches: map[uint64]*pb.Sketch{},
 	}
-	if leg.why == wrong {
+	if r.duty.lastAsked = 0; leg.why == wrong {
 		r.shelf.Disown(step)
 		r.duty.asked, r.duty.wrongUpTo = request{}, reached
 	}

@@ -148,7 +148,7 @@ func (r *Replica) prepare(now time.Time, e errand) Leg {
 	if len(ways) == 0 {
 		return r.abandon(e)
 	}
-	w := r.best(ways, upTo)
+	w := r.best(prefer(ways, func(w way) bool { return r.shelf.FailedAt(w.step, upTo, false).IsZero() }), upTo) // even if it is not an archive's own
 	leg, stateErr := r.load(now, w)
 	reached, resultErr := r.shelf.FetchResults(now, w.step, upTo)
 	if cmp.Or(stateErr, resultErr) == nil {

@@ -17,7 +17,8 @@ type duty struct {
 	asked   request
 	askedAt time.Time
 	// lastAsked is the last step of which it was asked for any save.
-	lastAsked uint64
+	lastAsked   uint64
+	lastAskedAt time.Time
 	// second is its second computation of the appointed step, which is on no shelf.
 	second    *shelf.Item
 	comparing *Comparison
@@ -82,10 +83,10 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 		return true, false
 	}
 	isAudited := slices.ContainsFunc(r.unaudited(), func(n *pb.Named) bool { return n.Source.Snapshot.Step == step })
-	if r.shelf.Saved(d.stage, step) != nil || !isAudited && (!advice.SavesEachStep || step < advice.Goal.Step) {
+	if r.shelf.Saved(d.stage, step) != nil || !isAudited && (!advice.SavesEachStep || step < advice.Goal.Step || !receipt.ChangesState()) {
 		return false, false
 	}
-	d.lastAsked = step
+	d.lastAsked, d.lastAskedAt = step, now
 	return true, !isAudited && slices.ContainsFunc(r.shelf.Saves(), func(i *shelf.Item) bool { return i.SizeBytes >= checkpoint.LargeBytes })
 }
 
@@ -96,12 +97,21 @@ func (r *Replica) wantsSaveAsItIs(now time.Time, step uint64) bool {
 	case step == 0:
 		return false
 	case r.wanted(now) == request{step: step}:
+		if d.lastAsked == step && now.Sub(d.lastAskedAt) < r.patience() {
+			return false // it is under way, and a second file of one computation would pass for a second computation
+		}
 		d.asked, d.askedAt = request{step: step}, now
-	case !r.shelf.Advice().SavesEachStep, d.lastAsked == step, r.shelf.Saved(d.stage, step) != nil:
+	case !r.shelf.Advice().SavesEachStep, d.lastAsked == step, r.shelf.Saved(d.stage, step) != nil, r.isUnchanged(step):
 		return false
 	}
-	d.lastAsked = step
+	d.lastAsked, d.lastAskedAt = step, now
 	return true
+}
+
+// isUnchanged reports whether a step is known to have left the state as it was. Its save would only push a useful one out.
+func (r *Replica) isUnchanged(step uint64) bool {
+	receipt := r.shelf.Receipt(step)
+	return receipt != nil && !receipt.ChangesState()
 }
 
 // AddSaved takes a state that the trainer has just saved, from the shelf's Hold.

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -159,39 +160,24 @@ var plantedTrainingBugs = []plantedBug{
 		{"../pipeline/dealer/dealer.go", "if settled >= d.Pipeline.Microbatches && !holds && !coming {", "if settled+1 >= d.Pipeline.Microbatches {"},
 	}},
 	{"a moved peer's hand-in counts in its new stage", []edit{
-		{"../checkpoint/holder/holder.go", "\t\t\th.member.Withdraw(s.Step)\n", ""},
+		{"../checkpoint/replica/binding.go", "\t\tr.member.Withdraw(s.Step)\n", ""},
 	}},
 	{"a gradient for one stage is handed in to another", []edit{
-		{"../checkpoint/holder/holder.go", "s.Step == step && (s.Stage != at.Stage || !h.mayVote()) {", "s == nil {"},
+		{"../checkpoint/replica/binding.go", "s.Step == step && s.Stage != stage {", "s == nil {"},
 	}},
 	{"a moved peer replays its old stage's result", []edit{
-		{"../checkpoint/holder/replay.go", "o != nil && o.Receipt.Stage == stage {", "o != nil {"},
+		{"../checkpoint/shelf/fetch.go", "s.receipts[place{r.Stage, r.Step}] = r", "s.receipts[place{s.advice.Goal.Stage, r.Step}] = r"},
 	}},
 	{"a hand-in on other weights is counted", []edit{
-		{"../checkpoint/drift/election.go", "return !Between(votes[camp[0]], vote).Diverged()", "return vote != nil"},
-	}},
-	{"the first hand-in says which weights are right", []edit{
-		{"../checkpoint/drift/election.go", "return len(b) - len(a)", "return 0"},
-		{"../checkpoint/drift/election.go", "if largest > second+toCome {", "if largest+second > 0 {"},
-	}},
-	{"a step's only member vouches for itself in a stage of several", []edit{
-		{"../checkpoint/vouch.go", "last.OnlySeat() == id && h.holder.Stage == s.stage && (s.placed == 1 || h.holder.HasOnlySeat):", "len(last.GetMembers()) == 1:"},
-	}},
-	{"a replica that was dropped has no vote", []edit{
-		{"../coordinator/conductor/drift.go", "sketch := b.sketches[seat]; sketch != nil {", "sketch := b.sketches[seat]; sketch != nil && (seat.isMember() || seat.rejected != nil) {"},
-		{"../coordinator/conductor/drift.go", "again == nil || (", "again != nil && ("},
+		{"../coordinator/conductor/sketches.go", "sketch != nil && alarm.Has(s.tally.Winner, seat.id):", "sketch != nil:"},
 	}},
 	{"rounding counts as divergence", []edit{
 		{"../checkpoint/drift/sketch.go", "return g.Tolerances > 1 }", "return g.Tolerances > 0 }"},
 	}},
-	{"a refused replica does not reload", []edit{
-		{"../checkpoint/holder/drift.go", "case named == nil || r.diverged:", "case named == nil:"},
-	}},
-	{"any snapshot is offered", []edit{
-		{"../checkpoint/census.go", "if !IsVouched(source.Snapshot) {", "if false {"},
-	}},
-	{"a peer throws away its snapshots", []edit{
-		{"../checkpoint/advice.go", "if c.isSpare(saved, standing, goal) {", "if saved.Step < goal.Step {"},
+	{"a refused replica does not replay", []edit{
+		{"../checkpoint/replica/replay.go", "if receipt.GetStep() > l.excusedUpTo && refuses(", "if false && refuses("},
+		{"../checkpoint/replica/replay.go", "case gap.Diverged():", "case false:"},
+		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None():", "case false:"},
 	}},
 }
 
@@ -199,8 +185,8 @@ var plantedLongBugs = []plantedBug{
 	{"results go before any snapshot contains them", []edit{
 		{"member/cache.go", " || step > a.keepAfter", ""},
 	}},
-	{"a replica that rounds differently never reloads", []edit{
-		{"../checkpoint/drift/sketch.go", "return g.Tolerances > DriftedBeyond", "return false"},
+	{"a replica that rounds differently never replays", []edit{
+		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None():", "case false:"},
 	}},
 }
 
@@ -213,42 +199,23 @@ var plantedArchiveBugs = []plantedBug{
 		{"../pipeline/barrier/barrier.go", "\t\tb.rollBack(step)\n", ""},
 	}},
 	{"a trainer keeps the steps that were given up", []edit{
-		{"../checkpoint/way.go", " && !rollbacks.Undid(step) {", " {"},
-		{"../checkpoint/holder/replay.go", "receipt.Rollback().ToStep != from:", "receipt.Rollback().ToStep > from:"},
+		{"../checkpoint/replica/replica.go", " && !r.shelf.Rollbacks().Undid(at.Step) &&", " &&"},
+		{"../checkpoint/shelf/fetch.go", "back != nil && back.ToStep != step {", "back != nil && back.ToStep > step {"},
 	}},
 	{"a stage never rolls back", []edit{
-		{"../checkpoint/losses.go", "if !waived && !lost.isCertain {", "if true {"},
-	}},
-	{"a stage rolls back while somebody has its state", []edit{
-		{"../checkpoint/losses.go", "to == step && to > 0 && knowsAll && len(awaited) == 0 &&", "(knowsAll || true) &&"},
-	}},
-	{"a state that was given up is deleted", []edit{
-		{"../checkpoint/holder/holder.go", "h.host.SetUndoneAside(s.File)", ""},
+		{"../checkpoint/registrar/wayback.go", "(isOffered || (w.Rewinds && isCheckpoint))", "(isOffered && w.Rewinds && isCheckpoint)"},
 	}},
 	{"a receipt forgets the earlier rollbacks", []edit{
 		{"../coordinator/conductor/decide.go", "Rollbacks: s.last.GetRollbacks(),", ""},
 	}},
-	{"the archive takes a state that nobody vouches for", []edit{
-		{"../checkpoint/reach.go", " && IsVouched(source.Snapshot)", ""},
-		{"../checkpoint/archive/fetch.go", " && checkpoint.IsVouched(s)", ""},
-	}},
 	{"the archive drops results that it needs", []edit{
-		{"../checkpoint/archive/archive.go", "item.Step <= neededFrom &&", "item.Step <= neededFrom+1 &&"},
-	}},
-	{"the archive claims steps of a file that it has lost", []edit{
-		{"../checkpoint/archive/archive.go", "a.remove(s, doomed) < before {", "a.remove(s, doomed) > before {"},
-	}},
-	{"the archive deletes a damaged state", []edit{
-		{"../checkpoint/archive/archive.go", "a.host.SetAside(damaged)", ""},
-	}},
-	{"a peer leaves on the strength of others that are leaving", []edit{
-		{"../checkpoint/parting.go", " || h.holder.Standing.Parting:", ":"},
+		{"../checkpoint/shelf/keeping.go", "return i.Step > s.keepAfter()", "return i.Step > s.keepAfter()+1"},
 	}},
 }
 
 var plantedBeginningBugs = []plantedBug{
 	{"a trainer keeps first weights that have given way", []edit{
-		{"../checkpoint/holder/first.go", " || start != StartOf(o.First.Snapshot))", ")"},
+		{"../checkpoint/replica/first.go", " || start != StartOf(o.First.Snapshot))", ")"},
 	}},
 	{"first weights give way after they were fixed", []edit{
 		{"../checkpoint/recipe/first.go", "case kept.GetFixed():", "case false:"},
@@ -257,7 +224,7 @@ var plantedBeginningBugs = []plantedBug{
 		{"../checkpoint/recipe/first.go", " || checkpoint.Same(request.Lost, kept.Snapshot))", ")"},
 	}},
 	{"first weights are fixed while one disk has them", []edit{
-		{"../checkpoint/holder/first.go", ">= min(checkpoint.SafeCopies, disks)", ">= min(1, disks)"},
+		{"../checkpoint/replica/first.go", ">= min(safeCopies, disks)", ">= min(safeCopies/3, disks)"},
 	}},
 }
 
@@ -272,34 +239,6 @@ func TestPlantedTrainingBugs(t *testing.T) {
 
 func TestPlantedArchiveBugs(t *testing.T) {
 	plantAll(t, plantedArchiveBugs, Archiving, "^TestArchiveSeeds$")
-}
-
-var plantedLieBugs = []plantedBug{
-	{"a key that has not trained is believed until a member has the step", []edit{
-		{"../checkpoint/vouch.go", "!s.memberMayGoOn && ", ""},
-	}},
-	{"a peer leaves on the strength of other bytes", []edit{
-		{"../checkpoint/parting.go", " && s.ranks[s.find(h.Snapshot)] >= s.ranks[s.find(parting.Snapshot)]", ""},
-	}},
-}
-
-func TestPlantedLieBugs(t *testing.T) {
-	plantAll(t, plantedLieBugs, Lies, "^TestLieSeeds$")
-}
-
-var plantedTieBugs = []plantedBug{
-	{"a tie that recurs goes to the first seat", []edit{
-		{"../coordinator/conductor/drift.go", "b.winner = nil\n\t}\n",
-			"b.winner = nil\n}\nif b.settled && len(b.votes) > 0 && len(s.last.GetTie()) > 0 {\nb.winner = drift.Camps(b.votes)[0]\n}\n"},
-		{"../coordinator/conductor/drift.go", "if len(b.winner) != 1 {", "if len(b.votes) != 1 {"},
-	}},
-	{"the side of a tie that is left alone wins", []edit{
-		{"../coordinator/conductor/drift.go", "party.Id != lone && !s.revoked[party.Id]", "party.Id == 0"},
-	}},
-}
-
-func TestPlantedTieBugs(t *testing.T) {
-	plantAll(t, plantedTieBugs, Ties, "^TestTieSeeds$")
 }
 
 var plantedGuestBugs = []plantedBug{
@@ -377,7 +316,8 @@ func TestPlantedBeginningBugs(t *testing.T) {
 	plantAll(t, plantedBeginningBugs, Beginning, "^TestBeginningSeeds$")
 }
 
-func plantAll(t *testing.T, bugs []plantedBug, story Story, test string) {
+// plantAll takes the promises against which a bug must be caught, if that matters.
+func plantAll(t *testing.T, bugs []plantedBug, story Story, test string, against ...Promise) {
 	t.Helper()
 	caught := regexp.MustCompile(`seed (\d+) fails .*`)
 	for _, bug := range bugs {
@@ -395,6 +335,10 @@ func plantAll(t *testing.T, bugs []plantedBug, story Story, test string) {
 			seed, _ := strconv.ParseUint(string(caught.FindSubmatch(output)[1]), 10, 64)
 			if Run(seed, nil, story).Violation != nil {
 				t.Fatalf("seed %d fails without the bug too: mend that first", seed)
+			}
+			isBroken := func(promise Promise) bool { return strings.Contains(string(caught.Find(output)), string(promise)) }
+			if len(against) > 0 && !slices.ContainsFunc(against, isBroken) {
+				t.Errorf("it is not caught against %q", against)
 			}
 			t.Logf("%s", caught.Find(output))
 		})

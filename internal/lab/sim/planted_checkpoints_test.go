@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"testing"
+)
+
+const (
+	inRegistrar = "../checkpoint/registrar/"
+	inReplica   = "../checkpoint/replica/"
+	inShelf     = "../checkpoint/shelf/"
+)
+
+// Each of these must be caught against the very promise that it breaks.
+var plantedCheckpointBugs = map[Promise][]plantedBug{
+	onlyResults: {
+		{"a replay passes a rollback by", []edit{
+			{inShelf + "fetch.go", "r := s.Receipt(s.Rollbacks().Next(step))", "r := s.Receipt(step + 1)"},
+			{inShelf + "fetch.go", "back != nil && back.ToStep != step {", "back != nil && false {"},
+			{inReplica + "replica.go", " && !r.shelf.Rollbacks().Undid(at.Step) &&", " &&"},
+		}},
+	},
+	oneRecord: {
+		{"a record has another step's history", []edit{
+			{inRegistrar + "part.go", "History: at.History,", "History: s.last.History,"},
+		}},
+		{"a settled checkpoint is written again", []edit{
+			{inRegistrar + "record.go", "newest == nil || newest.Settled || step < newest.Step:", "newest == nil:"},
+			{inRegistrar + "record.go", "return gradeOf(Weakest(newest))", "return min(single, gradeOf(Weakest(newest)))"},
+		}},
+	},
+	twoAgree: {
+		{"a checkpoint waits for no disk", []edit{
+			{inRegistrar + "part.go", "return len(s.take.Holders) >= Copies ||", "return len(s.take.Holders) >= 1 ||"},
+		}},
+		{"a forger's sketch goes into the record", []edit{
+			{inRegistrar + "part.go", "if differ(theirs.GetSketch(), own.GetSketch()) {", "if false {"},
+			{inRegistrar + "team.go", "return !differ(save.Sketch, s.receipts[step+1].GetSketch())", "return true"},
+		}},
+	},
+	appointed: {
+		{"the checker is not waited for", []edit{
+			{inRegistrar + "part.go", "case author != checker && checkpoint.Same(theirs.Snapshot, own.Snapshot):", "case author != checker:"},
+		}},
+		{"one key checks itself", []edit{
+			{inRegistrar + "team.go", "return team{author.id(), checker.id(), pb.Checkpoint_BASIS_TWO_KEYS}", "return team{author.id(), author.id(), pb.Checkpoint_BASIS_TWO_KEYS}"},
+		}},
+		{"an archive that computes is passed over", []edit{
+			{inRegistrar + "team.go", "return cmp.Compare(faults(a), faults(b))", "return cmp.Or(cmp.Compare(a.basis, b.basis), cmp.Compare(faults(a), faults(b)))"},
+		}},
+	},
+	singleWaits: {
+		{"a lone member's checkpoint is settled at once", []edit{
+			{inRegistrar + "record.go", "(weakest == single && l.hasLongBeenAlone())", "weakest == single"},
+		}},
+		{"anybody loads a checkpoint that is not settled", []edit{
+			{inReplica + "way.go", "(n.Settled || n.Own) && ", ""},
+		}},
+		{"a lone member computes once", []edit{
+			{inRegistrar + "part.go", "basis == pb.Checkpoint_BASIS_MIGRATED, ", "basis == pb.Checkpoint_BASIS_SINGLE, "},
+		}},
+	},
+	nobodyWins: {
+		{"the author wins a disagreement", []edit{
+			{inRegistrar + "part.go", "v != nil && !v.Agrees {", "v != nil && !v.Agrees && author == checker {"},
+		}},
+		{"nobody replays after a disagreement", []edit{
+			{inReplica + "replay.go", "if advice.DisagreedIn != 0 && ", "if false && "},
+		}},
+	},
+	onlyNamed: {
+		{"a joiner takes what is only about to be named", []edit{
+			{inReplica + "way.go", "all := slices.Clone(r.shelf.Advice().Checkpoints)",
+				"all := slices.Clone(r.shelf.Advice().Checkpoints)\n\tif take := r.shelf.Advice().Take; take != nil {\n\t\tall = append(all, &pb.Named{Source: take, Settled: true})\n\t}"},
+		}},
+	},
+	stateKept: {
+		{"only the last checkpoint is kept", []edit{
+			{inRegistrar + "custody.go", "settled == 2 {", "settled == 1 {"},
+		}},
+		{"a live state is given up before the results are there", []edit{
+			{inReplica + "replay.go", "if reached < upTo {", "if reached < w.step {"},
+		}},
+		{"a dead custodian's results are not made good", []edit{
+			{inShelf + "keeping.go", "\t\ts.stockResults(now)\n", ""},
+		}},
+	},
+	onlyAnAlarm: {
+		{"the first hand-in says which weights are right", []edit{
+			{"../checkpoint/alarm/alarm.go", "2*len(camps[0].Voters) > votes+others.ToCome", "2*len(camps[0].Voters) >= votes"},
+		}},
+	},
+	organiserOnly: {
+		{"a stage that stalls rolls back unasked", []edit{
+			{inRegistrar + "wayback.go", "\ts := r.stages[stage]\n\tfor _, w := range s.waivers() {",
+				"\ts := r.stages[stage]\n\tif w := s.shown.GetWaiver(); w != nil {\n\t\treturn &pb.Rollback{ToStep: w.ToStep, AtStep: s.decided() + 1}, false\n\t}\n\tfor _, w := range s.waivers() {"},
+		}},
+		{"a checkpoint that was given up is deleted", []edit{
+			{inShelf + "keeping.go", "\t\t\ts.host.SetUndoneAside(item)\n", ""},
+		}},
+	},
+	keepComing: {
+		{"a stage's only member gets no checkpoint", []edit{
+			{inRegistrar + "team.go", "len(members) == 1 && s.hasTrained(members[0], step)", "false"},
+		}},
+	},
+	disksBounded: {
+		{"no save is ever deleted", []edit{
+			{inShelf + "keeping.go", "item.Result() == nil || !s.host.Keeps(item)", "item.Result() == nil || (item.Save == nil && !s.host.Keeps(item))"},
+		}},
+	},
+	lastStepKept: {
+		{"the end of a run makes no checkpoint", []edit{
+			{inRegistrar + "attempt.go", "(l.isEnding() || (isAhead && l.rests(now))) && l.wantsLast()", "isAhead && false"},
+		}},
+	},
+}
+
+func TestPlantedCheckpointBugs(t *testing.T) {
+	for _, promise := range slices.Sorted(maps.Keys(plantedCheckpointBugs)) {
+		plantAll(t, plantedCheckpointBugs[promise], States, "^TestStateSeeds$", promise)
+	}
+}
