@@ -38,6 +38,7 @@ func (r *Replica) review() {
 	advice, d, l := r.shelf.Advice(), &r.duty, &r.lineage
 	if d.stage != advice.Goal.Stage {
 		r.forgetSecond()
+		r.journey.stuckSince = time.Time{}
 		*d = duty{stage: advice.Goal.Stage, disagreedIn: d.disagreedIn, comparing: d.comparing}
 	}
 	if advice.DisagreedIn != 0 && advice.DisagreedIn != d.disagreedIn {

@@ -86,8 +86,11 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 	if r.shelf.Saved(d.stage, step) != nil || !isAudited && (!advice.SavesEachStep || step < advice.Goal.Step || !receipt.ChangesState()) {
 		return false, false
 	}
-	d.lastAsked, d.lastAskedAt = step, now
-	return true, !isAudited && slices.ContainsFunc(r.shelf.Saves(), func(i *shelf.Item) bool { return i.SizeBytes >= checkpoint.LargeBytes })
+	mayWait = !isAudited && slices.ContainsFunc(r.shelf.Saves(), func(i *shelf.Item) bool { return i.SizeBytes >= checkpoint.LargeBytes })
+	if d.lastAsked, d.lastAskedAt = step, now; mayWait {
+		d.lastAskedAt = time.Time{} // it is not under way
+	}
+	return true, mayWait
 }
 
 // wantsSaveAsItIs is for a trainer that stands at a step, and was not asked for that as it came by.
