@@ -285,6 +285,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	j.checkDrops(verdict)
 	j.countAvoidable(r)
 	j.checkAdmission(verdict)
+	j.checkGuard(r)
 	j.checkRollback(r)
 	j.checkRollbacksAreKept(r)
 	if w.hasState() {
@@ -309,7 +310,9 @@ func (j *judge) decided(r *pb.Receipt) {
 		}
 	}
 	j.checkSlices(r.Stage, r.Slices, j.checkMembers(r), guests)
-	j.checkAverage(r)
+	if j.checkAverage(r); w.tally.Fooled > 0 {
+		return
+	}
 	j.checkOrigins(r)
 	j.checkCopies(r)
 	j.noteGigabytes(r)

@@ -47,6 +47,7 @@ type Tally struct {
 	Guests                                                               int // owners from other stages, by the receipts
 	Absurd, Shortfalls                                                   int // hand-ins that were left out, and steps with too little of their stage
 	TrainingTally
+	RogueTally
 	AttritionTally
 	GigabytesTally
 	StormTally
@@ -64,6 +65,7 @@ type world struct {
 	tally      Tally
 	liar       liar    // mostly nil
 	forger     *forger // likewise
+	rogue      *rogue  // likewise
 
 	story     Story
 	hasTarget bool
@@ -151,7 +153,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if hasBadDisks || hasForger || isMixed {
 		story = Archiving
 	}
-	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134}
+	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134, Rogues: 210}
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
 		liar: liar, transcript: transcript, isHeavy: isHeavy, isLong: isLong, byID: map[uint64]*machine{},
@@ -179,6 +181,8 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 		w.brewLag()
 	}
 	switch {
+	case story == Rogues:
+		w.brewRogue()
 	case isMixed:
 		w.brewStates(seed)
 	case hasForger:
@@ -305,6 +309,8 @@ func (w *world) chooseRun(seed uint64) int {
 		}
 		if w.chooseTraining(peers, seed); w.isMixed {
 			peers = w.chooseCrews()
+		} else if w.story == Rogues {
+			peers = w.chooseRogues(seed)
 		}
 	}
 	if w.story == Guests && seed%2 == 0 {
