@@ -17,7 +17,7 @@ type archiveFlags struct {
 }
 
 type archiveCommand struct {
-	Token  tokenArgument `arg:"" env:"SWARMWEAVE_JOIN" help:"The run's secret token, from 'invite --coordinator'. It is not stored."`
+	Token  tokenArgument `arg:"" optional:"" env:"SWARMWEAVE_JOIN" help:"The run's secret token, from 'invite --coordinator'. It is not stored."`
 	Script []string      `arg:"" optional:"" passthrough:"partial" help:"The volunteers' command, such as: python train.py. The archive then computes the weights itself, and they rest on no volunteer."`
 	archiveFlags
 	Port      int      `default:"7500" help:"The TCP port at which volunteers fetch from it, which must be open; 0 picks a free one."`
@@ -46,6 +46,9 @@ func (t *tokenArgument) Decode(ctx *kong.DecodeContext) error {
 func (c archiveCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Context) error {
 	const mbit = 1e6 / 8
 	asDaemon(log)
+	if c.Token == "" {
+		return errors.New("give the run's token, from `swarmweave invite --coordinator`, in " + tokenVariable + " or as the first argument")
+	}
 	token, err := identity.ParseToken(string(c.Token))
 	if err != nil {
 		return err
