@@ -133,6 +133,9 @@ func (a *Archive) review(line []*Stage, budgetBytes uint64, disk Disk) uint64 {
 	models := a.models(line)
 	base := lastWhole(models, max(lastWhole(models, math.MaxUint64, true), 1)-1, true)
 	pins := []*pb.Span{{FromStep: base, ToStep: math.MaxUint64}}
+	if len(a.records) == 0 { // only a checkpoint lets an older release's states go
+		pins[0].FromStep = 0
+	}
 	if disk.Full { // the results that only lead on from here may be what keeps a newer checkpoint out
 		base = math.MaxUint64
 	}

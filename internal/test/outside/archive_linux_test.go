@@ -90,6 +90,7 @@ func TestAnArchiveCopiesAStageThatIsWhollyBehindNAT(t *testing.T) {
 	// It owns the vector, but has no state.
 	server := s.startPeer((*exec.Cmd).Start, "server", 2, "--port=7500")
 	s.await(server, "reachable", isReachable)
+	s.await(server, "placed", func(status trainer.Status) bool { return status.Joined })
 	for range 3 {
 		s.follow(home)
 		theirs := s.handIn(server)

@@ -152,13 +152,14 @@ func TestABackupThatIsMadeWhileTheArchiveIsAwaySaysSoAndLosesNothing(t *testing.
 		killAll(archive)
 		s.restore(backup, step)
 		archive = s.startArchive("0")
-		killAll(s.wantNewcomerTrue(backup).process)
+		killAll(s.wantNewcomerTrue(fmt.Sprint("new", step)).process)
 	}
 }
 
 func TestABackupOfALoneVolunteersStepsLetsANewcomerRecomputeThem(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada, archive := s.enlist("ada", 1), s.startArchive("0", "--history-gb=0")
+	s.follow(ada)
 	ada.lie = 666
 	s.train(3, ada)
 	s.say("backup", "--dir=run", "backup.zip")
