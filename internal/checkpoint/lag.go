@@ -48,19 +48,6 @@ type Lag struct {
 	RolledBack bool
 }
 
-// Lag returns what a census knows of a peer's lag, which is nothing of its link or its past.
-func (c Census) Lag(standing *pb.Standing, goal *pb.Position, resultBytes uint64) Lag {
-	s, way := c.stock(goal.Stage), Cheapest(standing, c.Advise(standing, goal, resultBytes))
-	lag := Lag{
-		Bytes: way.Bytes, ResultBytes: resultBytes, WholeBytes: s.newest.GetSnapshot().GetSizeBytes(),
-		Sourceless: c.leavesBehind(standing, way, goal.Stage), RolledBack: s.rollbacks.Undid(goal.Step - 1),
-	}
-	if way.Start == Holders {
-		lag.StateBytes = way.Source.Snapshot.SizeBytes
-	}
-	return lag
-}
-
 // pace is the rate at which it may be hoped to catch up. Its holders may be slower than its link.
 func (l Lag) pace() float64 {
 	if l.Got > 0 && l.Bytes >= l.StateBytes { // a few results are over before they show a rate

@@ -9,8 +9,8 @@ import (
 // Rollbacks are those of one stage, in order. No two overlap.
 //
 // An archive copies a result only after its commit. If all who hold that result are lost first, nobody can ever
-// reach the stage's state. The stage may then roll back: its next step aborts, and that receipt says which earlier
-// state is the stage's again. No receipt changes, and steps go on being counted. See Losses for when.
+// reach the stage's state. The stage may then roll back, as it does in a rewind: its next step aborts, and that receipt says which earlier
+// state is the stage's again. No receipt changes, and steps go on being counted. Only the organiser decides that.
 type Rollbacks []*pb.Rollback
 
 // With returns the rollbacks after one more. It replaces those that it undoes.

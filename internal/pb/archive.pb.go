@@ -25,19 +25,16 @@ const (
 
 type ArchiveReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By stage. The trainer's position is that to which the archive's snapshot and results would bring one.
+	// By stage, as a peer's. Its copy goes as far as its spans, and its trainer is the training script, if it runs one.
 	Stages []*Standing `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
-	// The newest step of which it has every stage's snapshot.
+	// The newest step of which it has every stage's checkpoint.
 	ExportStep *uint64      `protobuf:"varint,2,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
 	Trouble    *DiskTrouble `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// The deposits that are on its disk, with all that leads to them, and the stages whose deposits it cannot get.
 	Deposits        []*Snapshot `protobuf:"bytes,140,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	FailingDeposits []uint32    `protobuf:"varint,141,rep,packed,name=failing_deposits,json=failingDeposits,proto3" json:"failing_deposits,omitempty"`
 	// Grows with every chunk that it writes, and every file that it reads at its start.
-	WorkDone uint64 `protobuf:"varint,142,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
-	// The steps whose states it can make without taking one volunteer's word.
-	Firm          []*Span      `protobuf:"bytes,150,rep,name=firm,proto3" json:"firm,omitempty"`
-	Doubt         *ExportDoubt `protobuf:"bytes,151,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	WorkDone      uint64 `protobuf:"varint,142,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,65 +111,6 @@ func (x *ArchiveReport) GetWorkDone() uint64 {
 	return 0
 }
 
-func (x *ArchiveReport) GetFirm() []*Span {
-	if x != nil {
-		return x.Firm
-	}
-	return nil
-}
-
-func (x *ArchiveReport) GetDoubt() *ExportDoubt {
-	if x != nil {
-		return x.Doubt
-	}
-	return nil
-}
-
-// An ExportDoubt says that an export would pass the states of export_step over, and which it would take instead.
-type ExportDoubt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SoundStep     *uint64                `protobuf:"varint,1,opt,name=sound_step,json=soundStep,proto3,oneof" json:"sound_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExportDoubt) Reset() {
-	*x = ExportDoubt{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExportDoubt) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExportDoubt) ProtoMessage() {}
-
-func (x *ExportDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExportDoubt.ProtoReflect.Descriptor instead.
-func (*ExportDoubt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ExportDoubt) GetSoundStep() uint64 {
-	if x != nil && x.SoundStep != nil {
-		return *x.SoundStep
-	}
-	return 0
-}
-
 // DiskTrouble is what an archive knows to be wrong with its disk.
 type DiskTrouble struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -191,7 +129,7 @@ type DiskTrouble struct {
 
 func (x *DiskTrouble) Reset() {
 	*x = DiskTrouble{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +141,7 @@ func (x *DiskTrouble) String() string {
 func (*DiskTrouble) ProtoMessage() {}
 
 func (x *DiskTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +154,7 @@ func (x *DiskTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskTrouble.ProtoReflect.Descriptor instead.
 func (*DiskTrouble) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *DiskTrouble) GetWriteError() string {
@@ -258,36 +196,18 @@ func (x *DiskTrouble) GetLacksBackup() bool {
 type ArchiveAdvice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Advice *Advice                `protobuf:"bytes,1,opt,name=advice,proto3" json:"advice,omitempty"`
-	// The stage's snapshot of the newest step of which all stages have one that is vouched for.
-	Common *Source `protobuf:"bytes,2,opt,name=common,proto3" json:"common,omitempty"`
 	// Peers that may have the stage's recent results.
 	Peers []*Source_Holder `protobuf:"bytes,3,rep,name=peers,proto3" json:"peers,omitempty"`
-	// The stage's newest snapshot, if those who hold it are leaving.
-	Parting *Source `protobuf:"bytes,4,opt,name=parting,proto3" json:"parting,omitempty"`
-	// What two keys hold of the steps for which the archive has only one key's bytes, or what any holds if that one is revoked.
-	Twice []*Source `protobuf:"bytes,5,rep,name=twice,proto3" json:"twice,omitempty"`
-	// The revoked among the keys from which it has snapshots.
-	Revoked []uint64 `protobuf:"fixed64,6,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// The last backup ends at one of these steps.
 	BackedUp *Span `protobuf:"bytes,10,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	// So does each that is being made, or whose steps no archive had when it was made.
 	BackingUp []*Span `protobuf:"bytes,140,rep,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
 	// The result of the step after the goal, and who holds it. Its commit waits for an archive. It has no history yet.
 	Deposit *Source `protobuf:"bytes,141,opt,name=deposit,proto3" json:"deposit,omitempty"`
-	// The stage's newest snapshots: one that is vouched for, and later ones that are not. The run may end with them.
-	Last []*Source `protobuf:"bytes,142,rep,name=last,proto3" json:"last,omitempty"`
-	// Peers that part wait for the archive.
-	Awaited bool `protobuf:"varint,144,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// The stages are a pipeline, so only their states of one step make a model.
 	Pipelined bool `protobuf:"varint,143,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
-	// Beside a deposit, while no later state is offered: its members' first weights. It is empty if every trainer makes those.
-	First *Source `protobuf:"bytes,145,opt,name=first,proto3" json:"first,omitempty"`
 	// The ledger names no first weights of the stage, so its results from step 1 on are a copy by themselves.
 	MakesFirst bool `protobuf:"varint,146,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
-	// Its snapshots on one replica's word that another's recomputed state goes against.
-	Opposed []*Snapshot `protobuf:"bytes,150,rep,name=opposed,proto3" json:"opposed,omitempty"`
-	// Those of the last that newcomers agree on, though none has trained. One counts once a probe finds it like another's.
-	Replayed []*Source `protobuf:"bytes,155,rep,name=replayed,proto3" json:"replayed,omitempty"`
 	// The ledger's records of the advice's checkpoints, but for step 0. A pipeline's come with its first stage.
 	Records []*Checkpoint `protobuf:"bytes,300,rep,name=records,proto3" json:"records,omitempty"`
 	// With the first stage: what a schedule would tell the archive's scripts.
@@ -298,7 +218,7 @@ type ArchiveAdvice struct {
 
 func (x *ArchiveAdvice) Reset() {
 	*x = ArchiveAdvice{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +230,7 @@ func (x *ArchiveAdvice) String() string {
 func (*ArchiveAdvice) ProtoMessage() {}
 
 func (x *ArchiveAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +243,7 @@ func (x *ArchiveAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveAdvice.ProtoReflect.Descriptor instead.
 func (*ArchiveAdvice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ArchiveAdvice) GetAdvice() *Advice {
@@ -333,37 +253,9 @@ func (x *ArchiveAdvice) GetAdvice() *Advice {
 	return nil
 }
 
-func (x *ArchiveAdvice) GetCommon() *Source {
-	if x != nil {
-		return x.Common
-	}
-	return nil
-}
-
 func (x *ArchiveAdvice) GetPeers() []*Source_Holder {
 	if x != nil {
 		return x.Peers
-	}
-	return nil
-}
-
-func (x *ArchiveAdvice) GetParting() *Source {
-	if x != nil {
-		return x.Parting
-	}
-	return nil
-}
-
-func (x *ArchiveAdvice) GetTwice() []*Source {
-	if x != nil {
-		return x.Twice
-	}
-	return nil
-}
-
-func (x *ArchiveAdvice) GetRevoked() []uint64 {
-	if x != nil {
-		return x.Revoked
 	}
 	return nil
 }
@@ -389,20 +281,6 @@ func (x *ArchiveAdvice) GetDeposit() *Source {
 	return nil
 }
 
-func (x *ArchiveAdvice) GetLast() []*Source {
-	if x != nil {
-		return x.Last
-	}
-	return nil
-}
-
-func (x *ArchiveAdvice) GetAwaited() bool {
-	if x != nil {
-		return x.Awaited
-	}
-	return false
-}
-
 func (x *ArchiveAdvice) GetPipelined() bool {
 	if x != nil {
 		return x.Pipelined
@@ -410,32 +288,11 @@ func (x *ArchiveAdvice) GetPipelined() bool {
 	return false
 }
 
-func (x *ArchiveAdvice) GetFirst() *Source {
-	if x != nil {
-		return x.First
-	}
-	return nil
-}
-
 func (x *ArchiveAdvice) GetMakesFirst() bool {
 	if x != nil {
 		return x.MakesFirst
 	}
 	return false
-}
-
-func (x *ArchiveAdvice) GetOpposed() []*Snapshot {
-	if x != nil {
-		return x.Opposed
-	}
-	return nil
-}
-
-func (x *ArchiveAdvice) GetReplayed() []*Source {
-	if x != nil {
-		return x.Replayed
-	}
-	return nil
 }
 
 func (x *ArchiveAdvice) GetRecords() []*Checkpoint {
@@ -454,20 +311,18 @@ func (x *ArchiveAdvice) GetSettings() *Settings {
 
 // An ArchiveGlance shows those who watch how safe the stages' states are. A run without state has none.
 type ArchiveGlance struct {
-	state       protoimpl.MessageState      `protogen:"open.v1"`
-	Archives    []*ArchiveGlance_Archive    `protobuf:"bytes,1,rep,name=archives,proto3" json:"archives,omitempty"`
-	Losses      []*ArchiveGlance_Loss       `protobuf:"bytes,2,rep,name=losses,proto3" json:"losses,omitempty"`
-	LastHolders []*ArchiveGlance_LastHolder `protobuf:"bytes,3,rep,name=last_holders,json=lastHolders,proto3" json:"last_holders,omitempty"`
-	// The stages whose newcomers wait, as only peers that have not trained have a state.
-	HeldBack      []uint32               `protobuf:"varint,170,rep,packed,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
-	Stages        []*ArchiveGlance_Stage `protobuf:"bytes,300,rep,name=stages,proto3" json:"stages,omitempty"`
+	state         protoimpl.MessageState      `protogen:"open.v1"`
+	Archives      []*ArchiveGlance_Archive    `protobuf:"bytes,1,rep,name=archives,proto3" json:"archives,omitempty"`
+	Losses        []*ArchiveGlance_Loss       `protobuf:"bytes,2,rep,name=losses,proto3" json:"losses,omitempty"`
+	LastHolders   []*ArchiveGlance_LastHolder `protobuf:"bytes,3,rep,name=last_holders,json=lastHolders,proto3" json:"last_holders,omitempty"`
+	Stages        []*ArchiveGlance_Stage      `protobuf:"bytes,300,rep,name=stages,proto3" json:"stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveGlance) Reset() {
 	*x = ArchiveGlance{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +334,7 @@ func (x *ArchiveGlance) String() string {
 func (*ArchiveGlance) ProtoMessage() {}
 
 func (x *ArchiveGlance) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +347,7 @@ func (x *ArchiveGlance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveGlance) GetArchives() []*ArchiveGlance_Archive {
@@ -516,13 +371,6 @@ func (x *ArchiveGlance) GetLastHolders() []*ArchiveGlance_LastHolder {
 	return nil
 }
 
-func (x *ArchiveGlance) GetHeldBack() []uint32 {
-	if x != nil {
-		return x.HeldBack
-	}
-	return nil
-}
-
 func (x *ArchiveGlance) GetStages() []*ArchiveGlance_Stage {
 	if x != nil {
 		return x.Stages
@@ -541,9 +389,6 @@ type ArchiveGlance_Archive struct {
 	Trouble    *DiskTrouble `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// The steps whose states it can make.
 	Spans []*Span `protobuf:"bytes,140,rep,name=spans,proto3" json:"spans,omitempty"`
-	// Those that it can make without taking one volunteer's word.
-	Firm  []*Span      `protobuf:"bytes,150,rep,name=firm,proto3" json:"firm,omitempty"`
-	Doubt *ExportDoubt `protobuf:"bytes,151,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// It runs the training script.
 	Computes      bool `protobuf:"varint,300,opt,name=computes,proto3" json:"computes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -552,7 +397,7 @@ type ArchiveGlance_Archive struct {
 
 func (x *ArchiveGlance_Archive) Reset() {
 	*x = ArchiveGlance_Archive{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +409,7 @@ func (x *ArchiveGlance_Archive) String() string {
 func (*ArchiveGlance_Archive) ProtoMessage() {}
 
 func (x *ArchiveGlance_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +422,7 @@ func (x *ArchiveGlance_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_Archive.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_Archive) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 0}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *ArchiveGlance_Archive) GetId() uint64 {
@@ -629,20 +474,6 @@ func (x *ArchiveGlance_Archive) GetSpans() []*Span {
 	return nil
 }
 
-func (x *ArchiveGlance_Archive) GetFirm() []*Span {
-	if x != nil {
-		return x.Firm
-	}
-	return nil
-}
-
-func (x *ArchiveGlance_Archive) GetDoubt() *ExportDoubt {
-	if x != nil {
-		return x.Doubt
-	}
-	return nil
-}
-
 func (x *ArchiveGlance_Archive) GetComputes() bool {
 	if x != nil {
 		return x.Computes
@@ -655,8 +486,6 @@ type ArchiveGlance_Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The step is 0 too if nobody has any state.
 	At *Position `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	// A later state exists, but nothing vouches for it.
-	Unvouched bool `protobuf:"varint,3,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// The names of some peers that had later steps, and have not said that they lack them; and how many there are.
 	Awaited      []string `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	AwaitedCount uint32   `protobuf:"varint,5,opt,name=awaited_count,json=awaitedCount,proto3" json:"awaited_count,omitempty"`
@@ -666,8 +495,6 @@ type ArchiveGlance_Loss struct {
 	Waiver *Waiver `protobuf:"bytes,7,opt,name=waiver,proto3" json:"waiver,omitempty"`
 	// Every stage would, as they are a pipeline.
 	AllStages bool `protobuf:"varint,8,opt,name=all_stages,json=allStages,proto3" json:"all_stages,omitempty"`
-	// Its replicas are tied, so states that rest on one side's word are withheld.
-	Tied bool `protobuf:"varint,9,opt,name=tied,proto3" json:"tied,omitempty"`
 	// A later checkpoint that rests on one machine, and that the organiser may accept instead, or 0.
 	AcceptableStep uint64 `protobuf:"varint,300,opt,name=acceptable_step,json=acceptableStep,proto3" json:"acceptable_step,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -676,7 +503,7 @@ type ArchiveGlance_Loss struct {
 
 func (x *ArchiveGlance_Loss) Reset() {
 	*x = ArchiveGlance_Loss{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +515,7 @@ func (x *ArchiveGlance_Loss) String() string {
 func (*ArchiveGlance_Loss) ProtoMessage() {}
 
 func (x *ArchiveGlance_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +528,7 @@ func (x *ArchiveGlance_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_Loss.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_Loss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 1}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 1}
 }
 
 func (x *ArchiveGlance_Loss) GetAt() *Position {
@@ -709,13 +536,6 @@ func (x *ArchiveGlance_Loss) GetAt() *Position {
 		return x.At
 	}
 	return nil
-}
-
-func (x *ArchiveGlance_Loss) GetUnvouched() bool {
-	if x != nil {
-		return x.Unvouched
-	}
-	return false
 }
 
 func (x *ArchiveGlance_Loss) GetAwaited() []string {
@@ -753,13 +573,6 @@ func (x *ArchiveGlance_Loss) GetAllStages() bool {
 	return false
 }
 
-func (x *ArchiveGlance_Loss) GetTied() bool {
-	if x != nil {
-		return x.Tied
-	}
-	return false
-}
-
 func (x *ArchiveGlance_Loss) GetAcceptableStep() uint64 {
 	if x != nil {
 		return x.AcceptableStep
@@ -779,7 +592,7 @@ type ArchiveGlance_LastHolder struct {
 
 func (x *ArchiveGlance_LastHolder) Reset() {
 	*x = ArchiveGlance_LastHolder{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +604,7 @@ func (x *ArchiveGlance_LastHolder) String() string {
 func (*ArchiveGlance_LastHolder) ProtoMessage() {}
 
 func (x *ArchiveGlance_LastHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +617,7 @@ func (x *ArchiveGlance_LastHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_LastHolder.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_LastHolder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 2}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 2}
 }
 
 func (x *ArchiveGlance_LastHolder) GetStage() uint32 {
@@ -856,7 +669,7 @@ type ArchiveGlance_Stage struct {
 
 func (x *ArchiveGlance_Stage) Reset() {
 	*x = ArchiveGlance_Stage{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +681,7 @@ func (x *ArchiveGlance_Stage) String() string {
 func (*ArchiveGlance_Stage) ProtoMessage() {}
 
 func (x *ArchiveGlance_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +694,7 @@ func (x *ArchiveGlance_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_Stage.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_Stage) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 3}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 3}
 }
 
 func (x *ArchiveGlance_Stage) GetNewestStep() uint64 {
@@ -972,7 +785,7 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\x89\x03\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xac\x02\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
@@ -980,49 +793,34 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\atrouble\x18\x03 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x124\n" +
 	"\bdeposits\x18\x8c\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\bdeposits\x12*\n" +
 	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDeposits\x12\x1c\n" +
-	"\twork_done\x18\x8e\x01 \x01(\x04R\bworkDone\x12(\n" +
-	"\x04firm\x18\x96\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x04firm\x121\n" +
-	"\x05doubt\x18\x97\x01 \x01(\v2\x1a.swarmweave.v1.ExportDoubtR\x05doubtB\x0e\n" +
-	"\f_export_step\"@\n" +
-	"\vExportDoubt\x12\"\n" +
-	"\n" +
-	"sound_step\x18\x01 \x01(\x04H\x00R\tsoundStep\x88\x01\x01B\r\n" +
-	"\v_sound_step\"\xbe\x01\n" +
+	"\twork_done\x18\x8e\x01 \x01(\x04R\bworkDoneB\x0e\n" +
+	"\f_export_step\"\xbe\x01\n" +
 	"\vDiskTrouble\x12\x1f\n" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +
 	"writeError\x12#\n" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
 	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\x12\"\n" +
 	"\flacks_result\x18\x96\x01 \x01(\x04R\vlacksResult\x12\"\n" +
-	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xbc\x06\n" +
+	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xb8\x03\n" +
 	"\rArchiveAdvice\x12-\n" +
-	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x12-\n" +
-	"\x06common\x18\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x06common\x122\n" +
-	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x12/\n" +
-	"\aparting\x18\x04 \x01(\v2\x15.swarmweave.v1.SourceR\aparting\x12+\n" +
-	"\x05twice\x18\x05 \x03(\v2\x15.swarmweave.v1.SourceR\x05twice\x12\x18\n" +
-	"\arevoked\x18\x06 \x03(\x06R\arevoked\x120\n" +
+	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x122\n" +
+	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x120\n" +
 	"\tbacked_up\x18\n" +
 	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\x123\n" +
 	"\n" +
 	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x120\n" +
-	"\adeposit\x18\x8d\x01 \x01(\v2\x15.swarmweave.v1.SourceR\adeposit\x12*\n" +
-	"\x04last\x18\x8e\x01 \x03(\v2\x15.swarmweave.v1.SourceR\x04last\x12\x19\n" +
-	"\aawaited\x18\x90\x01 \x01(\bR\aawaited\x12\x1d\n" +
-	"\tpipelined\x18\x8f\x01 \x01(\bR\tpipelined\x12,\n" +
-	"\x05first\x18\x91\x01 \x01(\v2\x15.swarmweave.v1.SourceR\x05first\x12 \n" +
+	"\adeposit\x18\x8d\x01 \x01(\v2\x15.swarmweave.v1.SourceR\adeposit\x12\x1d\n" +
+	"\tpipelined\x18\x8f\x01 \x01(\bR\tpipelined\x12 \n" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
-	"makesFirst\x122\n" +
-	"\aopposed\x18\x96\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\aopposed\x122\n" +
-	"\breplayed\x18\x9b\x01 \x03(\v2\x15.swarmweave.v1.SourceR\breplayed\x124\n" +
+	"makesFirst\x124\n" +
 	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
-	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xfd\v\n" +
+	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xd0\n" +
+	"\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
-	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x12\x1c\n" +
-	"\theld_back\x18\xaa\x01 \x03(\rR\bheldBack\x12;\n" +
-	"\x06stages\x18\xac\x02 \x03(\v2\".swarmweave.v1.ArchiveGlance.StageR\x06stages\x1a\x92\x03\n" +
+	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x12;\n" +
+	"\x06stages\x18\xac\x02 \x03(\v2\".swarmweave.v1.ArchiveGlance.StageR\x06stages\x1a\xb5\x02\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +
@@ -1031,21 +829,17 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vexport_step\x18\x05 \x01(\x04H\x00R\n" +
 	"exportStep\x88\x01\x01\x124\n" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x12*\n" +
-	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12(\n" +
-	"\x04firm\x18\x96\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x04firm\x121\n" +
-	"\x05doubt\x18\x97\x01 \x01(\v2\x1a.swarmweave.v1.ExportDoubtR\x05doubt\x12\x1b\n" +
+	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1b\n" +
 	"\bcomputes\x18\xac\x02 \x01(\bR\bcomputesB\x0e\n" +
-	"\f_export_step\x1a\xba\x02\n" +
+	"\f_export_step\x1a\x88\x02\n" +
 	"\x04Loss\x12'\n" +
-	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12\x1c\n" +
-	"\tunvouched\x18\x03 \x01(\bR\tunvouched\x12\x18\n" +
+	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12\x18\n" +
 	"\aawaited\x18\x04 \x03(\tR\aawaited\x12#\n" +
 	"\rawaited_count\x18\x05 \x01(\rR\fawaitedCount\x12\x1a\n" +
 	"\bcounting\x18\x06 \x01(\bR\bcounting\x12-\n" +
 	"\x06waiver\x18\a \x01(\v2\x15.swarmweave.v1.WaiverR\x06waiver\x12\x1d\n" +
 	"\n" +
-	"all_stages\x18\b \x01(\bR\tallStages\x12\x12\n" +
-	"\x04tied\x18\t \x01(\bR\x04tied\x12(\n" +
+	"all_stages\x18\b \x01(\bR\tallStages\x12(\n" +
 	"\x0facceptable_step\x18\xac\x02 \x01(\x04R\x0eacceptableStepJ\x04\b\x02\x10\x03\x1aF\n" +
 	"\n" +
 	"LastHolder\x12\x14\n" +
@@ -1084,68 +878,56 @@ func file_swarmweave_v1_archive_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_archive_proto_rawDescData
 }
 
-var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*ArchiveReport)(nil),            // 0: swarmweave.v1.ArchiveReport
-	(*ExportDoubt)(nil),              // 1: swarmweave.v1.ExportDoubt
-	(*DiskTrouble)(nil),              // 2: swarmweave.v1.DiskTrouble
-	(*ArchiveAdvice)(nil),            // 3: swarmweave.v1.ArchiveAdvice
-	(*ArchiveGlance)(nil),            // 4: swarmweave.v1.ArchiveGlance
-	(*ArchiveGlance_Archive)(nil),    // 5: swarmweave.v1.ArchiveGlance.Archive
-	(*ArchiveGlance_Loss)(nil),       // 6: swarmweave.v1.ArchiveGlance.Loss
-	(*ArchiveGlance_LastHolder)(nil), // 7: swarmweave.v1.ArchiveGlance.LastHolder
-	(*ArchiveGlance_Stage)(nil),      // 8: swarmweave.v1.ArchiveGlance.Stage
-	(*Standing)(nil),                 // 9: swarmweave.v1.Standing
-	(*Snapshot)(nil),                 // 10: swarmweave.v1.Snapshot
-	(*Span)(nil),                     // 11: swarmweave.v1.Span
-	(*Advice)(nil),                   // 12: swarmweave.v1.Advice
+	(*DiskTrouble)(nil),              // 1: swarmweave.v1.DiskTrouble
+	(*ArchiveAdvice)(nil),            // 2: swarmweave.v1.ArchiveAdvice
+	(*ArchiveGlance)(nil),            // 3: swarmweave.v1.ArchiveGlance
+	(*ArchiveGlance_Archive)(nil),    // 4: swarmweave.v1.ArchiveGlance.Archive
+	(*ArchiveGlance_Loss)(nil),       // 5: swarmweave.v1.ArchiveGlance.Loss
+	(*ArchiveGlance_LastHolder)(nil), // 6: swarmweave.v1.ArchiveGlance.LastHolder
+	(*ArchiveGlance_Stage)(nil),      // 7: swarmweave.v1.ArchiveGlance.Stage
+	(*Standing)(nil),                 // 8: swarmweave.v1.Standing
+	(*Snapshot)(nil),                 // 9: swarmweave.v1.Snapshot
+	(*Advice)(nil),                   // 10: swarmweave.v1.Advice
+	(*Source_Holder)(nil),            // 11: swarmweave.v1.Source.Holder
+	(*Span)(nil),                     // 12: swarmweave.v1.Span
 	(*Source)(nil),                   // 13: swarmweave.v1.Source
-	(*Source_Holder)(nil),            // 14: swarmweave.v1.Source.Holder
-	(*Checkpoint)(nil),               // 15: swarmweave.v1.Checkpoint
-	(*Settings)(nil),                 // 16: swarmweave.v1.Settings
-	(*Position)(nil),                 // 17: swarmweave.v1.Position
-	(*Waiver)(nil),                   // 18: swarmweave.v1.Waiver
-	(Checkpoint_Basis)(0),            // 19: swarmweave.v1.Checkpoint.Basis
-	(*Verdict)(nil),                  // 20: swarmweave.v1.Verdict
+	(*Checkpoint)(nil),               // 14: swarmweave.v1.Checkpoint
+	(*Settings)(nil),                 // 15: swarmweave.v1.Settings
+	(*Position)(nil),                 // 16: swarmweave.v1.Position
+	(*Waiver)(nil),                   // 17: swarmweave.v1.Waiver
+	(Checkpoint_Basis)(0),            // 18: swarmweave.v1.Checkpoint.Basis
+	(*Verdict)(nil),                  // 19: swarmweave.v1.Verdict
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
-	9,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
-	2,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
-	10, // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
-	11, // 3: swarmweave.v1.ArchiveReport.firm:type_name -> swarmweave.v1.Span
-	1,  // 4: swarmweave.v1.ArchiveReport.doubt:type_name -> swarmweave.v1.ExportDoubt
-	12, // 5: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
-	13, // 6: swarmweave.v1.ArchiveAdvice.common:type_name -> swarmweave.v1.Source
-	14, // 7: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
-	13, // 8: swarmweave.v1.ArchiveAdvice.parting:type_name -> swarmweave.v1.Source
-	13, // 9: swarmweave.v1.ArchiveAdvice.twice:type_name -> swarmweave.v1.Source
-	11, // 10: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
-	11, // 11: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
-	13, // 12: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
-	13, // 13: swarmweave.v1.ArchiveAdvice.last:type_name -> swarmweave.v1.Source
-	13, // 14: swarmweave.v1.ArchiveAdvice.first:type_name -> swarmweave.v1.Source
-	10, // 15: swarmweave.v1.ArchiveAdvice.opposed:type_name -> swarmweave.v1.Snapshot
-	13, // 16: swarmweave.v1.ArchiveAdvice.replayed:type_name -> swarmweave.v1.Source
-	15, // 17: swarmweave.v1.ArchiveAdvice.records:type_name -> swarmweave.v1.Checkpoint
-	16, // 18: swarmweave.v1.ArchiveAdvice.settings:type_name -> swarmweave.v1.Settings
-	5,  // 19: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	6,  // 20: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	7,  // 21: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	8,  // 22: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
-	17, // 23: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	2,  // 24: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	11, // 25: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
-	11, // 26: swarmweave.v1.ArchiveGlance.Archive.firm:type_name -> swarmweave.v1.Span
-	1,  // 27: swarmweave.v1.ArchiveGlance.Archive.doubt:type_name -> swarmweave.v1.ExportDoubt
-	17, // 28: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	18, // 29: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	19, // 30: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	20, // 31: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
+	1,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
+	9,  // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
+	10, // 3: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
+	11, // 4: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
+	12, // 5: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
+	12, // 6: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
+	13, // 7: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
+	14, // 8: swarmweave.v1.ArchiveAdvice.records:type_name -> swarmweave.v1.Checkpoint
+	15, // 9: swarmweave.v1.ArchiveAdvice.settings:type_name -> swarmweave.v1.Settings
+	4,  // 10: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	5,  // 11: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	6,  // 12: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	7,  // 13: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
+	16, // 14: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	1,  // 15: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	12, // 16: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	16, // 17: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	17, // 18: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	18, // 19: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	19, // 20: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }
@@ -1157,15 +939,14 @@ func file_swarmweave_v1_archive_proto_init() {
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
-	file_swarmweave_v1_archive_proto_msgTypes[1].OneofWrappers = []any{}
-	file_swarmweave_v1_archive_proto_msgTypes[5].OneofWrappers = []any{}
+	file_swarmweave_v1_archive_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_archive_proto_rawDesc), len(file_swarmweave_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1127,9 +1127,6 @@ type Order struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Orders the orders of one epoch. A peer ignores one that has been overtaken.
 	Number uint64 `protobuf:"varint,130,opt,name=number,proto3" json:"number,omitempty"`
-	// The peer's snapshots that it should sketch under others' seeds, and what has come of its own probes.
-	Probes   []*Probe `protobuf:"bytes,160,rep,name=probes,proto3" json:"probes,omitempty"`
-	Findings []*Probe `protobuf:"bytes,161,rep,name=findings,proto3" json:"findings,omitempty"`
 	// The conductor does not know this peer: send a Hello.
 	Introduce bool      `protobuf:"varint,2,opt,name=introduce,proto3" json:"introduce,omitempty"`
 	Receipt   *Receipt  `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -1214,20 +1211,6 @@ func (x *Order) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
-}
-
-func (x *Order) GetProbes() []*Probe {
-	if x != nil {
-		return x.Probes
-	}
-	return nil
-}
-
-func (x *Order) GetFindings() []*Probe {
-	if x != nil {
-		return x.Findings
-	}
-	return nil
 }
 
 func (x *Order) GetIntroduce() bool {
@@ -3007,12 +2990,10 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Duty\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\bschedule\x18\x02 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12'\n" +
-	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xcc\b\n" +
+	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"\xea\a\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12-\n" +
-	"\x06probes\x18\xa0\x01 \x03(\v2\x14.swarmweave.v1.ProbeR\x06probes\x121\n" +
-	"\bfindings\x18\xa1\x01 \x03(\v2\x14.swarmweave.v1.ProbeR\bfindings\x12\x1c\n" +
+	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x120\n" +
 	"\areceipt\x18\x03 \x01(\v2\x16.swarmweave.v1.ReceiptR\areceipt\x123\n" +
 	"\bschedule\x18\x04 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12-\n" +
@@ -3214,28 +3195,27 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Slice)(nil),               // 34: swarmweave.v1.Slice
 	(Controls_State)(0),         // 35: swarmweave.v1.Controls.State
 	(*Bounds)(nil),              // 36: swarmweave.v1.Bounds
-	(*Probe)(nil),               // 37: swarmweave.v1.Probe
-	(*Receipt)(nil),             // 38: swarmweave.v1.Receipt
-	(*Course)(nil),              // 39: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 40: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 41: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 42: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 43: swarmweave.v1.Position
-	(*Sketch)(nil),              // 44: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 45: swarmweave.v1.Shift
-	(*Standing)(nil),            // 46: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 47: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 48: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 49: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 50: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 51: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 52: swarmweave.v1.CheckpointsRequest
-	(*RecipeReply)(nil),         // 53: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 54: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 55: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 56: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 57: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 58: swarmweave.v1.Volunteer
+	(*Receipt)(nil),             // 37: swarmweave.v1.Receipt
+	(*Course)(nil),              // 38: swarmweave.v1.Course
+	(*Source_Holder)(nil),       // 39: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 40: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 41: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 42: swarmweave.v1.Position
+	(*Sketch)(nil),              // 43: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 44: swarmweave.v1.Shift
+	(*Standing)(nil),            // 45: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 46: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 47: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 48: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 49: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 50: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 51: swarmweave.v1.CheckpointsRequest
+	(*RecipeReply)(nil),         // 52: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 53: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 54: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 55: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 56: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 57: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	30, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3254,67 +3234,65 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	25, // 13: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
 	8,  // 14: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
 	10, // 15: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	37, // 16: swarmweave.v1.Order.probes:type_name -> swarmweave.v1.Probe
-	37, // 17: swarmweave.v1.Order.findings:type_name -> swarmweave.v1.Probe
-	38, // 18: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	8,  // 19: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	39, // 20: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	10, // 21: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	11, // 22: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	40, // 23: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	40, // 24: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	41, // 25: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	42, // 26: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	43, // 27: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	31, // 28: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	9,  // 29: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	8,  // 30: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	26, // 31: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	15, // 32: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	27, // 33: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	28, // 34: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	44, // 35: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	13, // 36: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	17, // 37: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	18, // 38: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	14, // 39: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	19, // 40: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	45, // 41: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	16, // 42: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	46, // 43: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	47, // 44: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	30, // 45: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	31, // 46: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	29, // 47: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	22, // 48: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	21, // 49: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 50: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 51: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	48, // 52: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	49, // 53: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	50, // 54: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	51, // 55: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	19, // 56: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 57: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	52, // 58: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 59: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 60: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 61: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 62: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	53, // 63: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	54, // 64: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	55, // 65: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	56, // 66: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	12, // 67: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	38, // 68: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	57, // 69: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	58, // 70: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 71: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	61, // [61:72] is the sub-list for method output_type
-	50, // [50:61] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	37, // 16: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	8,  // 17: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	38, // 18: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	10, // 19: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	11, // 20: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	39, // 21: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	39, // 22: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	40, // 23: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	41, // 24: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	42, // 25: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	31, // 26: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	9,  // 27: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	8,  // 28: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	26, // 29: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	15, // 30: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	27, // 31: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	28, // 32: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	43, // 33: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	13, // 34: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	17, // 35: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	18, // 36: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	14, // 37: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	19, // 38: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	44, // 39: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	16, // 40: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	45, // 41: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	46, // 42: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	30, // 43: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	31, // 44: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	29, // 45: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	22, // 46: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	21, // 47: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 48: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 49: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	47, // 50: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	48, // 51: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	49, // 52: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	50, // 53: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	19, // 54: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 55: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	51, // 56: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 57: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 58: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 59: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 60: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	52, // 61: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	53, // 62: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	54, // 63: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	55, // 64: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	12, // 65: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	37, // 66: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	56, // 67: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	57, // 68: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 69: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	59, // [59:70] is the sub-list for method output_type
+	48, // [48:59] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -939,35 +939,18 @@ type Receipt struct {
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	// Never stored. It makes the step a Testimony.
 	Seal []byte `protobuf:"bytes,130,opt,name=seal,proto3" json:"seal,omitempty"`
-	// Of the state on which the step was computed, as its hand-ins elected it: see package drift.
+	// Of the state on which the step was computed, as most of its hand-ins had it: see package alarm.
 	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	// In its place, if one replica has handed in while another was not heard. It vouches for nothing, and overrules nobody.
+	// Only older releases wrote it, in place of the sketch. It shows that their run has a state.
 	LoneSketch *Sketch `protobuf:"bytes,63,opt,name=lone_sketch,json=loneSketch,proto3" json:"lone_sketch,omitempty"`
-	// The stage's last step so far in which replicas differed and no state was elected, or 0.
-	DisputedStep uint64 `protobuf:"varint,61,opt,name=disputed_step,json=disputedStep,proto3" json:"disputed_step,omitempty"`
-	// The IDs and names of the replicas that have differed, for as long as no state has been elected since.
+	// The IDs and names of the replicas, if no state had a majority. They all replay.
 	Tie []*Volunteer `protobuf:"bytes,62,rep,name=tie,proto3" json:"tie,omitempty"`
-	// The replica whose vote alone, or with those of its copies, is the sketch or the lone sketch, or 0. Its word overrules nobody.
-	LoneVoter uint64 `protobuf:"fixed64,64,opt,name=lone_voter,json=loneVoter,proto3" json:"lone_voter,omitempty"`
-	// The last step so far whose state two replicas have borne out.
-	AgreedStep uint64 `protobuf:"varint,65,opt,name=agreed_step,json=agreedStep,proto3" json:"agreed_step,omitempty"`
-	// That of the stage's last tie.
-	Dispute *Dispute `protobuf:"bytes,66,opt,name=dispute,proto3" json:"dispute,omitempty"`
-	// The stage's trainers send sketches.
+	// Two of the stage's trainers have agreed on a sketch, so all must send one.
 	Sketched bool `protobuf:"varint,67,opt,name=sketched,proto3" json:"sketched,omitempty"`
-	// How many steps right before this one have changed no state, and the only seat of the one that last did, or 0.
-	AbortsBefore   uint64 `protobuf:"varint,68,opt,name=aborts_before,json=abortsBefore,proto3" json:"aborts_before,omitempty"`
-	OnlySeatBefore uint64 `protobuf:"fixed64,69,opt,name=only_seat_before,json=onlySeatBefore,proto3" json:"only_seat_before,omitempty"`
-	// No two of the replicas that elected the state have come to it without taking one's word for this step, or 0.
-	WordStep uint64 `protobuf:"varint,169,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
-	// The last few states of a lone member that others have copied, until two replicas agree. Their bytes count as that member's.
-	Given []*Snapshot `protobuf:"bytes,170,rep,name=given,proto3" json:"given,omitempty"`
-	// By how many tolerances the replicas differed at the agreed step. In a tie each recomputes from its own state, and is as far off again.
-	Spread float32 `protobuf:"fixed32,171,opt,name=spread,proto3" json:"spread,omitempty"`
-	// The keepers of the last commit before this step, so that any leader knows of some who have trained.
+	// How many steps right before this one have changed no state.
+	AbortsBefore uint64 `protobuf:"varint,68,opt,name=aborts_before,json=abortsBefore,proto3" json:"aborts_before,omitempty"`
+	// Only older releases wrote it. Those before them did not say whether a run has a state.
 	KeepersBefore []uint64 `protobuf:"fixed64,129,rep,packed,name=keepers_before,json=keepersBefore,proto3" json:"keepers_before,omitempty"`
-	// Only in an abort: up to 128 who have lately trained the state that the stage is left with. Any leader passes their bytes on.
-	TrainedBefore []uint64 `protobuf:"fixed64,172,rep,packed,name=trained_before,json=trainedBefore,proto3" json:"trained_before,omitempty"`
 	Scale         *Scale   `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
 	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
 	Norm float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
@@ -1191,37 +1174,9 @@ func (x *Receipt) GetLoneSketch() *Sketch {
 	return nil
 }
 
-func (x *Receipt) GetDisputedStep() uint64 {
-	if x != nil {
-		return x.DisputedStep
-	}
-	return 0
-}
-
 func (x *Receipt) GetTie() []*Volunteer {
 	if x != nil {
 		return x.Tie
-	}
-	return nil
-}
-
-func (x *Receipt) GetLoneVoter() uint64 {
-	if x != nil {
-		return x.LoneVoter
-	}
-	return 0
-}
-
-func (x *Receipt) GetAgreedStep() uint64 {
-	if x != nil {
-		return x.AgreedStep
-	}
-	return 0
-}
-
-func (x *Receipt) GetDispute() *Dispute {
-	if x != nil {
-		return x.Dispute
 	}
 	return nil
 }
@@ -1240,44 +1195,9 @@ func (x *Receipt) GetAbortsBefore() uint64 {
 	return 0
 }
 
-func (x *Receipt) GetOnlySeatBefore() uint64 {
-	if x != nil {
-		return x.OnlySeatBefore
-	}
-	return 0
-}
-
-func (x *Receipt) GetWordStep() uint64 {
-	if x != nil {
-		return x.WordStep
-	}
-	return 0
-}
-
-func (x *Receipt) GetGiven() []*Snapshot {
-	if x != nil {
-		return x.Given
-	}
-	return nil
-}
-
-func (x *Receipt) GetSpread() float32 {
-	if x != nil {
-		return x.Spread
-	}
-	return 0
-}
-
 func (x *Receipt) GetKeepersBefore() []uint64 {
 	if x != nil {
 		return x.KeepersBefore
-	}
-	return nil
-}
-
-func (x *Receipt) GetTrainedBefore() []uint64 {
-	if x != nil {
-		return x.TrainedBefore
 	}
 	return nil
 }
@@ -2287,7 +2207,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xa3\x0f\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x91\r\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2319,22 +2239,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04seal\x18\x82\x01 \x01(\fR\x04seal\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x126\n" +
 	"\vlone_sketch\x18? \x01(\v2\x15.swarmweave.v1.SketchR\n" +
-	"loneSketch\x12#\n" +
-	"\rdisputed_step\x18= \x01(\x04R\fdisputedStep\x12*\n" +
-	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12\x1d\n" +
-	"\n" +
-	"lone_voter\x18@ \x01(\x06R\tloneVoter\x12\x1f\n" +
-	"\vagreed_step\x18A \x01(\x04R\n" +
-	"agreedStep\x120\n" +
-	"\adispute\x18B \x01(\v2\x16.swarmweave.v1.DisputeR\adispute\x12\x1a\n" +
+	"loneSketch\x12*\n" +
+	"\x03tie\x18> \x03(\v2\x18.swarmweave.v1.VolunteerR\x03tie\x12\x1a\n" +
 	"\bsketched\x18C \x01(\bR\bsketched\x12#\n" +
-	"\raborts_before\x18D \x01(\x04R\fabortsBefore\x12(\n" +
-	"\x10only_seat_before\x18E \x01(\x06R\x0eonlySeatBefore\x12\x1c\n" +
-	"\tword_step\x18\xa9\x01 \x01(\x04R\bwordStep\x12.\n" +
-	"\x05given\x18\xaa\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05given\x12\x17\n" +
-	"\x06spread\x18\xab\x01 \x01(\x02R\x06spread\x12&\n" +
-	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12&\n" +
-	"\x0etrained_before\x18\xac\x01 \x03(\x06R\rtrainedBefore\x12*\n" +
+	"\raborts_before\x18D \x01(\x04R\fabortsBefore\x12&\n" +
+	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12*\n" +
 	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
 	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x12+\n" +
@@ -2355,7 +2264,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x17\n" +
 	"\x04loss\x18\x03 \x01(\x01H\x00R\x04loss\x88\x01\x01B\a\n" +
 	"\x05_lossB\x11\n" +
-	"\x0f_inherited_step\"p\n" +
+	"\x0f_inherited_stepJ\x04\b=\x10>J\x04\b@\x10AJ\x04\bA\x10BJ\x04\bB\x10CJ\x04\bE\x10FJ\x06\b\xa9\x01\x10\xaa\x01J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"p\n" +
 	"\aConduct\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tprobation\x18\x02 \x01(\rR\tprobation\x12\x1a\n" +
@@ -2450,9 +2359,7 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Verdict)(nil),        // 29: swarmweave.v1.Verdict
 	(*Rollback)(nil),       // 30: swarmweave.v1.Rollback
 	(*Sketch)(nil),         // 31: swarmweave.v1.Sketch
-	(*Dispute)(nil),        // 32: swarmweave.v1.Dispute
-	(*Snapshot)(nil),       // 33: swarmweave.v1.Snapshot
-	(*Mark)(nil),           // 34: swarmweave.v1.Mark
+	(*Mark)(nil),           // 32: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	25, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
@@ -2476,29 +2383,27 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	31, // 18: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
 	31, // 19: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 20: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	32, // 21: swarmweave.v1.Receipt.dispute:type_name -> swarmweave.v1.Dispute
-	33, // 22: swarmweave.v1.Receipt.given:type_name -> swarmweave.v1.Snapshot
-	10, // 23: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	12, // 24: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	24, // 25: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	17, // 26: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	15, // 27: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	17, // 28: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	15, // 29: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	34, // 30: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	17, // 31: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	17, // 32: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	17, // 33: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	34, // 34: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	17, // 35: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	17, // 36: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	20, // 37: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 38: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	10, // 21: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	12, // 22: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	24, // 23: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	17, // 24: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	15, // 25: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	17, // 26: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	15, // 27: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	32, // 28: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	17, // 29: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	17, // 30: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	17, // 31: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	32, // 32: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	17, // 33: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	17, // 34: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	20, // 35: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 36: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -1,9 +1,6 @@
 package pb
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // Rollback returns the rollback that this very step made, or nil.
 func (r *Receipt) Rollback() *Rollback {
@@ -45,77 +42,6 @@ func (r *Receipt) Aborts() uint64 {
 		return 0
 	}
 	return r.AbortsBefore + 1
-}
-
-// OnlySeat returns the peer that had the stage to itself in the last step that changed its state, or 0.
-func (r *Receipt) OnlySeat() uint64 {
-	switch {
-	case !r.ChangesState():
-		return r.OnlySeatBefore
-	case len(r.GetMembers()) == 1 && len(r.Dropped) == 0:
-		return r.Members[0].Id
-	}
-	return 0
-}
-
-// Keepers returns the members that had the result on disk, in the stage's last commit.
-func (r *Receipt) Keepers() (ids []uint64) {
-	if r.GetAborted() != "" {
-		return r.KeepersBefore
-	}
-	for _, m := range r.GetMembers() {
-		if m.OnDisk {
-			ids = append(ids, m.Id)
-		}
-	}
-	return ids
-}
-
-// IsAgreed reports whether two replicas have borne out the state on which the step was computed.
-func (r *Receipt) IsAgreed() bool { return r.GetSketch() != nil && r.LoneVoter == 0 }
-
-// LoneWord returns the sketch of the only replica that was heard in the step, elected or not, or nil.
-func (r *Receipt) LoneWord() *Sketch {
-	if r.GetLoneVoter() != 0 && r.Sketch != nil {
-		return r.Sketch
-	}
-	return r.GetLoneSketch()
-}
-
-// Voids reports whether a tie has taken back the word on which a snapshot rests. Either may be nil.
-func (d *Dispute) Voids(s *Snapshot) bool {
-	return !s.GetAgreed() && d.TieOver(s.GetStep()) != 0
-}
-
-// TieOver names the oldest tie that has taken back a step's states, by the step before which it did. It is 0 if there is none.
-func (d *Dispute) TieOver(step uint64) uint64 {
-	for _, span := range d.GetEarlier() {
-		if span.FromStep <= step && step <= span.ToStep {
-			return span.ToStep + 1
-		}
-	}
-	if d.GetAfterStep() < step && step < d.GetBeforeStep() {
-		return d.BeforeStep
-	}
-	return 0
-}
-
-// HasForgotten reports whether an archive has noted a tie against a snapshot, of which the dispute says nothing.
-// The ledger keeps only the last few, and loses those that came after a backup.
-func (d *Dispute) HasForgotten(s *Snapshot) bool {
-	isThatTie := func(span *Span) bool { return span.ToStep+1 == s.VoidedBy }
-	return !s.Agreed && s.VoidedBy != 0 && s.VoidedBy != d.GetBeforeStep() && !slices.ContainsFunc(d.GetEarlier(), isThatTie)
-}
-
-// NextDispute returns a dispute that keeps what this receipt's has taken back, unless that is of a tie which still stands.
-func (r *Receipt) NextDispute(afterStep, beforeStep uint64) *Dispute {
-	const mostEarlier = 8 // an archive, whose states may be older, notes the others itself
-	d := r.GetDispute()
-	earlier := d.GetEarlier()
-	if len(r.GetTie()) == 0 && d.GetAfterStep()+1 < d.GetBeforeStep() {
-		earlier = slices.Concat(earlier[max(0, len(earlier)+1-mostEarlier):], []*Span{{FromStep: d.AfterStep + 1, ToStep: d.BeforeStep - 1}})
-	}
-	return &Dispute{AfterStep: afterStep, BeforeStep: beforeStep, Earlier: earlier}
 }
 
 // LastInherited is the stage's last step that a release without checkpoints has decided, or 0. The receipt may be nil.

@@ -177,9 +177,7 @@ type Membership struct {
 	// The step's votes so far, under whatever plan. Until the round's clock runs, the schedule names only its plan, stage and step.
 	Camps []*Camp `protobuf:"bytes,5,rep,name=camps,proto3" json:"camps,omitempty"`
 	// The states on which its microbatches were done under that plan, each with the first replica to show it.
-	Workings []*Camp `protobuf:"bytes,6,rep,name=workings,proto3" json:"workings,omitempty"`
-	// Members' states that newcomers have copied. They count as a member's after it has gone.
-	Heirlooms     []*Snapshot `protobuf:"bytes,20,rep,name=heirlooms,proto3" json:"heirlooms,omitempty"`
+	Workings      []*Camp `protobuf:"bytes,6,rep,name=workings,proto3" json:"workings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,20 +247,11 @@ func (x *Membership) GetWorkings() []*Camp {
 	return nil
 }
 
-func (x *Membership) GetHeirlooms() []*Snapshot {
-	if x != nil {
-		return x.Heirlooms
-	}
-	return nil
-}
-
 // A Camp is the replicas whose sketches agree.
 type Camp struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Sketch *Sketch                `protobuf:"bytes,1,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	Voters []*Volunteer           `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
-	// By voter: the word step of the state that it voted by.
-	WordSteps     []uint64 `protobuf:"varint,3,rep,packed,name=word_steps,json=wordSteps,proto3" json:"word_steps,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sketch        *Sketch                `protobuf:"bytes,1,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Voters        []*Volunteer           `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,13 +300,6 @@ func (x *Camp) GetVoters() []*Volunteer {
 	return nil
 }
 
-func (x *Camp) GetWordSteps() []uint64 {
-	if x != nil {
-		return x.WordSteps
-	}
-	return nil
-}
-
 var File_swarmweave_v1_record_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_record_proto_rawDesc = "" +
@@ -334,20 +316,17 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\rR\telapsedMs\x12\x1d\n" +
 	"\n" +
-	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\x99\x02\n" +
+	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\xe8\x01\n" +
 	"\n" +
 	"Membership\x123\n" +
 	"\bschedule\x18\x01 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12%\n" +
 	"\x0esketched_seats\x18\x04 \x01(\fR\rsketchedSeats\x12)\n" +
 	"\x05camps\x18\x05 \x03(\v2\x13.swarmweave.v1.CampR\x05camps\x12/\n" +
-	"\bworkings\x18\x06 \x03(\v2\x13.swarmweave.v1.CampR\bworkings\x125\n" +
-	"\theirlooms\x18\x14 \x03(\v2\x17.swarmweave.v1.SnapshotR\theirloomsJ\x04\b\x03\x10\x04\"\x86\x01\n" +
+	"\bworkings\x18\x06 \x03(\v2\x13.swarmweave.v1.CampR\bworkingsJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"m\n" +
 	"\x04Camp\x12-\n" +
 	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
-	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06voters\x12\x1d\n" +
-	"\n" +
-	"word_steps\x18\x03 \x03(\x04R\twordStepsB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06votersJ\x04\b\x03\x10\x04B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_record_proto_rawDescOnce sync.Once
@@ -368,9 +347,8 @@ var file_swarmweave_v1_record_proto_goTypes = []any{
 	(*Membership)(nil),  // 2: swarmweave.v1.Membership
 	(*Camp)(nil),        // 3: swarmweave.v1.Camp
 	(*Schedule)(nil),    // 4: swarmweave.v1.Schedule
-	(*Snapshot)(nil),    // 5: swarmweave.v1.Snapshot
-	(*Sketch)(nil),      // 6: swarmweave.v1.Sketch
-	(*Volunteer)(nil),   // 7: swarmweave.v1.Volunteer
+	(*Sketch)(nil),      // 5: swarmweave.v1.Sketch
+	(*Volunteer)(nil),   // 6: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_record_proto_depIdxs = []int32{
 	1, // 0: swarmweave.v1.RoundRecord.clocks:type_name -> swarmweave.v1.Clock
@@ -378,14 +356,13 @@ var file_swarmweave_v1_record_proto_depIdxs = []int32{
 	4, // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
 	3, // 3: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
 	3, // 4: swarmweave.v1.Membership.workings:type_name -> swarmweave.v1.Camp
-	5, // 5: swarmweave.v1.Membership.heirlooms:type_name -> swarmweave.v1.Snapshot
-	6, // 6: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
-	7, // 7: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 5: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
+	6, // 6: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_record_proto_init() }

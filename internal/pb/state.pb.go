@@ -137,7 +137,7 @@ func (x *Mark) GetHistory() uint64 {
 	return 0
 }
 
-// A Rollback gives up steps whose results have been lost: the stage's state after at_step is that after to_step.
+// A Rollback gives up steps, at the organiser's word: the stage's state after at_step is that after to_step.
 type Rollback struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ToStep        uint64                 `protobuf:"varint,1,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
@@ -190,87 +190,6 @@ func (x *Rollback) GetAtStep() uint64 {
 	return 0
 }
 
-// A Dispute is what a tie, or a vote against a replica that was alone, takes back:
-// one replica's word for the states after one step and before another.
-type Dispute struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	AfterStep  uint64                 `protobuf:"varint,1,opt,name=after_step,json=afterStep,proto3" json:"after_step,omitempty"`
-	BeforeStep uint64                 `protobuf:"varint,2,opt,name=before_step,json=beforeStep,proto3" json:"before_step,omitempty"`
-	// The steps of the last few disputes before it. A disk may still have a state of those.
-	Earlier []*Span `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
-	// While the tie stands: the largest camp of the step in which it began, if that had several.
-	Side []uint64 `protobuf:"fixed64,4,rep,packed,name=side,proto3" json:"side,omitempty"`
-	// While the tie stands: the last step whose state all its votes have come from, on one replica's word, or 0.
-	SharedStep    uint64 `protobuf:"varint,5,opt,name=shared_step,json=sharedStep,proto3" json:"shared_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Dispute) Reset() {
-	*x = Dispute{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Dispute) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Dispute) ProtoMessage() {}
-
-func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
-func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Dispute) GetAfterStep() uint64 {
-	if x != nil {
-		return x.AfterStep
-	}
-	return 0
-}
-
-func (x *Dispute) GetBeforeStep() uint64 {
-	if x != nil {
-		return x.BeforeStep
-	}
-	return 0
-}
-
-func (x *Dispute) GetEarlier() []*Span {
-	if x != nil {
-		return x.Earlier
-	}
-	return nil
-}
-
-func (x *Dispute) GetSide() []uint64 {
-	if x != nil {
-		return x.Side
-	}
-	return nil
-}
-
-func (x *Dispute) GetSharedStep() uint64 {
-	if x != nil {
-		return x.SharedStep
-	}
-	return 0
-}
-
 // A Waiver gives up a stage's steps after to_step, up to last_step.
 type Waiver struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -289,7 +208,7 @@ type Waiver struct {
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +220,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +233,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Waiver) GetStage() uint32 {
@@ -359,7 +278,7 @@ func (x *Waiver) GetAccepts() bool {
 	return false
 }
 
-// A Span is the steps of a stage whose states one disk can make: it has a snapshot of the first, and the results since.
+// A Span is the steps of a stage whose states one disk can make: it has the checkpoint of the first, and the results since.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
@@ -371,7 +290,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +302,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +315,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Span) GetStage() uint32 {
@@ -430,43 +349,14 @@ type Snapshot struct {
 	// That of the step's receipt.
 	History uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
 	// An archive names its results as snapshots. One of a run with a target has these bits, which say how it is cut into chunks.
-	ResultBits uint32 `protobuf:"varint,30,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
-	// The trainer's sketch of it, for as long as nothing vouches for it.
-	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	// Its sketch is the stage's reference, so a replica which has drifted should load it.
-	Close bool `protobuf:"varint,61,opt,name=close,proto3" json:"close,omitempty"`
-	// A receipt contradicts it, or a snapshot from which it may have been computed. So its holder's word is not enough for it.
-	Contradicted bool `protobuf:"varint,62,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
-	// Two replicas have borne its state out. Otherwise one that is vouched for rests on one replica's word.
-	Agreed bool `protobuf:"varint,63,opt,name=agreed,proto3" json:"agreed,omitempty"`
-	// Two keys have held these very bytes. Only the conductor and an archive are believed in that.
-	Twice bool `protobuf:"varint,64,opt,name=twice,proto3" json:"twice,omitempty"`
-	// Its holder's trainer computed it from a state that the peer gave it. Or it is a copy, and was loaded.
-	Traced bool `protobuf:"varint,65,opt,name=traced,proto3" json:"traced,omitempty"`
-	// Its holder has fetched it, and so is no witness to it.
-	Copied bool `protobuf:"varint,66,opt,name=copied,proto3" json:"copied,omitempty"`
-	// The key from which an archive has these bytes, and whether that has since been revoked. Only the conductor and an archive are believed in these.
-	GivenBy  uint64 `protobuf:"fixed64,67,opt,name=given_by,json=givenBy,proto3" json:"given_by,omitempty"`
-	Disowned bool   `protobuf:"varint,68,opt,name=disowned,proto3" json:"disowned,omitempty"`
-	// It is, or was computed from, a state of this step that was taken on one replica's word. 0 if there is none.
-	WordStep uint64 `protobuf:"varint,69,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
-	// Only one key has these bytes, and others of its stage have trained. Whoever fetches it makes a Probe.
-	Compare bool `protobuf:"varint,70,opt,name=compare,proto3" json:"compare,omitempty"`
-	// Its trainer was exact when it saved it: see Standing.
-	Exact bool `protobuf:"varint,71,opt,name=exact,proto3" json:"exact,omitempty"`
-	// An archive's own note that a tie has taken it back, which outlasts the ledger's: that dispute's before_step, or 0.
-	VoidedBy uint64 `protobuf:"varint,147,opt,name=voided_by,json=voidedBy,proto3" json:"voided_by,omitempty"`
-	// An archive's own note that its probe has found another key's state to be like it.
-	Alike bool `protobuf:"varint,150,opt,name=alike,proto3" json:"alike,omitempty"`
-	// An archive's own note that another replica has recomputed those steps, and come to something else.
-	Opposed       bool `protobuf:"varint,151,opt,name=opposed,proto3" json:"opposed,omitempty"`
+	ResultBits    uint32 `protobuf:"varint,30,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +368,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +381,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetStage() uint32 {
@@ -536,219 +426,6 @@ func (x *Snapshot) GetResultBits() uint32 {
 	return 0
 }
 
-func (x *Snapshot) GetSketch() *Sketch {
-	if x != nil {
-		return x.Sketch
-	}
-	return nil
-}
-
-func (x *Snapshot) GetClose() bool {
-	if x != nil {
-		return x.Close
-	}
-	return false
-}
-
-func (x *Snapshot) GetContradicted() bool {
-	if x != nil {
-		return x.Contradicted
-	}
-	return false
-}
-
-func (x *Snapshot) GetAgreed() bool {
-	if x != nil {
-		return x.Agreed
-	}
-	return false
-}
-
-func (x *Snapshot) GetTwice() bool {
-	if x != nil {
-		return x.Twice
-	}
-	return false
-}
-
-func (x *Snapshot) GetTraced() bool {
-	if x != nil {
-		return x.Traced
-	}
-	return false
-}
-
-func (x *Snapshot) GetCopied() bool {
-	if x != nil {
-		return x.Copied
-	}
-	return false
-}
-
-func (x *Snapshot) GetGivenBy() uint64 {
-	if x != nil {
-		return x.GivenBy
-	}
-	return 0
-}
-
-func (x *Snapshot) GetDisowned() bool {
-	if x != nil {
-		return x.Disowned
-	}
-	return false
-}
-
-func (x *Snapshot) GetWordStep() uint64 {
-	if x != nil {
-		return x.WordStep
-	}
-	return 0
-}
-
-func (x *Snapshot) GetCompare() bool {
-	if x != nil {
-		return x.Compare
-	}
-	return false
-}
-
-func (x *Snapshot) GetExact() bool {
-	if x != nil {
-		return x.Exact
-	}
-	return false
-}
-
-func (x *Snapshot) GetVoidedBy() uint64 {
-	if x != nil {
-		return x.VoidedBy
-	}
-	return 0
-}
-
-func (x *Snapshot) GetAlike() bool {
-	if x != nil {
-		return x.Alike
-	}
-	return false
-}
-
-func (x *Snapshot) GetOpposed() bool {
-	if x != nil {
-		return x.Opposed
-	}
-	return false
-}
-
-// A Probe compares a file that has been fetched with those that others have saved of the same step.
-type Probe struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// The fetcher chooses it once it has all the bytes.
-	Seed uint64 `protobuf:"fixed64,2,opt,name=seed,proto3" json:"seed,omitempty"`
-	// Of the file, under that seed. It is empty if the file has no tensors to sketch.
-	Sketch *Sketch `protobuf:"bytes,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	// How long the fetcher has waited for its finding.
-	AgeMs uint64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// Only in a finding: two others have one state, and this is not it.
-	Forged bool `protobuf:"varint,5,opt,name=forged,proto3" json:"forged,omitempty"`
-	// Only in an archive's finding: savers that are silent may yet show a forgery. It keeps the file, and goes on asking.
-	Provisional bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// Only in a finding: another saver has that state.
-	Alike bool `protobuf:"varint,150,opt,name=alike,proto3" json:"alike,omitempty"`
-	// Only in a finding: no other saver bears it out, too few could show a forgery, and more will save a later step.
-	Undecided     bool `protobuf:"varint,160,opt,name=undecided,proto3" json:"undecided,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Probe) Reset() {
-	*x = Probe{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Probe) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Probe) ProtoMessage() {}
-
-func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
-func (*Probe) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Probe) GetSnapshot() *Snapshot {
-	if x != nil {
-		return x.Snapshot
-	}
-	return nil
-}
-
-func (x *Probe) GetSeed() uint64 {
-	if x != nil {
-		return x.Seed
-	}
-	return 0
-}
-
-func (x *Probe) GetSketch() *Sketch {
-	if x != nil {
-		return x.Sketch
-	}
-	return nil
-}
-
-func (x *Probe) GetAgeMs() uint64 {
-	if x != nil {
-		return x.AgeMs
-	}
-	return 0
-}
-
-func (x *Probe) GetForged() bool {
-	if x != nil {
-		return x.Forged
-	}
-	return false
-}
-
-func (x *Probe) GetProvisional() bool {
-	if x != nil {
-		return x.Provisional
-	}
-	return false
-}
-
-func (x *Probe) GetAlike() bool {
-	if x != nil {
-		return x.Alike
-	}
-	return false
-}
-
-func (x *Probe) GetUndecided() bool {
-	if x != nil {
-		return x.Undecided
-	}
-	return false
-}
-
 // A Save is a state that a peer's own trainer has computed, whole and synced. Nobody else loads it unless a checkpoint names it.
 type Save struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -762,7 +439,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +451,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +464,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Save) GetSnapshot() *Snapshot {
@@ -827,7 +504,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +516,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +529,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Verdict) GetAttempt() uint64 {
@@ -901,7 +578,7 @@ type Appointment struct {
 
 func (x *Appointment) Reset() {
 	*x = Appointment{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +590,7 @@ func (x *Appointment) String() string {
 func (*Appointment) ProtoMessage() {}
 
 func (x *Appointment) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +603,7 @@ func (x *Appointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
 func (*Appointment) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Appointment) GetAttempt() uint64 {
@@ -980,7 +657,7 @@ type Named struct {
 
 func (x *Named) Reset() {
 	*x = Named{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +669,7 @@ func (x *Named) String() string {
 func (*Named) ProtoMessage() {}
 
 func (x *Named) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +682,7 @@ func (x *Named) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Named.ProtoReflect.Descriptor instead.
 func (*Named) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Named) GetSource() *Source {
@@ -1048,7 +725,7 @@ type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the trainer has no state.
 	Trainer *Position `protobuf:"bytes,1,opt,name=trainer,proto3" json:"trainer,omitempty"`
-	// Whole, and on disk.
+	// Whole and synced, and to be had from it: files that checkpoints name, and those that it was told to take or to check.
 	Saved        []*Snapshot `protobuf:"bytes,2,rep,name=saved,proto3" json:"saved,omitempty"`
 	Fetching     *Snapshot   `protobuf:"bytes,3,opt,name=fetching,proto3" json:"fetching,omitempty"`
 	FetchedBytes uint64      `protobuf:"varint,4,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`
@@ -1060,43 +737,14 @@ type Standing struct {
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The step of the state that its trainer loaded when it last changed stage, or 0.
 	MovedAfter uint64 `protobuf:"varint,7,opt,name=moved_after,json=movedAfter,proto3" json:"moved_after,omitempty"`
-	// Rounding has taken the trainer's state far enough from the stage's reference that it should reload.
-	Drifted bool `protobuf:"varint,60,opt,name=drifted,proto3" json:"drifted,omitempty"`
 	// The first weights of the stage that it is heading for, if it has asked the ledger. No others of step 0 are of use.
 	First *Snapshot `protobuf:"bytes,50,opt,name=first,proto3" json:"first,omitempty"`
 	// The peer has left the rounds, but serves its files until an Order lets it go.
 	Parting bool `protobuf:"varint,72,opt,name=parting,proto3" json:"parting,omitempty"`
-	// The snapshot at the trainer's position is of the state that it has now, and that began as an agreed one.
-	SnapshotVotes bool `protobuf:"varint,73,opt,name=snapshot_votes,json=snapshotVotes,proto3" json:"snapshot_votes,omitempty"`
-	// That state is behind the stage, and has differed from a lone replica's at some earlier step.
-	Dissents bool `protobuf:"varint,74,opt,name=dissents,proto3" json:"dissents,omitempty"`
-	// That replica, if it is known.
-	DissentsFrom uint64 `protobuf:"fixed64,78,opt,name=dissents_from,json=dissentsFrom,proto3" json:"dissents_from,omitempty"`
-	// How many steps its trainer has computed since it was given a state, or was last close to another replica.
-	ReplayedSteps uint64 `protobuf:"varint,79,opt,name=replayed_steps,json=replayedSteps,proto3" json:"replayed_steps,omitempty"`
-	// That of the trainer's state: see Snapshot.
-	WordStep uint64 `protobuf:"varint,80,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
-	// Its trainer hands nothing in, but saves each step's state. So a member that is alone waits for that vote.
-	Follows bool `protobuf:"varint,81,opt,name=follows,proto3" json:"follows,omitempty"`
-	// Its own, until it has the finding, and its answers to those of others.
-	Probe   *Probe   `protobuf:"bytes,82,opt,name=probe,proto3" json:"probe,omitempty"`
-	Answers []*Probe `protobuf:"bytes,83,rep,name=answers,proto3" json:"answers,omitempty"`
-	// The keys that have given it forgeries.
-	Forgers []uint64 `protobuf:"fixed64,84,rep,packed,name=forgers,proto3" json:"forgers,omitempty"`
-	// The key whose state it has waited too long for, or 0. It would rather have another's of the same step.
-	PassedOver uint64 `protobuf:"fixed64,120,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
-	// Its trainer has had the stage's very state for many steps in a row, so it rounds as any other does that has.
-	Exact bool `protobuf:"varint,85,opt,name=exact,proto3" json:"exact,omitempty"`
-	// The last step whose result it has sought in vain, during the tie that stands.
-	LacksStep uint64 `protobuf:"varint,86,opt,name=lacks_step,json=lacksStep,proto3" json:"lacks_step,omitempty"`
-	// An archive always reports these, and a peer while its Advice says that the run is stalled.
+	// How far each checkpoint that it has leads with the results on its disk.
 	Spans []*Span `protobuf:"bytes,75,rep,name=spans,proto3" json:"spans,omitempty"`
-	// The results that it has, at the same times. Those that it has not checked against a receipt may be other ones.
-	Results []*Position `protobuf:"bytes,69,rep,name=results,proto3" json:"results,omitempty"`
 	// The run records no first weights, so every trainer can make its stage's.
 	MakesFirst bool `protobuf:"varint,76,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
-	// An archive is still being given what would check its newest state, which is one replica's word.
-	Mending bool `protobuf:"varint,160,opt,name=mending,proto3" json:"mending,omitempty"`
 	// A conductor has told the peer of an archive, which the next may not have heard yet.
 	KnowsArchive bool    `protobuf:"varint,161,opt,name=knows_archive,json=knowsArchive,proto3" json:"knows_archive,omitempty"`
 	Saves        []*Save `protobuf:"bytes,300,rep,name=saves,proto3" json:"saves,omitempty"`
@@ -1119,7 +767,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +779,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +792,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -1203,13 +851,6 @@ func (x *Standing) GetMovedAfter() uint64 {
 	return 0
 }
 
-func (x *Standing) GetDrifted() bool {
-	if x != nil {
-		return x.Drifted
-	}
-	return false
-}
-
 func (x *Standing) GetFirst() *Snapshot {
 	if x != nil {
 		return x.First
@@ -1224,90 +865,6 @@ func (x *Standing) GetParting() bool {
 	return false
 }
 
-func (x *Standing) GetSnapshotVotes() bool {
-	if x != nil {
-		return x.SnapshotVotes
-	}
-	return false
-}
-
-func (x *Standing) GetDissents() bool {
-	if x != nil {
-		return x.Dissents
-	}
-	return false
-}
-
-func (x *Standing) GetDissentsFrom() uint64 {
-	if x != nil {
-		return x.DissentsFrom
-	}
-	return 0
-}
-
-func (x *Standing) GetReplayedSteps() uint64 {
-	if x != nil {
-		return x.ReplayedSteps
-	}
-	return 0
-}
-
-func (x *Standing) GetWordStep() uint64 {
-	if x != nil {
-		return x.WordStep
-	}
-	return 0
-}
-
-func (x *Standing) GetFollows() bool {
-	if x != nil {
-		return x.Follows
-	}
-	return false
-}
-
-func (x *Standing) GetProbe() *Probe {
-	if x != nil {
-		return x.Probe
-	}
-	return nil
-}
-
-func (x *Standing) GetAnswers() []*Probe {
-	if x != nil {
-		return x.Answers
-	}
-	return nil
-}
-
-func (x *Standing) GetForgers() []uint64 {
-	if x != nil {
-		return x.Forgers
-	}
-	return nil
-}
-
-func (x *Standing) GetPassedOver() uint64 {
-	if x != nil {
-		return x.PassedOver
-	}
-	return 0
-}
-
-func (x *Standing) GetExact() bool {
-	if x != nil {
-		return x.Exact
-	}
-	return false
-}
-
-func (x *Standing) GetLacksStep() uint64 {
-	if x != nil {
-		return x.LacksStep
-	}
-	return 0
-}
-
 func (x *Standing) GetSpans() []*Span {
 	if x != nil {
 		return x.Spans
@@ -1315,23 +872,9 @@ func (x *Standing) GetSpans() []*Span {
 	return nil
 }
 
-func (x *Standing) GetResults() []*Position {
-	if x != nil {
-		return x.Results
-	}
-	return nil
-}
-
 func (x *Standing) GetMakesFirst() bool {
 	if x != nil {
 		return x.MakesFirst
-	}
-	return false
-}
-
-func (x *Standing) GetMending() bool {
-	if x != nil {
-		return x.Mending
 	}
 	return false
 }
@@ -1410,7 +953,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +965,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +978,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -1465,7 +1008,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1020,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1033,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveCopy) GetHolder() *Source_Holder {
@@ -1522,34 +1065,10 @@ type Advice struct {
 	// As in the receipt of the goal's step.
 	Rollbacks []*Rollback `protobuf:"bytes,70,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// The archives that answer.
-	Archives []*ArchiveCopy `protobuf:"bytes,71,rep,name=archives,proto3" json:"archives,omitempty"`
-	// Some trainer is stuck or has drifted, and no snapshot would help it. So one that is current should save.
-	SaveWanted bool `protobuf:"varint,72,opt,name=save_wanted,json=saveWanted,proto3" json:"save_wanted,omitempty"`
-	// Some stage's trainers cannot reach its state.
-	Stalled bool `protobuf:"varint,73,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// The peer's snapshots of steps that were given up. It sets them aside.
-	Undone      []*Snapshot `protobuf:"bytes,74,rep,name=undone,proto3" json:"undone,omitempty"`
-	ResultBytes uint64      `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
-	// What the peer may fetch: the snapshot that it has begun, if anyone still holds it, and the stage's best.
-	Sources []*Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	// Results of later steps must be kept: no safe snapshot contains them yet.
+	Archives    []*ArchiveCopy `protobuf:"bytes,71,rep,name=archives,proto3" json:"archives,omitempty"`
+	ResultBytes uint64         `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	// Results of later steps must be kept.
 	SafeStep uint64 `protobuf:"varint,4,opt,name=safe_step,json=safeStep,proto3" json:"safe_step,omitempty"`
-	// The peer's snapshots that nobody needs any more.
-	Spare []*Snapshot `protobuf:"bytes,5,rep,name=spare,proto3" json:"spare,omitempty"`
-	// What a peer that has drifted should fetch, beside its work.
-	Fresh *Source `protobuf:"bytes,60,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	// The stage's replicas are tied, so only a state that comes from an agreed one may be shown.
-	Tied bool `protobuf:"varint,61,opt,name=tied,proto3" json:"tied,omitempty"`
-	// That of the stage's last tie.
-	Dispute *Dispute `protobuf:"bytes,62,opt,name=dispute,proto3" json:"dispute,omitempty"`
-	// The stage's trainers send sketches. So a state that rests on one replica's word is better recomputed than copied.
-	Sketched bool `protobuf:"varint,63,opt,name=sketched,proto3" json:"sketched,omitempty"`
-	// For a large state: how many steps may pass between a keeper's snapshots.
-	SaveEvery uint64 `protobuf:"varint,110,opt,name=save_every,json=saveEvery,proto3" json:"save_every,omitempty"`
-	// For a large state, while nobody is behind: how many results that a safe snapshot contains are worth keeping.
-	MostResults uint64 `protobuf:"varint,111,opt,name=most_results,json=mostResults,proto3" json:"most_results,omitempty"`
-	// For a stuck peer: some of other stages that may have the result which it lacks. No receipt names one that had replayed it.
-	Strays []*Source_Holder `protobuf:"bytes,160,rep,name=strays,proto3" json:"strays,omitempty"`
 	// Of the goal's stage, oldest first: the last two that are settled, and the last two since that are not.
 	Checkpoints []*Named `protobuf:"bytes,300,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// By stage: the step of the older settled checkpoint. Nothing of that step or a later one may be deleted.
@@ -1573,7 +1092,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1104,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1117,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Advice) GetGoal() *Position {
@@ -1622,27 +1141,6 @@ func (x *Advice) GetArchives() []*ArchiveCopy {
 	return nil
 }
 
-func (x *Advice) GetSaveWanted() bool {
-	if x != nil {
-		return x.SaveWanted
-	}
-	return false
-}
-
-func (x *Advice) GetStalled() bool {
-	if x != nil {
-		return x.Stalled
-	}
-	return false
-}
-
-func (x *Advice) GetUndone() []*Snapshot {
-	if x != nil {
-		return x.Undone
-	}
-	return nil
-}
-
 func (x *Advice) GetResultBytes() uint64 {
 	if x != nil {
 		return x.ResultBytes
@@ -1650,74 +1148,11 @@ func (x *Advice) GetResultBytes() uint64 {
 	return 0
 }
 
-func (x *Advice) GetSources() []*Source {
-	if x != nil {
-		return x.Sources
-	}
-	return nil
-}
-
 func (x *Advice) GetSafeStep() uint64 {
 	if x != nil {
 		return x.SafeStep
 	}
 	return 0
-}
-
-func (x *Advice) GetSpare() []*Snapshot {
-	if x != nil {
-		return x.Spare
-	}
-	return nil
-}
-
-func (x *Advice) GetFresh() *Source {
-	if x != nil {
-		return x.Fresh
-	}
-	return nil
-}
-
-func (x *Advice) GetTied() bool {
-	if x != nil {
-		return x.Tied
-	}
-	return false
-}
-
-func (x *Advice) GetDispute() *Dispute {
-	if x != nil {
-		return x.Dispute
-	}
-	return nil
-}
-
-func (x *Advice) GetSketched() bool {
-	if x != nil {
-		return x.Sketched
-	}
-	return false
-}
-
-func (x *Advice) GetSaveEvery() uint64 {
-	if x != nil {
-		return x.SaveEvery
-	}
-	return 0
-}
-
-func (x *Advice) GetMostResults() uint64 {
-	if x != nil {
-		return x.MostResults
-	}
-	return 0
-}
-
-func (x *Advice) GetStrays() []*Source_Holder {
-	if x != nil {
-		return x.Strays
-	}
-	return nil
 }
 
 func (x *Advice) GetCheckpoints() []*Named {
@@ -1795,7 +1230,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1242,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1255,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -1858,16 +1293,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
 	"\bRollback\x12\x17\n" +
 	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
-	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xad\x01\n" +
-	"\aDispute\x12\x1d\n" +
-	"\n" +
-	"after_step\x18\x01 \x01(\x04R\tafterStep\x12\x1f\n" +
-	"\vbefore_step\x18\x02 \x01(\x04R\n" +
-	"beforeStep\x12-\n" +
-	"\aearlier\x18\x03 \x03(\v2\x13.swarmweave.v1.SpanR\aearlier\x12\x12\n" +
-	"\x04side\x18\x04 \x03(\x06R\x04side\x12\x1f\n" +
-	"\vshared_step\x18\x05 \x01(\x04R\n" +
-	"sharedStep\"\xae\x01\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xae\x01\n" +
 	"\x06Waiver\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
 	"\ato_step\x18\x02 \x01(\x04R\x06toStep\x12\x1b\n" +
@@ -1878,7 +1304,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xc1\x04\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xc4\x01\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1887,31 +1313,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12\x1f\n" +
 	"\vresult_bits\x18\x1e \x01(\rR\n" +
-	"resultBits\x12-\n" +
-	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
-	"\x05close\x18= \x01(\bR\x05close\x12\"\n" +
-	"\fcontradicted\x18> \x01(\bR\fcontradicted\x12\x16\n" +
-	"\x06agreed\x18? \x01(\bR\x06agreed\x12\x14\n" +
-	"\x05twice\x18@ \x01(\bR\x05twice\x12\x16\n" +
-	"\x06traced\x18A \x01(\bR\x06traced\x12\x16\n" +
-	"\x06copied\x18B \x01(\bR\x06copied\x12\x19\n" +
-	"\bgiven_by\x18C \x01(\x06R\agivenBy\x12\x1a\n" +
-	"\bdisowned\x18D \x01(\bR\bdisowned\x12\x1b\n" +
-	"\tword_step\x18E \x01(\x04R\bwordStep\x12\x18\n" +
-	"\acompare\x18F \x01(\bR\acompare\x12\x14\n" +
-	"\x05exact\x18G \x01(\bR\x05exact\x12\x1c\n" +
-	"\tvoided_by\x18\x93\x01 \x01(\x04R\bvoidedBy\x12\x15\n" +
-	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\x12\x19\n" +
-	"\aopposed\x18\x97\x01 \x01(\bR\aopposed\"\x86\x02\n" +
-	"\x05Probe\x123\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
-	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12\x16\n" +
-	"\x06forged\x18\x05 \x01(\bR\x06forged\x12 \n" +
-	"\vprovisional\x18\x06 \x01(\bR\vprovisional\x12\x15\n" +
-	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\x12\x1d\n" +
-	"\tundecided\x18\xa0\x01 \x01(\bR\tundecided\"\x88\x01\n" +
+	"resultBitsJ\x04\b<\x10HJ\x06\b\x93\x01\x10\x94\x01J\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01\"\x88\x01\n" +
 	"\x04Save\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12-\n" +
 	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x1c\n" +
@@ -1932,8 +1334,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x125\n" +
 	"\x05basis\x18\x04 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12\x10\n" +
-	"\x03own\x18\x05 \x01(\bR\x03own\"\x9e\n" +
-	"\n" +
+	"\x03own\x18\x05 \x01(\bR\x03own\"\xa4\x06\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1943,29 +1344,12 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06unread\x18\x1e \x01(\bR\x06unread\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x1f\n" +
 	"\vmoved_after\x18\a \x01(\x04R\n" +
-	"movedAfter\x12\x18\n" +
-	"\adrifted\x18< \x01(\bR\adrifted\x12-\n" +
+	"movedAfter\x12-\n" +
 	"\x05first\x182 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05first\x12\x18\n" +
-	"\aparting\x18H \x01(\bR\aparting\x12%\n" +
-	"\x0esnapshot_votes\x18I \x01(\bR\rsnapshotVotes\x12\x1a\n" +
-	"\bdissents\x18J \x01(\bR\bdissents\x12#\n" +
-	"\rdissents_from\x18N \x01(\x06R\fdissentsFrom\x12%\n" +
-	"\x0ereplayed_steps\x18O \x01(\x04R\rreplayedSteps\x12\x1b\n" +
-	"\tword_step\x18P \x01(\x04R\bwordStep\x12\x18\n" +
-	"\afollows\x18Q \x01(\bR\afollows\x12*\n" +
-	"\x05probe\x18R \x01(\v2\x14.swarmweave.v1.ProbeR\x05probe\x12.\n" +
-	"\aanswers\x18S \x03(\v2\x14.swarmweave.v1.ProbeR\aanswers\x12\x18\n" +
-	"\aforgers\x18T \x03(\x06R\aforgers\x12\x1f\n" +
-	"\vpassed_over\x18x \x01(\x06R\n" +
-	"passedOver\x12\x14\n" +
-	"\x05exact\x18U \x01(\bR\x05exact\x12\x1d\n" +
-	"\n" +
-	"lacks_step\x18V \x01(\x04R\tlacksStep\x12)\n" +
-	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x121\n" +
-	"\aresults\x18E \x03(\v2\x17.swarmweave.v1.PositionR\aresults\x12\x1f\n" +
+	"\aparting\x18H \x01(\bR\aparting\x12)\n" +
+	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +
-	"makesFirst\x12\x19\n" +
-	"\amending\x18\xa0\x01 \x01(\bR\amending\x12$\n" +
+	"makesFirst\x12$\n" +
 	"\rknows_archive\x18\xa1\x01 \x01(\bR\fknowsArchive\x12*\n" +
 	"\x05saves\x18\xac\x02 \x03(\v2\x13.swarmweave.v1.SaveR\x05saves\x121\n" +
 	"\averdict\x18\xad\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\averdict\x12\x1b\n" +
@@ -1985,27 +1369,13 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xbd\b\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xe9\x04\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
-	"\barchives\x18G \x03(\v2\x1a.swarmweave.v1.ArchiveCopyR\barchives\x12\x1f\n" +
-	"\vsave_wanted\x18H \x01(\bR\n" +
-	"saveWanted\x12\x18\n" +
-	"\astalled\x18I \x01(\bR\astalled\x12/\n" +
-	"\x06undone\x18J \x03(\v2\x17.swarmweave.v1.SnapshotR\x06undone\x12!\n" +
-	"\fresult_bytes\x18\x02 \x01(\x04R\vresultBytes\x12/\n" +
-	"\asources\x18\x03 \x03(\v2\x15.swarmweave.v1.SourceR\asources\x12\x1b\n" +
-	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x12-\n" +
-	"\x05spare\x18\x05 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05spare\x12+\n" +
-	"\x05fresh\x18< \x01(\v2\x15.swarmweave.v1.SourceR\x05fresh\x12\x12\n" +
-	"\x04tied\x18= \x01(\bR\x04tied\x120\n" +
-	"\adispute\x18> \x01(\v2\x16.swarmweave.v1.DisputeR\adispute\x12\x1a\n" +
-	"\bsketched\x18? \x01(\bR\bsketched\x12\x1d\n" +
-	"\n" +
-	"save_every\x18n \x01(\x04R\tsaveEvery\x12!\n" +
-	"\fmost_results\x18o \x01(\x04R\vmostResults\x125\n" +
-	"\x06strays\x18\xa0\x01 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x06strays\x127\n" +
+	"\barchives\x18G \x03(\v2\x1a.swarmweave.v1.ArchiveCopyR\barchives\x12!\n" +
+	"\fresult_bytes\x18\x02 \x01(\x04R\vresultBytes\x12\x1b\n" +
+	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x127\n" +
 	"\vcheckpoints\x18\xac\x02 \x03(\v2\x14.swarmweave.v1.NamedR\vcheckpoints\x12\x17\n" +
 	"\x06floors\x18\xad\x02 \x03(\x04R\x06floors\x12=\n" +
 	"\vappointment\x18\xae\x02 \x01(\v2\x1a.swarmweave.v1.AppointmentR\vappointment\x12'\n" +
@@ -2030,74 +1400,59 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),      // 0: swarmweave.v1.Position
 	(*Mark)(nil),          // 1: swarmweave.v1.Mark
 	(*Rollback)(nil),      // 2: swarmweave.v1.Rollback
-	(*Dispute)(nil),       // 3: swarmweave.v1.Dispute
-	(*Waiver)(nil),        // 4: swarmweave.v1.Waiver
-	(*Span)(nil),          // 5: swarmweave.v1.Span
-	(*Snapshot)(nil),      // 6: swarmweave.v1.Snapshot
-	(*Probe)(nil),         // 7: swarmweave.v1.Probe
-	(*Save)(nil),          // 8: swarmweave.v1.Save
-	(*Verdict)(nil),       // 9: swarmweave.v1.Verdict
-	(*Appointment)(nil),   // 10: swarmweave.v1.Appointment
-	(*Named)(nil),         // 11: swarmweave.v1.Named
-	(*Standing)(nil),      // 12: swarmweave.v1.Standing
-	(*Source)(nil),        // 13: swarmweave.v1.Source
-	(*ArchiveCopy)(nil),   // 14: swarmweave.v1.ArchiveCopy
-	(*Advice)(nil),        // 15: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 16: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),        // 17: swarmweave.v1.Sketch
-	(Checkpoint_Basis)(0), // 18: swarmweave.v1.Checkpoint.Basis
+	(*Waiver)(nil),        // 3: swarmweave.v1.Waiver
+	(*Span)(nil),          // 4: swarmweave.v1.Span
+	(*Snapshot)(nil),      // 5: swarmweave.v1.Snapshot
+	(*Save)(nil),          // 6: swarmweave.v1.Save
+	(*Verdict)(nil),       // 7: swarmweave.v1.Verdict
+	(*Appointment)(nil),   // 8: swarmweave.v1.Appointment
+	(*Named)(nil),         // 9: swarmweave.v1.Named
+	(*Standing)(nil),      // 10: swarmweave.v1.Standing
+	(*Source)(nil),        // 11: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),   // 12: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),        // 13: swarmweave.v1.Advice
+	(*Source_Holder)(nil), // 14: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),        // 15: swarmweave.v1.Sketch
+	(Checkpoint_Basis)(0), // 16: swarmweave.v1.Checkpoint.Basis
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
-	5,  // 0: swarmweave.v1.Dispute.earlier:type_name -> swarmweave.v1.Span
-	17, // 1: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 2: swarmweave.v1.Probe.snapshot:type_name -> swarmweave.v1.Snapshot
-	17, // 3: swarmweave.v1.Probe.sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 4: swarmweave.v1.Save.snapshot:type_name -> swarmweave.v1.Snapshot
-	17, // 5: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 6: swarmweave.v1.Verdict.compared:type_name -> swarmweave.v1.Snapshot
-	13, // 7: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
-	13, // 8: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
-	17, // 9: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
-	18, // 10: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	0,  // 11: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	6,  // 12: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	6,  // 13: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	6,  // 14: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	7,  // 15: swarmweave.v1.Standing.probe:type_name -> swarmweave.v1.Probe
-	7,  // 16: swarmweave.v1.Standing.answers:type_name -> swarmweave.v1.Probe
-	5,  // 17: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	0,  // 18: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Position
-	8,  // 19: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
-	9,  // 20: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
-	17, // 21: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
-	9,  // 22: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
-	6,  // 23: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	16, // 24: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	16, // 25: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 26: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 27: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	14, // 28: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	6,  // 29: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
-	13, // 30: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	6,  // 31: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	13, // 32: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	3,  // 33: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
-	16, // 34: swarmweave.v1.Advice.strays:type_name -> swarmweave.v1.Source.Holder
-	11, // 35: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
-	10, // 36: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
-	13, // 37: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
-	16, // 38: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
-	16, // 39: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	5,  // 0: swarmweave.v1.Save.snapshot:type_name -> swarmweave.v1.Snapshot
+	15, // 1: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 2: swarmweave.v1.Verdict.compared:type_name -> swarmweave.v1.Snapshot
+	11, // 3: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
+	11, // 4: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
+	15, // 5: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
+	16, // 6: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	0,  // 7: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	5,  // 8: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	5,  // 9: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	5,  // 10: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	4,  // 11: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	6,  // 12: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
+	7,  // 13: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
+	15, // 14: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
+	7,  // 15: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
+	5,  // 16: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	14, // 17: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	14, // 18: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 19: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 20: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	12, // 21: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	9,  // 22: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
+	8,  // 23: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
+	11, // 24: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
+	14, // 25: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
+	14, // 26: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -2113,7 +1468,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

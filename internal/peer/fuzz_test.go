@@ -64,7 +64,7 @@ func soundOrder(serial, step uint64) *pb.Order {
 			Plan: 1, Step: step, Stages: 2, Rate: 10, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: 100},
 			After: []*pb.Course_Neighbour{{Id: 4, Hop: 4}},
 		},
-		Advice: &pb.Advice{Goal: &pb.Position{Step: step - 1}, ResultBytes: 40_000, Spare: []*pb.Snapshot{{}}},
+		Advice: &pb.Advice{Goal: &pb.Position{Step: step - 1}, ResultBytes: 40_000, Checkpoints: []*pb.Named{{Source: &pb.Source{Snapshot: &pb.Snapshot{}}}}, Appointment: &pb.Appointment{Step: step}},
 		Pace: &pb.Pace{
 			Serial: serial, Busy: true, Estimate: &pb.Estimate{Up: 1e6, Down: 1e6},
 			Flows: []*pb.Pace_Flow{{Seat: 1, Rate: 1e5, Ceiling: 4e5, Filler: true}, {Seat: 2, Rate: 1e5, Ceiling: 4e5, Lanes: 2}},

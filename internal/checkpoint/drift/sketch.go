@@ -1,7 +1,7 @@
 // Package drift tells replicas that only round differently from those that have diverged. It is pure.
 //
-// A trainer sends a sketch of its state with each hand-in and each checkpoint. The sketches of one step elect a
-// reference, which the receipt records, and everything else is measured against that.
+// A trainer sends a sketch of its state with each hand-in and each checkpoint. Package alarm compares those of one step,
+// and a replica compares its own with a checkpoint's.
 package drift
 
 import (
@@ -19,9 +19,6 @@ const (
 	mostNameBytes = 32
 )
 
-// ReplaceAfter is how many steps a replica may differ from the reference, however little, before it reloads.
-const ReplaceAfter = 64
-
 // DriftedBeyond is the share of a tolerance that rounding takes many steps to reach.
 const DriftedBeyond = 1.0 / 8
 
@@ -38,9 +35,6 @@ func (g Gap) Diverged() bool { return g.Tolerances > 1 }
 // Drifted reports whether rounding has added up to so much that the replica should reload. That leaves it
 // plenty of steps in which to fetch a checkpoint before it would be refused.
 func (g Gap) Drifted() bool { return g.Tolerances > DriftedBeyond }
-
-// Close reports whether two states are so near that a joiner may begin with either.
-func (g Gap) Close() bool { return g.Tolerances <= 1.0/32 }
 
 // None reports whether the states are the same. Any other gap may be a small mishap, which looks just like rounding.
 func (g Gap) None() bool { return g.Distance == 0 }

@@ -15,7 +15,7 @@ const mostPeers = 32
 func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advice {
 	s := r.stages[stage]
 	advice := &pb.Advice{
-		Goal: &pb.Position{Stage: s.index, Step: s.decided()}, Rollbacks: s.rollbacks(), ResultBytes: s.resultBytes(), Stalled: s.shown != nil,
+		Goal: &pb.Position{Stage: s.index, Step: s.decided()}, Rollbacks: s.rollbacks(), ResultBytes: s.resultBytes(),
 		Floors: r.floors, SafeStep: s.safeStep(), Appointment: &pb.Appointment{Attempt: s.id, Step: s.step}, DisagreedIn: s.faults[id].disagreedIn,
 		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil,
 	}

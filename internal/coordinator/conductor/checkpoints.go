@@ -132,7 +132,7 @@ func (c *Conductor) advise(now time.Time, v *volunteer) (_ *pb.Advice, stay *boo
 	case stage < 0:
 		return nil, new(!standing.Parting)
 	}
-	if needs := c.registrar.Needs(v.id, stage); needs || len(c.archives) > 0 || now.Sub(c.bornAt) > archiveSilentAfter {
+	if needs := !standing.Parting || c.registrar.Needs(v.id, stage); needs || len(c.archives) > 0 || now.Sub(c.bornAt) > archiveSilentAfter {
 		stay = &needs
 	}
 	return c.registrar.Advise(v.id, standing, stage), stay

@@ -103,7 +103,7 @@ func (w *world) describeAdvice(a *pb.Advice) string {
 	words := fmt.Sprintf("stage %d has the checkpoints %v; save step %d", a.Goal.GetStage(), steps, a.Appointment.GetStep())
 	return strings.Join(append([]string{words}, marked([]mark{
 		{a.Appointment.GetNeeded(), "needed"}, {a.Appointment.GetTwice(), "twice"}, {a.Appointment.GetCheck() != nil, "check"}, {a.Take != nil, "take"},
-		{a.Custodian, "custodian"}, {a.SavesEachStep, "each step"}, {a.Released, "released"}, {a.Stalled, "stalled"},
+		{a.Custodian, "custodian"}, {a.SavesEachStep, "each step"}, {a.Released, "released"},
 		{a.DisagreedIn != 0, fmt.Sprintf("disagreed in %04x", uint16(a.DisagreedIn))},
 	})...), ", ")
 }

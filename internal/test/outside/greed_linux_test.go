@@ -238,7 +238,7 @@ func TestPaddingReachesNobodyElse(t *testing.T) {
 	s := newQuietSiege(t, "--deadline=1s")
 	const paddingBytes, mostBytes = 50_000, 2000
 	padding := rawField(1000, paddingBytes)
-	snapshot := withRaw(&pb.Snapshot{Digest: make([]byte, 32), SizeBytes: 1, Close: true}, padding)
+	snapshot := withRaw(&pb.Snapshot{Digest: make([]byte, 32), SizeBytes: 1}, padding)
 	sketch := withRaw(&pb.Sketch{Parts: []*pb.Sketch_Part{{Name: "weights", Tolerance: 0.01, Values: []float32{1}}}}, padding)
 	var handsIn atomic.Bool
 	mallory := s.play(s.enrol("mallory"), func(report *pb.Report, schedule *pb.Schedule) {
@@ -246,11 +246,12 @@ func TestPaddingReachesNobodyElse(t *testing.T) {
 			report.HasTrainer, report.HandIn = true, &pb.HandIn{Id: 7, Weight: 1, Norm: 1, Sketch: sketch}
 		}
 	})
-	advice := mallory.await(t, "a source", func(order *pb.Order) bool { return len(order.Advice.GetSources()) > 0 }).Advice
+	mallory.await(t, "advice", func(order *pb.Order) bool { return order.Advice != nil })
 	testkit.Must(mallory.CheckRecipe(s.ctx, &pb.Recipe{Stages: []*pb.Recipe_Stage{withRaw(&pb.Recipe_Stage{
 		Tensors: []*pb.Tensor{{Name: "w", Shape: []uint64{4}}}, Settings: map[string]string{"lr": "1"},
 	}, padding)}}))
 	first := testkit.Must(mallory.AgreeOnFirstWeights(s.ctx, &pb.FirstWeightsRequest{Offer: snapshot})).First
+	advice := mallory.await(t, "a source", func(order *pb.Order) bool { return len(order.Advice.GetCheckpoints()) > 0 }).Advice
 	handsIn.Store(true)
 	var receipt *pb.Receipt
 	testkit.Eventually(t, "a receipt", func() bool {

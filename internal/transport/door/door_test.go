@@ -79,19 +79,28 @@ func TestWhatBreaksARuleEndsAtTheDoor(t *testing.T) {
 	digest, nan := make([]byte, 32), float32(math.NaN())
 	sketch := func(values ...float32) *pb.Sketch { return &pb.Sketch{Parts: []*pb.Sketch_Part{{Values: values}}} }
 	saved := func(all ...*pb.Snapshot) *pb.Report { return &pb.Report{Standing: &pb.Standing{Saved: all}} }
+	save := func(at *pb.Snapshot, of *pb.Sketch) *pb.Report {
+		return &pb.Report{Standing: &pb.Standing{Saves: []*pb.Save{{Snapshot: at, Sketch: of}}}}
+	}
+	verdict := func(detail string) *pb.Report {
+		return &pb.Report{Standing: &pb.Standing{Verdict: &pb.Verdict{Detail: detail}}}
+	}
+	file := func() *pb.Snapshot { return &pb.Snapshot{SizeBytes: 1, Digest: digest} }
 	judged := &pb.Report{HandIn: &pb.HandIn{Weight: -1, Norm: nan}, Progress: &pb.Progress{Norms: &pb.Norms{PartSquares: []float64{math.NaN()}}}}
 	sealed := &pb.Report{Hello: &pb.Hello{Schedule: padded(&pb.Schedule{Seats: []*pb.Seat{padded(&pb.Seat{Norm: nan})}})}}
 	for name, c := range map[string]struct{ sent, want *pb.Report }{
-		"padding":          {padded(saved(padded(&pb.Snapshot{SizeBytes: 1, Digest: digest, Sketch: padded(sketch(-1))}))), saved(&pb.Snapshot{SizeBytes: 1, Digest: digest, Sketch: sketch(-1)})},
-		"a long digest":    {saved(&pb.Snapshot{SizeBytes: 1, Digest: make([]byte, 33)}, &pb.Snapshot{}), saved()},
-		"no file's size":   {saved(&pb.Snapshot{Digest: digest}, &pb.Snapshot{SizeBytes: 1<<40 + 1, Digest: digest}), saved()},
-		"a large sketch":   {saved(&pb.Snapshot{SizeBytes: 1, Digest: digest, Sketch: sketch(make([]float32, 257)...)}), saved(&pb.Snapshot{SizeBytes: 1, Digest: digest})},
-		"a long list":      {&pb.Report{Sought: make([]uint64, 1000)}, &pb.Report{Sought: make([]uint64, 64)}},
-		"a long text":      {&pb.Report{Refusal: strings.Repeat("€", 2000)}, &pb.Report{Refusal: strings.Repeat("€", 4096/3)}},
-		"a loss of NaN":    {&pb.Report{HandIn: &pb.HandIn{Loss: &nan}}, &pb.Report{HandIn: &pb.HandIn{}}},
-		"impossible rates": {&pb.Report{Shift: &pb.Shift{ComputeS: -1, Load: &pb.Load{Rate: nan, Down: float32(math.Inf(1))}}}, &pb.Report{Shift: &pb.Shift{Load: &pb.Load{}}}},
-		"what is judged":   {judged, judged},
-		"what is sealed":   {sealed, sealed},
+		"padding":           {padded(save(padded(file()), padded(sketch(-1)))), save(file(), sketch(-1))},
+		"a long digest":     {saved(&pb.Snapshot{SizeBytes: 1, Digest: make([]byte, 33)}, &pb.Snapshot{}), saved()},
+		"no file's size":    {saved(&pb.Snapshot{Digest: digest}, &pb.Snapshot{SizeBytes: 1<<40 + 1, Digest: digest}), saved()},
+		"a large sketch":    {save(file(), sketch(make([]float32, 257)...)), save(file(), nil)},
+		"a save of no file": {save(&pb.Snapshot{}, sketch(nan)), save(nil, sketch(0))},
+		"a long verdict":    {verdict(strings.Repeat("x", 2000)), verdict(strings.Repeat("x", 400))},
+		"a long list":       {&pb.Report{Sought: make([]uint64, 1000)}, &pb.Report{Sought: make([]uint64, 64)}},
+		"a long text":       {&pb.Report{Refusal: strings.Repeat("€", 2000)}, &pb.Report{Refusal: strings.Repeat("€", 4096/3)}},
+		"a loss of NaN":     {&pb.Report{HandIn: &pb.HandIn{Loss: &nan}}, &pb.Report{HandIn: &pb.HandIn{}}},
+		"impossible rates":  {&pb.Report{Shift: &pb.Shift{ComputeS: -1, Load: &pb.Load{Rate: nan, Down: float32(math.Inf(1))}}}, &pb.Report{Shift: &pb.Shift{Load: &pb.Load{}}}},
+		"what is judged":    {judged, judged},
+		"what is sealed":    {sealed, sealed},
 	} {
 		if got, _ := letIn(t, c.sent); !proto.Equal(got, c.want) {
 			t.Errorf("%s: got %.300v", name, fmt.Sprint(got))
@@ -134,7 +143,7 @@ func largestReport() *pb.Report {
 	report.Duties = slices.Repeat([]*pb.Report{{Progress: progress}}, 7)
 	report.Traffic.Neighbours = slices.Repeat(report.Traffic.Neighbours, 10_000)
 	report.HandIn.Sketch.Parts = slices.Repeat([]*pb.Sketch_Part{{Name: strings.Repeat("x", 32), Tolerance: 0.1, Values: make([]float32, 32)}}, 8)
-	report.Standing.Saved[0].Sketch = report.HandIn.Sketch
+	report.Standing.Saves[0].Sketch = report.HandIn.Sketch
 	return report
 }
 

@@ -23,11 +23,3 @@ func TestARollbackReplacesThoseThatItUndoes(t *testing.T) {
 }
 
 // A parting peer would give up on an archive that first takes other states.
-func TestPeersHearHowFarAnArchiveHasComeInAllStages(t *testing.T) {
-	fetching := func(bytes uint64) checkpoint.Peer {
-		return checkpoint.Peer{ID: 9, Stage: -1, Archive: true, Standing: &pb.Standing{FetchedBytes: bytes}}
-	}
-	if archives := advise(&pb.Standing{}, 0, fetching(20), fetching(3)).Archives; len(archives) != 1 || archives[0].FetchedBytes != 23 {
-		t.Errorf("they hear of %v", archives)
-	}
-}

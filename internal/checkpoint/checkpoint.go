@@ -1,0 +1,21 @@
+// Package checkpoint has what all who deal with the stages' states share: when two files are one, which steps were given up,
+// and from when a stage expects a peer that is behind. It is pure.
+//
+// A stage's state after a step is checkpoint 0 with the committed results applied in order. The coordinators' side of that is
+// in packages registrar and alarm, a peer's in shelf and replica, and the archive's in archiver.
+package checkpoint
+
+import (
+	"bytes"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// LargeBytes is the size of a large state. A smaller one costs too little to be worth sparing.
+const LargeBytes = 256 << 20
+
+// Same reports whether two snapshots are one. Either may be nil, which is the same as nothing.
+func Same(a, b *pb.Snapshot) bool {
+	return a != nil && b != nil && a.Stage == b.Stage && a.Step == b.Step && a.History == b.History &&
+		a.SizeBytes == b.SizeBytes && bytes.Equal(a.Digest, b.Digest)
+}
