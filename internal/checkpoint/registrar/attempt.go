@@ -12,6 +12,8 @@ import (
 const (
 	// A run rests if it has had no commit for this long, and for three steps' time.
 	restsAfter = 2 * time.Second
+	// Two of so many replicas agree, though one lies or has had a mishap.
+	enoughToAgree = 3
 	// The interval of a large state is within these.
 	shortestInterval, longestInterval = 4, 256
 )
@@ -76,9 +78,9 @@ func (l *line) isEnding() bool {
 		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() && len(s.stayers()) == 0 })
 }
 
-// isThinning reports whether a replica is leaving with the present state, and leaves too few to agree on it.
+// isThinning reports whether a replica is leaving with the present state, and may leave too few to agree on it.
 func (s *stage) isThinning() bool {
-	return slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.isLeaving() && s.hasPassed(p, s.changedAt()) }) && len(s.stayers()) < 2
+	return slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.isLeaving() && s.hasPassed(p, s.changedAt()) }) && len(s.stayers()) < enoughToAgree
 }
 
 func (p *Peer) isLeaving() bool { return p.Parting || p.Finishing }

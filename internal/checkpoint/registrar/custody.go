@@ -146,7 +146,7 @@ func (r *Registrar) Needs(id uint64, stage int) bool {
 // isWanted reports whether a peer has the state after a step, and too few who stay have saved it.
 func (s *stage) isWanted(p *Peer, step uint64) bool {
 	staying := those(s.peers, func(other *Peer) bool { return !other.Archive && !other.isLeaving() && s.saveOf(other, step) != nil })
-	return step <= s.decided() && (s.saveOf(p, step) != nil || s.canReplay(p, step)) && len(staying) < 2
+	return step <= s.decided() && (s.saveOf(p, step) != nil || s.canReplay(p, step)) && (len(staying) < 2 || len(s.stayers()) < enoughToAgree)
 }
 
 func (s *stage) isTaking(heir, from *Peer) bool {
@@ -168,7 +168,7 @@ func (s *stage) isTaking(heir, from *Peer) bool {
 func (s *stage) releases(p *Peer) bool {
 	isDrawn := s.team.has(p.id()) && s.file == nil
 	isPending := s.step <= s.decided() || s.wantsLast()
-	return !isDrawn && (!isPending || len(s.stayers()) >= 2 || !s.hasPassed(p, s.changedAt()))
+	return !isDrawn && (!isPending || len(s.stayers()) >= enoughToAgree || !s.hasPassed(p, s.changedAt()))
 }
 
 // Holders says, for the planner, of which stage each peer has a state that is not long past. It is nil if none has any.

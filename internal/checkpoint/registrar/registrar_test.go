@@ -284,7 +284,7 @@ func TestWithNoArchiveTheLastHolderStaysForANewcomer(t *testing.T) {
 }
 
 func TestATrainerThatFinishesIsReleasedAtOnceOnlyIfOthersGoOn(t *testing.T) {
-	for members, atOnce := range map[int]bool{1: false, 2: false, 3: true} {
+	for members, atOnce := range map[int]bool{1: false, 2: false, 3: false, 4: true} {
 		s := newSwarm(t, members)
 		s.train(5)
 		s.peers[0].Finishing = true

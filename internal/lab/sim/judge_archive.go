@@ -74,7 +74,7 @@ func (j *judge) checkDeposit(r *pb.Receipt) {
 			return f.synced != nil && f.snapshot == nil && f.step == step && bytes.Equal(f.synced, j.averages[stepKey{r.Stage, step}])
 		})
 	}
-	if r.Step > 2 && has(r.Step-2) && has(r.Step-1) && !slices.ContainsFunc(w.archive.files, func(f *file) bool {
+	if r.Step > 2 && has(r.Step-2) && has(r.Step-1) && j.leadsTo(r.Stage, r.Step-1, w.archive.onDisk()) && !slices.ContainsFunc(w.archive.files, func(f *file) bool {
 		return !f.removed && f.isDeposit && bytes.Equal(f.synced, j.averageOf(r))
 	}) {
 		j.violate(durable, "step %d of stage %d commits with %d members, and without the archive", r.Step, r.Stage, len(r.Members))
