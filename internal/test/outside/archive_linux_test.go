@@ -107,6 +107,7 @@ func TestAnArchiveCopiesAStageThatIsWhollyBehindNAT(t *testing.T) {
 
 // The archive is killed too, at once, so that it has only what the commit waited for.
 func TestAConfirmedStepOutlivesTheDiskOfItsOnlyMember(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		checkpointed, steps int
 		hasRecipe           bool

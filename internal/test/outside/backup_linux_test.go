@@ -170,11 +170,13 @@ func TestABackupOfALoneVolunteersStepsLetsANewcomerRecomputeThem(t *testing.T) {
 }
 
 func TestABackupFailsWithoutAnArchiveThoughItsLeaderHasHeardNobodyWithAState(t *testing.T) {
+	t.Parallel()
 	for _, hasPeer := range []bool{false, true} {
 		t.Run(fmt.Sprint(hasPeer), func(t *testing.T) {
 			s := newSwarm(t, testkit.CoordinatorAddress(t))
 			ada := &learner{volunteer: s.join("ada", 1)}
 			s.train(1, ada)
+			s.finish(ada)
 			s.awaitStatus("The run has no archive")
 			s.train(1, ada)
 			killAll(ada.process, s.coordinator)
@@ -205,6 +207,7 @@ func TestABackupOfAStoppedCoordinatorFailsOnlyIfItsRunHasAState(t *testing.T) {
 		ada := &learner{volunteer: s.join("ada", 1)}
 		if hasState {
 			s.train(1, ada)
+			s.finish(ada)
 			s.awaitStatus("The run has no archive")
 		}
 		s.wantCommit(ada.volunteer)

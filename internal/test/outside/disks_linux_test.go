@@ -18,6 +18,7 @@ func (s *swarm) archiveFirstStep() (ada *learner, archive *process) {
 }
 
 func TestAnArchivedStateWhoseLengthIsDamagedIsNotTakenForHalfFetched(t *testing.T) {
+	t.Parallel()
 	for name, size := range map[string]func(int64) int64{"grown": func(old int64) int64 { return old + 512 }, "emptied": func(int64) int64 { return 0 }} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

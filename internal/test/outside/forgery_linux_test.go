@@ -46,6 +46,7 @@ func TestOneMembersForgeryReachesNeitherAJoinerNorTheExport(t *testing.T) {
 }
 
 func TestAPauseOfTheHonestSaversLetsNoForgeryThrough(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
 			s := newSwarm(t, testkit.CoordinatorAddress(t))
@@ -104,6 +105,7 @@ func (s *swarm) desert(lies ...float32) (newcomers []*learner) {
 }
 
 func TestTheLastStepIsExportedThoughTheNewcomersThatReplayItSaveOtherBytes(t *testing.T) {
+	t.Parallel()
 	for _, lies := range [][]float32{{0, 0}, {666, 0, 0}} {
 		t.Run(fmt.Sprint(lies), func(t *testing.T) {
 			s := newSwarm(t, testkit.CoordinatorAddress(t))

@@ -51,6 +51,7 @@ func (s *swarm) wantToGoOn(names ...string) {
 }
 
 func TestWhatOlderReleasesHaveStoredGoesOnFromItsLastStep(t *testing.T) {
+	t.Parallel()
 	start := func(s *swarm) { s.coordinator = s.start((*exec.Cmd).Start, "coordinator", "--dir=run", "--force") } // its files are a copy
 	for name, goOn := range map[string]func(*swarm){
 		"everything": func(s *swarm) {
