@@ -193,3 +193,14 @@ func TestAnArchiveReplaysBeforeItObjects(t *testing.T) {
 		})
 	}
 }
+
+// Or else the conductor would keep the peer for a second computation that never comes.
+func TestALeavingPeerDoesNotPromiseATrainerThatMayHaveStopped(t *testing.T) {
+	r := afterACheckpoint(t)
+	if r.wait(time.Minute); !r.standing().Computes {
+		t.Error("a long step passes for the trainer's end")
+	}
+	if r.Part(true); r.standing().Computes {
+		t.Error("it does")
+	}
+}

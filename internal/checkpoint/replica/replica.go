@@ -175,12 +175,13 @@ func (r *Replica) position() *pb.Position {
 	}
 }
 
-// computes goes by an archive's trainer, which does nothing but ask. A volunteer's may be silent for a whole step.
+// computes goes by when the trainer last spoke if it does nothing but ask, as at an archive or after its last step.
+// Any other may be silent for a whole step, but is not counted on once its peer is leaving.
 func (r *Replica) computes(now time.Time) bool {
-	if r.isArchive {
-		return now.Sub(r.heardAt) < r.patience()
+	if r.isArchive || r.trainer.Last {
+		return now.Sub(r.heardAt) < r.patience() && !r.journey.isFinished
 	}
-	return r.trainer.At != nil && !r.journey.isFinished
+	return r.trainer.At != nil && !r.willing
 }
 
 // patience is how long a trainer may take to save or to load its state.
