@@ -3,6 +3,7 @@ package observe
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
@@ -119,4 +120,18 @@ func (r *Record) objections() (concerns []string) {
 		}
 	}
 	return concerns
+}
+
+// wayBackTo names the newest checkpoint, up to a step, of which somebody has every stage's file.
+func (r *Record) wayBackTo(step uint64) string {
+	stages := r.glance.GetArchive().GetStages()
+	if len(stages) > 0 {
+		for _, held := range slices.Backward(stages[0].HeldSteps) {
+			lacks := func(g *pb.ArchiveGlance_Stage) bool { return !slices.Contains(g.HeldSteps, held) }
+			if held <= step && !slices.ContainsFunc(stages, lacks) {
+				return fmt.Sprintf("go back with `swarmweave rewind --to %d`", held)
+			}
+		}
+	}
+	return "rewind to a checkpoint of that step or an earlier one, which only an archive would still have"
 }

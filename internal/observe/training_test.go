@@ -50,6 +50,9 @@ func TestALossThatJumpsIsNotHealthy(t *testing.T) {
 
 	train(r, 600, func(step float64) float64 { return min(114, 2*(step-1009)) }, nil)
 	wantHealth(t, r, observe.Strained, "to 114, after step 1010")
+	r.Glance.Archive = &pb.ArchiveGlance{Stages: []*pb.ArchiveGlance_Stage{{HeldSteps: []uint64{512, 1008, 1024}}}}
+	r.Show()
+	wantHealth(t, r, observe.Strained, "`swarmweave rewind --to 1008`")
 	train(r, 1, falling, func(receipt *pb.Receipt) {
 		receipt.Members, receipt.Aborted, receipt.Rollbacks = nil, "rewound", []*pb.Rollback{{ToStep: 1000, AtStep: receipt.Step}}
 	})

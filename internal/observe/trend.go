@@ -86,8 +86,8 @@ func (t *trend) plateau() uint64 {
 func (r *Record) setbacks() []string {
 	t := &r.trend
 	if t.hasJumped {
-		return []string{fmt.Sprintf("The loss has jumped from %.4g to %.4g, after step %d. If it does not come down, deal with any suspect or lower the learning rate, "+
-			"and rewind to a checkpoint of that step or an earlier one.", t.best, median(slices.Clone(t.recent)), t.lastGood)}
+		return []string{fmt.Sprintf("The loss has jumped from %.4g to %.4g, after step %d. If it does not come down, deal with any suspect or lower the learning rate, and %s.",
+			t.best, median(slices.Clone(t.recent)), t.lastGood, r.wayBackTo(t.lastGood))}
 	}
 	if steps := t.plateau(); steps > 0 {
 		return []string{fmt.Sprintf("The loss has not fallen for %d steps. Unless the model is done, check the learning rate and the data.", steps)}

@@ -31,10 +31,10 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 			advice.Archives = append(advice.Archives, &pb.ArchiveCopy{Holder: p.Holder, Step: step, FetchedBytes: p.FetchedBytes})
 		}
 	}
-	if advice.Custodian || s.team.has(id) {
+	if advice.Custodian || s.isDrawn(id) {
 		advice.Take = s.take
 	}
-	if a := advice.Appointment; s.team.has(id) && s.file == nil {
+	if a := advice.Appointment; s.isDrawn(id) && s.file == nil {
 		a.Needed, a.Twice = s.saveOf(&Peer{Standing: standing}, s.step) == nil, s.author == s.checker
 		if id == s.checker {
 			a.Check = s.check
@@ -70,7 +70,7 @@ func (r *Registrar) Awaits(p *Peer) bool {
 		return false
 	}
 	s := r.stages[p.Stage]
-	return p.isLeaving() || s.team.has(p.id()) || (s.take != nil && slices.Contains(s.lacking(), p))
+	return p.isLeaving() || s.isDrawn(p.id()) || (s.take != nil && slices.Contains(s.lacking(), p))
 }
 
 func (s *stage) isOwn(l listing, id uint64) bool {

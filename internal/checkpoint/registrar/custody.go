@@ -166,9 +166,9 @@ func (s *stage) isTaking(heir, from *Peer) bool {
 
 // releases reports whether no checkpoint wants anything more of a finishing trainer.
 func (s *stage) releases(p *Peer) bool {
-	isDrawn := s.team.has(p.id()) && s.file == nil
+	isAtWork := s.isDrawn(p.id()) && s.file == nil
 	isPending := s.step <= s.decided() || s.wantsLast()
-	return !isDrawn && (!isPending || len(s.stayers()) >= 2 || !s.hasPassed(p, s.changedAt()))
+	return !isAtWork && (!isPending || len(s.stayers()) >= 2 || !s.hasPassed(p, s.changedAt()))
 }
 
 // Holders says, for the planner, of which stage each peer has a state that is not long past. It is nil if none has any.

@@ -199,7 +199,7 @@ func (s *stage) isSpread(now time.Time) bool {
 // copies counts those who have the agreed file, and are told to keep it. Any other's save of the same bytes may go at any time.
 func (s *stage) copies() int {
 	return len(those(s.peers, func(p *Peer) bool {
-		return (s.team.has(p.id()) || slices.Contains(s.custodians, p)) && Holds(p.Standing, s.take.Snapshot)
+		return (s.isDrawn(p.id()) || slices.Contains(s.custodians, p)) && Holds(p.Standing, s.take.Snapshot)
 	}))
 }
 

@@ -174,7 +174,7 @@ func (r *Registrar) Named(now time.Time, record *pb.Checkpoint) {
 func (s *stage) forgive(now time.Time) {
 	maps.DeleteFunc(s.faults, func(id uint64, f fault) bool {
 		p := find(s.peers, id)
-		return s.team.has(id) || (p != nil && p.Archive && !f.lapsed) || f.step+faultsLast*s.interval() < s.decided()
+		return s.isDrawn(id) || (p != nil && p.Archive && !f.lapsed) || f.step+faultsLast*s.interval() < s.decided()
 	})
 	for id, f := range s.faults {
 		f.isNews = false

@@ -252,7 +252,7 @@ func (r *Registrar) Miss(at *pb.Position) { r.Learn(&pb.Receipt{Stage: at.Stage,
 // Revoke takes back what a key has computed for a checkpoint that is not written yet.
 func (r *Registrar) Revoke(id uint64) {
 	for _, s := range r.stages {
-		if s.team.has(id) && s.writing == nil {
+		if s.isDrawn(id) && s.writing == nil {
 			s.part = part{}
 		}
 	}

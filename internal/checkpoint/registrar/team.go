@@ -27,7 +27,7 @@ type team struct {
 	basis           pb.Checkpoint_Basis
 }
 
-func (t team) has(id uint64) bool { return id == t.author || id == t.checker }
+func (t team) isDrawn(id uint64) bool { return id == t.author || id == t.checker }
 
 func (t team) isLone() bool { return gradeOf(t.basis) < sound }
 

@@ -45,6 +45,9 @@ func (c *Conductor) tendStates(now time.Time) {
 		return
 	}
 	c.viewedAt = now
+	for id := range c.suspensions {
+		c.registrar.Revoke(id)
+	}
 	view := c.view(now)
 	c.registrar.Tick(now, view)
 	for _, id := range c.withStandings() {
@@ -104,7 +107,7 @@ func (c *Conductor) view(now time.Time) registrar.View {
 // serves reports whether a volunteer's files can be had. Those of one that has left can, while it parts.
 // A key that has not introduced itself is in no list of peers, so the organiser could not revoke it.
 func (v *volunteer) serves(now time.Time) bool {
-	return v.hello != nil && (v.silence(now) == nil || (v.last.GetStanding().GetParting() && !v.revoked && !v.IsSilent(now)))
+	return v.hello != nil && (v.silence(now) == nil || (v.last.GetStanding().GetParting() && !v.revoked && v.suspended == "" && !v.IsSilent(now)))
 }
 
 // advisedStage is the one that a volunteer is in or about to enter, or else the one from which it parts, or -1.

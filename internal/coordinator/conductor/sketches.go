@@ -3,6 +3,7 @@ package conductor
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
@@ -48,10 +49,35 @@ func (s *stage) countVotes() {
 		}
 	}
 	s.tally = s.ballot.Count(others)
+	// To be the first to have replayed after a tie, or the last one left, does not make a replica right.
+	if lone := s.tally.Winner.GetVoters(); len(lone) == 1 && s.auditor == 0 && slices.ContainsFunc(s.parties(), func(p *pb.Volunteer) bool { return p.Id != lone[0].Id }) {
+		s.tally.Winner, s.tally.Tied = nil, true
+	}
+}
+
+// parties are the volunteers of the last step's tie that are not revoked.
+func (s *stage) parties() []*pb.Volunteer {
+	return slices.DeleteFunc(slices.Clone(s.last.GetTie()), func(p *pb.Volunteer) bool { return s.revoked[p.Id] || p.Name == identity.ArchiveName })
+}
+
+// tie lists who must replay if the step aborts now. One stands until a state has won.
+func (s *stage) tie() []*pb.Volunteer {
+	t := s.tally
+	if t.Winner != nil {
+		return nil
+	}
+	tie := s.parties()
+	isNewcomer := len(tie) > 0 && len(t.Camps) == 1 && !t.Contradicted // it has differed from nobody
+	for _, voter := range t.Voters() {
+		if t.Tied && !isNewcomer && !isAmong(tie, voter.Id) {
+			tie = append(tie, voter)
+		}
+	}
+	return tie
 }
 
 // refuseDiverged drops the members whose hand-ins were computed on another state than the stage's, and reports
-// whether the step must wait: because there were any, or for a vote. It must come before each attempt to commit.
+// whether the step must wait: because there were any. It must come before each attempt to commit.
 func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 	if s.countVotes(); s.tally.Winner == nil {
 		return false
@@ -63,12 +89,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 			wait = true
 		}
 	}
-	// To be the first to have replayed after a tie does not make a replica right.
-	isReplaying := func(party *pb.Volunteer) bool {
-		seat := s.seatOf[party.Id]
-		return seat != nil && s.ballot.Of(seat.id) == nil && seat.silence(now) == nil
-	}
-	return wait || (len(s.tally.Winner.Voters) == 1 && s.elapsed(now) <= s.deadline && slices.ContainsFunc(s.last.GetTie(), isReplaying))
+	return wait
 }
 
 // verdictOn says why a member's hand-in cannot count beside the winners', or is nil.
@@ -111,12 +132,21 @@ func (s *stage) whyTied(now time.Time) string {
 	if now.Sub(s.introducedAt) < recoverWithin && len(s.tally.Voters()) < len(s.seats) && s.elapsed(now) <= s.deadline {
 		return "" // the others may be about to find this conductor too
 	}
-	names := s.nameSome(func(seat *seat) bool { return s.ballot.Of(seat.id) != nil })
+	const mostNamed = 4
+	tie := s.tie()
+	var named []string
+	for _, party := range tie[:min(len(tie), mostNamed)] {
+		named = append(named, party.Name)
+	}
+	names := strings.Join(named, " and ")
+	if len(tie) > mostNamed {
+		names += " and others"
+	}
 	if s.tally.Contradicted {
 		return fmt.Sprintf("the weights of %s differed from the archive's, so each replays from a checkpoint. If they differ again, the run pauses", names)
 	}
 	return fmt.Sprintf("the weights of %s differed and no state has a majority, so each replays from a checkpoint. "+
-		"Steps abort until most agree, or another replica joins the stage, or the organiser runs `swarmweave revoke` on the one that is faulty", names)
+		"Steps abort until they agree, or a third replica joins the stage, or the organiser runs `swarmweave revoke` on the one that is faulty or gone", names)
 }
 
 // noteSketches has a receipt say what they have shown.
@@ -124,10 +154,10 @@ func (s *stage) noteSketches(receipt *pb.Receipt) {
 	t := s.tally
 	receipt.Sketch = t.Winner.GetSketch()
 	receipt.Sketched = len(t.Winner.GetVoters()) > 1 || (s.last.GetSketched() && (t.Winner != nil || receipt.Aborted != ""))
-	if !t.Tied || receipt.Rollback() != nil {
+	if receipt.Aborted == "" {
 		return
 	}
-	if receipt.Tie = t.Voters(); t.Contradicted {
+	if receipt.Tie = s.tie(); t.Contradicted {
 		receipt.Tie = append(receipt.Tie, &pb.Volunteer{Id: s.auditor, Name: identity.ArchiveName})
 	}
 	if t.Contradicted && isAmong(s.last.GetTie(), s.auditor) {

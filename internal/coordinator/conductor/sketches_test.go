@@ -155,6 +155,21 @@ func TestTheFirstToHaveReplayedAfterATieWaitsForTheOther(t *testing.T) {
 	s.checkTied()
 }
 
+func TestOnlyASecondVoteOrTheOrganiserEndsATieThatOneSideHasLeft(t *testing.T) {
+	s, _, gone := newFaultyPair(t, &pb.Receipt{Step: 1, Plan: 1, Aborted: "tied", Tie: []*pb.Volunteer{{Id: 1}, {Id: 2}}})
+	gone.dead = true
+	for range 3 {
+		s.play(scriptedHardEnd, s.holding)
+		s.checkTied()
+		s.nextStep()
+		s.peers[0].handedInAt = time.Time{}
+	}
+	s.Revoke(2)
+	if s.play(scriptedHardEnd, s.holding); !s.hasMember(0) || s.outcome.Tie != nil {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
 // playBesideAuditor plays a step beside an archive that has computed some state.
 func (s *script) playBesideAuditor(value float32) {
 	for began := s.now; s.outcome == nil && s.now.Sub(began) < scriptedHardEnd; s.play(paceEvery, s.holding) {
