@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -284,7 +286,7 @@ func TestWithNoArchiveTheLastHolderStaysForANewcomer(t *testing.T) {
 }
 
 func TestATrainerThatFinishesIsReleasedAtOnceOnlyIfOthersGoOn(t *testing.T) {
-	for members, atOnce := range map[int]bool{1: false, 2: false, 3: true} {
+	for members, atOnce := range map[int]bool{1: false, 2: false, 3: false, 4: true} {
 		s := newSwarm(t, members)
 		s.train(5)
 		s.peers[0].Finishing = true
@@ -402,5 +404,48 @@ func TestTheLedgersRecordsAreBoundedAndThoseOfHeldFilesStay(t *testing.T) {
 	s.train(20*16 + 2)
 	if s.forgotten != 20 || !slices.Contains(s.Glance(0).HeldSteps, kept) {
 		t.Errorf("%d of 20 have gone, and %v are held", s.forgotten, s.Glance(0).HeldSteps)
+	}
+}
+
+func TestResultsAreKeptForAStageThatAPeerHasLeft(t *testing.T) {
+	s := newSwarm(t, 1)
+	s.config = registrar.Config{Last: []*pb.Receipt{{Step: 50, InheritedStep: new(uint64(0))}, {Stage: 1, Step: 9}}}
+	for _, step := range []uint64{32, 48} {
+		s.written = append(s.written, &pb.Checkpoint{Step: step, Settled: true, Files: []*pb.Checkpoint_File{{}}})
+	}
+	s.takeOver()
+	moved := &pb.Standing{Saves: []*pb.Save{{Snapshot: &pb.Snapshot{Stage: 1, Step: 9}}}}
+	if own, other := s.Advise(1, &pb.Standing{}, 0).SafeStep, s.Advise(1, moved, 0).SafeStep; own != 32 || other != 0 {
+		t.Errorf("the safe step is %d, and for a peer with a state of the lagging stage %d", own, other)
+	}
+}
+
+func TestThePlannerHearsOfTheLedgersSizeAndOfRecentStatesOnly(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.train(50)
+	s.join(0).Standing = &pb.Standing{Saved: []*pb.Snapshot{{Step: 16, SizeBytes: 1 << 40}}}
+	if s.pass(beat); fmt.Sprint(s.Holders()) != "map[1:0 2:0]" || s.LargestBytes() != s.stateBytes {
+		t.Errorf("it hears of the holders %v, and of %d bytes", s.Holders(), s.LargestBytes())
+	}
+}
+
+// BenchmarkTick is one view of a stage, and advice for each of its peers. A conductor takes ten views a second.
+func BenchmarkTick(b *testing.B) {
+	for _, members := range []int{80, 640, 5000} {
+		b.Run(fmt.Sprint(members), func(b *testing.B) {
+			s := newSwarm(b, members)
+			s.train(34)
+			view := registrar.View{ResultBytes: []uint64{resultBytes}}
+			for _, p := range s.peers {
+				view.Peers = append(view.Peers, &p.Peer)
+			}
+			for b.Loop() {
+				s.Tick(s.now, view)
+				for _, p := range s.peers {
+					s.advice(p)
+				}
+			}
+			b.ReportMetric(float64(proto.Size(s.Advise(0, &pb.Standing{}, 0))), "advice-bytes")
+		})
 	}
 }

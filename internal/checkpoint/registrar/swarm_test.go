@@ -19,7 +19,7 @@ const (
 
 // A swarm is a registrar among peers that do at once what they are advised to, and a ledger.
 type swarm struct {
-	*testing.T
+	testing.TB
 	*registrar.Registrar
 	config   registrar.Config
 	now      time.Time
@@ -46,8 +46,8 @@ type peer struct {
 }
 
 // newSwarm is a pipeline with so many members in each stage. Their IDs count from 1.
-func newSwarm(t *testing.T, members ...int) *swarm {
-	s := &swarm{T: t, now: time.Unix(1e9, 0), receipts: map[[2]uint64]*pb.Receipt{}, stateBytes: 300}
+func newSwarm(t testing.TB, members ...int) *swarm {
+	s := &swarm{TB: t, now: time.Unix(1e9, 0), receipts: map[[2]uint64]*pb.Receipt{}, stateBytes: 300}
 	s.config = registrar.Config{Last: make([]*pb.Receipt, len(members)), Pipelined: len(members) > 1, Seed: 1}
 	for stage, count := range members {
 		for range count {
