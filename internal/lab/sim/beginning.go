@@ -22,7 +22,8 @@ var wrongRecipe = fault{"@ has a trainer with another recipe", func(w *world, m 
 
 // A beginning is what the ledger and the judge know of the stages' first weights.
 type beginning struct {
-	firsts [mostStages]*pb.FirstWeights
+	recordsFirst bool // or else every trainer makes the same
+	firsts       [mostStages]*pb.FirstWeights
 	// offered has the weights of each offer, by its digest.
 	offered map[string]uint64
 	// named has all the weights that have been a stage's first.
@@ -32,7 +33,7 @@ type beginning struct {
 // firstModel is the one that a stage starts from. It has no weights while the ledger names none.
 func (w *world) firstModel(stage uint32) model {
 	m := model{at: &pb.Position{Stage: stage}, weights: uint64(stage) << spareBits}
-	if w.story == Beginning {
+	if w.recordsFirst {
 		m.weights = w.offered[string(w.firsts[stage].GetSnapshot().GetDigest())]
 	}
 	return m
@@ -62,8 +63,8 @@ func (t *trainer) initialise(leg replica.Leg) {
 			t.shelf.Drop(saved)
 			return
 		}
-		t.replica.AddSaved(saved, made.sketch())
-		if kind := pick(w.dice, crash, crash, pause, cut, leave); w.climate == stormy && w.chance(0.5) {
+		t.replica.AddSaved(saved, t.sketch(made))
+		if kind := pick(w.dice, crash, crash, pause, cut, leave); w.story == Beginning && w.climate == stormy && w.chance(0.5) {
 			w.after(w.upTo(pick(w.dice, time.Millisecond, time.Second)), func() {
 				w.strikeOne(p.machine, fault{"@, which has made first weights, fails", kind}, w.upTo(w.calmAt))
 			})
@@ -71,9 +72,9 @@ func (t *trainer) initialise(leg replica.Leg) {
 	})
 }
 
-// ask is for a leg. Only one story has first weights in its ledger, and the others spend no time on that.
+// ask is for a leg. Stories that have no first weights in their ledger spend no time on it.
 func (t *trainer) ask(request *pb.FirstWeightsRequest) (isCurrent bool) {
-	if t.peer.w.story == Beginning {
+	if t.peer.w.recordsFirst {
 		t.askAboutFirst(request, func() {})
 		return false
 	}
@@ -118,7 +119,7 @@ func (w *world) agreeOnFirst(request *pb.FirstWeightsRequest, author string) *pb
 // clear reports whether a call may compute on its state yet, or whether it never may.
 func (t *trainer) clear(c *call) (cleared, void bool) {
 	p, w := t.peer, t.peer.w
-	if w.story != Beginning || c.cleared {
+	if !w.recordsFirst || c.cleared {
 		return true, false
 	}
 	clearance := t.replica.Clear(c.model.at, c.model.start, w.now-c.beganAt)

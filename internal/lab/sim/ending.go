@@ -30,11 +30,14 @@ func (w *world) end() {
 	if w.archiveComputes() && w.chance(0.3) {
 		w.killAllVolunteers(trained)
 	}
+	// A trainer need not say that it has finished. Then nobody can replay, so no disagreement could be settled.
+	isWrong := func(m *machine) bool { return m.peer != nil && m.peer.trainer.model.flaw != 0 }
+	saysSo := w.chance(0.7) || w.forger != nil || slices.ContainsFunc(w.machines, isWrong)
 	for _, m := range w.volunteers() {
 		if p := m.peer; p != nil && !m.isForger() && m.habits.hungUntil == never {
 			p.leave()
 		} else if p != nil && !m.isForger() {
-			p.finish()
+			p.finish(saysSo)
 		}
 	}
 	w.await(func() bool {
@@ -69,17 +72,17 @@ func (w *world) killAllVolunteers(trained []uint32) {
 	}
 }
 
-// finish has the trainer say, once it has applied the last step, that it has done so, and end when it is told that it is current.
-func (p *peer) finish() {
+// finish has the trainer end once it has applied the last step: at once, or when it has said so and is told that it is current.
+func (p *peer) finish(saysSo bool) {
 	t := &p.trainer
 	switch {
 	case t.isDone:
-		p.soon(max(0, t.savedAt-p.w.now)+p.w.upTo(pick(p.w.dice, 0, 3*time.Second)), p.leave)
+		p.soon(max(restsAfter+saveTakes, t.savedAt-p.w.now)+p.w.upTo(pick(p.w.dice, 0, 3*time.Second)), p.leave)
 		return
 	case t.call == nil && t.model.at.GetStep() >= p.w.round:
-		t.isLast = true
+		t.isLast, t.isDone = saysSo, !saysSo
 	}
-	p.soon(10*time.Millisecond, p.finish)
+	p.soon(10*time.Millisecond, func() { p.finish(saysSo) })
 }
 
 // leave has the peer part for as long as it is told to, and then say goodbye.

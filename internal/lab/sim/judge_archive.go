@@ -32,7 +32,7 @@ func (j *judge) checkArchive(report *pb.ArchiveReport) {
 			j.violate(onlyNamed, "the archive offers an export of step %d, and lacks the named file of stage %d", *step, stage)
 		}
 		for _, span := range standing.Spans {
-			if find(span.Stage, span.FromStep, true) == nil && (span.FromStep > 0 || j.w.story == Beginning) { // every trainer makes the first
+			if find(span.Stage, span.FromStep, true) == nil && (span.FromStep > 0 || j.w.recordsFirst) { // every trainer makes the first
 				j.violate(stateKept, "the archive claims the state of stage %d after step %d, and lacks it", span.Stage, span.FromStep)
 			}
 			for step := span.ToStep; step > span.FromStep; step = j.stepBefore(span.Stage, step) {

@@ -228,7 +228,7 @@ func (j *judge) checkSketch(t *term, step uint64, f *pb.Checkpoint_File, author 
 		return
 	}
 	isForger := func(c *pb.Checkpoint_Computer) bool { return j.w.byID[c.Id].isForger() }
-	if f.Sketch == nil && slices.ContainsFunc(f.ComputedBy, isForger) { // it may withhold its own, and then the record has none
+	if f.Sketch == nil && (j.w.isOpaque || slices.ContainsFunc(f.ComputedBy, isForger)) { // it may withhold its own, and then the record has none
 		return
 	}
 	if f.Sketch == nil || isUnlike(f.Sketch, author.sketch()) {

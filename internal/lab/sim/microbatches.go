@@ -35,7 +35,7 @@ func (t *trainer) pipe() (over, void bool) {
 		}
 		c.seated, c.kept = p.station.Sit(p.clock(), c.model.at != nil), map[uint64]bool{}
 		if c.model.at != nil {
-			p.station.Show(c.model.sketch())
+			p.station.Show(t.sketch(c.model))
 			p.w.judge.shown(p, c.model)
 		}
 		p.ring()

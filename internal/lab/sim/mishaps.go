@@ -15,7 +15,7 @@ func (w *world) brewMishaps(seed uint64, most int) {
 	if !w.hasState() {
 		return
 	}
-	if own.chance(0.5) {
+	if own.chance(0.5) && !w.isOpaque { // nothing would tell it to replay
 		pick(own, w.machines...).habits.roundsDifferently = true
 	}
 	if w.climate != stormy {
@@ -52,7 +52,7 @@ func (p *peer) stepModel(m model, step uint64, average []byte) model {
 		w.tally.Mishaps++
 		habits.slipsUntil, err = 0, uint8(w.tally.Mishaps)
 	}
-	if err != 0 && habits.errsUnseen {
+	if err != 0 && (habits.errsUnseen || w.isOpaque) {
 		m.flaw = err
 	} else if err != 0 {
 		average = binary.LittleEndian.AppendUint64(slices.Clip(average), uint64(err))

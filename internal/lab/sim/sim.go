@@ -81,6 +81,7 @@ type world struct {
 	previews   bool // an inspection may take long enough for parts to leave meanwhile
 	attrition  attrition
 	stateBytes int
+	isOpaque   bool // trainers send no sketches
 	isLong     bool // enough for old results to go
 	// The steps between checkpoints, and for which a lone machine's are not settled.
 	interval, settleAfter uint64
@@ -172,6 +173,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	}()
 	w.hasBadDisks, w.isBehindNAT = hasBadDisks, hasBadDisks && seed%4 < 2
 	w.isExodus, w.isMixed = isExodus, isMixed
+	w.recordsFirst, w.isOpaque = story == Beginning || (isMixed && seed%3 > 0), isMixed && seed%7 == 0
 	if isLagging {
 		w.lag = &lag{}
 	}

@@ -23,9 +23,16 @@ const (
 func (t *trainer) word(m model) replica.Trainer {
 	said := replica.Trainer{At: m.at, Start: m.start, Last: t.isLast}
 	if m.at != nil {
-		said.Sketch = m.sketch()
+		said.Sketch = t.sketch(m)
 	}
 	return said
+}
+
+func (t *trainer) sketch(m model) *pb.Sketch {
+	if t.peer.w.isOpaque {
+		return nil
+	}
+	return m.sketch()
 }
 
 // catchUp follows the replica's legs, and reports whether the trainer is current.
@@ -121,7 +128,7 @@ func (t *trainer) save(m model) {
 	p := t.peer
 	if saved := t.write(m); saved != nil {
 		p.w.judge.saved(p, m, saved.File.(*file))
-		t.replica.AddSaved(saved, m.sketch())
+		t.replica.AddSaved(saved, t.sketch(m))
 		p.tend()
 		p.ring()
 	}
@@ -135,7 +142,7 @@ func (t *trainer) write(m model) *shelf.Item {
 	digest := fingerprint.Digest()
 	history := p.w.ledger.receipt(int(m.at.Stage), m.at.Step).GetHistory()
 	f.snapshot = &pb.Snapshot{Stage: m.at.Stage, Step: m.at.Step, History: history, SizeBytes: uint64(len(f.data)), Digest: digest[:]}
-	if f.save = (&pb.Save{Snapshot: f.snapshot, Sketch: m.sketch()}); !f.keep() {
+	if f.save = (&pb.Save{Snapshot: f.snapshot, Sketch: t.sketch(m)}); !f.keep() {
 		t.shelf.NoteFull(p.clock())
 		return nil
 	}

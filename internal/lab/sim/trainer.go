@@ -274,7 +274,7 @@ func (t *trainer) handIn(c *call) {
 func (t *trainer) offer(at time.Time, c *call, data []byte, absurd absurdity, input member.Input, err error) {
 	p, w, step := t.peer, t.peer.w, c.step
 	if c.inspected = true; c.model.at != nil {
-		input.Sketch, input.Trains = c.model.sketch(), w.rogue != nil
+		input.Sketch, input.Trains = t.sketch(c.model), w.rogue != nil
 		w.judge.shown(p, c.model)
 	}
 	bound := c.model.at == nil || t.replica.Bind(p.clock(), t.word(c.model))
