@@ -57,7 +57,8 @@ func (l listing) sourceFor(id uint64, standing *pb.Standing) *pb.Source {
 	source := &pb.Source{Snapshot: file, Holders: slices.Clip(l.Source.Holders)}
 	ahead := l.fetchers[slices.IndexFunc(l.fetchers, func(p *Peer) bool { return p.id() == id })+1:]
 	for _, p := range ahead[:min(len(ahead), mostAhead)] {
-		if checkpoint.Same(standing.Fetching, file) {
+		// Peers count the holders of first weights, to see if those are safe.
+		if checkpoint.Same(standing.Fetching, file) && (l.record != nil || len(l.Source.Holders) >= Copies) {
 			source.Holders = append(source.Holders, p.Holder)
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	giveUpAfter = 20*time.Second - member.StuckAfter
 	// Results are fetched this many steps ahead of the trainer.
 	stepsAhead = 16
+	// Beside a replica that is always wrong, a finishing trainer would replay for ever.
+	mostLastReplays = 3
 )
 
 // A Move is what must be done next to bring a trainer to its stage.
@@ -72,6 +74,8 @@ type journey struct {
 	currentAt  *pb.Position
 	ledAt      time.Time
 	isFinished bool
+	// replays counts the states that it has given up as wrong since it said that it has done its last step.
+	replays int
 }
 
 // Next returns the next leg for a trainer that asks to catch up. A fetch for it goes on only while Next is called.
@@ -79,7 +83,7 @@ type journey struct {
 func (r *Replica) Next(now time.Time, t Trainer) (Leg, error) {
 	j := &r.journey
 	if t.Last != r.trainer.Last {
-		j.ledAt = now
+		j.ledAt, j.replays = now, 0
 	}
 	r.NoteTrainer(now, t)
 	if j.isWithheld, j.isFinished = false, false; r.goal() == nil {
@@ -195,7 +199,7 @@ func (r *Replica) arrive(now time.Time, step uint64) Leg {
 
 // isStillNeeded reports whether a checkpoint may yet want something of a trainer that has finished at the goal.
 func (r *Replica) isStillNeeded(now time.Time) bool {
-	return !r.shelf.Advice().Released && now.Sub(r.journey.ledAt) < 3*r.patience()
+	return !r.shelf.Advice().Released && r.journey.replays <= mostLastReplays && now.Sub(r.journey.ledAt) < 3*r.patience()
 }
 
 // Loaded says that the trainer is given the state of a Load or an Initialise in place of its own.
@@ -215,6 +219,7 @@ func (r *Replica) Loaded(leg Leg) {
 		sketches: map[uint64]*pb.Sketch{},
 	}
 	if r.duty.lastAsked = 0; leg.why == wrong {
+		j.replays++
 		r.shelf.Disown(step)
 		r.duty.asked, r.duty.wrongUpTo = request{}, reached
 	}

@@ -46,7 +46,7 @@ func (r *Replica) fromSaves() (ways []way) {
 func (r *Replica) fromCheckpoints() (ways []way) {
 	all := slices.Clone(r.shelf.Advice().Checkpoints)
 	for _, item := range r.shelf.States() {
-		if item.Named != nil && item.Stage == r.goal().Stage {
+		if item.Named != nil && item.Stage == r.goal().Stage && item.Step > 0 { // first weights may have given way
 			all = append(all, item.Named)
 		}
 	}

@@ -126,9 +126,12 @@ func (j *judge) checkCounted(id uint64, m model, r *pb.Receipt) {
 // isReplaying reports whether a peer is left out because it was sent back to a checkpoint, in this step or one of the two before.
 func (j *judge) isReplaying(r *pb.Receipt, drop *pb.Drop) bool {
 	sentBackIn := func(step uint64) bool {
+		if p := j.w.running(drop.Id); p != nil && p.disagreedAfter == step {
+			return true
+		}
 		earlier := j.w.ledger.receipt(int(r.Stage), step)
 		return slices.ContainsFunc(earlier.GetDropped(), func(d *pb.Drop) bool { return d.Id == drop.Id && d.Reason == pb.Drop_REASON_DIVERGED })
 	}
 	return drop.Reason == pb.Drop_REASON_DIVERGED ||
-		(drop.Reason == pb.Drop_REASON_CATCHING_UP && r.Step > 2 && (sentBackIn(r.Step-1) || sentBackIn(r.Step-2)))
+		(drop.Reason == pb.Drop_REASON_CATCHING_UP && r.Step > 1 && (sentBackIn(r.Step-1) || (r.Step > 2 && sentBackIn(r.Step-2))))
 }

@@ -76,7 +76,7 @@ func (j *judge) checkUndone(removed *file) {
 
 // setUndoneAside takes a file from its peer without removing it.
 func (j *judge) setUndoneAside(of *pb.Snapshot, f *file) {
-	if !j.rollbacks(of.Stage).Undid(f.step) {
+	if f.step > 0 && !j.rollbacks(of.Stage).Undid(f.step) { // first weights may give way
 		j.violate(stateKept, "%s sets a file of step %d aside, which was not given up", f.machine.name, f.step)
 	}
 	f.setAside = true

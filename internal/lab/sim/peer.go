@@ -58,9 +58,10 @@ type peer struct {
 
 	holding *member.Result
 
-	said    string     // of its standing, in the transcript
-	advice  *pb.Advice // the last that a volunteer has heeded
-	hearsay            // of its last advice
+	said           string     // of its standing, in the transcript
+	advice         *pb.Advice // the last that a volunteer has heeded
+	disagreedAfter uint64     // the last step when it last heard of a disagreement of its own
+	hearsay                   // of its last advice
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -187,6 +188,9 @@ func (p *peer) obey(from *term, order *pb.Order, basis hearsay) {
 	}
 	if p.trainer.replica.Heed(order) {
 		p.noteAdvice(p.advice, order.Advice)
+		if order.Advice.DisagreedIn != p.advice.GetDisagreedIn() && order.Advice.DisagreedIn != 0 {
+			p.disagreedAfter = order.Advice.Goal.Step
+		}
 		p.advice = order.Advice
 	}
 	if order.Receipt != nil {
