@@ -3,9 +3,11 @@ package peer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -174,15 +176,17 @@ func (h *holdings) seal(item *shelf.Item) {
 	} else if err = p.trace(p.working, item.Snapshot); err == nil || errors.Is(err, history.ErrTooOld) {
 		err = item.File.(stateFile).Seal()
 	}
-	switch {
-	case p.working.Err() != nil: // the next life takes it up
-		return
-	case err != nil:
-		p.log.Warn("cannot store what was fetched; check the disk and its free space", "stage", item.Stage, "step", item.Step, "error", err)
-	case !item.IsResult():
-		p.log.Info("fetched a state", "stage", item.Stage, "step", item.Step)
-	}
-	h.conclude(func(now time.Time) { h.shelf.Sealed(now, item, err == nil) })
+	h.conclude(func(now time.Time) {
+		switch {
+		case p.working.Err() != nil, item.IsDropped(): // the next life takes it up, or nobody needs it
+			return
+		case err != nil:
+			p.log.Warn("cannot store what was fetched; check the disk and its free space", "stage", item.Stage, "step", item.Step, "error", err)
+		case !item.IsResult():
+			p.log.Info("fetched a state", "stage", item.Stage, "step", item.Step)
+		}
+		h.shelf.Sealed(now, item, err == nil)
+	})
 }
 
 func (h *holdings) compare(c *replica.Comparison) {
@@ -199,7 +203,7 @@ func (h *holdings) compare(c *replica.Comparison) {
 		case err == nil:
 			h.Compared(c, true, "")
 		case errors.Is(err, agreement.ErrUnlike):
-			h.Compared(c, false, err.Error())
+			h.Compared(c, false, fmt.Sprintf("%.500s", strings.ToValidUTF8(err.Error(), "?"))) // it may quote the other's file
 		default:
 			h.NotCompared(now)
 		}

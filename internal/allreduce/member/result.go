@@ -72,13 +72,12 @@ var errFalse = errors.New("the chunk is not the vector's")
 
 // add stores a chunk that the result lacks.
 func (r *Result) add(chunk int, data []byte) error {
-	if r.index != nil && vector.HashOf(data) != r.index.hash(chunk) {
+	if r.fingerprint.Add(chunk, data); r.index != nil && r.fingerprint.Hash(chunk) != r.index.hash(chunk) {
 		return errFalse
 	}
 	if _, err := r.File.WriteAt(data, r.layout.Offset(chunk)); err != nil {
 		return err
 	}
-	r.fingerprint.Add(chunk, data)
 	r.decode(chunk, data)
 	r.have.Add(chunk)
 	if r.missing--; r.whole() {

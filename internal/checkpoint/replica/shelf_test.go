@@ -126,3 +126,13 @@ func TestAResultOfAnotherStageExtendsNoSpan(t *testing.T) {
 		}
 	}
 }
+
+func TestASyncThatFailsBecauseItsFileWasLetGoIsNoFullDisk(t *testing.T) {
+	r := newRig(t, false)
+	item := r.disk.Hold(filled(1, 1, stateBytes))
+	r.disk.Resume(item)
+	r.disk.Drop(item)
+	if r.disk.Sealed(r.now, item, false); r.standing().Full {
+		t.Error("it passes for one")
+	}
+}

@@ -40,8 +40,9 @@ type Item struct {
 	// Named is set once a checkpoint has named them in this life.
 	Named *pb.Named
 
-	copy   *member.Copy
-	sealed bool
+	copy    *member.Copy
+	dropped bool
+	sealed  bool
 	// As they were when it was last wanted.
 	wantedAt  time.Time
 	heldBytes int64
@@ -50,6 +51,9 @@ type Item struct {
 
 // Result is the item's vector, or nil while that is not whole.
 func (i *Item) Result() *member.Result { return i.copy.Result() }
+
+// IsDropped reports whether the shelf has let the item go.
+func (i *Item) IsDropped() bool { return i.dropped }
 
 // IsResult tells a step's result from a state.
 func (i *Item) IsResult() bool { return i.copy.IsReplayed }
@@ -198,6 +202,7 @@ func (s *Shelf) Drop(item *Item) {
 		delete(s.results, at)
 	}
 	s.member.DropCopy(item.copy)
+	item.dropped = true
 }
 
 // Disown forgets that the trainer has computed its stage's states after a step, and removes those that nothing names.
