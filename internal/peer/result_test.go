@@ -32,7 +32,7 @@ func TestAResultThatWasReplayedNeedsNoOtherPeer(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), fetchPatience)
 	defer cancel()
-	c := &call{Peer: p, Request: trainer.Request{Op: trainer.OpResult, Step: 1}, ctx: ctx, began: time.Now()}
+	c := &call{Peer: p, held: p.state, Request: trainer.Request{Op: trainer.OpResult, Step: 1}, ctx: ctx, began: time.Now()}
 	if reply, err := c.run(); reply.Result != file.Name() {
 		t.Errorf("the trainer gets %q (%v), not the replayed copy", reply.Result, err)
 	}
@@ -56,7 +56,7 @@ func (zeroFiles) NewPartStore() member.PartStore                     { return pa
 
 // askFor plays a call for the result of step 1 until it fails, and returns the code and the time.
 func (p *Peer) askFor(now time.Time, meanwhile func(time.Time)) (string, time.Time) {
-	for c := (&call{Peer: p, Request: trainer.Request{Op: trainer.OpResult, Step: 1}, began: now}); ; now = now.Add(retryAfter) {
+	for c := (&call{Peer: p, held: p.state, Request: trainer.Request{Op: trainer.OpResult, Step: 1}, began: now}); ; now = now.Add(retryAfter) {
 		if _, err := c.fetch(now); err != nil {
 			refusal, _ := errors.AsType[*trainer.Error](err)
 			return refusal.Code, now

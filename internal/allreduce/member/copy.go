@@ -48,6 +48,9 @@ func (m *Member) DropCopy(c *Copy) {
 	}
 }
 
+// IsRefused reports whether the copy's file did not take the last chunk that arrived.
+func (c *Copy) IsRefused() bool { return c.result.isRefused }
+
 // EndSync is that of its Result, which may no longer be whole.
 func (c *Copy) EndSync(ok bool) { c.result.EndSync(ok) }
 

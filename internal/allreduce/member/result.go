@@ -20,6 +20,7 @@ type Result struct {
 	OnDisk              bool
 	syncing, syncFailed bool
 	wasOnDisk           bool // until it was spoilt
+	isRefused           bool // its file did not take the last chunk
 	restored            bool // from an earlier life
 	// AskedAt is when another peer last wanted some of it.
 	AskedAt time.Time
@@ -75,7 +76,8 @@ func (r *Result) add(chunk int, data []byte) error {
 	if r.fingerprint.Add(chunk, data); r.index != nil && r.fingerprint.Hash(chunk) != r.index.hash(chunk) {
 		return errFalse
 	}
-	if _, err := r.File.WriteAt(data, r.layout.Offset(chunk)); err != nil {
+	_, err := r.File.WriteAt(data, r.layout.Offset(chunk))
+	if r.isRefused = err != nil; r.isRefused {
 		return err
 	}
 	r.decode(chunk, data)

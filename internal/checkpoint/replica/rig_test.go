@@ -27,22 +27,29 @@ const (
 )
 
 type file struct {
-	data    []byte
-	removed bool
+	data []byte
+	disk *disk
 }
 
-func (f *file) ReadAt(b []byte, at int64) (int, error)  { return bytes.NewReader(f.data).ReadAt(b, at) }
-func (f *file) WriteAt(b []byte, at int64) (int, error) { return copy(f.data[at:], b), nil }
-func (f *file) Remove()                                 { f.removed = true }
+func (f *file) ReadAt(b []byte, at int64) (int, error) { return bytes.NewReader(f.data).ReadAt(b, at) }
+
+func (f *file) WriteAt(b []byte, at int64) (int, error) {
+	if f.disk.takesNoChunks {
+		return 0, errors.New("no space")
+	}
+	return copy(f.data[at:], b), nil
+}
+
+func (f *file) Remove() {}
 
 // A disk is a shelf with its member, and their host.
 type disk struct {
 	member.Storage
 	*shelf.Shelf
-	member *member.Member
-	isFull bool
-	aside  []uint64
-	kept   []uint64
+	member                *member.Member
+	isFull, takesNoChunks bool
+	aside                 []uint64
+	kept                  []uint64
 }
 
 type noParts struct{ member.PartStore }
@@ -60,7 +67,7 @@ func (d *disk) NewState(s *pb.Snapshot) (member.File, error) {
 	if d.isFull {
 		return nil, errors.New("no space")
 	}
-	return &file{data: make([]byte, s.SizeBytes)}, nil
+	return &file{data: make([]byte, s.SizeBytes), disk: d}, nil
 }
 
 func (d *disk) NewResult(s *pb.Snapshot, _ *pb.Receipt) (member.File, error) { return d.NewState(s) }

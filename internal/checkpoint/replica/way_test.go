@@ -159,6 +159,16 @@ func TestAFullDiskIsToldAtOnceAndReported(t *testing.T) {
 	r.wantTrueWeights()
 }
 
+func TestADiskThatTakesAFileButNotItsChunksIsReportedFull(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(16)
+	r.name(16)
+	r.advice.Custodian, r.disk.takesNoChunks = true, true
+	if r.wait(time.Second); !r.standing().Full {
+		t.Errorf("it reports %v", r.standing())
+	}
+}
+
 func TestAFetchOutlastsNewerCheckpointsWhileItIsTheCheapestWay(t *testing.T) {
 	r := newRig(t, false)
 	r.commit(4)

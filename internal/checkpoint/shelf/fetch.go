@@ -106,7 +106,9 @@ func (s *Shelf) fetch(now time.Time, it obstacle, item *Item, holders []uint64) 
 	} else if stalled > member.StuckAfter && !s.reading {
 		s.failedAt[it] = now
 	}
-	item.wantedAt, item.stalled = now, stalled
+	if item.wantedAt, item.stalled = now, stalled; item.copy.IsRefused() {
+		s.NoteFull(now) // a file takes its room only as it is written
+	}
 	return s.failure(it)
 }
 
