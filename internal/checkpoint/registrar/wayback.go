@@ -37,7 +37,7 @@ func (s *stage) spans(now time.Time) (spans []*pb.Span) {
 				spans = append(spans, span)
 			}
 		}
-		if p.MakesFirst {
+		if p.MakesFirst || Holds(p.Standing, s.first) {
 			spans = append(spans, &pb.Span{})
 		}
 		if p.Stuck && s.hasState(p) && s.isBehind(p.Trainer.Step) { // a custodian is stuck too, though its trainer has passed what is lost
@@ -103,8 +103,10 @@ func (s *stage) describe(now time.Time) *pb.ArchiveGlance_Loss {
 		}
 	}
 	loss.Awaited, loss.AwaitedCount = loss.Awaited[:min(len(loss.Awaited), mostAwaited)], uint32(len(loss.Awaited))
-	if newest := s.newest(); newest.GetStep() > s.reach && !newest.Settled && slices.Contains(s.heldSteps(), newest.Step) {
-		loss.AcceptableStep = newest.Step
+	for _, step := range s.heldSteps() {
+		if step > s.reach && !s.at(step).GetSettled() {
+			loss.AcceptableStep = step
+		}
 	}
 	var all [][]*pb.Span
 	for _, member := range s.members {

@@ -49,7 +49,7 @@ func (r *Replica) review() {
 		d.objection = nil
 	}
 	step, isLive := r.live()
-	if !isLive || r.isArchive {
+	if !isLive {
 		return
 	}
 	for _, receipt := range []*pb.Receipt{r.shelf.Receipt(step), r.shelf.Receipt(step + 1)} {
@@ -57,6 +57,9 @@ func (r *Replica) review() {
 			l.excusedUpTo = receipt.Step
 			r.owe(wrong, 0, math.MaxUint64)
 		}
+	}
+	if r.isArchive { // it audits checkpoints by their files
+		return
 	}
 	for _, n := range advice.Checkpoints {
 		if at := n.GetSource().GetSnapshot().GetStep(); n.Settled && at > d.judgedUpTo && l.sketches[at] != nil && drift.Check(n.Sketch) == nil {

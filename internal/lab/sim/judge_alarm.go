@@ -79,13 +79,13 @@ func (j *judge) checkAlarm(r *pb.Receipt) {
 	if sound := slices.IndexFunc(refused, func(id uint64) bool { return j.isSound(id, r) }); sound >= 0 && len(r.Tie) == 0 {
 		j.violate(onlyAnAlarm, "step %d refuses %s, whose weights are the stage's", r.Step, w.nameOf(refused[sound]))
 	}
-	sound := 0
+	sound, isNew := 0, len(w.ledger.receipt(int(r.Stage), r.Step-1).GetTie()) == 0 // one that stands is left to the rule of progress
 	for _, party := range r.Tie {
 		if j.isSound(party.Id, r) {
 			sound++
 		}
 	}
-	if isArchiveSound := w.archive == nil || j.isSound(w.archive.id, r); 2*sound > len(r.Tie) && isArchiveSound {
+	if isArchiveSound := w.archive == nil || j.isSound(w.archive.id, r); 2*sound > len(r.Tie) && isArchiveSound && isNew {
 		j.violate(onlyAnAlarm, "step %d is tied, though %d of %d have the stage's weights", r.Step, sound, len(r.Tie))
 	}
 }

@@ -332,15 +332,16 @@ func (j *judge) storedCheckpoint(c *pb.Checkpoint, decidedAt time.Duration) {
 	}
 }
 
-// objected holds that an archive pauses the run only if some machine has erred or lied.
+// objected holds that an archive pauses the run only for what a volunteer has got wrong, and not for one mishap of its own.
 func (j *judge) objected(objection *pb.Verdict) {
-	w := j.w
+	w, at := j.w, objection.Compared
 	w.tally.Objections++
 	j.disturbances = append(j.disturbances, span{w.now, w.now + 2*w.deadline()})
-	mayErr := func(m *machine) bool {
-		return m.habits.faultyUntil > 0 || (m.isForger() && w.forger.trains) || (m.habits.roundsDifferently && w.round >= roundingSteps)
-	}
-	if !w.hasScript || (w.tally.Mishaps == 0 && !slices.ContainsFunc(w.machines, mayErr)) {
-		j.violate(onlyAnAlarm, "the run is paused for an objection to step %d, though no trainer has erred", objection.Compared.GetStep())
+	next := w.ledger.receipt(int(at.Stage), at.Step+1)
+	isWrong := func(n *named) bool { return n.data == nil || !n.model().is(j.modelAfter(at.Stage, n.step)) }
+	isUnsound := func(party *pb.Volunteer) bool { return party.Id != w.archive.id && !j.isSound(party.Id, next) }
+	hasCause := slices.ContainsFunc(j.named[at.Stage], isWrong) || slices.ContainsFunc(next.GetTie(), isUnsound) || w.archive.habits.slips > 1
+	if !w.hasScript || !(hasCause || w.round >= roundingSteps) {
+		j.violate(onlyAnAlarm, "the run is paused for an objection to step %d, though no volunteer has erred", at.Step)
 	}
 }

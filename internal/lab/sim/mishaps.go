@@ -50,6 +50,7 @@ func (p *peer) stepModel(m model, step uint64, average []byte) model {
 	if w.now < habits.slipsUntil {
 		w.say("FAULT", "%s gets step %d wrong (unseen by its sketch: %v)", p.name, step, habits.errsUnseen)
 		w.tally.Mishaps++
+		habits.slips++
 		habits.slipsUntil, err = 0, uint8(w.tally.Mishaps)
 	}
 	if err != 0 && (habits.errsUnseen || w.isOpaque) {

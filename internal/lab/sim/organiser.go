@@ -127,14 +127,19 @@ func (w *world) answerObjection(t *term) {
 	}
 }
 
-// endTie revokes, sooner or later, the party to a recurring tie that is faulty.
+// endTie does, sooner or later, what `status` says of a tie that recurs. It revokes the parties that are faulty or gone.
+// It finds another volunteer if one has been moved to a stage that cannot spare it.
 func (w *world) endTie(r *pb.Receipt) {
-	if len(r.Tie) == 0 || len(w.ledger.receipt(int(r.Stage), r.Step-1).GetTie()) == 0 || w.chance(0.7) {
+	if len(r.Tie) == 0 || len(w.ledger.receipt(int(r.Stage), r.Step-1).GetTie()) == 0 || (w.now < w.calmAt && w.chance(0.7)) {
 		return
 	}
 	for _, party := range r.Tie {
-		if w.now < w.byID[party.Id].habits.faultyUntil && !slices.Contains(w.revoked, party.Id) {
+		switch m := w.byID[party.Id]; {
+		case slices.Contains(w.revoked, party.Id) || m == w.archive:
+		case m.gone || m.id != party.Id || w.now < m.habits.faultyUntil:
 			w.revoke(party.Id)
+		case w.ledger.stageOf(party.Id, r.Step, int(r.Stage)) != int(r.Stage):
+			w.recruit()
 		}
 	}
 }

@@ -30,6 +30,7 @@ type habits struct {
 	sluggishUntil     time.Duration // its microbatches take ten times as long
 	slipsUntil        time.Duration // it gets one step of its optimizer wrong
 	faultyUntil       time.Duration // it gets every one wrong
+	slips             int           // so far
 	errsUnseen        bool          // in a way that no sketch shows
 	refusedUntil      time.Duration // it has another recipe
 	roundsDifferently bool          // for good
