@@ -89,6 +89,10 @@ func (p piece) isIn(f *file, data []byte) bool {
 	return f.step == p.step && (f.snapshot != nil) == p.isState && bytes.Equal(data, p.data)
 }
 
+func (p piece) isAmong(files []*file) bool {
+	return slices.ContainsFunc(files, func(f *file) bool { return p.isIn(f, f.data) })
+}
+
 // pieces lists what must be kept of a stage from a floor on: the settled checkpoints, and every result.
 func (j *judge) pieces(stage uint32, floor uint64) (needed []piece) {
 	if floor == 0 && j.w.firsts[stage].GetFixed() {
@@ -147,7 +151,7 @@ func (j *judge) namedAt(s *pb.Snapshot) (at time.Duration) {
 // leadsTo reports whether some files have a settled checkpoint, or first weights that anyone can make, and every
 // result up to a step. What is below the floor is nobody's to keep, and is not counted on.
 func (j *judge) leadsTo(stage uint32, goal uint64, files []*file) bool {
-	has := func(p piece) bool { return slices.ContainsFunc(files, func(f *file) bool { return p.isIn(f, f.data) }) }
+	has := func(p piece) bool { return p.isAmong(files) }
 	settled, floor := j.settled(stage), j.floor(stage)
 	for step := goal; step > 0; step = j.stepBefore(stage, step) {
 		if slices.ContainsFunc(settled, func(n *named) bool { return n.step == step && has(piece{step, true, n.data}) }) {
@@ -175,11 +179,17 @@ func (m *machine) onDisk() []*file {
 	return slices.DeleteFunc(slices.Clone(m.files), func(f *file) bool { return f.removed || f.setAside || f.synced == nil })
 }
 
-// isRuined reports whether the faults have left some stage no checkpoint at all.
+// isRuined reports whether the faults have left some line no checkpoint at all.
 func (j *judge) isRuined() bool {
 	for stage := range j.w.settings.Stages {
-		isHeld := func(n *named) bool { return j.leadsTo(stage, n.step, j.w.filesAtHand()) }
-		if j.w.hasState() && !isHeld(&named{}) && !slices.ContainsFunc(j.settled(stage), isHeld) {
+		files := j.w.filesAtHand()
+		isHeld := func(n *named) bool { // in every stage of the line, or it makes no model
+			return !slices.ContainsFunc(j.w.lineOf(stage), func(other uint32) bool {
+				return !slices.ContainsFunc(j.present(other), func(o *named) bool { return o.step == n.step && piece{o.step, true, o.data}.isAmong(files) })
+			})
+		}
+		lacksFirst := func(other uint32) bool { return !j.leadsTo(other, 0, files) }
+		if j.w.hasState() && slices.ContainsFunc(j.w.lineOf(stage), lacksFirst) && !slices.ContainsFunc(j.present(stage), isHeld) {
 			return true
 		}
 	}

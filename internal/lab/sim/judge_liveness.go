@@ -95,8 +95,7 @@ func (j *judge) wantsCopies(stage uint32) *want {
 				disks[f.machine] = true
 			}
 		}
-		isSound := slices.ContainsFunc(files, func(f *file) bool { return p.isIn(f, f.data) })
-		if p.step <= j.lastStormyRound+1 && isSound && len(disks) < min(copiesOnDisk, holders) {
+		if p.step <= j.lastStormyRound+1 && p.isAmong(files) && len(disks) < min(copiesOnDisk, holders) {
 			return &want{stateKept, fmt.Sprintf("a file of step %d (a state: %v), which stage %d needs, is on %d disks", p.step, p.isState, stage, len(disks))}
 		}
 	}

@@ -32,7 +32,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	},
 	twoAgree: {
 		{"a checkpoint waits for no disk", []edit{
-			{inRegistrar + "part.go", "return len(s.take.Holders) >= Copies ||", "return len(s.take.Holders) >= 1 ||"},
+			{inRegistrar + "part.go", "return s.copies() >= Copies ||", "return s.copies() >= 1 ||"},
 		}},
 		{"a forger's sketch goes into the record", []edit{
 			{inRegistrar + "part.go", "if differ(theirs.GetSketch(), own.GetSketch()) {", "if false {"},
