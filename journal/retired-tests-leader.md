@@ -21,10 +21,10 @@ The numbers are those of the invariants in [entry 130](130-checkpoints-that-the-
 | `conductor`: `heirs_test.go` (three were expected to fail), `TestTheStateThatAStageRollsBackToIsOffered…` (two) | 7: anybody may serve a named file | `conductor`: `TestARewindGoesOnceAndOnlyToACheckpoint`; `TestJoinersAreToldOfThoseWhoHaveFetchedMore` |
 | `conductor`: `comparing_test.go` | 4: no peer can ask for a comparison | none is needed: the request is gone |
 | `conductor`: `drift_test.go` and `trust_test.go` on lone sketches, witnesses, followers' votes, dissents, copies and slack; `TestAReplicaThatASuccessorHasNotHeardMayHaveVoted` | 9: a sketch makes nothing true. *Behaviour changed*: a follower no longer stops a lone member's step, but disagrees at the next checkpoint, and no tolerance is widened | `alarm`: `TestCounts`; `conductor`: all of `sketches_test.go`, which also has the tests that were ported unchanged |
-| `conductor`: `TestAmongReplicasThatWereExactTheSmallestMishapIsRefused` | 9. *Behaviour changed*: such a replica is not refused in the step, but replays after the next checkpoint | `replica`'s test of a replica that was exact |
+| `conductor`: `TestAmongReplicasThatWereExactTheSmallestMishapIsRefused` | 9. *Behaviour changed*: such a replica is not refused in the step, but replays after the next checkpoint | `replica`: `TestACheckpointsSketchHasAReplicaReloadOnce` |
 | `conductor`: `TestAPartyToATieIsRefusedThoughItWasOutAlready` | ported: the receipt's `tie` has it replay, with no drop | `TestAPartyToATieMustReplayThoughItWasOutAlready` |
 | `conductor`: `TestALoneMemberWaitsForAnArchiveThatHasYetToHearOfItsFirstState` | 7: an archive begins from a checkpoint, never from a member's save | `TestTheFirstStepOfASmallStageWaitsForAnArchiveThatIsGivenItsFirstWeights`, `TestNoStepWaitsLongForAnArchiveToTakeAStateThatItIsNotOffered` |
 | `drift`: `TestElections`, `TestTheReferenceIsTheMostTypicalReplica` | 9: a plurality is now a tie | `alarm`: `TestCounts`, `TestACampsSketchIsItsMostTypicalReplicas` |
 | `ledger`: `TestReceiptsAreKeptWhileATieStands` | 8 | `ledger`: `TestReceiptsAreKeptSinceTheOlderSettledCheckpoint` |
 | `observe`: `TestTheNoteOnOneReplicasWordAllowsForAnOlderRelease` | 5: the basis says what a file rests on | the export's own tests |
-| `cmd`: `TestARollbackInAStoppedRunSaysHowToHaveAStuckTrainerWait` | 10: a rollback needs no trainer | `conductor`: `TestAStoppedRunsRollbackIsStillOnOfferOnceItsStuckTrainerHasExited`, no longer expected to fail |
+| `cmd`: `TestARollbackInAStoppedRunSaysHowToHaveAStuckTrainerWait` | 10: a rollback needs no trainer | `conductor`: `TestAStoppedRunsRollbackIsStillOnOfferOnceItsStuckTrainerHasExited`, no longer expected to fail; `outside`: `TestAStoppedRunRollsBackWithOnlyItsArchiveThere` |

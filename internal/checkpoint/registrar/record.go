@@ -14,8 +14,8 @@ import (
 const (
 	// A lone member's checkpoints settle sooner if the results that wait for that would weigh more than this.
 	mostUnsettledBytes = 8 << 30
-	// The ledger keeps the records of about so many files, but so many of each line at least.
-	mostFiles, leastRecords = 4096, 16
+	// The ledger keeps the records of about so many files, which one reply can carry, but so many of each line at least.
+	mostFiles, leastRecords = 2048, 16
 )
 
 // A grade is how much a checkpoint rests on. A record gives way only to a higher one of its step.
