@@ -118,6 +118,10 @@ func (s *stage) objection(author, checker *Peer) string {
 	if differ(theirs.GetSketch(), own.GetSketch()) {
 		return "their sketches differ"
 	}
+	const headerBytes = 1 << 20 // or a liar could have the checker fill its disk
+	if a, b := theirs.GetSnapshot().GetSizeBytes(), own.GetSnapshot().GetSizeBytes(); min(a, b) > 0 && max(a, b) > 2*min(a, b)+headerBytes {
+		return "their sizes differ"
+	}
 	return ""
 }
 
@@ -168,7 +172,7 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	if s.isLone() && slices.ContainsFunc(s.teams(s.step), func(t team) bool { return t.author != t.checker }) {
 		return false // it is alone no longer
 	}
-	if s.check = nil; author != checker && theirs != nil {
+	if s.check = nil; author != checker && theirs != nil && own != nil {
 		s.check = &pb.Source{Snapshot: theirs.Snapshot, Holders: []*pb.Source_Holder{author.Holder}}
 	}
 	bytes := max(s.stateBytes(), min(theirs.GetSnapshot().GetSizeBytes(), own.GetSnapshot().GetSizeBytes()))

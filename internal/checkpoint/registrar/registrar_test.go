@@ -62,6 +62,7 @@ func TestOneLiarOfThreeNeitherStopsCheckpointsNorGetsIntoOne(t *testing.T) {
 			p.wrong, p.lie = true, func(save *pb.Save) { save.Snapshot.Digest, save.Snapshot.SizeBytes = []byte("sound"), 1 }
 			p.mute = true
 		},
+		"claims a huge file":  func(p *peer) { p.lie = func(save *pb.Save) { save.Snapshot.SizeBytes = 1 << 40 } },
 		"has another sketch":  func(p *peer) { p.lie = func(save *pb.Save) { save.Sketch = sketchOf(2) } },
 		"has another history": func(p *peer) { p.lie = func(save *pb.Save) { save.Snapshot.History++ } },
 	} {

@@ -162,6 +162,8 @@ func (s *swarm) obey(p *peer) {
 		s.save(p, a.Step)
 	}
 	switch own := p.saveOf(a.Step); {
+	case a.Check.GetSnapshot().GetSizeBytes() > 1<<30:
+		s.Fatalf("%s is to fetch %v", p.Name, a.Check)
 	case own == nil || p.mute:
 	case a.Twice && p.Computes && !p.CannotReplay:
 		p.Verdict = &pb.Verdict{Attempt: a.Attempt, Compared: own, Agrees: !p.wrong}
