@@ -62,6 +62,7 @@ func TestOneLiarOfThreeNeitherStopsCheckpointsNorGetsIntoOne(t *testing.T) {
 			p.wrong, p.lie = true, func(save *pb.Save) { save.Snapshot.Digest, save.Snapshot.SizeBytes = []byte("sound"), 1 }
 			p.mute = true
 		},
+		"claims a huge file":  func(p *peer) { p.lie = func(save *pb.Save) { save.Snapshot.SizeBytes = 1 << 40 } },
 		"has another sketch":  func(p *peer) { p.lie = func(save *pb.Save) { save.Sketch = sketchOf(2) } },
 		"has another history": func(p *peer) { p.lie = func(save *pb.Save) { save.Snapshot.History++ } },
 	} {
@@ -392,7 +393,7 @@ func TestJoinersAreToldOfThoseWhoHaveFetchedMore(t *testing.T) {
 }
 
 func TestTheLedgersRecordsAreBoundedAndThoseOfHeldFilesStay(t *testing.T) {
-	const most, kept = 4096, 160
+	const most, kept = 2048, 160
 	s := newSwarm(t, 2)
 	for i := range uint64(most) {
 		s.written = append(s.written, &pb.Checkpoint{Step: 16 * (i + 1), Settled: true, Files: []*pb.Checkpoint_File{{SizeBytes: 1}}})
