@@ -53,6 +53,11 @@ func (s *stage) source(file *pb.Snapshot) *pb.Source {
 func (s *stage) appointCustodians() {
 	fit := those(s.peers, func(p *Peer) bool { return p.Archive || (!p.Parting && !p.Full) })
 	serves := func(p *Peer) bool { return find(s.custodians, p.id()) != nil }
+	members := weighty(s.receipts[s.changedAt()])
+	isMember := func(p *Peer) bool { _, is := members[p.id()]; return is }
+	if slices.ContainsFunc(fit, isMember) { // a joiner needs its link to get in
+		fit = those(fit, func(p *Peer) bool { return p.Archive || serves(p) || isMember(p) })
+	}
 	slices.SortStableFunc(fit, func(a, b *Peer) int {
 		return cmp.Or(first(a.Archive, b.Archive), first(!s.faults[a.id()].lapsed, !s.faults[b.id()].lapsed),
 			first(a.Holder.Address != "", b.Holder.Address != ""), first(serves(a), serves(b)))

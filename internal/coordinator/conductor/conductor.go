@@ -326,6 +326,12 @@ func (c *Conductor) wake(now time.Time) {
 // Stored says that the ledger holds the receipts. Only now are their steps decided. Send its orders, and then call Resume.
 func (c *Conductor) Stored(now time.Time, receipts ...*pb.Receipt) {
 	c.wake(now)
+	for _, receipt := range receipts {
+		for _, seat := range c.stages[receipt.Stage].seats {
+			seat.learnFrom(receipt)
+			seat.stage.noteGain(seat) // by what it lacked in this step, so before the registrar counts the new result
+		}
+	}
 	c.registrar.Decided(now, receipts...)
 	for _, receipt := range receipts {
 		c.stages[receipt.Stage].close(now, receipt)
@@ -350,8 +356,6 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 		}
 	}
 	for _, seat := range s.seats {
-		seat.learnFrom(receipt)
-		s.noteGain(seat)
 		if seat.isHome() {
 			s.order(seat.volunteer, now, &pb.Order{Receipt: s.receiptFor(seat, receipt)})
 		}
