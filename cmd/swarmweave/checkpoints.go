@@ -41,7 +41,10 @@ func askForCheckpoints(ctx context.Context, dir string) (all []observe.Checkpoin
 	}
 	err = askCoordinator(ctx, dir, page.OverviewPath, &overview)
 	for i, one := range all {
-		all[i].Held = one.Stage < len(overview.Checkpoints) && slices.Contains(overview.Checkpoints[one.Stage].HeldSteps, one.Step)
+		if one.Stage < len(overview.Checkpoints) { // the overview may be a moment older than the newest
+			shown := overview.Checkpoints[one.Stage]
+			all[i].Held = slices.Contains(shown.HeldSteps, one.Step) || one.Step > shown.Step
+		}
 	}
 	return all, overview, err
 }

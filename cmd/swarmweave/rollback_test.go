@@ -41,7 +41,7 @@ func playWayBack(t *testing.T, losses ...observe.Stall) (string, func() []contro
 		}
 		return observe.Overview{
 			InTouch: true, Pipelined: true, Stages: []observe.Stage{{Step: 101}}, Losses: losses,
-			Checkpoints: []observe.Checkpointing{{FloorStep: 32, HeldSteps: []uint64{16, 48, 96}}},
+			Checkpoints: []observe.Checkpointing{{Step: 96, FloorStep: 32, HeldSteps: []uint64{16, 48, 96}}},
 		}
 	})
 	return dir, func() []controls.Waiver { return told.Load().Waivers }

@@ -79,7 +79,7 @@ func stallsOf(o Overview) (stalls []string) {
 		switch {
 		case stage.holdsUp:
 			stalls = append(stalls, fmt.Sprintf("Stage %d holds up step %d, as none of its trainers answers: check their scripts, or find more volunteers.", index, stage.Step))
-		case stage.Last != nil && barrier.IsForAnotherStage(stage.Last.Aborted):
+		case stage.Last != nil && (barrier.IsForAnotherStage(stage.Last.Aborted) || stage.Last.rollsBack):
 		case stage.Last != nil && stage.Last.Aborted != "":
 			stalls = append(stalls, fmt.Sprintf("Stage %d aborted step %d: %s.", index, stage.Last.Step, stage.Last.Aborted))
 		case stage.Last != nil && stage.Members == 0:
@@ -133,7 +133,7 @@ func (r *Record) strains(o Overview) (strains []string) {
 	strains = append(strains, r.divergences()...)
 	aborted := 0
 	for _, round := range r.recent() {
-		if round.Aborted != "" && round != r.latest[round.Stage] {
+		if round.Aborted != "" && !round.rollsBack && round != r.latest[round.Stage] {
 			aborted++
 		}
 	}

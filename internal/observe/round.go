@@ -28,13 +28,16 @@ type Round struct {
 	samplesSoFar float64 // in the first stage, with its own
 	// Measures are only in a training run.
 	Measures *Measures `json:"measures,omitempty"`
+
+	rollsBack bool
 }
 
 func newRound(receipt *pb.Receipt) *Round {
 	return &Round{
 		Stage: int(receipt.Stage), Step: receipt.Step, Plan: receipt.Plan, WaitS: inSeconds(receipt.ElapsedMs), Attempts: int(receipt.Attempt),
 		Members: len(receipt.Members), Dropped: len(receipt.Dropped), Aborted: printableAbort(receipt.Aborted), Diverged: divergedIn(receipt),
-		Measures: measuresIn(receipt),
+		rollsBack: receipt.Rollback() != nil,
+		Measures:  measuresIn(receipt),
 	}
 }
 

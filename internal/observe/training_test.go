@@ -56,6 +56,9 @@ func TestALossThatJumpsIsNotHealthy(t *testing.T) {
 	train(r, 1, falling, func(receipt *pb.Receipt) {
 		receipt.Members, receipt.Aborted, receipt.Rollbacks = nil, "rewound", []*pb.Rollback{{ToStep: 1000, AtStep: receipt.Step}}
 	})
+	r.Glance.Archive = nil
+	r.Show()
+	wantHealth(t, r, observe.Healthy, "") // a rewind is no stall
 	train(r, 10, falling, nil)
 	wantHealth(t, r, observe.Healthy, "")
 }
