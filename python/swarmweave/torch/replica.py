@@ -197,7 +197,7 @@ class Replica:
         self._is_last = True
         try:
             reply = self.call("catch_up", last=True)
-            if (reply.get("save") or reply.get("again")) and self._is_untouched():
+            if (reply.get("save") or "state" in reply) and self._is_untouched():
                 with second.undone_on_failure(self.part):
                     self._compute_last(reply)
         except Error as error:
