@@ -31,10 +31,10 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 			advice.Archives = append(advice.Archives, &pb.ArchiveCopy{Holder: p.Holder, Step: step, FetchedBytes: p.FetchedBytes})
 		}
 	}
-	if advice.Custodian || s.team.has(id) {
+	if advice.Custodian || s.isDrawn(id) {
 		advice.Take = s.take
 	}
-	if a := advice.Appointment; s.team.has(id) && s.file == nil {
+	if a := advice.Appointment; s.isDrawn(id) && s.file == nil {
 		a.Needed, a.Twice = s.saveOf(&Peer{Standing: standing}, s.step) == nil, s.author == s.checker
 		if id == s.checker {
 			a.Check = s.check
@@ -57,7 +57,8 @@ func (l listing) sourceFor(id uint64, standing *pb.Standing) *pb.Source {
 	source := &pb.Source{Snapshot: file, Holders: slices.Clip(l.Source.Holders)}
 	ahead := l.fetchers[slices.IndexFunc(l.fetchers, func(p *Peer) bool { return p.id() == id })+1:]
 	for _, p := range ahead[:min(len(ahead), mostAhead)] {
-		if checkpoint.Same(standing.Fetching, file) {
+		// Peers count the holders of first weights, to see if those are safe.
+		if checkpoint.Same(standing.Fetching, file) && (l.record != nil || len(l.Source.Holders) >= Copies) {
 			source.Holders = append(source.Holders, p.Holder)
 		}
 	}
@@ -70,7 +71,7 @@ func (r *Registrar) Awaits(p *Peer) bool {
 		return false
 	}
 	s := r.stages[p.Stage]
-	return p.isLeaving() || s.team.has(p.id()) || (s.take != nil && slices.Contains(s.lacking(), p))
+	return p.isLeaving() || s.isDrawn(p.id()) || (s.take != nil && slices.Contains(s.lacking(), p))
 }
 
 func (s *stage) isOwn(l listing, id uint64) bool {

@@ -14,8 +14,8 @@ import (
 const (
 	// A lone member's checkpoints settle sooner if the results that wait for that would weigh more than this.
 	mostUnsettledBytes = 8 << 30
-	// The ledger keeps the records of about so many files, but so many of each line at least.
-	mostFiles, leastRecords = 4096, 16
+	// The ledger keeps the records of about so many files, which one reply can carry, but so many of each line at least.
+	mostFiles, leastRecords = 2048, 16
 )
 
 // A grade is how much a checkpoint rests on. A record gives way only to a higher one of its step.
@@ -174,7 +174,7 @@ func (r *Registrar) Named(now time.Time, record *pb.Checkpoint) {
 func (s *stage) forgive(now time.Time) {
 	maps.DeleteFunc(s.faults, func(id uint64, f fault) bool {
 		p := find(s.peers, id)
-		return s.team.has(id) || (p != nil && p.Archive && !f.lapsed) || f.step+faultsLast*s.interval() < s.decided()
+		return s.isDrawn(id) || (p != nil && p.Archive && !f.lapsed) || f.step+faultsLast*s.interval() < s.decided()
 	})
 	for id, f := range s.faults {
 		f.isNews = false

@@ -15,7 +15,7 @@ func (w *world) brewMishaps(seed uint64, most int) {
 	if !w.hasState() {
 		return
 	}
-	if own.chance(0.5) {
+	if own.chance(0.5) && !w.isOpaque { // nothing would tell it to replay
 		pick(own, w.machines...).habits.roundsDifferently = true
 	}
 	if w.climate != stormy {
@@ -50,9 +50,10 @@ func (p *peer) stepModel(m model, step uint64, average []byte) model {
 	if w.now < habits.slipsUntil {
 		w.say("FAULT", "%s gets step %d wrong (unseen by its sketch: %v)", p.name, step, habits.errsUnseen)
 		w.tally.Mishaps++
+		habits.slips++
 		habits.slipsUntil, err = 0, uint8(w.tally.Mishaps)
 	}
-	if err != 0 && habits.errsUnseen {
+	if err != 0 && (habits.errsUnseen || w.isOpaque) {
 		m.flaw = err
 	} else if err != 0 {
 		average = binary.LittleEndian.AppendUint64(slices.Clip(average), uint64(err))

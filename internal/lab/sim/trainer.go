@@ -30,6 +30,7 @@ type habits struct {
 	sluggishUntil     time.Duration // its microbatches take ten times as long
 	slipsUntil        time.Duration // it gets one step of its optimizer wrong
 	faultyUntil       time.Duration // it gets every one wrong
+	slips             int           // so far
 	errsUnseen        bool          // in a way that no sketch shows
 	refusedUntil      time.Duration // it has another recipe
 	roundsDifferently bool          // for good
@@ -274,7 +275,7 @@ func (t *trainer) handIn(c *call) {
 func (t *trainer) offer(at time.Time, c *call, data []byte, absurd absurdity, input member.Input, err error) {
 	p, w, step := t.peer, t.peer.w, c.step
 	if c.inspected = true; c.model.at != nil {
-		input.Sketch, input.Trains = c.model.sketch(), w.rogue != nil
+		input.Sketch, input.Trains = t.sketch(c.model), w.rogue != nil
 		w.judge.shown(p, c.model)
 	}
 	bound := c.model.at == nil || t.replica.Bind(p.clock(), t.word(c.model))

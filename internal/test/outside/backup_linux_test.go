@@ -152,13 +152,14 @@ func TestABackupThatIsMadeWhileTheArchiveIsAwaySaysSoAndLosesNothing(t *testing.
 		killAll(archive)
 		s.restore(backup, step)
 		archive = s.startArchive("0")
-		killAll(s.wantNewcomerTrue(backup).process)
+		killAll(s.wantNewcomerTrue(fmt.Sprint("new", step)).process)
 	}
 }
 
 func TestABackupOfALoneVolunteersStepsLetsANewcomerRecomputeThem(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada, archive := s.enlist("ada", 1), s.startArchive("0", "--history-gb=0")
+	s.follow(ada)
 	ada.lie = 666
 	s.train(3, ada)
 	s.say("backup", "--dir=run", "backup.zip")
@@ -169,11 +170,13 @@ func TestABackupOfALoneVolunteersStepsLetsANewcomerRecomputeThem(t *testing.T) {
 }
 
 func TestABackupFailsWithoutAnArchiveThoughItsLeaderHasHeardNobodyWithAState(t *testing.T) {
+	t.Parallel()
 	for _, hasPeer := range []bool{false, true} {
 		t.Run(fmt.Sprint(hasPeer), func(t *testing.T) {
 			s := newSwarm(t, testkit.CoordinatorAddress(t))
 			ada := &learner{volunteer: s.join("ada", 1)}
 			s.train(1, ada)
+			s.finish(ada)
 			s.awaitStatus("The run has no archive")
 			s.train(1, ada)
 			killAll(ada.process, s.coordinator)
@@ -204,6 +207,7 @@ func TestABackupOfAStoppedCoordinatorFailsOnlyIfItsRunHasAState(t *testing.T) {
 		ada := &learner{volunteer: s.join("ada", 1)}
 		if hasState {
 			s.train(1, ada)
+			s.finish(ada)
 			s.awaitStatus("The run has no archive")
 		}
 		s.wantCommit(ada.volunteer)
