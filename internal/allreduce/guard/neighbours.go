@@ -8,17 +8,19 @@ import (
 
 // In a pipeline, a member's neighbours count its microbatches, and their trainers measure what it sends them.
 
-// microbatchesOf goes by the side that has seen more, as witnesses may have died or may keep silent.
-func microbatchesOf(p Peer) float64 {
-	var forward, backward float64
-	for _, s := range p.Sightings {
-		if s.Backward {
-			backward += float64(s.Microbatches)
-		} else {
-			forward += float64(s.Microbatches)
+// microbatchesOf goes by the side that has seen more, as witnesses may have died or may keep silent. Of that, sure is
+// what no one of them can have made up.
+func microbatchesOf(p Peer) (seen, sure float64) {
+	for _, backward := range []bool{false, true} {
+		var all, largest, second float64
+		for _, s := range p.Sightings {
+			if count := float64(s.Microbatches); s.Backward == backward {
+				all, largest, second = all+count, max(largest, count), max(second, min(largest, count))
+			}
 		}
+		seen, sure = max(seen, all), max(sure, all-largest+min(largest, second+1))
 	}
-	return max(forward, backward)
+	return seen, sure
 }
 
 // weightPerMicrobatch is 0 unless most members have been seen at work.
@@ -29,14 +31,14 @@ func weightPerMicrobatch(peers []Peer) float64 {
 		if p.contributes() {
 			members++
 		}
-		if count := microbatchesOf(p); p.contributes() && count > 0 {
-			worths = append(worths, p.Weight/count)
+		if _, sure := microbatchesOf(p); p.contributes() && sure > 0 {
+			worths = append(worths, p.Weight/sure)
 		}
 	}
 	if len(worths) < 3 || 2*len(worths) <= members {
 		return 0
 	}
-	return median(worths)
+	return lowerMedian(worths)
 }
 
 // SightingsBy has what one peer says of the neighbours that send it activations, or gradients: once for each.
@@ -81,7 +83,7 @@ func screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_
 			words[seat] = append(words[seat], meanLogSize(s))
 		}
 		if len(words[seat]) > 0 {
-			sizes = append(sizes, lowerMedian(words[seat]))
+			sizes = append(sizes, median(words[seat])) // so that one witness can lower no limit
 		}
 	}
 	if len(sizes) == 0 {
@@ -92,8 +94,8 @@ func screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_
 	}
 	middle, sound, sum := median(sizes), 0.0, 0.0
 	for seat, p := range peers {
-		size := lowerMedian(words[seat])
-		if len(words[seat]) >= 2 && size > middle+tolerance(last) {
+		size := median(words[seat])
+		if len(words[seat]) >= 2 && lowerMedian(words[seat]) > middle+tolerance(last) {
 			wild = append(wild, seat)
 		}
 		if len(words[seat]) == 0 || math.Abs(size-middle) > tolerance(last) {
@@ -101,15 +103,19 @@ func screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_
 		}
 		sound, sum = sound+1, sum+size
 		for _, s := range sightingsOf(p, backward) {
-			const medianOfNormal = 0.67
 			squares := float64(s.LogSizesSquared)/float64(s.Measured) - 2*middle*meanLogSize(s) + middle*middle
-			spreads = append(spreads, medianOfNormal*math.Sqrt(max(0, squares)))
+			spreads = append(spreads, math.Sqrt(max(0, squares)))
 		}
 	}
 	if len(sizes) <= 3 && sound > 0 {
 		middle = sum / sound // or the step before could stay the middle for good
 	}
-	return usualAfter(last, middle, min(median(spreads), wildSpreads), len(spreads)), wild
+	spread := median(spreads)
+	if last != nil { // a limit is for the next step, so how far the steps are apart counts too
+		spread = math.Hypot(spread, middle-float64(last.LogSize))
+	}
+	const medianOfNormal = 0.67
+	return usualAfter(last, middle, min(medianOfNormal*spread, wildSpreads), len(spreads)), wild
 }
 
 func sightingsOf(p Peer, backward bool) (sightings []*pb.Sighting) {

@@ -48,13 +48,39 @@ func TestWildActivations(t *testing.T) {
 		"one sender's":    {func(sender, _ int) float64 { return []float64{20, 2, 2, 2}[sender] }, 1, 10},
 		"one witness's":   {func(_, witness int) float64 { return []float64{2000, 2, 2}[witness] }, 0, 10},
 		"a witness's few": {func(_, witness int) float64 { return []float64{0.002, 2, 2}[witness] }, 0, 10},
-		"a true spike":    {all(200), 0, 1000},
 	} {
 		g := after(3, usual, c.size)
 		forward, backward := guard.MostSizes(g, g)
 		if len(g.Suspensions) != c.suspended || math.Abs(float64(forward)/c.most-1) > 0.01 || backward != 0 {
 			t.Errorf("%s: the limits are %g and %g, and the suspensions %v", name, forward, backward, g.Suspensions)
 		}
+	}
+}
+
+func TestTheLimitFollowsSizesThatAllHave(t *testing.T) {
+	g := after(10, nil, all(2))
+	refused := 0
+	for step := range 40 {
+		size := []float64{200, 2}[step%2]
+		if most, _ := guard.MostSizes(g, g); 1.1*size > float64(most) {
+			refused++
+		}
+		g = after(1, g, all(size))
+	}
+	if refused == 0 || refused > 2 || g.Suspensions != nil {
+		t.Errorf("%d steps are refused, and the suspensions are %v", refused, g.Suspensions)
+	}
+}
+
+func TestAWitnessThatMakesUpMicrobatchesCostsNobodyItsWeight(t *testing.T) {
+	peers := make([]guard.Peer, 4)
+	for seat := range peers {
+		peers[seat] = guard.Peer{ID: uint64(seat + 1), IsMember: true, Weight: 2, Norm: 1}
+		peers[seat].Sightings = []*pb.Sighting{{Microbatches: 1}, {Microbatches: 1}, {Microbatches: 1e9}}
+	}
+	peers[0].Weight, peers[0].Sightings = 50, []*pb.Sighting{{Microbatches: 25}, {Microbatches: 25}}
+	if limits := guard.New(200, after(10, nil, all(2))).Weigh(peers); limits != nil {
+		t.Errorf("the limits are %v", limits)
 	}
 }
 

@@ -87,8 +87,8 @@ func (s *Step) judge(found *finding, w weighing, p Peer, perMicrobatch, usualAgr
 	}
 	isBorne := energy <= math.Log(borneEnergy)+2*(tolerated-math.Log(wildFactor))
 	earned, far := float64(record.GetWeight()), float64(farWeight)
-	if perMicrobatch > 0 {
-		earned, far = perMicrobatch*(microbatchesOf(p)+1), farFromSeen // one may be on its way
+	if seen, _ := microbatchesOf(p); perMicrobatch > 0 {
+		earned, far = perMicrobatch*(seen+1), farFromSeen // one may be on its way
 	}
 	ownSize := float64(record.GetLogSize())
 	switch excess := found.logSize - min(ownSize, 0); {

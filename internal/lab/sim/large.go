@@ -27,7 +27,7 @@ func (s Story) AsHeavy() Story { return s + asHeavy }
 func isExcerpt(shown, stored *pb.Receipt, id uint64) bool {
 	bare := func(r *pb.Receipt) *pb.Receipt {
 		r = pb.ShallowCopy(r)
-		r.Whole, r.Members, r.Dropped, r.Slices, r.FirstSlices = r.Totals(), nil, nil, nil, nil
+		r.Whole, r.Members, r.Dropped, r.Slices, r.FirstSlices, r.Guard = r.Totals(), nil, nil, nil, nil, nil
 		return r
 	}
 	return stored != nil && proto.Equal(bare(shown), bare(stored)) && isPart(shown.Members, stored.Members, id) && isPart(shown.Dropped, stored.Dropped, id)

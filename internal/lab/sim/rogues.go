@@ -69,6 +69,9 @@ func (w *world) chooseRogues(seed uint64) int {
 	w.layout.Values = (12 + w.IntN(6)) * w.layout.ChunkValues
 	s := w.settings
 	s.Values, s.Stages, s.Pipeline, s.GroupMax, s.GroupMin = uint64(w.layout.Values), 1, nil, 64, 16
+	if w.rogue.vice != flips && w.chance(0.3) {
+		s.GroupMax, s.GroupMin = 4, 1
+	}
 	w.stateBytes, w.isLong, w.saveless, w.climate = 4*w.bulkValues(), false, spell{}, pick(w.dice, stormy, stormy, casualties)
 	if w.rogue.vice == overflows || (w.rogue.vice != flips && w.chance(0.25)) {
 		s.Stages, s.Pipeline, w.climate = 2, &pb.Pipeline{Microbatches: 20, ActivationBytes: uint32(4 * w.bulkValues())}, stormy

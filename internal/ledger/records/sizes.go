@@ -95,7 +95,7 @@ func (b *Book) abridge(ctx context.Context, stage uint32, sizes []size) (writes 
 		if err != nil {
 			return nil, err
 		}
-		receipt.Members, receipt.Dropped, receipt.Slices = nil, nil, nil
+		receipt.Members, receipt.Dropped, receipt.Slices, receipt.Guard = nil, nil, nil, nil
 		encoded, err := encode(receipt)
 		if err != nil {
 			return nil, err
