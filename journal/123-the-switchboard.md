@@ -42,6 +42,7 @@ packets with a reset, one passed the trial, and its calls then fell back to the 
 - **The slow rounds were not for want of a relay.** With the relay off they were still 2.5 s. Each step made the cut-off peer a member afresh, and gave it the 3 s appeal that is meant for a link
   that has just slowed. Now a peer that the last step dropped as cut off gets none: 0.19 s.
 - **Any open peer closed the detours** in the first draft, also one that had no seat yet or was still fetching the state. That would have left a step with no owner.
+- **Detours closed in mid-round** when an open peer had caught up. All slices moved, and a round of 2.8 s took 7.3. They now stay open until the step's end.
 - **A failed dial is not at once a reason to relay.** Every cut and every death would land on the organiser's link, so a way that has worked is only redialled for a minute.
 - **The lab's NAT only filtered**, and so would have let every pair meet. It now rewrites ports, and by default as a symmetric one, which keeps the old scenarios' meaning.
 

@@ -56,7 +56,7 @@ func (r *addressSearch) check(ctx context.Context) time.Duration {
 	}
 	call, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	detour := r.findDetour(call)
+	awaitDetour, detour := r.findDetour(call), ""
 	reply, err := client.DialBack(call, r.offer(call))
 	if err != nil {
 		return time.Second
@@ -64,7 +64,8 @@ func (r *addressSearch) check(ctx context.Context) time.Duration {
 	if reply.Address != "" {
 		r.setAddress(reply)
 	} else {
-		r.setDetour(detour())
+		detour = awaitDetour()
+		r.setDetour(detour)
 	}
 	if reply.ByIpv4 { // which most homes need, so the search goes on without it
 		r.failures = 0
@@ -76,7 +77,7 @@ func (r *addressSearch) check(ctx context.Context) time.Duration {
 	if r.failures < triesBeforeBelieving {
 		return time.Second
 	}
-	if r.failures == triesBeforeBelieving && reply.Address == "" {
+	if r.failures == triesBeforeBelieving && detour == link.ByRelay {
 		r.log.Info("nothing can dial this peer, so it may only send its data; forward the port, or check --announce, to help more", "port", r.port)
 	}
 	r.unmap() // it is of no use behind a second NAT

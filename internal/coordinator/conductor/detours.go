@@ -51,7 +51,7 @@ func (c *Conductor) openDetours(now time.Time) {
 	}
 	c.sparesOpen = load < openBelow || (c.sparesOpen && load < closeAbove)
 	for _, v := range direct {
-		v.hasDetour = v.isWilling() && (c.sparesOpen || !anyOpen)
+		v.setDetour(v.isWilling() && (c.sparesOpen || !anyOpen))
 	}
 	places := 0
 	if !anyOpen && !slices.ContainsFunc(direct, (*volunteer).couldOwn) {
@@ -72,9 +72,20 @@ func (c *Conductor) openRelayedDetours(relayed []*volunteer, places int) {
 		slices.SortFunc(relayed, func(a, b *volunteer) int { return cmp.Or(cmp.Compare(worth(b), worth(a)), cmp.Compare(a.id, b.id)) })
 	}
 	for _, v := range relayed {
-		if v.hasDetour = places > 0 && v.isWilling(); v.hasDetour {
+		if v.setDetour(places > 0 && v.isWilling()); v.hasDetour {
 			places--
 		}
+	}
+}
+
+// setDetour lets a round that has begun with a detour end with it. Moving its slices would take longer.
+func (v *volunteer) setDetour(open bool) {
+	if v.seat == nil {
+		v.hasDetour = open
+	} else if s := v.seat.stage; open {
+		v.hasDetour, v.detourIn = true, s.step
+	} else {
+		v.hasDetour = v.hasDetour && v.detourIn == s.step && s.started()
 	}
 }
 

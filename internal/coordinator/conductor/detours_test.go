@@ -31,7 +31,7 @@ func TestWhoOwnsFromBehindNAT(t *testing.T) {
 			conductor.Hear(now, Arrival{ID: uint64(i + 1), Report: report})
 		}
 		for _, v := range conductor.volunteers {
-			v.seat = &seat{volunteer: v}
+			v.seat = &seat{volunteer: v, stage: conductor.stages[0]}
 		}
 		conductor.openDetours(now)
 		for i, letter := range c.peers {

@@ -41,7 +41,8 @@ type volunteer struct {
 
 	placingsPaidAt time.Time // when it will have its whole allowance of placings back
 
-	hasDetour bool // it is open
+	hasDetour bool   // it is open
+	detourIn  uint64 // the last step in which it was needed
 	measured  bool
 	probes    [2]probe    // by way: the link's last
 	traffic   *pb.Traffic // its latest

@@ -29,15 +29,22 @@ func (r *round) checkSlices() {
 }
 
 // hadOwner reports whether some peer could own without a coordinator's relay, for long enough that the conductor knew.
+// A newcomer can once it has been a member.
 func (r *round) hadOwner() bool {
 	const noticedS = 5
 	for name, peer := range r.peers {
 		during := span{max(r.startS-noticedS, min(r.firstStartS[name], r.startS)), r.decidedS}
-		if peer.MayOwn() && r.runsThrough(name, during) && !r.away(name, during) {
+		if peer.MayOwn() && r.runsThrough(name, during) && !r.away(name, during) && (r.step == 1 || r.wasMember(name, r.step-1)) {
 			return true
 		}
 	}
 	return false
+}
+
+func (r *run) wasMember(name string, step uint64) bool {
+	return slices.ContainsFunc(r.rounds, func(earlier *round) bool {
+		return earlier.step == step && earlier.parts[name] != nil && earlier.parts[name].member
+	})
 }
 
 func (r *round) checkCover(what string, all []trainer.Slice) {
