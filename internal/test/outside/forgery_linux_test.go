@@ -79,8 +79,9 @@ func TestAStateThatIsWithheldKeepsNeitherAJoinerNorTheArchiveOut(t *testing.T) {
 	killAll(eve.process)
 	s.train(1, honest...)
 	claim.History = number(honest[0].History)
+	seal := s.sealAddress(number(eve.id), eve.address)
 	s.play(testkit.Must(identity.Load(filepath.Join(s.dir, "eve"))), func(report *pb.Report, _ *pb.Schedule) {
-		report.Address = eve.address
+		report.Address, report.AddressSeal = eve.address, seal
 		report.Standing = &pb.Standing{Trainer: &pb.Position{Step: claim.Step}, Saves: []*pb.Save{{Snapshot: claim}}, Computes: true}
 	}).await(t, "her advice", func(order *pb.Order) bool { return order.Advice != nil })
 	s.startArchive("0")
