@@ -64,12 +64,17 @@ func (b *Book) FirstWeightsAtHand(ctx context.Context) ([]*pb.FirstWeights, erro
 	return readAll[pb.FirstWeights](ctx, b, firstWeightsKey(0), firstWeightsKey(math.MaxUint32), clientv3.WithSerializable())
 }
 
+// isSettledFor reports whether anybody of a receipt's stage may load a checkpoint.
+func isSettledFor(record *pb.Checkpoint, last *pb.Receipt) bool {
+	isOwn := slices.ContainsFunc(record.Files, func(file *pb.Checkpoint_File) bool { return file.Stage == last.Stage })
+	return isOwn && record.Settled && !checkpoint.Rollbacks(last.Rollbacks).Undid(record.Step)
+}
+
 // replayedFrom is the step of a stage's older settled checkpoint. Trainers need the receipts since.
 func replayedFrom(checkpoints []*pb.Checkpoint, last *pb.Receipt) uint64 {
 	settled := 0
 	for _, record := range slices.Backward(checkpoints) {
-		isOwn := slices.ContainsFunc(record.Files, func(file *pb.Checkpoint_File) bool { return file.Stage == last.Stage })
-		if isOwn && record.Settled && !checkpoint.Rollbacks(last.Rollbacks).Undid(record.Step) {
+		if isSettledFor(record, last) {
 			if settled++; settled == 2 {
 				return record.Step
 			}

@@ -32,7 +32,11 @@ func pinBackup(database Database, stages uint32) error {
 			return err
 		}
 		if step := numberIn(next); step > 0 {
-			spans = append(spans, &pb.Span{Stage: stage, FromStep: step - 1, ToStep: step - 1})
+			from, err := lastSettled(database, stage, step-1)
+			if err != nil {
+				return err
+			}
+			spans = append(spans, &pb.Span{Stage: stage, FromStep: from, ToStep: step - 1})
 		}
 	}
 	if spans == nil {
@@ -50,6 +54,28 @@ func pinBackup(database Database, stages uint32) error {
 	encoded, err := encode(controls)
 	database.Put(controlsKey, encoded)
 	return err
+}
+
+// lastSettled is the step of the newest checkpoint that anybody may load, or 0. An archive may have later ones, which this ledger lacks.
+func lastSettled(database Database, stage uint32, lastStep uint64) (uint64, error) {
+	stored, err := database.Get(receiptKey(stage, lastStep))
+	if err != nil {
+		return 0, err
+	}
+	last, err := decode[pb.Receipt](stored)
+	for step := lastStep; err == nil && last.InheritedStep != nil && step > 0; step-- {
+		for _, first := range []uint32{stage, 0} { // a pipeline's are under its first stage
+			stored, err := database.Get(checkpointKey(&pb.Checkpoint{Step: step, Files: []*pb.Checkpoint_File{{Stage: first}}}))
+			if errors.Is(err, ErrNoRecord) {
+				continue
+			}
+			record, undecoded := decode[pb.Checkpoint](stored)
+			if err = errors.Join(err, undecoded); err != nil || isSettledFor(record, last) {
+				return step, err
+			}
+		}
+	}
+	return 0, err
 }
 
 // HasState reports whether the last receipt of any stage says that its trainers have a state, or cannot say.

@@ -85,20 +85,21 @@ func TestAnArchiveCopiesAStageThatIsWhollyBehindNAT(t *testing.T) {
 	}
 	router, s := newRouter(t, "neither", 7300, 7500, 7600), newSwarm(t, serverIP+":7300")
 	s.startArchive("7600")
-	home := &learner{volunteer: s.startPeer(router.startAtHome, "home", 2, "--no-ask-router")}
-	s.await(home.volunteer, "placed", func(status trainer.Status) bool { return status.Joined })
 	// It owns the vector, but has no state.
 	server := s.startPeer((*exec.Cmd).Start, "server", 2, "--port=7500")
 	s.await(server, "reachable", isReachable)
-	s.await(server, "placed", func(status trainer.Status) bool { return status.Joined })
-	for range 3 {
+	home := &learner{volunteer: s.startPeer(router.startAtHome, "home", 2, "--no-ask-router")}
+	s.await(home.volunteer, "placed", func(status trainer.Status) bool { return status.Joined })
+	for committed := 0; committed < 3; {
 		s.follow(home)
-		theirs := s.handIn(server)
-		s.truth[s.step+1] = update(s.truthAt(s.step), 2, s.step+1)
-		reply := testkit.Must(s.handIn(home.volunteer)())
-		testkit.Check(t, home.heed(s.ctx, reply))
-		_, _ = theirs() // it may have no seat yet
+		theirs, ours := s.handIn(server), s.handIn(home.volunteer)
 		s.step++
+		s.truth[s.step] = s.truthAt(s.step - 1)
+		if reply, err := ours(); err == nil { // the server may have no seat yet
+			testkit.Check(t, home.heed(s.ctx, reply))
+			s.truth[s.step], committed = update(s.truth[s.step], 2, s.step), committed+1
+		}
+		_, _ = theirs()
 	}
 	s.finish(home)
 	s.awaitStatus(fmt.Sprintf("up to date, at step %d. An export would be of step %[1]d.", s.step))

@@ -156,6 +156,23 @@ func TestABackupThatIsMadeWhileTheArchiveIsAwaySaysSoAndLosesNothing(t *testing.
 	}
 }
 
+// The archive's folder is gone too, so all that is left of the weights is what the trainers have.
+func TestTrainersThatBringTheirOwnWeightsOfABackupsStepLetTheRunGoOn(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, ben := s.enlist("ada", 1), s.enlist("ben", 3)
+	s.train(3, ada, ben)
+	testkit.Check(t, s.command("backup", "--dir=run", "--best-effort", "backup.zip").Run())
+	killAll(ada.process, ben.process)
+	s.restore("backup.zip", 3)
+	cai, dov := s.enlist("cai", 1), s.enlist("dov", 3)
+	for _, l := range []*learner{cai, dov} {
+		l.move(ada.State, ada.History, ada.weight)
+	}
+	s.train(2, cai, dov)
+	s.finish(cai, dov)
+	s.wantNewcomerTrue("eli")
+}
+
 func TestABackupOfALoneVolunteersStepsLetsANewcomerRecomputeThem(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada, archive := s.enlist("ada", 1), s.startArchive("0", "--history-gb=0")

@@ -18,7 +18,7 @@ import (
 // trainBesideAForger has three replicas train, of which one saves false weights under the true sketch. No two save the same bytes.
 func (s *swarm) trainBesideAForger(steps int) (honest []*learner, eve *learner) {
 	ada, ben, eve := s.enlist("ada", 2), s.enlist("ben", 2), s.enlist("eve", 2)
-	s.train(2, ada, ben)
+	s.train(2, ada, ben, eve)
 	eve.lie, ada.rounding = 666, 1
 	s.train(steps, ada, ben, eve)
 	return []*learner{ada, ben}, eve
@@ -75,7 +75,7 @@ func TestAStateThatIsWithheldKeepsNeitherAJoinerNorTheArchiveOut(t *testing.T) {
 	s := newQuietSiege(t)
 	honest, eve := s.trainBesideAForger(2)
 	claim := madeUp(1)
-	claim.Step, claim.History, claim.SizeBytes = s.step+1, 0, 4*values
+	claim.Step, claim.SizeBytes = s.step+1, 4*values
 	killAll(eve.process)
 	s.train(1, honest...)
 	claim.History = number(honest[0].History)
