@@ -14,6 +14,7 @@ The bugs have [a list of their own](bugs.md).
 - [Rates for flows, or levels for links](60-rates-or-levels.md)
 - [Where a short round's processor time went](88-where-the-time-went.md)
 - [The fixed costs of a round](89-the-fixed-costs.md)
+- [A volunteer alone](113-a-volunteer-alone.md)
 - [Where the bars stand](99-where-the-bars-stand.md)
 - [A line that falls, and comes back](86-a-line-that-falls-and-comes-back.md)
 - [The tail of the rough story](87-a-wrong-guess-should-be-cheap.md)
@@ -67,6 +68,7 @@ The bugs have [a list of their own](bugs.md).
 - [Who stays, who can be dialled, and the crowd's lost step](94-tenure-nat-and-the-crowd.md), with twenty drawn pipelines and where placement stands
 - [Every stage applies a step, or none does](69-all-stages-or-none.md)
 - [A pipeline from a Hugging Face model](70-hugging-face-pipelines.md)
+- [Activations in eight bits, without a bias](112-unbiased-activations.md)
 - [A stage's state](16-stage-state.md)
 - [Drift: each hand-in shows its weights](42-drift.md)
 - [Checking all that a state holds](51-all-that-a-state-holds.md)
@@ -100,6 +102,8 @@ The bugs have [a list of their own](bugs.md).
 - [Three states on a pipeline's disks, and the Llama at 1.3B](95-three-states.md)
 - [Looking ahead, and the same options in the frameworks](96-looking-ahead.md)
 - [Strangers, hostile members and home routers](24-hostile-members.md)
+- [Several addresses, each proved by a dial](122-several-addresses.md)
+- [The switchboard: relays and direct connections behind NAT](123-the-switchboard.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
 - [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)
 - [Seeing it](30-seeing-it.md)
@@ -111,6 +115,7 @@ The bugs have [a list of their own](bugs.md).
 - [The lab's runner](04-the-lab.md)
 - [The judge: how a run is checked and scored](05-the-judge.md)
 - [The simulator](07-the-simulator.md)
+- [Where the suite's time went](110-the-suites-time.md)
 - [An exhaustive search of the commit core](46-the-search.md)
 - [Simulating the pipeline and the state](27-simulating-training.md)
 - [The audit: a second opinion on the judge, and on the promises](09-the-audit.md)
