@@ -12,7 +12,7 @@ import contextlib
 import json
 import math
 from collections.abc import Callable
-from dataclasses import asdict, dataclass, field, replace
+from dataclasses import asdict, dataclass, replace
 from typing import Any
 
 import torch
@@ -67,8 +67,9 @@ class Outcome:
     retried: int  # steps
     aborted: int
     least_bits: float
-    suspended: dict[str, tuple[int, str]] = field(default_factory=dict)  # by name: the step, and the offence
-    status: str = ""
+    suspended: dict[str, tuple[int, str]]  # by name: the step, and the offence
+    bad_steps: dict[str, list[tuple[int, bool]]]  # the first in which each had weight, and whether that was cut
+    status: str
 
 
 def spoil(module: nn.Module, attack: str) -> int:
@@ -191,6 +192,7 @@ def sum_up(trial: Trial, weights: dict[int, Tensor], bad: list[str], receipts: l
     for stage, cut in enumerate(CUTS[trial.stages]):
         vector_to_parameters(weights[stage], model[cut].parameters())
     honest = [member for receipt in receipts for member in receipt.members if member.name not in bad and member.weight]
+    since = [(r.step, member) for r in receipts for member in r.members if r.step >= trial.turn and member.weight]
     return Outcome(
         loss=round(lm.held_out_loss(model), 4),
         bad=bad,
@@ -200,6 +202,7 @@ def sum_up(trial: Trial, weights: dict[int, Tensor], bad: list[str], receipts: l
         aborted=sum(bool(receipt.aborted) for receipt in receipts),
         least_bits=min(member.bits for member in honest),
         suspended={one.name: (receipt.step, one.reason) for receipt in receipts for one in receipt.suspended},
+        bad_steps={name: [(step, bool(m.claimed_weight)) for step, m in since if m.name == name][:8] for name in bad},
         status=status,
     )
 

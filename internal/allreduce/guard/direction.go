@@ -22,7 +22,8 @@ const (
 	doubtedSteps = 48
 )
 
-// An agreement is the middle of the owners' words on a member. Its own does not count.
+// An agreement is the middle of the owners' words on a member. Its own counts only if there is no other: a slip in its
+// script does not make its peer lie.
 type agreement struct {
 	cosine *float32
 	// isBorneOut is true if two owners have spoken, or if the member itself finds that the results are not its way.
@@ -30,17 +31,25 @@ type agreement struct {
 }
 
 func agreements(peers []Peer) []agreement {
-	words := make([][]float64, len(peers))
+	words, own := make([][]float64, len(peers)), make([]*float32, len(peers))
 	for owner, p := range peers {
 		for _, part := range partsOf(p, len(peers)) {
-			if part.Agreement != nil && int(part.Seat) != owner {
-				words[part.Seat] = append(words[part.Seat], max(-1, min(float64(*part.Agreement), 1)))
+			switch cosine := max(-1, min(part.GetAgreement(), 1)); {
+			case part.Agreement == nil:
+			case int(part.Seat) == owner:
+				own[owner] = &cosine
+			default:
+				words[part.Seat] = append(words[part.Seat], float64(cosine))
 			}
 		}
 	}
 	agreed := make([]agreement, len(peers))
 	for seat, p := range peers {
-		if p.contributes() && len(words[seat]) > 0 {
+		switch {
+		case !p.contributes():
+		case len(words[seat]) == 0:
+			agreed[seat] = agreement{own[seat], true}
+		default:
 			objects := slices.ContainsFunc(p.Measures.GetSlices(), func(slice *pb.Measures_Slice) bool { return slice.Reach < leastReach })
 			agreed[seat] = agreement{new(float32(median(words[seat]))), len(words[seat]) >= 2 || objects}
 		}

@@ -328,6 +328,21 @@ func TestAWrongSign(t *testing.T) {
 	}
 }
 
+func TestAWrongSignIsFoundWithOneOwner(t *testing.T) {
+	for owner := range 2 {
+		s := newStage(t, 4, 4, 4, 4)
+		for seat, v := range s.volunteers {
+			v.owns = seat == owner
+		}
+		s.run(30, s.allCount)
+		s.volunteers[0].gradient = times(-1)
+		for s.step < 130 && !s.volunteers[0].isOut {
+			s.round()
+		}
+		s.wantSuspended(pb.Offence_OFFENCE_DIRECTION, 0)
+	}
+}
+
 func TestADoubtEndsWithItsCause(t *testing.T) {
 	s := newStage(t, 4, 4, 4, 4)
 	s.run(30, nil)

@@ -38,8 +38,8 @@ func (s *step) measure(of *squares, chunk int, data []byte, coder quantize.Codin
 	if *of == nil {
 		*of = squares{}
 	}
-	if coder.Bits == quantize.Lossless {
-		(*of)[chunk] = vector.Squares(data)
+	if coder.Bits == quantize.Lossless || (!s.Pipelined && !s.boundsNorms()) {
+		(*of)[chunk] = codedSquares(data, coder.Bits)
 		return
 	}
 	// Squares of the coded values would do for a bound, but a pipeline clips by the norm of just what its trainers get.
@@ -50,6 +50,14 @@ func (s *step) measure(of *squares, chunk int, data []byte, coder quantize.Codin
 		sum += float64(float64(value) * float64(value))
 	}
 	(*of)[chunk] = sum
+}
+
+// codedSquares decodes nothing.
+func codedSquares(data []byte, bits quantize.Bits) float64 {
+	if bits == quantize.Lossless {
+		return vector.Squares(data)
+	}
+	return bits.Squares(data)
 }
 
 // measureParts shows whose part has spoiled a mean, in a run that does not measure them all.

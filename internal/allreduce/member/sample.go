@@ -40,12 +40,8 @@ func (s *step) buffer(which, chunk int) []float32 {
 
 // measurePart is for every part that goes into a mean.
 func (s *step) measurePart(seat int, part []byte, bits quantize.Bits) {
-	switch {
-	case !s.Guarded:
-	case bits == quantize.Lossless:
-		s.sample.AddSquares(seat, vector.Squares(part))
-	default:
-		s.sample.AddSquares(seat, bits.Squares(part))
+	if s.Guarded {
+		s.sample.AddSquares(seat, codedSquares(part, bits))
 	}
 }
 
