@@ -50,12 +50,12 @@ func (r *Record) health(now time.Time, o Overview) Health {
 			"Rounds need a majority of the coordinators: check that they run, and reach each other."}}
 	}
 	if halt := r.halt(o.Step); halt != nil {
-		halt.Concerns = slices.Concat(halt.Concerns, r.losses(), r.heldBack(), r.archiveStrains())
+		halt.Concerns = slices.Concat(r.objections(), halt.Concerns, r.losses(), r.checkpointStrains(), r.archiveStrains())
 		return *halt
 	}
 	stalls, idleness := append(r.losses(), stallsOf(o)...), r.idleness(now, o)
 	accusations, remarks := r.accusations(o.Suspects)
-	strains := slices.Concat(r.setbacks(), accusations, r.heldBack(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.relayStrains(), r.strains(o))
+	strains := slices.Concat(r.objections(), r.setbacks(), accusations, r.checkpointStrains(), r.archiveStrains(), r.missedDeadlines(), r.missedTarget(), r.shutOut(), r.relayStrains(), r.strains(o))
 	health := Health{Healthy, append([]string{}, slices.Concat(stalls, idleness, strains, r.relayNotes(), remarks)...)}
 	if o.Archive != nil && o.Archive.Warning != "" { // no step suffers for it, so the verdict stands
 		health.Concerns = append(health.Concerns, o.Archive.Warning)
@@ -79,7 +79,7 @@ func stallsOf(o Overview) (stalls []string) {
 		switch {
 		case stage.holdsUp:
 			stalls = append(stalls, fmt.Sprintf("Stage %d holds up step %d, as none of its trainers answers: check their scripts, or find more volunteers.", index, stage.Step))
-		case stage.Last != nil && barrier.IsForAnotherStage(stage.Last.Aborted):
+		case stage.Last != nil && (barrier.IsForAnotherStage(stage.Last.Aborted) || stage.Last.rollsBack):
 		case stage.Last != nil && stage.Last.Aborted != "":
 			stalls = append(stalls, fmt.Sprintf("Stage %d aborted step %d: %s.", index, stage.Last.Step, stage.Last.Aborted))
 		case stage.Last != nil && stage.Members == 0:
@@ -133,7 +133,7 @@ func (r *Record) strains(o Overview) (strains []string) {
 	strains = append(strains, r.divergences()...)
 	aborted := 0
 	for _, round := range r.recent() {
-		if round.Aborted != "" && round != r.latest[round.Stage] {
+		if round.Aborted != "" && !round.rollsBack && round != r.latest[round.Stage] {
 			aborted++
 		}
 	}

@@ -1199,9 +1199,6 @@ type Order struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Orders the orders of one epoch. A peer ignores one that has been overtaken.
 	Number uint64 `protobuf:"varint,130,opt,name=number,proto3" json:"number,omitempty"`
-	// The peer's snapshots that it should sketch under others' seeds, and what has come of its own probes.
-	Probes   []*Probe `protobuf:"bytes,160,rep,name=probes,proto3" json:"probes,omitempty"`
-	Findings []*Probe `protobuf:"bytes,161,rep,name=findings,proto3" json:"findings,omitempty"`
 	// The conductor does not know this peer: send a Hello.
 	Introduce bool `protobuf:"varint,2,opt,name=introduce,proto3" json:"introduce,omitempty"`
 	// Why the peer is suspended, while it is.
@@ -1289,20 +1286,6 @@ func (x *Order) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
-}
-
-func (x *Order) GetProbes() []*Probe {
-	if x != nil {
-		return x.Probes
-	}
-	return nil
-}
-
-func (x *Order) GetFindings() []*Probe {
-	if x != nil {
-		return x.Findings
-	}
-	return nil
 }
 
 func (x *Order) GetIntroduce() bool {
@@ -3016,7 +2999,7 @@ var File_swarmweave_v1_control_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"R\n" +
+	"\x1bswarmweave/v1/control.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"R\n" +
 	"\x04Bans\x12\x18\n" +
 	"\arevoked\x18\x01 \x03(\x06R\arevoked\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x03(\x06R\twithdrawn\x12\x12\n" +
@@ -3154,12 +3137,10 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"7\n" +
 	"\x04Ring\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x17\n" +
-	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\"\x97\t\n" +
+	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\"\xb5\b\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12-\n" +
-	"\x06probes\x18\xa0\x01 \x03(\v2\x14.swarmweave.v1.ProbeR\x06probes\x121\n" +
-	"\bfindings\x18\xa1\x01 \x03(\v2\x14.swarmweave.v1.ProbeR\bfindings\x12\x1c\n" +
+	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tintroduce\x18\x02 \x01(\bR\tintroduce\x12\x1d\n" +
 	"\tsuspended\x18\xd2\x01 \x01(\tR\tsuspended\x120\n" +
 	"\areceipt\x18\x03 \x01(\v2\x16.swarmweave.v1.ReceiptR\areceipt\x123\n" +
@@ -3305,7 +3286,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x18\n" +
-	"\x16_over_limit_with_aside2\xb4\x05\n" +
+	"\x16_over_limit_with_aside2\x86\x06\n" +
 	"\vCoordinator\x12?\n" +
 	"\x05Enrol\x12\x1b.swarmweave.v1.EnrolRequest\x1a\x19.swarmweave.v1.EnrolReply\x12H\n" +
 	"\bDialBack\x12\x1e.swarmweave.v1.DialBackRequest\x1a\x1c.swarmweave.v1.DialBackReply\x12@\n" +
@@ -3314,7 +3295,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\vReadWeights\x12\x1d.swarmweave.v1.WeightsRequest\x1a\x1b.swarmweave.v1.WeightsPiece0\x01\x128\n" +
 	"\x04Deal\x12\x1a.swarmweave.v1.DealRequest\x1a\x14.swarmweave.v1.Dealt\x129\n" +
 	"\x06Attend\x12\x15.swarmweave.v1.Report\x1a\x14.swarmweave.v1.Order(\x010\x01\x12@\n" +
-	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12@\n" +
+	"\aOutcome\x12\x1d.swarmweave.v1.OutcomeRequest\x1a\x16.swarmweave.v1.Receipt\x12P\n" +
+	"\x0fReadCheckpoints\x12!.swarmweave.v1.CheckpointsRequest\x1a\x1a.swarmweave.v1.Checkpoints\x12@\n" +
 	"\x06Revoke\x12\x1c.swarmweave.v1.RevokeRequest\x1a\x18.swarmweave.v1.Volunteer\x125\n" +
 	"\tTradeBans\x12\x13.swarmweave.v1.Bans\x1a\x13.swarmweave.v1.BansB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
@@ -3370,27 +3352,28 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Slice)(nil),               // 35: swarmweave.v1.Slice
 	(Controls_State)(0),         // 36: swarmweave.v1.Controls.State
 	(*Bounds)(nil),              // 37: swarmweave.v1.Bounds
-	(*Probe)(nil),               // 38: swarmweave.v1.Probe
-	(*Receipt)(nil),             // 39: swarmweave.v1.Receipt
-	(*Course)(nil),              // 40: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 41: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 42: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 43: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 44: swarmweave.v1.Position
-	(*Measures)(nil),            // 45: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 46: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 47: swarmweave.v1.Shift
-	(*Standing)(nil),            // 48: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 49: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 50: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 51: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 52: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 53: swarmweave.v1.DealRequest
+	(*Receipt)(nil),             // 38: swarmweave.v1.Receipt
+	(*Course)(nil),              // 39: swarmweave.v1.Course
+	(*Source_Holder)(nil),       // 40: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 41: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 42: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 43: swarmweave.v1.Position
+	(*Measures)(nil),            // 44: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 45: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 46: swarmweave.v1.Shift
+	(*Standing)(nil),            // 47: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 48: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 49: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 50: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 51: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 52: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 53: swarmweave.v1.CheckpointsRequest
 	(*RecipeReply)(nil),         // 54: swarmweave.v1.RecipeReply
 	(*FirstWeightsReply)(nil),   // 55: swarmweave.v1.FirstWeightsReply
 	(*WeightsPiece)(nil),        // 56: swarmweave.v1.WeightsPiece
 	(*Dealt)(nil),               // 57: swarmweave.v1.Dealt
-	(*Volunteer)(nil),           // 58: swarmweave.v1.Volunteer
+	(*Checkpoints)(nil),         // 58: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 59: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	31, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3409,67 +3392,67 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	26, // 13: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
 	8,  // 14: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
 	10, // 15: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	38, // 16: swarmweave.v1.Order.probes:type_name -> swarmweave.v1.Probe
-	38, // 17: swarmweave.v1.Order.findings:type_name -> swarmweave.v1.Probe
-	39, // 18: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	8,  // 19: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	40, // 20: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	10, // 21: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	11, // 22: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	41, // 23: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	41, // 24: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	42, // 25: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	43, // 26: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	44, // 27: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	12, // 28: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	32, // 29: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	9,  // 30: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	8,  // 31: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	27, // 32: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	16, // 33: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	45, // 34: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	28, // 35: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	29, // 36: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	46, // 37: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	14, // 38: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	18, // 39: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	19, // 40: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	15, // 41: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	20, // 42: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	47, // 43: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	17, // 44: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	48, // 45: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	49, // 46: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	31, // 47: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	32, // 48: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	30, // 49: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	23, // 50: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	22, // 51: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 52: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 53: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	50, // 54: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	51, // 55: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	52, // 56: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	53, // 57: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	20, // 58: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 59: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	6,  // 60: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 61: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 62: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 63: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	54, // 64: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	55, // 65: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	56, // 66: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	57, // 67: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	13, // 68: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	39, // 69: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	58, // 70: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	38, // 16: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	8,  // 17: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	39, // 18: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	10, // 19: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	11, // 20: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	40, // 21: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	40, // 22: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	41, // 23: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	42, // 24: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	43, // 25: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	12, // 26: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	32, // 27: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	9,  // 28: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	8,  // 29: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	27, // 30: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	16, // 31: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	44, // 32: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	28, // 33: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	29, // 34: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	45, // 35: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	14, // 36: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	18, // 37: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	19, // 38: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	15, // 39: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	20, // 40: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	46, // 41: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	17, // 42: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	47, // 43: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	48, // 44: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	31, // 45: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	32, // 46: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	30, // 47: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	23, // 48: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	22, // 49: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 50: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 51: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	49, // 52: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	50, // 53: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	51, // 54: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	52, // 55: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	20, // 56: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 57: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	53, // 58: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 59: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 60: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 61: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 62: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	54, // 63: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	55, // 64: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	56, // 65: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	57, // 66: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	13, // 67: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	38, // 68: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	58, // 69: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	59, // 70: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
 	0,  // 71: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	62, // [62:72] is the sub-list for method output_type
-	52, // [52:62] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	61, // [61:72] is the sub-list for method output_type
+	50, // [50:61] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -3478,6 +3461,7 @@ func file_swarmweave_v1_control_proto_init() {
 		return
 	}
 	file_swarmweave_v1_archive_proto_init()
+	file_swarmweave_v1_checkpoint_proto_init()
 	file_swarmweave_v1_guard_proto_init()
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_pipeline_proto_init()

@@ -137,7 +137,7 @@ func (x *Mark) GetHistory() uint64 {
 	return 0
 }
 
-// A Rollback gives up steps whose results have been lost: the stage's state after at_step is that after to_step.
+// A Rollback gives up steps, at the organiser's word: the stage's state after at_step is that after to_step.
 type Rollback struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ToStep        uint64                 `protobuf:"varint,1,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
@@ -190,87 +190,6 @@ func (x *Rollback) GetAtStep() uint64 {
 	return 0
 }
 
-// A Dispute is what a tie, or a vote against a replica that was alone, takes back:
-// one replica's word for the states after one step and before another.
-type Dispute struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	AfterStep  uint64                 `protobuf:"varint,1,opt,name=after_step,json=afterStep,proto3" json:"after_step,omitempty"`
-	BeforeStep uint64                 `protobuf:"varint,2,opt,name=before_step,json=beforeStep,proto3" json:"before_step,omitempty"`
-	// The steps of the last few disputes before it. A disk may still have a state of those.
-	Earlier []*Span `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`
-	// While the tie stands: the largest camp of the step in which it began, if that had several.
-	Side []uint64 `protobuf:"fixed64,4,rep,packed,name=side,proto3" json:"side,omitempty"`
-	// While the tie stands: the last step whose state all its votes have come from, on one replica's word, or 0.
-	SharedStep    uint64 `protobuf:"varint,5,opt,name=shared_step,json=sharedStep,proto3" json:"shared_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Dispute) Reset() {
-	*x = Dispute{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Dispute) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Dispute) ProtoMessage() {}
-
-func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
-func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Dispute) GetAfterStep() uint64 {
-	if x != nil {
-		return x.AfterStep
-	}
-	return 0
-}
-
-func (x *Dispute) GetBeforeStep() uint64 {
-	if x != nil {
-		return x.BeforeStep
-	}
-	return 0
-}
-
-func (x *Dispute) GetEarlier() []*Span {
-	if x != nil {
-		return x.Earlier
-	}
-	return nil
-}
-
-func (x *Dispute) GetSide() []uint64 {
-	if x != nil {
-		return x.Side
-	}
-	return nil
-}
-
-func (x *Dispute) GetSharedStep() uint64 {
-	if x != nil {
-		return x.SharedStep
-	}
-	return 0
-}
-
 // A Waiver gives up a stage's steps after to_step, up to last_step.
 type Waiver struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -278,14 +197,18 @@ type Waiver struct {
 	ToStep   uint64                 `protobuf:"varint,2,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
 	LastStep uint64                 `protobuf:"varint,3,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
 	// When the conductor found the stall. It names the one for which the word is given, and for no later one.
-	StalledAtMs   uint64 `protobuf:"varint,4,opt,name=stalled_at_ms,json=stalledAtMs,proto3" json:"stalled_at_ms,omitempty"`
+	StalledAtMs uint64 `protobuf:"varint,4,opt,name=stalled_at_ms,json=stalledAtMs,proto3" json:"stalled_at_ms,omitempty"`
+	// It needs no stall: to_step is a checkpoint's.
+	Rewinds bool `protobuf:"varint,300,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
+	// It gives nothing up, but settles the checkpoint of to_step.
+	Accepts       bool `protobuf:"varint,301,opt,name=accepts,proto3" json:"accepts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Waiver) Reset() {
 	*x = Waiver{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +220,7 @@ func (x *Waiver) String() string {
 func (*Waiver) ProtoMessage() {}
 
 func (x *Waiver) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +233,7 @@ func (x *Waiver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiver.ProtoReflect.Descriptor instead.
 func (*Waiver) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Waiver) GetStage() uint32 {
@@ -341,7 +264,21 @@ func (x *Waiver) GetStalledAtMs() uint64 {
 	return 0
 }
 
-// A Span is the steps of a stage whose states one disk can make: it has a snapshot of the first, and the results since.
+func (x *Waiver) GetRewinds() bool {
+	if x != nil {
+		return x.Rewinds
+	}
+	return false
+}
+
+func (x *Waiver) GetAccepts() bool {
+	if x != nil {
+		return x.Accepts
+	}
+	return false
+}
+
+// A Span is the steps of a stage whose states one disk can make: it has the checkpoint of the first, and the results since.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
@@ -353,7 +290,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +302,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +315,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Span) GetStage() uint32 {
@@ -412,43 +349,14 @@ type Snapshot struct {
 	// That of the step's receipt.
 	History uint64 `protobuf:"fixed64,5,opt,name=history,proto3" json:"history,omitempty"`
 	// An archive names its results as snapshots. One of a run with a target has these bits, which say how it is cut into chunks.
-	ResultBits uint32 `protobuf:"varint,30,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
-	// The trainer's sketch of it, for as long as nothing vouches for it.
-	Sketch *Sketch `protobuf:"bytes,60,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	// Its sketch is the stage's reference, so a replica which has drifted should load it.
-	Close bool `protobuf:"varint,61,opt,name=close,proto3" json:"close,omitempty"`
-	// A receipt contradicts it, or a snapshot from which it may have been computed. So its holder's word is not enough for it.
-	Contradicted bool `protobuf:"varint,62,opt,name=contradicted,proto3" json:"contradicted,omitempty"`
-	// Two replicas have borne its state out. Otherwise one that is vouched for rests on one replica's word.
-	Agreed bool `protobuf:"varint,63,opt,name=agreed,proto3" json:"agreed,omitempty"`
-	// Two keys have held these very bytes. Only the conductor and an archive are believed in that.
-	Twice bool `protobuf:"varint,64,opt,name=twice,proto3" json:"twice,omitempty"`
-	// Its holder's trainer computed it from a state that the peer gave it. Or it is a copy, and was loaded.
-	Traced bool `protobuf:"varint,65,opt,name=traced,proto3" json:"traced,omitempty"`
-	// Its holder has fetched it, and so is no witness to it.
-	Copied bool `protobuf:"varint,66,opt,name=copied,proto3" json:"copied,omitempty"`
-	// The key from which an archive has these bytes, and whether that has since been revoked. Only the conductor and an archive are believed in these.
-	GivenBy  uint64 `protobuf:"fixed64,67,opt,name=given_by,json=givenBy,proto3" json:"given_by,omitempty"`
-	Disowned bool   `protobuf:"varint,68,opt,name=disowned,proto3" json:"disowned,omitempty"`
-	// It is, or was computed from, a state of this step that was taken on one replica's word. 0 if there is none.
-	WordStep uint64 `protobuf:"varint,69,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
-	// Only one key has these bytes, and others of its stage have trained. Whoever fetches it makes a Probe.
-	Compare bool `protobuf:"varint,70,opt,name=compare,proto3" json:"compare,omitempty"`
-	// Its trainer was exact when it saved it: see Standing.
-	Exact bool `protobuf:"varint,71,opt,name=exact,proto3" json:"exact,omitempty"`
-	// An archive's own note that a tie has taken it back, which outlasts the ledger's: that dispute's before_step, or 0.
-	VoidedBy uint64 `protobuf:"varint,147,opt,name=voided_by,json=voidedBy,proto3" json:"voided_by,omitempty"`
-	// An archive's own note that its probe has found another key's state to be like it.
-	Alike bool `protobuf:"varint,150,opt,name=alike,proto3" json:"alike,omitempty"`
-	// An archive's own note that another replica has recomputed those steps, and come to something else.
-	Opposed       bool `protobuf:"varint,151,opt,name=opposed,proto3" json:"opposed,omitempty"`
+	ResultBits    uint32 `protobuf:"varint,30,opt,name=result_bits,json=resultBits,proto3" json:"result_bits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +368,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +381,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetStage() uint32 {
@@ -518,147 +426,96 @@ func (x *Snapshot) GetResultBits() uint32 {
 	return 0
 }
 
-func (x *Snapshot) GetSketch() *Sketch {
+// A Save is a state that a peer's own trainer has computed, whole and synced. Nobody else loads it unless a checkpoint names it.
+type Save struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Sketch   *Sketch                `protobuf:"bytes,2,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// An archive has it from an older release, which had borne it out.
+	Inherited     bool `protobuf:"varint,3,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Save) Reset() {
+	*x = Save{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Save) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Save) ProtoMessage() {}
+
+func (x *Save) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Save.ProtoReflect.Descriptor instead.
+func (*Save) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Save) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Save) GetSketch() *Sketch {
 	if x != nil {
 		return x.Sketch
 	}
 	return nil
 }
 
-func (x *Snapshot) GetClose() bool {
+func (x *Save) GetInherited() bool {
 	if x != nil {
-		return x.Close
+		return x.Inherited
 	}
 	return false
 }
 
-func (x *Snapshot) GetContradicted() bool {
-	if x != nil {
-		return x.Contradicted
-	}
-	return false
-}
-
-func (x *Snapshot) GetAgreed() bool {
-	if x != nil {
-		return x.Agreed
-	}
-	return false
-}
-
-func (x *Snapshot) GetTwice() bool {
-	if x != nil {
-		return x.Twice
-	}
-	return false
-}
-
-func (x *Snapshot) GetTraced() bool {
-	if x != nil {
-		return x.Traced
-	}
-	return false
-}
-
-func (x *Snapshot) GetCopied() bool {
-	if x != nil {
-		return x.Copied
-	}
-	return false
-}
-
-func (x *Snapshot) GetGivenBy() uint64 {
-	if x != nil {
-		return x.GivenBy
-	}
-	return 0
-}
-
-func (x *Snapshot) GetDisowned() bool {
-	if x != nil {
-		return x.Disowned
-	}
-	return false
-}
-
-func (x *Snapshot) GetWordStep() uint64 {
-	if x != nil {
-		return x.WordStep
-	}
-	return 0
-}
-
-func (x *Snapshot) GetCompare() bool {
-	if x != nil {
-		return x.Compare
-	}
-	return false
-}
-
-func (x *Snapshot) GetExact() bool {
-	if x != nil {
-		return x.Exact
-	}
-	return false
-}
-
-func (x *Snapshot) GetVoidedBy() uint64 {
-	if x != nil {
-		return x.VoidedBy
-	}
-	return 0
-}
-
-func (x *Snapshot) GetAlike() bool {
-	if x != nil {
-		return x.Alike
-	}
-	return false
-}
-
-func (x *Snapshot) GetOpposed() bool {
-	if x != nil {
-		return x.Opposed
-	}
-	return false
-}
-
-// A Probe compares a file that has been fetched with those that others have saved of the same step.
-type Probe struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// The fetcher chooses it once it has all the bytes.
-	Seed uint64 `protobuf:"fixed64,2,opt,name=seed,proto3" json:"seed,omitempty"`
-	// Of the file, under that seed. It is empty if the file has no tensors to sketch.
-	Sketch *Sketch `protobuf:"bytes,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	// How long the fetcher has waited for its finding.
-	AgeMs uint64 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// Only in a finding: two others have one state, and this is not it.
-	Forged bool `protobuf:"varint,5,opt,name=forged,proto3" json:"forged,omitempty"`
-	// Only in an archive's finding: savers that are silent may yet show a forgery. It keeps the file, and goes on asking.
-	Provisional bool `protobuf:"varint,6,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// Only in a finding: another saver has that state.
-	Alike bool `protobuf:"varint,150,opt,name=alike,proto3" json:"alike,omitempty"`
-	// Only in a finding: no other saver bears it out, too few could show a forgery, and more will save a later step.
-	Undecided     bool `protobuf:"varint,160,opt,name=undecided,proto3" json:"undecided,omitempty"`
+// A Verdict is what came of comparing a file with one's own computation of that step.
+type Verdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the Appointment, or 0 in an audit.
+	Attempt uint64 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The very bytes that were compared.
+	Compared *Snapshot `protobuf:"bytes,2,opt,name=compared,proto3" json:"compared,omitempty"`
+	Agrees   bool      `protobuf:"varint,3,opt,name=agrees,proto3" json:"agrees,omitempty"`
+	// What differs.
+	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Probe) Reset() {
-	*x = Probe{}
+func (x *Verdict) Reset() {
+	*x = Verdict{}
 	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Probe) String() string {
+func (x *Verdict) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Probe) ProtoMessage() {}
+func (*Verdict) ProtoMessage() {}
 
-func (x *Probe) ProtoReflect() protoreflect.Message {
+func (x *Verdict) ProtoReflect() protoreflect.Message {
 	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -670,63 +527,195 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
-func (*Probe) Descriptor() ([]byte, []int) {
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
 	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Probe) GetSnapshot() *Snapshot {
+func (x *Verdict) GetAttempt() uint64 {
 	if x != nil {
-		return x.Snapshot
-	}
-	return nil
-}
-
-func (x *Probe) GetSeed() uint64 {
-	if x != nil {
-		return x.Seed
+		return x.Attempt
 	}
 	return 0
 }
 
-func (x *Probe) GetSketch() *Sketch {
+func (x *Verdict) GetCompared() *Snapshot {
+	if x != nil {
+		return x.Compared
+	}
+	return nil
+}
+
+func (x *Verdict) GetAgrees() bool {
+	if x != nil {
+		return x.Agrees
+	}
+	return false
+}
+
+func (x *Verdict) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+// An Appointment is a peer's part in the checkpoint that is being made. Every replica saves its step as it comes by.
+type Appointment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and new after each disagreement.
+	Attempt uint64 `protobuf:"fixed64,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Step    uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// Its save is needed, so a trainer that has passed the step without one replays to it.
+	Needed bool `protobuf:"varint,3,opt,name=needed,proto3" json:"needed,omitempty"`
+	// Having saved, it replays to the step, saves again, and gives a verdict on its first file.
+	Twice bool `protobuf:"varint,4,opt,name=twice,proto3" json:"twice,omitempty"`
+	// Another's save, to fetch and give a verdict on.
+	Check         *Source `protobuf:"bytes,5,opt,name=check,proto3" json:"check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Appointment) Reset() {
+	*x = Appointment{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Appointment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Appointment) ProtoMessage() {}
+
+func (x *Appointment) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
+func (*Appointment) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Appointment) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Appointment) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Appointment) GetNeeded() bool {
+	if x != nil {
+		return x.Needed
+	}
+	return false
+}
+
+func (x *Appointment) GetTwice() bool {
+	if x != nil {
+		return x.Twice
+	}
+	return false
+}
+
+func (x *Appointment) GetCheck() *Source {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
+// A Named is one stage's part of a checkpoint of the present history.
+type Named struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With some of its holders.
+	Source  *Source          `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Sketch  *Sketch          `protobuf:"bytes,2,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Settled bool             `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	Basis   Checkpoint_Basis `protobuf:"varint,4,opt,name=basis,proto3,enum=swarmweave.v1.Checkpoint_Basis" json:"basis,omitempty"`
+	// The peer that is advised was among those who computed it.
+	Own           bool `protobuf:"varint,5,opt,name=own,proto3" json:"own,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Named) Reset() {
+	*x = Named{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Named) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Named) ProtoMessage() {}
+
+func (x *Named) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Named.ProtoReflect.Descriptor instead.
+func (*Named) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Named) GetSource() *Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Named) GetSketch() *Sketch {
 	if x != nil {
 		return x.Sketch
 	}
 	return nil
 }
 
-func (x *Probe) GetAgeMs() uint64 {
+func (x *Named) GetSettled() bool {
 	if x != nil {
-		return x.AgeMs
-	}
-	return 0
-}
-
-func (x *Probe) GetForged() bool {
-	if x != nil {
-		return x.Forged
+		return x.Settled
 	}
 	return false
 }
 
-func (x *Probe) GetProvisional() bool {
+func (x *Named) GetBasis() Checkpoint_Basis {
 	if x != nil {
-		return x.Provisional
+		return x.Basis
 	}
-	return false
+	return Checkpoint_BASIS_UNSPECIFIED
 }
 
-func (x *Probe) GetAlike() bool {
+func (x *Named) GetOwn() bool {
 	if x != nil {
-		return x.Alike
-	}
-	return false
-}
-
-func (x *Probe) GetUndecided() bool {
-	if x != nil {
-		return x.Undecided
+		return x.Own
 	}
 	return false
 }
@@ -736,7 +725,7 @@ type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the trainer has no state.
 	Trainer *Position `protobuf:"bytes,1,opt,name=trainer,proto3" json:"trainer,omitempty"`
-	// Whole, and on disk.
+	// Whole and synced, and to be had from it: files that checkpoints name, and those that it was told to take or to check.
 	Saved        []*Snapshot `protobuf:"bytes,2,rep,name=saved,proto3" json:"saved,omitempty"`
 	Fetching     *Snapshot   `protobuf:"bytes,3,opt,name=fetching,proto3" json:"fetching,omitempty"`
 	FetchedBytes uint64      `protobuf:"varint,4,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`
@@ -748,52 +737,37 @@ type Standing struct {
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The step of the state that its trainer loaded when it last changed stage, or 0.
 	MovedAfter uint64 `protobuf:"varint,7,opt,name=moved_after,json=movedAfter,proto3" json:"moved_after,omitempty"`
-	// Rounding has taken the trainer's state far enough from the stage's reference that it should reload.
-	Drifted bool `protobuf:"varint,60,opt,name=drifted,proto3" json:"drifted,omitempty"`
 	// The first weights of the stage that it is heading for, if it has asked the ledger. No others of step 0 are of use.
 	First *Snapshot `protobuf:"bytes,50,opt,name=first,proto3" json:"first,omitempty"`
 	// The peer has left the rounds, but serves its files until an Order lets it go.
 	Parting bool `protobuf:"varint,72,opt,name=parting,proto3" json:"parting,omitempty"`
-	// The snapshot at the trainer's position is of the state that it has now, and that began as an agreed one.
-	SnapshotVotes bool `protobuf:"varint,73,opt,name=snapshot_votes,json=snapshotVotes,proto3" json:"snapshot_votes,omitempty"`
-	// That state is behind the stage, and has differed from a lone replica's at some earlier step.
-	Dissents bool `protobuf:"varint,74,opt,name=dissents,proto3" json:"dissents,omitempty"`
-	// That replica, if it is known.
-	DissentsFrom uint64 `protobuf:"fixed64,78,opt,name=dissents_from,json=dissentsFrom,proto3" json:"dissents_from,omitempty"`
-	// How many steps its trainer has computed since it was given a state, or was last close to another replica.
-	ReplayedSteps uint64 `protobuf:"varint,79,opt,name=replayed_steps,json=replayedSteps,proto3" json:"replayed_steps,omitempty"`
-	// That of the trainer's state: see Snapshot.
-	WordStep uint64 `protobuf:"varint,80,opt,name=word_step,json=wordStep,proto3" json:"word_step,omitempty"`
-	// Its trainer hands nothing in, but saves each step's state. So a member that is alone waits for that vote.
-	Follows bool `protobuf:"varint,81,opt,name=follows,proto3" json:"follows,omitempty"`
-	// Its own, until it has the finding, and its answers to those of others.
-	Probe   *Probe   `protobuf:"bytes,82,opt,name=probe,proto3" json:"probe,omitempty"`
-	Answers []*Probe `protobuf:"bytes,83,rep,name=answers,proto3" json:"answers,omitempty"`
-	// The keys that have given it forgeries.
-	Forgers []uint64 `protobuf:"fixed64,84,rep,packed,name=forgers,proto3" json:"forgers,omitempty"`
-	// The key whose state it has waited too long for, or 0. It would rather have another's of the same step.
-	PassedOver uint64 `protobuf:"fixed64,120,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
-	// Its trainer has had the stage's very state for many steps in a row, so it rounds as any other does that has.
-	Exact bool `protobuf:"varint,85,opt,name=exact,proto3" json:"exact,omitempty"`
-	// The last step whose result it has sought in vain, during the tie that stands.
-	LacksStep uint64 `protobuf:"varint,86,opt,name=lacks_step,json=lacksStep,proto3" json:"lacks_step,omitempty"`
-	// An archive always reports these, and a peer while its Advice says that the run is stalled.
+	// How far each checkpoint that it has leads with the results on its disk.
 	Spans []*Span `protobuf:"bytes,75,rep,name=spans,proto3" json:"spans,omitempty"`
-	// The results that it has, at the same times. Those that it has not checked against a receipt may be other ones.
-	Results []*Position `protobuf:"bytes,69,rep,name=results,proto3" json:"results,omitempty"`
 	// The run records no first weights, so every trainer can make its stage's.
 	MakesFirst bool `protobuf:"varint,76,opt,name=makes_first,json=makesFirst,proto3" json:"makes_first,omitempty"`
-	// An archive is still being given what would check its newest state, which is one replica's word.
-	Mending bool `protobuf:"varint,160,opt,name=mending,proto3" json:"mending,omitempty"`
 	// A conductor has told the peer of an archive, which the next may not have heard yet.
-	KnowsArchive  bool `protobuf:"varint,161,opt,name=knows_archive,json=knowsArchive,proto3" json:"knows_archive,omitempty"`
+	KnowsArchive bool    `protobuf:"varint,161,opt,name=knows_archive,json=knowsArchive,proto3" json:"knows_archive,omitempty"`
+	Saves        []*Save `protobuf:"bytes,300,rep,name=saves,proto3" json:"saves,omitempty"`
+	// On the last appointment that asked for one.
+	Verdict *Verdict `protobuf:"bytes,301,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// A trainer is there, and could be asked to save or to replay.
+	Computes bool `protobuf:"varint,302,opt,name=computes,proto3" json:"computes,omitempty"`
+	// Its trainer has done its last step, and waits only for what a checkpoint needs of it.
+	Finishing bool `protobuf:"varint,303,opt,name=finishing,proto3" json:"finishing,omitempty"`
+	// It cannot replay to the appointed step, for want of a file or a result.
+	CannotReplay bool `protobuf:"varint,304,opt,name=cannot_replay,json=cannotReplay,proto3" json:"cannot_replay,omitempty"`
+	// Its disk has no room for another state.
+	Full bool `protobuf:"varint,305,opt,name=full,proto3" json:"full,omitempty"`
+	// Only from an archive: the sketch of its trainer's state, and its verdict against a checkpoint that it has audited.
+	Sketch        *Sketch  `protobuf:"bytes,306,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Objection     *Verdict `protobuf:"bytes,307,opt,name=objection,proto3" json:"objection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +779,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +792,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -877,13 +851,6 @@ func (x *Standing) GetMovedAfter() uint64 {
 	return 0
 }
 
-func (x *Standing) GetDrifted() bool {
-	if x != nil {
-		return x.Drifted
-	}
-	return false
-}
-
 func (x *Standing) GetFirst() *Snapshot {
 	if x != nil {
 		return x.First
@@ -898,100 +865,9 @@ func (x *Standing) GetParting() bool {
 	return false
 }
 
-func (x *Standing) GetSnapshotVotes() bool {
-	if x != nil {
-		return x.SnapshotVotes
-	}
-	return false
-}
-
-func (x *Standing) GetDissents() bool {
-	if x != nil {
-		return x.Dissents
-	}
-	return false
-}
-
-func (x *Standing) GetDissentsFrom() uint64 {
-	if x != nil {
-		return x.DissentsFrom
-	}
-	return 0
-}
-
-func (x *Standing) GetReplayedSteps() uint64 {
-	if x != nil {
-		return x.ReplayedSteps
-	}
-	return 0
-}
-
-func (x *Standing) GetWordStep() uint64 {
-	if x != nil {
-		return x.WordStep
-	}
-	return 0
-}
-
-func (x *Standing) GetFollows() bool {
-	if x != nil {
-		return x.Follows
-	}
-	return false
-}
-
-func (x *Standing) GetProbe() *Probe {
-	if x != nil {
-		return x.Probe
-	}
-	return nil
-}
-
-func (x *Standing) GetAnswers() []*Probe {
-	if x != nil {
-		return x.Answers
-	}
-	return nil
-}
-
-func (x *Standing) GetForgers() []uint64 {
-	if x != nil {
-		return x.Forgers
-	}
-	return nil
-}
-
-func (x *Standing) GetPassedOver() uint64 {
-	if x != nil {
-		return x.PassedOver
-	}
-	return 0
-}
-
-func (x *Standing) GetExact() bool {
-	if x != nil {
-		return x.Exact
-	}
-	return false
-}
-
-func (x *Standing) GetLacksStep() uint64 {
-	if x != nil {
-		return x.LacksStep
-	}
-	return 0
-}
-
 func (x *Standing) GetSpans() []*Span {
 	if x != nil {
 		return x.Spans
-	}
-	return nil
-}
-
-func (x *Standing) GetResults() []*Position {
-	if x != nil {
-		return x.Results
 	}
 	return nil
 }
@@ -1003,18 +879,67 @@ func (x *Standing) GetMakesFirst() bool {
 	return false
 }
 
-func (x *Standing) GetMending() bool {
-	if x != nil {
-		return x.Mending
-	}
-	return false
-}
-
 func (x *Standing) GetKnowsArchive() bool {
 	if x != nil {
 		return x.KnowsArchive
 	}
 	return false
+}
+
+func (x *Standing) GetSaves() []*Save {
+	if x != nil {
+		return x.Saves
+	}
+	return nil
+}
+
+func (x *Standing) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *Standing) GetComputes() bool {
+	if x != nil {
+		return x.Computes
+	}
+	return false
+}
+
+func (x *Standing) GetFinishing() bool {
+	if x != nil {
+		return x.Finishing
+	}
+	return false
+}
+
+func (x *Standing) GetCannotReplay() bool {
+	if x != nil {
+		return x.CannotReplay
+	}
+	return false
+}
+
+func (x *Standing) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *Standing) GetSketch() *Sketch {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
+}
+
+func (x *Standing) GetObjection() *Verdict {
+	if x != nil {
+		return x.Objection
+	}
+	return nil
 }
 
 // A Source is a snapshot, and some of the peers that hold it.
@@ -1028,7 +953,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +965,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +978,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -1083,7 +1008,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1020,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1033,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchiveCopy) GetHolder() *Source_Holder {
@@ -1140,41 +1065,34 @@ type Advice struct {
 	// As in the receipt of the goal's step.
 	Rollbacks []*Rollback `protobuf:"bytes,70,rep,name=rollbacks,proto3" json:"rollbacks,omitempty"`
 	// The archives that answer.
-	Archives []*ArchiveCopy `protobuf:"bytes,71,rep,name=archives,proto3" json:"archives,omitempty"`
-	// Some trainer is stuck or has drifted, and no snapshot would help it. So one that is current should save.
-	SaveWanted bool `protobuf:"varint,72,opt,name=save_wanted,json=saveWanted,proto3" json:"save_wanted,omitempty"`
-	// Some stage's trainers cannot reach its state.
-	Stalled bool `protobuf:"varint,73,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// The peer's snapshots of steps that were given up. It sets them aside.
-	Undone      []*Snapshot `protobuf:"bytes,74,rep,name=undone,proto3" json:"undone,omitempty"`
-	ResultBytes uint64      `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
-	// What the peer may fetch: the snapshot that it has begun, if anyone still holds it, and the stage's best.
-	Sources []*Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	// Results of later steps must be kept: no safe snapshot contains them yet.
+	Archives    []*ArchiveCopy `protobuf:"bytes,71,rep,name=archives,proto3" json:"archives,omitempty"`
+	ResultBytes uint64         `protobuf:"varint,2,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	// Results of later steps must be kept.
 	SafeStep uint64 `protobuf:"varint,4,opt,name=safe_step,json=safeStep,proto3" json:"safe_step,omitempty"`
-	// The peer's snapshots that nobody needs any more.
-	Spare []*Snapshot `protobuf:"bytes,5,rep,name=spare,proto3" json:"spare,omitempty"`
-	// What a peer that has drifted should fetch, beside its work.
-	Fresh *Source `protobuf:"bytes,60,opt,name=fresh,proto3" json:"fresh,omitempty"`
-	// The stage's replicas are tied, so only a state that comes from an agreed one may be shown.
-	Tied bool `protobuf:"varint,61,opt,name=tied,proto3" json:"tied,omitempty"`
-	// That of the stage's last tie.
-	Dispute *Dispute `protobuf:"bytes,62,opt,name=dispute,proto3" json:"dispute,omitempty"`
-	// The stage's trainers send sketches. So a state that rests on one replica's word is better recomputed than copied.
-	Sketched bool `protobuf:"varint,63,opt,name=sketched,proto3" json:"sketched,omitempty"`
-	// For a large state: how many steps may pass between a keeper's snapshots.
-	SaveEvery uint64 `protobuf:"varint,110,opt,name=save_every,json=saveEvery,proto3" json:"save_every,omitempty"`
-	// For a large state, while nobody is behind: how many results that a safe snapshot contains are worth keeping.
-	MostResults uint64 `protobuf:"varint,111,opt,name=most_results,json=mostResults,proto3" json:"most_results,omitempty"`
-	// For a stuck peer: some of other stages that may have the result which it lacks. No receipt names one that had replayed it.
-	Strays        []*Source_Holder `protobuf:"bytes,160,rep,name=strays,proto3" json:"strays,omitempty"`
+	// Of the goal's stage, oldest first: the last two that are settled, and the last two since that are not.
+	Checkpoints []*Named `protobuf:"bytes,300,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// By stage: the step of the older settled checkpoint. Nothing of that step or a later one may be deleted.
+	Floors      []uint64     `protobuf:"varint,301,rep,packed,name=floors,proto3" json:"floors,omitempty"`
+	Appointment *Appointment `protobuf:"bytes,302,opt,name=appointment,proto3" json:"appointment,omitempty"`
+	// Save every step, so that there are saves of the last whenever the run rests or ends.
+	SavesEachStep bool `protobuf:"varint,303,opt,name=saves_each_step,json=savesEachStep,proto3" json:"saves_each_step,omitempty"`
+	// The peer is a custodian: it fetches and holds those checkpoints, and every result since the first of them.
+	Custodian bool `protobuf:"varint,304,opt,name=custodian,proto3" json:"custodian,omitempty"`
+	// A save that is about to be named, and is to be on this disk first.
+	Take *Source `protobuf:"bytes,305,opt,name=take,proto3" json:"take,omitempty"`
+	// The last attempt in which this peer's save was unlike another's, or 0. It replays once for each.
+	DisagreedIn uint64 `protobuf:"fixed64,306,opt,name=disagreed_in,json=disagreedIn,proto3" json:"disagreed_in,omitempty"`
+	// Custodians and archives, to ask for results beside a receipt's members.
+	Custodians []*Source_Holder `protobuf:"bytes,307,rep,name=custodians,proto3" json:"custodians,omitempty"`
+	// The conductor has heard that the trainer is finishing, and no checkpoint wants anything more of it.
+	Released      bool `protobuf:"varint,308,opt,name=released,proto3" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1104,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1117,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Advice) GetGoal() *Position {
@@ -1223,39 +1141,11 @@ func (x *Advice) GetArchives() []*ArchiveCopy {
 	return nil
 }
 
-func (x *Advice) GetSaveWanted() bool {
-	if x != nil {
-		return x.SaveWanted
-	}
-	return false
-}
-
-func (x *Advice) GetStalled() bool {
-	if x != nil {
-		return x.Stalled
-	}
-	return false
-}
-
-func (x *Advice) GetUndone() []*Snapshot {
-	if x != nil {
-		return x.Undone
-	}
-	return nil
-}
-
 func (x *Advice) GetResultBytes() uint64 {
 	if x != nil {
 		return x.ResultBytes
 	}
 	return 0
-}
-
-func (x *Advice) GetSources() []*Source {
-	if x != nil {
-		return x.Sources
-	}
-	return nil
 }
 
 func (x *Advice) GetSafeStep() uint64 {
@@ -1265,60 +1155,67 @@ func (x *Advice) GetSafeStep() uint64 {
 	return 0
 }
 
-func (x *Advice) GetSpare() []*Snapshot {
+func (x *Advice) GetCheckpoints() []*Named {
 	if x != nil {
-		return x.Spare
+		return x.Checkpoints
 	}
 	return nil
 }
 
-func (x *Advice) GetFresh() *Source {
+func (x *Advice) GetFloors() []uint64 {
 	if x != nil {
-		return x.Fresh
+		return x.Floors
 	}
 	return nil
 }
 
-func (x *Advice) GetTied() bool {
+func (x *Advice) GetAppointment() *Appointment {
 	if x != nil {
-		return x.Tied
+		return x.Appointment
+	}
+	return nil
+}
+
+func (x *Advice) GetSavesEachStep() bool {
+	if x != nil {
+		return x.SavesEachStep
 	}
 	return false
 }
 
-func (x *Advice) GetDispute() *Dispute {
+func (x *Advice) GetCustodian() bool {
 	if x != nil {
-		return x.Dispute
-	}
-	return nil
-}
-
-func (x *Advice) GetSketched() bool {
-	if x != nil {
-		return x.Sketched
+		return x.Custodian
 	}
 	return false
 }
 
-func (x *Advice) GetSaveEvery() uint64 {
+func (x *Advice) GetTake() *Source {
 	if x != nil {
-		return x.SaveEvery
-	}
-	return 0
-}
-
-func (x *Advice) GetMostResults() uint64 {
-	if x != nil {
-		return x.MostResults
-	}
-	return 0
-}
-
-func (x *Advice) GetStrays() []*Source_Holder {
-	if x != nil {
-		return x.Strays
+		return x.Take
 	}
 	return nil
+}
+
+func (x *Advice) GetDisagreedIn() uint64 {
+	if x != nil {
+		return x.DisagreedIn
+	}
+	return 0
+}
+
+func (x *Advice) GetCustodians() []*Source_Holder {
+	if x != nil {
+		return x.Custodians
+	}
+	return nil
+}
+
+func (x *Advice) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
 }
 
 type Source_Holder struct {
@@ -1333,7 +1230,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1242,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1255,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -1386,7 +1283,7 @@ var File_swarmweave_v1_state_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x19swarmweave/v1/state.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"4\n" +
+	"\x19swarmweave/v1/state.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/sketch.proto\"4\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\"J\n" +
@@ -1396,25 +1293,18 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
 	"\bRollback\x12\x17\n" +
 	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
-	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xad\x01\n" +
-	"\aDispute\x12\x1d\n" +
-	"\n" +
-	"after_step\x18\x01 \x01(\x04R\tafterStep\x12\x1f\n" +
-	"\vbefore_step\x18\x02 \x01(\x04R\n" +
-	"beforeStep\x12-\n" +
-	"\aearlier\x18\x03 \x03(\v2\x13.swarmweave.v1.SpanR\aearlier\x12\x12\n" +
-	"\x04side\x18\x04 \x03(\x06R\x04side\x12\x1f\n" +
-	"\vshared_step\x18\x05 \x01(\x04R\n" +
-	"sharedStep\"x\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xae\x01\n" +
 	"\x06Waiver\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
 	"\ato_step\x18\x02 \x01(\x04R\x06toStep\x12\x1b\n" +
 	"\tlast_step\x18\x03 \x01(\x04R\blastStep\x12\"\n" +
-	"\rstalled_at_ms\x18\x04 \x01(\x04R\vstalledAtMs\"R\n" +
+	"\rstalled_at_ms\x18\x04 \x01(\x04R\vstalledAtMs\x12\x19\n" +
+	"\arewinds\x18\xac\x02 \x01(\bR\arewinds\x12\x19\n" +
+	"\aaccepts\x18\xad\x02 \x01(\bR\aaccepts\"R\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xc1\x04\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xc4\x01\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1423,31 +1313,28 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\x06R\ahistory\x12\x1f\n" +
 	"\vresult_bits\x18\x1e \x01(\rR\n" +
-	"resultBits\x12-\n" +
-	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x14\n" +
-	"\x05close\x18= \x01(\bR\x05close\x12\"\n" +
-	"\fcontradicted\x18> \x01(\bR\fcontradicted\x12\x16\n" +
-	"\x06agreed\x18? \x01(\bR\x06agreed\x12\x14\n" +
-	"\x05twice\x18@ \x01(\bR\x05twice\x12\x16\n" +
-	"\x06traced\x18A \x01(\bR\x06traced\x12\x16\n" +
-	"\x06copied\x18B \x01(\bR\x06copied\x12\x19\n" +
-	"\bgiven_by\x18C \x01(\x06R\agivenBy\x12\x1a\n" +
-	"\bdisowned\x18D \x01(\bR\bdisowned\x12\x1b\n" +
-	"\tword_step\x18E \x01(\x04R\bwordStep\x12\x18\n" +
-	"\acompare\x18F \x01(\bR\acompare\x12\x14\n" +
-	"\x05exact\x18G \x01(\bR\x05exact\x12\x1c\n" +
-	"\tvoided_by\x18\x93\x01 \x01(\x04R\bvoidedBy\x12\x15\n" +
-	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\x12\x19\n" +
-	"\aopposed\x18\x97\x01 \x01(\bR\aopposed\"\x86\x02\n" +
-	"\x05Probe\x123\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\x06R\x04seed\x12-\n" +
-	"\x06sketch\x18\x03 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x15\n" +
-	"\x06age_ms\x18\x04 \x01(\x04R\x05ageMs\x12\x16\n" +
-	"\x06forged\x18\x05 \x01(\bR\x06forged\x12 \n" +
-	"\vprovisional\x18\x06 \x01(\bR\vprovisional\x12\x15\n" +
-	"\x05alike\x18\x96\x01 \x01(\bR\x05alike\x12\x1d\n" +
-	"\tundecided\x18\xa0\x01 \x01(\bR\tundecided\"\xe1\a\n" +
+	"resultBitsJ\x04\b<\x10HJ\x06\b\x93\x01\x10\x94\x01J\x06\b\x96\x01\x10\x97\x01J\x06\b\x97\x01\x10\x98\x01\"\x88\x01\n" +
+	"\x04Save\x123\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12-\n" +
+	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x1c\n" +
+	"\tinherited\x18\x03 \x01(\bR\tinherited\"\x88\x01\n" +
+	"\aVerdict\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x06R\aattempt\x123\n" +
+	"\bcompared\x18\x02 \x01(\v2\x17.swarmweave.v1.SnapshotR\bcompared\x12\x16\n" +
+	"\x06agrees\x18\x03 \x01(\bR\x06agrees\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x96\x01\n" +
+	"\vAppointment\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
+	"\x06needed\x18\x03 \x01(\bR\x06needed\x12\x14\n" +
+	"\x05twice\x18\x04 \x01(\bR\x05twice\x12+\n" +
+	"\x05check\x18\x05 \x01(\v2\x15.swarmweave.v1.SourceR\x05check\"\xc8\x01\n" +
+	"\x05Named\x12-\n" +
+	"\x06source\x18\x01 \x01(\v2\x15.swarmweave.v1.SourceR\x06source\x12-\n" +
+	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\x125\n" +
+	"\x05basis\x18\x04 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12\x10\n" +
+	"\x03own\x18\x05 \x01(\bR\x03own\"\xa4\x06\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1457,30 +1344,21 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06unread\x18\x1e \x01(\bR\x06unread\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x1f\n" +
 	"\vmoved_after\x18\a \x01(\x04R\n" +
-	"movedAfter\x12\x18\n" +
-	"\adrifted\x18< \x01(\bR\adrifted\x12-\n" +
+	"movedAfter\x12-\n" +
 	"\x05first\x182 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05first\x12\x18\n" +
-	"\aparting\x18H \x01(\bR\aparting\x12%\n" +
-	"\x0esnapshot_votes\x18I \x01(\bR\rsnapshotVotes\x12\x1a\n" +
-	"\bdissents\x18J \x01(\bR\bdissents\x12#\n" +
-	"\rdissents_from\x18N \x01(\x06R\fdissentsFrom\x12%\n" +
-	"\x0ereplayed_steps\x18O \x01(\x04R\rreplayedSteps\x12\x1b\n" +
-	"\tword_step\x18P \x01(\x04R\bwordStep\x12\x18\n" +
-	"\afollows\x18Q \x01(\bR\afollows\x12*\n" +
-	"\x05probe\x18R \x01(\v2\x14.swarmweave.v1.ProbeR\x05probe\x12.\n" +
-	"\aanswers\x18S \x03(\v2\x14.swarmweave.v1.ProbeR\aanswers\x12\x18\n" +
-	"\aforgers\x18T \x03(\x06R\aforgers\x12\x1f\n" +
-	"\vpassed_over\x18x \x01(\x06R\n" +
-	"passedOver\x12\x14\n" +
-	"\x05exact\x18U \x01(\bR\x05exact\x12\x1d\n" +
-	"\n" +
-	"lacks_step\x18V \x01(\x04R\tlacksStep\x12)\n" +
-	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x121\n" +
-	"\aresults\x18E \x03(\v2\x17.swarmweave.v1.PositionR\aresults\x12\x1f\n" +
+	"\aparting\x18H \x01(\bR\aparting\x12)\n" +
+	"\x05spans\x18K \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1f\n" +
 	"\vmakes_first\x18L \x01(\bR\n" +
-	"makesFirst\x12\x19\n" +
-	"\amending\x18\xa0\x01 \x01(\bR\amending\x12$\n" +
-	"\rknows_archive\x18\xa1\x01 \x01(\bR\fknowsArchive\"\xdd\x01\n" +
+	"makesFirst\x12$\n" +
+	"\rknows_archive\x18\xa1\x01 \x01(\bR\fknowsArchive\x12*\n" +
+	"\x05saves\x18\xac\x02 \x03(\v2\x13.swarmweave.v1.SaveR\x05saves\x121\n" +
+	"\averdict\x18\xad\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\averdict\x12\x1b\n" +
+	"\bcomputes\x18\xae\x02 \x01(\bR\bcomputes\x12\x1d\n" +
+	"\tfinishing\x18\xaf\x02 \x01(\bR\tfinishing\x12$\n" +
+	"\rcannot_replay\x18\xb0\x02 \x01(\bR\fcannotReplay\x12\x13\n" +
+	"\x04full\x18\xb1\x02 \x01(\bR\x04full\x12.\n" +
+	"\x06sketch\x18\xb2\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x125\n" +
+	"\tobjection\x18\xb3\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +
@@ -1491,27 +1369,24 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xb8\x05\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xe9\x04\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
-	"\barchives\x18G \x03(\v2\x1a.swarmweave.v1.ArchiveCopyR\barchives\x12\x1f\n" +
-	"\vsave_wanted\x18H \x01(\bR\n" +
-	"saveWanted\x12\x18\n" +
-	"\astalled\x18I \x01(\bR\astalled\x12/\n" +
-	"\x06undone\x18J \x03(\v2\x17.swarmweave.v1.SnapshotR\x06undone\x12!\n" +
-	"\fresult_bytes\x18\x02 \x01(\x04R\vresultBytes\x12/\n" +
-	"\asources\x18\x03 \x03(\v2\x15.swarmweave.v1.SourceR\asources\x12\x1b\n" +
-	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x12-\n" +
-	"\x05spare\x18\x05 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05spare\x12+\n" +
-	"\x05fresh\x18< \x01(\v2\x15.swarmweave.v1.SourceR\x05fresh\x12\x12\n" +
-	"\x04tied\x18= \x01(\bR\x04tied\x120\n" +
-	"\adispute\x18> \x01(\v2\x16.swarmweave.v1.DisputeR\adispute\x12\x1a\n" +
-	"\bsketched\x18? \x01(\bR\bsketched\x12\x1d\n" +
+	"\barchives\x18G \x03(\v2\x1a.swarmweave.v1.ArchiveCopyR\barchives\x12!\n" +
+	"\fresult_bytes\x18\x02 \x01(\x04R\vresultBytes\x12\x1b\n" +
+	"\tsafe_step\x18\x04 \x01(\x04R\bsafeStep\x127\n" +
+	"\vcheckpoints\x18\xac\x02 \x03(\v2\x14.swarmweave.v1.NamedR\vcheckpoints\x12\x17\n" +
+	"\x06floors\x18\xad\x02 \x03(\x04R\x06floors\x12=\n" +
+	"\vappointment\x18\xae\x02 \x01(\v2\x1a.swarmweave.v1.AppointmentR\vappointment\x12'\n" +
+	"\x0fsaves_each_step\x18\xaf\x02 \x01(\bR\rsavesEachStep\x12\x1d\n" +
+	"\tcustodian\x18\xb0\x02 \x01(\bR\tcustodian\x12*\n" +
+	"\x04take\x18\xb1\x02 \x01(\v2\x15.swarmweave.v1.SourceR\x04take\x12\"\n" +
+	"\fdisagreed_in\x18\xb2\x02 \x01(\x06R\vdisagreedIn\x12=\n" +
 	"\n" +
-	"save_every\x18n \x01(\x04R\tsaveEvery\x12!\n" +
-	"\fmost_results\x18o \x01(\x04R\vmostResults\x125\n" +
-	"\x06strays\x18\xa0\x01 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x06straysB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"custodians\x18\xb3\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\n" +
+	"custodians\x12\x1b\n" +
+	"\breleased\x18\xb4\x02 \x01(\bR\breleasedB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once
@@ -1525,54 +1400,59 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),      // 0: swarmweave.v1.Position
 	(*Mark)(nil),          // 1: swarmweave.v1.Mark
 	(*Rollback)(nil),      // 2: swarmweave.v1.Rollback
-	(*Dispute)(nil),       // 3: swarmweave.v1.Dispute
-	(*Waiver)(nil),        // 4: swarmweave.v1.Waiver
-	(*Span)(nil),          // 5: swarmweave.v1.Span
-	(*Snapshot)(nil),      // 6: swarmweave.v1.Snapshot
-	(*Probe)(nil),         // 7: swarmweave.v1.Probe
-	(*Standing)(nil),      // 8: swarmweave.v1.Standing
-	(*Source)(nil),        // 9: swarmweave.v1.Source
-	(*ArchiveCopy)(nil),   // 10: swarmweave.v1.ArchiveCopy
-	(*Advice)(nil),        // 11: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 12: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),        // 13: swarmweave.v1.Sketch
+	(*Waiver)(nil),        // 3: swarmweave.v1.Waiver
+	(*Span)(nil),          // 4: swarmweave.v1.Span
+	(*Snapshot)(nil),      // 5: swarmweave.v1.Snapshot
+	(*Save)(nil),          // 6: swarmweave.v1.Save
+	(*Verdict)(nil),       // 7: swarmweave.v1.Verdict
+	(*Appointment)(nil),   // 8: swarmweave.v1.Appointment
+	(*Named)(nil),         // 9: swarmweave.v1.Named
+	(*Standing)(nil),      // 10: swarmweave.v1.Standing
+	(*Source)(nil),        // 11: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),   // 12: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),        // 13: swarmweave.v1.Advice
+	(*Source_Holder)(nil), // 14: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),        // 15: swarmweave.v1.Sketch
+	(Checkpoint_Basis)(0), // 16: swarmweave.v1.Checkpoint.Basis
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
-	5,  // 0: swarmweave.v1.Dispute.earlier:type_name -> swarmweave.v1.Span
-	13, // 1: swarmweave.v1.Snapshot.sketch:type_name -> swarmweave.v1.Sketch
-	6,  // 2: swarmweave.v1.Probe.snapshot:type_name -> swarmweave.v1.Snapshot
-	13, // 3: swarmweave.v1.Probe.sketch:type_name -> swarmweave.v1.Sketch
-	0,  // 4: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	6,  // 5: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	6,  // 6: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	6,  // 7: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	7,  // 8: swarmweave.v1.Standing.probe:type_name -> swarmweave.v1.Probe
-	7,  // 9: swarmweave.v1.Standing.answers:type_name -> swarmweave.v1.Probe
-	5,  // 10: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	0,  // 11: swarmweave.v1.Standing.results:type_name -> swarmweave.v1.Position
-	6,  // 12: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	12, // 13: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	12, // 14: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 15: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 16: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	10, // 17: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	6,  // 18: swarmweave.v1.Advice.undone:type_name -> swarmweave.v1.Snapshot
-	9,  // 19: swarmweave.v1.Advice.sources:type_name -> swarmweave.v1.Source
-	6,  // 20: swarmweave.v1.Advice.spare:type_name -> swarmweave.v1.Snapshot
-	9,  // 21: swarmweave.v1.Advice.fresh:type_name -> swarmweave.v1.Source
-	3,  // 22: swarmweave.v1.Advice.dispute:type_name -> swarmweave.v1.Dispute
-	12, // 23: swarmweave.v1.Advice.strays:type_name -> swarmweave.v1.Source.Holder
-	12, // 24: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	5,  // 0: swarmweave.v1.Save.snapshot:type_name -> swarmweave.v1.Snapshot
+	15, // 1: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 2: swarmweave.v1.Verdict.compared:type_name -> swarmweave.v1.Snapshot
+	11, // 3: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
+	11, // 4: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
+	15, // 5: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
+	16, // 6: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	0,  // 7: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	5,  // 8: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	5,  // 9: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	5,  // 10: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	4,  // 11: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	6,  // 12: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
+	7,  // 13: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
+	15, // 14: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
+	7,  // 15: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
+	5,  // 16: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	14, // 17: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	14, // 18: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 19: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 20: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	12, // 21: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	9,  // 22: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
+	8,  // 23: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
+	11, // 24: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
+	14, // 25: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
+	14, // 26: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -1580,6 +1460,7 @@ func file_swarmweave_v1_state_proto_init() {
 	if File_swarmweave_v1_state_proto != nil {
 		return
 	}
+	file_swarmweave_v1_checkpoint_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1587,7 +1468,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,9 +40,13 @@ type Config struct {
 	Invite identity.Invite
 	// Authority makes the peer an archive, which needs no ticket in its invite. A volunteer has none.
 	Authority *identity.Authority
-	Dir       string
-	Name      string
-	Port      int
+	// Script, in an archive, runs the training script once, for the socket in a folder. It is nil in one that only stores.
+	Script func(ctx context.Context, dir string) error
+	// HistoryBytes bounds an archive's older checkpoints. If it is nil, the disk's room does.
+	HistoryBytes *uint64
+	Dir          string
+	Name         string
+	Port         int
 	// Bind, unless it is nil, is the only address of the machine that the peer uses.
 	Bind net.IP
 	// Announce has the HOST:PORTs from which a provider forwards to Port.
@@ -90,7 +94,6 @@ type Peer struct {
 	sender  pacing.Sender
 	reporter
 	piping
-	coding
 
 	pace      *pb.Pace
 	pacedAt   time.Time
@@ -104,12 +107,18 @@ type Peer struct {
 	flushedIn map[uint64]uint64    // by neighbour: the last step
 	inputs    map[uint64]*os.File  // by step
 	holding   *member.Result       // the open attempt's, once it is whole
-	state     holdings
-	probing   probing
+	state     *holdings
 	seen      history.Witness
 	dossier   dossier
 	suspended string // why, while it is
 	stranded  bool   // the ledger has lost a step that it has seen
+
+	openedAt time.Time
+	// traced is closed once the states of an earlier life have been traced in the ledger. They are then checked against their digests.
+	traced chan struct{}
+	// unadvised is set while the peer has such files, and no conductor has said whether it should stay.
+	unadvised    bool
+	readsResults bool // of an earlier life
 
 	countedSteps  uint64 // in this life
 	countedWeight float64
@@ -178,7 +187,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	if err := errors.Join(p.state.store.Check(), p.archivist.checkFolder()); err != nil {
 		return fmt.Errorf("cannot tell what this peer has saved (check its disk): %w", err)
 	}
-	atomicfile.Sweep(p.weightsPath())
+	atomicfile.Sweep(p.state.weightsPath)
 	p.openDossier()
 	earlierSteps := slices.Clone(p.dossier.steps)
 
@@ -214,7 +223,8 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 	p.running.Go(func() { p.keepBans(work) })
 	p.running.Go(func() { p.learnAddress(work) })
 	p.running.Go(func() { p.answerRings(work) })
-	p.running.Go(func() { p.serve(work, api) })
+	p.running.Go(func() { p.serve(work, api, p.state) })
+	p.running.Go(func() { p.state.keep(work) })
 	if p.archivist != nil {
 		p.running.Go(func() { p.archivist.keep(work) })
 	}

@@ -43,13 +43,12 @@ type reporter struct {
 	voidEpoch    uint64 // its schedules are for a recipe that has been replaced
 	introduce    bool
 	leaving      bool
-	refusal      string // why the last recipe that a trainer gave was refused
 }
 
 // report is the peer's clock. It reports at a steady beat, with traffic, and at once when there is news.
 func (p *Peer) report(ctx context.Context) {
 	select { // so that the conductor learns at once of the snapshots of an earlier life
-	case <-p.state.traced:
+	case <-p.traced:
 	case <-time.After(tracePatience):
 	}
 	timer := time.NewTimer(0)
@@ -87,9 +86,9 @@ func (p *Peer) report(ctx context.Context) {
 
 func (p *Peer) tick(now time.Time) {
 	p.member.Tick(now)
-	wanted := p.state.Tick(now)
+	var wanted []uint64
 	if p.address == "" { // or no archive could copy a stage that is wholly behind NAT
-		wanted = append(wanted, p.state.Archives()...)
+		wanted = p.state.Archives()
 	}
 	p.connect(now, wanted)
 	if p.pace.GetKeeper() && p.busyAt.Equal(now) {
@@ -108,15 +107,15 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 	p.number++
 	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, AddressSeal: p.proof, Seen: p.seen.Latest(), Testimonies: p.dossier.show()}
 	report.Detour, report.RelayedNeighbours = p.detour, uint32(p.mesh.Relayed())
-	report.Leaving, report.Refusal = p.leaving || p.refusal != "", p.refusal
+	report.Leaving, report.Refusal = p.leaving || p.state.refusal != "", p.state.refusal
 	p.member.Report(now, report)
 	p.explainLackOfRoom(now, report)
-	report.Standing = p.state.Standing(now)
 	if p.archivist != nil {
-		report.Archive = p.archivist.summary()
+		report.Archive = p.archivist.summary(now)
+	} else {
+		report.Standing = p.state.Standing(now)
 	}
 	p.admitUnread(report)
-	p.showProbes(now, report)
 	if refusal := p.results.Quota.Refused(); refusal != nil {
 		report.OverLimitWithAside = new(uint64(refusal.AsideBytes))
 	}
@@ -210,7 +209,7 @@ func (p *Peer) part() {
 	}
 }
 
-func (p *Peer) isWilling() bool { return p.refusal == "" && !p.stranded }
+func (p *Peer) isWilling() bool { return p.state.refusal == "" && !p.stranded }
 
 // isForsaken says that no order is to be expected.
 func (p *Peer) isForsaken() bool {
@@ -218,14 +217,14 @@ func (p *Peer) isForsaken() bool {
 	if p.lines.News().LedgerIsOld {
 		heardAt = p.lines.LastOrderAt()
 	} else if heardAt.IsZero() {
-		heardAt = p.state.openedAt
+		heardAt = p.openedAt
 	}
 	return time.Since(heardAt) > partingSilence
 }
 
 // awaitAdvice waits until a peer that has restarted knows which states it has, and whether to stay. It is false if it gives up.
 func (p *Peer) awaitAdvice() bool {
-	isUnsure := func() bool { return p.isWilling() && (p.state.unadvised || !p.state.checked) }
+	isUnsure := func() bool { return p.isWilling() && (p.unadvised || !p.state.checked) }
 	if isUnsure() && !p.isForsaken() {
 		p.log.Info("leaving as soon as it is known whether the run's archive needs this peer's state; interrupt again to leave at once")
 	}

@@ -52,7 +52,7 @@ func (c *call) awaitOutcome(handIn string) (trainer.Reply, error) {
 		return reply, c.leftOut(receipt)
 	}
 	reply.Result, err = c.awaitResult(receipt)
-	if c.State != nil {
+	if c.State != nil && err == nil {
 		c.askForSave(&reply, receipt)
 	}
 	return reply, err
@@ -212,6 +212,10 @@ func measure(receipt *pb.Receipt, reading member.Reading) (damaged []int, square
 
 func (c *call) awaitBounds() (bounds *pb.Bounds, err error) {
 	err = c.await(func(time.Time) (bool, error) {
+		if c.archivist != nil {
+			bounds = c.archivist.settings.GetBounds()
+			return c.archivist.settings != nil, nil
+		}
 		s := c.member.Schedule()
 		if s != nil {
 			bounds = s.Bounds

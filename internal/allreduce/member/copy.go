@@ -15,11 +15,20 @@ type Copy struct {
 	Outcome
 	// IsReplayed marks a step's result, which is synced, and read again after a failed read. The others' files are Doubters.
 	IsReplayed bool
-	inflow     inflow
+	// IsPrivate keeps it from being served.
+	IsPrivate bool
+	inflow    inflow
+	index     *Copy // or nil
 }
 
 // AddCopy takes the file for the vector with this step and digest. It has the given chunks already.
 func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout vector.Layout, fingerprint vector.Fingerprint, have vector.Set) *Copy {
+	c := newCopy(step, digest, file, layout, fingerprint, have)
+	m.cache.copies = append(m.cache.copies, c)
+	return c
+}
+
+func newCopy(step uint64, digest vector.Digest, file File, layout vector.Layout, fingerprint vector.Fingerprint, have vector.Set) *Copy {
 	r := &Result{
 		File: file, source: source{layout: layout, reader: file, fingerprint: fingerprint}, step: step,
 		have: have, missing: layout.Chunks() - have.CountWithout(),
@@ -27,9 +36,7 @@ func (m *Member) AddCopy(step uint64, digest vector.Digest, file File, layout ve
 	if r.whole() {
 		r.digest = fingerprint.Digest()
 	}
-	c := &Copy{Outcome: Outcome{Receipt: &pb.Receipt{Step: step, Digest: digest[:], Values: uint64(layout.Values)}, result: r}}
-	m.cache.copies = append(m.cache.copies, c)
-	return c
+	return &Copy{Outcome: Outcome{Receipt: &pb.Receipt{Step: step, Digest: digest[:], Values: uint64(layout.Values)}, result: r}}
 }
 
 // DropCopy removes a copy, and its file unless Fetch has made that a step's result.
@@ -41,18 +48,17 @@ func (m *Member) DropCopy(c *Copy) {
 	}
 }
 
-// BeginReplayedSyncs returns the replayed results that the caller should sync. Their keepers may all be lost by now.
-func (m *Member) BeginReplayedSyncs() (due []*Result) {
-	for _, c := range m.cache.copies {
-		if r := c.Result(); r != nil && c.IsReplayed && r.BeginSync() {
-			due = append(due, r)
-		}
-	}
-	return due
-}
+// IsRefused reports whether the copy's file did not take the last chunk that arrived.
+func (c *Copy) IsRefused() bool { return c.result.isRefused }
+
+// EndSync is that of its Result, which may no longer be whole.
+func (c *Copy) EndSync(ok bool) { c.result.EndSync(ok) }
 
 // StopFetching takes back what was asked for a copy. A holder answers in order, so that would hold up the next fetch.
 func (m *Member) StopFetching(c *Copy) {
+	if c.index != nil {
+		m.StopFetching(c.index)
+	}
 	if c.fetch == nil || c.Result() != nil {
 		return
 	}
@@ -71,32 +77,13 @@ func (c *Copy) HeldBytes() int64 {
 	return c.result.layout.Offset(c.result.layout.Chunks() - c.result.missing)
 }
 
-// IsLackedBy reports whether a holder has told the fetch under way that it does not have the copy.
-func (c *Copy) IsLackedBy(id uint64) bool {
-	return c.fetch != nil && slices.ContainsFunc(c.fetch.holders, func(h *holder) bool { return h.id == id && h.lacks })
-}
-
-// AskFirst puts the holders that are heard ahead of the others, until each has been asked.
-// Every dead one in the line would hold a small result up for holderPatience.
-func (c *Copy) AskFirst(isHeard func(id uint64) bool) {
-	if c.fetch == nil || !slices.ContainsFunc(c.fetch.holders, func(h *holder) bool { return h.heardAt.IsZero() && isHeard(h.id) }) {
-		return
-	}
-	var heard, others []*holder
-	for _, h := range c.fetch.holders {
-		if h.given > 0 || isHeard(h.id) {
-			heard = append(heard, h)
-		} else {
-			others = append(others, h)
-		}
-	}
-	c.fetch.holders = append(heard, others...)
-}
-
-// FetchCopy is Fetch for a copy. The holders may change from call to call; the best come first.
+// FetchCopy is Fetch for a copy, and before that for its index. The holders may change from call to call; the best come first.
 func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []uint64, stalled time.Duration) {
 	if c.Result() != nil {
 		return nil, 0
+	}
+	if !c.adoptIndex() {
+		return m.FetchCopy(now, c.index, holders)
 	}
 	if c.fetch == nil || now.After(c.fetch.wantedUntil) {
 		c.fetch = m.newFetch(now, c.Receipt)
@@ -137,3 +124,6 @@ func (in *inflow) batch(now time.Time, c *Copy, holders int) int {
 	requests := max(1, holders) * requestsPerPeer / 2
 	return min(max(1, int(in.chunksPerS*aheadS)/requests), batchChunks)
 }
+
+// Fingerprint is that of a whole result, with which its file can become another copy.
+func (r *Result) Fingerprint() vector.Fingerprint { return r.fingerprint.Clone() }

@@ -2,9 +2,11 @@ package member
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -18,7 +20,10 @@ type Result struct {
 	OnDisk              bool
 	syncing, syncFailed bool
 	wasOnDisk           bool // until it was spoilt
+	isRefused           bool // its file did not take the last chunk
 	restored            bool // from an earlier life
+	// AskedAt is when another peer last wanted some of it.
+	AskedAt time.Time
 
 	source
 	step uint64
@@ -28,6 +33,7 @@ type Result struct {
 	have            vector.Set
 	missing         int
 	digest          vector.Digest
+	index           *indexFile // what its chunks must hash to, or nil
 }
 
 func newResult(storage Storage, layout vector.Layout, step, tag uint64) (*Result, error) {
@@ -63,18 +69,31 @@ func (r *Result) matches(receipt *pb.Receipt) bool {
 	return r.whole() && bytes.Equal(r.digest[:], receipt.Digest)
 }
 
+var errFalse = errors.New("the chunk is not the vector's")
+
 // add stores a chunk that the result lacks.
 func (r *Result) add(chunk int, data []byte) error {
-	if _, err := r.File.WriteAt(data, r.layout.Offset(chunk)); err != nil {
+	if r.fingerprint.Add(chunk, data); r.index != nil && r.fingerprint.Hash(chunk) != r.index.hash(chunk) {
+		return errFalse
+	}
+	_, err := r.File.WriteAt(data, r.layout.Offset(chunk))
+	if r.isRefused = err != nil; r.isRefused {
 		return err
 	}
-	r.fingerprint.Add(chunk, data)
 	r.decode(chunk, data)
 	r.have.Add(chunk)
 	if r.missing--; r.whole() {
-		r.digest = r.fingerprint.Digest()
+		r.digest = r.name()
 	}
 	return nil
+}
+
+// name is the digest of a whole result.
+func (r *Result) name() vector.Digest {
+	if index, ok := r.File.(*indexFile); ok {
+		return indexName(vector.HashOf(index.hashes))
+	}
+	return r.fingerprint.Digest()
 }
 
 // chunk reads a chunk, and forgets it if the file has damaged it.

@@ -41,7 +41,8 @@ type volunteer struct {
 
 	placingsPaidAt time.Time // when it will have its whole allowance of placings back
 
-	hasDetour bool // it is open
+	hasDetour bool   // it is open
+	detourIn  uint64 // the last step in which it was needed
 	measured  bool
 	probes    [2]probe    // by way: the link's last
 	traffic   *pb.Traffic // its latest
@@ -50,8 +51,6 @@ type volunteer struct {
 	roundTrip map[uint64]time.Duration
 	landmarks map[string]uint32
 	pursuit   pursuit
-	past      past
-	comparing comparing
 	ways      []*pb.Source_Holder // to the peers that it seeks
 	calls     []*pb.Source_Holder // for those that seek it
 	sitsOut   sittingOut

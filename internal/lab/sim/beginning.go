@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
-	"github.com/commonweal/swarmweave/internal/checkpoint/holder"
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
+	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -22,7 +22,8 @@ var wrongRecipe = fault{"@ has a trainer with another recipe", func(w *world, m 
 
 // A beginning is what the ledger and the judge know of the stages' first weights.
 type beginning struct {
-	firsts [mostStages]*pb.FirstWeights
+	recordsFirst bool // or else every trainer makes the same
+	firsts       [mostStages]*pb.FirstWeights
 	// offered has the weights of each offer, by its digest.
 	offered map[string]uint64
 	// named has all the weights that have been a stage's first.
@@ -31,43 +32,54 @@ type beginning struct {
 
 // firstModel is the one that a stage starts from. It has no weights while the ledger names none.
 func (w *world) firstModel(stage uint32) model {
-	m := model{at: &pb.Position{Stage: stage}, weights: uint64(stage) << 8}
-	if w.story == Beginning {
+	m := model{at: &pb.Position{Stage: stage}, weights: uint64(stage) << spareBits}
+	if w.recordsFirst {
 		m.weights = w.offered[string(w.firsts[stage].GetSnapshot().GetDigest())]
 	}
 	return m
 }
 
 // initialise makes a state of step 0. One that is to be saved counts only once it has been offered and loaded.
-func (t *trainer) initialise(leg holder.Leg) {
+func (t *trainer) initialise(leg replica.Leg) {
 	p, w := t.peer, t.peer.w
-	p.w.judge.gaveUp(p)
-	delete(w.judge.copiedAt, p.id)
-	p.holder.Loaded(nil)
+	w.judge.checkGivenUp(p, t.model, w.firstModel(leg.At.Stage))
+	t.replica.Loaded(leg)
 	if !leg.Save {
+		w.say(p.name, "makes the state of stage %d before step 1", leg.At.Stage)
 		t.model = w.firstModel(leg.At.Stage)
+		t.model.lineage = w.judge.newLineage(0)
 		return
 	}
 	t.model = model{}
-	made := model{at: leg.At, weights: w.Uint64() << 8}
-	saved := p.write(made)
+	made := model{at: leg.At, weights: w.Uint64() << spareBits}
+	saved := t.write(made)
 	if saved == nil {
 		return
 	}
 	w.offered[string(saved.Digest)] = made.weights
-	request := p.holder.Offer(saved.Snapshot)
+	request := t.replica.Offer(saved.Snapshot)
 	t.askAboutFirst(request, func() {
-		if !p.holder.Begins(saved.Snapshot) {
-			p.member.DropCopy(saved.Copy)
+		if !t.replica.Begins(saved.Snapshot) {
+			t.shelf.Drop(saved)
 			return
 		}
-		p.holder.Add(saved)
-		if kind := pick(w.dice, crash, crash, pause, cut, leave); w.climate == stormy && w.chance(0.5) {
+		t.replica.AddSaved(saved, t.sketch(made))
+		if kind := pick(w.dice, crash, crash, pause, cut, leave); w.story == Beginning && w.climate == stormy && w.chance(0.5) {
 			w.after(w.upTo(pick(w.dice, time.Millisecond, time.Second)), func() {
 				w.strikeOne(p.machine, fault{"@, which has made first weights, fails", kind}, w.upTo(w.calmAt))
 			})
 		}
 	})
+}
+
+// ask is for a leg. Stories that have no first weights in their ledger spend no time on it.
+func (t *trainer) ask(request *pb.FirstWeightsRequest) (isCurrent bool) {
+	if t.peer.w.recordsFirst {
+		t.askAboutFirst(request, func() {})
+		return false
+	}
+	t.replica.LearnFirst(request, &pb.FirstWeightsReply{Unrecorded: true})
+	return t.catchUp()
 }
 
 // askAboutFirst puts a request to the ledger, as package peer does, until it is answered.
@@ -80,7 +92,7 @@ func (t *trainer) askAboutFirst(request *pb.FirstWeightsRequest, then func()) {
 		}
 		reply := &pb.FirstWeightsReply{First: w.agreeOnFirst(request, p.name), DeadlineMs: w.settings.DeadlineMs}
 		t.think(w.ledger.latency(w.dice)+p.delay, func() {
-			p.holder.LearnFirst(request, reply)
+			t.replica.LearnFirst(request, reply)
 			then()
 			p.ring()
 		})
@@ -107,10 +119,10 @@ func (w *world) agreeOnFirst(request *pb.FirstWeightsRequest, author string) *pb
 // clear reports whether a call may compute on its state yet, or whether it never may.
 func (t *trainer) clear(c *call) (cleared, void bool) {
 	p, w := t.peer, t.peer.w
-	if w.story != Beginning || c.cleared {
+	if !w.recordsFirst || c.cleared {
 		return true, false
 	}
-	clearance := p.holder.Clear(c.model.at, c.model.start, w.now-c.beganAt)
+	clearance := t.replica.Clear(c.model.at, c.model.start, w.now-c.beganAt)
 	if request := clearance.Request; request != nil {
 		// A request for first weights that have given way meanwhile fixes nothing.
 		if named := w.firsts[request.Stage]; checkpoint.Same(request.Fix, named.GetSnapshot()) && !named.Fixed && w.now-c.beganAt <= w.deadline() {
@@ -118,7 +130,7 @@ func (t *trainer) clear(c *call) (cleared, void bool) {
 		}
 		t.askAboutFirst(request, func() {})
 	}
-	c.cleared = clearance == holder.Clearance{}
+	c.cleared = clearance == replica.Clearance{}
 	return c.cleared, clearance.Outdated
 }
 

@@ -34,6 +34,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv(trapVariable) != "" {
 		runTrappedCoordinator()
 	}
+	if os.Getenv(scriptVariable) != "" {
+		log.Fatal(runScript(context.Background()))
+	}
 	if os.Getenv(binaryVariable) == "" {
 		dir := testkit.Must(os.MkdirTemp("", "outside-"))
 		defer os.RemoveAll(dir)
@@ -50,8 +53,10 @@ type swarm struct {
 	*testing.T
 	ctx                  context.Context
 	dir, address, invite string
+	restored             string // the folder that has taken the place of the run's, if any
 	coordinator          *process
-	step                 uint64 // the last
+	step                 uint64             // the last
+	truth                map[uint64]float32 // by step: the weight that a learner should have
 }
 
 type process struct {
@@ -79,7 +84,7 @@ func newRun(t *testing.T, address string, flags ...string) *swarm {
 	testkit.Parallel(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testkit.Patience)
 	t.Cleanup(cancel)
-	s := &swarm{T: t, ctx: ctx, address: address, dir: testkit.Must(os.MkdirTemp("", "swarm-"))} // t.TempDir may be too long for a socket
+	s := &swarm{T: t, ctx: ctx, address: address, truth: map[uint64]float32{}, dir: testkit.Must(os.MkdirTemp("", "swarm-"))} // t.TempDir may be too long for a socket
 	t.Cleanup(func() { os.RemoveAll(s.dir) })
 	s.invite = s.say(append([]string{"init", "--dir=run", "--address=" + address, fmt.Sprint("--values=", values)}, flags...)...)
 	return s

@@ -1,0 +1,169 @@
+package peer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
+)
+
+const (
+	// After reading all its files, an archive rests for this many times as long, and at least for scrubEvery.
+	scrubRest  = 50
+	scrubEvery = 5 * time.Second
+	// A doubted file is given this long to be read again, before status shows that an export would do without it.
+	rereadingTakes = 3 * time.Second
+	// A failed write is reported for this long. A fetch that cannot write tries again well within that.
+	writeErrorLasts = 10 * time.Second
+)
+
+// A diskRecord is what an archive has seen of its disk.
+type diskRecord struct {
+	writeError error
+	failedAt   time.Time
+	// The files that are set aside as damaged.
+	states, results, others []*pb.Snapshot
+	doubtedAt               time.Time
+	exportStep              *uint64 // as last reported
+}
+
+func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < writeErrorLasts }
+
+func (d diskRecord) trouble() *pb.DiskTrouble {
+	trouble := &pb.DiskTrouble{DamagedFiles: uint32(len(d.states) + len(d.results) + len(d.others))}
+	for _, s := range d.states {
+		trouble.DamagedStep = max(trouble.DamagedStep, s.Step)
+	}
+	if d.isFailing() {
+		trouble.WriteError = d.writeError.Error()
+	}
+	return trouble
+}
+
+// An archivedFile tells its archive of a failed write, which the member would only try again.
+type archivedFile struct {
+	*checkpointstore.File
+	archivist *archivist
+}
+
+func (f archivedFile) WriteAt(chunk []byte, offset int64) (int, error) {
+	n, err := f.File.WriteAt(chunk, offset)
+	f.archivist.workDone++
+	return n, f.archivist.noteWrite(err)
+}
+
+// Seal is called without the lock.
+func (f archivedFile) Seal() error {
+	err := f.File.Seal()
+	f.archivist.mu.Lock()
+	defer f.archivist.mu.Unlock()
+	return f.archivist.noteWrite(err)
+}
+
+// storedFile is for any of an archive's files. Those that its scripts save are not wrapped.
+func storedFile(file member.File) *checkpointstore.File {
+	if wrapped, ok := file.(archivedFile); ok {
+		return wrapped.File
+	}
+	return file.(*checkpointstore.File)
+}
+
+// noteWrite returns its argument. The peer's lock must be held.
+func (a *archivist) noteWrite(err error) error {
+	if err != nil {
+		if !a.disk.isFailing() {
+			a.log.Error("cannot write, so new steps are not archived; check the archive's disk and its free space", "error", err)
+		}
+		a.disk.writeError, a.disk.failedAt = err, time.Now()
+	}
+	return err
+}
+
+// scrub reads all the archive's files again and again, so that damage is found while the peers can still mend it.
+func (a *archivist) scrub(ctx context.Context) {
+	for rest := time.Duration(0); sleep(ctx, rest); {
+		began := time.Now()
+		a.mu.Lock()
+		a.countDamage()
+		stages, records := slices.Clone(a.stages), a.copies.Records()
+		a.mu.Unlock()
+		for _, h := range stages {
+			a.scrubShelf(ctx, h.shelf)
+		}
+		a.scrubRecords(records)
+		rest = max(scrubEvery, scrubRest*time.Since(began))
+	}
+}
+
+func (a *archivist) scrubShelf(ctx context.Context, s *shelf.Shelf) {
+	items := func() []*shelf.Item { return slices.Concat(s.States(), s.Results()) }
+	a.mu.Lock()
+	all := items()
+	a.mu.Unlock()
+	for _, item := range all {
+		file := storedFile(item.File)
+		if ctx.Err() != nil || file.IsUnsealed() || file.ReadsBack() {
+			continue
+		}
+		a.mu.Lock()
+		if slices.Contains(items(), item) {
+			file.Doubt()
+			s.Drop(item)
+		}
+		a.mu.Unlock()
+	}
+}
+
+// scrubRecords writes the checkpoints' records again that are damaged, and removes the receipts of results that have gone.
+func (a *archivist) scrubRecords(records []*pb.Checkpoint) {
+	for _, record := range records {
+		_ = a.store.Checkpoints().Put(record) // a full disk shows by itself
+	}
+	receipts, _ := a.store.Receipts().All()
+	held := map[uint64]bool{} // by history
+	for _, at := range a.store.Results().List() {
+		held[at.History] = true
+	}
+	a.mu.Lock()
+	stages := a.stages[:a.copies.Stages()]
+	spare := slices.DeleteFunc(receipts, func(r *pb.Receipt) bool {
+		return held[r.History] || int(r.Stage) >= len(stages) || stages[r.Stage].shelf.Receipt(r.Step).GetHistory() == r.History
+	})
+	a.mu.Unlock()
+	for _, receipt := range spare {
+		a.store.Receipts().Remove(receipt)
+	}
+}
+
+// countDamage goes by the folder, so that a warning outlasts a restart, and ends when somebody has cleared the files.
+func (a *archivist) countDamage() {
+	damaged := a.store.Damaged()
+	a.disk.states, a.disk.results = damaged.Snapshots().List(), damaged.Results().List()
+	a.disk.others = damaged.Deposits().List()
+}
+
+// reread has a file read once more, which tells a failed read from damage. The peer's lock is held.
+func (a *archivist) reread(k kind, file *checkpointstore.File) {
+	a.disk.doubtedAt = time.Now()
+	a.unread.Add(1)
+	a.running.Go(func() {
+		defer a.unread.Add(-1)
+		a.restoreFile(a.working, k, file, true)
+	})
+}
+
+func (a *archivist) setDamagedAside(k kind, file *checkpointstore.File) {
+	path, err := file.SetAside(a.storeOf(a.store.Damaged(), k).Dir)
+	a.log.Error("set a damaged file aside, and will replace it if any peer can; check the archive's disk",
+		"stage", file.Snapshot.Stage, "step", file.Snapshot.Step, "path", path)
+	if err != nil {
+		a.log.Warn("could not move that file", "error", err)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.countDamage()
+}
