@@ -155,3 +155,14 @@ def test_a_recipe_that_is_too_large_is_refused_and_not_tried_again(swarm_of, ten
     _, ada = swarm_of(None, "ada")
     with pytest.raises(swarmweave.Error, match="join small tensors"):
         ada.check_recipe({"stage": 0, "tensors": [{"name": f"{i:0200}", "shape": [1]} for i in range(tensors)]})
+
+
+def test_a_peers_folder_may_begin_at_home_but_leaves_no_key_behind(swarm_of, tmp_path, monkeypatch):
+    swarm, *_ = swarm_of(4)
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    monkeypatch.chdir(tmp_path)
+    with swarmweave.Peer.start(swarm.invite, "~/peer", port=0, ask_router=False):
+        assert swarmweave.Peer.attach("~/peer").dir == tmp_path / "home" / "peer"
+    (tmp_path / "~" / "old").mkdir(parents=True)
+    with pytest.raises(swarmweave.Error, match=r"move \./~/old to"):
+        swarmweave.Peer.start(swarm.invite, "~/old")
