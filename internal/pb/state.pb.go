@@ -759,8 +759,10 @@ type Standing struct {
 	// Its disk has no room for another state.
 	Full bool `protobuf:"varint,305,opt,name=full,proto3" json:"full,omitempty"`
 	// Only from an archive: the sketch of its trainer's state, and its verdict against a checkpoint that it has audited.
-	Sketch        *Sketch  `protobuf:"bytes,306,opt,name=sketch,proto3" json:"sketch,omitempty"`
-	Objection     *Verdict `protobuf:"bytes,307,opt,name=objection,proto3" json:"objection,omitempty"`
+	Sketch    *Sketch  `protobuf:"bytes,306,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Objection *Verdict `protobuf:"bytes,307,opt,name=objection,proto3" json:"objection,omitempty"`
+	// As a custodian, it cannot get the newest checkpoint or a result since. Its trainer may have passed those.
+	Lacking       bool `protobuf:"varint,308,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +942,13 @@ func (x *Standing) GetObjection() *Verdict {
 		return x.Objection
 	}
 	return nil
+}
+
+func (x *Standing) GetLacking() bool {
+	if x != nil {
+		return x.Lacking
+	}
+	return false
 }
 
 // A Source is a snapshot, and some of the peers that hold it.
@@ -1334,7 +1343,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x125\n" +
 	"\x05basis\x18\x04 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12\x10\n" +
-	"\x03own\x18\x05 \x01(\bR\x03own\"\xa4\x06\n" +
+	"\x03own\x18\x05 \x01(\bR\x03own\"\xbf\x06\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1358,7 +1367,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\rcannot_replay\x18\xb0\x02 \x01(\bR\fcannotReplay\x12\x13\n" +
 	"\x04full\x18\xb1\x02 \x01(\bR\x04full\x12.\n" +
 	"\x06sketch\x18\xb2\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x125\n" +
-	"\tobjection\x18\xb3\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\"\xdd\x01\n" +
+	"\tobjection\x18\xb3\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\x12\x19\n" +
+	"\alacking\x18\xb4\x02 \x01(\bR\alacking\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +

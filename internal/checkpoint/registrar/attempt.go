@@ -100,8 +100,8 @@ func (s *stage) hasState(p *Peer) bool {
 }
 
 func (l *line) tick(now time.Time) {
-	if l.accept(); l.writing != nil {
-		return
+	if l.accept(); l.writing != nil || slices.ContainsFunc(l.waivers(), l.isRewind) {
+		return // a newer checkpoint would have the one deleted that the run is about to go back to
 	}
 	if step := l.dueStep(now); step != l.step {
 		l.open(step)

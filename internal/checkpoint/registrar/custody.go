@@ -166,7 +166,7 @@ func (s *stage) isTaking(heir, from *Peer) bool {
 		step, has := Reach(p.Standing, s.index)
 		return has && !s.isBehind(step)
 	}
-	return !heir.Stuck && !heir.Full && !leadsOn(heir) && s.isBehind(0) && len(s.stayers()) == 0 && !slices.ContainsFunc(staying, leadsOn)
+	return !heir.isHeldUp() && !heir.Full && !leadsOn(heir) && s.isBehind(0) && len(s.stayers()) == 0 && !slices.ContainsFunc(staying, leadsOn)
 }
 
 // releases reports whether no checkpoint wants anything more of a finishing trainer.

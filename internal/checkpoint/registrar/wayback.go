@@ -28,6 +28,8 @@ type stall struct {
 	shown           *pb.ArchiveGlance_Loss
 }
 
+func (p *Peer) isHeldUp() bool { return p.Stuck || p.Lacking }
+
 // spans are the steps whose states those who answer can make from checkpoints that anybody may load.
 func (s *stage) spans(now time.Time) (spans []*pb.Span) {
 	var stuckAt uint64
@@ -40,7 +42,7 @@ func (s *stage) spans(now time.Time) (spans []*pb.Span) {
 		if p.MakesFirst || Holds(p.Standing, s.first) {
 			spans = append(spans, &pb.Span{})
 		}
-		if p.Stuck && s.hasState(p) && s.isBehind(p.Trainer.Step) { // a custodian is stuck too, though its trainer has passed what is lost
+		if p.Stuck && s.hasState(p) {
 			spans, stuckAt = append(spans, &pb.Span{FromStep: p.Trainer.Step, ToStep: p.Trainer.Step}), max(stuckAt, p.Trainer.Step)
 		}
 	}
@@ -73,7 +75,7 @@ func (l *line) watch(now time.Time) {
 			s.hungAt = now
 		}
 		was := s.shown
-		if s.shown = nil; !slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.Stuck }) {
+		if s.shown = nil; !slices.ContainsFunc(s.peers, (*Peer).isHeldUp) {
 			continue
 		}
 		reach, found := l.furthest(s.spans(now))
@@ -95,7 +97,7 @@ func (s *stage) describe(now time.Time) *pb.ArchiveGlance_Loss {
 		At: &pb.Position{Stage: s.index, Step: s.reach}, AllStages: s.config.Pipelined, Counting: s.view.Incomplete || now.Sub(s.reachAt) < takes,
 	}
 	loss.Counting = loss.Counting || slices.ContainsFunc(s.peers, func(p *Peer) bool {
-		return p.Archive && !p.Stuck && !p.Full && (len(p.Spans) > 0 || p.Fetching != nil)
+		return p.Archive && !p.isHeldUp() && !p.Full && (len(p.Spans) > 0 || p.Fetching != nil)
 	})
 	for _, m := range s.receipts[s.changedAt()].GetMembers() {
 		if find(s.stock, m.Id) == nil {
@@ -139,16 +141,38 @@ func (l *line) waivers() []*pb.Waiver {
 func (r *Registrar) Rollback(stage int) (_ *pb.Rollback, rewinds bool) {
 	s := r.stages[stage]
 	for _, w := range s.waivers() {
-		isSpent := slices.ContainsFunc(s.rollbacks(), func(b *pb.Rollback) bool { return b.AtStep > w.LastStep })
-		// The word for a stall lapses with it. A checkpoint that is not settled is replayed to, so its results must be there.
-		isOffered := proto.Equal(w, s.shown.GetWaiver()) && w.LastStep == s.changedAt()
-		record := s.at(w.ToStep)
-		isCheckpoint := w.ToStep == 0 || record.GetSettled() || (record != nil && w.ToStep >= s.floor)
-		if w.Stage == s.index && !isSpent && w.ToStep < s.decided() && (isOffered || (w.Rewinds && isCheckpoint)) {
+		isOffered := proto.Equal(w, s.shown.GetWaiver()) && w.LastStep == s.changedAt() // the word for a stall lapses with it
+		if w.Stage == s.index && s.isOpen(w) && (isOffered || (s.isRewind(w) && s.writing == nil)) {
 			return &pb.Rollback{ToStep: w.ToStep, AtStep: s.decided() + 1}, w.Rewinds
 		}
 	}
 	return nil, false
+}
+
+// isOpen reports whether a word has yet to be carried out.
+func (l *line) isOpen(w *pb.Waiver) bool {
+	return w.ToStep < l.decided() && !slices.ContainsFunc(l.rollbacks(), func(b *pb.Rollback) bool { return b.AtStep > w.LastStep })
+}
+
+// isRewind reports whether a word is to go back to a checkpoint that nobody is about to delete: one from the floor on, or an
+// older one that an archive has. One that is not settled is replayed to, so its results must be there.
+func (l *line) isRewind(w *pb.Waiver) bool {
+	record := l.at(w.ToStep)
+	isGoing := func(s *stage) bool {
+		keeps := func(p *Peer) bool {
+			return (w.ToStep == 0 && p.MakesFirst) || (p.Archive && Holds(p.Standing, s.fileAt(w.ToStep)))
+		}
+		return w.ToStep < s.floor && ((record != nil && !record.Settled) || !slices.ContainsFunc(s.stock, keeps))
+	}
+	return w.Rewinds && l.isOpen(w) && (w.ToStep == 0 || record != nil) && !slices.ContainsFunc(l.members, isGoing)
+}
+
+// fileAt is what a present checkpoint names, or else the first weights, or nil.
+func (s *stage) fileAt(step uint64) *pb.Snapshot {
+	if record := s.at(step); record != nil {
+		return snapshotOf(step, s.fileIn(record))
+	}
+	return s.first
 }
 
 // heldSteps are those of the present checkpoints whose file of this stage somebody has, in order.
@@ -156,11 +180,7 @@ func (s *stage) heldSteps() []uint64 {
 	held := map[uint64]bool{}
 	for _, p := range s.stock {
 		for _, saved := range p.Saved {
-			file := s.first
-			if record := s.at(saved.Step); record != nil {
-				file = snapshotOf(record.Step, s.fileIn(record))
-			}
-			if file != nil && Holds(p.Standing, file) {
+			if file := s.fileAt(saved.Step); Holds(p.Standing, file) {
 				held[file.Step] = true
 			}
 		}

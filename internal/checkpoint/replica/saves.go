@@ -19,6 +19,7 @@ type duty struct {
 	// lastAsked is the last step of which it was asked for any save.
 	lastAsked   uint64
 	lastAskedAt time.Time
+	savings     []saving
 	// second is its second computation of the appointed step, which is on no shelf.
 	second    *shelf.Item
 	comparing *Comparison
@@ -77,7 +78,8 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 	isReplayed := r.journey.isAgain && r.lineage.toldUpTo < step
 	r.lineage.toldUpTo, r.journey.isAdrift = max(r.lineage.toldUpTo, step), false
 	if want := r.lacked(); want.step == step && (isReplayed || !want.isSecond) {
-		if d.asked, d.askedAt, d.lastAsked = want, now, step; want.isSecond && !r.isArchive {
+		r.ask(now, step)
+		if d.asked, d.askedAt = want, now; want.isSecond && !r.isArchive {
 			r.owe(back, step, math.MaxUint64)
 		}
 		return true, false
@@ -87,8 +89,10 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 		return false, false
 	}
 	mayWait = !isAudited && slices.ContainsFunc(r.shelf.Saves(), func(i *shelf.Item) bool { return i.SizeBytes >= checkpoint.LargeBytes })
-	if d.lastAsked, d.lastAskedAt = step, now; mayWait {
-		d.lastAskedAt = time.Time{} // it is not under way
+	if mayWait {
+		d.lastAsked, d.lastAskedAt = step, time.Time{} // it is not under way
+	} else {
+		r.ask(now, step)
 	}
 	return true, mayWait
 }
@@ -101,14 +105,35 @@ func (r *Replica) wantsSaveAsItIs(now time.Time, step uint64) bool {
 		return false
 	case r.wanted(now) == request{step: step}:
 		if d.lastAsked == step && now.Sub(d.lastAskedAt) < r.patience() {
-			return false // it is under way, and a second file of one computation would pass for a second computation
+			return false // it is under way
 		}
 		d.asked, d.askedAt = request{step: step}, now
 	case !r.shelf.Advice().SavesEachStep, d.lastAsked == step, r.shelf.Saved(d.stage, step) != nil, r.isUnchanged(step):
 		return false
 	}
-	d.lastAsked, d.lastAskedAt = step, now
+	r.ask(now, step)
 	return true
+}
+
+// A saving is a save that the trainer was asked for, and has not brought.
+type saving struct {
+	step    uint64
+	askedAt time.Time
+}
+
+func (r *Replica) ask(now time.Time, step uint64) {
+	d := &r.duty
+	d.savings = slices.DeleteFunc(d.savings, func(s saving) bool { return now.Sub(s.askedAt) >= r.patience() })
+	d.lastAsked, d.lastAskedAt, d.savings = step, now, append(d.savings, saving{step, now})
+}
+
+// brought notes a save, and reports whether it is the last of its step that was asked for. No file says of which computation it is.
+func (d *duty) brought(step uint64) (isLast bool) {
+	isOfStep := func(s saving) bool { return s.step == step }
+	if i := slices.IndexFunc(d.savings, isOfStep); i >= 0 {
+		d.savings = slices.Delete(d.savings, i, i+1)
+	}
+	return !slices.ContainsFunc(d.savings, isOfStep)
 }
 
 // isUnchanged reports whether a step is known to have left the state as it was. Its save would only push a useful one out.
@@ -122,7 +147,7 @@ func (r *Replica) AddSaved(item *shelf.Item, sketch *pb.Sketch) {
 	r.Use()
 	d, l := &r.duty, &r.lineage
 	isOfStage := item.Stage == d.stage
-	first := r.shelf.Saved(item.Stage, item.Step)
+	first, isLast := r.shelf.Saved(item.Stage, item.Step), isOfStage && d.brought(item.Step)
 	switch {
 	case isOfStage && l.toldUpTo < item.Step && item.Step <= l.gaveUpAt && !r.journey.isAgain: // of the state that it has given up
 		r.shelf.Drop(item)
@@ -131,7 +156,7 @@ func (r *Replica) AddSaved(item *shelf.Item, sketch *pb.Sketch) {
 		if isOfStage && sketch != nil {
 			l.sketches[item.Step] = sketch
 		}
-	case isOfStage && d.asked == request{item.Step, true} && d.second == nil:
+	case isLast && d.asked == request{item.Step, true} && d.second == nil:
 		if d.second = item; checkpoint.Same(first.Snapshot, item.Snapshot) && d.owed.why == back {
 			d.owed = errand{}
 		}

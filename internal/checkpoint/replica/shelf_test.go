@@ -40,7 +40,7 @@ func TestACustodianSaysWhereALostResultEndsItsSpan(t *testing.T) {
 	r.commit(20)
 	r.name(16)
 	r.advice.Custodian = true
-	if r.wait(5 * time.Second); !r.standing().Stuck || r.standing().Spans[0].ToStep != 18 {
+	if r.wait(5 * time.Second); !r.standing().Lacking || r.standing().Spans[0].ToStep != 18 {
 		t.Errorf("it reports %v", r.standing())
 	}
 }

@@ -104,7 +104,8 @@ func (s *stage) canDeposit(now time.Time, report *pb.Report, evenIfBehind, isGiv
 	}
 	// It learns of a commit with the next deposit, at the latest. So one that keeps up may lack the last.
 	keepsUp := reach+1+s.last.Aborts() >= s.last.GetStep()
-	return !standing.Stuck && (!fails || !mayHaveFailed) && (keepsUp || evenIfBehind)
+	isHeldUp := standing.Lacking && reach+s.last.Aborts() < s.last.GetStep()
+	return !isHeldUp && (!fails || !mayHaveFailed) && (keepsUp || evenIfBehind)
 }
 
 func (s *stage) sourceOf(r *pb.Receipt) *pb.Source {

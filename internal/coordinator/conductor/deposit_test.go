@@ -78,7 +78,7 @@ func TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult(t *testing.T) {
 func TestNoCommitWaitsForAnArchiveThatCannotTakeItsResult(t *testing.T) {
 	for name, spoil := range map[string]func(*pb.ArchiveReport){
 		"has no copy":     func(r *pb.ArchiveReport) { r.Stages[0].Spans = nil },
-		"is stuck":        func(r *pb.ArchiveReport) { r.Stages[0].Stuck = true },
+		"lacks a result":  func(r *pb.ArchiveReport) { r.Stages[0].Lacking, r.Stages[0].Spans[0].ToStep = true, 19 },
 		"cannot write":    func(r *pb.ArchiveReport) { r.Trouble = &pb.DiskTrouble{WriteError: "full"} },
 		"gets no chunk":   func(r *pb.ArchiveReport) { r.FailingDeposits = []uint32{0} },
 		"has gone silent": nil,

@@ -111,7 +111,7 @@ func (w *world) describeAdvice(a *pb.Advice) string {
 // describeStanding leaves out what other lines tell.
 func describeStanding(s *pb.Standing) string {
 	return strings.Join(marked([]mark{
-		{s.GetStuck(), fmt.Sprintf("stuck after step %d with %v", s.GetTrainer().GetStep(), s.GetSpans())}, {s.GetCannotReplay(), "unable to replay"},
+		{s.GetStuck(), fmt.Sprintf("stuck after step %d with %v", s.GetTrainer().GetStep(), s.GetSpans())}, {s.GetLacking(), fmt.Sprintf("lacking, with %v", s.GetSpans())}, {s.GetCannotReplay(), "unable to replay"},
 		{s.GetFull(), "full"}, {s.GetFinishing(), "finishing"}, {s.GetParting(), "parting"},
 	}), ", ")
 }

@@ -337,10 +337,10 @@ func (j *judge) objected(objection *pb.Verdict) {
 	w, at := j.w, objection.Compared
 	w.tally.Objections++
 	j.disturbances = append(j.disturbances, span{w.now, w.now + 2*w.deadline()})
-	next := w.ledger.receipt(int(at.Stage), at.Step+1)
+	next := &pb.Receipt{Stage: at.Stage, Step: at.Step + 1}
 	isWrong := func(n *named) bool { return n.data == nil || !n.model().is(j.modelAfter(at.Stage, n.step)) }
-	isUnsound := func(party *pb.Volunteer) bool { return party.Id != w.archive.id && !j.isSound(party.Id, next) }
-	hasCause := slices.ContainsFunc(j.named[at.Stage], isWrong) || slices.ContainsFunc(next.GetTie(), isUnsound) || w.archive.habits.slips > 1
+	isUnsound := func(v vote) bool { return v.by != w.archive.id && !j.isSound(v.by, next) }
+	hasCause := slices.ContainsFunc(j.named[at.Stage], isWrong) || slices.ContainsFunc(j.votes[stepKey{at.Stage, next.Step}], isUnsound) || w.archive.habits.slips > 1
 	if !w.hasScript || !(hasCause || w.round >= roundingSteps) {
 		j.violate(onlyAnAlarm, "the run is paused for an objection to step %d, though no volunteer has erred", at.Step)
 	}

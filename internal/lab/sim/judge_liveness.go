@@ -77,7 +77,7 @@ func (j *judge) wantsCheckpoint(stage uint32) *want {
 	return nil
 }
 
-// wantsCopies has all that the faults have left of what a stage needs made good, but for the steps that are still on their way.
+// wantsCopies has all that the faults have left, and that leads anywhere, of what a stage needs made good, but for the steps that are still on their way.
 func (j *judge) wantsCopies(stage uint32) *want {
 	w := j.w
 	holders := len(w.crew(stage))
@@ -95,7 +95,7 @@ func (j *judge) wantsCopies(stage uint32) *want {
 				disks[f.machine] = true
 			}
 		}
-		if p.step <= j.lastStormyRound+1 && p.isAmong(files) && len(disks) < min(copiesOnDisk, holders) {
+		if p.step <= j.lastStormyRound+1 && p.isAmong(files) && j.leadsTo(stage, p.step, files) && len(disks) < min(copiesOnDisk, holders) {
 			return &want{stateKept, fmt.Sprintf("a file of step %d (a state: %v), which stage %d needs, is on %d disks", p.step, p.isState, stage, len(disks))}
 		}
 	}

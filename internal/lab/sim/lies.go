@@ -38,6 +38,7 @@ var lies = []lie{
 	{"its trainer has the last step", (*forger).claimLastStep},
 	{"its disk leads to the last step", (*forger).claimSpan},
 	{"it is stuck", func(_ *forger, s *pb.Standing) { s.Stuck = true }},
+	{"it lacks a result", func(_ *forger, s *pb.Standing) { s.Lacking = true }},
 	{"it computes", func(_ *forger, s *pb.Standing) { s.Computes = true }},
 	{"it is finishing", func(_ *forger, s *pb.Standing) { s.Finishing = s.AgeMs/2000%2 == 0 }},
 	{"it cannot replay", func(_ *forger, s *pb.Standing) { s.CannotReplay = true }},

@@ -203,7 +203,7 @@ var plantedArchiveBugs = []plantedBug{
 		{"../checkpoint/shelf/fetch.go", "back != nil && back.ToStep != step {", "back != nil && back.ToStep > step {"},
 	}},
 	{"a stage never rolls back", []edit{
-		{"../checkpoint/registrar/wayback.go", "(isOffered || (w.Rewinds && isCheckpoint))", "(isOffered && w.Rewinds && isCheckpoint)"},
+		{"../checkpoint/registrar/wayback.go", "(isOffered || (s.isRewind(w)", "(isOffered && (s.isRewind(w)"},
 	}},
 	{"a receipt forgets the earlier rollbacks", []edit{
 		{"../coordinator/conductor/decide.go", "Rollbacks: s.last.GetRollbacks(),", ""},
