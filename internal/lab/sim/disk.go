@@ -26,6 +26,8 @@ type file struct {
 	// synced is what the file held when it was last synced, or nil.
 	synced  []byte
 	removed bool
+	// failedSync means that it will never count as on disk: a second sync would prove nothing.
+	failedSync bool
 	// missedAt is when the judge first found that a fault had destroyed it.
 	missedAt time.Duration
 	// setAside means that an archive has moved it out of its own reach.
@@ -94,6 +96,7 @@ func (f *file) isDamaged() bool {
 // keep syncs the file, and reports whether that worked.
 func (f *file) keep() bool {
 	if f.removed || f.machine.isFull() {
+		f.failedSync = true
 		return false
 	}
 	f.synced, f.checksums = bytes.Clone(f.data), nil
@@ -102,6 +105,9 @@ func (f *file) keep() bool {
 }
 
 func (m *machine) isFull() bool { return m.w.now < m.fullUntil }
+
+// wasFull reports whether its peer may still say so.
+func (m *machine) wasFull() bool { return m.fullUntil > 0 && m.w.now < m.fullUntil+11*time.Second }
 
 // refusesBytes is true of some writes to a full disk; memory takes the others.
 func (m *machine) refusesBytes() bool { return m.isFull() && m.w.chance(0.3) }

@@ -33,7 +33,7 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 	})
 	for _, drop := range drops {
 		p := w.running(drop.Id)
-		if p != nil && !p.isForger() && !p.leaving && p.trainer.backIn != 0 && r.Step >= p.trainer.backIn+backWithinRounds && !j.isStillAbsent(r, drop, &p.trainer) {
+		if p != nil && !p.isForger() && !p.leaving && p.trainer.backIn != 0 && r.Step >= p.trainer.backIn+backWithinRounds && !j.isStillAbsent(r, drop, &p.trainer) && !j.isStranded(r, drop) {
 			j.violate(progress, "%s is dropped from step %d, though it has been well since round %d: %s", p.name, r.Step, p.trainer.backIn, drop.Detail)
 		}
 	}
@@ -61,6 +61,13 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 			j.violate(nobodyLeft, "%s is dropped from step %d amid mere %s: %s", w.nameOf(drop.Id), r.Step, w.climate, drop.Detail)
 		}
 	}
+}
+
+// isStranded reports whether a peer is left out for want of a state that the faults have destroyed.
+func (j *judge) isStranded(r *pb.Receipt, drop *pb.Drop) bool {
+	p := j.w.running(drop.Id)
+	lacksIt := p.trainer.model.at == nil || p.trainer.model.at.Stage != r.Stage || p.trainer.model.at.Step+1 < r.Step
+	return drop.Reason == pb.Drop_REASON_CATCHING_UP && lacksIt && !j.leadsTo(r.Stage, r.Step-1, j.w.filesAtHand())
 }
 
 // isMoving reports whether a peer is left out to fetch the state of a stage that a plan has just given it.

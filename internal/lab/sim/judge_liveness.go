@@ -90,9 +90,9 @@ func (j *judge) wantsCopies(stage uint32) *want {
 	files := w.filesAtHand()
 	for _, p := range j.pieces(stage, j.floor(stage)) {
 		disks := map[*machine]bool{}
-		for _, f := range files {
-			if p.isIn(f, f.synced) {
-				disks[f.machine] = true
+		for _, m := range w.machines {
+			if m.peer != nil && !m.isForger() && slices.ContainsFunc(m.files, func(f *file) bool { return !f.removed && (p.isIn(f, f.synced) || (f.failedSync && p.isIn(f, f.data))) }) {
+				disks[m] = true
 			}
 		}
 		if p.step <= j.lastStormyRound+1 && p.isAmong(files) && j.leadsTo(stage, p.step, files) && len(disks) < min(copiesOnDisk, holders) {

@@ -154,6 +154,16 @@ func (w *world) revoke(id uint64) {
 	if m := w.byID[id]; m.id == id && !m.gone {
 		m.gone = true
 		m.stop()
-		w.after(max(0, w.calmAt-w.now), w.findOwner) // nobody may be left to abort a step
+		w.after(max(0, w.calmAt-w.now), w.replaceRevoked)
+	}
+}
+
+// replaceRevoked finds volunteers until every stage can have one. Nobody may be left to abort a step.
+func (w *world) replaceRevoked() {
+	w.findOwner()
+	left := slices.DeleteFunc(w.volunteers(), func(m *machine) bool { return m.gone || m.isForger() })
+	if len(left) < int(w.settings.Stages) {
+		w.recruit()
+		w.after(time.Second, w.replaceRevoked)
 	}
 }
