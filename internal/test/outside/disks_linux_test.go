@@ -1,11 +1,13 @@
 package outside_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/smalldisk"
 )
@@ -113,4 +115,25 @@ func TestACoordinatorThatStartsOnAFullDiskGoesOnOnceThereIsRoom(t *testing.T) {
 	s.start((*exec.Cmd).Start, "coordinator", dir).awaitLine(t, "until its disk has room")
 	free()
 	s.wantCommit(ada)
+}
+
+func TestAnArchiveThatIsKilledBeforeItHasSealedTheLastCopyGivesItToANewcomer(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, ben, archive := s.enlist("ada", 1), s.enlist("ben", 3), s.startArchive("0")
+	s.archiveSteps(2, ada, ben)
+	killAll(archive, ada.process, ben.process)
+	store := archivestore.Store{Dir: filepath.Join(s.dir, "archive")}
+	testkit.Check(t, os.RemoveAll(store.Results().Dir))
+	for _, sealed := range store.Snapshots().Files() {
+		unsealed := testkit.Must(store.Snapshots().Create(sealed.Snapshot))
+		for chunk := range sealed.Layout.Chunks() {
+			data := make([]byte, sealed.Layout.Size(chunk))
+			testkit.Must(sealed.ReadAt(data, sealed.Layout.Offset(chunk)))
+			testkit.Must(unsealed.WriteAt(data, sealed.Layout.Offset(chunk)))
+		}
+		testkit.Check(t, errors.Join(unsealed.Close(), sealed.Close(), os.Remove(sealed.Name())))
+	}
+	s.startArchive("0")
+	s.wantNewcomerTrue("joe")
+	s.wantExport(2)
 }
