@@ -70,6 +70,11 @@ def train(peer, seed, steps):
     return {"stage": peer.status().stage, "weights": stage.part.module.state_dict()}
 
 
+def follow():
+    """The archive's script, which is the volunteers' too. Its `Stage` only follows the steps, and never returns."""
+    train(swarmweave.Peer.start(), seed=0, steps=0)
+
+
 def recruit(volunteers, prefix, seed, steps):
     for index in range(STAGES * REPLICAS):
         volunteers.join(f"{prefix}-{index}")
@@ -105,7 +110,8 @@ def replay(receipts):
     return lm.held_out_loss(torch.nn.Sequential(*(part.module for part in parts)))
 
 
-def lose_everybody(swarm, archive, steps, ahead):
+def lose_everybody(swarm, script, steps, ahead):
+    archive = swarm.add_archive(*script)
     with Volunteers(swarm) as volunteers:
         recruit(volunteers, "old", seed=0, steps=10**6)
         volunteers.await_step(steps // 2)
@@ -116,7 +122,7 @@ def lose_everybody(swarm, archive, steps, ahead):
             volunteers.kill(name)
             shutil.rmtree(peer.dir)
     if ahead:
-        swarm.add_archive()
+        swarm.add_archive(*script)
 
 
 def restart(folder):
@@ -132,9 +138,16 @@ def main():
     # Off by default, as the plain drill loses no step. Turn it on to drill a rollback too. There is no gain to measure
     # (journal/43-the-archive.md).
     parser.add_argument("--ahead", action="store_true", help="stop the archive three steps before the volunteers")
+    # Off by default, as it takes a process more for each stage. Turn it on to drill an archive that runs the script.
+    # There is no gain to measure (journal/132-the-archive-as-a-custodian.md).
+    parser.add_argument("--computing", action="store_true", help="have the archive compute the checkpoints")
+    parser.add_argument("--follow", action="store_true", help=argparse.SUPPRESS)
     flags = parser.parse_args()
+    if flags.follow:
+        follow()
+    script = [sys.executable, __file__, "--follow"] if flags.computing else []
     with swarmweave.LocalSwarm(**SETTINGS) as swarm, Volunteers(swarm) as volunteers:
-        lose_everybody(swarm, swarm.add_archive(), flags.steps, flags.ahead)
+        lose_everybody(swarm, script, flags.steps, flags.ahead)
         began, last = time.monotonic(), max(receipt.step for receipt in swarm.receipts())
         recruit(volunteers, "new", seed=1, steps=flags.steps)
         while not any(receipt.step > last and not receipt.aborted for receipt in swarm.receipts()):

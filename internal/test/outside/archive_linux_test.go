@@ -88,7 +88,7 @@ func TestAnArchiveCopiesAStageThatIsWhollyBehindNAT(t *testing.T) {
 	// It owns the vector, but has no state.
 	server := s.startPeer((*exec.Cmd).Start, "server", 2, "--port=7500")
 	s.await(server, "reachable", isReachable)
-	home := &learner{volunteer: s.startPeer(router.startAtHome, "home", 2, "--no-ask-router")}
+	home := &learner{volunteer: s.startPeer(router.startAtHome, "home", 2, "--no-ask-router"), isUnsketched: true}
 	s.await(home.volunteer, "placed", func(status trainer.Status) bool { return status.Joined })
 	for committed := 0; committed < 3; {
 		s.follow(home)

@@ -25,7 +25,8 @@ type learner struct {
 	// A faulty one adds drift in each step. A forger adds lie to what it saves, under a true sketch.
 	drift, lie float32
 	// rounding flips the last bits of the first weight that it saves, so that its digests are its own.
-	rounding byte
+	rounding     byte
+	isUnsketched bool
 	// loaded has the steps of the states that it has been given.
 	loaded []uint64
 }
@@ -39,7 +40,9 @@ var learnersRecipe = trainer.Recipe{Tensors: []trainer.Tensor{{Name: "w", Shape:
 
 func (l *learner) move(state *trainer.State, history string, weight float32) {
 	l.State, l.History, l.weight = &trainer.State{Stage: state.Stage, Step: state.Step}, history, weight
-	l.Sketch = []trainer.SketchPart{{Name: "weights", Tolerance: 1e-6, Values: []float32{weight}}}
+	if !l.isUnsketched {
+		l.Sketch = []trainer.SketchPart{{Name: "weights", Tolerance: 1e-6, Values: []float32{weight}}}
+	}
 }
 
 func (l *learner) save(ctx context.Context) error {
