@@ -51,8 +51,6 @@ type Archive struct {
 	records   []*pb.Checkpoint
 	inherited map[*shelf.Item]bool
 	spare     map[*shelf.Item]bool
-	// historyBytes is what the older checkpoints took when they were last thinned.
-	historyBytes *uint64
 }
 
 // A Stage is the archive's copy of one. Its host ticks the replica, and does the chores, as a volunteer's does.
@@ -65,6 +63,8 @@ type Stage struct {
 	isBare bool
 	// objectedAt is the step of a checkpoint that is unlike what the archive's script has computed, or 0.
 	objectedAt uint64
+	// historyBytes is what the older checkpoints of the line that begins with it took when they were last thinned.
+	historyBytes *uint64
 	depository
 }
 
@@ -139,11 +139,10 @@ func (a *Archive) Heed(all []*pb.ArchiveAdvice, disk Disk) {
 	a.label()
 	a.spare = map[*shelf.Item]bool{}
 	lines := a.lines()
-	budget, keptBytes := a.budget(), uint64(0)
 	for _, line := range lines {
-		keptBytes += a.review(line, budget/uint64(len(lines)), disk)
+		line[0].historyBytes = new(a.review(line, a.budget(line[0].historyBytes, uint64(len(lines))), disk))
 	}
-	if a.historyBytes = &keptBytes; !disk.Unread {
+	if !disk.Unread {
 		a.forget()
 	}
 }
@@ -156,12 +155,12 @@ func (a *Archive) lines() (lines [][]*Stage) {
 	return slices.Collect(slices.Chunk(a.advised(), 1))
 }
 
-// budget deletes nothing for want of room before it is known how much there was.
-func (a *Archive) budget() uint64 {
-	if a.historyBytes == nil {
+// budget is one line's equal share. Nothing goes for want of room before it is known how much the line has had.
+func (a *Archive) budget(heldBytes *uint64, lines uint64) uint64 {
+	if heldBytes == nil {
 		return math.MaxUint64
 	}
-	return a.host.HistoryBytes(*a.historyBytes)
+	return a.host.HistoryBytes(*heldBytes*lines) / lines
 }
 
 // follow gives the shelf its advice. The results after a step stay, whatever other disks have.

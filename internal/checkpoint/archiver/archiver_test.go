@@ -42,13 +42,14 @@ type rig struct {
 	*testing.T
 	*archiver.Archive
 	member.Storage
-	member  *member.Member
-	now     time.Time
-	advice  []*pb.ArchiveAdvice
-	disk    archiver.Disk
-	budget  uint64
-	records map[*pb.Checkpoint]bool
-	aside   []uint64
+	member    *member.Member
+	now       time.Time
+	advice    []*pb.ArchiveAdvice
+	disk      archiver.Disk
+	budget    uint64
+	freeBytes *uint64 // if it is set, the budget is the default
+	records   map[*pb.Checkpoint]bool
+	aside     []uint64
 }
 
 func newRig(t *testing.T, stages uint32) *rig {
@@ -79,7 +80,13 @@ func (*rig) Commit(member.File, *pb.Snapshot, *pb.Receipt) error            { re
 func (*rig) CanReach(uint64) bool                                           { return false }
 func (r *rig) SetUndoneAside(item *shelf.Item)                              { r.aside = append(r.aside, item.Step) }
 func (r *rig) Forget(record *pb.Checkpoint)                                 { delete(r.records, record) }
-func (r *rig) HistoryBytes(uint64) uint64                                   { return r.budget }
+
+func (r *rig) HistoryBytes(heldBytes uint64) uint64 {
+	if r.freeBytes != nil {
+		return archiver.DefaultHistoryBytes(heldBytes, *r.freeBytes)
+	}
+	return r.budget
+}
 
 func (r *rig) Record(record *pb.Checkpoint) error {
 	r.records[record] = true
@@ -194,9 +201,16 @@ func TestOlderCheckpointsAreKeptEverMoreSparselyWithinTheBudget(t *testing.T) {
 }
 
 func TestOtherFilesThatFillTheDiskCostNoOlderCheckpoint(t *testing.T) {
-	if roomy, full := archiver.DefaultHistoryBytes(10, 90), archiver.DefaultHistoryBytes(10, 0); roomy != 50 || full != 10 {
-		t.Errorf("the budgets are %d and %d", roomy, full)
+	r := newRig(t, 2)
+	r.advice[0].Pipelined, r.freeBytes = false, new(uint64(100*sizeBytes))
+	for step := uint64(1); step <= 5; step++ {
+		r.name(step, true, 1)
 	}
+	*r.freeBytes = 0
+	r.tick()
+	r.wantStates(1, 2, 3, 4, 5)
+	r.name(6, true, 1)
+	r.wantStates(1, 3, 4, 5, 6)
 }
 
 func TestNeitherOneMachinesCheckpointNorABrokenOnePushesASettledOneOut(t *testing.T) {
