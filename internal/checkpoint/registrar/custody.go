@@ -53,6 +53,11 @@ func (s *stage) source(file *pb.Snapshot) *pb.Source {
 func (s *stage) appointCustodians() {
 	fit := those(s.peers, func(p *Peer) bool { return p.Archive || (!p.Parting && !p.Full) })
 	serves := func(p *Peer) bool { return find(s.custodians, p.id()) != nil }
+	members := weighty(s.receipts[s.changedAt()])
+	isMember := func(p *Peer) bool { _, is := members[p.id()]; return is }
+	if slices.ContainsFunc(fit, isMember) { // a joiner needs its link to get in
+		fit = those(fit, func(p *Peer) bool { return p.Archive || serves(p) || isMember(p) })
+	}
 	slices.SortStableFunc(fit, func(a, b *Peer) int {
 		return cmp.Or(first(a.Archive, b.Archive), first(!s.faults[a.id()].lapsed, !s.faults[b.id()].lapsed),
 			first(a.Holder.Address != "", b.Holder.Address != ""), first(serves(a), serves(b)))
@@ -161,7 +166,7 @@ func (s *stage) isTaking(heir, from *Peer) bool {
 		step, has := Reach(p.Standing, s.index)
 		return has && !s.isBehind(step)
 	}
-	return !heir.Stuck && !heir.Full && !leadsOn(heir) && s.isBehind(0) && len(s.stayers()) == 0 && !slices.ContainsFunc(staying, leadsOn)
+	return !heir.isHeldUp() && !heir.Full && !leadsOn(heir) && s.isBehind(0) && len(s.stayers()) == 0 && !slices.ContainsFunc(staying, leadsOn)
 }
 
 // releases reports whether no checkpoint wants anything more of a finishing trainer.
