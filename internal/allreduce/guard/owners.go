@@ -122,44 +122,55 @@ func resultNorm(peers []Peer) (norm float64, largestChunk int) {
 	return math.Sqrt(lowerMedian(squares)), int(median(chunks))
 }
 
-// objectedTo lists the owners to whom most members object, by number and by weight, the worst first.
+// A vote is one member's reach in an owner's slices, and its usual one in the others'.
+type vote struct{ weight, reach, elsewhere float64 }
+
+// objectedTo lists the owners to whom most members object, the worst first.
 func objectedTo(peers []Peer) (owners []int) {
-	type poll struct {
-		reaches              []float64
-		objectors            int
-		weight, objectWeight float64
-	}
-	polls := make([]poll, len(peers))
+	votes, reaches := make([][]vote, len(peers)), make([][]float64, len(peers))
 	for seat, p := range peers {
 		if !p.contributes() || p.Ceiling > 0 {
 			continue
 		}
-		reaches := reachesOf(p, seat, len(peers))
 		var all []float64
-		for _, slice := range reaches {
+		measured := reachesOf(p, seat, len(peers))
+		for _, slice := range measured {
 			all = append(all, float64(slice.Reach))
 		}
-		// One far larger gradient, or its own sign, may shorten its reach whoever owns.
-		elsewhere := min(median(all), 1)
+		elsewhere := min(median(all), 1) // one far larger gradient, or its own sign, may shorten its reach whoever owns
 		if len(all) == 1 {
 			elsewhere = loneReach
 		}
-		for _, slice := range reaches {
-			poll := &polls[slice.Seat]
-			poll.reaches, poll.weight = append(poll.reaches, float64(slice.Reach)), poll.weight+p.Weight
-			if float64(slice.Reach) < leastReach*elsewhere && elsewhere > leastReach {
-				poll.objectors, poll.objectWeight = poll.objectors+1, poll.objectWeight+p.Weight
-			}
+		for i, slice := range measured {
+			votes[slice.Seat], reaches[slice.Seat] = append(votes[slice.Seat], vote{p.Weight, all[i], elsewhere}), append(reaches[slice.Seat], all[i])
 		}
 	}
-	for seat, poll := range polls {
-		isMost := poll.objectors >= 2 && 2*poll.objectors > len(poll.reaches) && 2*poll.objectWeight > poll.weight
-		if isMost && 3*poll.objectWeight >= poll.weight+peers[seat].counted() { // a heavy owner's own part may rightly prevail
+	for seat, p := range peers {
+		if isObjectedTo(votes[seat], p.counted()) {
 			owners = append(owners, seat)
 		}
 	}
-	slices.SortStableFunc(owners, func(a, b int) int { return cmp.Compare(median(polls[a].reaches), median(polls[b].reaches)) })
+	slices.SortStableFunc(owners, func(a, b int) int { return cmp.Compare(median(reaches[a]), median(reaches[b])) })
 	return owners
+}
+
+// isObjectedTo takes most of the votes, by number and by weight.
+func isObjectedTo(votes []vote, ownersWeight float64) bool {
+	var weight, reach, objectors, objected float64
+	for _, v := range votes {
+		weight, reach = weight+v.weight, reach+v.weight*v.reach
+	}
+	least := leastReach
+	if 2*reach > weight { // one member's large values there may be why the rest fall short, but not why they point the other way
+		least = -leastReach
+	}
+	for _, v := range votes {
+		if v.reach < least*v.elsewhere && v.elsewhere > leastReach {
+			objectors, objected = objectors+1, objected+v.weight
+		}
+	}
+	isMost := objectors >= 2 && 2*objectors > float64(len(votes)) && 2*objected > weight
+	return isMost && 3*objected >= weight+ownersWeight // a heavy owner's own part may rightly prevail
 }
 
 // partsOf has what an owner says of peers that exist, once for each.
