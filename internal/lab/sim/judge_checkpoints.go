@@ -341,7 +341,7 @@ func (j *judge) objected(objection *pb.Verdict) {
 	isWrong := func(n *named) bool { return n.data == nil || !n.model().is(j.modelAfter(at.Stage, n.step)) }
 	isUnsound := func(v vote) bool { return v.by != w.archive.id && !j.isSound(v.by, next) }
 	hasCause := slices.ContainsFunc(j.named[at.Stage], isWrong) || slices.ContainsFunc(j.votes[stepKey{at.Stage, next.Step}], isUnsound) || w.archive.habits.slips > 1
-	if !w.hasScript || !(hasCause || w.round >= roundingSteps) {
+	if !w.hasScript || (!hasCause && w.round < roundingSteps) {
 		j.violate(onlyAnAlarm, "the run is paused for an objection to step %d, though no volunteer has erred", at.Step)
 	}
 }

@@ -108,11 +108,19 @@ func (w *world) brewLies(seed uint64) {
 	if own.chance(0.25) {
 		w.after(own.upTo(w.calmAt), f.expel)
 	}
-	w.after(w.calmAt+recoverWithin/3, func() {
-		if !w.judge.satisfied {
+	w.after(w.calmAt+recoverWithin/3, f.expelIfInTheWay)
+}
+
+// expelIfInTheWay spares a forger that has two honest replicas beside it in every stage. The run must then be well by itself.
+func (f *forger) expelIfInTheWay() {
+	w := f.w
+	for stage := range w.settings.Stages {
+		if len(w.crew(stage)) < 2 && !w.judge.satisfied {
 			f.expel()
+			return
 		}
-	})
+	}
+	w.after(w.deadline(), f.expelIfInTheWay)
 }
 
 func (f *forger) expel() {

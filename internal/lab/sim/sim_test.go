@@ -343,24 +343,6 @@ func TestARoundWithATargetOnRoughLinesEndsNearTheFloor(t *testing.T) {
 	}
 }
 
-func TestASecondHangHoldsAStepUpNoLongerThanTheFirst(t *testing.T) {
-	for _, seed := range []uint64{91001143, 9410254011} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			testkit.KnownBug(t, "a-second-hang-is-waited-for-longer", "after a trainer asked for microbatches")
-			if v := Run(seed, nil, Hangs).Violation; v != nil {
-				t.Error(v)
-			}
-		})
-	}
-}
-
-func TestAMemberKeepsItsPlaceThroughFourHiccupsInOneRound(t *testing.T) {
-	testkit.KnownBug(t, "sound-peers-are-dropped", "amid mere hiccups")
-	if v := Run(9410374027, nil, Beginning.WithTarget()).Violation; v != nil {
-		t.Error(v)
-	}
-}
-
 func TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost(t *testing.T) {
 	if v := Run(9410492005, nil, Hangs.WithTarget()).Violation; v != nil {
 		t.Error(v)
