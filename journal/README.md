@@ -77,6 +77,7 @@ The bugs have [a list of their own](bugs.md).
 - [The last failing seeds of the stories with states](71-the-last-seeds.md)
 - [Rounding that nobody checked, and steps that nobody could end](90-the-last-seeds-again.md)
 - [The archive, and the steps that it lacks](43-the-archive.md)
+- [Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md)
 - [The archive as a custodian](132-the-archive-as-a-custodian.md)
 - [The last step of a run, and an archive whose disk goes bad](53-the-last-step.md)
 

@@ -1,6 +1,6 @@
 # A late dissent can tie two replicas that are both sound by then
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **Found by** the simulator's sweep: `beginning` 1799218720569 `--target`.
 
@@ -17,3 +17,9 @@ Its gradient must not count meanwhile, so only a longer wait could take the abor
 `ties` 77100011 looked like this bug, and was [another](bug-a-borne-out-follower-still-dissents.md).
 
 `disks` 9910054 is this bug too, by its story alone. There the lone replica and the follower are both lost, and the follower's dissent ties it with a newcomer that has recomputed.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. Only sketches of the open step count, and no wrong state has been given to anybody that a tie would have to take back.
+
+**Tests**, in place of those above: `TestCounts`, `TestALoneMemberThatContradictsItselfOrCannotReplaySettlesNothing`.

@@ -1,6 +1,6 @@
 # A member of a small stage that never saves its state fills the others' disks
 
-**Open.** SECURITY, STUCK: only in a stage of two or three, with no archive
+**Fixed.** SECURITY, STUCK: only in a stage of two or three, with no archive
 
 **Found by** a tester of security, by reading. A script on real processes then showed it.
 
@@ -15,3 +15,9 @@ An archive, a fourth volunteer, a revocation and a save each had the run going a
 **Tests.** `TestAMemberThatNeverSavesFillsNobodysDisk` is expected to fail. `TestThePeerForWhoseStateResultsPileUpIsNamed` and `TestAnAbortIsShownWithItsAdvice` show the rest.
 
 **Why it stays.** The only way on is to delete results that are promised to be kept, and so to leave the stage's weights on two disks without the organiser's word. A stall costs only time. So that was not built.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. A checkpoint needs two computations, not everybody's save, and a member that lets its time pass without one is no longer waited for. In a stage of two with no computing archive, one that reports saves and then disagrees or gives no verdict still stops checkpoints: nothing tells it from its partner, and `status` names both.
+
+**Tests**, in place of those above: `TestAMemberThatNeverSavesFillsNobodysDisk`, `TestOneLiarOfThreeNeitherStopsCheckpointsNorGetsIntoOne`.

@@ -1,6 +1,6 @@
 # A newcomer waits 17 s for a lone replica that is gone for good
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **Found by** the simulator: `archive` 9262, 8160038017 and 8160039313, and `disks` 5071 and 6600031.
 
@@ -13,3 +13,9 @@ In 8160038017 and 8160039313 a first newcomer has waited 17 s and loaded that st
 **What failed.** Without that wait all five seeds pass, but a returner then loads a paused replica's wrong state (`TestAReturnerWaitsForALoneReplicaThatIsAwayAgain`). A missed step is the lesser harm.
 
 **Test.** `TestANewcomerMissesNoStepForALoneReplicaThatIsGone`, marked as expected to fail.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. A newcomer waits for no replica: it passes a lost result over by a later settled checkpoint. If there is none, the organiser decides.
+
+**Tests**, in place of those above: `TestALostResultIsPassedOverByALaterCheckpoint`.

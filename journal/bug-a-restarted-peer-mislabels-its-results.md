@@ -1,6 +1,6 @@
 # A peer that has moved and restarted can make a pipeline roll back to the wrong step
 
-**Open.** LOSS: only when a stage has lost steps, and a second stage a result too
+**Fixed.** LOSS: only when a stage has lost steps, and a second stage a result too
 
 **Found by** a developer, reading [an earlier fix](bug-a-moved-peer-hides-a-replayed-result.md). A scripted test shows it. No run has.
 
@@ -21,3 +21,9 @@ No weights become wrong, as a result is asked for and checked by its receipt's d
 A peer could also read the receipts itself. But it would need up to 128 for each stage in every stall, and has no way to put the offer off until it has them.
 
 **Test**, expected to fail: `TestAResultThatAMovedPeerHasFromBeforeARestartCountsForItsOwnStage`.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. A rollback goes by how far each disk's checkpoint leads, and only a result with its receipt's digest extends that.
+
+**Tests**, in place of those above: `TestAResultOfAnotherStageExtendsNoSpan`, `TestAPipelineGoesBackToAStepThatEveryStageCanReach`.

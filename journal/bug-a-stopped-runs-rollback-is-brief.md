@@ -1,6 +1,6 @@
 # In a stopped run, `rollback` is on offer for only 20 s
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** a tester of the operator's tools, with PyTorch trainers.
 
@@ -16,3 +16,9 @@ On real processes the trainers then waited, a rollback after 50 s worked, and th
 
 **Why it stays.** No fix was tried, for lack of time. If the trainers waited in a stopped run, every volunteer who returns to an ended run would hang again.
 The conductor could keep the offer once the trainer has gone, or make it for an archive that is stuck. But the offer may rest on that trainer's disk, and a mistake in it gives up committed steps.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. A rollback is offered for any custodian or archive that is stuck, so it needs no trainer.
+
+**Tests**, in place of those above: `TestAStoppedRunsRollbackIsStillOnOfferOnceItsStuckTrainerHasExited`, `TestAStoppedRunRollsBackWithOnlyItsArchiveThere`.

@@ -1,6 +1,6 @@
 # A rollback gives up steps whose true state a tie has taken back
 
-**Open.** LOSS: only on the organiser's word, after a tie, the loss of a whole stage, and damage to the archive
+**Fixed.** LOSS: only on the organiser's word, after a tie, the loss of a whole stage, and damage to the archive
 
 **Found by** the simulator: `disks` 9900645.
 
@@ -14,3 +14,9 @@ The judge knows that the state is true. It was left as strict as it is, since th
 and it would need new advice in the protocol. To lift the dispute when the lone replica turns out to have been right would not do. It may have saved a wrong state, and then restarted from an earlier one.
 
 **Test**, expected to fail: `TestATrueStateThatATieHasTakenBackSparesItsStepsARollback`.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. A tie takes no checkpoint back, and the organiser may accept one machine's checkpoint beyond a lost result.
+
+**Tests**, in place of those above: `TestTheOrganiserMayAcceptWhatOneMachineHasComputedBeyondALostResult`, `TestTheOrganiserAcceptsTheStateOfAMemberThatHasPassedALostResult`.

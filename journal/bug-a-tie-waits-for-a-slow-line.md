@@ -1,6 +1,6 @@
 # A tie stalls its stage while a returner on a slow line recomputes
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **Found by** the simulator's sweep: `ties` 97101858 `--target --heavy`.
 
@@ -12,3 +12,9 @@ Its line brings a result in about two seconds, and every step aborts until it ha
 **Why it stays.** The only shorter ways are to copy the wrong state, or to let the faulty replica train on, which makes more results than that line can bring. Both are worse.
 
 **Test.** `TestATieWithAReturnerOnASlowLineEndsInTime`.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. A replica that is behind has no vote, so it causes no tie before it has arrived. The cost is that the faulty one [trains on until then](bug-lone-replica-is-believed.md).
+
+**Tests**, in place of those above: `TestCounts`, `TestTheFirstToHaveReplayedAfterATieWaitsForTheOther`.

@@ -1,6 +1,6 @@
 # An archive that is away while it fetches or compares a state can keep it unchecked
 
-**Open.** WRONG, SECURITY
+**Fixed.** WRONG, SECURITY
 
 **Found by** the author of [the fix for a paused archive](bug-a-paused-archive-keeps-an-unchecked-state.md), by reading. The test below shows the first case.
 
@@ -18,3 +18,9 @@ A later tester saw worse on real processes, in one run of one: the savers were k
 
 **What failed.** To let every such file go passes that test, and fails `TestAnArchiveThatIsTooLateEachTimeStillGetsAStateNowAndThen`. To the conductor, an archive that was silent during a fetch looks like one that is a few quick steps away,
 and that one would never get a state. To tell them apart takes a new field in its report. In the second case the file is already counted as a copy, and is most likely true, so to drop it could lose a backup's only state.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. An archive exports only files that the ledger names, and those were compared before.
+
+**Tests**, in place of those above: `TestAPauseOfTheHonestSaversLetsNoForgeryThrough`.

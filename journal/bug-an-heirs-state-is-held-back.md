@@ -1,6 +1,6 @@
 # A state that only peers who have not lately trained have can be held back
 
-**Open.** HANG
+**Fixed.** HANG
 
 **Found by** testers of the fixes for [heirs that copy](bug-heirs-give-nobody-the-state.md) and [heirs that recompute](bug-a-replaying-heir-gives-nobody-the-state.md), on real processes, and by their author.
 
@@ -26,3 +26,9 @@ The receipt of an abort now names up to 128 who have trained that state (`TestAM
 `TestALateArchiveIsOfferedTheStateThatAnHeirHasRecomputed`, `TestTheArchiveVouchesForTheLastStateThatOneHeirHasRecomputed`.
 
 **Cost.** Protocol: `ArchiveGlance.held_back`, for `status`, and `Receipt.trained_before`, up to 1 kB in an abort. A leader without it holds back as before.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. Anybody may serve a named file, and any two keys that replay can make the next checkpoint.
+
+**Tests**, in place of those above: `TestTheLastStepIsExportedThoughTheNewcomersThatReplayItSaveOtherBytes`, `TestJoinersAreToldOfThoseWhoHaveFetchedMore`.

@@ -1,6 +1,6 @@
 # With no coordinator running, `export` refuses a sound state that rests on one volunteer's word
 
-**Open.** PROMISE: the cost of [a fix for a wrong model](bug-export-misses-a-tie.md)
+**Fixed.** PROMISE: the cost of [a fix for a wrong model](bug-export-misses-a-tie.md)
 
 **Found by** a tester of the archive's fixes, on real processes.
 
@@ -11,3 +11,9 @@ It was to work without the coordinators, and only warn that it cannot ask them (
 
 **Why no fix is possible.** The archive's folder is the same whether or not a tie or a revocation took that word back after the archive had stopped. An export that passes the one passes the other, and writes weights that the run has rejected.
 `TestAnExportWithNoCoordinatorPassesOverAStateThatATieTookBackWhileTheArchiveWasOff` shows that case. A warning was tried, and left the wrong weights in the folder.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. No tie takes a checkpoint back, and its sealed record lies beside its files, so `--trust` is gone.
+
+**Tests**, in place of those above: `TestALoneReplicasModelIsExportedWithNoCoordinator`.

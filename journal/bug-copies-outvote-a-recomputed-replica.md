@@ -1,6 +1,6 @@
 # Copies of a lost replica's wrong state outvote one that has recomputed
 
-**Open.** WRONG: only where no archive has the copied state. The rest is fixed.
+**Fixed.** WRONG: only where no archive has the copied state. The rest is fixed.
 
 **Found by** the simulator's sweep: `archive` 9920410 `--heavy`.
 
@@ -19,3 +19,9 @@
 **Left to try.** Keep the giver in each copy's record, which changes a format. It would have to be the first giver, through any chain of copies.
 
 **Test**, expected to fail: `TestWithNoArchiveCopiesOfALostReplicaDoNotOutvoteOneThatHasRecomputed`.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. Nobody copies one replica's state before its stage has been alone for 96 steps, so newcomers replay from a settled checkpoint.
+
+**Tests**, in place of those above: `TestALoneMembersCheckpointsSettleOnceItHasLongBeenAlone`, `TestAKeyThatHasNotTrainedComputesNothingAlone`.

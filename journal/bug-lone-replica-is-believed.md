@@ -43,3 +43,9 @@ Ending the slack for a long replay with its first step: a sound replica was refu
 The simulator excuses only that replica's own saves, until its weights have been elected, loaded or archived.
 
 **Left to try:** nothing but to move the limits of 96 and 16 steps, which spare volunteers' disks and lines. That would not remove them. [A case of its copies](bug-copies-outvote-a-recomputed-replica.md) has a fix left.
+
+## With checkpoints
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced the words, dissents and followers' votes above, and their tests. A lone member now replays at each checkpoint,
+which ends any mishap, and nobody loads its state before it has been alone for 96 steps. Any second replica or a computing archive is compared with it.
+The first two of the four cases stay, for the same reasons: its gradients count meanwhile, and a fault that recurs is settled in the end.

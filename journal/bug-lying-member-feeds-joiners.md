@@ -1,6 +1,6 @@
 # One lying member can give joiners and the export other weights
 
-**Open.** WRONG, SECURITY
+**Fixed.** WRONG, SECURITY
 
 **Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
 
@@ -67,3 +67,9 @@ two honest volunteers who save the same bytes send the very same messages. To as
 
 **Left to try:** one part, the drifted replica. Where no probe can read the state, it could be made to wait a step for two keys' bytes before it takes one key's. That would cost it that step whenever its stage's machines all round differently.
 For fewer than two honest savers, and for a second key, nothing is left.
+
+## The fix
+
+[Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced all of the above. No key's file is named before a second key has compared it with its own. What two keys can do together, and one that is alone in its stage, is in [the threat model](../docs/threat-model.md).
+
+**Tests**, in place of those above: `TestOneMembersForgeryReachesNeitherAJoinerNorTheExport`, `TestOneLiarOfThreeNeitherStopsCheckpointsNorGetsIntoOne`.

@@ -21,3 +21,8 @@ that very state by a mishap. Every byte is the same in both, and the first must 
 It would cost every unlike machine a second update in each step, and room for a second state, and would refuse an optimizer whose rounding is random unless that is replayed too.
 
 **Test.** `TestAMishapWithinTheToleranceIsRefused`.
+
+## With checkpoints
+
+Since [checkpoints](130-checkpoints-that-the-ledger-names.md), each tensor is [compared](134-agreement.md) before anybody copies a state, which is much finer than a sketch. But a replica that was exact is no longer refused
+in the step of its mishap. It reloads after the next checkpoint (`TestACheckpointsSketchHasAReplicaReloadOnce`), and its gradients count until then.

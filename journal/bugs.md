@@ -6,25 +6,12 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 ## Open
 
 - [A stage whose peers have all died gets no others for 30 s](bug-a-dead-stage-waits-for-its-seats.md)
-- [A late dissent can tie two replicas that are both sound by then](bug-a-late-dissent-ties-sound-replicas.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)
-- [A member of a small stage that never saves its state fills the others' disks](bug-a-member-that-never-saves-fills-the-disks.md)
-- [A joiner waits for a mute saver if the only other one differs from its file](bug-a-mute-saver-leaves-a-dispute-open.md)
-- [A newcomer waits 17 s for a lone replica that is gone for good](bug-a-newcomer-waits-for-a-dead-lone-replica.md)
-- [An archive that is killed while it compares its first state sets the last copy aside](bug-a-restarted-archive-sets-the-last-copy-aside.md)
-- [A peer that has moved and restarted can make a pipeline roll back to the wrong step](bug-a-restarted-peer-mislabels-its-results.md)
 - [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)
-- [In a stopped run, `rollback` is on offer for only 20 s](bug-a-stopped-runs-rollback-is-brief.md)
-- [A rollback gives up steps whose true state a tie has taken back](bug-a-tie-voids-the-only-way-on.md)
-- [A tie stalls its stage while a returner on a slow line recomputes](bug-a-tie-waits-for-a-slow-line.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](bug-a-wiped-stage-waits-for-the-organiser.md)
-- [An archive that is away while it fetches or compares a state can keep it unchecked](bug-an-absent-archive-keeps-a-state-unchecked.md)
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
-- [A state that only peers who have not lately trained have can be held back](bug-an-heirs-state-is-held-back.md)
-- [With no coordinator running, `export` refuses a sound state that rests on one volunteer's word](bug-an-offline-export-needs-trust.md)
 - [A stage has no owner once the run's only one has been moved far ahead](bug-an-only-owner-moves-on-early.md)
-- [Copies of a lost replica's wrong state outvote one that has recomputed](bug-copies-outvote-a-recomputed-replica.md)
 - [A member of three that fakes its progress aborts one step in 65](bug-faked-progress-aborts-a-step-of-three.md)
 - [The first trainer picks the values of a new head](bug-first-trainer-picks-other-new-tensors.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
@@ -32,7 +19,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
 - [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
 - [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
-- [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
 - [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](bug-repairs-run-past-the-deadline.md)
 - [Old results fill a small disk in a run without a state](bug-results-fill-a-small-disk-without-a-state.md)
@@ -57,12 +43,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A new leader committed a small stage's step before the archive had found it](bug-a-new-leader-forgets-the-archive.md)
 - [A backup whose reservation was pushed out could lose its last steps unawares](bug-a-pushed-out-backup-is-not-told.md)
 - [In a pause, the heir of a lone member could give its state to nobody](bug-a-replaying-heir-gives-nobody-the-state.md)
+- [A peer that has moved and restarted can make a pipeline roll back to the wrong step](bug-a-restarted-peer-mislabels-its-results.md)
 - [A rollback was offered while the last holder was back and about to go on](bug-a-rollback-is-offered-as-the-holder-returns.md)
 - [Steps were offered to be given up while a moved peer had their results](bug-a-second-rollback-goes-too-far.md)
 - [The archive could let a backup's state go while the backup was being written](bug-a-slow-backup-misses-its-state.md)
 - [A forger's successor made the archive delete the last true state](bug-a-successor-displaces-the-last-true-state.md)
 - [A tie could have a pipeline offered a rollback past a whole model that the archive had](bug-a-tie-takes-a-pipeline-too-far-back.md)
 - [A later tie made a sound backup useless](bug-a-tie-voids-a-sound-backup.md)
+- [A rollback gives up steps whose true state a tie has taken back](bug-a-tie-voids-the-only-way-on.md)
 - [A peer that woke up deleted a state on old advice](bug-a-woken-peer-deletes-a-state.md)
 - [Aborts pushed out the receipts that led from the archive's state](bug-aborts-outlive-receipts.md)
 - [A backup counted on a state that the archive then found forged](bug-an-expelled-forgery-leaves-a-backup-bare.md)
@@ -214,6 +202,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [The other stages applied the microbatches of a replica whose weights changed amid them, if it died before it checked](bug-changed-replica-dies-unchecked.md)
 - [A wrapped model lost an export's optimizer state](bug-compiled-model-loses-an-exports-moments.md)
 - [The imaginary part of a complex parameter was never trained](bug-complex-parameters.md)
+- [Copies of a lost replica's wrong state outvote one that has recomputed](bug-copies-outvote-a-recomputed-replica.md)
 - [Copies of wrong weights outvoted their giver after it had recomputed the true ones](bug-copies-outvote-their-recomputed-giver.md)
 - [A copy of the faulty weights won a tie](bug-copy-wins-a-tie.md)
 - [`Average.counted` was true for values that are not in the average](bug-counted-is-untrue.md)
@@ -306,11 +295,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A giver that dripped its state was passed over, and forgiven in the next instant](bug-a-dripping-giver-is-forgiven-at-once.md)
 - [One key could hold a pipeline's step for hours](bug-a-dripping-liar-holds-a-step.md)
 - [A liar that was a step's only member could stop its stage with an average of NaN](bug-a-lone-liar-stores-nans.md)
+- [A member of a small stage that never saves its state fills the others' disks](bug-a-member-that-never-saves-fills-the-disks.md)
 - [A saver that answered no probe kept joiners out](bug-a-mute-saver-keeps-joiners-out.md)
+- [A joiner waits for a mute saver if the only other one differs from its file](bug-a-mute-saver-leaves-a-dispute-open.md)
 - [A key that took its lie back aborted every step](bug-a-retracted-lie-escapes-probation.md)
 - [A state's header took gigabytes of a joiner's or the archive's memory](bug-a-states-header-takes-memory.md)
 - [One member could keep all joiners, and the archive, from a stage's state](bug-a-withheld-state-keeps-joiners-out.md)
 - [A small activation made a trainer allocate any amount of memory](bug-activation-bomb.md)
+- [An archive that is away while it fetches or compares a state can keep it unchecked](bug-an-absent-archive-keeps-a-state-unchecked.md)
 - [One key's hand-in before any microbatch had the conductor replaced](bug-an-early-hand-in-ends-terms.md)
 - [A first update without gradients set the sketches' tolerance for good](bug-an-empty-first-update-sets-the-tolerance.md)
 - [A hostile owner could have honest members dropped as disputers](bug-an-owner-frames-a-disputer.md)
@@ -326,6 +318,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [With `init --weights`, the first seat could start a run from any weights](bug-first-weights-are-not-the-organisers.md)
 - [Any key could replace a stage's first weights, and fix them for good](bug-first-weights-hijack.md)
 - [A stage's first trainer could still choose what the organiser had given](bug-first-weights-slip-past-their-check.md)
+- [One lying member can give joiners and the export other weights](bug-lying-member-feeds-joiners.md)
 - [An average of NaN could be committed and given to trainers](bug-max-norm-lone-member.md)
 - [A norm that was NaN or negative reached the schedules](bug-nan-norm-in-schedules.md)
 - [One member could make the coordinators store 1 MB with each call](bug-offers-fill-the-ledger.md)
@@ -389,6 +382,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [In a pipeline, a trainer with the right recipe got the refusal of the one before it](bug-a-refusal-outlasts-a-pipelines-trainer.md)
 - [A joiner asked only a step's dead members for its result, and never got in](bug-a-replay-asks-only-the-dead.md)
 - [After a pause, the archive waited twice as long before it took the last state](bug-a-rest-passes-for-a-step.md)
+- [An archive that is killed while it compares its first state sets the last copy aside](bug-a-restarted-archive-sets-the-last-copy-aside.md)
 - [After a long rollback, no newcomer was given the stage's state](bug-a-rollback-goes-to-a-state-that-nobody-is-given.md)
 - [A rollback in a pause leaves the other stages halted for good](bug-a-rollback-in-a-pause-halts-the-other-stages.md)
 - [A slow joiner never got in if the state was smaller than a result](bug-a-small-state-keeps-a-slow-joiner-out.md)
@@ -397,6 +391,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A late peer that disputed a lone member's result aborted every step](bug-a-witness-disputes-every-result.md)
 - [A stage whose first steps all aborted gave a newcomer no state](bug-aborted-first-steps-hide-the-first-weights.md)
 - [A copy that its trainer had left behind tied two sound replicas for good](bug-an-abandoned-copy-ties-for-ever.md)
+- [A state that only peers who have not lately trained have can be held back](bug-an-heirs-state-is-held-back.md)
 - [A replica that its copies had outvoted loaded its wrong state again in every step](bug-an-outvoted-word-is-loaded-for-ever.md)
 - [An owner that garbled everybody's results aborted every step](bug-an-owner-that-garbles-for-all-stops-its-stage.md)
 - [An upgraded trainer was refused by a run with batch norm](bug-an-upgrade-strands-a-batch-norm-run.md)
@@ -473,6 +468,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A last save that failed was never repeated](bug-a-failed-last-save-is-never-repeated.md)
 - [An owner that was neither heard nor silent held a round to its hard end](bug-a-faltering-owner-holds-a-round.md)
 - [In a large stage a flow between two full links got no rate](bug-a-large-stage-gives-a-flow-no-rate.md)
+- [A late dissent can tie two replicas that are both sound by then](bug-a-late-dissent-ties-sound-replicas.md)
 - [After a late repair, a round waited for a slow download long past its deadline](bug-a-late-repair-excuses-every-download.md)
 - [A leaver did not wait for an archive that had room again](bug-a-leaver-misses-an-archive-with-room-again.md)
 - [An archive's disk was full for 5 s, and every later backup failed](bug-a-moment-without-room-fails-backups.md)
@@ -480,6 +476,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A late hand-in on another stage's state was answered with the new stage's receipt](bug-a-moved-peer-is-told-dropped.md)
 - [A Go trainer whose loss was NaN could not hand in](bug-a-nan-loss-stops-a-go-hand-in.md)
 - [A new leader tied the first two replicas that it heard](bug-a-new-leader-ties-too-soon.md)
+- [A newcomer waits 17 s for a lone replica that is gone for good](bug-a-newcomer-waits-for-a-dead-lone-replica.md)
 - [A replica that had replayed far was refused when a nearer state came on offer](bug-a-newer-offer-takes-the-slack-away.md)
 - [In Lightning, a pair of fields counted as two samples](bug-a-pair-of-fields-counts-as-samples.md)
 - [A leader's pause counted against a stage that had yet to hand in](bug-a-pause-counts-before-the-first-hand-in.md)
@@ -497,11 +494,14 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A peer with too slow an uplink is told a speed, but no deadline](bug-a-slow-uplink-is-told-no-deadline.md)
 - [A leader that is short of processor time stops its rounds' clocks](bug-a-starved-leader-stops-its-clock.md)
 - [A lone member's step waited to its last call for an archive that would never take it](bug-a-step-waits-for-an-archive-that-never-begins.md)
+- [In a stopped run, `rollback` is on offer for only 20 s](bug-a-stopped-runs-rollback-is-brief.md)
 - [A test waited for a status that could have passed already](bug-a-test-waits-for-a-status-that-has-passed.md)
+- [A tie stalls its stage while a returner on a slow line recomputes](bug-a-tie-waits-for-a-slow-line.md)
 - [A coordinator on a copy passed `/readyz` while it refused all calls](bug-a-waiting-copy-is-ready.md)
 - [A step without weight blamed a sound member for its download](bug-a-waiting-follower-is-blamed-for-its-download.md)
 - [A peer that woke up deleted the result that it had just named](bug-a-woken-peer-deletes-the-result-it-names.md)
 - [A state that was emptied while the archive was off was removed without a word](bug-an-emptied-state-is-deleted-unsaid.md)
+- [With no coordinator running, `export` refuses a sound state that rests on one volunteer's word](bug-an-offline-export-needs-trust.md)
 - [An old limit of a site's link made a sound peer late](bug-an-old-limit-of-a-site-makes-a-peer-late.md)
 - [After an upgrade, `export` said that a replica had trained alone](bug-an-old-state-passes-for-a-lone-word.md)
 - [In a stage of three, two sound peers were dropped for their only owner's cut](bug-an-only-owner-has-the-others-blamed.md)
