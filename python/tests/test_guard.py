@@ -20,8 +20,8 @@ def test_real_training_goes_on_without_a_bad_volunteer(attack, peers, stages):
 
 
 def wrap(peer):
-    torch.manual_seed(0)
     model = nn.Linear(64, 64, bias=False)
+    nn.init.eye_(model.weight)
     return Optimizer(peer, model, torch.optim.SGD(model.parameters(), lr=0.1))
 
 
@@ -60,7 +60,7 @@ def test_a_suspension_is_explained_outlives_the_leader_and_can_be_lifted(swarm_o
     optimizers["dee"] = wrap(peers[3])
     train(optimizers, 18)
 
-    receipts, expected = swarm.receipts(), torch.manual_seed(0) and nn.Linear(64, 64, bias=False).weight.detach()
+    receipts, expected = swarm.receipts(), torch.eye(64)
     for receipt in receipts:
         expected -= 0.1 * sum(m.weight / receipt.weight * handed_in(m.name, receipt.step) for m in receipt.members)
     for optimizer in optimizers.values():

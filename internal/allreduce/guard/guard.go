@@ -60,7 +60,17 @@ type accusation struct {
 	digest vector.Digest // of the result that it had a part in
 }
 
-// New takes the stage's last receipt's guard, or nil.
+// Of is what a stage goes on with after a receipt, which may be nil. The model that a rollback returns to has other sizes.
+func Of(receipt *pb.Receipt) *pb.Guard {
+	g := receipt.GetGuard()
+	if g != nil && receipt.Rollback() != nil {
+		g = pb.ShallowCopy(g)
+		g.Forward, g.Backward, g.Weight = nil, nil, 0
+	}
+	return g
+}
+
+// New takes what Of gives.
 func New(number uint64, last *pb.Guard) *Step {
 	s := &Step{number: number, last: last, records: map[uint64]*pb.Guard_Record{}, norms: map[int]float64{}}
 	for _, record := range last.GetRecords() {

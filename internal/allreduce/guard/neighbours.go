@@ -2,6 +2,7 @@ package guard
 
 import (
 	"math"
+	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -55,14 +56,20 @@ func SightingsBy(shift *pb.Shift, backward bool) (sightings []*pb.Sighting) {
 // MostSizes are those above which a stage refuses activations from the one before, and gradients from the one after.
 // They are 0 while it refuses none.
 func MostSizes(before, after *pb.Guard) (forward, backward float32) {
-	return mostSize(before.GetForward()), mostSize(after.GetBackward())
+	return mostSize(before, before.GetForward()), mostSize(after, after.GetBackward())
 }
 
-func mostSize(usual *pb.Guard_Usual) float32 {
+// mostSize allows the tolerance twice over, unless the stage has a suspect. One microbatch varies far more than a peer's
+// mean, and to refuse an honest one changes the gradient.
+func mostSize(g *pb.Guard, usual *pb.Guard_Usual) float32 {
 	if usual == nil {
 		return 0
 	}
-	return float32(min(math.Exp(float64(usual.LogSize)+tolerance(usual)), math.MaxFloat32))
+	logSize := float64(usual.LogSize) + tolerance(usual)
+	if !slices.ContainsFunc(g.Records, func(r *pb.Guard_Record) bool { return r.Offence == pb.Offence_OFFENCE_ACTIVATIONS }) {
+		logSize += tolerance(usual)
+	}
+	return float32(min(math.Exp(logSize), math.MaxFloat32))
 }
 
 // Sight adds a size that a trainer has measured. Zeros say nothing of scale.

@@ -44,16 +44,30 @@ func TestWildActivations(t *testing.T) {
 		suspended int
 		most      float64
 	}{
-		"none":            {all(2), 0, 10},
-		"one sender's":    {func(sender, _ int) float64 { return []float64{20, 2, 2, 2}[sender] }, 1, 10},
-		"one witness's":   {func(_, witness int) float64 { return []float64{2000, 2, 2}[witness] }, 0, 10},
-		"a witness's few": {func(_, witness int) float64 { return []float64{0.002, 2, 2}[witness] }, 0, 10},
+		"none":            {all(2), 0, 50},
+		"one sender's":    {func(sender, _ int) float64 { return []float64{20, 2, 2, 2}[sender] }, 1, 50},
+		"one witness's":   {func(_, witness int) float64 { return []float64{2000, 2, 2}[witness] }, 0, 50},
+		"a witness's few": {func(_, witness int) float64 { return []float64{0.002, 2, 2}[witness] }, 0, 50},
 	} {
 		g := after(3, usual, c.size)
 		forward, backward := guard.MostSizes(g, g)
 		if len(g.Suspensions) != c.suspended || math.Abs(float64(forward)/c.most-1) > 0.01 || backward != 0 {
 			t.Errorf("%s: the limits are %g and %g, and the suspensions %v", name, forward, backward, g.Suspensions)
 		}
+	}
+}
+
+func TestTheLimitIsTightWhileAStageHasASuspect(t *testing.T) {
+	g := after(1, after(10, nil, all(2)), func(sender, _ int) float64 { return []float64{20, 2, 2, 2}[sender] })
+	if most, _ := guard.MostSizes(g, nil); most < 9 || most > 11 {
+		t.Errorf("the limit is %g", most)
+	}
+}
+
+func TestARollbackForgetsTheSizes(t *testing.T) {
+	receipt := &pb.Receipt{Step: 9, Guard: after(10, nil, all(2)), Rollbacks: []*pb.Rollback{{ToStep: 2, AtStep: 9}}}
+	if most, _ := guard.MostSizes(guard.Of(receipt), nil); most != 0 || len(guard.Of(receipt).Records) != 4 {
+		t.Errorf("the limit is %g, in %v", most, guard.Of(receipt))
 	}
 }
 

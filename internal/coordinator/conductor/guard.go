@@ -87,7 +87,7 @@ func (s *stage) passesGuard(now time.Time, result commit.Decision) bool {
 func (s *stage) noteGuard(receipt *pb.Receipt) {
 	if !s.isGuarded() {
 		if !s.isGuardOff() {
-			receipt.Guard = s.last.GetGuard()
+			receipt.Guard = guard.Of(s.last)
 		}
 		return
 	}

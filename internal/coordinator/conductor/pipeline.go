@@ -133,7 +133,7 @@ func (c *Conductor) courseOf(v *volunteer) *pb.Course {
 	course := c.dealer.Course(v.id)
 	if course != nil && v.seat != nil && v.seat.stage.isAt(course.Plan, course.Step) {
 		course.Cleared, course.Sketched = v.seat.cleared, v.seat.stage.last.GetSketched()
-		course.MostForward, course.MostBackward = guard.MostSizes(v.seat.stage.receivers(true).last.GetGuard(), v.seat.stage.receivers(false).last.GetGuard())
+		course.MostForward, course.MostBackward = guard.MostSizes(guard.Of(v.seat.stage.receivers(true).last), guard.Of(v.seat.stage.receivers(false).last))
 	}
 	return course
 }

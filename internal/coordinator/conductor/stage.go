@@ -137,7 +137,7 @@ func (s *stage) open(now time.Time) {
 	}
 	s.wantsGuests = s.wantsGuests || len(s.guests()) > 0
 	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown}
-	s.deadline, s.guard = controls.Deadline(s.settings, s.plan), guard.New(step, s.last.GetGuard())
+	s.deadline, s.guard = controls.Deadline(s.settings, s.plan), guard.New(step, guard.Of(s.last))
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
 	if s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
