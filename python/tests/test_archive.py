@@ -58,10 +58,10 @@ def test_newcomers_make_the_last_step_of_a_deserted_run_exportable(tmp_path, mon
         first = wrap(ada, seed=0)
         train(first, 1)
         swarm.export(tmp_path / "early")
-        monkeypatch.setattr(first._replica, "_save", lambda **_: None)  # as if it left before its saves were copied
+        monkeypatch.setattr(first._replica, "_save", lambda **_: None)  # as if it died before its saves were copied
         train(first, 3)
         swarm._find(lambda run: run["archive"]["step"] == 3, "the last result", OVERVIEW)
-        ada.close()
+        ada.daemon.kill()
 
         for name in ("ben", "cai"):
             wrap(swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), seed=1)

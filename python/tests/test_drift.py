@@ -65,8 +65,9 @@ def test_two_replicas_that_differ_both_recompute_their_state(swarm_of, together)
     swarm, *peers = swarm_of(None, "eve", "ada")
     optimizers = together(wrap, peers, [once_in_step(3, spoil_a_weight), lambda *_: None])
     eve, ada = together(train, optimizers, [8] * 2)
-    assert sorted(refusals(swarm)) == [(4, "ada"), (4, "eve")]
-    assert [receipt.step for receipt in swarm.receipts() if receipt.aborted] == [4]
+    (tied,) = [receipt for receipt in swarm.receipts() if receipt.aborted]
+    assert (tied.step, "ada" in tied.aborted, "eve" in tied.aborted) == (4, True, True)
+    assert [optimizer.doubts for optimizer in optimizers] == [1, 1]  # each has been given other weights
     assert torch.equal(eve, ada)
 
 

@@ -113,7 +113,7 @@ def test_newcomers_bring_the_export_level_after_a_rollback(behind, tmp_path):
         training = pool.submit(train, ["cai", "dov"], steps=3)
         swarm._find(lambda run: any("waiver" in loss for loss in run.get("losses", [])), "the loss", OVERVIEW)
         shown = swarm.control("rollback")
-        assert "(ada, ben)" in shown
+        assert "(ada, ben)" in shown or "(ben, ada)" in shown
         assert "stage 0 gives up step 3, and goes on from step 2" in shown
         assert all(receipt.rolled_back_to is None for receipt in swarm.receipts())
         swarm.control("rollback", yes=True, to=2)

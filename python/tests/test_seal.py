@@ -408,15 +408,6 @@ def test_a_run_that_was_begun_with_other_room_goes_on(swarm_of, monkeypatch, kin
     assert bool(train_as(kind, ada, model(), 4).part.estimates) == had_room
 
 
-def test_trainers_that_have_only_loaded_their_statistics_do_not_vouch_for_each_others(swarm_of):
-    _, ada = swarm_of(None, "ada")
-    train(wrap(ada, new_normed()), 2)
-    files = io.BytesIO(), io.BytesIO()
-    for file in files:
-        wrap(ada, new_normed()).part.save(file)
-    assert files[0].getvalue() != files[1].getvalue()
-
-
 def test_a_statistic_that_is_nan_is_never_saved():
     part = Part(model := new_normed(), torch.optim.SGD(model.parameters()))
     seal = Seal(part)

@@ -135,14 +135,15 @@ def test_gathered_gradients_count_once_and_are_at_most_one_step_old(swarm_of, to
 def test_looking_ahead_calls_no_hook_outlives_a_nan_and_hides_no_change(swarm_of, caplog):
     _, ada = swarm_of(None, "ada")
     inner, hooked = adam(model := new_model()), []
-    inner.register_step_post_hook(lambda *_: hooked.append(True))
+    # A checkpoint may have an update computed again, but never while a step is under way.
+    inner.register_step_post_hook(lambda *_: hooked.append((optimizer.part.updates, optimizer.steps_under_way)))
     optimizer = Optimizer(ada, model, inner, overlap_until=LAST)
     for scale in (1, 1, torch.nan, 1):
         optimizer.zero_grad()
         (scale * loss_of(model, 0)).backward()
         optimizer.step()
         assert loss_of(model, 0).isfinite()
-    assert (optimizer.steps, optimizer.next_step, len(hooked)) == (2, 4, 2)
+    assert (optimizer.steps, optimizer.next_step, set(hooked)) == (2, 4, {(0, 0), (1, 0)})
     model.spare.data.clamp_(max=0)
     optimizer.step()
     assert "changed outside" in caplog.text

@@ -196,8 +196,7 @@ class Replica:
             return
         self._is_last = True
         try:
-            reply = self.call("catch_up", last=True)
-            if (reply.get("save") or "state" in reply) and self._is_untouched():
+            if self._is_untouched() and ((reply := self.call("catch_up", last=True)).get("save") or "state" in reply):
                 with second.undone_on_failure(self.part):
                     self._compute_last(reply)
         except Error as error:
