@@ -270,11 +270,11 @@ func (j *judge) couldHold(stage uint32, step uint64) (able int) {
 	w := j.w
 	for _, m := range w.ledger.receipt(int(stage), step).GetMembers() {
 		p := w.running(m.Id)
-		if p != nil && p.open && !p.leaving && w.ledger.stageOf(p.id, w.round+1, -1) == int(stage) {
+		if p != nil && p.open && !p.leaving && !p.wasFull() && w.ledger.stageOf(p.id, w.round+1, -1) == int(stage) {
 			able++
 		}
 	}
-	if w.archive != nil && w.archive.peer != nil && w.archive.peer.startedAt+w.deadline() < w.now {
+	if w.archive != nil && w.archive.peer != nil && w.archive.peer.startedAt+w.deadline() < w.now && !w.archive.wasFull() {
 		able++
 	}
 	return able
@@ -337,11 +337,11 @@ func (j *judge) objected(objection *pb.Verdict) {
 	w, at := j.w, objection.Compared
 	w.tally.Objections++
 	j.disturbances = append(j.disturbances, span{w.now, w.now + 2*w.deadline()})
-	next := w.ledger.receipt(int(at.Stage), at.Step+1)
+	next := &pb.Receipt{Stage: at.Stage, Step: at.Step + 1}
 	isWrong := func(n *named) bool { return n.data == nil || !n.model().is(j.modelAfter(at.Stage, n.step)) }
-	isUnsound := func(party *pb.Volunteer) bool { return party.Id != w.archive.id && !j.isSound(party.Id, next) }
-	hasCause := slices.ContainsFunc(j.named[at.Stage], isWrong) || slices.ContainsFunc(next.GetTie(), isUnsound) || w.archive.habits.slips > 1
-	if !w.hasScript || !(hasCause || w.round >= roundingSteps) {
+	isUnsound := func(v vote) bool { return v.by != w.archive.id && !j.isSound(v.by, next) }
+	hasCause := slices.ContainsFunc(j.named[at.Stage], isWrong) || slices.ContainsFunc(j.votes[stepKey{at.Stage, next.Step}], isUnsound) || w.archive.habits.slips > 1
+	if !w.hasScript || (!hasCause && w.round < roundingSteps) {
 		j.violate(onlyAnAlarm, "the run is paused for an objection to step %d, though no volunteer has erred", at.Step)
 	}
 }
