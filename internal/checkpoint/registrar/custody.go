@@ -75,26 +75,55 @@ func (s *stage) appointSavers() {
 	s.savers = fit[:min(len(fit), Copies)]
 }
 
+// list adds an older checkpoint than those listed. With no record it is that of step 0.
+func (s *stage) list(record *pb.Checkpoint) {
+	if s.floor = record.GetStep(); record != nil {
+		file := s.fileIn(record)
+		named := &pb.Named{Source: s.source(snapshotOf(record.Step, file)), Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis}
+		s.listed = append(s.listed, listing{Named: named, record: record})
+	} else if s.first != nil {
+		s.listed = append(s.listed, listing{Named: &pb.Named{Source: s.source(s.first), Settled: true, Basis: pb.Checkpoint_BASIS_FIRST}})
+	}
+}
+
+// detour is an older checkpoint from which some disk leads to those listed, if nobody has a file of those.
+func (s *stage) detour() (step uint64, found bool) {
+	if slices.ContainsFunc(s.listed, func(l listing) bool { return l.Settled && len(l.Source.Holders) > 0 }) {
+		return 0, false
+	}
+	for _, p := range s.stock {
+		for _, span := range p.Spans {
+			if s.isLoadable(span) && span.FromStep < s.floor && s.floor <= span.ToStep {
+				step, found = max(step, span.FromStep), true
+			}
+		}
+	}
+	return step, found
+}
+
+// isLoadable reports whether a span is of the stage, and begins with a checkpoint that anybody may load.
+func (s *stage) isLoadable(span *pb.Span) bool {
+	return span.Stage == s.index && (span.FromStep == 0 || s.at(span.FromStep).GetSettled()) && span.ToStep <= s.decided()
+}
+
 func (s *stage) listCheckpoints() {
 	s.listed = nil
 	settled, unsettled := 0, 0
 	for _, record := range slices.Backward(s.present) {
-		file := s.fileIn(record)
 		if record.Settled {
 			settled++
 		} else if unsettled++; settled > 0 || unsettled > 2 {
 			continue
 		}
-		named := &pb.Named{Source: s.source(snapshotOf(record.Step, file)), Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis}
-		if s.listed, s.floor = append(s.listed, listing{Named: named, record: record}), record.Step; settled == 2 {
+		if s.list(record); settled == 2 {
 			break
 		}
 	}
 	// No results lead from step 0 to the first checkpoint of a run that an older release began.
 	if settled == 0 || (settled == 1 && s.last.LastInherited() == 0) {
-		if s.floor = 0; s.first != nil {
-			s.listed = append(s.listed, listing{Named: &pb.Named{Source: s.source(s.first), Settled: true, Basis: pb.Checkpoint_BASIS_FIRST}})
-		}
+		s.list(nil)
+	} else if step, leadsOn := s.detour(); leadsOn {
+		s.list(s.at(step))
 	}
 	slices.Reverse(s.listed)
 	for i, l := range s.listed {

@@ -35,7 +35,7 @@ func (s *stage) spans(now time.Time) (spans []*pb.Span) {
 	var stuckAt uint64
 	for _, p := range s.stock {
 		for _, span := range p.Spans {
-			if span.Stage == s.index && (span.FromStep == 0 || s.at(span.FromStep).GetSettled()) && span.ToStep <= s.decided() {
+			if s.isLoadable(span) {
 				spans = append(spans, span)
 			}
 		}

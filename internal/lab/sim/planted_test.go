@@ -327,7 +327,7 @@ func plantAll(t *testing.T, bugs []plantedBug, story Story, test string, against
 				return
 			}
 			t.Parallel()
-			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", test, ".", "-seeds", "20000")
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", test, ".", "-seeds", strconv.Itoa(100**seeds))
 			output, err := run.CombinedOutput()
 			if !caught.Match(output) {
 				t.Fatalf("the simulator does not catch it (%v):\n%s", err, output)
