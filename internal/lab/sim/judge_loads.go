@@ -25,12 +25,14 @@ func (j *judge) fetches(p *peer, s *pb.Snapshot) {
 }
 
 // served checks a chunk as it leaves a peer. A save is its own trainer's, unless a checkpoint is being made of that step.
+// A volunteer cannot tell that of a stage which it has left.
 func (j *judge) served(p *peer, frame wire.Frame) {
 	if frame.Kind != wire.Kept || frame.Step == 0 || j.appointments[appointment{step: frame.Step}] {
 		return
 	}
 	for _, f := range p.files {
-		if s := f.snapshot; s != nil && f.step == frame.Step && vector.Digest(s.Digest).Short() == frame.Name && len(j.namesOf(s)) == 0 {
+		if s := f.snapshot; s != nil && f.step == frame.Step && (p.archivist != nil || s.Stage == p.advice.GetGoal().GetStage()) &&
+			vector.Digest(s.Digest).Short() == frame.Name && len(j.namesOf(s)) == 0 {
 			j.violate(onlyNamed, "%s serves its save of step %d, which nobody was appointed for", p.name, f.step)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -105,6 +106,9 @@ func (w *world) brewLies(seed uint64) {
 		f.forge()
 	}
 	w.after(own.upTo(pick(own, bootWithin, w.calmAt/2)), m.boot)
+	if own.chance(0.3) {
+		f.pry()
+	}
 	if own.chance(0.25) {
 		w.after(own.upTo(w.calmAt), f.expel)
 	}
@@ -143,6 +147,21 @@ func (f *forger) forge() {
 	}
 	if !f.gone {
 		w.after(reportBusy/2, f.forge)
+	}
+}
+
+// pry asks now and then for the newest state that another has saved.
+func (f *forger) pry() {
+	w := f.w
+	if saves := w.judge.computations; f.peer != nil && len(saves) > 0 && saves[len(saves)-1].by != f.id {
+		var first vector.Set
+		first.Add(0)
+		last, payload := saves[len(saves)-1], first.Append(nil)
+		name := vector.Digest(last.file.snapshot.Digest).Short()
+		f.peer.transmit(last.by, wire.Frame{Kind: wire.Want, Step: last.at.Step, Name: name, Payload: payload, Checksum: vector.Checksum(payload)})
+	}
+	if !f.gone {
+		w.after(time.Second, f.pry)
 	}
 }
 

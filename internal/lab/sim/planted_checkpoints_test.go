@@ -70,6 +70,9 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 		}},
 	},
 	onlyNamed: {
+		{"a save is served to anybody", []edit{
+			{inShelf + "keeping.go", "item.copy.IsPrivate = !s.isOffered(item) && !s.isAppointed(item)", "item.copy.IsPrivate = false"},
+		}},
 		{"a joiner takes what is only about to be named", []edit{
 			{inReplica + "way.go", "all := slices.Clone(r.shelf.Advice().Checkpoints)",
 				"all := slices.Clone(r.shelf.Advice().Checkpoints)\n\tif take := r.shelf.Advice().Take; take != nil {\n\t\tall = append(all, &pb.Named{Source: take, Settled: true})\n\t}"},
