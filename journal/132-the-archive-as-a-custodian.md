@@ -30,6 +30,11 @@ Settled checkpoints are thinned first, with the whole budget. Those of one machi
 any other program that fills the disk for a minute would have the archive delete its whole history, which nothing can bring back. So the history grows to half of the room, and never shrinks for want of it.
 A full disk then stops the copying and says so, as before.
 
+A second wrong guess: an equal share of that budget for each of several independent stages. On a full disk the larger stage lost its excess, which lowered the total, and so on. Each now goes by what it has itself.
+
+**Starting and scrubbing.** Thirty checkpoints of the real job are 470 GB. To read them all before the first report would keep a restarted archive away for many minutes, and stretch a round of scrubbing to half a day.
+So it reads the newest four states of each stage, goes to work, and reads the rest meanwhile, with no budget until it has. Each round of scrubbing takes one older checkpoint.
+
 **The archive's own floor.** A volunteer deletes by the conductor's floor. An archive that has failed to get the newer checkpoints would then delete the results that lead on from the ones it has.
 So it goes by the last two that it holds. On a full disk it gives those results up, since they may be what keeps a newer checkpoint out.
 

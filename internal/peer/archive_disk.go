@@ -83,28 +83,33 @@ func (a *archivist) noteWrite(err error) error {
 	return err
 }
 
-// scrub reads all the archive's files again and again, so that damage is found while the peers can still mend it.
+// scrub reads the archive's files again and again, so that damage is found while the peers can still mend it.
+// Older checkpoints take turns, as they may be most of the disk, and nobody else has them.
 func (a *archivist) scrub(ctx context.Context) {
-	for rest := time.Duration(0); sleep(ctx, rest); {
+	for rest, turn := time.Duration(0), 0; sleep(ctx, rest); turn++ {
 		began := time.Now()
 		a.mu.Lock()
 		a.countDamage()
 		stages, records := slices.Clone(a.stages), a.copies.Records()
 		a.mu.Unlock()
 		for _, h := range stages {
-			a.scrubShelf(ctx, h.shelf)
+			a.scrubShelf(ctx, h.shelf, turn)
 		}
 		a.scrubRecords(records)
 		rest = max(scrubEvery, scrubRest*time.Since(began))
 	}
 }
 
-func (a *archivist) scrubShelf(ctx context.Context, s *shelf.Shelf) {
+func (a *archivist) scrubShelf(ctx context.Context, s *shelf.Shelf, turn int) {
 	items := func() []*shelf.Item { return slices.Concat(s.States(), s.Results()) }
 	a.mu.Lock()
-	all := items()
+	isOlder := func(item *shelf.Item) bool { return !item.IsResult() && item.Step < s.Floor() }
+	due, older := slices.DeleteFunc(items(), isOlder), slices.DeleteFunc(s.States(), func(item *shelf.Item) bool { return !isOlder(item) })
 	a.mu.Unlock()
-	for _, item := range all {
+	if len(older) > 0 {
+		due = append(due, older[turn%len(older)])
+	}
+	for _, item := range due {
 		file := storedFile(item.File)
 		if ctx.Err() != nil || file.IsUnsealed() || file.ReadsBack() {
 			continue

@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
@@ -13,16 +15,41 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/control"
 )
 
-// restoreFolder takes up the files of an archive's earlier life.
+// An archive goes to work once it has read so many of each stage's newest states. All of them may take an hour.
+const recentStates = 4
+
+// restoreFolder takes up the files of an archive's earlier life. The older checkpoints follow in the background.
 func (a *archivist) restoreFolder(ctx context.Context) {
+	var older []*checkpointstore.File
 	for _, k := range kinds {
 		a.recall(ctx, a.store.TooOld(), k)
 		a.recall(ctx, a.store.Lost(), k)
-		for _, file := range a.storeOf(a.store, k).Files() {
-			a.restoreFile(ctx, k, file, false)
-			a.noteWork()
+		files := a.storeOf(a.store, k).Files()
+		slices.SortStableFunc(files, func(a, b *checkpointstore.File) int { return cmp.Compare(b.Snapshot.Step, a.Snapshot.Step) })
+		for _, file := range files {
+			if k == ofStates && file.Snapshot.Step > 0 && a.hasRecent(file.Snapshot.Stage) {
+				older = append(older, file)
+			} else {
+				a.restoreFile(ctx, k, file, false)
+				a.noteWork()
+			}
 		}
 	}
+	a.unread.Add(1)
+	a.running.Go(func() {
+		defer a.unread.Add(-1)
+		for _, file := range older {
+			if ctx.Err() == nil {
+				a.restoreFile(ctx, ofStates, file, false)
+			}
+		}
+	})
+}
+
+func (a *archivist) hasRecent(stage uint32) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return int(stage) < len(a.stages) && len(a.stages[stage].shelf.States()) >= recentStates
 }
 
 func (a *archivist) noteWork() {

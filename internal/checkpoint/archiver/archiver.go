@@ -140,7 +140,12 @@ func (a *Archive) Heed(all []*pb.ArchiveAdvice, disk Disk) {
 	a.spare = map[*shelf.Item]bool{}
 	lines := a.lines()
 	for _, line := range lines {
-		line[0].historyBytes = new(a.review(line, a.budget(line[0].historyBytes, uint64(len(lines))), disk))
+		if disk.Unread { // it may have had more than it knows
+			a.review(line, math.MaxUint64, disk)
+			line[0].historyBytes = nil
+		} else {
+			line[0].historyBytes = new(a.review(line, a.budget(line[0].historyBytes, uint64(len(lines))), disk))
+		}
 	}
 	if !disk.Unread {
 		a.forget()

@@ -213,6 +213,19 @@ func TestOtherFilesThatFillTheDiskCostNoOlderCheckpoint(t *testing.T) {
 	r.wantStates(1, 3, 4, 5, 6)
 }
 
+func TestOlderCheckpointsThatAreReadLateStayOnAFullDisk(t *testing.T) {
+	r := newRig(t, 1)
+	r.freeBytes, r.disk.Unread = new(uint64), true
+	r.nameEach(4, 5, 1)
+	for step := range uint64(3) {
+		r.tick()
+		r.Inherit(filled(0, 3-step, step))
+	}
+	r.disk.Unread = false
+	r.tick()
+	r.wantStates(1, 2, 3, 4, 5)
+}
+
 func TestNeitherOneMachinesCheckpointNorABrokenOnePushesASettledOneOut(t *testing.T) {
 	r := newRig(t, 2)
 	r.budget = 2 * sizeBytes

@@ -67,6 +67,19 @@ func TestWhatTheArchivesDiskDamagesIsSetAsideAndFetchedAgain(t *testing.T) {
 	}
 }
 
+func TestAnOlderCheckpointThatIsDamagedIsFoundAndNotExported(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, ben := s.enlist("ada", 1), s.enlist("ben", 3)
+	s.startArchive("0")
+	for range 4 {
+		s.archiveSteps(2, ada, ben)
+	}
+	testkit.Check(t, os.Truncate(s.archived("checkpoints/stage-0-step-2")[0], 100))
+	s.wantRefusal("state of step 2 is damaged", "export", "--dir=archive", "--step=2", "model")
+	s.awaitStatus("has damaged 1 file")
+	s.wantExport(s.step)
+}
+
 func TestAStateWhoseRecordIsDamagedWhileTheArchiveIsOffIsNotDeleted(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada, ben, archive := s.enlist("ada", 1), s.enlist("ben", 3), s.startArchive("0")

@@ -50,6 +50,18 @@ func TestARunGoesBackToACheckpointThatOnlyTheArchiveStillHas(t *testing.T) {
 	}
 }
 
+func TestARunGoesBackToItsFirstWeights(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.startArchive("0", scriptWith(0)...)
+	ada, ben := s.enlist("ada", 1), s.enlist("ben", 3)
+	for range 4 {
+		s.archiveSteps(2, ada, ben)
+	}
+	s.rewind(0)
+	s.archiveSteps(2, ada, ben)
+	s.wantExport(s.step)
+}
+
 // scriptVariable makes the test's binary a training script. Its value is added to the weights in each step.
 const scriptVariable = "OUTSIDE_TEST_SCRIPT"
 
