@@ -25,6 +25,8 @@ type Archive struct {
 	AgeS        float64 `json:"age_s"`
 	// ExportStep is that of the model which `swarmweave export` would write, if there is one.
 	ExportStep *uint64 `json:"export_step,omitempty"`
+	// ExportedUpTo is the last step after which the run still had that model: any between have aborted, or been given up.
+	ExportedUpTo uint64 `json:"exported_up_to,omitempty"`
 	// Spans are the first and last steps of each stretch whose states it can make, by stage.
 	Spans map[uint32][][2]uint64 `json:"spans,omitempty"`
 	// Text says all that in a sentence. Warning is empty unless the organiser should act.
@@ -56,7 +58,7 @@ func (r *Record) archive(now time.Time) *Archive {
 
 func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive) *Archive {
 	stages := r.glance.Stages
-	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep}
+	a := &Archive{Running: !shown.Silent, Whole: len(shown.Copies) == len(stages), ExportStep: shown.ExportStep, ExportedUpTo: shown.ExportedUpTo}
 	a.Spans, a.Computes = byStage(shown.Spans), shown.Computes
 	for index, stage := range stages {
 		var step uint64
@@ -78,6 +80,8 @@ func (r *Record) describeArchive(now time.Time, shown *pb.ArchiveGlance_Archive)
 	}
 	if isApart := shown.ExportStep == nil || a.Step > *shown.ExportStep+4*registrar.Interval; a.Whole && isApart && r.settings.GetPipeline().GetMicrobatches() == 0 && len(stages) > 1 {
 		a.Text += " The stages are apart: `export --latest` takes each one's newest state."
+	} else if a.ExportStep != nil && a.ExportedUpTo > *a.ExportStep {
+		a.Text += fmt.Sprintf(" An export would be of step %d, which is also the state after step %d.", *a.ExportStep, a.ExportedUpTo)
 	} else if a.ExportStep != nil {
 		a.Text += fmt.Sprintf(" An export would be of step %d.", *a.ExportStep)
 	}
@@ -154,11 +158,22 @@ func TraceWarnings(step uint64, traces []error) (warnings []string) {
 	return warnings
 }
 
+// lastTrained is the last step whose result is in the state after a receipt, as far as that shows. It may be nil.
+func lastTrained(last *pb.Receipt) uint64 {
+	step := last.GetStep() - min(last.GetStep(), last.Aborts())
+	for _, r := range slices.Backward(last.GetRollbacks()) {
+		if r.AtStep == step {
+			step = r.ToStep
+		}
+	}
+	return step
+}
+
 // ExportWarnings says how a model of some step differs from all that was trained, given each stage's last receipt.
 func ExportWarnings(step uint64, last []*pb.Receipt) (warnings []string) {
 	reached := step
 	for _, receipt := range last {
-		reached = max(reached, receipt.GetStep())
+		reached = max(reached, lastTrained(receipt))
 		for _, r := range receipt.GetRollbacks() {
 			warnings = append(warnings, fmt.Sprintf("stage %d gave up %s, at the organiser's word.", receipt.Stage, StepsAfter(r.ToStep, r.AtStep-1)))
 		}

@@ -28,8 +28,10 @@ type ArchiveReport struct {
 	// By stage, as a peer's. Its copy goes as far as its spans, and its trainer is the training script, if it runs one.
 	Stages []*Standing `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
 	// The newest step of which it has every stage's checkpoint.
-	ExportStep *uint64      `protobuf:"varint,2,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
-	Trouble    *DiskTrouble `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	ExportStep *uint64 `protobuf:"varint,2,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
+	// That model is also the state after this step, as those since have aborted or been given up.
+	ExportedUpTo uint64       `protobuf:"varint,300,opt,name=exported_up_to,json=exportedUpTo,proto3" json:"exported_up_to,omitempty"`
+	Trouble      *DiskTrouble `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// The deposits that are on its disk, with all that leads to them, and the stages whose deposits it cannot get.
 	Deposits        []*Snapshot `protobuf:"bytes,140,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	FailingDeposits []uint32    `protobuf:"varint,141,rep,packed,name=failing_deposits,json=failingDeposits,proto3" json:"failing_deposits,omitempty"`
@@ -79,6 +81,13 @@ func (x *ArchiveReport) GetStages() []*Standing {
 func (x *ArchiveReport) GetExportStep() uint64 {
 	if x != nil && x.ExportStep != nil {
 		return *x.ExportStep
+	}
+	return 0
+}
+
+func (x *ArchiveReport) GetExportedUpTo() uint64 {
+	if x != nil {
+		return x.ExportedUpTo
 	}
 	return 0
 }
@@ -384,9 +393,10 @@ type ArchiveGlance_Archive struct {
 	Reachable bool                   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Silent    bool                   `protobuf:"varint,3,opt,name=silent,proto3" json:"silent,omitempty"`
 	// How far its copy of each stage goes. A stage of which it has no snapshot is left out.
-	Copies     []*Position  `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
-	ExportStep *uint64      `protobuf:"varint,5,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
-	Trouble    *DiskTrouble `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Copies       []*Position  `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	ExportStep   *uint64      `protobuf:"varint,5,opt,name=export_step,json=exportStep,proto3,oneof" json:"export_step,omitempty"`
+	ExportedUpTo uint64       `protobuf:"varint,301,opt,name=exported_up_to,json=exportedUpTo,proto3" json:"exported_up_to,omitempty"`
+	Trouble      *DiskTrouble `protobuf:"bytes,6,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// The steps whose states it can make.
 	Spans []*Span `protobuf:"bytes,140,rep,name=spans,proto3" json:"spans,omitempty"`
 	// It runs the training script.
@@ -456,6 +466,13 @@ func (x *ArchiveGlance_Archive) GetCopies() []*Position {
 func (x *ArchiveGlance_Archive) GetExportStep() uint64 {
 	if x != nil && x.ExportStep != nil {
 		return *x.ExportStep
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_Archive) GetExportedUpTo() uint64 {
+	if x != nil {
+		return x.ExportedUpTo
 	}
 	return 0
 }
@@ -785,11 +802,12 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xac\x02\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xd3\x02\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
-	"exportStep\x88\x01\x01\x124\n" +
+	"exportStep\x88\x01\x01\x12%\n" +
+	"\x0eexported_up_to\x18\xac\x02 \x01(\x04R\fexportedUpTo\x124\n" +
 	"\atrouble\x18\x03 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x124\n" +
 	"\bdeposits\x18\x8c\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\bdeposits\x12*\n" +
 	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDeposits\x12\x1c\n" +
@@ -814,20 +832,21 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
 	"makesFirst\x124\n" +
 	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
-	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xd0\n" +
+	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xf7\n" +
 	"\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
 	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x12;\n" +
-	"\x06stages\x18\xac\x02 \x03(\v2\".swarmweave.v1.ArchiveGlance.StageR\x06stages\x1a\xb5\x02\n" +
+	"\x06stages\x18\xac\x02 \x03(\v2\".swarmweave.v1.ArchiveGlance.StageR\x06stages\x1a\xdc\x02\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +
 	"\x06silent\x18\x03 \x01(\bR\x06silent\x12/\n" +
 	"\x06copies\x18\x04 \x03(\v2\x17.swarmweave.v1.PositionR\x06copies\x12$\n" +
 	"\vexport_step\x18\x05 \x01(\x04H\x00R\n" +
-	"exportStep\x88\x01\x01\x124\n" +
+	"exportStep\x88\x01\x01\x12%\n" +
+	"\x0eexported_up_to\x18\xad\x02 \x01(\x04R\fexportedUpTo\x124\n" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x12*\n" +
 	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1b\n" +
 	"\bcomputes\x18\xac\x02 \x01(\bR\bcomputesB\x0e\n" +

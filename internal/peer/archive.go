@@ -165,9 +165,10 @@ func (a *archivist) summary(now time.Time) *pb.ArchiveReport {
 		_ = a.noteWrite(a.store.Objections().Put(at))
 	}
 	if a.unread.Load() == 0 || now.Sub(a.disk.doubtedAt) > rereadingTakes { // or the loss would show before its cause
-		a.disk.exportStep = report.ExportStep
+		a.disk.exportStep, a.disk.exportedUpTo = report.ExportStep, report.ExportedUpTo
 	}
-	report.ExportStep, report.Trouble, report.WorkDone = a.disk.exportStep, a.disk.trouble(), a.workDone
+	report.ExportStep, report.ExportedUpTo = a.disk.exportStep, a.disk.exportedUpTo
+	report.Trouble, report.WorkDone = a.disk.trouble(), a.workDone
 	a.copies.Assess(report.Trouble, a.disk.states, a.disk.results)
 	return report
 }

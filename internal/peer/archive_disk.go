@@ -29,6 +29,7 @@ type diskRecord struct {
 	states, results, others []*pb.Snapshot
 	doubtedAt               time.Time
 	exportStep              *uint64 // as last reported
+	exportedUpTo            uint64
 }
 
 func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < writeErrorLasts }

@@ -56,7 +56,7 @@ class LocalSwarm:
 
     def export(self, folder: Path, step: int = 1) -> Path:
         """Waits until the archive has a model of that step or a later one, and exports it into the folder."""
-        self._find(lambda run: run.get("archive", {}).get("export_step", 0) >= step, "the archive", OVERVIEW)
+        self._find(lambda run: run.get("archive", {}).get("exported_up_to", 0) >= step, "the archive", OVERVIEW)
         daemon.run("export", str(folder), dir=self.dir / "archive")
         return folder
 

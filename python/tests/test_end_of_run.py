@@ -118,8 +118,8 @@ def test_newcomers_bring_the_export_level_after_a_rollback(behind, tmp_path):
         assert all(receipt.rolled_back_to is None for receipt in swarm.receipts())
         swarm.control("rollback", yes=True, to=2)
         training.result()
+    swarm._find(lambda run: run["archive"].get("exported_up_to") == 4, "a level archive", OVERVIEW)
     exported, said = export(swarm, tmp_path)
-    assert "after step 4 " in said
     assert "gave up step 3" in said
     assert "has reached" not in said
     assert exported == archived

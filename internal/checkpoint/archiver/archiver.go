@@ -215,10 +215,21 @@ func (a *Archive) Report(now time.Time) *pb.ArchiveReport {
 	}
 	for _, m := range a.models(a.advised()) {
 		if m.isWhole {
-			report.ExportStep = &m.step
+			report.ExportStep, report.ExportedUpTo = &m.step, math.MaxUint64
 		}
 	}
+	for _, s := range a.advised() {
+		report.ExportedUpTo = min(report.ExportedUpTo, s.unchangedUpTo(report.GetExportStep()))
+	}
 	return report
+}
+
+// unchangedUpTo is the last step that is known to leave the state as it was after another.
+func (s *Stage) unchangedUpTo(step uint64) uint64 {
+	for s.Shelf.Next(step).GetAborted() != "" {
+		step = s.Shelf.Next(step).Step
+	}
+	return step
 }
 
 // synced ends each span before the first result that is not yet on the disk itself. It adds that of a bare copy.

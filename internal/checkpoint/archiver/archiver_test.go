@@ -311,6 +311,12 @@ func TestWhatARewindGivesUpIsSetAsideAndCountsAsNoNewerCheckpoint(t *testing.T) 
 	if r.wantStates(2, 4); !slices.Equal(r.aside, []uint64{6, 8, 7, 8}) || r.Report(r.now).GetExportStep() != 4 {
 		t.Errorf("it sets the files of steps %v aside", r.aside)
 	}
+	r.Stage(0).Shelf.Note(&pb.Receipt{Step: 9, Aborted: "rewound", Rollbacks: advice.Rollbacks})
+	r.Stage(0).Shelf.Note(&pb.Receipt{Step: 10, Aborted: "nobody came"})
+	advice.Goal.Step = 10
+	if r.commit(11); r.Report(r.now).ExportedUpTo != 10 {
+		t.Errorf("it reports %v", r.Report(r.now))
+	}
 }
 
 func TestAnOlderReleasesFilesStayUntilTheLedgerNamesNewerOnes(t *testing.T) {

@@ -110,7 +110,8 @@ func (c *Conductor) glanceAtStates(now time.Time) *pb.ArchiveGlance {
 	for _, id := range slices.Sorted(maps.Keys(c.archives)) {
 		h := c.archives[id]
 		archive := &pb.ArchiveGlance_Archive{
-			Id: id, Reachable: h.Address != "", Silent: h.Leaving || now.Sub(h.at) > archiveSilentAfter, ExportStep: h.Archive.ExportStep, Trouble: h.Archive.Trouble,
+			Id: id, Reachable: h.Address != "", Silent: h.Leaving || now.Sub(h.at) > archiveSilentAfter, Trouble: h.Archive.Trouble,
+			ExportStep: h.Archive.ExportStep, ExportedUpTo: h.Archive.ExportedUpTo,
 		}
 		for stage, standing := range h.Archive.Stages {
 			if step, has := registrar.Reach(standing, uint32(stage)); has {

@@ -15,7 +15,9 @@ import (
 
 // restore replaces the coordinator by one from a backup of some step.
 func (s *swarm) restore(backup string, step uint64) {
-	killAll(s.coordinator)
+	if s.coordinator != nil {
+		killAll(s.coordinator)
+	}
 	s.restored, s.step = filepath.Base(testkit.Must(os.MkdirTemp(s.dir, "run-"))), step
 	s.say("restore", "--dir="+s.restored, "--address="+s.address, backup)
 	s.coordinator = s.start((*exec.Cmd).Start, "coordinator", "--dir="+s.restored)
@@ -23,6 +25,7 @@ func (s *swarm) restore(backup string, step uint64) {
 
 func TestAnExportWarnsOfAStepThatARestoreHasLost(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.coordinator.awaitLine(t, "msg=serving")
 	s.say("backup", "--dir=run", "backup.zip")
 	ada, archive := s.archiveFirstStep()
 	if printed := s.wantExport(1); strings.Contains(printed, "Warning") {
@@ -265,6 +268,7 @@ func TestTheInviteOfAForgottenVolunteerIsWithdrawnAfterItHasBeenRevoked(t *testi
 
 func TestTheLastBackupStillWorksAfterAnEarlierOneHasBeenRestored(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.coordinator.awaitLine(t, "msg=serving")
 	s.say("backup", "--dir=run", "earlier.zip")
 	ada, archive := s.archiveFirstStep()
 	s.train(1, ada)
@@ -293,7 +297,9 @@ func TestABackupStillWorksAfterARollbackThatTheArchiveWasOffFor(t *testing.T) {
 	s.say("backup", "--dir=run", "backup.zip")
 	killAll(archive)
 	s.rewind(2)
-	s.wantExport(2)
+	if printed := s.wantExport(2); strings.Contains(printed, "has reached") || !strings.Contains(printed, "gave up step 3") {
+		t.Errorf("it prints %q", printed)
+	}
 	archive = s.startArchive("0")
 	archive.awaitLine(t, "set a state aside")
 	killAll(ada.process, ben.process, archive)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vishvananda/netlink"
 
+	"github.com/commonweal/swarmweave/internal/coordinator"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
@@ -24,6 +25,10 @@ func isOnOwnLoopback(t *testing.T) bool {
 		return false
 	}
 	testkit.Check(t, netlink.LinkSetUp(testkit.Must(netlink.LinkByName("lo"))))
+	// A lone coordinator notes there how far its run has come, and these tests are copies of one run.
+	if err := syscall.Mount("tmpfs", coordinator.MemoryDir, "tmpfs", 0, ""); err != nil {
+		t.Skip("this system gives no memory folder of its own:", err)
+	}
 	return true
 }
 
@@ -85,7 +90,6 @@ func TestWhatOlderReleasesHaveStoredGoesOnFromItsLastStep(t *testing.T) {
 			s.wantToGoOn("cai", "dov")
 		},
 		"backup": func(s *swarm) {
-			start(s)
 			s.restore("backup.zip", backupStep)
 			s.startArchive("0")
 			s.wantToGoOn("cai", "dov")

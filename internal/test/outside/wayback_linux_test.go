@@ -42,6 +42,7 @@ func TestARunGoesBackToACheckpointThatOnlyTheArchiveStillHas(t *testing.T) {
 	}
 
 	s.rewind(2)
+	s.awaitStatus("An export would be of step 2, which is also the state after step 12.")
 	s.archiveSteps(2, ada, ben)
 	s.wantTrue(ada, ben)
 	s.wantExport(s.step)
