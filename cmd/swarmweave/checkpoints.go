@@ -105,7 +105,7 @@ func (c rewindCommand) waivers(all []observe.Checkpoint, o observe.Overview) (wa
 		case i < 0 && !isHeld:
 			return nil, fmt.Errorf("stage %d has no checkpoint of step %d: `swarmweave checkpoints` lists those that it has", stage, c.To)
 		case !isHeld:
-			return nil, fmt.Errorf("nobody who answers has stage %d's checkpoint of step %d: start the archive, or choose one that `swarmweave checkpoints` lists", stage, c.To)
+			return nil, fmt.Errorf("nobody who answers has stage %d's checkpoint of step %d: start the archive and let it read its disk, or choose one that `swarmweave checkpoints` lists", stage, c.To)
 		}
 		isUnchecked := i >= 0 && !all[i].Settled && c.To < shown.FloorStep
 		waivers = append(waivers, controls.Waiver{Stage: uint32(stage), ToStep: c.To, LastStep: last, Rewinds: true, Accepts: isUnchecked})
