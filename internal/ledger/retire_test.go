@@ -71,7 +71,15 @@ func TestRetiringACoordinatorWhoseAddressLeadsToItsSuccessor(t *testing.T) {
 	successor := newNode(t, testkit.Must(ReadToken(stays.config.Dir)).Encode())
 	successor.config.Address = strings.Replace(old, "127.0.0.1", "localhost", 1)
 	open(successor)
-	eventually(t, "it retired", func() bool { return Retire(t.Context(), stays.config.Dir, old) == nil })
+	said := ""
+	eventually(t, "it retired", func() bool {
+		err := Retire(t.Context(), stays.config.Dir, old)
+		if err != nil && err.Error() != said {
+			said = err.Error()
+			t.Log(said)
+		}
+		return err == nil
+	})
 	awaitVoters([]*node{leader, stays, successor})
 	wantSteps(t, 3, leader, stays, successor)
 }
