@@ -42,12 +42,25 @@ func TestARunGoesBackToACheckpointThatOnlyTheArchiveStillHas(t *testing.T) {
 	}
 
 	s.rewind(2)
+	s.awaitStatus("An export would be of step 2, which is also the state after step 12.")
 	s.archiveSteps(2, ada, ben)
 	s.wantTrue(ada, ben)
 	s.wantExport(s.step)
 	if printed := s.wantExport(10, "--step=10"); !strings.Contains(printed, "was given up") || s.archived("set-aside/lost/steps/stage-0-step-11") == nil {
 		t.Errorf("what was given up is not set aside, or passes for the run's: %s", printed)
 	}
+}
+
+func TestARunGoesBackToItsFirstWeights(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.startArchive("0", scriptWith(0)...)
+	ada, ben := s.enlist("ada", 1), s.enlist("ben", 3)
+	for range 4 {
+		s.archiveSteps(2, ada, ben)
+	}
+	s.rewind(0)
+	s.archiveSteps(2, ada, ben)
+	s.wantExport(s.step)
 }
 
 // scriptVariable makes the test's binary a training script. Its value is added to the weights in each step.
