@@ -31,6 +31,9 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 			advice.Archives = append(advice.Archives, &pb.ArchiveCopy{Holder: p.Holder, Step: step, FetchedBytes: p.FetchedBytes})
 		}
 	}
+	if standing.Stuck || standing.Lacking {
+		advice.Custodians = append(advice.Custodians, s.strays()...)
+	}
 	if advice.Custodian || s.isDrawn(id) {
 		advice.Take = s.take
 	}
@@ -72,6 +75,16 @@ func (r *Registrar) Awaits(p *Peer) bool {
 	}
 	s := r.stages[p.Stage]
 	return p.isLeaving() || s.isDrawn(p.id()) || (s.take != nil && slices.Contains(s.lacking(), p))
+}
+
+// strays are some peers of other stages, those that have moved first. No receipt names one that had only replayed a result.
+func (s *stage) strays() (holders []*pb.Source_Holder) {
+	others := those(s.view.Peers, func(p *Peer) bool { return p.Stage != int(s.index) && !p.Archive })
+	slices.SortStableFunc(others, func(a, b *Peer) int { return cmp.Compare(b.MovedAfter, a.MovedAfter) })
+	for _, p := range others[:min(len(others), mostHolders)] {
+		holders = append(holders, p.Holder)
+	}
+	return holders
 }
 
 func (s *stage) isOwn(l listing, id uint64) bool {

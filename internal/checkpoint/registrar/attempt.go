@@ -19,7 +19,11 @@ const (
 )
 
 // An attempt is the checkpoint that a line is making, or will make when its step comes.
-type attempt struct{ id, step uint64 }
+type attempt struct {
+	id, step uint64
+	// isRetry says that it follows a disagreement, which the last step would only bring again.
+	isRetry bool
+}
 
 func (l *line) open(step uint64) {
 	// Trainers replay once for each name, so it stays the same if the step is tried again.
@@ -115,6 +119,7 @@ func (l *line) tick(now time.Time) {
 		case disagreed:
 			l.disagreements++
 			l.open(s.retryStep())
+			l.isRetry = true
 			return
 		case hopeless:
 			l.inheritedBelow = min(l.inheritedBelow, l.step)
@@ -134,7 +139,7 @@ func (l *line) dueStep(now time.Time) uint64 {
 	switch inherited := l.inheritedStep(); {
 	case inherited > 0:
 		return inherited
-	case (l.isEnding() || (isAhead && l.rests(now))) && l.wantsLast():
+	case ((l.isEnding() && !l.isRetry) || (isAhead && l.rests(now))) && l.wantsLast():
 		return l.changedAt()
 	case l.resumes && missed > l.newest().GetStep() && !l.rollbacks().Undid(missed) && l.isSaved(missed):
 		return missed // or leaders that change often would make none
@@ -179,7 +184,7 @@ func (l *line) inheritedStep() (newest uint64) {
 
 // retryStep follows a disagreement. A third computation may settle it. Without one, rounding has half as long to add up.
 func (s *stage) retryStep() uint64 {
-	if slices.ContainsFunc(s.peers, func(p *Peer) bool { return s.faults[p.id()].count == 0 && s.saveOf(p, s.step) != nil }) {
+	if slices.ContainsFunc(s.peers, func(p *Peer) bool { return s.faults[p.id()].news == 0 && s.saveOf(p, s.step) != nil }) {
 		return s.step
 	}
 	step := s.newest().GetStep()

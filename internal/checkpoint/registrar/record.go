@@ -177,7 +177,7 @@ func (s *stage) forgive(now time.Time) {
 		return s.isDrawn(id) || (p != nil && p.Archive && !f.lapsed) || f.step+faultsLast*s.interval() < s.decided()
 	})
 	for id, f := range s.faults {
-		f.isNews = false
+		f.news = 0
 		s.faults[id] = f
 	}
 	maps.DeleteFunc(s.ableAt, func(id uint64, at time.Time) bool { return now.Sub(at) > goneAfter && now.Sub(s.bornAt) > goneAfter })

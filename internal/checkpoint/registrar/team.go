@@ -41,8 +41,11 @@ type fault struct {
 	disagreedAt time.Time
 	unsaved     bool // it has let its time pass without so much as a save, which is nobody else's doing
 	lapsed      bool // as a custodian
-	isNews      bool // no checkpoint has been written since
+	news        int  // of the count, those since the last checkpoint
 }
+
+// weight puts faults since the last checkpoint before all older ones, so that of three keys each pair is soon tried.
+func (f fault) weight() int { return f.news<<16 + f.count }
 
 // saveOf returns a peer's computation of a step, or nil. Of two, it is the one on which the peer has given a verdict.
 func (s *stage) saveOf(p *Peer, step uint64) (found *pb.Save) {
@@ -128,7 +131,7 @@ func (s *stage) pair(members []*Peer, step uint64) team {
 	entrants, budget := make([]entrant, len(members)), s.patience()
 	for i, p := range members {
 		slowness := int(2 * moving(s.stateBytes(), p.Up, p.Down) / budget)
-		entrants[i] = entrant{p, s.faults[p.id()].count, slowness, s.saveOf(p, step) != nil, s.chance(s.id, p.id())}
+		entrants[i] = entrant{p, s.faults[p.id()].weight(), slowness, s.saveOf(p, step) != nil, s.chance(s.id, p.id())}
 	}
 	slices.SortFunc(entrants, func(a, b entrant) int {
 		return cmp.Or(a.faults-b.faults, first(a.hasSaved, b.hasSaved), first(!a.Full, !b.Full), a.slowness-b.slowness, cmp.Compare(a.lot, b.lot))
@@ -173,7 +176,7 @@ func moving(bytes uint64, up, down float64) time.Duration {
 
 func (s *stage) blame(p *Peer, change func(*fault)) {
 	f := s.faults[p.id()]
-	f.name, f.count, f.step, f.isNews = p.Name, f.count+1, s.decided(), true
+	f.name, f.count, f.step, f.news = p.Name, f.count+1, s.decided(), f.news+1
 	change(&f)
 	s.faults[p.id()] = f
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// The disks are given this long to come no further, before a rollback is offered.
 	countingTakes = 2 * time.Second
-	// What a disk says that it leads to is believed for this long against trainers that are all stuck.
+	// What a disk says that it leads to is believed for this long against trainers of which most are stuck.
 	claimsLast = 20 * time.Second
 	// The organiser is shown so many of the peers that a stage waits for.
 	mostAwaited = 8
@@ -23,8 +23,8 @@ const (
 
 // A stall is a stage in which somebody cannot get on, and no disk that answers leads to the present state.
 type stall struct {
-	reach           uint64
-	reachAt, hungAt time.Time // since when it has been that, and since when all trainers have been stuck
+	reach, claimed  uint64
+	reachAt, hungAt time.Time // since when it has been that, and since when most trainers have been stuck
 	shown           *pb.ArchiveGlance_Loss
 }
 
@@ -32,27 +32,42 @@ func (p *Peer) isHeldUp() bool { return p.Stuck || p.Lacking }
 
 // spans are the steps whose states those who answer can make from checkpoints that anybody may load.
 func (s *stage) spans(now time.Time) (spans []*pb.Span) {
-	var stuckAt uint64
+	believed := s.believed(now)
 	for _, p := range s.stock {
-		for _, span := range p.Spans {
-			if s.isLoadable(span) {
-				spans = append(spans, span)
+		for _, span := range s.spansOf(p) {
+			if !p.Archive {
+				span = &pb.Span{FromStep: span.FromStep, ToStep: min(span.ToStep, believed)}
 			}
-		}
-		if p.MakesFirst || Holds(p.Standing, s.first) {
-			spans = append(spans, &pb.Span{})
-		}
-		if p.Stuck && s.hasState(p) {
-			spans, stuckAt = append(spans, &pb.Span{FromStep: p.Trainer.Step, ToStep: p.Trainer.Step}), max(stuckAt, p.Trainer.Step)
+			spans = append(spans, span)
 		}
 	}
-	if now.Sub(s.hungAt) < claimsLast {
-		return spans
+	return slices.DeleteFunc(spans, func(span *pb.Span) bool { return span.ToStep < span.FromStep })
+}
+
+func (s *stage) spansOf(p *Peer) []*pb.Span {
+	spans := slices.DeleteFunc(slices.Clone(p.Spans), func(span *pb.Span) bool { return !s.isLoadable(span) })
+	if p.MakesFirst || Holds(p.Standing, s.first) {
+		spans = append(spans, &pb.Span{})
 	}
-	for i, span := range spans {
-		spans[i] = &pb.Span{FromStep: span.FromStep, ToStep: min(span.ToStep, stuckAt)}
+	if p.Stuck && s.hasState(p) {
+		spans = append(spans, &pb.Span{FromStep: p.Trainer.Step, ToStep: p.Trainer.Step})
 	}
 	return spans
+}
+
+// believed is the furthest step that a volunteer's word counts for. Those who have long been stuck have all fetched what is
+// to be had, so no one of them has more than the next.
+func (s *stage) believed(now time.Time) uint64 {
+	if now.Sub(s.hungAt) < claimsLast {
+		return s.decided()
+	}
+	var reaches []uint64
+	for _, p := range those(s.peers, func(p *Peer) bool { return p.Stuck && !p.Archive }) {
+		reach, _ := s.furthest(s.spansOf(p))
+		reaches = append(reaches, reach)
+	}
+	slices.Sort(reaches)
+	return reaches[max(len(reaches), 2)-2]
 }
 
 // furthest returns the last step that all of some stages' spans have.
@@ -68,12 +83,24 @@ func (l *line) furthest(stages ...[]*pb.Span) (step uint64, found bool) {
 	return step, found
 }
 
+// noteHang gives each claim that goes further than all before it its own time.
+func (s *stage) noteHang(now time.Time) {
+	var claimed uint64
+	for _, p := range s.stock {
+		reach, _ := Reach(p.Standing, s.index)
+		claimed = max(claimed, min(reach, s.decided()))
+	}
+	trainers := those(s.peers, func(p *Peer) bool { return (p.Computes || p.Stuck) && !p.Archive })
+	if s.hungAt.IsZero() || claimed > s.claimed || 2*len(those(trainers, func(p *Peer) bool { return p.Stuck })) <= len(trainers) {
+		s.hungAt, s.claimed = now, claimed
+	}
+}
+
 func (l *line) watch(now time.Time) {
 	for _, s := range l.members {
-		trainers := those(s.peers, func(p *Peer) bool { return p.Computes && !p.Archive })
-		if s.hungAt.IsZero() || len(trainers) == 0 || slices.ContainsFunc(trainers, func(p *Peer) bool { return !p.Stuck }) {
-			s.hungAt = now
-		}
+		s.noteHang(now)
+	}
+	for _, s := range l.members {
 		was := s.shown
 		if s.shown = nil; !slices.ContainsFunc(s.peers, (*Peer).isHeldUp) {
 			continue
@@ -198,7 +225,7 @@ func (s *stage) disagreeing() []string {
 // namesOf lists keys by their faults since the newest checkpoint.
 func (s *stage) namesOf(is func(fault) bool) (names []string) {
 	for _, f := range s.faults {
-		if is(f) && f.isNews {
+		if is(f) && f.news > 0 {
 			names = append(names, f.name)
 		}
 	}

@@ -115,7 +115,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	},
 	lastStepKept: {
 		{"the end of a run makes no checkpoint", []edit{
-			{inRegistrar + "attempt.go", "(l.isEnding() || (isAhead && l.rests(now))) && l.wantsLast()", "isAhead && false"},
+			{inRegistrar + "attempt.go", "((l.isEnding() && !l.isRetry) || (isAhead && l.rests(now))) && l.wantsLast()", "isAhead && false"},
 		}},
 	},
 }
