@@ -134,7 +134,8 @@ def test_a_reload_a_restart_and_a_sleep_cost_no_right_answer(swarm_of, together,
         if receipt.aborted:
             states.append(states[-1])
             continue
-        shares = [[m.weight * g for g in gradient(m.name, receipt.step, m.weight)] for m in receipt.members if m.weight]
+        weighty = [(m.weight, m.name, m.claimed_weight or m.weight) for m in receipt.members if m.weight]
+        shares = [[used * g for g in gradient(name, receipt.step, claimed)] for used, name, claimed in weighty]
         states.append(stepped(states[-1], [sum(parts) / receipt.weight for parts in zip(*shares, strict=True)]))
     for steps, model in ends:
         torch.testing.assert_close(model.state_dict(), states[steps][0].state_dict(), rtol=0, atol=1e-4)
