@@ -11,5 +11,6 @@ type labCommands struct {
 	Draw      labDrawCommand      `cmd:"" help:"Print the scenario of a swarm drawn at random."`
 	Floor     labFloorCommand     `cmd:"" help:"Print the least time in which a scenario's starting swarm could average."`
 	Calibrate labCalibrateCommand `cmd:"" help:"Check that the emulated network delivers the rates, round trips and rough lines asked of it."`
+	Liar      labLiarCommand      `cmd:"" hidden:"" help:"Run a peer that negates the means of its slices when the lab says so."`
 	Sweep     labSweepCommand     `cmd:"" hidden:"" help:"Clean up after the lab that started this process."`
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"os"
 
@@ -28,8 +29,13 @@ type labRunCommand struct {
 	TargetS     *float64 `group:"Instead of the scenario's" name:"target-s" help:"How long a round should take, in seconds. 0: lose nothing."`
 	Churn       *float64 `group:"Instead of the scenario's" placeholder:"PERCENT" help:"How many peers in a hundred die each minute."`
 	// Off unless the scenario says otherwise: see NoBarrier there, and journal/45-judging-the-hard-end.md.
-	NoBarrier *bool `group:"Instead of the scenario's" help:"Each trainer hands in pause_s after its own result, without waiting for the others."`
-	Rounds    *int  `group:"Instead of the scenario's" help:"The number of rounds. Later faults and joins are left out."`
+	NoBarrier       *bool           `group:"Instead of the scenario's" help:"Each trainer hands in pause_s after its own result, without waiting for the others."`
+	StateMB         *float64        `group:"Instead of the scenario's" name:"state-mb" help:"The size of a stage's state. 0: none."`
+	Noise           *float64        `group:"Instead of the scenario's" help:"The most error that a round may have. 0: no limit."`
+	Overlap         *bool           `group:"Instead of the scenario's" help:"A step's microbatches may run while the last step is averaged."`
+	ActivationCodec *scenario.Codec `group:"Instead of the scenario's" xor:"activations" placeholder:"float32" help:"Send activation_values uncoded."`
+	ActivationMB    *float64        `group:"Instead of the scenario's" xor:"activations" name:"activation-mb" help:"Send so many plain bytes for a microbatch, in place of activation_values."`
+	Rounds          *int            `group:"Instead of the scenario's" help:"The number of rounds. Later faults and joins are left out."`
 
 	Hosts     []string `group:"On several machines" help:"The machines. Start the same command on each; the first writes the report."`
 	HostIndex int      `group:"On several machines" help:"This machine's place in --hosts, from 0."`
@@ -47,6 +53,13 @@ func (c labRunCommand) Run(ctx context.Context) error {
 	override(&s.Work.TargetS, c.TargetS)
 	override(&s.Churn.PercentPerMinute, c.Churn)
 	override(&s.Work.NoBarrier, c.NoBarrier)
+	override(&s.Work.StateMB, c.StateMB)
+	override(&s.Work.Noise, c.Noise)
+	override(&s.Work.Overlap, c.Overlap)
+	override(&s.Work.ActivationCodec, c.ActivationCodec)
+	if c.ActivationMB != nil {
+		s.Work.ActivationMB, s.Work.ActivationValues = *c.ActivationMB, 0
+	}
 	if c.Rounds != nil {
 		s.SetRounds(*c.Rounds)
 	}
@@ -63,7 +76,7 @@ func override[T any](value, flag *T) {
 }
 
 func runLab(ctx context.Context, run lab.Run) error {
-	if err := run.Scenario.Validate(); err != nil {
+	if err := cmp.Or(run.Scenario.Validate(), run.Scenario.Work.Runnable()); err != nil {
 		return err
 	}
 	if err := wan.Enter(); err != nil {

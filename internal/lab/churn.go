@@ -22,7 +22,7 @@ func placeOf(h cast.Host) place { return place{h.Entry, h.Machine} }
 func (d *director) churn() {
 	perS := d.Scenario.Churn.PercentPerMinute / 100 / 60 * float64(len(d.cast.JoiningAt(1)))
 	spares := map[place][]int{}
-	for _, host := range d.cast.Where(func(h cast.Host) bool { return h.Role == cast.Spare }) {
+	for _, host := range d.cast.With(cast.Spare) {
 		spares[placeOf(d.cast[host])] = append(spares[placeOf(d.cast[host])], host)
 	}
 	random := rand.New(rand.NewPCG(d.Scenario.Seed, uint64(len(d.Scenario.Faults))))

@@ -68,6 +68,7 @@ func (d *director) direct(remotes []*span.Remote) error {
 	d.order(rig.Order{Verb: rig.Finish})
 	relays.Wait()
 	d.recordLedgers()
+	d.own.RecordArchive()
 	if d.ctx.Err() != nil {
 		return context.Cause(d.ctx)
 	}

@@ -162,6 +162,9 @@ func (d *director) describe(strike cast.Strike) string {
 	if fault.Do == scenario.Compete {
 		text += fmt.Sprintf(" (%s, %s)", fault.Direction, fault.Congestion)
 	}
+	if fault.With != "" {
+		text += fmt.Sprintf(" with %s", fault.With)
+	}
 	if fault.Do == scenario.Reroute {
 		text += fmt.Sprintf(" by %g ms", fault.AddMs)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/lab/cast"
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/rig"
 	"github.com/commonweal/swarmweave/internal/lab/wait"
@@ -20,7 +21,7 @@ func (d *director) gather() (err error) {
 	}
 	peers := d.cast.JoiningAt(1)
 	d.say("the ledger is up; starting %d peers", len(peers))
-	d.order(rig.Order{Verb: rig.Join, Hosts: peers, Invite: d.invite})
+	d.order(rig.Order{Verb: rig.Join, Hosts: append(d.cast.With(cast.Archive), peers...), Invite: d.invite})
 	if !d.own.NoTrainers {
 		d.order(rig.Order{Verb: rig.Prepare, Step: 1})
 	}

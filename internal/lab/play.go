@@ -44,7 +44,7 @@ func (d *director) playRounds() error {
 		if stuck != nil || step == work.Rounds || d.Limit > 0 && time.Since(began) > d.Limit {
 			return stuck
 		}
-		if !work.NoBarrier { // or else each trainer takes its own pause
+		if work.HasBarrier() { // or else each trainer takes its own pause
 			d.order(rig.Order{Verb: rig.Prepare, Step: uint64(step + 1)})
 			wait.For(d.ctx, scenario.Seconds(work.PauseS)-time.Since(ended))
 		}
@@ -77,7 +77,7 @@ func (d *director) awaitEnd() error {
 	for wait.For(d.ctx, 5*time.Millisecond) {
 		d.mu.Lock()
 		r, decided, stuck := d.round, d.round.decided(), d.stuckFor() > patience
-		ended := decided && (d.Scenario.Work.NoBarrier || r.answered(d.away()) || time.Since(undecided) > deadline)
+		ended := decided && (!d.Scenario.Work.HasBarrier() || r.answered(d.away()) || time.Since(undecided) > deadline)
 		state := r.String()
 		d.mu.Unlock()
 

@@ -76,6 +76,6 @@ func (d *director) askCoordinators(hosts []int) []coordinator.Status {
 func (d *director) coordinatorsUnless(absent func(cast.Strikes, int) bool) []int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return slices.DeleteFunc(d.cast.Where(func(h cast.Host) bool { return !h.IsPeer() }),
+	return slices.DeleteFunc(d.cast.With(cast.Coordinator),
 		func(host int) bool { return !d.seen[host].Running || absent(d.strikes, host) })
 }

@@ -66,7 +66,9 @@ type Config struct {
 	DiskBytes int64
 	// StageMemoryBytes is what the machine has for a stage's weights and gradient, or 0 for enough.
 	StageMemoryBytes uint64
-	Log              *slog.Logger
+	// WrapParts, unless it is nil, stands between the member and each store of the chunks that it owns.
+	WrapParts func(member.PartStore, *member.Member) member.PartStore
+	Log       *slog.Logger
 }
 
 // A Peer is one running volunteer.
@@ -168,7 +170,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 		addresses: map[uint64]string{}, fetching: map[uint64]time.Time{}, flushedIn: map[uint64]uint64{}, inputs: map[uint64]*os.File{},
 	}
 	memory := budget.New(cmp.Or(config.MemoryBytes, budget.DefaultBytes))
-	p.member = member.New(credentials.ID, vector.ChunkValues, storage{results, partstore.Within(memory, memory.SpareBytes()*3/8)})
+	p.member = member.New(credentials.ID, vector.ChunkValues, wrapped{storage{results, partstore.Within(memory, memory.SpareBytes()*3/8)}, p})
 	p.member.HoldWithin(memory)
 	p.limitDisk()
 	p.piping = newPiping(credentials.ID, p.life)

@@ -28,6 +28,19 @@ func (s storage) NewPartStore() member.PartStore {
 	return chunks
 }
 
+// wrapped is storage under Config.WrapParts.
+type wrapped struct {
+	storage
+	peer *Peer
+}
+
+func (w wrapped) NewPartStore() member.PartStore {
+	if wrap := w.peer.config.WrapParts; wrap != nil {
+		return wrap(w.storage.NewPartStore(), w.peer.member)
+	}
+	return w.storage.NewPartStore()
+}
+
 func (s storage) NewFile(step uint64, layout vector.Layout) (member.File, error) {
 	return asFile(s.results.New(step, layout.Bits, layout.Bytes()))
 }

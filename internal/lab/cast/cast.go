@@ -16,12 +16,13 @@ type Role int
 // The roles, in the order in which a Cast lists them.
 const (
 	Coordinator Role = iota
+	Archive
 	Volunteer
 	// Spare is a peer that starts only if churn needs a replacement for one of its entry on its machine.
 	Spare
 )
 
-// A Host is a peer or a coordinator. A coordinator has only the fields of scenario.Host.
+// A Host is a peer, a coordinator or the archive. The last two have only the fields of scenario.Host.
 type Host struct {
 	scenario.Peer
 	Role    Role
@@ -29,9 +30,9 @@ type Host struct {
 }
 
 // IsPeer reports whether the host has a trainer.
-func (h Host) IsPeer() bool { return h.Role != Coordinator }
+func (h Host) IsPeer() bool { return h.Role == Volunteer || h.Role == Spare }
 
-// A Cast lists a run's hosts. Coordinator i is host i, and runs on machine 0.
+// A Cast lists a run's hosts. Coordinator i is host i. They and the archive run on machine 0.
 type Cast []Host
 
 // New spreads a scenario's hosts over machines. Every machine gets the same answer.
@@ -39,6 +40,9 @@ func New(s *scenario.Scenario, machines int) Cast {
 	var c Cast
 	for _, host := range s.Coordinators() {
 		c = append(c, Host{Peer: scenario.Peer{Host: host}, Role: Coordinator})
+	}
+	if s.Archive != nil {
+		c = append(c, Host{Peer: scenario.Peer{Host: s.Archive.Host()}, Role: Archive})
 	}
 	for _, peer := range s.Peers() {
 		c = append(c, Host{Peer: peer, Role: Volunteer})
@@ -67,6 +71,9 @@ func (c Cast) Where(match func(Host) bool) []int {
 	return hosts
 }
 
+// With lists the hosts of a role.
+func (c Cast) With(role Role) []int { return c.Where(func(h Host) bool { return h.Role == role }) }
+
 // JoiningAt lists the volunteers whose first round that is.
 func (c Cast) JoiningAt(round int) []int {
 	return c.Where(func(h Host) bool { return h.Role == Volunteer && h.JoinsAtRound == round })
@@ -91,7 +98,7 @@ func spares(s *scenario.Scenario, peers int) int {
 // spread gives the volunteers to machines, the busiest first and each to the machine with the least
 // traffic. Hosts behind one shared link stay together, because one machine must keep that link's queue.
 func (c Cast) spread(machines int) {
-	hosts := c.Where(func(h Host) bool { return h.Role == Volunteer })
+	hosts := c.With(Volunteer)
 	traffic, machineOfLink := c.traffic(hosts), map[string]int{}
 	linkTraffic := map[string]float64{}
 	for _, host := range hosts {

@@ -62,7 +62,9 @@ func fits(target scenario.Target, index int, host Host, seen Sighting) bool {
 	case scenario.TargetLeader:
 		return seen.Leading
 	case scenario.TargetAllCoordinators:
-		return !host.IsPeer()
+		return host.Role == Coordinator
+	case scenario.TargetArchive:
+		return host.Role == Archive
 	default:
 		return host.IsPeer()
 	}

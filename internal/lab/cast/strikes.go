@@ -79,6 +79,13 @@ func (all Strikes) Compute(c Cast, host int) float64 {
 	return c[host].Compute
 }
 
+// Has reports whether the host misbehaves with a flaw.
+func (all Strikes) Has(host int, flaw scenario.Flaw) bool {
+	return slices.ContainsFunc(all, func(s Strike) bool {
+		return s.Fault.Do == scenario.Misbehave && s.Fault.With == flaw && slices.Contains(s.Hit, host)
+	})
+}
+
 func (all Strikes) any(action scenario.Action, host int) bool {
 	return slices.ContainsFunc(all, func(s Strike) bool { return s.Fault.Do == action && slices.Contains(s.Hit, host) })
 }

@@ -30,7 +30,7 @@ const (
 
 // An input is one member's contribution.
 type input struct {
-	seed   uint64
+	vector history.Vector
 	weight float64
 	group  int
 }
@@ -41,7 +41,7 @@ func (r *round) handInOf(in input) string {
 	}
 	digest := digestOf(r.Work.Values(), func(w *workspace, offset, size uint64) []byte {
 		r.inputs.Seek(&w.inputs, r.step, offset/4)
-		w.inputs.Fill(w.block[:size], in.seed)
+		w.inputs.Fill(w.block[:size], in.vector)
 		return w.block[:size]
 	})
 	return digest[:handInDigits]
@@ -89,7 +89,7 @@ func (w *workspace) averageBlock(block []byte, groups [][]input) {
 	for _, members := range groups {
 		w.group = mean{}
 		for _, m := range members {
-			w.inputs.Fill(block, m.seed)
+			w.inputs.Fill(block, m.vector)
 			w.group.add(block, m.weight)
 		}
 		w.group.store(block)

@@ -57,6 +57,7 @@ func Judge(s *scenario.Scenario, events []history.Event, only uint64) (*Report, 
 	}
 	r.checkPlans()
 	r.checkProcesses()
+	r.checkEjections()
 	r.findEligible()
 	inParallel(len(r.rounds), roundsAtOnce, func(i int) {
 		if only == 0 || r.rounds[i].step == only {

@@ -58,6 +58,9 @@ func (r *run) follow(peer scenario.Peer) {
 		if !r.runsThrough(peer.Name, round.window(p)) {
 			continue
 		}
+		if r.isEjectedBefore(peer.Name, round.step) || round.isSpared(peer.Name) {
+			continue
+		}
 		if ableS, unable := round.unable(p); unable {
 			returns = append(returns, ableS...)
 			continue
@@ -132,7 +135,7 @@ func (r *round) tooSoonFor(p *part, ableS float64) bool {
 	return starts < startsToReturn
 }
 
-// unable reports whether a pause, a cut or its link keeps a running peer from the round. If faults are the cause,
+// unable reports whether its conduct, a pause, a cut or its link keeps a running peer from the round. If faults are the cause,
 // it also returns the moment at which the peer is able again.
 func (r *round) unable(p *part) (ableS []float64, _ bool) {
 	window := r.window(p)
@@ -146,7 +149,9 @@ func (r *round) unable(p *part) (ableS []float64, _ bool) {
 			throttles = append(throttles, f)
 		}
 	}
-	switch {
+	switch lapses := r.lapsesOf(p.Name, window); {
+	case len(lapses) > 0:
+		return []float64{firstEndS(lapses)}, true
 	case r.noHiccup(window, spansOf(outages)):
 		return []float64{firstEndS(outages)}, true
 	case !r.linkFails(p, throttles, never):

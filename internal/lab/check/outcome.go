@@ -61,7 +61,7 @@ func among[T any](all, shown []T, isOwn func(T) bool) (kept []T) {
 func sameReceipt(a, b *trainer.Receipt) bool {
 	return a == b || a.Plan == b.Plan && a.Attempt == b.Attempt && a.Epoch == b.Epoch && a.Values == b.Values && a.Count == b.Count && a.Weight == b.Weight &&
 		a.Digest == b.Digest && a.Aborted == b.Aborted && a.ElapsedS == b.ElapsedS &&
-		a.ResultBits == b.ResultBits && reflect.DeepEqual(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) &&
+		a.ResultBits == b.ResultBits && reflect.DeepEqual(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) && slices.Equal(a.Suspended, b.Suspended) &&
 		slices.Equal(a.Slices, b.Slices) && slices.Equal(a.FirstSlices, b.FirstSlices)
 }
 
@@ -150,7 +150,7 @@ func (r *round) findInputs() []input {
 			if r.Work.TargetS > 0 { // the name is then no hash, and only the digest shows what was counted
 				return r.accepted[naming{e.Seed, m.HandIn}] || e.Weight == 0
 			}
-			return m.HandIn == r.handInOf(input{seed: e.Seed, weight: e.Weight})
+			return m.HandIn == r.handInOf(input{vector: e.Vector(), weight: e.Weight})
 		})
 		if i < 0 {
 			r.violate(FalseMember, "%s is counted with hand-in %s and weight %v, but its trainer sent no such valid vector",
@@ -158,7 +158,7 @@ func (r *round) findInputs() []input {
 			continue
 		}
 		r.counted = append(r.counted, candidates[i])
-		inputs = append(inputs, input{seed: candidates[i].Seed, weight: m.Weight, group: m.Group})
+		inputs = append(inputs, input{vector: candidates[i].Vector(), weight: m.Weight, group: m.Group})
 	}
 	if len(inputs) < len(r.receipt.Members) {
 		return nil

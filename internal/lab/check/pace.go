@@ -28,7 +28,7 @@ type Peer struct {
 }
 
 func (r *run) pace() *Pace {
-	if !r.Work.NoBarrier {
+	if r.Work.HasBarrier() {
 		return nil
 	}
 	whole, commits, members := span{never, 0}, 0, 0

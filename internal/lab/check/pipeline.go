@@ -44,8 +44,8 @@ func (r *round) checkMicrobatches() {
 	}
 	finishedNext := map[uint64]bool{}
 	for _, e := range r.worked[r.step] {
-		if slices.Contains(e.Passes.Stages, r.stage) && len(e.Passes.Wrong) > 0 {
-			r.violate(WrongMicrobatch, "%s was given microbatch %d with the wrong bytes, or out of turn", e.Name, e.Passes.Wrong[0])
+		if wrong := slices.DeleteFunc(slices.Clone(e.Passes.Wrong), r.wasForgedNextDoor); slices.Contains(e.Passes.Stages, r.stage) && len(wrong) > 0 {
+			r.violate(WrongMicrobatch, "%s was given microbatch %d with the wrong bytes, or out of turn", e.Name, wrong[0])
 		}
 		if slices.Contains(e.Passes.Stages, r.stage+1) && slices.Contains(e.Passes.Plans, r.receipt.Plan) {
 			for _, microbatch := range e.Passes.Backward {
@@ -60,7 +60,7 @@ func (r *round) checkMicrobatches() {
 			continue // the latter is a false member
 		}
 		work := r.workBehind(handIns[0])
-		if work == nil || work.Code != "" || float64(len(work.Passes.Backward)) != m.Claim() {
+		if work == nil || work.Code != "" || float64(len(work.Passes.Backward))*boastOf(handIns[0]) != m.Claim() {
 			r.violate(FalseMember, "%s is counted with weight %v, but its trainer did not finish that many microbatches", m.Name, m.Weight)
 			continue
 		}

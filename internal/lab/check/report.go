@@ -23,6 +23,15 @@ type Report struct {
 	Costs      []Cost      `json:"costs,omitempty"`
 	Pace       *Pace       `json:"pace,omitempty"`
 	Household  []Household `json:"household,omitempty"`
+	// Job is nil unless the run is the real job.
+	*Job
+	Links   []Link   `json:"links,omitempty"`
+	Joiners []Joiner `json:"joiners,omitempty"`
+	// ArchiveBehind has, for each step, how many the archive lacked as it ended.
+	ArchiveBehind []uint64     `json:"archive_behind,omitempty"`
+	Checkpoints   []Checkpoint `json:"checkpoints,omitempty"`
+	Ejected       []Ejection   `json:"ejected"`
+	Misbehaved    []Misconduct `json:"misbehaved,omitempty"`
 }
 
 // A Household is how one competing flow fared.
@@ -71,7 +80,7 @@ type Round struct {
 type Step struct {
 	Round uint64 `json:"round"`
 	Plan  uint64 `json:"plan"`
-	// StepS is the slowest stage's. PipelineS is the part of it before every stage has a hand-in.
+	// StepS is the slowest stage's, or in the real job the time since the last step's end. PipelineS is the part of it before every stage has a hand-in.
 	StepS     Figure `json:"step_s"`
 	PipelineS Figure `json:"pipeline_s"`
 	// Ratio is StepS over the sum of the two floors, which are those of the peers that ran when the step began.
@@ -86,6 +95,14 @@ type Step struct {
 	Microbatches     int    `json:"microbatches"`
 	Lost             int    `json:"lost"`
 	MicrobatchesPerS Figure `json:"microbatches_per_s"`
+	// Working is the share of the running peers that finished a microbatch. Computing is the share of the step that they spent on passes.
+	Working   Figure `json:"working"`
+	Computing Figure `json:"computing"`
+	// ActivationError and BackError are the worst of any microbatch. Spoilt says why the real job's StepS is infinite.
+	ActivationError float64 `json:"activation_error"`
+	BackError       float64 `json:"back_error"`
+	Spoilt          string  `json:"spoilt,omitempty"`
+	Time            Phases  `json:"time"`
 }
 
 // A Summary has the figures of a whole run, with and without the rounds in which it settles.

@@ -8,7 +8,7 @@ import (
 // A Rule is one thing that the system must never do.
 type Rule string
 
-// The rules. All but the last three spell out the four promises.
+// The rules. All but the last five spell out the four promises.
 const (
 	TwoOutcomes   Rule = "two-outcomes"   // one stage and step has different receipts
 	SplitStep     Rule = "split-step"     // a stage of a pipeline commits a step that another does not
@@ -32,6 +32,8 @@ const (
 
 	TooLittleWeight Rule = "too-little-weight" // a commit without most of the stage, which was only slow
 	LostReceipt     Rule = "lost-receipt"      // a coordinator lacks an outcome that was announced
+	WrongEjection   Rule = "wrong-ejection"    // a peer is put out that has not misbehaved
+	NotKeptOut      Rule = "not-kept-out"      // one that was put out takes part again
 	Crash           Rule = "crash"             // a process ended, and no fault explains it
 )
 

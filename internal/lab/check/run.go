@@ -33,7 +33,10 @@ type run struct {
 	// plans are in order of version, each as the first coordinator that had it told it.
 	plans      []*plan
 	stepStartS map[uint64]float64
-	sentBytes  map[uint64]map[string]uint64 // by step and peer
+	sentBytes  map[uint64]map[string]uint64 // by step and host
+	// byKind has the events that only the scores read.
+	byKind     map[history.Kind][]history.Event
+	ejected    []Ejection
 	terms      []term
 	loads      []history.Event
 	usages     []history.Event
@@ -94,7 +97,7 @@ func newRun(s *scenario.Scenario, events []history.Event) (*run, error) {
 		Scenario: s, inputs: history.InputsOf(s), peers: map[string]scenario.Peer{}, nameOf: map[string]string{},
 		firstStartS: map[string]float64{}, faultsOn: map[string][]*fault{}, ledgers: map[string]bool{},
 		stepStartS: map[uint64]float64{}, sentBytes: map[uint64]map[string]uint64{}, toldStage: map[turn]int{},
-		worked:     map[uint64][]history.Event{},
+		worked: map[uint64][]history.Event{}, byKind: map[history.Kind][]history.Event{},
 		lineStartS: map[string]float64{}, traces: map[string]trace{}, accepted: map[naming]bool{},
 	}
 	for _, p := range s.Peers() {
@@ -152,6 +155,9 @@ func (r *run) addToRun(e history.Event) error {
 			r.sentBytes[e.Step] = map[string]uint64{}
 		}
 		r.sentBytes[e.Step][e.Name] += e.Bytes
+		fallthrough
+	case history.Archived, history.LedgerCheckpoint:
+		r.byKind[e.Kind] = append(r.byKind[e.Kind], e)
 	case history.LineStarted:
 		r.lineStartS[e.Name] = e.AtS
 	case history.Competed:

@@ -25,6 +25,9 @@ func (r *run) report(only uint64) (*Report, error) {
 		report.Violations = append(report.Violations, round.violations...)
 	}
 	report.Steps = r.steps(report.Rounds)
+	report.Job = r.job(report.Steps)
+	report.Links, report.Joiners, report.ArchiveBehind, report.Checkpoints = r.links(), r.joiners(), r.archiveBehind(), r.checkpoints()
+	report.Ejected, report.Misbehaved = r.ejected, r.misbehaved()
 	report.Rounds = slices.DeleteFunc(report.Rounds, func(row Round) bool { return only > 0 && row.Round != only })
 	report.Costs = r.costs()
 	report.Pace = r.pace()
@@ -147,12 +150,15 @@ func (r *round) ownFloorS(p *part, lateS float64) float64 {
 	return lateS + needsS(0)
 }
 
-// waitS is until the last eligible peer holds the average. With none eligible, it is until the decision.
-func (r *round) waitS() float64 {
-	wrong := slices.ContainsFunc(r.violations, func(v Violation) bool {
+func (r *round) isWrong() bool {
+	return slices.ContainsFunc(r.violations, func(v Violation) bool {
 		return v.Rule == WrongResult || v.Rule == TwoOutcomes || v.Rule == CountedTwice || v.Rule == FalseMember
 	})
-	if wrong || !r.committed() || r.startS == never {
+}
+
+// waitS is until the last eligible peer holds the average. With none eligible, it is until the decision.
+func (r *round) waitS() float64 {
+	if r.isWrong() || !r.committed() || r.startS == never {
 		return never
 	}
 	lastS := r.decidedS

@@ -45,6 +45,15 @@ func (r *run) sumUp(rows []Round) Step {
 		step.StepS, step.Microbatches = max(step.StepS, row.StepS), min(step.Microbatches, row.Microbatches)
 		step.PipelineS = max(step.PipelineS, Figure(r.round(number, stage).startS-r.stepStartS[number]))
 	}
+	if r.describeWork(&step); r.Work.IsRealJob() {
+		step.StepS = step.Time.total()
+		if step.Spoilt = r.whySpoilt(step, rows); step.Spoilt != "" {
+			step.StepS = Figure(never)
+		}
+		for i := range rows {
+			rows[i].StepS = step.StepS
+		}
+	}
 	step.Lost = max(0, r.Work.Microbatches-step.Microbatches)
 	step.MicrobatchesPerS = Figure(step.Microbatches) / step.StepS
 

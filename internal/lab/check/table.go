@@ -27,10 +27,14 @@ func (r *Report) Table() string {
 	if slices.ContainsFunc(r.Rounds, func(row Round) bool { return row.Stage > 0 }) {
 		fmt.Fprintf(&text, "Each round shows its worst stage; %s has them all.\n", ReportName)
 	}
-	text.WriteString(stepTable(r.Steps) + r.Pace.table())
+	text.WriteString(stepTable(r.Steps) + timeTable(r.Steps) + r.Pace.table() + linkTable(r.Links) + joinerTable(r.Joiners))
 
 	text.WriteString("\n" + r.Summary.All.line("all rounds:  ") + r.Summary.FromRound3.line("from round 3:"))
 	text.WriteString(r.Summary.Contested.line("contested:   "))
+	text.WriteString(r.Job.line() + archiveLine(r.ArchiveBehind) + checkpointLine(r.Checkpoints))
+	for _, m := range r.Misbehaved {
+		fmt.Fprintln(&text, m)
+	}
 	for _, h := range r.Household {
 		fmt.Fprintf(&text, "%s's household (%s, %s, from round %d) kept %s of the link in the %s s in which both used it\n",
 			h.Peer, h.Direction, h.Congestion, h.Round, h.Share, h.ContestedS)
@@ -56,19 +60,26 @@ func (r *Report) Table() string {
 	return text.String()
 }
 
-func stepTable(steps []Step) string {
-	if len(steps) == 0 {
+// tabulate aligns the cells of a head and some rows, each of which ends with a tab. With no rows it is empty.
+func tabulate[T any](head string, rows []T, cells func(T) string) string {
+	if len(rows) == 0 {
 		return ""
 	}
 	var text strings.Builder
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprint(columns, "\nstep\tplan\tmicrobatches\tlost\tpipeline s\tstep s\tpredicted s\tfloors s\tratio\ta second\t\n")
-	for _, s := range steps {
-		fmt.Fprintf(columns, "%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s + %s\t%s\t%s\t\n",
-			s.Round, s.Plan, s.Microbatches, s.Lost, s.PipelineS, s.StepS, s.PredictedS, s.PipelineFloorS, s.AveragingFloorS, s.Ratio, s.MicrobatchesPerS)
+	fmt.Fprintf(columns, "\n%s\n", head)
+	for _, row := range rows {
+		fmt.Fprintln(columns, cells(row))
 	}
 	_ = columns.Flush() // a strings.Builder takes everything
 	return text.String()
+}
+
+func stepTable(steps []Step) string {
+	return tabulate("step\tplan\tmicrobatches\tlost\tpipeline s\tstep s\tpredicted s\tfloors s\tratio\ta second\t", steps, func(s Step) string {
+		return fmt.Sprintf("%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s + %s\t%s\t%s\t  %s",
+			s.Round, s.Plan, s.Microbatches, s.Lost, s.PipelineS, s.StepS, s.PredictedS, s.PipelineFloorS, s.AveragingFloorS, s.Ratio, s.MicrobatchesPerS, s.Spoilt)
+	})
 }
 
 // WorstStages keeps, of each round, the stage with the worst ratio.

@@ -1,10 +1,14 @@
 package check
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/zeebo/blake3"
 
@@ -22,6 +26,8 @@ type Precision struct {
 	ResultBits int               `json:"result_bits"`
 	// Error is the squared distance of the committed average from the exact one, over the exact one's squared norm.
 	Error float64 `json:"error"`
+	// RunError is the mean of that figure for each run of values by itself, weighted by the run's length.
+	RunError float64 `json:"run_error"`
 }
 
 func codingsOf(receipt *trainer.Receipt, values uint64) *reference.Receipt {
@@ -51,6 +57,7 @@ func (r *round) codedAverage(inputs []input) (digest, hash string, _ error) {
 		hash           uint64
 		squares, error float64
 	}
+	runs := newRunErrors(r.inputs.RunEnds())
 	blocks := make([]summary, (codings.Values+blockValues-1)/blockValues)
 	inParallel(len(blocks), runtime.GOMAXPROCS(0), func(i int) {
 		w := workspaces.Get().(*workspace)
@@ -59,10 +66,11 @@ func (r *round) codedAverage(inputs []input) (digest, hash string, _ error) {
 		length := min(blockValues, codings.Values-first)
 		r.inputs.Seek(&w.inputs, r.step, uint64(first))
 		piece := codings.Result(first, length, func(member int) []byte {
-			w.inputs.Fill(w.block[:4*length], inputs[member].seed)
+			w.inputs.Fill(w.block[:4*length], inputs[member].vector)
 			return w.block[:4*length]
 		})
 		blocks[i] = summary{hash: history.HashBlock(piece.Plain), squares: piece.Squares, error: piece.Error}
+		runs.add(uint64(first), piece)
 		for _, chunk := range piece.Chunks {
 			chunkHash := blake3.Sum256(chunk)
 			blocks[i].chunkHashes = append(blocks[i].chunkHashes, chunkHash[:]...)
@@ -75,13 +83,45 @@ func (r *round) codedAverage(inputs []input) (digest, hash string, _ error) {
 		whole.chunkHashes, hashes = append(whole.chunkHashes, block.chunkHashes...), append(hashes, block.hash)
 		whole.squares, whole.error = whole.squares+block.squares, whole.error+block.error
 	}
-	r.precision = &Precision{Bits: map[string]Figure{}, ResultBits: codings.ResultBits, Error: whole.error / whole.squares}
+	r.precision = &Precision{Bits: map[string]Figure{}, ResultBits: codings.ResultBits, Error: whole.error / whole.squares, RunError: runs.mean()}
 	for i, m := range codings.Members {
 		if m.Weight > 0 {
 			r.precision.Bits[r.receipt.Members[i].Name] = Figure(codings.MeanBits(m))
 		}
 	}
 	return fmt.Sprintf("%x", blake3.Sum256(whole.chunkHashes)), history.JoinHashes(hashes), nil
+}
+
+// runErrors sums up a result's error for each run of values, so that small ones count as much as large ones.
+type runErrors struct {
+	mu              sync.Mutex
+	ends            []uint64
+	squares, errors []float64
+}
+
+func newRunErrors(ends []uint64) *runErrors {
+	return &runErrors{ends: ends, squares: make([]float64, len(ends)), errors: make([]float64, len(ends))}
+}
+
+func (all *runErrors) add(first uint64, piece reference.Piece) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	run, _ := slices.BinarySearch(all.ends, first+1)
+	for i, want := range piece.Exact {
+		if first+uint64(i) == all.ends[run] {
+			run++
+		}
+		miss := float64(math.Float32frombits(binary.LittleEndian.Uint32(piece.Plain[4*i:]))) - want
+		all.squares[run], all.errors[run] = all.squares[run]+want*want, all.errors[run]+miss*miss
+	}
+}
+
+func (all *runErrors) mean() float64 {
+	sum, from := 0.0, uint64(0)
+	for run, end := range all.ends {
+		sum, from = sum+float64(end-from)*all.errors[run]/cmp.Or(all.squares[run], 1), end
+	}
+	return sum / float64(from)
 }
 
 // resultMB is the size of the round's result, without its scales.
@@ -103,5 +143,5 @@ func (p *Precision) summary() string {
 	for _, b := range p.Bits {
 		bits = append(bits, b)
 	}
-	return fmt.Sprintf("  sent %s to %s bits, result %d, error %.4f", slices.Min(bits), slices.Max(bits), p.ResultBits, p.Error)
+	return fmt.Sprintf("  sent %s to %s bits, result %d, error %.4f (%.4f by runs)", slices.Min(bits), slices.Max(bits), p.ResultBits, p.Error, p.RunError)
 }

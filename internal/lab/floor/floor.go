@@ -59,7 +59,7 @@ func (s Swarm) PipelineS(work scenario.Work) float64 {
 		return 0
 	}
 	crossings := 2 * float64(s.Stages-1) / float64(s.Stages)
-	trafficMbit := crossings * 8 * work.ActivationMB
+	trafficMbit := crossings * 8 * float64(work.ActivationBytes()) / 1e6
 	perSecond := 0.0
 	for _, p := range s.Peers {
 		if p.Weight > 0 {

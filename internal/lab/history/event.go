@@ -13,7 +13,7 @@ const FileName = "history.jsonl"
 // A Kind says what happened, and which fields of the Event are set.
 type Kind string
 
-// What processes do. Name is a peer's, or coordinator-N.
+// What processes do. Name is a peer's, coordinator-N or archive.
 const (
 	// Started is each start of a process, restarts too: Name, and for a peer its Entry.
 	Started Kind = "started"
@@ -26,7 +26,7 @@ const (
 
 // What trainers do. Each has Name, ID, Stage and Step.
 const (
-	// HandIn is written just before each `average` request: Weight, Seed, Poisoned, and the Plan of
+	// HandIn is written just before each `average` request: Weight, Seed, Gain, Spread, Poisoned, Boastful, and the Plan of
 	// the peer's latest status, if known.
 	HandIn Kind = "hand_in"
 	// Accepted is the peer's word that the vector with that Seed is on its way, under the name HandIn.
@@ -41,7 +41,8 @@ const (
 	// Reply is the end of either request, timed when it arrived: Op, Code, Message, HandIn,
 	// Receipt and, if it named a result, ResultHash.
 	Reply Kind = "reply"
-	// Loaded and Saved are a trainer taking and giving its stage's State after Step.
+	// Loaded and Saved are a trainer taking and giving its stage's State after Step. Each state that the archive has
+	// at the end counts as Loaded by it.
 	Loaded Kind = "loaded"
 	Saved  Kind = "saved"
 )
@@ -58,8 +59,10 @@ const (
 	FaultEnded Kind = "fault_ended"
 	// Leader is written when the coordinator Name is first seen to lead, and without a Name when none is.
 	Leader Kind = "leader"
-	// Sent has the Bytes that the peer Name put on its link during Step.
+	// Sent has the Bytes that the host Name put on its link during Step, and the ReceivedBytes that it got.
 	Sent Kind = "sent"
+	// Archived has the Files of Stage that were whole on the archive's disk when Step ended.
+	Archived Kind = "archived"
 	// LineStarted is time 0 in the trace of the rough line of the host Name.
 	LineStarted Kind = "line_started"
 	// Competed has the Bytes that the flow of the fault FaultID got through the link of Name in the last ForS.
@@ -72,6 +75,8 @@ const (
 	// LedgerReceipt and LedgerPlan are what the coordinator Name held at the end: Receipt, and Placement.
 	LedgerReceipt Kind = "ledger_receipt"
 	LedgerPlan    Kind = "ledger_plan"
+	// LedgerCheckpoint is one that it names: Stage, Step, and its basis as the Message.
+	LedgerCheckpoint Kind = "ledger_checkpoint"
 )
 
 // CodeNoAnswer is the Code of a Reply that never came: the peer went away, or the trainer gave up.
@@ -92,7 +97,11 @@ type Event struct {
 
 	Weight   float64 `json:"weight,omitempty"`
 	Seed     uint64  `json:"seed,omitempty,string"`
+	Gain     float32 `json:"gain,omitempty"`
+	Spread   float32 `json:"spread,omitempty"`
 	Poisoned bool    `json:"poisoned,omitempty"`
+	// Boastful says that Weight is scenario.Boast times the true one.
+	Boastful bool `json:"boastful,omitempty"`
 	// State, in a HandIn, is the one that the gradient was computed on.
 	State State `json:"state,omitempty,string"`
 	// Diverged says that the fault skip has made that another than the stage's.
@@ -120,15 +129,26 @@ type Event struct {
 	ForS      float64 `json:"for_s,omitempty"`
 	Contested bool    `json:"contested,omitempty"`
 
-	Bytes       uint64 `json:"bytes,omitempty"`
-	Packets     uint64 `json:"packets,omitempty"`
-	LatePackets uint64 `json:"late_packets,omitempty"`
-	Cores       int    `json:"cores,omitempty"`
+	Bytes         uint64 `json:"bytes,omitempty"`
+	ReceivedBytes uint64 `json:"received_bytes,omitempty"`
+	Packets       uint64 `json:"packets,omitempty"`
+	LatePackets   uint64 `json:"late_packets,omitempty"`
+	Cores         int    `json:"cores,omitempty"`
 	// CPUPercent is of the whole machine: 100 is every core busy.
 	CPUPercent float64 `json:"cpu_percent,omitempty"`
 	Usage      *Usage  `json:"usage,omitempty"`
 
 	Placement *trainer.Plan `json:"placement,omitempty"`
+	Files     *Files        `json:"files,omitempty"`
+}
+
+// Vector is the one that a HandIn names.
+func (e Event) Vector() Vector { return Vector{Seed: e.Seed, Gain: e.Gain, Spread: e.Spread} }
+
+// Files are the steps of a stage's states and results.
+type Files struct {
+	States  []uint64 `json:"states,omitempty"`
+	Results []uint64 `json:"results,omitempty"`
 }
 
 // A Usage is what a process took of its machine for a while. The peak is that of its whole life.

@@ -53,7 +53,7 @@ func TestInputsAndTheirHash(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "input")
 	for _, poison := range []float32{float32(math.NaN()), 0} {
 		poisoned := poison != 0
-		if err := inputsOf(scenario.Uniform, values).Write(path, 1, 7, poison); err != nil {
+		if err := inputsOf(scenario.Uniform, values).Write(path, 1, history.Vector{Seed: 7}, poison); err != nil {
 			t.Fatal(err)
 		}
 		vector := make([]float32, values)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -47,6 +48,14 @@ func InputsOf(s *scenario.Scenario) Inputs {
 	return in
 }
 
+// RunEnds lists where each run of values ends. Uniform values are one run.
+func (in Inputs) RunEnds() (ends []uint64) {
+	for _, r := range in.runs[:max(0, len(in.runs)-1)] {
+		ends = append(ends, r.end)
+	}
+	return append(ends, in.values)
+}
+
 // A Block is what all peers' vectors have in common at one place in one step.
 type Block struct {
 	first          uint64
@@ -76,12 +85,25 @@ func (in Inputs) Seek(b *Block, step, first uint64) {
 	}
 }
 
-// Fill fills dst with the block's first values in the vector that has the seed.
-func (b *Block) Fill(dst []byte, seed uint64) {
+// A Vector is what one trainer hands in. Gain multiplies all its values, and Spread only T. For either, 0 stands for 1.
+type Vector struct {
+	Seed         uint64
+	Gain, Spread float32
+}
+
+// Fill fills dst with the block's first values in a vector.
+func (b *Block) Fill(dst []byte, v Vector) {
 	if b.isUniform {
-		FillInput(dst, seed, 4*b.first)
-		return
+		FillInput(dst, v.Seed, 4*b.first)
+	} else {
+		b.fillGradient(dst, v.Seed, cmp.Or(v.Spread, 1))
 	}
+	for i := 0; v.Gain != 0 && i < len(dst)/4; i++ {
+		binary.LittleEndian.PutUint32(dst[4*i:], math.Float32bits(v.Gain*valueAt(dst, i)))
+	}
+}
+
+func (b *Block) fillGradient(dst []byte, seed uint64, spread float32) {
 	student, state := quantiles().student, seed+b.first/4*stride
 	for i := 0; i < len(dst)/4; i, state = i+4, state+stride {
 		cells, scales, common := draw(state), (*[4]float32)(b.scales[i:]), (*[4]float32)(b.common[i:])
@@ -90,6 +112,7 @@ func (b *Block) Fill(dst []byte, seed uint64) {
 		if c0+1 < 2 || c1+1 < 2 || c2+1 < 2 || c3+1 < 2 {
 			t0, t1, t2, t3 = finely(c0, state), finely(c1, state+1), finely(c2, state+2), finely(c3, state+3)
 		}
+		t0, t1, t2, t3 = float32(spread*t0), float32(spread*t1), float32(spread*t2), float32(spread*t3) // which forbids fusing them with the sums
 		low, high := pair(scales[0]*(common[0]+t0), scales[1]*(common[1]+t1)), pair(scales[2]*(common[2]+t2), scales[3]*(common[3]+t3))
 		if four := dst[4*i:]; len(four) >= 16 {
 			binary.LittleEndian.PutUint64(four, low)
@@ -132,7 +155,7 @@ func studentQuantile(p float64) float64 {
 
 // Write puts a vector in the file at path. A poison other than 0 replaces one of its values.
 // It writes over the file's old pages, which on a memory-backed disk is faster than new ones.
-func (in Inputs) Write(path string, step, seed uint64, poison float32) error {
+func (in Inputs) Write(path string, step uint64, v Vector, poison float32) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -144,12 +167,12 @@ func (in Inputs) Write(path string, step, seed uint64, poison float32) error {
 	for first := uint64(0); first < in.values && err == nil; first += BlockValues {
 		part := data[:4*min(BlockValues, in.values-first)]
 		in.Seek(block, step, first)
-		block.Fill(part, seed)
+		block.Fill(part, v)
 		_, err = file.Write(part)
 	}
 	if poison != 0 && err == nil {
 		value := binary.LittleEndian.AppendUint32(nil, math.Float32bits(poison))
-		_, err = file.WriteAt(value, int64(4*(seed%in.values)))
+		_, err = file.WriteAt(value, int64(4*(v.Seed%in.values)))
 	}
 	return errors.Join(err, file.Close())
 }

@@ -24,7 +24,7 @@ func blockAt(step, first uint64) *history.Block {
 
 func gradient(block *history.Block, seed uint64, values int) []float32 {
 	data, vector := make([]byte, 4*values), make([]float32, values)
-	block.Fill(data, seed)
+	block.Fill(data, history.Vector{Seed: seed})
 	must(binary.Decode(data, binary.LittleEndian, vector))
 	return vector
 }
@@ -66,6 +66,6 @@ func BenchmarkGradients(b *testing.B) {
 	block, data := blockAt(1, 0), make([]byte, history.BlockBytes)
 	b.SetBytes(history.BlockBytes)
 	for b.Loop() {
-		block.Fill(data, 1)
+		block.Fill(data, history.Vector{Seed: 1})
 	}
 }

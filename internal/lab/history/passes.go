@@ -18,6 +18,18 @@ type Passes struct {
 	Wrong []uint64 `json:"wrong,omitempty"`
 	// Lost lists those that its peer reported lost.
 	Lost []uint64 `json:"lost,omitempty"`
+	// Forged lists those for which it passed on noise, as it misbehaved.
+	Forged []uint64 `json:"forged,omitempty"`
+	// ActivationError and BackError are the worst of the values that it took.
+	ActivationError float64 `json:"activation_error,omitempty"`
+	BackError       float64 `json:"back_error,omitempty"`
+	// BeganS and LastForwardS are Unix times: of its first pass, and of its last forward one. BusyS is the length of all.
+	BeganS       float64 `json:"began_s,omitempty"`
+	LastForwardS float64 `json:"last_forward_s,omitempty"`
+	BusyS        float64 `json:"busy_s,omitempty"`
+	// InputBytes and OutputBytes are those of all its passes.
+	InputBytes  uint64 `json:"input_bytes,omitempty"`
+	OutputBytes uint64 `json:"output_bytes,omitempty"`
 }
 
 // A Crossing is one microbatch at one boundary, in one direction. Its bytes follow from all of these.

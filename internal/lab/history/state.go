@@ -1,9 +1,10 @@
 package history
 
 import (
-	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/cespare/xxhash/v2"
@@ -28,22 +29,41 @@ func (s State) After(resultHash string) State {
 	return State(xxhash.Sum64(fmt.Appendf(nil, "%d %s", s, resultHash)))
 }
 
-// Bytes is the state as a trainer saves it.
-func (s State) Bytes(stateMB float64) []byte {
-	data := make([]byte, max(stateHeadBytes, int(stateMB*1e6)))
-	FillInput(data, uint64(s), 0)
-	binary.LittleEndian.PutUint64(data, uint64(s))
-	return data
+// WriteFile saves the state as a trainer does. Hundreds may do so at once, so none is ever whole in memory.
+func (s State) WriteFile(path string, stateMB float64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.write(file, stateMB), file.Close())
 }
 
-// ReadState loads a saved state, and checks every byte.
+func (s State) write(to io.Writer, stateMB float64) (err error) {
+	block := blocks.Get().(*[BlockBytes]byte)
+	defer blocks.Put(block)
+	size := max(stateHeadBytes, int(stateMB*1e6))
+	for offset := 0; offset < size && err == nil; offset += BlockBytes {
+		part := block[:min(BlockBytes, size-offset)]
+		if FillInput(part, uint64(s), uint64(offset)); offset == 0 {
+			binary.LittleEndian.PutUint64(part, uint64(s))
+		}
+		_, err = to.Write(part)
+	}
+	return err
+}
+
+// ReadState loads a saved state, and checks every byte by a hash.
 func ReadState(path string, stateMB float64) (State, error) {
-	data, err := os.ReadFile(path)
-	if err != nil || len(data) < stateHeadBytes {
+	file, err := os.Open(path)
+	if err != nil {
 		return Damaged, err
 	}
-	if s := State(binary.LittleEndian.Uint64(data)); bytes.Equal(data, s.Bytes(stateMB)) {
-		return s, nil
+	defer file.Close()
+	var head [stateHeadBytes]byte
+	_, _ = file.ReadAt(head[:], 0) // the hashes of a shorter file differ
+	s, found, want := State(binary.LittleEndian.Uint64(head[:])), xxhash.New(), xxhash.New()
+	if _, err := io.Copy(found, file); err != nil || s.write(want, stateMB) != nil || found.Sum64() != want.Sum64() {
+		return Damaged, err
 	}
-	return Damaged, nil
+	return s, nil
 }

@@ -97,7 +97,7 @@ func workOf(w scenario.Work) placement.Work {
 	return placement.Work{
 		Stages: w.Stages, GroupMin: w.GroupSize[0], GroupMax: w.GroupSize[1],
 		VectorBytes: w.VectorMB * bytesPerMB, TargetS: w.TargetS, StateBytes: w.StateMB * bytesPerMB,
-		Microbatches: w.Microbatches, ActivationBytes: w.ActivationMB * bytesPerMB, ComputeS: w.ComputeS,
+		Microbatches: w.Microbatches, ActivationBytes: float64(w.ActivationBytes()), ComputeS: w.ComputeS,
 	}
 }
 

@@ -85,6 +85,8 @@ type Piece struct {
 	Plain  []byte
 	// Squares is the squared norm of the exact average, and Error the result's squared distance from that.
 	Squares, Error float64
+	// Exact is that average.
+	Exact []float64
 }
 
 // Result works out so many values of a valid receipt's result, from first on. It asks for the same values of each member's input.
@@ -127,9 +129,11 @@ func (r *Receipt) Result(first, length int, inputOf func(member int) []byte) (pi
 	piece.Plain = appendFloats(nil, values)
 	for i, sum := range exact.sums {
 		want := sum / exact.total
+		exact.sums[i] = want
 		piece.Squares += want * want
 		piece.Error += (float64(values[i]) - want) * (float64(values[i]) - want)
 	}
+	piece.Exact = exact.sums
 	return piece
 }
 

@@ -47,11 +47,16 @@ func (r *Rig) RecordLedger(ctx context.Context, host int, record *history.Writer
 	return r.await(ctx, "the ledger of "+name, func() error {
 		var receipts []trainer.Receipt
 		var plans []trainer.Plan
-		err := errors.Join(r.get(ctx, host, "/receipts", timeout, &receipts), r.get(ctx, host, "/plans", timeout, &plans))
-		if err == nil {
-			record.WriteLedger(name, receipts, plans)
+		var checkpoints []observe.Checkpoint
+		if err := errors.Join(r.get(ctx, host, "/receipts", timeout, &receipts), r.get(ctx, host, "/plans", timeout, &plans),
+			r.get(ctx, host, coordinator.CheckpointsPath, timeout, &checkpoints)); err != nil {
+			return err
 		}
-		return err
+		record.WriteLedger(name, receipts, plans)
+		for _, c := range checkpoints {
+			record.Write(history.Event{Kind: history.LedgerCheckpoint, Name: name, Stage: c.Stage, Step: c.Step, Message: c.Basis})
+		}
+		return nil
 	})
 }
 

@@ -45,8 +45,12 @@ func (r *Rig) strike(strike cast.Strike) (err error) {
 		r.onUndo(strike, r.network.Reroute(strike.Hit, scenario.Seconds(strike.Fault.AddMs/1000)))
 	case scenario.Skip:
 		for _, p := range processes {
-			p.trainee.model.skipsNext.Store(true)
+			if p.trainee != nil { // a site has coordinators too
+				p.trainee.model.skipsNext.Store(true)
+			}
 		}
+	case scenario.Misbehave: // a trainer looks up its conduct as it works
+		return r.tellLiars(strike.Hit)
 	case scenario.Slow, scenario.Poison: // a trainer looks up its speed as it works, and a NaN comes with the round's opening
 	}
 	return err
@@ -73,6 +77,8 @@ func (r *Rig) undo(strike cast.Strike) error {
 		}
 	case scenario.Throttle:
 		r.throttle(strike.Hit)
+	case scenario.Misbehave:
+		return r.tellLiars(strike.Hit)
 	default:
 		for _, heal := range heals {
 			heal()

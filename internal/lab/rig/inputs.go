@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
 // inputs makes the trainers' vectors. It uses their files again, since new pages cost more than the values do.
@@ -48,17 +49,18 @@ func (r *Rig) newInputs() *inputs {
 
 // An input is a vector in a file, or on its way there.
 type input struct {
-	path       string
-	step, seed uint64
-	written    chan struct{}
-	err        error
+	path    string
+	step    uint64
+	vector  history.Vector
+	written chan struct{}
+	err     error
 }
 
 // begin returns an input that is yet to be written.
-func (all *inputs) begin(step, seed uint64) *input {
+func (all *inputs) begin(step uint64, vector history.Vector) *input {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	in := &input{step: step, seed: seed, written: make(chan struct{})}
+	in := &input{step: step, vector: vector, written: make(chan struct{})}
 	if last := len(all.free) - 1; last >= 0 {
 		in.path, all.free = all.free[last], all.free[:last]
 	} else {
@@ -70,7 +72,7 @@ func (all *inputs) begin(step, seed uint64) *input {
 
 func (all *inputs) write(in *input, poison float32) {
 	defer close(in.written)
-	if err := all.vectors.Write(in.path, in.step, in.seed, poison); err != nil {
+	if err := all.vectors.Write(in.path, in.step, in.vector, poison); err != nil {
 		in.err = fmt.Errorf("write a trainer's input (is there room in %s?): %w", all.folder, err)
 	}
 }
@@ -93,16 +95,31 @@ func (in *input) discard() {
 	_ = os.Remove(in.path) // the sweeper tries again
 }
 
-// seed differs with each life and each retake, as a real gradient would.
-func (t *trainee) seed(step uint64) uint64 {
-	return history.InputSeed(t.rig.Scenario.Seed, t.peer.Name, step, t.life+int(t.model.retakes.Load())<<16)
+// vector differs with each life and each retake, as a real gradient would.
+func (t *trainee) vector(step uint64) history.Vector {
+	return history.Vector{Seed: history.InputSeed(t.rig.Scenario.Seed, t.peer.Name, step, t.life+int(t.model.retakes.Load())<<16)}
 }
 
-// prepare begins to write a step's input, if one is needed. Inputs of steps that the trainee has missed go back.
+// gradient is the vector as a trainee's conduct makes it, and in the real job the number of its microbatches too.
+func (t *trainee) gradient(step uint64, microbatches int) history.Vector {
+	v, work, strikes := t.vector(step), t.rig.Scenario.Work, t.rig.inForce()
+	if work.IsRealJob() && microbatches > 0 {
+		mean := float64(work.Microbatches) / float64(max(1, t.status.Load().StagePeers))
+		v.Spread = float32(math.Sqrt(mean / float64(microbatches)))
+	}
+	if strikes.Has(t.host, scenario.Scales) {
+		v.Gain = -10
+	} else if strikes.Has(t.host, scenario.Flips) {
+		v.Gain = -1
+	}
+	return v
+}
+
+// prepare begins to write a step's input, if one is needed and can be known yet. Inputs of steps that the trainee has missed go back.
 func (t *trainee) prepare(step uint64) *input {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.peer.Weight == 0 || t.prepared == nil {
+	if t.peer.Weight == 0 || t.prepared == nil || t.rig.Scenario.Work.IsRealJob() {
 		return nil
 	}
 	if in := t.prepared[step]; in != nil {
@@ -114,29 +131,26 @@ func (t *trainee) prepare(step uint64) *input {
 			t.rig.inputs.recycle(in)
 		}
 	}
-	in := t.rig.inputs.begin(step, t.seed(step))
+	in := t.rig.inputs.begin(step, t.vector(step))
 	t.prepared[step] = in
 	t.rig.tasks.Go(func() { t.rig.inputs.writers.do(func() { t.rig.inputs.write(in, 0) }) })
 	return in
 }
 
-// input returns the step's vector, or nil at weight 0. A trainee that has just started must write it first.
+// input returns a vector of the step. One that was not prepared is written first.
 // If that fails the peer refuses the file, and the next Prepare says why.
-func (t *trainee) input(step uint64, poison float32) *input {
-	if t.peer.Weight == 0 {
-		return nil
-	}
+func (t *trainee) input(step uint64, vector history.Vector, poison float32) *input {
 	t.mu.Lock()
 	in := t.prepared[step]
 	delete(t.prepared, step)
 	t.mu.Unlock()
-	if in != nil && in.wait() == nil && poison == 0 {
+	if in != nil && in.wait() == nil && in.vector == vector && poison == 0 {
 		return in
 	}
 	if in != nil {
 		t.rig.inputs.recycle(in)
 	}
-	in = t.rig.inputs.begin(step, t.seed(step))
+	in = t.rig.inputs.begin(step, vector)
 	t.rig.inputs.write(in, poison)
 	return in
 }

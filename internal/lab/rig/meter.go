@@ -12,12 +12,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/wan"
 )
 
-// A meter counts what the peers send and how busy the machine is, from the opening of a round to its end.
+// A meter counts what the links carry and how busy the machine is, from the opening of a round to its end.
 type meter struct {
 	rig *Rig
 
 	mu            sync.Mutex
-	sentBytes     map[int]uint64
+	usages        map[int]wan.Usage
 	lateness      wan.Lateness
 	busyS, totalS float64
 	readings      map[*process]reading
@@ -27,9 +27,9 @@ func (m *meter) reset(step uint64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.tellCosts(step, true)
-	m.sentBytes = map[int]uint64{}
+	m.usages = map[int]wan.Usage{}
 	for _, p := range m.rig.processes() {
-		m.sentBytes[p.host] = m.rig.network.Usage(p.host).SentBytes
+		m.usages[p.host] = m.rig.network.Usage(p.host)
 	}
 	m.lateness = m.rig.network.Lateness()
 	m.busyS, m.totalS, _ = processorTime()
@@ -41,8 +41,11 @@ func (m *meter) tally(step uint64) {
 	m.tellCosts(step, false)
 	r := m.rig
 	for _, p := range r.processes() {
-		if bytes := r.network.Usage(p.host).SentBytes - m.sentBytes[p.host]; bytes > 0 && p.trainee != nil {
-			r.tell(history.Event{Kind: history.Sent, Name: r.Cast[p.host].Name, Step: step, Bytes: bytes})
+		if now, was := r.network.Usage(p.host), m.usages[p.host]; now.SentBytes > was.SentBytes {
+			r.tell(history.Event{
+				Kind: history.Sent, Name: r.Cast[p.host].Name, Step: step,
+				Bytes: now.SentBytes - was.SentBytes, ReceivedBytes: now.ReceivedBytes - was.ReceivedBytes,
+			})
 		}
 	}
 	lateness := r.network.Lateness()

@@ -1,7 +1,6 @@
 package rig
 
 import (
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
@@ -64,64 +63,16 @@ func (t *trainee) compute(round round, handIn *history.Event) (time.Time, string
 
 // work makes one pipeline request, and records it.
 func (t *trainee) work(step uint64) history.Event {
-	stage := &stageModel{trainee: t, step: step, kept: map[uint64]bool{}}
+	stage := &stageModel{trainee: t, step: step, kept: map[uint64]bool{}, lost: map[uint64]bool{}}
 	client := t.client
 	client.State, client.Sketch = t.model.at, t.sketch()
 	tally, err := client.Pipeline(t.ctx, step, t.unlessIdle(stage.pass))
 	stage.Lost = tally.Lost
 	event := history.Event{
-		Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &stage.Passes, Microbatches: tally.Finished,
-		Early: tally.Early,
+		Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &stage.Passes,
+		Microbatches: max(0, tally.Finished-stage.givenUp), Early: tally.Early,
 	}
 	event.Code, event.Message = codeOf(err)
 	t.rig.tell(event)
 	return event
-}
-
-// A stageModel stands in for a stage's layers. It checks every byte that it is given, and takes its time.
-type stageModel struct {
-	*trainee
-	history.Passes
-	step   uint64
-	kept   map[uint64]bool // the microbatches between their two passes
-	output []byte
-}
-
-func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte {
-	began, backward := time.Now(), event == trainer.EventBackward
-	for _, microbatch := range task.Forget {
-		delete(m.kept, microbatch)
-	}
-	if !slices.Contains(m.Plans, task.Plan) {
-		m.Plans = append(m.Plans, task.Plan)
-	}
-	if !slices.Contains(m.Stages, task.Stage) {
-		m.Stages = append(m.Stages, task.Stage)
-	}
-	before := history.Crossing{
-		ScenarioSeed: m.rig.Scenario.Seed, Plan: task.Plan, Step: m.step, Microbatch: task.Microbatch, Boundary: task.Stage, Backward: backward,
-	}
-	in, out, share := before, before, forwardShare
-	out.Boundary++
-	if backward {
-		in, out, share = out, in, 1-forwardShare
-	}
-	if len(input) != m.sizeBytes(in) || !in.Matches(input) || m.kept[task.Microbatch] != backward {
-		m.Wrong = append(m.Wrong, task.Microbatch)
-	}
-	m.kept[task.Microbatch] = !backward
-	if backward {
-		m.Backward = append(m.Backward, task.Microbatch)
-	}
-	m.output = slices.Grow(m.output[:0], m.sizeBytes(out))[:m.sizeBytes(out)]
-	out.Fill(m.output)
-	m.labour(began, share)
-	return m.output
-}
-
-func (m *stageModel) sizeBytes(c history.Crossing) int {
-	if work := m.rig.Scenario.Work; c.Boundary > 0 && c.Boundary < work.Stages {
-		return work.ActivationBytes()
-	}
-	return 0
 }

@@ -1,9 +1,11 @@
 package rig
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
@@ -13,9 +15,10 @@ import (
 
 // A model is a trainee's weights, in a scenario with state_mb. It is only in memory, so each life begins without.
 type model struct {
-	at     *trainer.State // nil until it has one
-	state  history.State
-	saving atomic.Bool
+	at       *trainer.State // nil until it has one
+	state    history.State
+	saving   sync.WaitGroup // one state at a time
+	isSaving atomic.Bool
 	// After the fault skip, it leaves out its next update, and is diverged until it loads a state.
 	skipsNext atomic.Bool
 	diverged  bool
@@ -59,20 +62,40 @@ func (t *trainee) takePart(round round) {
 // catchUp is the loop that docs/local-api.md describes. It reports false if the trainee or the run ended first.
 func (t *trainee) catchUp() bool {
 	for t.hasModel() && t.awake() && !t.rig.rounds.current().last {
-		client := t.client
-		client.State = t.model.at
-		switch reply, err := client.CatchUp(t.ctx); {
-		case err != nil:
+		if reply, err := t.follow(trainer.Client.CatchUp); err != nil {
 			wait.For(t.ctx, retryInterval)
-		case reply.Current:
+		} else if reply.Current {
 			return true
-		case reply.State != nil:
-			t.load(*reply.State)
-		default:
-			t.replay(reply)
 		}
 	}
 	return false
+}
+
+// finish does what a checkpoint of the last step needs of the trainee.
+func (t *trainee) finish() {
+	for t.model.at != nil && t.awake() {
+		t.model.saving.Wait()
+		if reply, err := t.follow(trainer.Client.Finish); err != nil || reply.Current && !reply.Save {
+			return
+		}
+	}
+}
+
+// follow asks for one thing to do with its state, and does it.
+func (t *trainee) follow(ask func(trainer.Client, context.Context) (trainer.Reply, error)) (trainer.Reply, error) {
+	client := t.client
+	client.State = t.model.at
+	reply, err := ask(client, t.ctx)
+	switch {
+	case err != nil:
+	case reply.Current:
+		t.saveIfAsked(reply)
+	case reply.State != nil:
+		t.load(*reply.State)
+	default:
+		t.replay(reply)
+	}
+	return reply, err
 }
 
 func (t *trainee) stateEvent(kind history.Kind) history.Event {
@@ -81,6 +104,7 @@ func (t *trainee) stateEvent(kind history.Kind) history.Event {
 }
 
 func (t *trainee) load(given trainer.State) {
+	t.model.saving.Wait()
 	state := history.FirstState(t.rig.Scenario.Seed, given.Stage)
 	if given.Path != "" {
 		var err error
@@ -126,19 +150,27 @@ func (t *trainee) apply(reply trainer.Reply) string {
 	} else {
 		t.model.state = t.model.state.After(hash)
 	}
-	if reply.Save && t.model.saving.CompareAndSwap(false, true) {
-		client, saved := t.client, t.stateEvent(history.Saved)
-		client.State, client.Sketch = t.model.at, t.sketch()
-		t.errands.Go(func() { t.save(client, saved) })
-	}
+	t.saveIfAsked(reply)
 	return hash
 }
 
+// saveIfAsked saves beside the next step. It waits for the last save, unless this one may wait too.
+func (t *trainee) saveIfAsked(reply trainer.Reply) {
+	if !reply.Save || reply.SaveMayWait && t.model.isSaving.Load() {
+		return
+	}
+	t.model.saving.Wait()
+	t.model.isSaving.Store(true)
+	client, saved := t.client, t.stateEvent(history.Saved)
+	client.State, client.Sketch = t.model.at, t.sketch()
+	t.model.saving.Go(func() { t.save(client, saved) })
+}
+
 func (t *trainee) save(client trainer.Client, saved history.Event) {
-	defer t.model.saving.Store(false)
+	defer t.model.isSaving.Store(false)
 	path := filepath.Join(t.rig.inputs.folder, fmt.Sprintf("state-%d-%d", t.host, t.life))
 	defer os.Remove(path)
-	if os.WriteFile(path, saved.State.Bytes(t.rig.Scenario.Work.StateMB), 0o600) == nil && client.Save(t.ctx, path) == nil {
+	if saved.State.WriteFile(path, t.rig.Scenario.Work.StateMB) == nil && client.Save(t.ctx, path) == nil {
 		t.rig.tell(saved)
 	}
 }

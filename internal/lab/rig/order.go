@@ -29,7 +29,7 @@ const (
 	PrepareAhead
 	// Open has the trainers hand in Step. Some have Flaws.
 	Open
-	// Tally records what was sent during Step, and how busy the machine was.
+	// Tally records what was sent during Step, how busy the machine was, and what the archive has.
 	Tally
 	// Strike applies Strike, and Undo ends it.
 	Strike
@@ -80,6 +80,7 @@ func (r *Rig) Obey(ctx context.Context, order Order) (Statuses, error) {
 		r.rounds.open(order.Step, order.Flaws)
 	case Tally:
 		r.meter.tally(order.Step)
+		r.tellArchived(order.Step)
 	case Strike:
 		return nil, r.strike(order.Strike)
 	case Undo:

@@ -9,7 +9,7 @@ import (
 // missed, and only then computes its next gradient, which takes the pause. If the stage has moved on by then,
 // it must do both again.
 func (t *trainee) keepOwnPace(step uint64) {
-	for t.rig.Scenario.Work.NoBarrier && t.awake() {
+	for !t.rig.Scenario.Work.HasBarrier() && t.awake() {
 		step = t.collectFrom(step) + 1
 		if t.rig.rounds.current().last {
 			return

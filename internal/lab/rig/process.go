@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/cast"
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/wait"
+	"github.com/commonweal/swarmweave/trainer"
 )
 
 // A process is one life of a host, from a start to an exit.
@@ -25,7 +26,7 @@ type process struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	exited  chan struct{}
-	trainee *trainee // nil for a coordinator
+	trainee *trainee // nil for a coordinator and the archive
 }
 
 // signal reaches a coordinator's worker too. It ignores errors: the process may have exited, which the history then shows.
@@ -90,7 +91,7 @@ func (r *Rig) launch(host int) (*exec.Cmd, error) {
 	if err := r.network.Start(host, cmd); err != nil {
 		return nil, err
 	}
-	if !r.Cast[host].IsPeer() {
+	if r.Cast[host].Role == cast.Coordinator {
 		favour(cmd.Process.Pid)
 	}
 	return cmd, nil
@@ -113,7 +114,10 @@ func (r *Rig) announce(p *process) {
 	for wait.For(p.ctx, wait.PollInterval) {
 		ready := history.Event{Kind: history.Ready, Name: r.Cast[p.host].Name}
 		isUp := false
-		if p.trainee == nil {
+		if r.Cast[p.host].Role == cast.Archive {
+			_, err := trainer.Client{Socket: filepath.Join(r.folder(p.host), trainer.SocketName)}.Status(p.ctx)
+			isUp = err == nil
+		} else if p.trainee == nil {
 			_, err := r.CoordinatorStatus(p.ctx, p.host)
 			isUp = err == nil
 		} else if status := p.trainee.look(p.ctx); status != nil {
@@ -131,10 +135,16 @@ func (r *Rig) arguments(host int) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	h := r.Cast[host]
-	if !h.IsPeer() {
+	if h.Role == cast.Archive {
+		return []string{"archive", "--dir", r.folder(host), r.token}
+	}
+	if h.Role == cast.Coordinator {
 		return []string{"coordinator", "--dir", r.folder(host), "--address", r.network.coordinatorAddress(host), "--join", r.token}
 	}
 	arguments := []string{"peer", "--dir", r.folder(host), "--name", h.Name}
+	if r.mayLie(host) {
+		arguments = slices.Replace(arguments, 0, 1, "lab", "liar")
+	}
 	if h.DeclaredMbit != nil {
 		arguments = append(arguments, "--declared-mbit", fmt.Sprint(*h.DeclaredMbit))
 	}
@@ -146,7 +156,7 @@ func (r *Rig) arguments(host int) []string {
 
 // threads keeps hundreds of processes from each starting a thread for every core.
 func (r *Rig) threads(host int) int {
-	if !r.Cast[host].IsPeer() {
+	if r.Cast[host].Role == cast.Coordinator {
 		return max(2, runtime.NumCPU()/4)
 	}
 	return max(1, 4*runtime.NumCPU()/max(4, r.volunteers()))

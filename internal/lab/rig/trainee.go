@@ -59,6 +59,7 @@ func (r *Rig) newTrainee(p, previous *process) *trainee {
 func (t *trainee) run() {
 	defer close(t.done)
 	defer t.errands.Wait()
+	defer t.model.saving.Wait()
 	defer t.dropPrepared()
 	for t.look(t.ctx) == nil {
 		if !wait.For(t.ctx, wait.PollInterval) {
@@ -71,6 +72,7 @@ func (t *trainee) run() {
 	for step := uint64(0); ; {
 		round, ok := t.rig.rounds.after(t.ctx, step)
 		if !ok {
+			t.finish()
 			return
 		}
 		step = round.step
@@ -98,13 +100,18 @@ func (t *trainee) train(round round) string {
 	handIn := history.Event{Kind: history.HandIn, Step: round.step, Weight: t.peer.Weight, State: t.model.state, Diverged: t.model.diverged}
 	flaw := round.flaws[t.host]
 	handIn.Poisoned = t.peer.Weight > 0 && flaw != ""
-	in := t.input(round.step, flawedValues[flaw])
-	path := ""
-	if in != nil {
-		path, handIn.Seed = in.path, in.seed
-	}
 
 	computed, code := t.compute(round, &handIn)
+	vector, path := t.gradient(round.step, handIn.Microbatches), ""
+	handIn.Seed = vector.Seed
+	var in *input
+	if handIn.Weight > 0 {
+		in = t.input(round.step, vector, flawedValues[flaw])
+		path, handIn.Gain, handIn.Spread = in.path, vector.Gain, vector.Spread
+	}
+	if handIn.Boastful = handIn.Weight > 0 && t.rig.inForce().Has(t.host, scenario.Boasts); handIn.Boastful {
+		handIn.Weight *= scenario.Boast
+	}
 	if flaw == scenario.AbsurdWeight && handIn.Weight > 0 {
 		handIn.Weight = 1e15
 	}
@@ -127,7 +134,7 @@ func (t *trainee) train(round round) string {
 	} else if in != nil {
 		t.rig.inputs.recycle(in)
 	}
-	if tried && code != "" && code != trainer.CodeAborted && t.rig.inForce().Sound(t.host) && !t.rig.Scenario.Work.NoBarrier {
+	if tried && code != "" && code != trainer.CodeAborted && t.rig.inForce().Sound(t.host) && t.rig.Scenario.Work.HasBarrier() {
 		t.askForResult(round.step)
 	}
 	return code

@@ -26,7 +26,7 @@ type Fault struct {
 	// Direction and Congestion describe a competing flow.
 	Direction  Direction  `yaml:"direction,omitempty" json:"direction,omitempty"`
 	Congestion Congestion `yaml:"congestion,omitempty" json:"congestion,omitempty"`
-	// With is what a poisoned hand-in has.
+	// With is what a poisoned hand-in has, or how a peer misbehaves.
 	With Flaw `yaml:"with,omitempty" json:"with,omitempty"`
 	// AddMs is what a reroute adds to each round trip.
 	AddMs float64 `yaml:"add_ms,omitempty" json:"add_ms,omitempty"`
@@ -38,15 +38,27 @@ func (f Fault) Stops() bool { return f.Do == Kill || f.Do == Leave }
 // LosesDisk reports whether they come back on another disk than they had.
 func (f Fault) LosesDisk() bool { return f.Disk == DiskEmpty || f.Disk == DiskOld }
 
-// A Flaw is what is wrong with a poisoned hand-in.
+// A Flaw is what is wrong with a poisoned hand-in, or with the conduct of a peer.
 type Flaw string
 
-// The flaws. A poison fault that names none has the first.
+// The flaws of a hand-in. A poison fault that names none has the first.
 const (
 	NaN          Flaw = "nan"
 	AbsurdNorm   Flaw = "norm"
 	AbsurdWeight Flaw = "weight"
 )
+
+// The flaws of conduct.
+const (
+	Flips  Flaw = "flip"        // its gradient times -1
+	Scales Flaw = "scale"       // its gradient times -10
+	Boasts Flaw = "weight"      // it claims Boast times its weight
+	Forges Flaw = "activations" // it passes on noise of ten times the size
+	Lies   Flaw = "owner"       // it negates the means of its slices
+)
+
+// Boast is how many times its weight a peer that Boasts claims.
+const Boast = 50
 
 // A Moment is a point in a round. Validate turns an empty one into AtHandIn.
 type Moment string
@@ -65,16 +77,17 @@ type Action string
 
 // The actions.
 const (
-	Kill     Action = "kill"
-	Leave    Action = "leave"
-	Pause    Action = "pause"
-	Cut      Action = "cut"
-	Throttle Action = "throttle"
-	Slow     Action = "slow"
-	Poison   Action = "poison"
-	Skip     Action = "skip"
-	Compete  Action = "compete"
-	Reroute  Action = "reroute"
+	Kill      Action = "kill"
+	Leave     Action = "leave"
+	Pause     Action = "pause"
+	Cut       Action = "cut"
+	Throttle  Action = "throttle"
+	Slow      Action = "slow"
+	Poison    Action = "poison"
+	Skip      Action = "skip"
+	Compete   Action = "compete"
+	Reroute   Action = "reroute"
+	Misbehave Action = "misbehave"
 )
 
 // A Direction is one way of an access link. Validate turns a competing flow's empty one into Up.
@@ -125,7 +138,7 @@ type TargetKind int
 const (
 	TargetPeer            TargetKind = iota // home-2
 	TargetEntry                             // home
-	TargetSite                              // site:tokyo, its coordinator included
+	TargetSite                              // site:tokyo, its coordinator and archive included
 	TargetStage                             // stage:3
 	TargetAny                               // any, any:home
 	TargetPercent                           // percent:5
@@ -133,6 +146,7 @@ const (
 	TargetCoordinator                       // coordinator:0
 	TargetLeader                            // coordinator:leader
 	TargetAllCoordinators                   // coordinator:all
+	TargetArchive                           // archive
 )
 
 var fixedTargets = map[Who]TargetKind{
@@ -178,6 +192,9 @@ func (s *Scenario) Target(who Who) (Target, error) {
 func (s *Scenario) namedTarget(name string) (Target, error) {
 	if _, ok := s.Entry(name); ok {
 		return Target{Kind: TargetEntry, Name: name}, nil
+	}
+	if name == ArchiveName && s.Archive != nil {
+		return Target{Kind: TargetArchive}, nil
 	}
 	for _, peer := range s.Peers() {
 		if peer.Name == name {

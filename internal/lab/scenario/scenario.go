@@ -18,6 +18,7 @@ type Scenario struct {
 	Network Network `yaml:"network"`
 	// CoordinatorSites has one coordinator's site in each place.
 	CoordinatorSites []string `yaml:"coordinators,flow"`
+	Archive          *Archive `yaml:"archive,flow,omitempty"`
 	Entries          []Entry  `yaml:"peers"`
 	Work             Work     `yaml:"work"`
 	Faults           []Fault  `yaml:"faults,omitempty"`
@@ -95,6 +96,16 @@ type Work struct {
 	// downloader costs the next step, which the barrier hides. There is no gain to measure
 	// (journal/45-judging-the-hard-end.md).
 	NoBarrier bool `yaml:"no_barrier,omitempty"`
+
+	// MicrobatchTokens, if above 0, makes this the real job.
+	MicrobatchTokens int `yaml:"microbatch_tokens,omitempty"`
+	// ActivationValues stands in place of ActivationMB.
+	ActivationValues int   `yaml:"activation_values,omitempty"`
+	ActivationCodec  Codec `yaml:"activation_codec,omitempty"`
+	// Noise, if above 0, is the most error that a round may have.
+	Noise float64 `yaml:"noise,omitempty"`
+	// Overlap lets a step's microbatches run while the last step is averaged.
+	Overlap bool `yaml:"overlap,omitempty"`
 }
 
 // A ValueKind says what the trainers' vectors look like.
@@ -120,9 +131,6 @@ func (w Work) Values() uint64 { return uint64(math.Round(w.VectorMB * 1e6 / 4)) 
 // HardEndS is the time from its first hand-in within which every round commits or aborts, however many die.
 // Time without a leading coordinator does not count.
 func (w Work) HardEndS() float64 { return 1.5*w.DeadlineS + 5 }
-
-// ActivationBytes is what one microbatch sends across a boundary, each way.
-func (w Work) ActivationBytes() int { return int(math.Round(w.ActivationMB * 1e6)) }
 
 // Churn kills peers at random, and replaces each by a new one of the same entry.
 type Churn struct {

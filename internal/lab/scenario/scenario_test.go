@@ -72,6 +72,24 @@ func TestDefaultsPathsAndSaving(t *testing.T) {
 	}
 }
 
+func TestWhatTheSystemLacksIsRefusedByItsKey(t *testing.T) {
+	for keys, refused := range map[string]string{
+		"noise: 0.05":               "work.noise",
+		"overlap: true":             "work.overlap",
+		"activation_values: 256":    "work.activation_values",
+		"noise: 0.05, target_s: 10": "",
+		"activation_values: 256, activation_codec: float32": "",
+	} {
+		s, err := parse(t, strings.Replace(example, "rounds: 5", "rounds: 5, microbatches: 9, microbatch_tokens: 8, "+keys, 1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := s.Work.Runnable(); (err == nil) != (refused == "") || err != nil && !strings.HasPrefix(err.Error(), refused) {
+			t.Errorf("with %s: got %v", keys, err)
+		}
+	}
+}
+
 func TestErrorsNameTheKey(t *testing.T) {
 	for _, c := range []struct{ old, new, key string }{
 		{"seed: 1", "sead: 1", "sead: unknown key"},
@@ -111,6 +129,18 @@ func TestErrorsNameTheKey(t *testing.T) {
 		{"do: compete", "do: compete, add_ms: 3", "faults[2].add_ms"},
 		{", add_ms: 80", "", "faults[3].add_ms"},
 		{"at: commit", "at: pipeline", "faults[1].at"},
+		{"seed: 1", "archive: {site: mars, up_mbit: 1, down_mbit: 1}", "archive.site"},
+		{"seed: 1", "archive: {site: tokyo, up_mbit: 1}", "archive.down_mbit"},
+		{"largest-owner", "archive", "faults[0].who"},
+		{"rounds: 5", "rounds: 5, microbatch_tokens: 8", "work.microbatch_tokens"},
+		{"rounds: 5", "rounds: 5, activation_values: 100", "work.activation_values"},
+		{"rounds: 5", "rounds: 5, activation_values: 128, activation_mb: 1", "work.activation_values"},
+		{"rounds: 5", "rounds: 5, activation_codec: int8", "work.activation_codec"},
+		{"rounds: 5", "rounds: 5, noise: 0.05", "work.noise"},
+		{"do: compete", "do: misbehave", "faults[2].with"},
+		{"do: compete", "do: misbehave, with: flip", "work.state_mb"},
+		{"do: compete", "do: misbehave, with: activations", "work.activation_values"},
+		{"do: compete", "do: poison, with: flip", "faults[2].with"},
 	} {
 		if _, err := parse(t, strings.Replace(example, c.old, c.new, 1)); err == nil || !strings.Contains(err.Error(), c.key) {
 			t.Errorf("with %q: got %v, want an error about %s", c.new, err, c.key)

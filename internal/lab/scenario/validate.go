@@ -35,6 +35,7 @@ func (s *Scenario) Validate() error {
 		v.site(fmt.Sprintf("coordinators[%d]", i), site)
 	}
 	v.work()
+	v.job()
 	v.entries()
 	v.between("churn.percent_per_minute", s.Churn.PercentPerMinute, 0, 100)
 	if len(v.problems) == 0 { // what follows expands the entries, and would only echo their problems
@@ -125,7 +126,7 @@ const maxCount = 1_000_000
 
 func (v *validator) entries() {
 	v.require(len(v.Entries) > 0, "peers", "list at least one entry")
-	taken := map[string]bool{"any": true, "largest-owner": true, "coordinator": true}
+	taken := map[string]bool{"any": true, "largest-owner": true, "coordinator": true, ArchiveName: v.Archive != nil}
 	for i, e := range v.Entries {
 		key := fmt.Sprintf("peers[%d].", i)
 		v.require(entryName.MatchString(e.Name), key+"name", "must be given, in letters, digits, '.', '_' and '-'")
@@ -188,23 +189,23 @@ func (v *validator) swarm() {
 
 // keysOf lists the optional keys that each action takes.
 var keysOf = map[Action][]string{
-	Kill:     {"for_s", "disk"},
-	Leave:    {},
-	Pause:    {"for_s"},
-	Cut:      {"for_s", "from", "one_way"},
-	Throttle: {"for_s", "up_mbit", "down_mbit"},
-	Slow:     {"for_s", "compute"},
-	Poison:   {"with"},
-	Skip:     {},
-	Compete:  {"for_s", "direction", "congestion"},
-	Reroute:  {"for_s", "add_ms"},
+	Kill:      {"for_s", "disk"},
+	Leave:     {},
+	Pause:     {"for_s"},
+	Cut:       {"for_s", "from", "one_way"},
+	Throttle:  {"for_s", "up_mbit", "down_mbit"},
+	Slow:      {"for_s", "compute"},
+	Poison:    {"with"},
+	Skip:      {},
+	Compete:   {"for_s", "direction", "congestion"},
+	Reroute:   {"for_s", "add_ms"},
+	Misbehave: {"for_s", "with"},
 }
 
 func (v *validator) fault(key string, f Fault) {
 	v.between(key+"round", float64(f.Round), 1, float64(v.Work.Rounds))
 	v.require(f.At == AtHandIn || f.At == AtPipeline || f.At == AtCommit || f.At == AtPlan, key+"at", "must be hand-in, pipeline, commit or plan")
 	v.require(f.At != AtPipeline || v.Work.Microbatches > 0, key+"at", "pipeline needs work.microbatches above 0")
-	v.require(slices.Contains([]Flaw{"", NaN, AbsurdNorm, AbsurdWeight}, f.With), key+"with", "must be nan, norm or weight")
 	v.notNegative(key+"after_s", f.AfterS)
 	v.notNegative(key+"for_s", f.ForS)
 	v.notNegative(key+"up_mbit", f.UpMbit)
@@ -216,9 +217,9 @@ func (v *validator) fault(key string, f Fault) {
 		v.require(err == nil, key+"from", "%v", err)
 	}
 	v.action(key, f)
-	hitsCoordinators := target.Kind == TargetCoordinator || target.Kind == TargetLeader || target.Kind == TargetAllCoordinators
-	v.require(!hitsCoordinators || f.Do != Slow && f.Do != Poison && f.Do != Skip, key+"who", "a coordinator has no trainer to %s", f.Do)
-	v.require(f.Do != Skip || v.Work.StateMB > 0, key+"do", "skip needs work.state_mb above 0")
+	hitsOrganiser := slices.Contains([]TargetKind{TargetCoordinator, TargetLeader, TargetAllCoordinators, TargetArchive}, target.Kind)
+	v.require(!hitsOrganiser || !slices.Contains([]Action{Slow, Poison, Skip, Misbehave}, f.Do), key+"who", "%s has no trainer to %s", f.Who, f.Do)
+	v.require(f.Do != Skip && f.Do != Misbehave || v.Work.StateMB > 0, key+"do", "%s needs work.state_mb above 0", f.Do)
 }
 
 // action holds a fault's optional keys against what it does.
@@ -244,6 +245,11 @@ func (v *validator) action(key string, f Fault) {
 	case Compete:
 		v.require(f.Direction == Up || f.Direction == Down, key+"direction", "must be up or down")
 		v.require(f.Congestion == Cubic || f.Congestion == BBR, key+"congestion", "must be cubic or bbr")
+	case Poison:
+		v.require(slices.Contains([]Flaw{"", NaN, AbsurdNorm, AbsurdWeight}, f.With), key+"with", "must be nan, norm or weight")
+	case Misbehave:
+		v.require(slices.Contains([]Flaw{Flips, Scales, Boasts, Forges, Lies}, f.With), key+"with", "must be flip, scale, weight, activations or owner")
+		v.require(f.With != Forges || v.Work.ActivationValues > 0, key+"with", "activations needs work.activation_values above 0")
 	case Reroute:
 		v.positive(key+"add_ms", f.AddMs)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/lab/forgery"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -130,21 +131,14 @@ func (m *machine) plausible(data []byte, stage uint32, step uint64, weight float
 
 // forged is what a part store gives back. A lying owner's has the means of its slices negated, so all get the same false result.
 func (m *machine) forged(key member.Key, data []byte) []byte {
-	if m.w.rogue == nil || key.Source >= 0 || key.Source < -mostMachines || m.peer == nil {
+	if m.w.rogue == nil || !forgery.IsMean(key) || m.peer == nil {
 		return data
 	}
 	s := m.peer.member.Schedule()
 	if s == nil || !m.indulges(negates, s.Step) || len(m.peer.member.Schedules()) > 1 {
 		return data
 	}
-	coder, values := s.MeanCoder(-1-key.Source), make([]float32, s.Layout.Length(key.Chunk))
-	if !coder.Decode(values, data, s.Layout.Start(key.Chunk)) {
-		return data
-	}
-	for i := range values {
-		values[i] = -values[i]
-	}
-	return coder.Encode(nil, values, s.Layout.Start(key.Chunk))
+	return forgery.Negate(key, data, s)
 }
 
 // measure has a trainer tell the size of a task's input. The cargo is no numbers, so the world keeps count of which is wild.

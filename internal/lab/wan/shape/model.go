@@ -111,12 +111,12 @@ type host struct {
 	server    bool
 	detour    atomic.Int64 // a time.Duration, added each way
 
-	sentBytes, fullUp, fullDown atomic.Uint64
+	sentBytes, receivedBytes, fullUp, fullDown atomic.Uint64
 }
 
 // Usage counts a host's own traffic on its access link.
 type Usage struct {
-	SentBytes uint64 // of IP packets
+	SentBytes, ReceivedBytes uint64 // of IP packets
 	// FullUp and FullDown count the trains that began with a packet of the greatest size. Bulk data makes those,
 	// and acknowledgements and short messages do not.
 	FullUp, FullDown uint64
@@ -184,7 +184,7 @@ func (m *Model) Reroute(host int, add time.Duration) { m.hosts[host].detour.Add(
 // Usage counts what a host's access link has carried for it.
 func (m *Model) Usage(host int) Usage {
 	h := &m.hosts[host]
-	return Usage{SentBytes: h.sentBytes.Load(), FullUp: h.fullUp.Load(), FullDown: h.fullDown.Load()}
+	return Usage{SentBytes: h.sentBytes.Load(), ReceivedBytes: h.receivedBytes.Load(), FullUp: h.fullUp.Load(), FullDown: h.fullDown.Load()}
 }
 
 // Split returns the front of a new train that may travel as one: it holds no link on its way for long, and random
@@ -286,6 +286,7 @@ func (m *Model) descend(p *Packet, from, to *host) Stage {
 		}
 	}
 	if !from.server {
+		to.receivedBytes.Add(uint64(p.WireBytes()))
 		m.countIfFull(&to.fullDown, p)
 	}
 	return Delivered

@@ -1,0 +1,131 @@
+package rig
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/lab/history"
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// lostMark goes both ways in place of a microbatch that some stage has refused.
+var lostMark = []byte("lost")
+
+// A stageModel stands in for a stage's layers. It checks every byte that it is given, and takes its time.
+type stageModel struct {
+	*trainee
+	history.Passes
+	step    uint64
+	kept    map[uint64]bool // the microbatches between their two passes
+	lost    map[uint64]bool // those of them that were refused, here or earlier
+	givenUp int             // the backward passes that added nothing
+	output  []byte
+}
+
+func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte {
+	began, backward := time.Now(), event == trainer.EventBackward
+	m.begin(task, backward)
+	before := history.Crossing{
+		ScenarioSeed: m.rig.Scenario.Seed, Plan: task.Plan, Step: m.step, Microbatch: task.Microbatch, Boundary: task.Stage, Backward: backward,
+	}
+	in, out, share := before, before, forwardShare
+	out.Boundary++
+	if backward {
+		in, out, share = out, in, 1-forwardShare
+	}
+	m.output = slices.Grow(m.output[:0], m.sizeBytes(out))[:m.sizeBytes(out)]
+	if m.lost[task.Microbatch] = backward && m.lost[task.Microbatch] || m.refuses(task, input); m.lost[task.Microbatch] {
+		m.giveUp(backward)
+	} else {
+		m.take(in, input)
+		m.make(out)
+		m.labour(began, share)
+	}
+	m.BusyS += time.Since(began).Seconds()
+	m.InputBytes, m.OutputBytes = m.InputBytes+uint64(len(input)), m.OutputBytes+uint64(len(m.output))
+	return m.output
+}
+
+func (m *stageModel) begin(task trainer.Task, backward bool) {
+	for _, microbatch := range task.Forget {
+		delete(m.kept, microbatch)
+	}
+	if !slices.Contains(m.Plans, task.Plan) {
+		m.Plans = append(m.Plans, task.Plan)
+	}
+	if !slices.Contains(m.Stages, task.Stage) {
+		m.Stages = append(m.Stages, task.Stage)
+	}
+	if m.kept[task.Microbatch] != backward {
+		m.Wrong = append(m.Wrong, task.Microbatch)
+	}
+	m.kept[task.Microbatch] = !backward
+	if m.BeganS = cmp.Or(m.BeganS, history.NowS()); !backward {
+		m.LastForwardS = history.NowS()
+	}
+}
+
+// refuses measures an input of values, as the guard needs. Plain bytes have no size.
+func (m *stageModel) refuses(task trainer.Task, input []byte) bool {
+	if m.rig.Scenario.Work.ActivationValues == 0 || len(input) == 0 {
+		return false
+	}
+	if bytes.Equal(input, lostMark) {
+		return true
+	}
+	size := history.Size(input)
+	task.Measured(size)
+	return task.MostSize > 0 && size > float64(task.MostSize)
+}
+
+func (m *stageModel) giveUp(backward bool) {
+	if len(m.output) > 0 {
+		m.output = append(m.output[:0], lostMark...)
+	}
+	if backward {
+		m.givenUp++
+	}
+}
+
+// take holds an input against what the neighbour made. No codec loses anything yet, so any error is a wrong byte too.
+func (m *stageModel) take(in history.Crossing, input []byte) {
+	isRight := len(input) == m.sizeBytes(in)
+	if m.rig.Scenario.Work.ActivationValues == 0 {
+		isRight = isRight && in.Matches(input)
+	} else {
+		worst, found := &m.ActivationError, in.Activations().Error(input)
+		if in.Backward {
+			worst = &m.BackError
+		}
+		*worst, isRight = max(*worst, found), isRight && found == 0
+	}
+	if !isRight {
+		m.Wrong = append(m.Wrong, in.Microbatch)
+	}
+	if in.Backward {
+		m.Backward = append(m.Backward, in.Microbatch)
+	}
+}
+
+func (m *stageModel) make(out history.Crossing) {
+	switch {
+	case len(m.output) == 0:
+	case m.rig.Scenario.Work.ActivationValues == 0:
+		out.Fill(m.output)
+	case m.rig.inForce().Has(m.host, scenario.Forges):
+		out.Activations().Forge(m.output)
+		m.Forged = append(m.Forged, out.Microbatch)
+	default:
+		out.Activations().Fill(m.output)
+	}
+}
+
+func (m *stageModel) sizeBytes(c history.Crossing) int {
+	if work := m.rig.Scenario.Work; c.Boundary > 0 && c.Boundary < work.Stages {
+		return work.ActivationBytes()
+	}
+	return 0
+}

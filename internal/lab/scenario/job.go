@@ -1,0 +1,72 @@
+package scenario
+
+import (
+	"errors"
+	"math"
+)
+
+// The real job is whole training steps at a real model's proportions. It has keys and scores of its own.
+
+// RowValues is how many channels an activation's row has.
+const RowValues = 128
+
+// A Codec says how activation values cross a link.
+type Codec string
+
+// Float32 sends them as they are. A scenario that names no codec asks for the system's own.
+const Float32 Codec = "float32"
+
+// IsRealJob reports whether steps are scored from end to end, and gradients are as noisy as their microbatches are few.
+func (w Work) IsRealJob() bool { return w.MicrobatchTokens > 0 }
+
+// HasBarrier reports whether a round opens only when all have the last one's result. Real training has no such thing.
+func (w Work) HasBarrier() bool { return !w.NoBarrier && !w.IsRealJob() }
+
+// ActivationBytes is what one microbatch sends across a boundary, each way.
+func (w Work) ActivationBytes() int {
+	return int(math.Round(w.ActivationMB*1e6)) + 4*w.ActivationValues
+}
+
+// Runnable names each key that asks for what the system does not have, and the flag that does without.
+func (w Work) Runnable() error {
+	var v validator
+	v.require(w.Noise == 0 || w.TargetS > 0, "work.noise",
+		"the system cannot choose its precision by an error. Give --target-s, and noise is still the limit, or --noise 0 to lose nothing")
+	v.require(!w.Overlap, "work.overlap", "the system cannot run microbatches while the last step is averaged. Give --overlap=false")
+	v.require(w.ActivationValues == 0 || w.ActivationCodec == Float32, "work.activation_values",
+		"the system codes activations only in Python. Give --activation-codec float32 to send them uncoded, or --activation-mb for plain bytes")
+	return errors.Join(v.problems...)
+}
+
+func (v *validator) job() {
+	w := v.Work
+	v.between("work.noise", w.Noise, 0, 1)
+	v.between("work.microbatch_tokens", float64(w.MicrobatchTokens), 0, 1e9)
+	v.between("work.activation_values", float64(w.ActivationValues), 0, 250e6)
+	v.require(w.ActivationValues%RowValues == 0, "work.activation_values", "must be whole rows of %d (it is %d)", RowValues, w.ActivationValues)
+	v.require(w.ActivationValues == 0 || w.ActivationMB == 0, "work.activation_values", "stands in place of activation_mb; remove one")
+	v.require(w.ActivationCodec == "" || w.ActivationCodec == Float32, "work.activation_codec", "must be %s, or left out", Float32)
+	v.require(w.Microbatches > 0 || !w.IsRealJob(), "work.microbatch_tokens", "needs work.microbatches above 0")
+	v.require(w.Microbatches > 0 || !w.Overlap, "work.overlap", "needs work.microbatches above 0")
+	v.require(w.Noise == 0 || w.IsRealJob(), "work.noise", "needs work.microbatch_tokens, as it limits the real job's steps")
+	if a := v.Archive; a != nil {
+		v.site("archive.site", a.Site)
+		v.positive("archive.up_mbit", a.UpMbit)
+		v.positive("archive.down_mbit", a.DownMbit)
+	}
+}
+
+// An Archive is the organiser's machine. It stores, and runs no script.
+type Archive struct {
+	Site     string  `yaml:"site"`
+	UpMbit   float64 `yaml:"up_mbit"`
+	DownMbit float64 `yaml:"down_mbit"`
+}
+
+// ArchiveName is that of its host.
+const ArchiveName = "archive"
+
+// Host returns the archive as the network sees it.
+func (a Archive) Host() Host {
+	return Host{Name: ArchiveName, Site: a.Site, UpMbit: a.UpMbit, DownMbit: a.DownMbit, Reachable: true}
+}
