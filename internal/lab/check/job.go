@@ -36,7 +36,7 @@ func (r *run) job(steps []Step) *Job {
 	return &Job{StepS: spreadOf(lengths), TokensPerS: Figure(tokens) / totalS}
 }
 
-func (j *Job) line() string {
+func jobLine(j *Job) string {
 	if j == nil {
 		return ""
 	}

@@ -31,7 +31,7 @@ func (r *Report) Table() string {
 
 	text.WriteString("\n" + r.Summary.All.line("all rounds:  ") + r.Summary.FromRound3.line("from round 3:"))
 	text.WriteString(r.Summary.Contested.line("contested:   "))
-	text.WriteString(r.Job.line() + archiveLine(r.ArchiveBehind) + checkpointLine(r.Checkpoints))
+	text.WriteString(jobLine(r.Job) + archiveLine(r.ArchiveBehind) + checkpointLine(r.Checkpoints))
 	for _, m := range r.Misbehaved {
 		fmt.Fprintln(&text, m)
 	}
