@@ -17,8 +17,6 @@ const (
 	giveUpAfter = 20*time.Second - member.StuckAfter
 	// Results are fetched this many steps ahead of the trainer.
 	stepsAhead = 16
-	// Beside a replica that is always wrong, a finishing trainer would replay for ever.
-	mostLastReplays = 3
 )
 
 // A Move is what must be done next to bring a trainer to its stage.
@@ -70,12 +68,12 @@ type journey struct {
 	isWithheld bool
 	// isAdrift says that an archive's own computations lead no further.
 	isAdrift bool
-	// currentAt is the state that it was last told is current, and ledAt when it was last given anything else to do.
-	currentAt  *pb.Position
-	ledAt      time.Time
+	// currentAt is the state that it was last told is current, and appliedAt the last step that it was given to replay.
+	currentAt *pb.Position
+	appliedAt uint64
+	// lastSince is when it said that it has done its last step.
+	lastSince  time.Time
 	isFinished bool
-	// replays counts the states that it has given up as wrong since it said that it has done its last step.
-	replays int
 }
 
 // Next returns the next leg for a trainer that asks to catch up. A fetch for it goes on only while Next is called.
@@ -83,7 +81,7 @@ type journey struct {
 func (r *Replica) Next(now time.Time, t Trainer) (Leg, error) {
 	j := &r.journey
 	if t.Last != r.trainer.Last {
-		j.ledAt, j.replays = now, 0
+		j.lastSince = now
 	}
 	r.NoteTrainer(now, t)
 	if j.isWithheld, j.isFinished = false, false; r.goal() == nil {
@@ -97,7 +95,7 @@ func (r *Replica) Next(now time.Time, t Trainer) (Leg, error) {
 		j.stuckSince = time.Time{}
 	}
 	if leg.Move > Ask && (leg.Move < Train || leg.Save) {
-		j.ledAt, j.currentAt = now, nil
+		j.currentAt = nil
 	}
 	r.pin(now)
 	return leg, err
@@ -112,8 +110,9 @@ func (r *Replica) next(now time.Time) (Leg, error) {
 	r.review()
 	end := r.goal().Step
 	if r.trainer.Last {
-		if end = max(step, j.resumeAt); !isLive || step < r.goal().Step && step == end {
-			j.isFinished = true // others have gone on
+		isOver := step < r.goal().Step || now.Sub(j.lastSince) > 3*r.patience() // others have gone on, or no checkpoint comes of it
+		if end = max(step, j.resumeAt); !isLive || isOver && step == end {
+			j.isFinished = true
 			return Leg{Move: Train}, nil
 		}
 	}
@@ -160,6 +159,7 @@ func (r *Replica) apply(now time.Time, step, upTo uint64) (Leg, error) {
 		return Leg{}, r.endure(now, err)
 	}
 	receipt := r.shelf.Next(step)
+	r.journey.appliedAt = receipt.Step
 	return Leg{Move: Apply, Receipt: receipt, Result: r.shelf.Result(receipt)}, nil
 }
 
@@ -190,16 +190,11 @@ func (r *Replica) arrive(now time.Time, step uint64) Leg {
 	switch {
 	case r.wantsSaveAsItIs(now, step):
 		return Leg{Move: Train, Save: true}
-	case r.trainer.Last && r.isStillNeeded(now), r.isArchive && j.currentAt != nil:
+	case r.trainer.Last && !r.shelf.Advice().Released, r.isArchive && j.currentAt != nil:
 		return Leg{}
 	}
 	j.currentAt, j.isFinished = r.trainer.At, r.trainer.Last
 	return Leg{Move: Train}
-}
-
-// isStillNeeded reports whether a checkpoint may yet want something of a trainer that has finished at the goal.
-func (r *Replica) isStillNeeded(now time.Time) bool {
-	return !r.shelf.Advice().Released && r.journey.replays <= mostLastReplays && now.Sub(r.journey.ledAt) < 3*r.patience()
 }
 
 // Loaded says that the trainer is given the state of a Load or an Initialise in place of its own.
@@ -219,7 +214,6 @@ func (r *Replica) Loaded(leg Leg) {
 		sketches: map[uint64]*pb.Sketch{},
 	}
 	if r.duty.lastAsked = 0; leg.why == wrong {
-		j.replays++
 		r.shelf.Disown(step)
 		r.duty.asked, r.duty.wrongUpTo = request{}, reached
 	}

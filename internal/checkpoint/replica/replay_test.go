@@ -204,3 +204,18 @@ func TestALeavingPeerDoesNotPromiseATrainerThatMayHaveStopped(t *testing.T) {
 		t.Error("it does")
 	}
 }
+
+func TestANewcomerSavesTheLastStepThatChangedAnythingInADesertedRun(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(20)
+	r.name(16)
+	r.ledger[21], r.advice.Goal.Step, r.rests = &pb.Receipt{Step: 21, Aborted: "nobody is left"}, 21, true
+	r.advise()
+	r.want("load 16, save 20")
+}
+
+func TestAFinishingTrainerThatSkipsItsSavesIsLetGo(t *testing.T) {
+	r := afterACheckpoint(t)
+	r.last, r.skipsSaves, r.advice.Appointment = true, true, &pb.Appointment{Attempt: 1, Step: 20, Needed: true}
+	r.catchUp()
+}

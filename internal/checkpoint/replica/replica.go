@@ -187,9 +187,13 @@ func (r *Replica) computes(now time.Time) bool {
 // patience is how long a trainer may take to save or to load its state.
 func (r *Replica) patience() time.Duration {
 	const least, bytesPerS = 10 * time.Second, 20e6
-	var sizeBytes uint64
+	return least + time.Duration(r.stateBytes()/bytesPerS)*time.Second
+}
+
+// stateBytes goes by what the disk has, as any other size may be only a claim.
+func (r *Replica) stateBytes() (most uint64) {
 	for _, item := range r.shelf.States() {
-		sizeBytes = max(sizeBytes, uint64(item.HeldBytes()))
+		most = max(most, uint64(item.HeldBytes()))
 	}
-	return least + time.Duration(sizeBytes/bytesPerS)*time.Second
+	return most
 }

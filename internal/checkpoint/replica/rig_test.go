@@ -116,6 +116,8 @@ type rig struct {
 	at      *pb.Position
 	weights uint64
 	last    bool
+	// A trainer that rests also makes the saves that may wait.
+	rests, skipsSaves bool
 	// slip is added to the weights at the next step that the trainer applies.
 	slip uint64
 	did  []string
@@ -253,11 +255,11 @@ func (r *rig) step() (bool, error) {
 		if r.at = (&pb.Position{Step: leg.Receipt.Step}); leg.Result != nil {
 			r.weights, r.slip = r.weights+numberIn(leg.Result.File)+r.slip, 0
 		}
-		if save, _ := r.Told(r.now, leg.Receipt); save {
+		if save, mayWait := r.Told(r.now, leg.Receipt); save && (!mayWait || r.rests) && !r.skipsSaves {
 			r.save()
 		}
 	case replica.Train:
-		if leg.Save {
+		if leg.Save && !r.skipsSaves {
 			r.save()
 		}
 	case replica.Wait:

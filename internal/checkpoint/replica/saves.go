@@ -85,16 +85,27 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 		return true, false
 	}
 	isAudited := slices.ContainsFunc(r.unaudited(), func(n *pb.Named) bool { return n.Source.Snapshot.Step == step })
-	if r.shelf.Saved(d.stage, step) != nil || !isAudited && (!advice.SavesEachStep || step < advice.Goal.Step || !receipt.ChangesState()) {
+	if r.shelf.Saved(d.stage, step) != nil || !isAudited && !r.mayEndWith(receipt) {
 		return false, false
 	}
-	mayWait = !isAudited && slices.ContainsFunc(r.shelf.Saves(), func(i *shelf.Item) bool { return i.SizeBytes >= checkpoint.LargeBytes })
+	mayWait = !isAudited && (!advice.SavesEachStep || r.stateBytes() >= checkpoint.LargeBytes)
 	if mayWait {
 		d.lastAsked, d.lastAskedAt = step, time.Time{} // it is not under way
 	} else {
 		r.ask(now, step)
 	}
 	return true, mayWait
+}
+
+// mayEndWith reports whether a step is the last that has changed the state, and this trainer should save it in case none follows.
+// One that comes to it by a replay does, as all who trained may be gone. An archive's is still there when it is asked.
+func (r *Replica) mayEndWith(receipt *pb.Receipt) bool {
+	later := receipt.Step + 1
+	for r.isUnchanged(later) {
+		later++
+	}
+	isAsked := r.shelf.Advice().SavesEachStep || r.journey.appliedAt == receipt.Step && !r.isArchive
+	return isAsked && receipt.ChangesState() && later > r.goal().Step && r.shelf.NewestStep() < receipt.Step
 }
 
 // wantsSaveAsItIs is for a trainer that stands at a step, and was not asked for that as it came by.

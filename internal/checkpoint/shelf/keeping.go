@@ -177,8 +177,8 @@ func (s *Shelf) sweep(now time.Time) {
 	maps.DeleteFunc(s.receipts, func(at place, _ *pb.Receipt) bool { return at.step < s.keepAfter() })
 }
 
-// newestStep is that of the last checkpoint in the advice.
-func (s *Shelf) newestStep() (step uint64) {
+// NewestStep is that of the last checkpoint in the advice.
+func (s *Shelf) NewestStep() (step uint64) {
 	for _, named := range s.advice.Checkpoints {
 		step = max(step, named.GetSource().GetSnapshot().GetStep())
 	}
@@ -192,7 +192,7 @@ func (s *Shelf) spareStates(now time.Time) (spare []*Item) {
 		case s.isListed(item), s.isAppointed(item), slices.Contains(s.pinned, item), now.Sub(item.wantedAt) <= idleAfter:
 		case !item.sealed, item.Step < s.floor(item.Stage):
 			spare = append(spare, item)
-		case item.Step == 0, !s.isOfStage(item), item.Named != nil && item.Step > s.newestStep(): // this advice cannot tell
+		case item.Step == 0, !s.isOfStage(item), item.Named != nil && item.Step > s.NewestStep(): // this advice cannot tell
 		case item.Save != nil && room > 0:
 			room--
 		default:

@@ -269,7 +269,7 @@ func (s *Shelf) isPresent(i *Item) bool { return s.isOfStage(i) && !s.Rollbacks(
 func (s *Shelf) Report(now time.Time, standing *pb.Standing) {
 	standing.Full = now.Before(s.fullUntil)
 	if s.advice.GetCustodian() {
-		standing.Lacking = !s.FailedAt(s.newestStep(), s.advice.Goal.Step, false).IsZero()
+		standing.Lacking = !s.FailedAt(s.NewestStep(), s.advice.Goal.Step, false).IsZero()
 	}
 	var wantedAt time.Time
 	for _, item := range s.states {
