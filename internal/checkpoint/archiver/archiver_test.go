@@ -213,6 +213,19 @@ func TestOtherFilesThatFillTheDiskCostNoOlderCheckpoint(t *testing.T) {
 	r.wantStates(1, 3, 4, 5, 6)
 }
 
+func TestOlderCheckpointsThatAreReadLateStayOnAFullDisk(t *testing.T) {
+	r := newRig(t, 1)
+	r.freeBytes, r.disk.Unread = new(uint64), true
+	r.nameEach(4, 5, 1)
+	for step := range uint64(3) {
+		r.tick()
+		r.Inherit(filled(0, 3-step, step))
+	}
+	r.disk.Unread = false
+	r.tick()
+	r.wantStates(1, 2, 3, 4, 5)
+}
+
 func TestNeitherOneMachinesCheckpointNorABrokenOnePushesASettledOneOut(t *testing.T) {
 	r := newRig(t, 2)
 	r.budget = 2 * sizeBytes
@@ -297,6 +310,12 @@ func TestWhatARewindGivesUpIsSetAsideAndCountsAsNoNewerCheckpoint(t *testing.T) 
 	r.tick()
 	if r.wantStates(2, 4); !slices.Equal(r.aside, []uint64{6, 8, 7, 8}) || r.Report(r.now).GetExportStep() != 4 {
 		t.Errorf("it sets the files of steps %v aside", r.aside)
+	}
+	r.Stage(0).Shelf.Note(&pb.Receipt{Step: 9, Aborted: "rewound", Rollbacks: advice.Rollbacks})
+	r.Stage(0).Shelf.Note(&pb.Receipt{Step: 10, Aborted: "nobody came"})
+	advice.Goal.Step = 10
+	if r.commit(11); r.Report(r.now).ExportedUpTo != 10 {
+		t.Errorf("it reports %v", r.Report(r.now))
 	}
 }
 
