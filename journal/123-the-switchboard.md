@@ -37,6 +37,23 @@ The relay's own bound in the last is 2 x 15 x 48 Mbit / 200 Mbit/s = 7.2 s. Befo
 Three homes behind Linux's masquerading met directly when their routers dropped unasked packets. One with `fully-random` ports was found out by the trial. Of two routers that answer unasked
 packets with a reset, one passed the trial, and its calls then fell back to the relay. All committed every step. No real home router was tried.
 
+When those routers took a new public address in mid-round, eight times in turn, all 43 steps committed with the right average, and each move cost its round about 4.5 s.
+
+`lab soak --nat` with 16 peers broke no promise in 93 rounds with 100 faults (seeds 1 and 3). With two stages (seed 2) one step of 23 aborted at the barrier after a cut, as one of 24 did without NAT.
+
+## Eighty peers
+
+With 80 peers, all behind cones, a round took 4.39 s, against 4.50 s with open ports. With 6 of them symmetric it took 6.62 s, which misses 1.15, and was not explained: the relay's own bound is 1.9 s.
+In that run 3,000 pairs called at once, and the conductor was held up six times. The machine's load was over 100 on 32 cores, so the handshakes may not be the only cause.
+
+| Try | Outcome, at a load of 100 to 230 |
+| --- | --- |
+| Connect a pair only when a flow needs it | Rounds of 5.9 s and 8.8 s, and still two hold-ups. Every move of a slice waits for a call. Not kept. |
+| Eight spare calls at once for each peer, and half of the coordinator's cores for the switchboard's handshakes | No hold-up in three runs. The load slowed open ports about as much, so neither gain could be told by itself. Kept, as both are bounds. |
+| A rate limit before the handshake | Not built: any stranger could use it up. |
+
+No swarm of over 80 has been run behind NAT.
+
 ## What went wrong on the way
 
 - **The slow rounds were not for want of a relay.** With the relay off they were still 2.5 s. Each step made the cut-off peer a member afresh, and gave it the 3 s appeal that is meant for a link

@@ -12,6 +12,9 @@ import (
 // In a stage up to this size, all that may own stay connected, as a repair can make any two co-owners.
 const meshedSeats = 128
 
+// A coordinator pays two handshakes for each pair that it connects. Of those that no flow needs yet, a peer asks for so many at once.
+const mostSpareCalls = 8
+
 // A call outlasts the time between two orders.
 const callLasts = 3 * time.Second
 
@@ -86,8 +89,11 @@ func (p *Peer) tend(now time.Time) {
 	p.mesh.Tend(now, wishes)
 }
 
-// wishFor leaves the dialling to the lower ID, where both ends can be dialled.
+// wishFor leaves the dialling to the lower ID, where both ends can be dialled alike, and else to the one that needs no help.
 func wishFor(mine, other *pb.Seat) link.Wish {
+	if link.CanDial(mine.Address) != link.CanDial(other.Address) {
+		return link.Wish{Address: other.Address, Defer: link.CanDial(mine.Address)}
+	}
 	return link.Wish{Address: other.Address, Defer: mine.Address != "" && other.Id < mine.Id}
 }
 
@@ -102,11 +108,18 @@ func (p *Peer) wishForSeats(wishes map[uint64]link.Wish, s *allreduce.Schedule) 
 	open := mine.Address != ""
 	// Nobody dials a peer that is away. If it waited for them to, it would report a cut on its return.
 	dialled := open && !isAway(mine)
+	calls := 0
 	for i, seat := range s.Seats {
 		sameGroup := (s.GroupOf(i) == s.GroupOf(me) || seat.Guest || mine.Guest) && (dialled || seat.Address != "")
 		coOwner := open && seat.Address != "" && len(s.Seats) <= meshedSeats
-		if i != me && !isAway(seat) && (sameGroup || coOwner) {
-			wishes[seat.Id] = wishFor(mine, seat)
+		if i == me || isAway(seat) || (!sameGroup && !coOwner) {
+			continue
+		}
+		switch wish := wishFor(mine, seat); {
+		case link.CanDial(mine.Address) || link.CanDial(seat.Address) || p.mesh.IsConnected(seat.Id):
+			wishes[seat.Id] = wish
+		case wish.Address != "" && !wish.Defer && calls < mostSpareCalls:
+			wishes[seat.Id], calls = wish, calls+1
 		}
 	}
 }

@@ -33,7 +33,9 @@ func (p *porter) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, 
 		return nil, nil, errors.New("too many strangers")
 	}
 	rationed := backlog.Ration(raw)
-	conn, info, err := p.TransportCredentials.ServerHandshake(rationed)
+	polite := &backlog.Polite{Conn: rationed}
+	conn, info, err := p.TransportCredentials.ServerHandshake(polite)
+	polite.Leave()
 	var who identity.Party
 	if err == nil {
 		who, err = p.own.Who(info.(credentials.TLSInfo).State)

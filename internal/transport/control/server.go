@@ -3,8 +3,10 @@ package control
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"math"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -67,6 +69,13 @@ type Server struct {
 func NewServer(own *identity.Credentials) *Server {
 	config := own.AcceptAnyone()
 	config.NextProtos = []string{switchboard.Protocol} // gRPC adds its own
+	turns := make(backlog.Turns, max(1, runtime.GOMAXPROCS(0)/2))
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, switchboard.Protocol) { // a swarm's pairs far outnumber its lines
+			hello.Conn.(*backlog.Polite).Join(turns)
+		}
+		return nil, nil
+	}
 	secure := credentials.NewTLS(config)
 	p := &porter{
 		TransportCredentials: secure, colleagues: newColleagues(secure),

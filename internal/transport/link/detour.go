@@ -22,6 +22,9 @@ const (
 	soonestRetry, latestRetry = 2 * time.Second, 5 * time.Minute
 )
 
+// CanDial reports whether an address has a way that needs no coordinator's help.
+func CanDial(address string) bool { return address != "" && address != ByMeeting && address != ByRelay }
+
 // A Switchboard connects peers that cannot dial each other.
 type Switchboard interface {
 	Meet(ctx context.Context, to uint64) (net.Conn, error)
