@@ -147,8 +147,10 @@ type Guard struct {
 	// The part of its gradients that have lately been large, but not wild.
 	Outliers float32 `protobuf:"fixed32,7,opt,name=outliers,proto3" json:"outliers,omitempty"`
 	// In a pipeline: what its peers pass on to the next stage, and back to the one before.
-	Forward       *Guard_Usual `protobuf:"bytes,5,opt,name=forward,proto3" json:"forward,omitempty"`
-	Backward      *Guard_Usual `protobuf:"bytes,6,opt,name=backward,proto3" json:"backward,omitempty"`
+	Forward  *Guard_Usual `protobuf:"bytes,5,opt,name=forward,proto3" json:"forward,omitempty"`
+	Backward *Guard_Usual `protobuf:"bytes,6,opt,name=backward,proto3" json:"backward,omitempty"`
+	// And the usual weight of a microbatch, or 0.
+	PerMicrobatch float32 `protobuf:"fixed32,8,opt,name=per_microbatch,json=perMicrobatch,proto3" json:"per_microbatch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *Guard) GetBackward() *Guard_Usual {
 		return x.Backward
 	}
 	return nil
+}
+
+func (x *Guard) GetPerMicrobatch() float32 {
+	if x != nil {
+		return x.PerMicrobatch
+	}
+	return 0
 }
 
 // A Sighting is what one peer of a pipeline has had from a neighbour in a step.
@@ -730,7 +739,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\x9a\x06\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xc1\x06\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -738,7 +747,8 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x02R\x06weight\x12\x1a\n" +
 	"\boutliers\x18\a \x01(\x02R\boutliers\x124\n" +
 	"\aforward\x18\x05 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\aforward\x126\n" +
-	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x1a\xea\x02\n" +
+	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x12%\n" +
+	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x1a\xea\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +

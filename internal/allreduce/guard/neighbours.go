@@ -25,7 +25,7 @@ func microbatchesOf(p Peer) (seen, sure float64) {
 }
 
 // weightPerMicrobatch is 0 unless most members have been seen at work.
-func weightPerMicrobatch(peers []Peer) float64 {
+func (s *Step) weightPerMicrobatch(peers []Peer) float64 {
 	var worths []float64
 	members := 0
 	for _, p := range peers {
@@ -36,7 +36,13 @@ func weightPerMicrobatch(peers []Peer) float64 {
 			worths = append(worths, p.Weight/sure)
 		}
 	}
-	if len(worths) < 3 || 2*len(worths) <= members {
+	if 2*len(worths) <= members {
+		return 0
+	}
+	if len(worths) == 2 && s.last.GetPerMicrobatch() > 0 { // the steps before break the tie
+		worths = append(worths, float64(s.last.PerMicrobatch))
+	}
+	if len(worths) < 3 {
 		return 0
 	}
 	return lowerMedian(worths)

@@ -103,6 +103,9 @@ func TestAWeightIsForTheMicrobatchesThatNeighboursHaveSeen(t *testing.T) {
 	if _, limits := pipe(200, usual, all(2), 60); len(limits) != 1 || limits[0] != (guard.Limit{Seat: 0, Weight: 7}) {
 		t.Errorf("ten times its microbatches is limited to %v", limits)
 	}
+	if _, limits := pipe(200, usual, all(2), 60, 6, 0, 0); len(limits) != 1 || limits[0] != (guard.Limit{Seat: 0, Weight: 7}) {
+		t.Errorf("beside one other member, it is limited to %v", limits)
+	}
 	if _, limits := pipe(200, usual, all(2), 6000, 4000, 9000, 5000); limits != nil {
 		t.Errorf("weights in tokens are limited to %v", limits)
 	}

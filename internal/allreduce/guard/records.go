@@ -44,7 +44,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 	w, agreed := s.weigh(peers), agreements(peers)
 	next, measures := &pb.Guard{}, make([]Measure, len(peers))
 	next.Gradients, next.Weight = w.standardAfter(s.last, peers)
-	next.Outliers = w.outliersAfter(s.last)
+	next.Outliers, next.PerMicrobatch = w.outliersAfter(s.last), cmp.Or(float32(w.perMicrobatch), s.last.GetPerMicrobatch())
 	offences := s.offences(peers, w, outcome.Digest, next)
 	records := make([]*pb.Guard_Record, len(peers))
 	for seat, p := range peers {

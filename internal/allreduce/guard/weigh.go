@@ -34,6 +34,8 @@ type weighing struct {
 	// The standard is the medians of the weights and of the energies' logarithms. There is none without three voices.
 	weight, logEnergy float64
 	hasStandard       bool
+	// What a microbatch usually weighs, and how well a member usually agrees. Either may be 0.
+	perMicrobatch, agreement float64
 }
 
 type finding struct {
@@ -61,11 +63,12 @@ func (s *Step) weigh(peers []Peer) weighing {
 		weights, energies = append(weights, weight), append(energies, math.Log(weight)+2*float64(last.LogSize))
 	}
 	w.weight, w.logEnergy, w.hasStandard = median(weights), median(energies), len(weights) >= 3
-	perMicrobatch, newcomers, agreement := weightPerMicrobatch(peers), s.newcomersWeight(peers), s.usualAgreement(peers)
+	w.perMicrobatch, w.agreement = s.weightPerMicrobatch(peers), s.usualAgreement(peers)
+	newcomers := s.newcomersWeight(peers)
 	for seat, p := range peers {
 		found, record := &w.members[seat], s.records[p.ID]
 		if p.contributes() && w.hasStandard {
-			s.judge(found, w, p, perMicrobatch, agreement)
+			s.judge(found, w, p)
 		}
 		if record.GetSteps() < recordSteps {
 			found.weight = min(found.weight, newcomers)
@@ -78,7 +81,7 @@ func (s *Step) weigh(peers []Peer) weighing {
 }
 
 // judge holds one member against the standard.
-func (s *Step) judge(found *finding, w weighing, p Peer, perMicrobatch, usualAgreement float64) {
+func (s *Step) judge(found *finding, w weighing, p Peer) {
 	record, tolerated := s.records[p.ID], tolerance(s.last.GetGradients())
 	energy := math.Inf(-1)
 	if found.hasSize {
@@ -87,8 +90,8 @@ func (s *Step) judge(found *finding, w weighing, p Peer, perMicrobatch, usualAgr
 	}
 	isBorne := energy <= math.Log(borneEnergy)+2*(tolerated-math.Log(wildFactor))
 	earned, far := float64(record.GetWeight()), float64(farWeight)
-	if seen, _ := microbatchesOf(p); perMicrobatch > 0 {
-		earned, far = perMicrobatch*(seen+1), farFromSeen // one may be on its way
+	if seen, _ := microbatchesOf(p); w.perMicrobatch > 0 {
+		earned, far = w.perMicrobatch*(seen+1), farFromSeen // one may be on its way
 	}
 	ownSize := float64(record.GetLogSize())
 	switch excess := found.logSize - min(ownSize, 0); {
@@ -99,9 +102,9 @@ func (s *Step) judge(found *finding, w weighing, p Peer, perMicrobatch, usualAgr
 		}
 	case !isBorne && earned > 0 && p.Weight > far*earned:
 		found.weight, found.isWild, found.offence = earned, true, pb.Offence_OFFENCE_WEIGHT
-	case perMicrobatch > 0 && p.Weight > farWeight*earned: // a small norm is easily had, but is no sign of guilt
+	case w.perMicrobatch > 0 && p.Weight > farWeight*earned: // a small norm is easily had, but is no sign of guilt
 		found.weight = earned
-	case perMicrobatch == 0 && p.Weight > farWeight*w.weight && (!found.hasSize || isNoSurer(record, usualAgreement)):
+	case w.perMicrobatch == 0 && p.Weight > farWeight*w.weight && (!found.hasSize || isNoSurer(record, w.agreement)):
 		found.weight = 2 * w.weight // and no alarm, as data of its own would look the same
 	}
 }
