@@ -24,5 +24,6 @@ It would cost every unlike machine a second update in each step, and room for a 
 
 ## With checkpoints
 
-Since [checkpoints](130-checkpoints-that-the-ledger-names.md), each tensor is [compared](134-agreement.md) before anybody copies a state, which is much finer than a sketch. But a replica that was exact is no longer refused
-in the step of its mishap. It reloads after the next checkpoint (`TestACheckpointsSketchHasAReplicaReloadOnce`), and its gradients count until then.
+Since [checkpoints](130-checkpoints-that-the-ledger-names.md), each tensor is [compared](134-agreement.md) before anybody copies a state, which is much finer than a sketch. The rule for exact replicas went with the old design, and came back
+in package `alarm`, as its test had been the stricter. The leader now counts the commits in which each key had the winning sketch, so no peer can claim to be exact. A new leader counts anew,
+and for those 16 steps such a replica only reloads after the next checkpoint (`TestACheckpointsSketchHasAReplicaReloadOnce`).

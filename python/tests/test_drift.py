@@ -182,3 +182,15 @@ def test_an_optimizer_that_computes_in_bfloat16_may_round_as_coarsely(swarm_of):
     ]
     assert [trainer.wait() for trainer in trainers] == [0] * 3
     assert refusals(swarm) == []
+
+
+def test_among_machines_that_round_alike_the_smallest_mishap_is_refused_at_once(swarm_of, together):
+    @torch.no_grad()
+    def nudge(inner):
+        inner.param_groups[0]["params"][0][2, 3] += 3e-6
+
+    swarm, *peers = swarm_of(None, "eve", "ada", "ben")
+    optimizers = together(wrap, peers, [once_in_step(20, nudge)] + [lambda *_: None] * 2)
+    eve, ada, _ = together(train, optimizers, [24] * 3)
+    assert refusals(swarm) == [(21, "eve")]
+    assert torch.equal(eve, ada)

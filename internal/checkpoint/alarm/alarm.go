@@ -16,6 +16,8 @@ import (
 // A Ballot has one vote for each key. The zero value has none.
 type Ballot struct {
 	votes map[uint64]vote
+	// equalFor is, by key, in how many commits in a row before this step it has had the very sketch that won.
+	equalFor map[uint64]int
 	// These are of the last count, which is repeated only when something has changed.
 	counted bool
 	others  Others
@@ -68,7 +70,7 @@ func (b *Ballot) Vote(id uint64, name string, sketch *pb.Sketch, binds bool) {
 
 // Unbound returns a ballot with the same votes, which later hand-ins may replace.
 func (b *Ballot) Unbound() (kept Ballot) {
-	kept.votes = maps.Clone(b.votes)
+	kept.votes, kept.equalFor = maps.Clone(b.votes), b.equalFor
 	for id, v := range kept.votes {
 		v.binds = false
 		kept.votes[id] = v
@@ -105,7 +107,9 @@ func (b *Ballot) Count(others Others) Tally {
 	switch hasMost := len(camps) > 0 && 2*len(camps[0].Voters) > votes+others.ToCome; {
 	case votes == 0, votes == 1 && others.Unsketched+others.ToCome > 1: // or one key could have all refused in a run that only averages
 	case isLikeArchive || (hasMost && others.Archive == nil):
-		t.Settled, t.Winner = true, camps[0]
+		if sound := b.withoutMishaps(camps[0]); sound == camps[0] || t.Settled { // those to come may show whose mishap it is
+			t.Settled, t.Winner, t.Tied = true, sound, sound == nil
+		}
 	default:
 		t.Tied, t.Contradicted = t.Settled, t.Settled && others.Archive != nil
 	}

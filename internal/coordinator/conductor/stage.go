@@ -131,7 +131,7 @@ func (s *stage) count(counts func(*seat) bool) (count int) {
 // open begins the step after the last receipt, under the plan in force for it.
 func (s *stage) open(now time.Time) {
 	step := s.last.GetStep() + 1
-	var shown alarm.Ballot
+	shown := s.ballot.Following(s.last)
 	if step == s.step { // a new plan changes the seats, but not the state that the step is computed on
 		shown = s.ballot.Unbound()
 	}

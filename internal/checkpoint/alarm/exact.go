@@ -1,0 +1,68 @@
+package alarm
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// ExactAfter is for how many commits in a row replicas must have had the very same sketch to be taken to round alike.
+// Any difference between them is then a mishap, however small.
+const ExactAfter = 16
+
+// Following returns an empty ballot for the step after this one's, whose receipt is given.
+func (b *Ballot) Following(receipt *pb.Receipt) Ballot {
+	next := Ballot{equalFor: map[uint64]int{}}
+	for id, v := range b.votes {
+		if receipt.GetSketch() != nil && drift.Between(v.sketch, receipt.Sketch).None() {
+			if next.equalFor[id] = b.equalFor[id]; receipt.Aborted == "" {
+				next.equalFor[id]++
+			}
+		}
+	}
+	return next
+}
+
+// withoutMishaps takes those out of a camp that were exact, and are now unlike most others that were.
+// It is nil if that leaves nobody.
+func (b *Ballot) withoutMishaps(camp *pb.Camp) *pb.Camp {
+	isExact := func(v *pb.Volunteer) bool { return b.equalFor[v.Id] >= ExactAfter }
+	var exact []*pb.Sketch
+	for _, v := range camp.Voters {
+		if isExact(v) {
+			exact = append(exact, b.Of(v.Id))
+		}
+	}
+	usual := commonest(exact)
+	sound := slices.DeleteFunc(slices.Clone(camp.Voters), func(v *pb.Volunteer) bool {
+		return isExact(v) && (usual == nil || !drift.Between(b.Of(v.Id), usual).None())
+	})
+	switch {
+	case len(sound) == len(camp.Voters):
+		return camp
+	case len(sound) == 0:
+		return nil
+	case usual == nil:
+		usual = b.Of(sound[0].Id)
+	}
+	return &pb.Camp{Sketch: usual, Voters: sound}
+}
+
+// commonest returns the sketch that more than half are equal to, or nil. It is Boyer and Moore's vote.
+func commonest(sketches []*pb.Sketch) (found *pb.Sketch) {
+	isOther := func(s *pb.Sketch) bool { return !drift.Between(s, found).None() }
+	lead := 0
+	for _, s := range sketches {
+		if lead == 0 {
+			found = s
+		}
+		if lead++; isOther(s) {
+			lead -= 2
+		}
+	}
+	if 2*len(slices.DeleteFunc(slices.Clone(sketches), isOther)) <= len(sketches) {
+		return nil
+	}
+	return found
+}
