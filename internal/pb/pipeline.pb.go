@@ -353,8 +353,10 @@ type Shift struct {
 	// This life of the peer had a course for an earlier step, so no other can have had microbatches of this one.
 	Remembers bool `protobuf:"varint,20,opt,name=remembers,proto3" json:"remembers,omitempty"`
 	// The XOR of the lives that its course names. So no other life can add to brought_below.
-	Heeds         uint64      `protobuf:"fixed64,200,opt,name=heeds,proto3" json:"heeds,omitempty"`
-	Sightings     []*Sighting `protobuf:"bytes,210,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	Heeds     uint64      `protobuf:"fixed64,200,opt,name=heeds,proto3" json:"heeds,omitempty"`
+	Sightings []*Sighting `protobuf:"bytes,210,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	// Its trainer has measured an input that it was to refuse.
+	Refused       bool `protobuf:"varint,211,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,13 @@ func (x *Shift) GetSightings() []*Sighting {
 		return x.Sightings
 	}
 	return nil
+}
+
+func (x *Shift) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
 }
 
 // A Load is what a sender needs to know to choose among peers.
@@ -1019,7 +1028,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xda\x05\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf5\x05\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1043,7 +1052,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\rbrought_below\x18\x13 \x01(\x04R\fbroughtBelow\x12\x1c\n" +
 	"\tremembers\x18\x14 \x01(\bR\tremembers\x12\x15\n" +
 	"\x05heeds\x18\xc8\x01 \x01(\x06R\x05heeds\x126\n" +
-	"\tsightings\x18\xd2\x01 \x03(\v2\x17.swarmweave.v1.SightingR\tsightings\x1a<\n" +
+	"\tsightings\x18\xd2\x01 \x03(\v2\x17.swarmweave.v1.SightingR\tsightings\x12\x19\n" +
+	"\arefused\x18\xd3\x01 \x01(\bR\arefused\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +

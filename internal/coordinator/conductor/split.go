@@ -57,9 +57,9 @@ func (c *Conductor) refuseSplit(now time.Time) {
 	}
 }
 
-// tookWorkAway reports whether microbatches have gone with a peer that has died or is left out.
+// tookWorkAway reports whether microbatches have gone with a peer that has died or is left out, or that has refused them as wild.
 func (s *seat) tookWorkAway() bool {
-	if s.stint.life != 0 && s.stint.life != s.last.GetLife() {
+	if (s.stint.life != 0 && s.stint.life != s.last.GetLife()) || s.shift().GetRefused() {
 		return true
 	}
 	return !s.isMember() && (s.stint.life != 0 || s.didMicrobatches())

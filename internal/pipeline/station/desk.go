@@ -233,9 +233,7 @@ func (s *Station) Task(now time.Time) *Task {
 		Pass: m.pass(), Plan: s.course.Plan, Stage: int(s.course.Stage), Stages: int(s.course.Stages),
 		Ring: s.course.Pipeline.Ring, Microbatch: m.number, Input: m.data, Forget: d.forgotten,
 	}
-	if task.MostSize = s.course.MostForward; task.Pass == Backward {
-		task.MostSize = s.course.MostBackward
-	}
+	task.MostSize = s.mostSize(task.Pass)
 	d.worked, d.pass, d.begunAt, d.forgotten = true, task.Pass, now, nil
 	return task
 }
@@ -252,7 +250,16 @@ func (s *Station) rank(m *microbatch) int {
 func (s *Station) Measured(size float64) {
 	if m := s.desk.current; m != nil && m.sighting != nil && len(m.data) > 0 {
 		guard.Sight(m.sighting, size)
+		most := float64(s.mostSize(s.desk.pass))
+		s.refused = s.refused || (most > 0 && size > most)
 	}
+}
+
+func (s *Station) mostSize(pass Pass) float32 {
+	if pass == Backward {
+		return s.course.MostBackward
+	}
+	return s.course.MostForward
 }
 
 // Done takes the output of the task, and keeps it.

@@ -17,7 +17,7 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 	if s.course != nil {
 		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
 		shift.Early, shift.Link, shift.Sketch = s.early, float32(s.access.link()), s.sketch
-		shift.StoodStillS, shift.LostAt = float32(s.stoodStillS), s.lostAt
+		shift.StoodStillS, shift.LostAt, shift.Refused = float32(s.stoodStillS), s.lostAt, s.refused
 		shift.BroughtBelow, shift.Remembers = s.broughtBelow, s.firstStep < s.course.Step
 		shift.Heeds = pipeline.JoinLives(s.course.Lives)
 		if s.sketch != nil {

@@ -57,7 +57,8 @@ type shift struct {
 	next                 uint64 // dealt microbatches below this have arrived
 	broughtBelow         uint64 // see pb.Shift
 	taken, lost, settled int
-	takenAgain           int // for their loss, in the first stage of a ring
+	takenAgain           int  // for their loss, in the first stage of a ring
+	refused              bool // see pb.Shift
 	stoodStillS          float64
 	lostAt               uint64 // see pb.Shift
 }
