@@ -31,6 +31,9 @@ func (c *planCommand) Run() error {
 	if err != nil {
 		return err
 	}
+	if s.Work.Runnable() != nil {
+		fmt.Fprintln(os.Stderr, "This plan is for what the system can run: no work.noise, no work.overlap, and work.activation_values as float32.")
+	}
 	problem, err := planning.NewProblem(s, c.Without)
 	if err != nil {
 		return err
