@@ -415,6 +415,14 @@ def test_a_statistic_that_is_nan_is_never_saved():
     assert "NaN" in seal.check_save()
 
 
+def test_but_one_that_the_script_has_made_so_is_a_mark():
+    (model := new_normed()).register_buffer("unset", torch.tensor(torch.nan))
+    seal = Seal(Part(model, torch.optim.SGD(model.parameters())))
+    assert not seal.check_save()
+    model(torch.full((2, 256), torch.nan))
+    assert "NaN" in seal.check_save()
+
+
 def test_a_sparse_buffer_is_declined(swarm_of):
     (model := nn.Linear(256, 1)).register_buffer("edges", torch.eye(4).to_sparse())
     with pytest.raises(swarmweave.Error, match="edges is sparse"):

@@ -183,19 +183,23 @@ func (s *stage) isWanted(p *Peer, step uint64) bool {
 	return step <= s.decided() && (s.saveOf(p, step) != nil || s.canReplay(p, step)) && (len(staying) < 2 || len(s.stayers()) < enoughToAgree)
 }
 
+// isTaking waits for an archive that is full too, as it says so for some seconds after there is room again.
 func (s *stage) isTaking(heir, from *Peer) bool {
 	staying := those(s.stock, func(p *Peer) bool { return !p.Parting && p != heir })
+	// One key may claim what it lacks.
+	wouldLeave := func(has func(*Peer) bool) bool {
+		return (heir.Archive || !heir.Full) && !has(heir) && len(those(staying, has)) < 2
+	}
 	for _, l := range s.listed {
 		holds := func(p *Peer) bool { return Holds(p.Standing, l.Source.Snapshot) }
-		if l.record == s.newest() && holds(from) && !holds(heir) && !heir.Full && !slices.ContainsFunc(staying, holds) {
+		if l.record == s.newest() && holds(from) && wouldLeave(holds) {
 			return true
 		}
 	}
-	leadsOn := func(p *Peer) bool {
-		step, has := Reach(p.Standing, s.index)
-		return has && !s.isBehind(step)
+	leadsOn := func(p *Peer) bool { // for a newcomer, which loads no checkpoint that is not settled
+		return slices.ContainsFunc(p.Spans, func(span *pb.Span) bool { return s.isLoadable(span) && !s.isBehind(span.ToStep) })
 	}
-	return !heir.isHeldUp() && !heir.Full && !leadsOn(heir) && s.isBehind(0) && len(s.stayers()) == 0 && !slices.ContainsFunc(staying, leadsOn)
+	return (heir.Full || !heir.isHeldUp()) && s.isBehind(0) && len(s.stayers()) == 0 && wouldLeave(leadsOn)
 }
 
 // releases reports whether no checkpoint wants anything more of a finishing trainer.

@@ -14,6 +14,8 @@ import (
 const (
 	// A lone member's checkpoints settle sooner if the results that wait for that would weigh more than this.
 	mostUnsettledBytes = 8 << 30
+	// Lone members that take turns are believed after so many times as long as one is, or their results would pile up for ever.
+	mostTurns = 4
 	// The ledger keeps the records of about so many files, which one reply can carry, but so many of each line at least.
 	mostFiles, leastRecords = 2048, 16
 )
@@ -113,7 +115,7 @@ func (l *line) write() {
 		}
 	}
 	weakest := gradeOf(Weakest(record))
-	record.Settled = weakest == sound || (weakest == single && l.hasLongBeenAlone())
+	record.Settled = weakest == sound || (weakest == single && l.hasLongBeenAlone(record))
 	l.store(record)
 }
 
@@ -121,21 +123,33 @@ func (l *line) store(record *pb.Checkpoint) {
 	l.writing, l.toStore = record, append(l.toStore, record)
 }
 
-// hasLongBeenAlone reports whether all checkpoints of the last many steps have rested on one machine, and none has been disputed.
-func (l *line) hasLongBeenAlone() bool {
-	from, resultBytes := l.step, uint64(0)
-	for _, record := range slices.Backward(l.present) {
-		if gradeOf(Weakest(record)) == sound {
-			break
-		}
-		from = record.Step
-	}
+// hasLongBeenAlone reports whether the keys that a record rests on have each been alone for many steps, and none is disputed.
+func (l *line) hasLongBeenAlone(record *pb.Checkpoint) bool {
+	var resultBytes uint64
 	for _, s := range l.members {
 		if resultBytes = max(resultBytes, s.resultBytes()); len(s.disagreeing()) > 1 {
 			return false
 		}
 	}
-	return l.rollbacks().Results(from, l.step) >= min(l.config.SettleAfter, max(mostUnsettledBytes/resultBytes, 2*l.interval()))
+	hasLasted := func(steps uint64, holds func(*pb.Checkpoint) bool) bool {
+		from := l.step
+		for i := len(l.present) - 1; i >= 0 && holds(l.present[i]); i-- {
+			from = l.present[i].Step
+		}
+		return l.rollbacks().Results(from, l.step) >= min(steps, max(mostUnsettledBytes/resultBytes, 2*l.interval()))
+	}
+	isOfSameKeys := func(earlier *pb.Checkpoint) bool {
+		return slices.EqualFunc(record.Files, earlier.Files, func(f, was *pb.Checkpoint_File) bool { return authorAlone(f) == 0 || authorAlone(f) == authorAlone(was) })
+	}
+	return hasLasted(l.config.SettleAfter, isOfSameKeys) || hasLasted(mostTurns*l.config.SettleAfter, func(earlier *pb.Checkpoint) bool { return !earlier.Settled })
+}
+
+// authorAlone is the one key on which a file rests, or 0.
+func authorAlone(file *pb.Checkpoint_File) uint64 {
+	if gradeOf(file.Basis) == sound {
+		return 0
+	}
+	return file.ComputedBy[0].Id
 }
 
 // accept settles a checkpoint that rests on one machine, if the organiser says so.

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -94,7 +95,8 @@ func (f File) isAllOf(header []byte) bool {
 	decoder.UseNumber()
 	for range tokens {
 		token, err := decoder.Token()
-		if err != nil || token == nil || token == json.Number("-0") {
+		text, _ := token.(string) // Go takes half a surrogate pair for that rune, and the format's own library refuses it
+		if err != nil || token == nil || token == json.Number("-0") || strings.ContainsRune(text, utf8.RuneError) {
 			return false
 		}
 	}
