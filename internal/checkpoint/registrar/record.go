@@ -139,7 +139,9 @@ func (l *line) hasLongBeenAlone(record *pb.Checkpoint) bool {
 		return l.rollbacks().Results(from, l.step) >= min(steps, max(mostUnsettledBytes/resultBytes, 2*l.interval()))
 	}
 	isOfSameKeys := func(earlier *pb.Checkpoint) bool {
-		return slices.EqualFunc(record.Files, earlier.Files, func(f, was *pb.Checkpoint_File) bool { return authorAlone(f) == 0 || authorAlone(f) == authorAlone(was) })
+		return slices.EqualFunc(record.Files, earlier.Files, func(f, was *pb.Checkpoint_File) bool {
+			return authorAlone(f) == 0 || authorAlone(f) == authorAlone(was)
+		})
 	}
 	return hasLasted(l.config.SettleAfter, isOfSameKeys) || hasLasted(mostTurns*l.config.SettleAfter, func(earlier *pb.Checkpoint) bool { return !earlier.Settled })
 }
