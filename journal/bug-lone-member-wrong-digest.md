@@ -1,6 +1,6 @@
 # A lone member with bad memory commits a wrong digest
 
-**Open.** WRONG
+**Assumed.** WRONG
 
 **Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
 
@@ -24,3 +24,8 @@ A second reader checked that. The trainer does have *x*, so a checksum of its ow
 the trainer's tensor, so that only moves the fault. It would cost every trainer another pass over its gradient, and was not built.
 
 **Left to try:** only that checksum, which needs a new field in the local API, and would narrow the bug to the trainer's own memory. Nothing is left that removes it.
+
+## A second check
+
+A model that wrote neither the code nor the proof has read both, after checkpoints came. It checked that no other machine ever has *x*, and that an archive which runs the script changes nothing, as it is given only the result.
+**The proof holds** for an error that recurs. It is now [an assumption](../docs/promises.md#what-all-of-them-assume), and its test stays.

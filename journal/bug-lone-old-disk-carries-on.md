@@ -1,6 +1,6 @@
 # A lone coordinator on an old disk decided committed steps again
 
-**Open.** LOSS, WRONG: only after a reboot, on another machine or with no `/dev/shm` to write in, while every peer that saw more is away, and the disk is under a minute old, or most of its plan are back and saw nothing
+**Assumed.** LOSS, WRONG: only after a reboot, on another machine or with no `/dev/shm` to write in, while every peer that saw more is away, and the disk is under a minute old, or most of its plan are back and saw nothing
 
 **Found by** the review of `394f3b0`.
 
@@ -61,3 +61,8 @@ So with one coordinator, no fix is possible that lets a run outlive a reboot una
 **The storm** is now in the repository: `TestNothingConfirmedIsLostInAStormOfRestartsAndCuts` is its short form. With `scripts/ledger-storm 200 31`, runs of one and of three coordinators, restored or not, each went through 200 restarts,
 100 one-way or one-port cuts and two cuts of everybody for a minute. None of 7,233 steps had two outcomes or was lost, none of 40,642 deals was made twice, and none of 1,663 revocations was lost.
 With the mark of copies and the seed 47, on an overloaded machine, the same held for 7,502 steps, 42,312 deals and 1,823 revocations. Commits resumed within 5.6 s of a cut's end.
+
+## A second check
+
+A model that wrote neither the code nor the proof has read both, after checkpoints came. It followed the two runs of A and B, and looked for anything that tells them apart: the disks, the clock, the boot ID and the peers' testimonies. Nothing does while B is cut off.
+**The proof holds**, given that a run of one coordinator must outlive a reboot and a volunteer's departure unaided. It is now [an assumption](../docs/promises.md#what-all-of-them-assume), and its test stays.

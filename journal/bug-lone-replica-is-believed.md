@@ -49,3 +49,13 @@ The simulator excuses only that replica's own saves, until its weights have been
 [Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md) have replaced the words, dissents and followers' votes above, and their tests. A lone member now replays at each checkpoint,
 which ends any mishap, and nobody loads its state before it has been alone for 96 steps. Any second replica or a computing archive is compared with it.
 The first two of the four cases stay, for the same reasons: its gradients count meanwhile, and a fault that recurs is settled in the end.
+
+## A second check
+
+A model that wrote neither the code nor the proof has read both, after checkpoints came. It asked whether all that is left is a lone machine's memory, and the threat model's key that is alone. **Not quite.**
+
+- *A fault that recurs* is. Both runs of the proof send the same messages, and so it is [an assumption](../docs/promises.md#what-all-of-them-assume).
+- *A mishap inside one update* is not. The proof's second run would come to other weights if it made that update again, so the two can be told apart. The member does so at the next checkpoint, and its gradients count until then.
+  It could make each update twice before it hands in, for the room of a second state. That was not built, so this much stays open.
+- *The 96 steps were the stage's, and not the key's.* One that took over from a lone member, or was alone for a moment in a pipeline with another lone stage, had its first checkpoint settled at once.
+  Each key now serves its own time (`TestAKeyThatTakesOverFromALoneMemberIsNotBelievedSoonerForThat`). Lone keys that take turns are believed after 384 steps, or their results would fill the disks.

@@ -1,6 +1,6 @@
 # A member that is away for long never gets its step's result
 
-**Open.** PROMISE
+**Assumed.** PROMISE
 
 **Found by** the review of `394f3b0`.
 
@@ -24,3 +24,9 @@ That comes if the ledger no longer has the receipt. It also comes after 20 s in 
 **Cost.** The local API has one more error code. After a member has died unconfirmed, keepers of a run without states use more of their budget, for 1,000 steps.
 
 **Left to try:** nothing that keeps the promise. A keeper that has restarted or joined could read from the receipts who is owed a result. That would only give such a member the 1,000 steps that others have.
+
+## A second check
+
+A model that wrote neither the code nor the proof has read both, after checkpoints came. The argument above has a gap: the promise is only of the member's last step, which is one result and not all since.
+The conclusion stands for another reason. A member that is dead for good cannot be told from one that is away, each would pin a result for ever, and there is no bound on how many die.
+**So mended, the proof holds.** It justifies some bound, and not today's: keepers that kept only the owed results would serve such a member for much longer. It is now [an assumption](../docs/promises.md#what-all-of-them-assume), and its test stays.

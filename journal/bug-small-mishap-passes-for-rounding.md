@@ -27,3 +27,8 @@ It would cost every unlike machine a second update in each step, and room for a 
 Since [checkpoints](130-checkpoints-that-the-ledger-names.md), each tensor is [compared](134-agreement.md) before anybody copies a state, which is much finer than a sketch. The rule for exact replicas went with the old design, and came back
 in package `alarm`, as its test had been the stricter. The leader now counts the commits in which each key had the winning sketch, so no peer can claim to be exact. A new leader counts anew,
 and for those 16 steps such a replica only reloads after the next checkpoint (`TestACheckpointsSketchHasAReplicaReloadOnce`).
+
+## A second check
+
+A model that wrote neither the code nor the proof has read both, after checkpoints came. **The proof holds for a fault that recurs**, which is the same, byte for byte, as another machine's rounding. That is now [an assumption](../docs/promises.md#what-all-of-them-assume).
+It claims nothing of a mishap that does not recur, and the second update above would catch that. So this much stays open.

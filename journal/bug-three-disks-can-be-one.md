@@ -1,6 +1,6 @@
 # A step can be committed to one disk
 
-**Open.** LOSS
+**Assumed.** LOSS
 
 **Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
 
@@ -43,3 +43,9 @@ and its volunteer would need disk for 8 states and 96 vectors of a stage that is
 **Test**, expected to fail: `TestNoStepCommitsToFewerThanThreeDisks`.
 
 **Left to try:** only those lenders, whose states the ledger names. They would cover a stage of one that has no archive but other stages' volunteers, and need a new protocol. Nothing is left for a step that no second disk takes in time.
+
+## A second check
+
+A model that wrote neither the code nor the proof has read both, after checkpoints came. It checked that the two runs are the same up to the hard end, and that the first must commit.
+**The proof holds** where no second disk can take the result in time. It does not cover a stage of one, with no archive, whose run has volunteers in other stages: their disks could, and are not asked.
+The ledger now names the states, so such a lender need no longer be believed. That is still not built, and the assumption says whose disks are asked. It is now [an assumption](../docs/promises.md#what-all-of-them-assume), and its test stays.

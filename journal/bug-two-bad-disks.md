@@ -1,6 +1,6 @@
 # Two old disks of three can lose confirmed receipts
 
-**Open.** LOSS: only with two images of whole disks at once, which is beyond [what is assumed](../docs/promises.md)
+**Assumed.** LOSS: only with two images of whole disks at once, which is beyond [what is assumed](../docs/promises.md)
 
 **How it shows.** Steps are confirmed on two coordinators while the third is down. Both are put back from images. All three then go on without those steps, until a peer that saw one [stops the run](bug-lone-old-disk-carries-on.md).
 `TestTwoOldImagesWaitForAnOriginal` is expected to fail.
@@ -17,3 +17,8 @@ To wait longer for those, as a lone coordinator does, was not built. It would br
 
 **With no leader, [all three must be back](bug-two-of-three-wait-after-a-restart.md).** Two that answer cannot tell a fresh disk from one that has forgotten what it confirmed
 together with the third. `TestForceTrustsABareMajority` shows the receipts that are lost if they go on. Waiting is the price of allowing for one old disk.
+
+## A second check
+
+A model that wrote neither the code nor the proof has read both, after checkpoints came. It checked that a receipt on two disks of three is on none once both go back, and that the three are then as after a loss of power.
+**The proof holds**, given that three coordinators must survive the loss of one. To wait longer for witnesses would make a second outcome rarer, and bring no receipt back. It is now [an assumption](../docs/promises.md#what-all-of-them-assume), and its test stays.

@@ -16,17 +16,22 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [The first trainer picks the values of a new head](bug-first-trainer-picks-other-new-tensors.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
 - [A lone member waits for a slow archive past the deadline](bug-lone-member-waits-past-the-deadline.md)
-- [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
-- [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
 - [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
-- [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](bug-repairs-run-past-the-deadline.md)
 - [Old results fill a small disk in a run without a state](bug-results-fill-a-small-disk-without-a-state.md)
 - [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
+- [While one of three coordinators is away, a second that restarts waits](bug-two-of-three-wait-after-a-restart.md)
+
+## Assumed, as no fix is possible
+
+Each has a proof that was checked a second time, a line among [the assumptions](../docs/promises.md#what-all-of-them-assume), and a test that is expected to fail.
+
+- [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
+- [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
+- [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
 - [Two old disks of three can lose confirmed receipts](bug-two-bad-disks.md)
-- [While one of three coordinators is away, a second that restarts waits](bug-two-of-three-wait-after-a-restart.md)
 
 ## Fixed: lost data
 
