@@ -38,6 +38,7 @@ def all_too_slow(receipt):
 LIES = {
     rounds.one_outcome: lambda e, call, r: r.update(digest="00"),
     rounds.counted_once: lambda e, call, r: r["members"].append(r["members"][0]),
+    rounds.true_weights: lambda e, call, r: r["members"][0].update(claimed_weight=-1),
     rounds.true_average: lambda e, call, r: r["members"].remove(max(r["members"], key=lambda m: m["weight"])),
     rounds.same_bytes: lambda e, call, r: call.update(got="00"),
     rounds.told_the_truth: lambda e, call, r: call["reply"].update(hand_in="00"),
@@ -69,6 +70,7 @@ OF_STATES = {
     training.only_the_diverged_are_refused: lambda e, call, r: r.update(dropped=[{**call, "reason": "diverged"}]),
     training.counted_in_its_stage: lambda e, call, r: call["state"].update(stage=r["stage"] + 1),
     training.gives_up_only_what_is_lost: lambda e, call, r: r.update(rollbacks=[{"to_step": 0, "at_step": r["step"]}]),
+    training.true_checkpoints: lambda e, call, r: e.update(checkpoint=[r | {"settled": True, "computed_by": []}]),
     training.true_export: lambda e, call, r: e.update(export=[{"steps": [1], "digests": ["00"]}]),
 }
 OF_MICROBATCHES = {
@@ -93,7 +95,7 @@ def lies_for(settings):
 
 def blind_rules(entries):
     """Yields the rules that do not notice their lie."""
-    early = {kind: [e for e in entries.get(kind, []) if e["step"] <= 4] for kind in ("call", "stored", "state", "task")}
+    early = {kind: [e for e in entries.get(kind, []) if e["step"] <= 4] for kind in ("call", "stored", "state", "task", "checkpoint")}
     sample = json.loads(json.dumps({**entries, **early, "listing": []}))
     truth = Record(sample)
     for rule, lie in lies_for(truth.settings).items():

@@ -24,6 +24,9 @@ class Learner(Trainer):
     rests_after = None  # the last step that it computes
     skips, astray = False, False  # it will leave out its next update; it has done so, and not loaded a state since
     faulty = False  # every update of its goes wrong
+    believed = False  # it is its stage's only member, and faulty
+    lies = False  # it saves false states, with the true sketch
+    at_archive = False
     goes_back_to = None  # a step whose state it takes from its own checkpoints at the next restart
     dies_with = None  # a life of its peer that its state must not outlast, even by the rest of a step
 
@@ -31,7 +34,7 @@ class Learner(Trainer):
         return self.life == self.dies_with != self.peer.life
 
     def train(self):
-        self.checkpoints = {}
+        self.checkpoints, self.own_errors = {}, set()  # a peer may give a trainer back a wrong state that it saved itself
         while not self.stopped:
             if self.life != self.peer.life:
                 self.state, self.weights, self.history = self.checkpoints.get(self.goes_back_to, NO_CHECKPOINT)
@@ -41,10 +44,9 @@ class Learner(Trainer):
                 continue
             call = self.call({"op": "catch_up", "state": self.state}, {})
             reply = call.get("reply", {})
-            if reply.get("current") and self.only_follows:
+            if reply.get("current"):
                 self.save_if_asked(reply)
-                time.sleep(COMPUTE_S)
-            elif reply.get("current") and self.state["step"] == self.rests_after:
+            if reply.get("current") and (self.only_follows or self.state["step"] == self.rests_after):
                 time.sleep(COMPUTE_S)
             elif reply.get("current"):
                 time.sleep(COMPUTE_S)
@@ -55,7 +57,7 @@ class Learner(Trainer):
                 time.sleep(COMPUTE_S)
 
     def call(self, request, sent, *rest):
-        if request["op"] in ("average", "save", "pipeline") and request["state"]:
+        if request["op"] in ("average", "save", "pipeline", *["catch_up"] * self.at_archive) and request["state"]:
             digest = arithmetic.digest(self.weights)
             sketch = [{"name": "weights", "tolerance": 0, "values": list(bytes.fromhex(digest)[:8])}]
             request, sent = request | {"sketch": sketch}, sent | {"weights": digest}
@@ -80,7 +82,7 @@ class Learner(Trainer):
             weights = pathlib.Path(path).read_bytes() if path else arithmetic.first_state(state["stage"])
             if path and self.packs:
                 weights = b"".join(arithmetic.unpack(weights)[1].values())
-            self.astray = False
+            self.astray = arithmetic.digest(weights) in self.own_errors
             self.hold({"stage": state["stage"], "step": state["step"]}, weights, history, path)
         except FileNotFoundError:
             if self.peer.process and self.life == self.peer.life:
@@ -101,7 +103,10 @@ class Learner(Trainer):
 
     def save_if_asked(self, reply):
         if reply.get("save") and self.saves:
-            data = arithmetic.pack(self.state["stage"], self.weights) if self.packs else self.weights
+            weights = arithmetic.next_state(self.weights, "a lie") if self.lies else self.weights
+            if self.astray and self.believed:
+                self.own_errors.add(arithmetic.digest(weights))
+            data = arithmetic.pack(self.state["stage"], weights) if self.packs else weights
             with self.input_file(data) as path:
                 self.call({"op": "save", "state": self.state, "input": str(path)}, {})
 

@@ -13,6 +13,11 @@ def key(receipt):
     return receipt["stage"], receipt["step"]
 
 
+def claimed(member):
+    """The weight that was handed in. The guard may have used less."""
+    return member.get("claimed_weight", member["weight"])
+
+
 class Record:
     def __init__(self, entries):
         self.entries = collections.defaultdict(list, entries)
@@ -24,12 +29,10 @@ class Record:
         self.commits = sorted((r for r in self.receipts.values() if not r.get("aborted")), key=lambda r: r["step"])
         self.names = {p["id"]: p["name"] for r in self.receipts.values() for p in (r["members"] or []) + r.get("dropped", [])}
         self.plans = {plan["version"]: plan for plan in self.entries["plan"]}
-        self.hand_ins, self.saves = collections.defaultdict(list), collections.defaultdict(list)
+        self.hand_ins = collections.defaultdict(list)
         for call in self.calls:
             if call["op"] == "average":
                 self.hand_ins[call["name"], call["step"]].append(call)
-            elif call["op"] == "save" and call["state"]:
-                self.saves[call["name"], call["state"]["step"]].append(call)
         self.known_at = {}  # when a trainer first heard of each outcome
         for call in sorted(self.told, key=lambda c: c["replied_at"]):
             self.known_at.setdefault(key(call["reply"]["receipt"]), call["replied_at"])
@@ -46,7 +49,7 @@ class Record:
                 self.replay(receipt)
 
     def gradient(self, call):
-        return arithmetic.gradient(call["seed"], self.settings.values, call.get("changed"))
+        return call.get("scale", 1) * arithmetic.gradient(call["seed"], self.settings.values, call.get("changed"))
 
     def replay(self, receipt):
         """Names the hand-ins of a commit's members, and averages those that it counts."""
@@ -73,7 +76,7 @@ class Record:
         choices = []
         for m in receipt["members"]:
             calls = self.hand_ins[m["name"], receipt["step"]]
-            calls = [c for c in calls if c["valid"] and c["weight"] == m["weight"]]
+            calls = [c for c in calls if c["valid"] and c["weight"] == claimed(m)]
             choices.append([c for c in calls if c.get("accepted", m["hand_in"]) == m["hand_in"]])
         for chosen in itertools.product(*choices) if coding.is_sound(receipt) else ():
             inputs = {m["id"]: self.gradient(c) for m, c in zip(receipt["members"], chosen, strict=True)}
@@ -93,7 +96,7 @@ class Record:
     def sent(self, receipt, member):
         """Returns the calls that could be a member's contribution."""
         calls = self.hand_ins[member["name"], receipt["step"]]
-        return [c for c in calls if (c.get("hand_in"), c["weight"]) == (member["hand_in"], member["weight"])]
+        return [c for c in calls if (c.get("hand_in"), c["weight"]) == (member["hand_in"], claimed(member))]
 
     def sent_at(self, receipt, member):
         return min((c["sent_at"] for c in self.sent(receipt, member)), default=0)

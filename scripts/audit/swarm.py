@@ -67,6 +67,8 @@ class Swarm:
     def add_coordinator(self):
         c = self.add_machine(f"coordinator-{len(self.readers)}", 600)
         c.command = [self.liar if self.settings.large else self.binary, "coordinator", "--dir", c.dir, "--address", f"{c.ip}:7300"]
+        if self.settings.dialable:
+            c.command.append("--relay-mbit=0")  # or peers behind NAT could own, and nobody would be a guest
         if self.coordinators:
             c.command += ["--join", self.run(self.coordinators[0], "invite", "--coordinator")]
         else:
@@ -79,16 +81,22 @@ class Swarm:
     def renew_tokens(self):
         token = self.run(self.coordinators[0], "invite", "--coordinator")
         for c in self.coordinators:
-            c.command[6:] = ["--join", token]
+            c.command[6 + bool(self.settings.dialable) :] = ["--join", token]
 
     def add_archive(self):
         self.archive = self.add_machine("archive", 300)
         token = self.run(self.coordinators[0], "invite", "--coordinator")
-        self.archive.command = [self.binary, "archive", token, "--dir", self.archive.dir]
+        self.archive.command = [self.binary, "archive", "--dir", self.archive.dir, token]
         self.archive.start()
 
     def overview(self):
         return json.loads(self.run(self.leader(), "status", "--json"))
+
+    def checkpoints(self):
+        listed = json.loads(self.run(self.leader(), "checkpoints", "--json", "--all"))
+        for named in listed:
+            self.note("checkpoint", named)
+        return listed
 
     def receipts(self, last=0):
         return wait_for("the receipts", lambda: self.leader().get(f"/receipts?last={last}"))
@@ -143,7 +151,7 @@ class Swarm:
         self.record["plan"] += known_plans
         for kind in ("settings", "zero_throughput", "barred", "election", "led"):
             self.record[kind] += old[kind]
-        for kind in ("call", "stored", "state", "inherited"):
+        for kind in ("call", "stored", "state", "inherited", "checkpoint"):
             self.record[kind] += [entry for entry in old[kind] if entry["step"] <= last]
         # The copy has the clock of a round that was open, which goes on once a leader hears the stage.
         begun = [c["sent_at"] for c in old["call"] if c["op"] == "average" and c["step"] == last + 1 and c["sent_at"] < copied_at]
@@ -263,6 +271,9 @@ class Swarm:
                 machine.start()
         self.await_voters()
         self.await_commit(self.trainers)
+        if self.settings.stateful:
+            with contextlib.suppress(RuntimeError):  # the lead has just changed
+                self.checkpoints()
 
     def stop(self):
         """Peers are paused before the ledger's last reading, which thus has every receipt that a trainer is shown."""

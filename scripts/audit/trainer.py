@@ -24,6 +24,7 @@ def end_in_nan(vector):
 
 class Trainer:
     state = None
+    scale = 1  # of its gradients
 
     def __init__(self, peer, weight, note, seed, settings):
         self.peer, self.weight, self.note, self.settings = peer, weight, note, settings
@@ -109,11 +110,12 @@ class Trainer:
     def average(self, step, seed=None, spoil=None, on_accepted=None, weight=None, **sent):
         self.await_turn(step)
         seed, weight = seed or self.random.getrandbits(60), self.weight if weight is None else weight
-        vector, spoil = arithmetic.gradient(seed, self.settings.values), self.once("before_hand_in", step) or spoil
+        scale, spoil = self.scale, self.once("before_hand_in", step) or spoil
+        vector = scale * arithmetic.gradient(seed, self.settings.values)
         with self.input_file(spoil(vector) if spoil else vector.tobytes()) as path:
             return self.call(
                 {"op": "average", "step": step, "weight": weight, "input": str(path), "state": self.state},
-                {"seed": seed, "valid": not weight or (not spoil and weight <= MAX_WEIGHT), **sent},
+                {"seed": seed, "scale": scale, "valid": not weight or (not spoil and weight <= MAX_WEIGHT), **sent},
                 on_accepted and (lambda: on_accepted(path)),
             )
 

@@ -4,7 +4,7 @@ import collections
 import math
 
 import arithmetic
-from record import key
+from record import claimed, key
 from settings import DEADLINE_S
 
 from rules import recipe
@@ -14,7 +14,13 @@ def rollback_of(receipt):
     return next((b for b in receipt.get("rollbacks", []) if b["at_step"] == receipt["step"]), None)
 
 
-def true_digests(record):
+def as_file(record, stage, state):
+    """A file is hashed as a vector, so with zeros up to a whole value."""
+    file = arithmetic.pack(stage, state) if record.settings.archive else state
+    return file + bytes(-len(file) % 4)
+
+
+def true_digests(record, as_files=False):
     """Each state follows from the ledger's results, each once and in order, or is the one that a receipt goes back to."""
     digests = {}
     for stage in range(record.settings.stages):
@@ -24,7 +30,8 @@ def true_digests(record):
             back = rollback_of(receipt)
             before = states[back["to_step"] if back else -1]
             states.append(arithmetic.next_state(before, record.decoded.get(key(receipt))))
-        digests |= {(stage, step): arithmetic.digest(state) for step, state in enumerate(states)}
+        files = [as_file(record, stage, state) for state in states] if as_files else states
+        digests |= {(stage, step): arithmetic.digest(file) for step, file in enumerate(files)}
     return digests
 
 
@@ -47,11 +54,26 @@ def true_export(record):
 
 
 def gives_up_only_what_is_lost(record):
-    """A stage rolls back only where a trial has destroyed its steps, and never past what the archive said it had."""
+    """A stage rolls back only where a trial has destroyed its steps or rewound it, and never past what the archive said it had."""
     for r in record.receipts.values():
         if back := rollback_of(r):
-            if not any(s["least"] <= back["to_step"] and r["step"] <= s["last"] for s in record.entries["may_roll_back"]):
+            if not any(s["least"] <= back["to_step"] and s.get("after", 0) < r["step"] <= s["last"] for s in record.entries["may_roll_back"]):
                 yield f"{key(r)} goes back to step {back['to_step']}, though later steps were safe"
+
+
+def true_checkpoints(record):
+    """The ledger names only true states, unless the file rests on one machine and nobody else may load it yet."""
+    digests = true_digests(record, as_files=True)
+    for named in record.entries["checkpoint"]:
+        if named["step"] and named["settled"] and named["digest"] != digests.get(key(named)):
+            yield f"the checkpoint of {key(named)}, by {named['computed_by']}, is not that step's state"
+
+
+def is_believed(record, receipt):
+    """Whether a step's only member is one that a trial has made faulty while no other trainer hands in."""
+    names, others = [m["name"] for m in receipt["members"]], [d["name"] for d in receipt.get("dropped", [])]
+    alone = not any(c["sent_at"] < record.decided_at[key(receipt)] for name in others for c in record.hand_ins[name, receipt["step"]] if "accepted_at" in c)
+    return alone and any([span["name"]] == names for span in record.entries["faulty_alone"])
 
 
 def counted_on_the_true_state(record):
@@ -59,38 +81,24 @@ def counted_on_the_true_state(record):
     for r in record.commits:
         for m in r["members"]:
             shown = {c["weights"] for c in record.sent(r, m) if "weights" in c}
-            if shown and digests.get((r["stage"], r["step"] - 1)) not in shown:
+            if shown and digests.get((r["stage"], r["step"] - 1)) not in shown and not is_believed(record, r):
                 yield f"{key(r)} counts a gradient that {m['name']} made on other weights than the stage's"
 
 
 def is_tied(record, receipt):
     """Whether a step aborted with no camp of replicas larger than the rest. Then the sound ones must recompute too.
-    A follower shows its camp by the state that it saves. A hand-in after the deadline may have come too late to vote."""
+    A hand-in after the deadline may have come too late to vote."""
     step, dropped = receipt["step"], receipt.get("dropped", [])
     deadline = min((c["sent_at"] for d in dropped for c in record.hand_ins[d["name"], step]), default=0) + DEADLINE_S
     camps = collections.defaultdict(set)
     for drop in dropped:
         calls = record.hand_ins[drop["name"], step]
-        if drop["reason"] == "diverged":
-            calls = calls or record.saves[drop["name"], step - 1] or late_dissent(record, receipt, drop["name"])
-        else:
+        if drop["reason"] != "diverged":
             calls = [c for c in calls if c["sent_at"] < deadline]
         for call in calls:
             camps[call.get("weights")].add(call["name"])
     sizes = sorted(map(len, camps.values()))
-    return "nothing shows whose are right" in receipt.get("aborted", "") and len(sizes) > 1 and sizes[-1] == sizes[-2]
-
-
-def late_dissent(record, receipt, name):
-    """Returns the last state that a lagging follower had saved, if it differed from a lone member's at that step."""
-    decided_at = record.decided_at.get(key(receipt), 0)
-    saves = [c for step in range(receipt["step"]) for c in record.saves[name, step] if c["sent_at"] < decided_at]
-    for save in sorted(saves, key=lambda c: c["sent_at"])[-1:]:
-        after = record.receipts.get((receipt["stage"], save["state"]["step"] + 1), {})
-        members = after.get("members") or []
-        if len(members) == 1 and all(c["weights"] != save["weights"] for c in record.sent(after, members[0])):
-            return [save]
-    return []
+    return "no state has a majority" in receipt.get("aborted", "") and len(sizes) > 1 and sizes[-1] == sizes[-2]
 
 
 def only_the_diverged_are_refused(record):
@@ -180,7 +188,7 @@ def microbatches_count_once(record):
             for call in record.sent(r, m)[:1] if m["weight"] else []:
                 done = [t for t in tasks[call["passes"]] if t["event"] == "backward"]
                 counted.update(t["microbatch"] for t in done)
-                if len(done) != m["weight"] or {(t["plan"], t["stage"]) for t in done} != {(r["plan"], r["stage"])}:
+                if len(done) != claimed(m) or {(t["plan"], t["stage"]) for t in done} != {(r["plan"], r["stage"])}:
                     yield f"{key(r)}: the weight of {m['name']} is not its backward passes in that plan and stage"
         if twice := [microbatch for microbatch, n in counted.items() if n > 1]:
             yield f"{key(r)} counts the microbatches {twice} twice"
@@ -189,5 +197,5 @@ def microbatches_count_once(record):
 def calm_loses_no_microbatch(record):
     for span in record.entries["calm"]:
         for r in record.within(span):
-            if (total := sum(m["weight"] for m in r["members"] or [])) != record.settings.microbatches:
+            if (total := sum(map(claimed, r["members"] or []))) != record.settings.microbatches:
                 yield f"{key(r)} counts {total} microbatches, though nothing failed"

@@ -5,6 +5,7 @@ from settings import Settings
 from trials import (
     admission,
     archive,
+    checkpoints,
     controls,
     coordinators,
     deaths,
@@ -157,6 +158,13 @@ SWARMS = {
         ],
     ),
     "archive-troubled": (Settings(stateful=True, peers=4, archive=True), [archive.the_archive_sleeps_fills_up_and_forgets]),
+    "script": (
+        Settings(stateful=True, peers=4, archive=True),
+        [checkpoints.the_archive_computes, checkpoints.the_organiser_rewinds],
+    ),
+    "rewind": (Settings(stateful=True, stages=2, peers=6, microbatches=24, archive=True), [checkpoints.the_organiser_rewinds]),
+    "false-states": (Settings(stateful=True, peers=3, archive=True), [checkpoints.one_key_saves_false_states]),
+    "guard": (Settings(stateful=True), [checkpoints.a_volunteer_goes_wild]),
     "recipe": (
         Settings(stateful=True, names_history=True, recipe=True),
         [recipe.another_learning_rate, training.late_joiners, disks.everything_dies],
@@ -233,8 +241,8 @@ SWARMS = {
         Settings(build="heavy", stateful=True, stages=2, peers=8, microbatches=24),
         [training.old_and_empty_disks, training.two_keepers_lose_their_disks, plans.plans_change, plans.mayhem],
     ),
-    "sound-follower": (Settings(stateful=True, peers=2), [ties.a_follower_stops_a_faulty_member]),
-    "prompt-follower": (Settings(stateful=True, peers=2), [ties.a_prompt_follower_stops_a_faulty_member]),
+    "sound-follower": (Settings(stateful=True, peers=2), [ties.a_follower_disputes_a_faulty_member]),
+    "prompt-follower": (Settings(stateful=True, peers=2), [ties.a_prompt_follower_disputes_a_faulty_member]),
     "tie-copied": (Settings(stateful=True, peers=2), [ties.a_copy_wins_no_tie]),
     "follower": (Settings(stateful=True, peers=2), [ties.a_follower_goes_astray]),
     "follower-abreast": (Settings(stateful=True, peers=2), [ties.a_prompt_follower_goes_astray]),

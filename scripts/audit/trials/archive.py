@@ -55,10 +55,10 @@ def give_up(s):
     s.run(s.leader(), "rollback", "--yes")
 
 
-def export(s):
+def export(s, *flags):
     folder = s.disks / "export"
     shutil.rmtree(folder, ignore_errors=True)
-    s.run(s.archive, "export", folder)
+    s.run(s.archive, "export", folder, *flags)
     tensors, steps = {}, set()
     for name in ("model", "optimizer"):
         metadata, tensors[name] = arithmetic.unpack((folder / f"{name}.safetensors").read_bytes())

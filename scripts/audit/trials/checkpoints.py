@@ -1,0 +1,87 @@
+"""What the ledger's checkpoints rest on, the way back to one, and the guard."""
+
+import time
+
+from learner import Learner
+from programs import Program, Stuck, wait_for
+
+from trials.archive import at_rest, await_copy, export, kill, last_step, summary
+
+INTERVAL = 16  # steps
+
+
+class Seat:
+    """The socket that an archive gives its script, where a trainer of the audit takes the script's place."""
+
+    name = "archive"
+
+    def __init__(self, archive, folder):
+        self.archive, self.dir = archive, folder
+
+    life = property(lambda self: self.archive.life)
+    process = property(lambda self: self.archive.process)
+    connect = Program.connect
+
+
+def the_archive_computes(s):
+    """Its checkpoints rest on no volunteer, and it has the last step though none of them saved that."""
+    folder = s.disks / "script"
+    s.archive.kill()
+    s.archive.command += ["sh", "-c", f'ln -sfn "$SWARMWEAVE_PEER_DIR" {folder}; exec sleep infinity']
+    s.archive.start()
+    script = Learner(Seat(s.archive, folder), 0, s.note, s.seed, s.settings)
+    script.packs = script.only_follows = script.at_archive = True
+    wait_for("a checkpoint by the archive", lambda: any(c["basis"] == "archive" for c in s.checkpoints()))
+    for trainer in s.trainers:
+        trainer.saves = False
+    with at_rest(s) as last:
+        wait_for("the archive to catch up", lambda: summary(s).get("step") == last)
+        kill(s.trainers, wipe=True)
+        wait_for(f"an export of step {last}", lambda: export(s) == last, 30)
+    for trainer in s.trainers:
+        trainer.saves = True
+
+
+def the_organiser_rewinds(s):
+    """To a checkpoint that only the archive still has. One volunteer sleeps through it, and the steps that go can still be exported."""
+    s.await_steps(4 * INTERVAL)
+    await_copy(s)
+    to, *_, given_up = sorted({c["step"] for c in s.checkpoints() if c["held"] and c["step"]})
+    s.run(s.leader(), "rewind", "--to", to)
+    s.await_steps(2)  # nothing may have changed
+    with s.trainers[3].peer.asleep():
+        before = last_step(s)
+        s.run(s.leader(), "rewind", "--to", to, "--yes")
+        s.await_commit(s.others(s.trainers[3]))
+    s.note("may_roll_back", {"least": to, "after": before, "last": last_step(s)})
+    if any([b["to_step"] for b in r.get("rollbacks", [])][-1:] != [to] for r in s.leader().get("/receipts?last=1")):
+        raise Stuck(f"a stage did not go back to step {to}")
+    s.await_steps(2)
+    for step in (to, given_up):
+        if export(s, "--step", step) != step:
+            raise Stuck(f"the export of step {step} is of another")
+
+
+def one_key_saves_false_states(s):
+    """It shows the true sketch with them. Checkpoints must still be made, and all restart from them."""
+    liar, since = s.trainers[0], last_step(s)
+    liar.lies = True
+    s.await_steps(4 * INTERVAL)
+    if not any(c["settled"] and c["step"] > since + INTERVAL for c in s.checkpoints()):
+        raise Stuck("one key kept every checkpoint from being made")
+    s.lose_peer(liar)
+    kill(s.trainers[:1], wipe=True)
+    time.sleep(1)
+
+
+def a_volunteer_goes_wild(s):
+    """Its gradients are 64 times too large. They must count for little, until it is suspended."""
+    s.await_steps(INTERVAL)
+    wild = s.trainers[4]
+    wild.scale = 64
+    receipt = wait_for("a suspension", lambda: next((r for r in s.receipts(9) if r.get("suspended")), None))
+    wild.scale = 1
+    s.await_commit(s.others(wild))
+    if (names := [peer["name"] for peer in receipt["suspended"]]) != [wild.peer.name]:
+        raise Stuck(f"{names} were suspended")
+    s.run(s.leader(), "reinstate", wild.peer.name)
