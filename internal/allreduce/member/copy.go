@@ -102,6 +102,9 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 	return m.asked(f), now.Sub(f.gainedAt)
 }
 
+// Inflow is how many chunks a second the last copy that was fetched has had.
+func (m *Member) Inflow() float64 { return m.cache.inflow.chunksPerS }
+
 // An inflow is how fast copies have been arriving.
 type inflow struct {
 	copy       *Copy

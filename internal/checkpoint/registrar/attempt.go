@@ -16,6 +16,8 @@ const (
 	enoughToAgree = 3
 	// The interval of a large state is within these.
 	shortestInterval, longestInterval = 4, 256
+	// Results of this size take a joiner long enough to be worth a shorter interval, though the state is small.
+	heavyResultBytes = 1 << 20
 )
 
 // An attempt is the checkpoint that a line is making, or will make when its step comes.
@@ -41,10 +43,14 @@ func (l *line) interval() uint64 {
 	for _, s := range l.members {
 		stateBytes, resultBytes, isLarge = stateBytes+s.stateBytes(), resultBytes+s.resultBytes(), isLarge || s.stateBytes() >= l.config.LargeBytes
 	}
-	if !isLarge {
-		return l.config.Interval
+	byBytes := uint64(1) << (bits.Len64(min(max(stateBytes/max(1, resultBytes), shortestInterval), longestInterval)) - 1)
+	switch {
+	case isLarge:
+		return byBytes
+	case stateBytes > 0 && resultBytes >= heavyResultBytes:
+		return min(byBytes, l.config.Interval)
 	}
-	return 1 << (bits.Len64(min(max(stateBytes/resultBytes, shortestInterval), longestInterval)) - 1)
+	return l.config.Interval
 }
 
 func (l *line) nextRegular() uint64 { return (l.decided()/l.interval() + 1) * l.interval() }

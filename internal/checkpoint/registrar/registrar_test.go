@@ -450,3 +450,13 @@ func BenchmarkTick(b *testing.B) {
 		})
 	}
 }
+
+func TestASmallStateWithHeavyResultsHasCheckpointsSooner(t *testing.T) {
+	for resultsPerState, want := range map[uint64]uint64{3: 4, 9: 8, 100: 16} {
+		r := registrar.New(time.Time{}, newSwarm(t, 2).config)
+		r.FirstWeights([]*pb.FirstWeights{{Snapshot: &pb.Snapshot{SizeBytes: resultsPerState << 20}}})
+		if r.Tick(time.Time{}, registrar.View{ResultBytes: []uint64{1 << 20}}); r.Glance(0).Interval != want {
+			t.Errorf("with %d results to a state, the interval is %d", resultsPerState, r.Glance(0).Interval)
+		}
+	}
+}

@@ -220,7 +220,7 @@ func (r *Replica) Loaded(leg Leg) {
 	if leg.why != none && leg.why != again {
 		r.duty.owed = errand{}
 	}
-	j.resumeAt, j.isAgain, j.isAdrift = reached, leg.Again, false
+	j.resumeAt, j.isAgain, j.isAdrift, j.appliedAt = reached, leg.Again, false, 0
 	r.trainer.At, r.trainer.Sketch = &pb.Position{Stage: r.goal().Stage, Step: step}, nil
 	if leg.File != nil {
 		r.trainer.Start = StartOf(leg.File.Snapshot)

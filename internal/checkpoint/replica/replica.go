@@ -120,14 +120,24 @@ type Chores struct {
 func (r *Replica) Tick(now time.Time) (chores Chores) {
 	if r.goal() != nil {
 		r.review()
-		if e := r.errand(now); e.why != none && now.Sub(r.heardAt) < pinnedFor {
-			r.prepare(now, e) // beside the trainer's work
+		if now.Sub(r.heardAt) < pinnedFor {
+			r.fetchAhead(now)
 		}
 		chores.Compare = r.nextComparison(now)
 		r.pin(now)
 	}
 	chores.Chores = r.shelf.Tick(now)
 	return chores
+}
+
+// fetchAhead gets what the trainer will need next, while it trains, loads, applies, or waits for its peer's seat.
+func (r *Replica) fetchAhead(now time.Time) {
+	step, isLive := r.live()
+	if e := r.errand(now); e.why != none {
+		r.prepare(now, e)
+	} else if isLive && (r.lineage.loaded != nil || step < r.journey.appliedAt) && !r.trainer.Last {
+		_, _ = r.shelf.FetchResults(now, step, min(r.goal().Step, step+stepsAhead)) // Next meets any error in its turn
+	}
 }
 
 func (r *Replica) pin(now time.Time) {

@@ -292,3 +292,16 @@ func TestAFailedReadCostsAReplayNoResult(t *testing.T) {
 	r.catchUp()
 	r.wantTrueWeights()
 }
+
+// A joiner's first result is not delivered until its peer has a seat, and a large state takes long to load.
+func TestResultsAreFetchedWhileTheTrainerDoesNotAsk(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(28)
+	r.name(16)
+	for r.at == nil {
+		testkit.Must(r.step())
+	}
+	if r.wait(time.Second); r.disk.Reach(16, 28) != 28 {
+		t.Errorf("it has them up to step %d", r.disk.Reach(16, 28))
+	}
+}

@@ -16,8 +16,8 @@ import (
 const (
 	// A way is priced by its bytes, so a replay must not spend round trips on each step.
 	receiptsAtOnce = 16
-	// Small results are fetched side by side, until they are as much as one request for a large one brings.
-	chunksAtOnce, mostAtOnce = 32, 8
+	// Results are fetched side by side, until they are as much as one request for a large one brings, or take the link so many seconds.
+	chunksAtOnce, mostAtOnce, aheadS = 32, 8, 4
 	// The whole stage is asked for a result before its fetch counts as stuck.
 	askAroundAfter = member.StuckAfter / 2
 	// A Read is repeated if it has no answer after readTakes, and no sooner than readAgainAfter if it has found nothing.
@@ -164,7 +164,8 @@ func (s *Shelf) FetchResults(now time.Time, from, to uint64) (reached uint64, er
 			delete(s.failedAt, o)
 		}
 	}
-	for step, room := reached, chunksAtOnce; step < to && room > 0; {
+	window := max(chunksAtOnce, int(aheadS*s.member.Inflow()))
+	for step, room := reached, window; step < to && room > 0; {
 		r := s.receiptAfter(now, step)
 		if r == nil {
 			break
@@ -173,7 +174,7 @@ func (s *Shelf) FetchResults(now time.Time, from, to uint64) (reached uint64, er
 			if err := s.fetchResult(now, r); err != nil && step == reached {
 				return reached, err
 			}
-			room -= max(chunksAtOnce/mostAtOnce, allreduce.LayoutOf(r, s.chunkValues).Chunks())
+			room -= max((window+mostAtOnce-1)/mostAtOnce, allreduce.LayoutOf(r, s.chunkValues).Chunks())
 		}
 		step = r.Step
 	}
