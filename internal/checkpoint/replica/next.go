@@ -132,6 +132,9 @@ func (r *Replica) next(now time.Time) (Leg, error) {
 		}
 	}
 	if w.start != held {
+		if may, err := r.mayResume(now, w); !may {
+			return Leg{}, r.endure(now, err)
+		}
 		leg, err := r.load(now, w)
 		return leg, r.endure(now, err)
 	}

@@ -125,14 +125,12 @@ func (r *Replica) bases(e errand) []way {
 	if e.why == back {
 		ways = r.fromSaves()
 	}
-	ways = slices.DeleteFunc(ways, func(w way) bool {
-		isUnsettled := w.start == named && !w.named.Settled // it may have the very fault that the replay is to undo
-		return w.step < e.least || w.step > e.most || (isUnsettled && e.why != again)
+	return slices.DeleteFunc(ways, func(w way) bool {
+		// An unsettled checkpoint may have the very fault that a replay is to undo, or to find.
+		isUnsettled := w.start == named && !w.named.Settled
+		wasChecked := e.why == again && w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE && w.step > r.duty.wrongUpTo
+		return w.step < e.least || w.step > e.most || isUnsettled && !wasChecked
 	})
-	isSound := func(w way) bool {
-		return w.start != named || w.named.Settled || (w.named.Basis != pb.Checkpoint_BASIS_ONCE && w.step > r.duty.wrongUpTo)
-	}
-	return prefer(ways, func(w way) bool { return isSound(w) || r.duty.isStuck() })
 }
 
 // prepare fetches all that an errand needs, up to the last state that it replaces, and then returns its first leg.

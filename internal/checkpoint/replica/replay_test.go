@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
@@ -218,4 +219,49 @@ func TestAFinishingTrainerThatSkipsItsSavesIsLetGo(t *testing.T) {
 	r := afterACheckpoint(t)
 	r.last, r.skipsSaves, r.advice.Appointment = true, true, &pb.Appointment{Attempt: 1, Step: 20, Needed: true}
 	r.catchUp()
+}
+
+// Its two computations would agree, and so make a state of one computation the model.
+func TestASecondComputationNeverBeginsWithWhatWasComputedOnce(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(24)
+	r.name(16)
+	r.advice.Checkpoints = append(r.advice.Checkpoints, &pb.Named{Source: r.offer(20, 666), Own: true, Basis: pb.Checkpoint_BASIS_ONCE})
+	r.lose(18)
+	r.want("load 20")
+	r.advice.Appointment = &pb.Appointment{Attempt: 1, Step: 24, Twice: true}
+	r.want("save 24")
+	for range 30 {
+		r.wait(time.Second)
+		r.want("")
+	}
+	if s := r.standing(); s.Verdict != nil || !s.CannotReplay {
+		t.Errorf("it reports %v", s)
+	}
+}
+
+func TestASaveBeyondALostResultWaitsForTheOrganiserUnlessNobodyElseCouldCheckIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*pb.Receipt)
+		waits  bool
+	}{
+		"in company":          {func(*pb.Receipt) {}, true},
+		"alone":               {func(lost *pb.Receipt) { lost.Members = lost.Members[:1] }, false},
+		"of an older release": {func(lost *pb.Receipt) { lost.InheritedStep = nil }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, false)
+			r.commit(18)
+			r.name(16)
+			r.ledger[18].Members = []*pb.Receipt_Member{{Id: me}, {Id: giver}}
+			c.change(r.ledger[18])
+			r.lose(18)
+			r.AddSaved(r.disk.Hold(filled(18, 666, stateBytes)), nil)
+			if err := r.tryToCatchUp(); errors.Is(err, shelf.ErrStuck) != c.waits || (r.at == nil) != c.waits {
+				t.Fatalf("it comes to %v (%v)", r.at, err)
+			}
+			r.nameAs(18, 666)
+			r.want("load 18")
+		})
+	}
 }

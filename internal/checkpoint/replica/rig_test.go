@@ -146,7 +146,7 @@ func (r *rig) advise() {
 func (r *rig) commit(upTo uint64) {
 	for step := r.advice.Goal.Step + 1; step <= upTo; step++ {
 		result := r.giver.AddResult(filled(step, 1e6*step, resultBytes))
-		r.ledger[step] = &pb.Receipt{Step: step, Values: resultBytes / 4, Digest: result.Digest, Members: []*pb.Receipt_Member{{Id: giver}}}
+		r.ledger[step] = &pb.Receipt{Step: step, Values: resultBytes / 4, Digest: result.Digest, Members: []*pb.Receipt_Member{{Id: giver}}, InheritedStep: new(uint64(0))}
 	}
 	r.advice.Goal.Step = upTo
 	r.advise()

@@ -38,8 +38,6 @@ type duty struct {
 	objection              *pb.Verdict
 }
 
-func (d *duty) isStuck() bool { return !d.stuckSince.IsZero() }
-
 // A request is for one computation of a step.
 type request struct {
 	step     uint64

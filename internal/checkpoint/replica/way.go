@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
@@ -78,6 +79,25 @@ func (r *Replica) cheapest(end uint64) way {
 		return way{start: scratch}
 	}
 	return r.best(ways, end)
+}
+
+// mayResume reports whether a trainer may be given a state, which may be this replica's word alone. That holds only once the
+// results that lead to it are here: others could not check it past one that is lost, and only the organiser may then accept it.
+// But a step that had no other member, or is from before checkpoints, can have no other witness.
+func (r *Replica) mayResume(now time.Time, w way) (bool, error) {
+	var settled uint64
+	for _, n := range r.shelf.Advice().Checkpoints {
+		if n.Settled {
+			settled = n.Source.Snapshot.Step
+		}
+	}
+	if r.isArchive || w.step <= settled {
+		return true, nil
+	}
+	reached, err := r.shelf.FetchResults(now, settled, w.step)
+	lacked := r.shelf.Next(reached) // or nil, if it is too old to be kept
+	hadCompany := lacked != nil && lacked.InheritedStep != nil && lacked.Totals().Members > 1
+	return reached >= w.step || err != nil && !hadCompany, err
 }
 
 // best returns the way that downloads least, among those that were stuck longest ago, or never.
