@@ -51,7 +51,7 @@ func (j *judge) removedFromArchive(f *file) {
 	isRecorded := func(c *pb.Checkpoint) bool {
 		return c.Step == f.step && c.Settled && slices.Contains(j.w.lineOf(s.Stage), c.Files[0].Stage)
 	}
-	if s == nil || f.synced == nil || f.setAside || !slices.ContainsFunc(j.namesOf(s), isSettled) || !slices.ContainsFunc(f.machine.records, isRecorded) {
+	if s == nil || f.synced == nil || f.setAside || j.rollbacks(s.Stage).Undid(f.step) || !slices.ContainsFunc(j.namesOf(s), isSettled) || !slices.ContainsFunc(f.machine.records, isRecorded) {
 		return
 	}
 	isNewer := func(o *file) bool {

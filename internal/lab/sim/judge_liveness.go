@@ -39,7 +39,7 @@ func (j *judge) wants() *want {
 		if len(j.w.crew(stage)) == 0 {
 			continue // it stands still
 		}
-		for _, look := range []func(uint32) *want{j.wantsCheckpoint, j.wantsCopies, j.wantsReplay, j.wantsRoom} {
+		for _, look := range []func(uint32) *want{j.wantsReplay, j.wantsCopies, j.wantsCheckpoint, j.wantsRoom} {
 			if wanting := look(stage); wanting != nil {
 				return wanting
 			}

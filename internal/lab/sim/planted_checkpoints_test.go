@@ -23,7 +23,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	},
 	oneRecord: {
 		{"a record has another step's history", []edit{
-			{inRegistrar + "part.go", "History: at.History,", "History: s.last.History,"},
+			{inRegistrar + "record.go", "record.Files = append(record.Files, s.file)", "record.Files, s.file.History = append(record.Files, s.file), s.last.History"},
 		}},
 		{"a settled checkpoint is written again", []edit{
 			{inRegistrar + "record.go", "newest == nil || newest.Settled || step < newest.Step:", "newest == nil:"},
@@ -85,8 +85,8 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 		{"a live state is given up before the results are there", []edit{
 			{inReplica + "replay.go", "if reached < upTo {", "if reached < w.step {"},
 		}},
-		{"a dead custodian's results are not made good", []edit{
-			{inShelf + "keeping.go", "\t\ts.stockResults(now)\n", ""},
+		{"only the results since the newest checkpoint are made good", []edit{
+			{inShelf + "keeping.go", "range slices.Backward(starts) {", "range starts[len(starts)-1:] {"},
 		}},
 	},
 	onlyAnAlarm: {
