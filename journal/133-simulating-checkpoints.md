@@ -82,6 +82,7 @@ No seed had a trainer load a wrong state of two keys or of an archive. The seeds
 
 - A result whose sync has failed is not synced again, as a second sync proves nothing. That disk is one copy short until the floor passes the step.
 - A machine that comes back with a new key, while its old one still counts as heard, is two keys. The forger keeps its key.
+- An archive that differs from the older of the last two checkpoints has nothing earlier to replay from. It objects on one computation, so a mishap of its own then pauses the run.
 - One liar beside one honest replica can stop checkpoints, or hide a loss, until it is revoked.
 - Not simulated: runs of older releases, backups' pins, `save_may_wait` by size, real comparisons of tensors, and two archives.
 

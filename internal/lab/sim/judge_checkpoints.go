@@ -280,14 +280,15 @@ func (j *judge) couldHold(stage uint32, step uint64) (able int) {
 	return able
 }
 
-// checkPreference holds that an archive which has kept up, long after the last fault, computes the checkpoint.
+// checkPreference holds that an archive which has kept up, before the first fault or long after the last, computes the checkpoint.
 func (j *judge) checkPreference(step uint64, f *pb.Checkpoint_File) {
 	w := j.w
 	if !w.archiveComputes() || f.Basis == pb.Checkpoint_BASIS_ARCHIVE || f.Basis == pb.Checkpoint_BASIS_ACCEPTED || !j.isQuiet(3*w.deadline()) {
 		return
 	}
 	saves := j.computationsOf(w.archive.id, f.Stage, step)
-	if step > j.lastStormyRound+2*w.interval && len(saves) > 0 && j.isTrue(saves[0].model) && !w.isEnding {
+	isUntouched := len(j.disturbances) == 0 && len(j.rotted) == 0 && w.archive.habits.slips == 0
+	if (isUntouched || step > j.lastStormyRound+2*w.interval) && len(saves) > 0 && saves[0].file.madeAt+w.deadline()/8 < w.now && j.isTrue(saves[0].model) {
 		j.violate(appointed, "step %d of stage %d is %v, though the archive computes", step, f.Stage, f.Basis)
 	}
 }
@@ -340,7 +341,9 @@ func (j *judge) objected(objection *pb.Verdict) {
 	next := &pb.Receipt{Stage: at.Stage, Step: at.Step + 1}
 	isWrong := func(n *named) bool { return n.data == nil || !n.model().is(j.modelAfter(at.Stage, n.step)) }
 	isUnsound := func(v vote) bool { return v.by != w.archive.id && !j.isSound(v.by, next) }
-	hasCause := slices.ContainsFunc(j.named[at.Stage], isWrong) || slices.ContainsFunc(j.votes[stepKey{at.Stage, next.Step}], isUnsound) || w.archive.habits.slips > 1
+	// It cannot replay to a checkpoint that has nothing before it any more, and then it must go by its one computation.
+	mayStandByItsSlip := w.archive.habits.slips > 1 || (w.archive.habits.slips == 1 && at.Step <= j.floor(at.Stage))
+	hasCause := slices.ContainsFunc(j.named[at.Stage], isWrong) || slices.ContainsFunc(j.votes[stepKey{at.Stage, next.Step}], isUnsound) || mayStandByItsSlip
 	if !w.hasScript || (!hasCause && w.round < roundingSteps) {
 		j.violate(onlyAnAlarm, "the run is paused for an objection to step %d, though no volunteer has erred", at.Step)
 	}
