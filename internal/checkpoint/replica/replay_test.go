@@ -219,3 +219,23 @@ func TestAFinishingTrainerThatSkipsItsSavesIsLetGo(t *testing.T) {
 	r.last, r.skipsSaves, r.advice.Appointment = true, true, &pb.Appointment{Attempt: 1, Step: 20, Needed: true}
 	r.catchUp()
 }
+
+func TestALateSaveOfTheFirstComputationDoesNotPassForTheSecond(t *testing.T) {
+	r := afterACheckpoint(t)
+	r.advice.Appointment = &pb.Appointment{Attempt: 1, Step: 22}
+	r.skipsSaves = true
+	r.train(22)
+	r.Told(r.now, r.disk.Receipt(22)) // as after a reload, it is asked again before it has brought the first
+	r.save()
+	r.advice.Appointment.Twice = true
+	r.wait(time.Second)
+	r.catchUp()
+	r.save()
+	if r.wait(time.Second); r.standing().Verdict != nil {
+		t.Fatal("two files of one computation make a verdict")
+	}
+	r.save()
+	if r.wait(time.Second); !r.standing().Verdict.GetAgrees() {
+		t.Errorf("after the second computation the verdict is %v", r.standing().Verdict)
+	}
+}

@@ -1,0 +1,77 @@
+package registrar_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func listedSteps(advice *pb.Advice) (steps []uint64) {
+	for _, named := range advice.Checkpoints {
+		steps = append(steps, named.Source.Snapshot.Step)
+	}
+	return steps
+}
+
+func TestNoCheckpointIsWrittenWhileARewindWaitsAndNoRewindGoesToWhatIsBeingDeleted(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.train(40)
+	s.controls = &pb.Controls{Waivers: []*pb.Waiver{{ToStep: 16, LastStep: 40, Rewinds: true}}}
+	s.train(12)
+	if back, _ := s.Rollback(0); back.GetToStep() != 16 || s.advice(s.peers[0]).Floors[0] != 16 {
+		t.Fatalf("the rollback is %v, and the advice %v", back, s.advice(s.peers[0]))
+	}
+	word := s.controls
+	s.controls = nil
+	s.train(4)
+	s.controls = word
+	s.pass(beat)
+	if back, _ := s.Rollback(0); back != nil {
+		t.Errorf("it goes back to step %d, though the floor is %v", back.ToStep, s.advice(s.peers[0]).Floors)
+	}
+}
+
+func TestAnOlderCheckpointIsListedIfNobodyHasTheLastTwo(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.train(52)
+	first := s.written[0]
+	for _, p := range s.peers {
+		p.dead = true
+	}
+	archive := s.archive(false)
+	archive.Full, archive.Spans = true, []*pb.Span{{FromStep: first.Step, ToStep: s.step()}}
+	s.pass(beat)
+	if advice := s.advice(archive); !slices.Equal(listedSteps(advice), []uint64{16, 32, 48}) || advice.Floors[0] != 16 {
+		t.Errorf("the advice is %v", advice)
+	}
+}
+
+func TestOneKeyThatIsStuckAtTheLastStepHidesNoLoss(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.train(20)
+	for i, p := range s.peers {
+		p.Stuck, p.lazy, p.Saves, p.Spans = true, true, nil, []*pb.Span{{FromStep: 16, ToStep: 18}}
+		if i > 0 {
+			p.Trainer.Step = 18
+		}
+	}
+	if s.pass(time.Minute); len(s.Losses()) != 1 || s.Losses()[0].Waiver.GetToStep() != 18 {
+		t.Errorf("the organiser is shown %v", s.Losses())
+	}
+}
+
+func TestAJoinerIsNoCustodianUntilItHasTrained(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.train(2)
+	joiner := s.join(0)
+	joiner.idle = true
+	if s.train(2); s.advice(joiner).Custodian {
+		t.Error("it must fetch checkpoints while it catches up")
+	}
+	joiner.idle = false
+	if s.train(2); !s.advice(joiner).Custodian {
+		t.Error("the stage has two custodians, and three members")
+	}
+}
