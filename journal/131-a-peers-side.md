@@ -50,6 +50,25 @@ Six holders in one process, of which some spoil every chunk. These are the bytes
 A liar costs the chunks that it was first asked for, and not just one, as several requests are under way. With no liar, 256 MiB took 391, 240 and 238 ms of processor time, against 367, 217 and 217 ms.
 Results are still checked whole: their holders have no index, and a round trip for each would slow a replay.
 
+## Joiners
+
+The release gave a joiner a keeper's save of the last step. A checkpoint is older, so more results follow it. In `joiners-80` (80 peers, a state of 3 results, 1% churn a minute; one run each):
+
+| | Median joiner works after | Worst | Longest step |
+| --- | --- | --- | --- |
+| `6bd6e28e` | 12 s | 24 s | not noted |
+| Checkpoints, at first | 20 s | 39 s | 28 s |
+| With the three changes below | 11 s | 24 s | 14.5 s |
+
+- Results are fetched while the trainer loads, and while its peer waits for a seat. One joiner had stood idle for 11 s.
+- As many results are under way as the link brings in 4 s. One at a time, they had used a quarter of it. Counting only the chunks that are still missing kept a joiner on a trickle out for good, in the simulator.
+- A small state whose results have 1 MiB or more gets the interval of a large one, up to 16 steps: here 4.
+
+The three were not measured apart. Beside a lone member a joiner still replays from the last settled checkpoint, which may be 96 steps back, and on a slow line that takes minutes.
+
+With four peers on loopback, a joiner counted after 1.3 s with a state of 1 MiB, and 6.0 s with 300 MiB. The release took 1.0 s and 10.4 s. That is one run each, on a busy machine.
+A custodian's folder then had 1,243 MB, where the release's had 545 MB.
+
 ## What was wrong at first
 
 - A save that was asked for twice arrived late, and passed for the second computation. A step is now asked for once in each state's line of descent, and only a replay's save is a second one.
@@ -58,5 +77,7 @@ Results are still checked whole: their holders have no index, and a round trip f
 - An archive showed the sketch of the step that it was replaying, beside the step that it had reached. Every trainer was then unlike it.
 - A stopped volunteer still reported a trainer, so the conductor kept its peer for 60 s, for a second computation that nobody was left to make.
 - A file that was let go while it was being synced passed for a full disk.
+- When a result was lost, a second computation began from a checkpoint that had been computed once. The two agreed, and a wrong state was settled. Such a stage now stays at "once" until the organiser decides.
+- A restarted trainer took its own save past a lost result, and trained on alone while the sound replicas were stuck. It now waits, unless that step had no other member. This costs a restart the reading of the results since the checkpoint.
 
-The simulator found the first four, real processes the fifth, and reading the last.
+The simulator found the first four, real processes the fifth, reading the sixth, and the audit the last two.
