@@ -35,6 +35,11 @@ A second wrong guess: an equal share of that budget for each of several independ
 **Starting and scrubbing.** Thirty checkpoints of the real job are 470 GB. To read them all before the first report would keep a restarted archive away for many minutes, and stretch a round of scrubbing to half a day.
 So it reads the newest four states of each stage, goes to work, and reads the rest meanwhile, with no budget until it has. Each round of scrubbing takes one older checkpoint.
 
+At first it also traced its files in the ledger one by one, those that a rewind had set aside too. With 200 of them and round trips of 65 to 260 ms, each restart took 30 to 50 s, and an export missed the end of a run.
+Now one receipt for each stage disposes of all that was given up, and the others are traced 128 at a time.
+
+**First weights** that have given way are set aside only once a step has committed. Going by the advice alone, the archive threw its own away when an advice crossed its offer.
+
 **The archive's own floor.** A volunteer deletes by the conductor's floor. An archive that has failed to get the newer checkpoints would then delete the results that lead on from the ones it has.
 So it goes by the last two that it holds. On a full disk it gives those results up, since they may be what keeps a newer checkpoint out.
 
@@ -52,6 +57,16 @@ They come with the advice, and not by a request of their own, so the pure part n
 **Older folders** are not converted. A name without `own-` or `fetched-` is an older release's, and its records are read once to tell whether that had borne it out. An unsealed one is renamed when it is opened,
 or sealing it would make it pass for borne out. The folders in `internal/test/outside/testdata` were made by the three older builds. Each goes on in six ways: whole, from the volunteers alone,
 from one volunteer, from the archive alone, with a script, and from the backup.
+
+## Trials
+
+All on one busy machine, over loopback.
+
+| Trial | Result |
+| --- | --- |
+| 4,521 steps of two trainers, with a storing and with a computing archive; then a restart, `rewind --to 20` from beyond the ledger's receipts, a newcomer, and a restore of the backup of step 20 | 35 checkpoints stayed, and 19 to 31 results at each look. All weights were true. It showed that a file which is let go while it is being synced passed for a full disk. |
+| A PyTorch pipeline of `6bd6e28e`, killed at step 28, upgraded, backed up at step 71, and restored with new volunteers and a computing archive | The exports after 70 and 90 updates were within 1.2e-7 of one process's. |
+| `export` with no coordinator, from a folder of four checkpoints, the newest or the oldest | 0.03 to 0.04 s for a state of 1 kB, and 1.4 to 2.3 s in 60 MB of memory for one of 537 MB |
 
 ## What was given up
 

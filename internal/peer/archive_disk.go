@@ -2,6 +2,8 @@ package peer
 
 import (
 	"context"
+	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -60,6 +62,9 @@ func (f archivedFile) WriteAt(chunk []byte, offset int64) (int, error) {
 // Seal is called without the lock.
 func (f archivedFile) Seal() error {
 	err := f.File.Seal()
+	if errors.Is(err, os.ErrClosed) { // it has just been let go, which is no fault of the disk
+		return err
+	}
 	f.archivist.mu.Lock()
 	defer f.archivist.mu.Unlock()
 	return f.archivist.noteWrite(err)

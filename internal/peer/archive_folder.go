@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -18,15 +20,16 @@ import (
 // An archive goes to work once it has read so many of each stage's newest states. All of them may take an hour.
 const recentStates = 4
 
+// So many of an archive's files are traced in the ledger at once, as each takes a round trip.
+const tracedAtOnce = 128
+
 // restoreFolder takes up the files of an archive's earlier life. The older checkpoints follow in the background.
 func (a *archivist) restoreFolder(ctx context.Context) {
 	var older []*checkpointstore.File
 	for _, k := range kinds {
 		a.recall(ctx, a.store.TooOld(), k)
 		a.recall(ctx, a.store.Lost(), k)
-		files := a.storeOf(a.store, k).Files()
-		slices.SortStableFunc(files, func(a, b *checkpointstore.File) int { return cmp.Compare(b.Snapshot.Step, a.Snapshot.Step) })
-		for _, file := range files {
+		for _, file := range a.ofHistory(ctx, k) {
 			if k == ofStates && file.Snapshot.Step > 0 && a.hasRecent(file.Snapshot.Stage) {
 				older = append(older, file)
 			} else {
@@ -46,6 +49,38 @@ func (a *archivist) restoreFolder(ctx context.Context) {
 	})
 }
 
+// ofHistory opens the files of a kind, the newest first. It sets those of lost steps aside.
+func (a *archivist) ofHistory(ctx context.Context, k kind) (kept []*checkpointstore.File) {
+	files := a.storeOf(a.store, k).Files()
+	if k == ofDeposits { // which have no history yet
+		return files
+	}
+	slices.SortStableFunc(files, func(a, b *checkpointstore.File) int { return cmp.Compare(b.Snapshot.Step, a.Snapshot.Step) })
+	for i, err := range a.judgeAll(ctx, files, a.trace) {
+		if err == nil || errors.Is(err, history.ErrTooOld) { // older checkpoints and backups outlast the receipts
+			kept = append(kept, files[i])
+		} else if isOffHistory(err) { // or else the archive is stopping
+			a.setLostAside(k, files[i], err)
+		}
+	}
+	return kept
+}
+
+func (a *archivist) judgeAll(ctx context.Context, files []*checkpointstore.File, judge func(context.Context, *pb.Snapshot) error) []error {
+	verdicts := make([]error, len(files))
+	var judging errgroup.Group
+	judging.SetLimit(tracedAtOnce)
+	for i, file := range files {
+		judging.Go(func() error {
+			verdicts[i] = judge(ctx, file.Snapshot)
+			a.noteWork()
+			return nil
+		})
+	}
+	_ = judging.Wait() // none fails
+	return verdicts
+}
+
 func (a *archivist) hasRecent(stage uint32) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -58,37 +93,23 @@ func (a *archivist) noteWork() {
 	a.workDone++
 }
 
-// restoreFile takes up a file of an earlier life, or one that is doubted, if it is whole and of the ledger's history.
+// restoreFile takes up a file of the ledger's history, if it is whole or its fetch can go on.
 func (a *archivist) restoreFile(ctx context.Context, k kind, file *checkpointstore.File, doubted bool) {
 	a.examine(ctx, file, doubted, func(file *checkpointstore.File, contents checkpointstore.Contents) {
+		isResumed := !contents.Sealed && k == ofStates && file.Origin == checkpointstore.Fetched
 		switch {
 		case !contents.Sound && (contents.Sealed || doubted || (contents.Empty && k != ofDeposits)):
 			a.setDamagedAside(k, file)
-		case !contents.Sealed && k == ofStates && file.Origin == checkpointstore.Fetched:
-			a.restoreTraced(ctx, k, file, contents)
-		case !contents.Sound || (file.Seal() != nil && !contents.Sealed): // one that was sealed before stays, though the disk is full
+		case !isResumed && (!contents.Sound || (file.Seal() != nil && !contents.Sealed)): // one that was sealed before stays, though the disk is full
 			a.log.Info("removing a file that is half written", "path", file.Name())
 			file.Remove()
 		default:
-			a.restoreTraced(ctx, k, file, contents)
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.shelve(k, file, contents)
+			a.announce()
 		}
 	})
-}
-
-func (a *archivist) restoreTraced(ctx context.Context, k kind, file *checkpointstore.File, contents checkpointstore.Contents) {
-	var err error
-	if k != ofDeposits { // which have no history yet
-		err = a.trace(ctx, file.Snapshot)
-	}
-	switch {
-	case err == nil, errors.Is(err, history.ErrTooOld): // older checkpoints and backups outlast the receipts
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.shelve(k, file, contents)
-		a.announce()
-	case isOffHistory(err): // or else the archive is stopping
-		a.setLostAside(k, file, err)
-	}
 }
 
 // shelve needs the lock. A state that may be the run's, though no record says so, is left to the organiser.
@@ -119,33 +140,43 @@ func (a *archivist) setLostAside(k kind, file *checkpointstore.File, why error) 
 // recall takes back the files whose steps the ledger has again, as when a backup is restored after an earlier one, or
 // after a rollback. A restore may also have lost steps that an export would take for the newest.
 func (a *archivist) recall(ctx context.Context, from archivestore.Store, k kind) {
-	for _, file := range a.storeOf(from, k).Files() {
-		file.Close()
-		if err := a.judge(ctx, file.Snapshot); err == nil {
-			if path, err := file.SetAside(a.storeOf(a.store, k).Dir); err != nil {
+	files, last := a.storeOf(from, k).Files(), map[uint32]*pb.Receipt{}
+	for _, file := range files {
+		if file.Close(); last[file.Snapshot.Stage] == nil {
+			last[file.Snapshot.Stage] = a.lastReceipt(ctx, file.Snapshot.Stage)
+		}
+	}
+	judge := func(ctx context.Context, at *pb.Snapshot) error {
+		if at.Step == 0 {
+			return a.judgeFirst(ctx, at)
+		} else if r := last[at.Stage]; at.Step > r.Step || checkpoint.Rollbacks(r.Rollbacks).Undid(at.Step) {
+			return cmp.Or(ctx.Err(), history.ErrLost)
+		}
+		return a.trace(ctx, at)
+	}
+	for i, err := range a.judgeAll(ctx, files, judge) {
+		if err == nil {
+			if path, err := files[i].SetAside(a.storeOf(a.store, k).Dir); err != nil {
 				a.log.Warn("could not take back a file that the run can use again; check the disk", "path", path, "error", err)
 			}
 		} else if errors.Is(err, history.ErrLost) && from != a.store.Lost() {
-			a.setLostAside(k, file, err)
+			a.setLostAside(k, files[i], err)
 		}
-		a.noteWork()
 	}
 }
 
-// judge is trace, for first weights and for steps that were given up too.
-func (a *archivist) judge(ctx context.Context, at *pb.Snapshot) error {
-	if at.Step == 0 {
-		return a.judgeFirst(ctx, at)
-	}
-	if err := a.trace(ctx, at); err != nil {
-		return err
-	}
-	// Without an answer it errs towards no, as the conductor's first advice then has the file set aside again.
+// lastReceipt waits for the ledger. It is empty if the stage has decided no step, or ctx ends.
+func (a *archivist) lastReceipt(ctx context.Context, stage uint32) *pb.Receipt {
 	c := &call{Peer: a.Peer, ctx: ctx, began: time.Now()}
-	if last, _ := c.askLedger(&pb.OutcomeRequest{Stage: at.Stage, Exact: true, Last: true}); checkpoint.Rollbacks(last.GetRollbacks()).Undid(at.Step) {
-		return history.ErrLost
+	for ; ctx.Err() == nil; sleep(ctx, retryAfter) {
+		last, err := c.askLedger(&pb.OutcomeRequest{Stage: stage, Exact: true, Last: true})
+		if err == nil {
+			return last
+		} else if errors.Is(asHistoryError(err), history.ErrLost) {
+			break
+		}
 	}
-	return nil
+	return &pb.Receipt{}
 }
 
 // judgeFirst waits for the ledger, which alone can say whose first weights count.

@@ -181,7 +181,11 @@ func (s *Stage) follow(keepAfter uint64) {
 func (a *Archive) Keeps(item *shelf.Item) bool { return !a.spare[item] }
 
 // replaceFirst sets first weights aside that have given way. A restore may bring them back.
+// It waits for a committed step: until then the advice may be older than an offer of the archive's own.
 func (a *Archive) replaceFirst(s *Stage) {
+	if len(s.Shelf.Results()) == 0 {
+		return
+	}
 	for _, named := range s.advice.Advice.Checkpoints {
 		for _, item := range s.states() {
 			if first := named.Source.GetSnapshot(); first.GetStep() == 0 && item.Step == 0 && !checkpoint.Same(item.Snapshot, first) {

@@ -337,6 +337,16 @@ func TestAnOlderReleasesFilesStayUntilTheLedgerNamesNewerOnes(t *testing.T) {
 	r.wantStates(2, 5, 6)
 }
 
+func TestAdviceThatIsOlderThanTheArchivesOfferCostsItNotItsFirstWeights(t *testing.T) {
+	r := newRig(t, 1)
+	theirs, _, _, _ := filled(0, 0, 2)
+	r.advice[0].Advice.Checkpoints = []*pb.Named{{Source: &pb.Source{Snapshot: theirs}}}
+	s := r.Stage(0).Shelf
+	s.Add(s.Hold(filled(0, 0, 1)), nil)
+	r.tick()
+	r.wantStates(0)
+}
+
 func TestFirstWeightsStayUntilTheLedgerNamesOthers(t *testing.T) {
 	r := newRig(t, 1)
 	r.budget = 0

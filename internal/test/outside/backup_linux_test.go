@@ -281,6 +281,7 @@ func TestTheLastBackupStillWorksAfterAnEarlierOneHasBeenRestored(t *testing.T) {
 	ben := s.enlist("ben", 2)
 	ben.lie = 666 // so the first weights are others
 	s.follow(ben)
+	s.wantCommit(ben.volunteer)
 	testkit.Eventually(t, "the first weights set aside", func() bool { return s.archived("set-aside/lost/checkpoints/stage-0-step-0") != nil })
 	killAll(ben.process, archive)
 
