@@ -25,7 +25,7 @@ It would cost every unlike machine a second update in each step, and room for a 
 ## With checkpoints
 
 Since [checkpoints](130-checkpoints-that-the-ledger-names.md), each tensor is [compared](134-agreement.md) before anybody copies a state, which is much finer than a sketch. The rule for exact replicas went with the old design, and came back
-in package `alarm`, as its test had been the stricter. The leader now counts the commits in which each key had the winning sketch, so no peer can claim to be exact. A new leader counts anew,
+in package `alarm`, as its test had been the stricter. The leader now counts the commits in which each key had the winning sketch, since its last load. (Without that last part, the simulator refused a sound replica whose like had reloaded a checkpoint of an unlike machine a step sooner.) A new leader counts anew,
 and for those 16 steps such a replica only reloads after the next checkpoint (`TestACheckpointsSketchHasAReplicaReloadOnce`).
 
 ## A second check

@@ -762,7 +762,9 @@ type Standing struct {
 	Sketch    *Sketch  `protobuf:"bytes,306,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	Objection *Verdict `protobuf:"bytes,307,opt,name=objection,proto3" json:"objection,omitempty"`
 	// As a custodian, it cannot get the newest checkpoint or a result since. Its trainer may have passed those.
-	Lacking       bool `protobuf:"varint,308,opt,name=lacking,proto3" json:"lacking,omitempty"`
+	Lacking bool `protobuf:"varint,308,opt,name=lacking,proto3" json:"lacking,omitempty"`
+	// The last step that its stage had decided when its trainer was last given a state. That may be rounded otherwise than its own was.
+	LoadedIn      uint64 `protobuf:"varint,320,opt,name=loaded_in,json=loadedIn,proto3" json:"loaded_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +951,13 @@ func (x *Standing) GetLacking() bool {
 		return x.Lacking
 	}
 	return false
+}
+
+func (x *Standing) GetLoadedIn() uint64 {
+	if x != nil {
+		return x.LoadedIn
+	}
+	return 0
 }
 
 // A Source is a snapshot, and some of the peers that hold it.
@@ -1343,7 +1352,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x125\n" +
 	"\x05basis\x18\x04 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12\x10\n" +
-	"\x03own\x18\x05 \x01(\bR\x03own\"\xbf\x06\n" +
+	"\x03own\x18\x05 \x01(\bR\x03own\"\xdd\x06\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1368,7 +1377,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04full\x18\xb1\x02 \x01(\bR\x04full\x12.\n" +
 	"\x06sketch\x18\xb2\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x125\n" +
 	"\tobjection\x18\xb3\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\x12\x19\n" +
-	"\alacking\x18\xb4\x02 \x01(\bR\alacking\"\xdd\x01\n" +
+	"\alacking\x18\xb4\x02 \x01(\bR\alacking\x12\x1c\n" +
+	"\tloaded_in\x18\xc0\x02 \x01(\x04R\bloadedIn\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +

@@ -24,6 +24,13 @@ func (b *Ballot) Following(receipt *pb.Receipt) Ballot {
 	return next
 }
 
+// Reloaded says that a key's trainer was given a state so many steps ago. It has been equal to others for no longer.
+func (b *Ballot) Reloaded(id uint64, stepsAgo uint64) {
+	if uint64(b.equalFor[id]) > stepsAgo {
+		b.equalFor[id], b.counted = int(stepsAgo), false
+	}
+}
+
 // withoutMishaps takes those out of a camp that were exact, and are now unlike most others that were.
 // It is nil if that leaves nobody.
 func (b *Ballot) withoutMishaps(camp *pb.Camp) *pb.Camp {
@@ -35,6 +42,9 @@ func (b *Ballot) withoutMishaps(camp *pb.Camp) *pb.Camp {
 		}
 	}
 	usual := commonest(exact)
+	if usual == nil { // one that has come later, and rounds as they do, may tell
+		usual = commonest(b.equalToAny(camp, exact))
+	}
 	sound := slices.DeleteFunc(slices.Clone(camp.Voters), func(v *pb.Volunteer) bool {
 		return isExact(v) && (usual == nil || !drift.Between(b.Of(v.Id), usual).None())
 	})
@@ -47,6 +57,15 @@ func (b *Ballot) withoutMishaps(camp *pb.Camp) *pb.Camp {
 		usual = b.Of(sound[0].Id)
 	}
 	return &pb.Camp{Sketch: usual, Voters: sound}
+}
+
+func (b *Ballot) equalToAny(camp *pb.Camp, sketches []*pb.Sketch) (equal []*pb.Sketch) {
+	for _, v := range camp.Voters {
+		if slices.ContainsFunc(sketches, func(s *pb.Sketch) bool { return drift.Between(s, b.Of(v.Id)).None() }) {
+			equal = append(equal, b.Of(v.Id))
+		}
+	}
+	return equal
 }
 
 // commonest returns the sketch that more than half are equal to, or nil. It is Boyer and Moore's vote.

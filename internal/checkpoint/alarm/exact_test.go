@@ -20,6 +20,8 @@ func TestAmongReplicasThatWereExactTheSmallestMishapIsRefused(t *testing.T) {
 		"of three":              {[]float32{1.00001, 1, 1}, 3, ExactAfter, 0, []uint64{1, 2}, false},
 		"of two":                {[]float32{1.00001, 1}, 2, ExactAfter, 0, nil, true},
 		"of two, beside others": {[]float32{1.00001, 1, 1.00002, 1.00003}, 2, ExactAfter, 0, []uint64{2, 3}, false},
+		"of two, and a new one": {[]float32{1.00001, 1, 1}, 2, ExactAfter, 0, []uint64{1, 2}, false},
+		"one has reloaded":      {[]float32{1, 1, 1.00001}, 3, ExactAfter, 0, []uint64{0, 1, 2}, false},
 		"an unlike one comes":   {[]float32{1, 1, 1.00001}, 2, ExactAfter, 0, []uint64{0, 1, 2}, false},
 		"a third is to come":    {[]float32{1.00001, 1}, 3, ExactAfter, 1, nil, false},
 		"too soon to tell":      {[]float32{1.00001, 1}, 2, ExactAfter - 1, 0, []uint64{0, 1}, false},
@@ -33,6 +35,9 @@ func TestAmongReplicasThatWereExactTheSmallestMishapIsRefused(t *testing.T) {
 		}
 		for id, weight := range c.weights {
 			ballot.Vote(uint64(id), "", at(weight), true)
+		}
+		if name == "one has reloaded" {
+			ballot.Reloaded(2, 1)
 		}
 		tally := ballot.Count(Others{ToCome: c.toCome})
 		var counted []uint64

@@ -147,7 +147,7 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 	standing := &pb.Standing{
 		Trainer: r.position(), Stuck: !j.stuckSince.IsZero() || o.lost, MovedAfter: r.movedAfter, AgeMs: uint64(now.Sub(r.bornAt).Milliseconds()),
 		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.IsParting(), KnowsArchive: r.knowsArchive,
-		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(),
+		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(), LoadedIn: r.lineage.excusedUpTo,
 		Verdict: r.duty.verdict, Objection: r.duty.objection,
 	}
 	if r.isArchive && standing.Trainer == r.trainer.At { // in a replay it is of an earlier step than the one that is reported

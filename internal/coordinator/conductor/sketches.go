@@ -19,6 +19,7 @@ import (
 func (v *volunteer) testify(report *pb.Report) {
 	if seat := v.seat; seat != nil && !seat.stage.decided && report.Step == seat.stage.step && int(report.Stage) == seat.stage.index {
 		seat.stage.ballot.Vote(v.id, v.name, report.HandIn.GetSketch(), false)
+		seat.stage.ballot.Reloaded(v.id, report.Step-min(report.Step, report.Standing.GetLoadedIn()))
 	}
 }
 
