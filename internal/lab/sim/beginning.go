@@ -139,6 +139,9 @@ func (j *judge) checkFirstCopies(p *peer, first *pb.Snapshot) {
 	s, data := p.member.Schedule(), model{weights: j.w.offered[string(first.Digest)]}.dump(j.w.stateBytes)
 	members := s.CountMembers()
 	copies := len(slices.DeleteFunc(slices.Clone(j.synced), func(c copyOnDisk) bool { return !j.rotted[c.file] && !bytes.Equal(c.synced, data) }))
+	if j.w.forger != nil { // it may pass for one
+		copies++
+	}
 	if copies < min(copiesOnDisk, members) {
 		j.violate(stateKept, "%s fixes first weights that are on %d disks, in a stage of %d members", p.name, copies, members)
 	}

@@ -321,7 +321,7 @@ func (j *judge) storedCheckpoint(c *pb.Checkpoint, decidedAt time.Duration) {
 			}
 			earlier.replaced = earlier.replaced || earlier.step == c.Step
 		}
-		j.named[f.Stage] = append(j.named[f.Stage], &named{Checkpoint_File: f, step: c.Step, settled: c.Settled, isLone: isLone, decidedAt: decidedAt, data: author.data})
+		j.named[f.Stage] = append(j.named[f.Stage], &named{Checkpoint_File: f, step: c.Step, settled: c.Settled, isLone: isLone, decidedAt: decidedAt, storedAt: j.w.now, data: author.data})
 		slices.SortStableFunc(j.named[f.Stage], func(a, b *named) int { return cmp.Compare(a.step, b.step) })
 		j.highestFloor[f.Stage] = max(j.highestFloor[f.Stage], j.floor(f.Stage))
 		j.w.tally.Bases[f.Basis]++

@@ -124,7 +124,7 @@ func (j *judge) checkNeeded(removed *file) {
 		}
 		needed := j.pieces(stage, floor)
 		i := slices.IndexFunc(needed, func(p piece) bool { return p.isIn(removed, removed.synced) })
-		if i < 0 || (needed[i].isState && removed.machine.peer.adviceSentAt < j.namedAt(removed.snapshot)) {
+		if i < 0 || (needed[i].isState && !j.knowsOf(removed)) {
 			continue
 		}
 		disks := j.disksWith(func(c copyOnDisk) bool {
@@ -140,12 +140,17 @@ func (j *judge) checkNeeded(removed *file) {
 	}
 }
 
-// namedAt is when a conductor decided to name a state. From then on its advice has that file.
-func (j *judge) namedAt(s *pb.Snapshot) (at time.Duration) {
-	for _, n := range j.namesOf(s) {
-		at = max(at, n.decidedAt)
-	}
-	return at
+// knowsOf reports whether a peer has been advised since a state of its disk was named. A custodian is from the moment
+// that the conductor has decided on it. Any other peer's copy was not counted on, and it hears only once the ledger has answered.
+func (j *judge) knowsOf(f *file) bool {
+	const answerTakes = 3 * time.Second // at most
+	p := f.machine.peer
+	return !slices.ContainsFunc(j.namesOf(f.snapshot), func(n *named) bool {
+		if p.archivist != nil || p.advice.GetCustodian() {
+			return p.adviceSentAt < n.decidedAt
+		}
+		return p.adviceSentAt < n.storedAt+answerTakes
+	})
 }
 
 // leadsTo reports whether some files have a settled checkpoint, or first weights that anyone can make, and every

@@ -114,12 +114,12 @@ func (w *world) lineOf(stage uint32) []uint32 {
 // A named is one stage's file in a record of the ledger.
 type named struct {
 	*pb.Checkpoint_File
-	step      uint64
-	settled   bool
-	isLone    bool // some file of its record rests on one machine
-	replaced  bool
-	decidedAt time.Duration
-	data      []byte
+	step                uint64
+	settled             bool
+	isLone              bool // some file of its record rests on one machine
+	replaced            bool
+	decidedAt, storedAt time.Duration
+	data                []byte
 }
 
 func (n *named) model() model {
