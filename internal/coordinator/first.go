@@ -36,7 +36,7 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 	if err != nil {
 		return nil, err
 	}
-	if offer := request.Offer; offer != nil && (offer.Stage != request.Stage || offer.Step != 0) {
+	if offer := request.Offer; offer != nil && (offer.Stage != request.Stage || offer.Step != 0 || offer.ResultBits != 0) {
 		return nil, status.Error(codes.InvalidArgument, "first weights are the state of their own stage at step 0")
 	}
 	if leader, self := c.ledger.Leader(); request.Lost != nil && leader != "" && !self && !from.relayed {

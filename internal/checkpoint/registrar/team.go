@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -51,7 +52,8 @@ func (f fault) weight() int { return f.news<<16 + f.count }
 func (s *stage) saveOf(p *Peer, step uint64) (found *pb.Save) {
 	for _, save := range p.Saves {
 		at, receipt := save.Snapshot, s.receipts[step]
-		fits := at != nil && at.Stage == s.index && at.Step == step && (receipt == nil || at.History == receipt.History)
+		// Bits would change the digest, and a record has none.
+		fits := at != nil && at.Stage == s.index && at.Step == step && at.ResultBits == 0 && (receipt == nil || at.History == receipt.History)
 		if fits && (found == nil || checkpoint.Same(at, p.Verdict.GetCompared())) {
 			found = save
 		}
@@ -154,14 +156,19 @@ func weighty(receipt *pb.Receipt) map[uint64]bool {
 	return weighs
 }
 
-// hasCompany reports whether a member of the step other than this one is there, or lately was.
+// hasCompany reports whether a member of the step other than this one is there, or lately was. Of a step without members, as a
+// rollback is, any replica is one.
 func (s *stage) hasCompany(now time.Time, id uint64) bool {
-	return slices.ContainsFunc(s.receipts[s.step].GetMembers(), func(m *pb.Receipt_Member) bool {
-		at, isHeard := s.ableAt[m.Id]
+	members := slices.Collect(maps.Keys(weighty(s.receipts[s.step])))
+	if len(members) == 0 {
+		members = slices.Collect(maps.Keys(s.ableAt))
+	}
+	return slices.ContainsFunc(members, func(other uint64) bool {
+		at, isHeard := s.ableAt[other]
 		if !isHeard {
 			at = s.bornAt
 		}
-		return m.Id != id && !s.faults[m.Id].unsaved && now.Sub(at) < goneAfter
+		return other != id && !s.faults[other].unsaved && now.Sub(at) < goneAfter
 	})
 }
 

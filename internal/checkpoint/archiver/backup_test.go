@@ -1,0 +1,39 @@
+package archiver_test
+
+import (
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func TestTheWayToABackupOfALoneMembersStepBeginsWithASettledCheckpoint(t *testing.T) {
+	r := newRig(t, 1)
+	r.advice[0].BackedUp = &pb.Span{FromStep: 4, ToStep: 5}
+	r.name(2, true)
+	r.name(4, false)
+	r.nameEach(6, 10, 2)
+	r.wantResults(3, 4, 5, 9, 10)
+}
+
+func TestAnArchiveSaysIfDamageHasCostItABackupsState(t *testing.T) {
+	for step, lacks := range map[uint64]bool{2: true, 4: false} {
+		r := newRig(t, 1)
+		r.advice[0].BackedUp = &pb.Span{FromStep: 2, ToStep: 3}
+		r.nameEach(2, 4, 2)
+		lost, trouble := r.Stage(0).Shelf.States()[step/2-1], &pb.DiskTrouble{}
+		r.Stage(0).Shelf.Drop(lost)
+		if r.Assess(trouble, []*pb.Snapshot{lost.Snapshot}, nil); trouble.LacksBackup != lacks {
+			t.Errorf("without the state of step %d it reports %v", step, trouble)
+		}
+	}
+}
+
+func TestAnArchiveClaimsNoStepWhoseResultIsNotSynced(t *testing.T) {
+	r := newRig(t, 1)
+	r.name(1, true)
+	r.commit(3)
+	r.Stage(0).Shelf.Results()[2].Result().OnDisk = false
+	if spans := r.Report(r.now).Stages[0].Spans; len(spans) != 1 || spans[0].ToStep != 2 {
+		t.Errorf("it reports %v", spans)
+	}
+}
