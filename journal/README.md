@@ -118,6 +118,7 @@ The bugs have [a list of their own](bugs.md).
 - [The judge: how a run is checked and scored](05-the-judge.md)
 - [The simulator](07-the-simulator.md)
 - [Where the suite's time went](110-the-suites-time.md)
+- [The tests that checkpoints retired](135-retired-tests.md)
 - [An exhaustive search of the commit core](46-the-search.md)
 - [Simulating the pipeline and the state](27-simulating-training.md)
 - [The audit: a second opinion on the judge, and on the promises](09-the-audit.md)

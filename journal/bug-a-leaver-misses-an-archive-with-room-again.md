@@ -10,6 +10,6 @@
 
 **Fix.** A peer whose state is needed waits 12 s for such an archive, and then as usual if the error has ended.
 
-**Test.** `TestALeaverWaitsUntilAnArchivesFailedWriteWouldBeOver`.
+**Test.** `TestTheLastHolderStaysForAnArchiveThatHasJustBeenFull`. Since [checkpoints](135-retired-tests.md), the wait is the usual minute.
 
 **Cost.** Such a peer leaves 12 s later if the disk stays full. If the archive has taken its state before the error ends, it still warns.
