@@ -356,7 +356,9 @@ type Shift struct {
 	Heeds     uint64      `protobuf:"fixed64,200,opt,name=heeds,proto3" json:"heeds,omitempty"`
 	Sightings []*Sighting `protobuf:"bytes,210,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	// Its trainer has measured an input that it was to refuse.
-	Refused       bool `protobuf:"varint,211,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused bool `protobuf:"varint,211,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The X25519 public key of this life, for sealing what crosses a relay.
+	SealKey       []byte `protobuf:"bytes,230,opt,name=seal_key,json=sealKey,proto3" json:"seal_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +552,13 @@ func (x *Shift) GetRefused() bool {
 		return x.Refused
 	}
 	return false
+}
+
+func (x *Shift) GetSealKey() []byte {
+	if x != nil {
+		return x.SealKey
+	}
+	return nil
 }
 
 // A Load is what a sender needs to know to choose among peers.
@@ -815,7 +824,9 @@ type Course_Neighbour struct {
 	// Empty if the hop has to do the dialling.
 	HopAddress string `protobuf:"bytes,3,opt,name=hop_address,json=hopAddress,proto3" json:"hop_address,omitempty"`
 	// With a relay: the most that may be on its way to the neighbour.
-	WindowBytes   uint32 `protobuf:"varint,4,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	WindowBytes uint32 `protobuf:"varint,4,opt,name=window_bytes,json=windowBytes,proto3" json:"window_bytes,omitempty"`
+	// With a relay: that of the neighbour's last Shift.
+	SealKey       []byte `protobuf:"bytes,230,opt,name=seal_key,json=sealKey,proto3" json:"seal_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +887,13 @@ func (x *Course_Neighbour) GetWindowBytes() uint32 {
 		return x.WindowBytes
 	}
 	return 0
+}
+
+func (x *Course_Neighbour) GetSealKey() []byte {
+	if x != nil {
+		return x.SealKey
+	}
+	return nil
 }
 
 // The microbatches [from, to).
@@ -993,7 +1011,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
-	"\x04ring\x18\x05 \x01(\bR\x04ring\"\xe9\x06\n" +
+	"\x04ring\x18\x05 \x01(\bR\x04ring\"\x86\a\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1015,20 +1033,21 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\bsketched\x18\x11 \x01(\bR\bsketched\x127\n" +
 	"\x05lives\x18\xc8\x01 \x03(\v2 .swarmweave.v1.Course.LivesEntryR\x05lives\x12\"\n" +
 	"\fmost_forward\x18\xd2\x01 \x01(\x02R\vmostForward\x12$\n" +
-	"\rmost_backward\x18\xd3\x01 \x01(\x02R\fmostBackward\x1aq\n" +
+	"\rmost_backward\x18\xd3\x01 \x01(\x02R\fmostBackward\x1a\x8d\x01\n" +
 	"\tNeighbour\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\x06R\x03hop\x12\x1f\n" +
 	"\vhop_address\x18\x03 \x01(\tR\n" +
 	"hopAddress\x12!\n" +
-	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x1a*\n" +
+	"\fwindow_bytes\x18\x04 \x01(\rR\vwindowBytes\x12\x1a\n" +
+	"\bseal_key\x18\xe6\x01 \x01(\fR\asealKey\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x1a8\n" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf5\x05\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x91\x06\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1053,7 +1072,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\tremembers\x18\x14 \x01(\bR\tremembers\x12\x15\n" +
 	"\x05heeds\x18\xc8\x01 \x01(\x06R\x05heeds\x126\n" +
 	"\tsightings\x18\xd2\x01 \x03(\v2\x17.swarmweave.v1.SightingR\tsightings\x12\x19\n" +
-	"\arefused\x18\xd3\x01 \x01(\bR\arefused\x1a<\n" +
+	"\arefused\x18\xd3\x01 \x01(\bR\arefused\x12\x1a\n" +
+	"\bseal_key\x18\xe6\x01 \x01(\fR\asealKey\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +

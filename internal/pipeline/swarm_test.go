@@ -51,6 +51,7 @@ type peer struct {
 	trainerAt          time.Time // it has no trainer before this
 	lie                func(*pb.Shift)
 	garble             func(note []byte) []byte
+	meddle             func(wire.Frame) []wire.Frame // what it makes of a frame that it relays
 
 	station     *station.Station
 	dead        bool
@@ -215,7 +216,13 @@ func (s *swarm) settle(p *peer) {
 	for {
 		write, wake := p.station.Next(s.now, func(uint64) bool { return true })
 		for _, f := range write.Frames {
-			s.carry(p, write.Hop, f)
+			frames := []wire.Frame{f}
+			if p.meddle != nil && f.From != p.id {
+				frames = p.meddle(f)
+			}
+			for _, f := range frames {
+				s.carry(p, write.Hop, f)
+			}
 		}
 		if !wake.IsZero() && !wake.Equal(p.wakeAt) {
 			p.wakeAt = wake

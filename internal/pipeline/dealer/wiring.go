@@ -1,6 +1,7 @@
 package dealer
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -143,7 +144,9 @@ func (w *wiring) isStale(nodes [][]node) bool {
 // mend gives new neighbours to the peers that have too few left, and relays to the edges that need one.
 // It returns the peers that it has changed anything for.
 func (w *wiring) mend(nodes [][]node) (changed []uint64) {
+	was := w.known
 	w.known = index(nodes)
+	changed = w.rekeyed(nodes, was)
 	for stage := range w.boundaries {
 		left, right := working(nodes[stage]), working(nodes[(stage+1)%len(nodes)])
 		own := min(stage+2, len(nodes))
@@ -169,6 +172,23 @@ func (w *wiring) mend(nodes [][]node) (changed []uint64) {
 		}
 	}
 	return changed
+}
+
+// rekeyed returns the peers that have a relayed neighbour whose key for sealing is new.
+func (w *wiring) rekeyed(nodes [][]node, was map[uint64]node) (peers []uint64) {
+	for _, stage := range nodes {
+		for _, n := range stage {
+			if bytes.Equal(n.Shift.GetSealKey(), was[n.ID].Shift.GetSealKey()) {
+				continue
+			}
+			for _, e := range slices.Concat(w.before[n.ID], w.after[n.ID]) {
+				if e.relay != 0 {
+					peers = append(peers, e.otherEnd(n.ID))
+				}
+			}
+		}
+	}
+	return peers
 }
 
 // recruits chooses the neighbours that a peer lacks: ones that need no relay, and of those the faster more often.
@@ -256,12 +276,12 @@ func (w *wiring) neighbours(id uint64) (before, after []*pb.Course_Neighbour) {
 	list := func(edges []*edge) (neighbours []*pb.Course_Neighbour) {
 		for _, e := range edges {
 			other, there := w.known[e.otherEnd(id)]
-			hop, windowBytes := other, uint32(0)
+			hop, way := other, &pb.Course_Neighbour{Id: other.ID}
 			if !canMeet(w.known[id], other) {
-				hop, windowBytes = w.known[e.relay], w.windowBytes(e.relay)
+				hop, way.WindowBytes, way.SealKey = w.known[e.relay], w.windowBytes(e.relay), other.Shift.GetSealKey()
 			}
-			if there && hop.ID != 0 {
-				neighbours = append(neighbours, &pb.Course_Neighbour{Id: other.ID, Hop: hop.ID, HopAddress: hop.Address, WindowBytes: windowBytes})
+			if way.Hop, way.HopAddress = hop.ID, hop.Address; there && hop.ID != 0 {
+				neighbours = append(neighbours, way)
 			}
 		}
 		return neighbours

@@ -13,7 +13,7 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 	if s.course == nil && s.desk.computeS(now) == 0 && !s.desk.idle {
 		return nil
 	}
-	shift := &pb.Shift{Idle: s.desk.idle, ComputeS: float32(s.desk.steadyS)}
+	shift := &pb.Shift{Idle: s.desk.idle, ComputeS: float32(s.desk.steadyS), SealKey: s.sealKey.PublicKey().Bytes()}
 	if s.course != nil {
 		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
 		shift.Early, shift.Link, shift.Sketch = s.early, float32(s.access.link()), s.sketch

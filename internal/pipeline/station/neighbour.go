@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type neighbour struct {
 	after      bool // it is in the next stage
 	// windowBytes is the most that may be on its way to it through a relay.
 	windowBytes int
+	seal        seal // it has one if it is relayed
 
 	heardAt   time.Time
 	load      *pb.Load
@@ -112,9 +114,12 @@ func (s *Station) neighbour(id uint64, after bool) *neighbour {
 // addNeighbours has no opposite within a step, since gradients must go back the way they came.
 func (s *Station) addNeighbours(now time.Time, neighbours []*pb.Course_Neighbour, after bool) {
 	for _, given := range neighbours {
-		n := s.neighbour(given.Id, after)
-		if n == nil {
-			n = &neighbour{id: given.Id, after: after, heardAt: now, urgent: true}
+		known := s.neighbour(given.Id, after)
+		n := cmp.Or(known, &neighbour{id: given.Id, after: after, heardAt: now, urgent: true})
+		if given.Hop != given.Id && !n.seal.agree(s.sealKey, given.SealKey) {
+			continue // a later course has the key, once the neighbour has reported it
+		}
+		if known == nil {
 			s.neighbours = append(s.neighbours, n)
 		}
 		n.hop, n.hopAddress, n.windowBytes = given.Hop, given.HopAddress, max(int(given.WindowBytes), leastWindowBytes)

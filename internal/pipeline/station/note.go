@@ -45,7 +45,7 @@ func (s *Station) writeNote(now time.Time, n *neighbour, load *pb.Load) {
 		f.Chunk = goesForward
 	}
 	f.Payload, _ = proto.Marshal(s.noteFor(n)) // it has no strings, so it cannot fail
-	s.letters = append(s.letters, Letter{n.hop, f})
+	s.letters = append(s.letters, Letter{n.hop, n.wrap(f)})
 }
 
 func (s *Station) isNoteDue(now time.Time, n *neighbour, load *pb.Load) bool {

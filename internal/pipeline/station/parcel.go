@@ -134,8 +134,9 @@ func (s *Station) pack(now time.Time, m *microbatch, n *neighbour, rate float64)
 	}
 	for ; !m.isAllSent() && !w.isFull(rate) && !n.isWindowFull(); p.sent++ {
 		f.Chunk, f.Payload = uint32(p.sent), m.data[p.sent*chunkBytes:min(len(m.data), (p.sent+1)*chunkBytes)]
-		w.add(f)
-		n.noteSent(wireBytes(f))
+		wrapped := n.wrap(f)
+		w.add(wrapped)
+		n.noteSent(wireBytes(wrapped))
 	}
 	p.sentAt, p.exposed = now, p.exposed || m.isAllSent()
 	n.readyAt = w.charge(now, n.readyAt, rate)

@@ -4,6 +4,7 @@ package station
 
 import (
 	"cmp"
+	"crypto/ecdh"
 	"maps"
 	"slices"
 	"time"
@@ -26,6 +27,7 @@ type Letter struct {
 // A Station is one peer through all its steps. It is not safe for concurrent use.
 type Station struct {
 	id, life  uint64
+	sealKey   *ecdh.PrivateKey
 	showings  uint64
 	firstStep uint64 // of this life's first course
 	access    access
@@ -65,7 +67,7 @@ type shift struct {
 
 // New returns a station that has heard nothing yet. Life tells this start of the peer from any other.
 func New(id, life uint64) *Station {
-	s := &Station{id: id, life: life, uplink: uplink{queueOf: map[[2]uint64]*queue{}, heldFor: map[uint64]int{}}}
+	s := &Station{id: id, life: life, sealKey: newSealKey(), uplink: uplink{queueOf: map[[2]uint64]*queue{}, heldFor: map[uint64]int{}}}
 	s.HoldWithin(budget.New(budget.DefaultBytes))
 	s.Measure(&pb.Estimate{Up: firstGuess, Down: firstGuess})
 	s.Limit(0, 0)
@@ -187,7 +189,7 @@ func (s *Station) Receive(now time.Time, hop uint64, f wire.Frame) (news bool) {
 		return true
 	}
 	switch n := s.neighbour(f.From, f.Kind == wire.Gradient || (f.Kind == wire.Note && f.Chunk != goesForward)); {
-	case n == nil || (hop != n.id && hop != n.hop):
+	case n == nil || !n.unwrap(hop, &f):
 	case f.Kind == wire.Note:
 		s.readNote(now, n, f.Payload)
 	case n.life != 0 && f.Name == s.life^n.life:

@@ -52,6 +52,7 @@ var rules = map[protoreflect.FullName]rule{
 	"Dataset.name":                {longest: 200},
 	"Dataset.description":         {longest: 200},
 	"Progress.digest":             {longest: sha256.Size},
+	"Shift.seal_key":              {longest: 32},
 	"Hello.schedule":              {sealed: true},
 	"Schedule.moved_chunks":       {longest: unbounded},
 	"Filler.bytes":                {longest: unbounded},
