@@ -610,7 +610,9 @@ type Schedule struct {
 	// The set of chunks that have changed hands in this attempt.
 	MovedChunks []byte `protobuf:"bytes,42,opt,name=moved_chunks,json=movedChunks,proto3" json:"moved_chunks,omitempty"`
 	// Only in a large stage.
-	Excerpt       *Schedule_Excerpt `protobuf:"bytes,43,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
+	Excerpt *Schedule_Excerpt `protobuf:"bytes,43,opt,name=excerpt,proto3" json:"excerpt,omitempty"`
+	// How many of the plan's seats are of peers that are there only to aggregate.
+	Aggregators   uint32 `protobuf:"varint,230,opt,name=aggregators,proto3" json:"aggregators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +771,13 @@ func (x *Schedule) GetExcerpt() *Schedule_Excerpt {
 		return x.Excerpt
 	}
 	return nil
+}
+
+func (x *Schedule) GetAggregators() uint32 {
+	if x != nil {
+		return x.Aggregators
+	}
+	return 0
 }
 
 // An Estimate is what is believed of a peer's links, in bytes a second. The peer keeps it for the next conductor.
@@ -3040,7 +3049,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aceiling\x18\xd2\x01 \x01(\x01R\aceiling\x12,\n" +
 	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x18\n" +
 	"\aattends\x18\n" +
-	" \x01(\bR\aattends\"\xba\a\n" +
+	" \x01(\bR\aattends\"\xdd\a\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3061,7 +3070,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x19\n" +
 	"\aguarded\x18\xd2\x01 \x01(\bR\aguarded\x12!\n" +
 	"\fmoved_chunks\x18* \x01(\fR\vmovedChunks\x129\n" +
-	"\aexcerpt\x18+ \x01(\v2\x1f.swarmweave.v1.Schedule.ExcerptR\aexcerpt\x1ap\n" +
+	"\aexcerpt\x18+ \x01(\v2\x1f.swarmweave.v1.Schedule.ExcerptR\aexcerpt\x12!\n" +
+	"\vaggregators\x18\xe6\x01 \x01(\rR\vaggregators\x1ap\n" +
 	"\aExcerpt\x12\x16\n" +
 	"\x06places\x18\x01 \x03(\rR\x06places\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x125\n" +

@@ -29,7 +29,7 @@ func (p *Peer) status() *trainer.Status {
 		return status
 	}
 	status.Joined, status.Ready = true, p.pace.GetReady() && p.pace.Serial == s.Serial
-	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), s.Placed(), s.Step, s.Values
+	status.Plan, status.Stage, status.StagePeers, status.Step, status.Values = s.Plan, int(s.Stage), s.Placed()-int(s.Aggregators), s.Step, s.Values
 	status.Paused, status.Stopped = s.RunState == pb.Controls_STATE_PAUSED, s.RunState == pb.Controls_STATE_STOPPED
 	status.Alignment = s.Layout.Alignment()
 	mine, _ := s.Seat(p.credentials.ID)

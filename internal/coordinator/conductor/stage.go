@@ -352,6 +352,9 @@ func (s *stage) announce(now time.Time) {
 	for _, seat := range s.peers {
 		seat.progress = nil
 		s.schedule.Seats = append(s.schedule.Seats, seat.message())
+		if !seat.guest && seat.onlyAggregates() {
+			s.schedule.Aggregators++
+		}
 	}
 	s.excerptSchedule()
 }

@@ -185,7 +185,7 @@ func Volunteer(to io.Writer, s trainer.Status) error {
 	t.row("Peer", fmt.Sprintf("%s (%s)", s.Name, s.ID))
 	t.row("Now", activity(s))
 	if s.Joined {
-		t.row("Stage", fmt.Sprintf("%d, one of its %d peers under plan %d", s.Stage, s.StagePeers, s.Plan))
+		t.row("Stage", fmt.Sprintf("%d, which has %d peers to train it under plan %d", s.Stage, s.StagePeers, s.Plan))
 		t.row("Step", s.Step)
 		t.row("Given", fmt.Sprintf("%d steps and %.0f samples since it started", s.CountedSteps, s.CountedWeight))
 		t.row("Share", percent(s.Share))

@@ -93,6 +93,9 @@ func TestNoStepWaitsForAPeerWithNoTrainerAndItOwns(t *testing.T) {
 	if receipt := s.wantCommit(ada); receipt.Slices[0].Owner != server.id {
 		t.Errorf("the slices are %v", receipt.Slices)
 	}
+	if status := testkit.Must(ada.Status(s.ctx)); status.StagePeers != 1 {
+		t.Errorf("a trainer that waits for company is told of %d peers", status.StagePeers)
+	}
 	s.awaitConcern("is healthy")
 }
 
