@@ -33,6 +33,7 @@ type Coordinator struct {
 	relayRate   float64
 	clock       func() time.Time // the conductor's
 	readers     readers
+	unpacking   chan struct{} // full while a large recipe is looked at
 	running     sync.WaitGroup
 	scribe      control.Scribe
 	relay       relay
@@ -97,6 +98,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock fu
 	defer listener.Close()
 	c := &Coordinator{ledger: l, authority: l.Authority(), credentials: credentials, log: config.Log, sessions: map[*session]bool{}}
 	c.dir, c.clock, c.readers.turns = config.Dir, clock, map[queue]map[identity.ID]*turn{}
+	c.unpacking = make(chan struct{}, 1)
 	c.relayRate, c.sessionsOf = config.RelayRate, map[identity.ID][]*session{}
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err

@@ -56,8 +56,12 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	if request.Checks {
+		if err := payToWalk(ctx, kept); err != nil {
+			return nil, err
+		}
 		stage := recipe.Of(kept, request.Stage)
-		reply.Expected, reply.OptimizerState = firstweights.Expected(stage, run.Weights), firstweights.OptimizerState(stage, run.Weights)
+		reply.PackedExpected = recipe.PackTensors(firstweights.Expected(stage, run.Weights))
+		reply.OptimizerState = firstweights.OptimizerState(stage, run.Weights)
 	}
 	return reply, nil
 }

@@ -17,8 +17,13 @@ import (
 )
 
 // CheckRecipe refuses a recipe that is not the run's. A stage that has none takes the first that fits.
-func (c *Coordinator) CheckRecipe(ctx context.Context, theirs *pb.Recipe) (*pb.RecipeReply, error) {
+func (c *Coordinator) CheckRecipe(ctx context.Context, packed *pb.Recipe) (*pb.RecipeReply, error) {
 	who, err := c.client(ctx, identity.Peer)
+	if err != nil {
+		return nil, err
+	}
+	theirs, done, err := c.unpack(ctx, packed)
+	defer done()
 	if err != nil {
 		return nil, err
 	}

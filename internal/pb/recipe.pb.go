@@ -77,6 +77,50 @@ func (x *Recipe) GetReplacements() uint64 {
 	return 0
 }
 
+type TensorList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tensors       []*Tensor              `protobuf:"bytes,1,rep,name=tensors,proto3" json:"tensors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TensorList) Reset() {
+	*x = TensorList{}
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TensorList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TensorList) ProtoMessage() {}
+
+func (x *TensorList) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TensorList.ProtoReflect.Descriptor instead.
+func (*TensorList) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TensorList) GetTensors() []*Tensor {
+	if x != nil {
+		return x.Tensors
+	}
+	return nil
+}
+
 type Tensor struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -98,7 +142,7 @@ type Tensor struct {
 
 func (x *Tensor) Reset() {
 	*x = Tensor{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +154,7 @@ func (x *Tensor) String() string {
 func (*Tensor) ProtoMessage() {}
 
 func (x *Tensor) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +167,7 @@ func (x *Tensor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tensor.ProtoReflect.Descriptor instead.
 func (*Tensor) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{1}
+	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Tensor) GetName() string {
@@ -208,7 +252,7 @@ type RecipeReply struct {
 
 func (x *RecipeReply) Reset() {
 	*x = RecipeReply{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +264,7 @@ func (x *RecipeReply) String() string {
 func (*RecipeReply) ProtoMessage() {}
 
 func (x *RecipeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +277,7 @@ func (x *RecipeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipeReply.ProtoReflect.Descriptor instead.
 func (*RecipeReply) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecipeReply) GetStages() uint32 {
@@ -295,7 +339,7 @@ type FirstWeights struct {
 
 func (x *FirstWeights) Reset() {
 	*x = FirstWeights{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +351,7 @@ func (x *FirstWeights) String() string {
 func (*FirstWeights) ProtoMessage() {}
 
 func (x *FirstWeights) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +364,7 @@ func (x *FirstWeights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstWeights.ProtoReflect.Descriptor instead.
 func (*FirstWeights) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FirstWeights) GetSnapshot() *Snapshot {
@@ -375,7 +419,7 @@ type FirstWeightsRequest struct {
 
 func (x *FirstWeightsRequest) Reset() {
 	*x = FirstWeightsRequest{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +431,7 @@ func (x *FirstWeightsRequest) String() string {
 func (*FirstWeightsRequest) ProtoMessage() {}
 
 func (x *FirstWeightsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +444,7 @@ func (x *FirstWeightsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstWeightsRequest.ProtoReflect.Descriptor instead.
 func (*FirstWeightsRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FirstWeightsRequest) GetStage() uint32 {
@@ -449,8 +493,8 @@ type FirstWeightsReply struct {
 	DeadlineMs    uint32 `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// Another peer has fixed them. They are not yet fixed for the caller, but it need not wait before it fixes them too.
 	InUse bool `protobuf:"varint,5,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
-	// For a caller that checks: the tensors that they must have from the organiser's file.
-	Expected []*Tensor `protobuf:"bytes,6,rep,name=expected,proto3" json:"expected,omitempty"`
+	// For a caller that checks: the tensors that they must have from the organiser's file, packed as a recipe's are.
+	PackedExpected []byte `protobuf:"bytes,230,opt,name=packed_expected,json=packedExpected,proto3" json:"packed_expected,omitempty"`
 	// With those: what the file has for the stage's optimizer besides tensors, as WeightsFile has it.
 	OptimizerState string `protobuf:"bytes,7,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -459,7 +503,7 @@ type FirstWeightsReply struct {
 
 func (x *FirstWeightsReply) Reset() {
 	*x = FirstWeightsReply{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +515,7 @@ func (x *FirstWeightsReply) String() string {
 func (*FirstWeightsReply) ProtoMessage() {}
 
 func (x *FirstWeightsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +528,7 @@ func (x *FirstWeightsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstWeightsReply.ProtoReflect.Descriptor instead.
 func (*FirstWeightsReply) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FirstWeightsReply) GetFirst() *FirstWeights {
@@ -522,9 +566,9 @@ func (x *FirstWeightsReply) GetInUse() bool {
 	return false
 }
 
-func (x *FirstWeightsReply) GetExpected() []*Tensor {
+func (x *FirstWeightsReply) GetPackedExpected() []byte {
 	if x != nil {
-		return x.Expected
+		return x.PackedExpected
 	}
 	return nil
 }
@@ -551,7 +595,7 @@ type WeightsFile struct {
 
 func (x *WeightsFile) Reset() {
 	*x = WeightsFile{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +607,7 @@ func (x *WeightsFile) String() string {
 func (*WeightsFile) ProtoMessage() {}
 
 func (x *WeightsFile) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +620,7 @@ func (x *WeightsFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeightsFile.ProtoReflect.Descriptor instead.
 func (*WeightsFile) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WeightsFile) GetSha256() []byte {
@@ -616,7 +660,7 @@ type WeightsRequest struct {
 
 func (x *WeightsRequest) Reset() {
 	*x = WeightsRequest{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +672,7 @@ func (x *WeightsRequest) String() string {
 func (*WeightsRequest) ProtoMessage() {}
 
 func (x *WeightsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +685,7 @@ func (x *WeightsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeightsRequest.ProtoReflect.Descriptor instead.
 func (*WeightsRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WeightsRequest) GetStage() uint32 {
@@ -661,7 +705,7 @@ type WeightsPiece struct {
 
 func (x *WeightsPiece) Reset() {
 	*x = WeightsPiece{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +717,7 @@ func (x *WeightsPiece) String() string {
 func (*WeightsPiece) ProtoMessage() {}
 
 func (x *WeightsPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +730,7 @@ func (x *WeightsPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeightsPiece.ProtoReflect.Descriptor instead.
 func (*WeightsPiece) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WeightsPiece) GetData() []byte {
@@ -713,14 +757,16 @@ type Recipe_Stage struct {
 	// Only in the first stage of a pipeline: it has the model's end too, so the stages make a ring.
 	Ring bool `protobuf:"varint,90,opt,name=ring,proto3" json:"ring,omitempty"`
 	// Names the settings that are as they would be if they did not exist. The run's recipe may lack those.
-	Implied       []string `protobuf:"bytes,200,rep,name=implied,proto3" json:"implied,omitempty"`
+	Implied []string `protobuf:"bytes,200,rep,name=implied,proto3" json:"implied,omitempty"`
+	// A TensorList in one frame of zstd. It stands for the tensors between machines and in the ledger.
+	PackedTensors []byte `protobuf:"bytes,230,opt,name=packed_tensors,json=packedTensors,proto3" json:"packed_tensors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recipe_Stage) Reset() {
 	*x = Recipe_Stage{}
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +778,7 @@ func (x *Recipe_Stage) String() string {
 func (*Recipe_Stage) ProtoMessage() {}
 
 func (x *Recipe_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_recipe_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,14 +850,21 @@ func (x *Recipe_Stage) GetImplied() []string {
 	return nil
 }
 
+func (x *Recipe_Stage) GetPackedTensors() []byte {
+	if x != nil {
+		return x.PackedTensors
+	}
+	return nil
+}
+
 var File_swarmweave_v1_recipe_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xba\x03\n" +
+	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xe2\x03\n" +
 	"\x06Recipe\x123\n" +
 	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x12\"\n" +
-	"\freplacements\x18\x02 \x01(\x04R\freplacements\x1a\xd6\x02\n" +
+	"\freplacements\x18\x02 \x01(\x04R\freplacements\x1a\xfe\x02\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12!\n" +
@@ -820,10 +873,14 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x18\n" +
 	"\abackers\x18\x06 \x03(\x06R\abackers\x12\x12\n" +
 	"\x04ring\x18Z \x01(\bR\x04ring\x12\x19\n" +
-	"\aimplied\x18\xc8\x01 \x03(\tR\aimplied\x1a;\n" +
+	"\aimplied\x18\xc8\x01 \x03(\tR\aimplied\x12&\n" +
+	"\x0epacked_tensors\x18\xe6\x01 \x01(\fR\rpackedTensors\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xee\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"=\n" +
+	"\n" +
+	"TensorList\x12/\n" +
+	"\atensors\x18\x01 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\"\xee\x01\n" +
 	"\x06Tensor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shape\x18\x02 \x03(\x04R\x05shape\x12\x12\n" +
@@ -854,7 +911,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x05offer\x18\x02 \x01(\v2\x17.swarmweave.v1.SnapshotR\x05offer\x12+\n" +
 	"\x04lost\x18\x03 \x01(\v2\x17.swarmweave.v1.SnapshotR\x04lost\x12)\n" +
 	"\x03fix\x18\x04 \x01(\v2\x17.swarmweave.v1.SnapshotR\x03fix\x12\x16\n" +
-	"\x06checks\x18\x05 \x01(\bR\x06checks\"\xa1\x02\n" +
+	"\x06checks\x18\x05 \x01(\bR\x06checks\"\x9e\x02\n" +
 	"\x11FirstWeightsReply\x121\n" +
 	"\x05first\x18\x01 \x01(\v2\x1b.swarmweave.v1.FirstWeightsR\x05first\x12\x1e\n" +
 	"\n" +
@@ -863,9 +920,9 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x0efrom_organiser\x18\x03 \x01(\bR\rfromOrganiser\x12\x1f\n" +
 	"\vdeadline_ms\x18\x04 \x01(\rR\n" +
 	"deadlineMs\x12\x15\n" +
-	"\x06in_use\x18\x05 \x01(\bR\x05inUse\x121\n" +
-	"\bexpected\x18\x06 \x03(\v2\x15.swarmweave.v1.TensorR\bexpected\x12'\n" +
-	"\x0foptimizer_state\x18\a \x01(\tR\x0eoptimizerState\"\xc3\x01\n" +
+	"\x06in_use\x18\x05 \x01(\bR\x05inUse\x12(\n" +
+	"\x0fpacked_expected\x18\xe6\x01 \x01(\fR\x0epackedExpected\x12'\n" +
+	"\x0foptimizer_state\x18\a \x01(\tR\x0eoptimizerStateJ\x04\b\x06\x10\a\"\xc3\x01\n" +
 	"\vWeightsFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12B\n" +
@@ -888,33 +945,34 @@ func file_swarmweave_v1_recipe_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_recipe_proto_rawDescData
 }
 
-var file_swarmweave_v1_recipe_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_swarmweave_v1_recipe_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_swarmweave_v1_recipe_proto_goTypes = []any{
 	(*Recipe)(nil),              // 0: swarmweave.v1.Recipe
-	(*Tensor)(nil),              // 1: swarmweave.v1.Tensor
-	(*RecipeReply)(nil),         // 2: swarmweave.v1.RecipeReply
-	(*FirstWeights)(nil),        // 3: swarmweave.v1.FirstWeights
-	(*FirstWeightsRequest)(nil), // 4: swarmweave.v1.FirstWeightsRequest
-	(*FirstWeightsReply)(nil),   // 5: swarmweave.v1.FirstWeightsReply
-	(*WeightsFile)(nil),         // 6: swarmweave.v1.WeightsFile
-	(*WeightsRequest)(nil),      // 7: swarmweave.v1.WeightsRequest
-	(*WeightsPiece)(nil),        // 8: swarmweave.v1.WeightsPiece
-	(*Recipe_Stage)(nil),        // 9: swarmweave.v1.Recipe.Stage
-	nil,                         // 10: swarmweave.v1.Recipe.Stage.SettingsEntry
-	(*Snapshot)(nil),            // 11: swarmweave.v1.Snapshot
+	(*TensorList)(nil),          // 1: swarmweave.v1.TensorList
+	(*Tensor)(nil),              // 2: swarmweave.v1.Tensor
+	(*RecipeReply)(nil),         // 3: swarmweave.v1.RecipeReply
+	(*FirstWeights)(nil),        // 4: swarmweave.v1.FirstWeights
+	(*FirstWeightsRequest)(nil), // 5: swarmweave.v1.FirstWeightsRequest
+	(*FirstWeightsReply)(nil),   // 6: swarmweave.v1.FirstWeightsReply
+	(*WeightsFile)(nil),         // 7: swarmweave.v1.WeightsFile
+	(*WeightsRequest)(nil),      // 8: swarmweave.v1.WeightsRequest
+	(*WeightsPiece)(nil),        // 9: swarmweave.v1.WeightsPiece
+	(*Recipe_Stage)(nil),        // 10: swarmweave.v1.Recipe.Stage
+	nil,                         // 11: swarmweave.v1.Recipe.Stage.SettingsEntry
+	(*Snapshot)(nil),            // 12: swarmweave.v1.Snapshot
 }
 var file_swarmweave_v1_recipe_proto_depIdxs = []int32{
-	9,  // 0: swarmweave.v1.Recipe.stages:type_name -> swarmweave.v1.Recipe.Stage
-	11, // 1: swarmweave.v1.FirstWeights.snapshot:type_name -> swarmweave.v1.Snapshot
-	11, // 2: swarmweave.v1.FirstWeightsRequest.offer:type_name -> swarmweave.v1.Snapshot
-	11, // 3: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
-	11, // 4: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
-	3,  // 5: swarmweave.v1.FirstWeightsReply.first:type_name -> swarmweave.v1.FirstWeights
-	1,  // 6: swarmweave.v1.FirstWeightsReply.expected:type_name -> swarmweave.v1.Tensor
-	1,  // 7: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
-	1,  // 8: swarmweave.v1.WeightsFile.optimizer_tensors:type_name -> swarmweave.v1.Tensor
-	1,  // 9: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
-	10, // 10: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
+	10, // 0: swarmweave.v1.Recipe.stages:type_name -> swarmweave.v1.Recipe.Stage
+	2,  // 1: swarmweave.v1.TensorList.tensors:type_name -> swarmweave.v1.Tensor
+	12, // 2: swarmweave.v1.FirstWeights.snapshot:type_name -> swarmweave.v1.Snapshot
+	12, // 3: swarmweave.v1.FirstWeightsRequest.offer:type_name -> swarmweave.v1.Snapshot
+	12, // 4: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
+	12, // 5: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
+	4,  // 6: swarmweave.v1.FirstWeightsReply.first:type_name -> swarmweave.v1.FirstWeights
+	2,  // 7: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
+	2,  // 8: swarmweave.v1.WeightsFile.optimizer_tensors:type_name -> swarmweave.v1.Tensor
+	2,  // 9: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
+	11, // 10: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -934,7 +992,7 @@ func file_swarmweave_v1_recipe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_recipe_proto_rawDesc), len(file_swarmweave_v1_recipe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,11 +13,12 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-const largestRequestBytes = 2 << 20 // enough for a recipe of ten thousand tensors
+const largestRequestBytes = 24 << 20 // enough for the largest recipe
 
 func listenLocally(dir string) (net.Listener, error) {
 	listener, err := local.Listen(filepath.Join(dir, trainer.SocketName))
@@ -79,7 +80,7 @@ func (c *call) checkCaller() error {
 func readRequest(r io.Reader) (request trainer.Request, err error) {
 	line, err := bufio.NewReader(io.LimitReader(r, largestRequestBytes)).ReadBytes('\n')
 	if err != nil {
-		return request, fmt.Errorf("a request is one line of at most %d bytes. If it is a recipe, %s", largestRequestBytes, fewerTensors)
+		return request, fmt.Errorf("a request is one line of at most %d bytes. If it is a recipe, %s", largestRequestBytes, recipe.FewerTensors)
 	}
 	if err := json.Unmarshal(line, &request); err != nil {
 		return request, fmt.Errorf("the request is not valid JSON (%w)", err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -22,6 +23,9 @@ func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
 	}
 	c.askedAt = time.Now()
 	reply, err := askCoordinator(c, pb.CoordinatorClient.AgreeOnFirstWeights, request)
+	if c.expected = nil; err == nil && len(reply.PackedExpected) > 0 {
+		c.expected, err = recipe.UnpackTensors(reply.PackedExpected, recipe.Trusting)
+	}
 	if err != nil {
 		return err
 	}
@@ -50,7 +54,7 @@ func (c *call) mayLoad(s *shelf.Item) (bool, error) {
 		if s.Step > 0 {
 			return true, nil
 		}
-		forged = forgery{s.Snapshot, firstweights.Verify(s.File, int64(s.SizeBytes), c.first.Expected)}
+		forged = forgery{s.Snapshot, firstweights.Verify(s.File, int64(s.SizeBytes), c.expected)}
 		if forged.why == nil {
 			return true, nil
 		}
@@ -74,7 +78,7 @@ func (c *call) checked() *trainer.Checked {
 		return nil
 	}
 	checked := &trainer.Checked{Author: c.first.First.GetAuthor(), Tensors: []string{}, OptimizerState: []byte(c.first.OptimizerState)}
-	for _, tensor := range c.first.Expected {
+	for _, tensor := range c.expected {
 		checked.Tensors = append(checked.Tensors, tensor.Name)
 	}
 	return checked

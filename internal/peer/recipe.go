@@ -10,23 +10,25 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/trainer"
 )
-
-const fewerTensors = "join small tensors into larger ones, as fused experts are, or give adapters to fewer layers"
 
 // checkRecipe has a coordinator compare the trainer's recipe with the run's.
 //
 // A peer whose trainer is refused leaves the run until one is accepted. So no step waits for it, no stage counts on
 // it, and nobody is sent to it for a state.
 func (c *call) checkRecipe() (trainer.Reply, error) {
-	recipe := recipeMessage(c.Recipe)
-	if size := proto.Size(recipe); size > control.WindowBytes { // a coordinator would hang up, as if the network had failed
-		return trainer.Reply{}, failure(trainer.CodeBadRequest, "the recipe has %d bytes, and a run takes %d: %s", size, control.WindowBytes, fewerTensors)
+	packed, err := recipe.Pack(recipeMessage(c.Recipe))
+	if err != nil {
+		return trainer.Reply{}, failure(trainer.CodeBadRequest, "%v", err)
 	}
-	reply, err := askCoordinator(c, pb.CoordinatorClient.CheckRecipe, recipe)
+	if size := proto.Size(packed); size > control.WindowBytes { // a coordinator would hang up, as if the network had failed
+		return trainer.Reply{}, failure(trainer.CodeBadRequest, "the recipe has %d bytes once it is compressed, and a run takes %d: %s", size, control.WindowBytes, recipe.FewerTensors)
+	}
+	reply, err := askCoordinator(c, pb.CoordinatorClient.CheckRecipe, packed)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer ring(c.reportBell)
@@ -61,7 +63,7 @@ func (c *call) checkAccepted() error {
 }
 
 func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
-	recipe := &pb.Recipe{}
+	message := &pb.Recipe{}
 	for _, given := range stages {
 		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings, Ring: given.Ring, Implied: given.Implied}
 		for _, t := range given.Tensors {
@@ -69,9 +71,9 @@ func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
 				Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen, BaseName: t.BaseName, Buffer: t.Buffer, TiedNames: t.TiedNames,
 			})
 		}
-		recipe.Stages = append(recipe.Stages, stage)
+		message.Stages = append(message.Stages, stage)
 	}
-	return recipe
+	return message
 }
 
 // askCoordinator repeats a request until a coordinator answers or refuses it.

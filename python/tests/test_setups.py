@@ -1,6 +1,7 @@
 """Volunteers share a run whatever their release of torch, and however they wrap the model or the step."""
 
 import io
+import random
 import warnings
 
 import pytest
@@ -150,11 +151,27 @@ def test_a_state_that_is_quantised_for_large_tensors_is_declined_before_it_is_th
     assert ada.check_recipe().missing == [0]
 
 
-@pytest.mark.parametrize("tensors", [6000, 60_000])
-def test_a_recipe_that_is_too_large_is_refused_and_not_tried_again(swarm_of, tensors):
-    _, ada = swarm_of(None, "ada")
-    with pytest.raises(swarmweave.Error, match="join small tensors"):
-        ada.check_recipe({"stage": 0, "tensors": [{"name": f"{i:0200}", "shape": [1]} for i in range(tensors)]})
+def recipe_of(names):
+    return {"stage": 0, "tensors": [{"name": name, "shape": [1]} for name in names]}
+
+
+def test_a_recipe_may_have_50000_tensors_and_a_larger_one_is_not_tried_again(swarm_of):
+    _, ada, ben = swarm_of(None, "ada", "ben")
+    names = [f"{i:0200}" for i in range(50_001)]
+    noise = random.Random(1)
+    too_large = [
+        names,
+        [f"{i:0400}" for i in range(50_000)],
+        [f"{i:01000}" for i in range(30_000)],
+        [noise.randbytes(100).hex() for _ in range(12_000)],
+    ]
+    for others in too_large:
+        with pytest.raises(swarmweave.Error, match="join small tensors"):
+            ada.check_recipe(recipe_of(others))
+    assert ada.check_recipe(recipe_of(names[:-1])).values >= 50_000
+    with pytest.raises(swarmweave.WrongRecipe, match="it lacks .*; it also has"):
+        ben.check_recipe(recipe_of(names[1:]))
+    assert not ben.check_recipe(recipe_of(names[:-1])).missing
 
 
 def test_a_peers_folder_may_begin_at_home_but_leaves_no_key_behind(swarm_of, tmp_path, monkeypatch):

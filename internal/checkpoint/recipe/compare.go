@@ -15,11 +15,16 @@ const mostListed = 4
 
 // compare says how a recipe differs from the one that came first in its stage, or is nil.
 func compare(theirs, first *pb.Recipe_Stage, file *pb.WeightsFile) error {
-	differences := append(compareTensors(theirs, first), compareSettings(stated(theirs, first), first.Settings)...)
+	var differences []string
+	isAlike := isPackedAlike(theirs, first) && theirs.ExtraValues == first.ExtraValues // a whole swarm may ask at once
+	if !isAlike {
+		differences = compareTensors(theirs, first)
+	}
+	differences = append(differences, compareSettings(stated(theirs, first), first.Settings)...)
 	if theirs.Ring != first.Ring {
 		differences = append(differences, "it computes the loss in another stage")
 	}
-	if len(differences) == 0 {
+	if len(differences) == 0 && !isAlike {
 		differences = append(compareLayouts(theirs, first), compareSources(theirs, first, file)...)
 	}
 	if len(differences) == 0 {
@@ -38,6 +43,8 @@ func compareTensors(theirs, first *pb.Recipe_Stage) (differences []string) {
 	have, want := byName(theirs.Tensors), byName(first.Tensors)
 	for _, wanted := range first.Tensors {
 		switch tensor := have[wanted.Name]; {
+		case tensor == nil && len(differences) >= mostListed:
+			differences = append(differences, "") // it is only counted, so a short recipe makes little work
 		case tensor == nil:
 			differences = append(differences, "it lacks "+describe(wanted))
 		case !slices.Equal(tensor.Shape, wanted.Shape):

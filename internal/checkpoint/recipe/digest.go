@@ -16,7 +16,7 @@ func Digest(recipe *pb.Recipe) []byte {
 	bare := &pb.Recipe{}
 	for _, stage := range recipe.Stages {
 		stage = pb.ShallowCopy(stage)
-		stage.Author, stage.Backers = "", nil
+		stage.Author, stage.Backers, stage.PackedTensors = "", nil, nil
 		bare.Stages = append(bare.Stages, stage)
 	}
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(bare) // the ledger has stored it, so it can be encoded

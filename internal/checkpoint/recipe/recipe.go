@@ -49,6 +49,7 @@ func Merge(run *pb.Settings, kept, theirs *pb.Recipe) (*pb.Recipe, error) {
 		} else {
 			err = cmp.Or(fit(stage, run), fitBeside(stage, merged, run))
 			merged.Stages = append(merged.Stages, stage)
+			err = cmp.Or(err, checkSize(merged, runShares))
 		}
 		if err != nil {
 			return nil, err

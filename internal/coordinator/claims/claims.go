@@ -64,8 +64,8 @@ func Recipe(founding *pb.Settings, kept, theirs *pb.Recipe, key Key, revoked Rev
 	}
 	for i, stage := range merged.Stages {
 		if recipe.Of(theirs, stage.Stage) != nil && lacks(stage.Backers, key) {
-			merged.Stages[i] = proto.CloneOf(stage)
-			merged.Stages[i].Backers = append(merged.Stages[i].Backers, key.ID)
+			merged.Stages[i] = pb.ShallowCopy(stage)
+			merged.Stages[i].Backers = append(slices.Clone(stage.Backers), key.ID)
 		}
 	}
 	if slices.Equal(merged.Stages, kept.GetStages()) {

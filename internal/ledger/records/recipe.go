@@ -17,9 +17,36 @@ func (b *Book) Recipe(ctx context.Context) (*pb.Recipe, error) {
 
 // ChangeRecipe stores what change makes of the run's recipe, and returns it.
 func (b *Book) ChangeRecipe(ctx context.Context, change func(*pb.Recipe) *pb.Recipe) (*pb.Recipe, error) {
-	kept, err := update(ctx, b, recipeKey, change)
+	stored, err := update(ctx, b, recipeKey, func(stored *pb.Recipe) *pb.Recipe {
+		kept, err := b.unpack(stored)
+		if err != nil {
+			return stored // it fails again below
+		}
+		if changed := change(kept); changed != kept {
+			return recipe.Stow(changed)
+		}
+		return stored
+	})
+	if err != nil {
+		return nil, err
+	}
+	kept, err := b.unpack(stored)
 	if err == nil {
 		b.settle(kept)
+	}
+	return kept, err
+}
+
+// LastRecipe is one that the run has had of late, or nil.
+func (b *Book) LastRecipe() *pb.Recipe { return b.lastRecipe.Load() }
+
+// unpack decodes a stage's tensors only when they have changed.
+func (b *Book) unpack(stored *pb.Recipe) (*pb.Recipe, error) {
+	b.unpacking.Lock()
+	defer b.unpacking.Unlock()
+	kept, err := recipe.Unpack(stored, b.LastRecipe(), recipe.Trusting)
+	if err == nil {
+		b.lastRecipe.Store(kept)
 	}
 	return kept, err
 }
@@ -39,7 +66,11 @@ func (b *Book) settle(kept *pb.Recipe) {
 // WatchRecipe keeps the settings up with the recipe, and calls seen after any change to it, until ctx ends or the ledger stops.
 func (b *Book) WatchRecipe(ctx context.Context, seen func()) error {
 	take := func(encoded []byte) {
-		if kept, err := decode[pb.Recipe](encoded); err == nil {
+		kept, err := decode[pb.Recipe](encoded)
+		if err == nil {
+			kept, err = b.unpack(kept)
+		}
+		if err == nil {
 			b.settle(kept)
 			seen()
 		}

@@ -73,6 +73,9 @@ type Book struct {
 
 	settling     sync.Mutex
 	replacements uint64 // of the recipe from which the settings follow
+
+	unpacking  sync.Mutex
+	lastRecipe atomic.Pointer[pb.Recipe]
 }
 
 // Open returns the records in the store of the run that pin names.

@@ -149,7 +149,7 @@ func receive(ctx context.Context, read func(any) error, into any) error {
 	message, encoded := into.(proto.Message), sent.ProtoReflect().GetUnknown()
 	c, _ := CallerOf(ctx)
 	paidBytes := max(leastCostBytes, len(encoded))
-	if err := c.pay(ctx, message, paidBytes); err != nil {
+	if err := c.Pay(ctx, message, paidBytes); err != nil {
 		return err
 	}
 	rebuilt, err := door.Rebuild(message, encoded)
@@ -157,7 +157,7 @@ func receive(ctx context.Context, read func(any) error, into any) error {
 		err = cmp.Or(err, rebuilt.Excess)
 	}
 	if err == nil {
-		if err := c.pay(ctx, message, rebuilt.CostBytes-paidBytes); err != nil {
+		if err := c.Pay(ctx, message, rebuilt.CostBytes-paidBytes); err != nil {
 			return err
 		}
 		err = rebuilt.Decode(message)
@@ -198,8 +198,8 @@ func CallerOf(ctx context.Context) (*Caller, net.Addr) {
 // MayHaveDialled reports whether so many more addresses of the caller's choosing may be tried, and counts them.
 func (c *Caller) MayHaveDialled(addresses int) bool { return c.dialRate.AllowN(time.Now(), addresses) }
 
-// pay waits until the caller has a right to so many bytes of a message.
-func (c *Caller) pay(ctx context.Context, message proto.Message, bytes int) error {
+// Pay waits until the caller has a right to so many bytes of a message.
+func (c *Caller) Pay(ctx context.Context, message proto.Message, bytes int) error {
 	limit := c.requestRate
 	switch message.(type) {
 	case *pb.Report:

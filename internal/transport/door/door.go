@@ -6,6 +6,7 @@
 package door
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,7 +42,23 @@ type Rebuilt struct {
 
 // Rebuild takes the bytes that a member has sent as a message like this one.
 func Rebuild(like proto.Message, sent []byte) (*Rebuilt, error) {
-	r := &Rebuilt{encoded: make([]byte, 0, len(sent)+len(sent)/4)}
+	return rebuild(like, sent, 0)
+}
+
+// Shared returns a decoder for the messages that come packed within one. It refuses any excess, and counts their parts together.
+func Shared() func(sent []byte, into proto.Message) error {
+	parts := 0
+	return func(sent []byte, into proto.Message) error {
+		r, err := rebuild(into, sent, parts)
+		if parts = r.parts; err != nil || r.Excess != nil {
+			return cmp.Or(err, r.Excess)
+		}
+		return r.Decode(into)
+	}
+}
+
+func rebuild(like proto.Message, sent []byte, parts int) (*Rebuilt, error) {
+	r := &Rebuilt{encoded: make([]byte, 0, len(sent)+len(sent)/4), parts: parts}
 	err := r.message(formOf(like.ProtoReflect().Descriptor()), sent, 0, false)
 	r.CostBytes = max(len(sent), r.parts*partBytes)
 	return r, err

@@ -57,6 +57,9 @@ var rules = map[protoreflect.FullName]rule{
 	"Schedule.moved_chunks":       {longest: unbounded},
 	"Filler.bytes":                {longest: unbounded},
 
+	"Tensor.shape":                     {most: 64},
+	"TensorList.tensors":               {most: unbounded},
+	"Recipe.Stage.packed_tensors":      {longest: unbounded},
 	"Recipe.Stage.tensors":             {most: unbounded},
 	"Recipe.Stage.SettingsEntry.value": {longest: unbounded},
 
