@@ -21,6 +21,9 @@ type labSoakCommand struct {
 	// Off by default, as the relay would then stand in for some of the owners that the faults aim at. Turn it on after a change
 	// to how peers connect. There is no gain to measure (journal/123-the-switchboard.md).
 	NAT bool `name:"nat" help:"Put every peer behind NAT: the fast ones behind cones, single or double, and the others behind symmetric ones."`
+	// Off by default, so that a seed keeps its faults. Turn it on after a change to addresses or dialling, with and without NAT.
+	// There is no gain to measure (journal/124-sealed-relays-and-new-addresses.md).
+	Renumber bool `help:"Also have peers' public addresses change in mid-round."`
 	// Off by default, as it has deaths alone. Turn it on after a change to repair. Its gain was not measured
 	// (journal/45-judging-the-hard-end.md).
 	Attrition bool   `help:"Instead of every kind of fault, have 5 to 30% of the peers die in each of longer rounds. Six seeds in a row cover its kinds of swarm."`
@@ -39,6 +42,9 @@ func (c labSoakCommand) Run(ctx context.Context) error {
 	s.Work.StateMB = max(0, c.StateMB)
 	if c.Stages > 1 {
 		soak.AddPipeline(s, c.Stages)
+	}
+	if c.Renumber {
+		soak.AddRenumbering(s)
 	}
 	if c.NAT {
 		soak.AddNAT(s)

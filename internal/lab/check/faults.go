@@ -36,6 +36,9 @@ func (r *run) addFault(e history.Event) error {
 		return errors.New("it has no fault")
 	}
 	f := &fault{Fault: *e.Fault, span: span{e.AtS, never}, id: e.FaultID, hit: e.Hit, from: e.From}
+	if f.Do == scenario.Renumber {
+		f.toS = f.fromS // the address stays, but excuses nothing in later rounds
+	}
 	r.faults = append(r.faults, f)
 	for _, name := range f.hit {
 		r.faultsOn[name] = append(r.faultsOn[name], f)

@@ -43,6 +43,10 @@ func (r *Rig) strike(strike cast.Strike) (err error) {
 		}
 	case scenario.Reroute:
 		r.onUndo(strike, r.network.Reroute(strike.Hit, scenario.Seconds(strike.Fault.AddMs/1000)))
+	case scenario.Renumber:
+		for _, host := range strike.Hit {
+			r.network.Renumber(host)
+		}
 	case scenario.Skip:
 		for _, p := range processes {
 			if p.trainee != nil { // a site has coordinators too

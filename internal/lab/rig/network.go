@@ -23,6 +23,7 @@ type network interface {
 	Cut(from, to []int, oneWay bool) (heal func())
 	Reroute(hosts []int, add time.Duration) (undo func())
 	Compete(host int, down bool, congestion string) (*wan.Competitor, error)
+	Renumber(host int)
 	PowerOff(host int)
 	PowerOn(host int) error
 	Usage(host int) wan.Usage
@@ -114,6 +115,7 @@ func (l loopback) coordinatorAddress(host int) string {
 func (loopback) Start(_ int, cmd *exec.Cmd) error    { return cmd.Start() }
 func (loopback) Throttle(int, float64, float64)      {}
 func (loopback) Cut([]int, []int, bool) func()       { return func() {} }
+func (loopback) Renumber(int)                        {}
 func (loopback) PowerOff(int)                        {}
 func (loopback) PowerOn(int) error                   { return nil }
 func (loopback) Reroute([]int, time.Duration) func() { return func() {} }

@@ -87,6 +87,7 @@ const (
 	Skip      Action = "skip"
 	Compete   Action = "compete"
 	Reroute   Action = "reroute"
+	Renumber  Action = "renumber"
 	Misbehave Action = "misbehave"
 )
 

@@ -199,6 +199,7 @@ var keysOf = map[Action][]string{
 	Skip:      {},
 	Compete:   {"for_s", "direction", "congestion"},
 	Reroute:   {"for_s", "add_ms"},
+	Renumber:  {},
 	Misbehave: {"for_s", "with"},
 }
 
@@ -219,6 +220,7 @@ func (v *validator) fault(key string, f Fault) {
 	v.action(key, f)
 	hitsOrganiser := slices.Contains([]TargetKind{TargetCoordinator, TargetLeader, TargetAllCoordinators, TargetArchive}, target.Kind)
 	v.require(!hitsOrganiser || !slices.Contains([]Action{Slow, Poison, Skip, Misbehave}, f.Do), key+"who", "%s has no trainer to %s", f.Who, f.Do)
+	v.require(f.Do != Renumber || (!hitsOrganiser && target.Kind != TargetSite), key+"who", "only peers can be renumbered, and %s may be more", f.Who)
 	v.require(f.Do != Skip && f.Do != Misbehave || v.Work.StateMB > 0, key+"do", "%s needs work.state_mb above 0", f.Do)
 }
 

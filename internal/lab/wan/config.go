@@ -34,7 +34,7 @@ type Config struct {
 	PathMbit func(from, to int) float64
 
 	// Machines, if the network spans several, holds the HOST:PORT of each one's tunnel. All of them start the same
-	// Config but for Machine, their own index, and each runs only its own hosts. Throttle, Cut and Reroute on all of them.
+	// Config but for Machine, their own index, and each runs only its own hosts. Throttle, Cut, Reroute and Renumber on all of them.
 	Machines []string
 	Machine  int
 }

@@ -65,7 +65,7 @@ type pipes struct {
 	io.WriteCloser
 }
 
-// Addr is the host's address, the same for as long as the network runs.
+// Addr is the host's address, until it is renumbered.
 func (n *Network) Addr(host int) netip.Addr { return frame.Addr(host) }
 
 // Epoch is time 0 in the traces of this machine's rough lines.
@@ -130,6 +130,9 @@ func (n *Network) Reroute(hosts []int, add time.Duration) (undo func()) {
 	_ = n.call("Reroute", relay.Reroute{Hosts: hosts, Add: add}, nil)
 	return sync.OnceFunc(func() { _ = n.call("Reroute", relay.Reroute{Hosts: hosts, Add: -add}, nil) })
 }
+
+// Renumber gives the host a new public address, of which it is not told. What is sent to the old one is lost.
+func (n *Network) Renumber(host int) { _ = n.call("Renumber", host, nil) }
 
 // PowerOff silences the host: nothing that runs on it now will ever be heard again. Call it before killing them.
 func (n *Network) PowerOff(host int) { _ = n.call("PowerOff", host, nil) }

@@ -128,6 +128,31 @@ func TestNATAdmitsOnlyReplies(t *testing.T) {
 	}
 }
 
+func TestARenumberedHostIsKnownOnlyByItsNewAddress(t *testing.T) {
+	n := start(t, pair())
+	open := listen(t, n, 0)
+	a, b := connect(t, n, 1, open)
+	n.Renumber(0)
+	must(a.Write([]byte{1}))(t)
+	expectSilence(t, b)
+
+	near, far := connect(t, n, 0, listen(t, n, 1))
+	expectIntact(t, far, near, 100_000)
+	seen := far.RemoteAddr().(*net.TCPAddr).IP
+	if seen.Equal(n.Addr(0).AsSlice()) {
+		t.Fatalf("it still calls from %v", seen)
+	}
+	if err := n.Do(1, func() error {
+		conn, err := net.DialTCP("tcp4", nil, &net.TCPAddr{IP: seen, Port: open.Addr().(*net.TCPAddr).Port})
+		if err == nil {
+			err = conn.Close()
+		}
+		return err
+	}); err != nil {
+		t.Errorf("its port is not open at the new address: %v", err)
+	}
+}
+
 func TestCutLastsUntilEveryHeal(t *testing.T) {
 	n := start(t, pair())
 	a, b := connect(t, n, 0, listen(t, n, 1))

@@ -15,9 +15,11 @@ const (
 	// MaxHosts is how many addresses the network has.
 	MaxHosts = 1<<16 - 2
 	// PrefixBits is the length of the prefix that all hosts' addresses share.
-	PrefixBits = 16
+	PrefixBits = 10
 
+	// An address is the prefix, then which of its host's leases it is, and then the host in 16 bits.
 	prefix = 10<<8 | 64
+	leases = 1 << (16 - PrefixBits)
 
 	virtioBytes       = 10
 	virtioGSOType     = 1 // offsets in the virtio-net header
@@ -30,16 +32,18 @@ const (
 
 var wire = binary.BigEndian
 
-// Addr is a host's address.
-func Addr(host int) netip.Addr {
+// Addr is a host's first address.
+func Addr(host int) netip.Addr { return leased(host, 0) }
+
+func leased(host int, lease uint32) netip.Addr {
 	var a [4]byte
-	wire.PutUint32(a[:], prefix<<PrefixBits|uint32(host+1))
+	wire.PutUint32(a[:], (prefix+lease%leases)<<16|uint32(host+1))
 	return netip.AddrFrom4(a)
 }
 
 func hostAt(addr []byte, hosts int) (host int, ok bool) {
 	host = int(wire.Uint16(addr[2:])) - 1
-	return host, wire.Uint16(addr) == prefix && host >= 0 && host < hosts
+	return host, wire.Uint16(addr)/leases == prefix/leases && host >= 0 && host < hosts
 }
 
 // Parse describes a frame, unless it is something other than IPv4 between two of the first hosts hosts.

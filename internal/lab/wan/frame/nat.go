@@ -16,6 +16,18 @@ type Router struct {
 	// Symmetric gives each far end another outside port. A cone gives all the same.
 	Symmetric bool
 	Salt      uint32
+	// KeepsPorts changes only the address.
+	KeepsPorts bool
+}
+
+// Renumbered stands before all else of a host whose public address has changed so many times. Its open ports stay open.
+func Renumbered(host int, times uint32) Router {
+	return Router{Inside: Addr(host), Outside: leased(host, times), KeepsPorts: true}
+}
+
+// IsFor reports whether a frame that Parse takes is sent to the router's outside address.
+func (r Router) IsFor(frame []byte) bool {
+	return r.Outside.As4() == [4]byte(frame[virtioBytes+destinationIP:])
 }
 
 // RoutersOf lists those before a host, the nearest first, and gives the host's own address.
@@ -26,13 +38,13 @@ func RoutersOf(index int, host shape.Host) (own netip.Addr, routers []Router) {
 	case host.Reachable:
 		return outside, nil
 	case host.NAT == shape.Cone:
-		return Home, []Router{{Home, outside, false, salt}}
+		return Home, []Router{{Inside: Home, Outside: outside, Salt: salt}}
 	case host.NAT == shape.Symmetric:
-		return Home, []Router{{Home, outside, true, salt}}
+		return Home, []Router{{Inside: Home, Outside: outside, Symmetric: true, Salt: salt}}
 	case host.NAT == shape.Double:
-		return Home, []Router{{Home, carrier, false, ^salt}, {carrier, outside, false, salt}}
+		return Home, []Router{{Inside: Home, Outside: carrier, Salt: ^salt}, {Inside: carrier, Outside: outside, Salt: salt}}
 	}
-	return outside, []Router{{outside, outside, true, salt}}
+	return outside, []Router{{Inside: outside, Outside: outside, Symmetric: true, Salt: salt}}
 }
 
 // Offsets in an IPv4 header, and in one of TCP or UDP.
@@ -73,7 +85,7 @@ func (r Router) rewrite(frame []byte, to netip.Addr, direction int, near, far [2
 		key += 31*wire.Uint32(ip[far[0]:]) + uint32(wire.Uint16(transport[far[1]:]))
 	}
 	shift, port := 1+int(key*2654435761%(ports-1)), wire.Uint16(transport[near[1]:])
-	if port >= firstPort {
+	if port >= firstPort && !r.KeepsPorts {
 		wire.PutUint16(transport[near[1]:], uint16(firstPort+(int(port)-firstPort+ports+direction*shift)%ports))
 	}
 	switch {

@@ -43,9 +43,10 @@ type Relay struct {
 }
 
 type host struct {
-	worker  *worker // nil if it runs on another machine
-	addr    netip.Addr
-	routers []frame.Router
+	worker     *worker // nil if it runs on another machine
+	addr       netip.Addr
+	routers    []frame.Router
+	renumbered atomic.Uint32 // how often
 
 	mu     sync.Mutex
 	device *device // nil until first used, and while off
@@ -194,6 +195,12 @@ func (r *Relay) Reroute(change Reroute, _ *None) error {
 	for _, host := range change.Hosts {
 		r.model.Reroute(host, change.Add)
 	}
+	return nil
+}
+
+// Renumber gives a host a new public address.
+func (r *Relay) Renumber(host int, _ *None) error {
+	r.hosts[host].renumbered.Add(1)
 	return nil
 }
 

@@ -123,6 +123,9 @@ func (w *worker) read(host int, previous, now time.Duration) {
 		for _, router := range w.relay.hosts[host].routers {
 			router.Out(w.scratch[:size])
 		}
+		if times := w.relay.hosts[host].renumbered.Load(); times > 0 {
+			frame.Renumbered(host, times).Out(w.scratch[:size])
+		}
 		if train, ok := frame.Parse(w.scratch[:size], len(w.ports)); ok && train.From == host {
 			train.At = max(port.unreadSince, clock()-tick)
 			w.send(train, w.scratch[:size], train.At-port.unreadSince)
@@ -181,6 +184,13 @@ func (w *worker) write(p *parcel) {
 		return
 	}
 	arriving := p.trimmed()
+	if times := w.relay.hosts[p.To].renumbered.Load(); times > 0 {
+		router := frame.Renumbered(p.To, times)
+		if !router.IsFor(arriving) {
+			return
+		}
+		router.In(arriving)
+	}
 	for _, router := range slices.Backward(w.relay.hosts[p.To].routers) {
 		router.In(arriving)
 	}
