@@ -47,15 +47,15 @@ def train(peer: swarmweave.Peer, name: str, samples: int, steps: int, seed: int)
 
 
 def replay(receipts: list[swarmweave.Receipt], seed: int) -> torch.nn.Module:
-    """Trains with no swarm: each step on the batches that its receipt counted, with their weights there."""
+    """Trains with no swarm: each step on one large batch, made of those that its receipt counted."""
     model = lm.build(seed)
     optimizer = lm.optimizer(model)
     for receipt in receipts:
         if not receipt.aborted:
+            batches = [lm.batch(int(member.weight), seed, receipt.step, member.name) for member in receipt.members]
+            inputs, labels = (torch.cat(parts) for parts in zip(*batches, strict=True))
             optimizer.zero_grad()
-            for member in receipt.members:
-                inputs, labels = lm.batch(VOLUNTEERS[member.name].samples, seed, receipt.step, member.name)
-                (lm.loss(model(inputs), labels) * member.weight / receipt.weight).backward()
+            lm.loss(model(inputs), labels).backward()
             optimizer.step()
     return model
 

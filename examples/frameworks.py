@@ -181,16 +181,12 @@ def noted(swarm: swarmweave.LocalSwarm, name: str, step: int) -> list[list[torch
     return [[torch.tensor(batch) for batch in json.loads(line)] for line in lines]
 
 
-def shared_out(batches: list[torch.Tensor], share: float = 1) -> list[tuple[torch.Tensor, float]]:
-    return [(batch, share * len(batch) / sum(map(len, batches))) for batch in batches]
-
-
-def take_step(model: Any, optimizer: Any, scheduler: Any, shares: list[tuple[torch.Tensor, float]], way: Way) -> float:
+def take_step(model: Any, optimizer: Any, scheduler: Any, batches: list[torch.Tensor], way: Way) -> float:
     optimizer.zero_grad()
     mean_loss = 0.0
-    for batch, share in shares:
+    for batch in batches:
         with torch.autocast("cpu", enabled=way.mixed):
-            loss = model(batch, labels=batch).loss * share
+            loss = model(batch, labels=batch).loss * len(batch) / sum(map(len, batches))
         loss.backward()
         mean_loss += loss.item()
     torch.nn.utils.clip_grad_norm_(model.parameters(), MAX_NORM)
@@ -203,11 +199,8 @@ def in_one_process(swarm: swarmweave.LocalSwarm, way: Way) -> Any:
     model = new_model(seed=0)
     optimizer, scheduler = new_optimizer(model, way)
     for receipt in filter(lambda receipt: not receipt.aborted, swarm.receipts()):
-        shares = []
-        for member in receipt.members:  # one whose gradient was wild has less weight than samples
-            batches = [batch for call in noted(swarm, member.name, receipt.step) for batch in call]
-            shares += shared_out(batches, member.weight / receipt.weight)
-        mean_loss = take_step(model, optimizer, scheduler, shares, way)
+        batches = [b for member in receipt.members for call in noted(swarm, member.name, receipt.step) for b in call]
+        mean_loss = take_step(model, optimizer, scheduler, batches, way)
         if receipt.loss is not None and abs(receipt.loss / mean_loss - 1) > 0.01:
             raise SystemExit(f"The organiser was shown a loss of {receipt.loss} in place of {mean_loss}.")
     return model
@@ -226,7 +219,7 @@ def plain_diloco(swarm: swarmweave.LocalSwarm, way: Way) -> Any:
                 with warnings.catch_warnings(action="ignore"):  # it has not stepped yet
                     scheduler.step()
             for batches in noted(swarm, name, receipt.step):
-                take_step(model, inner, scheduler, shared_out(batches), way)
+                take_step(model, inner, scheduler, batches, way)
             for start, end in zip(shared.parameters(), model.parameters(), strict=True):
                 if name in shares:
                     start.grad = shares[name] * (start - end).detach() + (0 if start.grad is None else start.grad)

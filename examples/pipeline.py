@@ -20,12 +20,11 @@ REPLICAS, MICROBATCHES, SAMPLES = 2, 8, 4
 
 @dataclass
 class Note:
-    """What one replica saw of one step: its microbatches and their share, and its stage's count, weights and mean."""
+    """What one replica saw of one step: its own microbatches, and its stage's count, weights and mean gradient."""
 
     step: int
     stage: int
     microbatches: list[int]
-    share: float
     counted: int
     weights: Tensor
     gradient: Tensor
@@ -50,10 +49,8 @@ def train(peer: swarmweave.Peer, steps: int, notes: Path) -> None:
         if work.losses and work.step % 10 == 0:
             print(f"step {work.step}: loss {mean_loss(work.losses):.3f} on {peer.dir.name}", flush=True)
         if work.receipt and stage.next_step == work.step + 1 and stage.part.module is module:
-            members = work.receipt.members
-            share = sum(member.weight for member in members if member.name == peer.dir.name) / work.receipt.weight
-            counted = int(sum(member.claimed_weight or member.weight for member in members))
-            note = Note(work.step, work.stage, work.microbatches, share, counted, weights, gradient_of(module))
+            counted = int(sum(member.weight for member in work.receipt.members))
+            note = Note(work.step, work.stage, work.microbatches, counted, weights, gradient_of(module))
             torch.save(vars(note), peer.dir / "note")
             (peer.dir / "note").rename(notes / f"{work.step}-{peer.dir.name}")  # so that a kill leaves no half
 
@@ -78,12 +75,12 @@ def gradient_gap(notes: list[Note]) -> float | None:
     gaps: list[float] = []
     for stage, cut in enumerate(CUTS):
         replicas = [note for note in notes if note.stage == stage]
-        if sum(len(note.microbatches) for note in replicas) != replicas[0].counted:
+        batches = [batch(note.step, microbatch) for note in replicas for microbatch in note.microbatches]
+        if len(batches) != replicas[0].counted:
             return None
+        inputs, labels = (torch.cat(parts) for parts in zip(*batches, strict=True))
         model.zero_grad()
-        for note in replicas:
-            for inputs, labels in (batch(note.step, microbatch) for microbatch in note.microbatches):
-                (lm.loss(model(inputs), labels) * note.share / len(note.microbatches)).backward()
+        lm.loss(model(inputs), labels).backward()
         uncut = gradient_of(model[cut])
         gaps += [((note.gradient - uncut).norm() / uncut.norm()).item() for note in replicas]
     return max(gaps)

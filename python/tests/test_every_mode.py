@@ -134,8 +134,7 @@ def test_a_reload_a_restart_and_a_sleep_cost_no_right_answer(swarm_of, together,
         if receipt.aborted:
             states.append(states[-1])
             continue
-        weighty = [(m.weight, m.name, m.claimed_weight or m.weight) for m in receipt.members if m.weight]
-        shares = [[used * g for g in gradient(name, receipt.step, claimed)] for used, name, claimed in weighty]
+        shares = [[m.weight * g for g in gradient(m.name, receipt.step, m.weight)] for m in receipt.members if m.weight]
         states.append(stepped(states[-1], [sum(parts) / receipt.weight for parts in zip(*shares, strict=True)]))
     for steps, model in ends:
         torch.testing.assert_close(model.state_dict(), states[steps][0].state_dict(), rtol=0, atol=1e-4)

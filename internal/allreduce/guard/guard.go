@@ -1,7 +1,7 @@
 // Package guard keeps one bad volunteer from spoiling a training run's model. It is pure.
 //
-// It does two things. Within a step, a gradient that is far outside its stage's counts for less, and a result that its
-// members do not bear out is made again by other owners. That costs an honest peer little, so it needs only one alarm.
+// It does two things. Within a step, a gradient that is far outside its stage's raises an alarm, and counts for less
+// if that is not its key's first or it is far beyond. A result that its members do not bear out is made again by other owners.
 // Across steps, alarms add up, and a key with too many is suspended.
 //
 // Every comparison is with the middle of the stage, so no key moves the standard by itself. All that must outlive a step
@@ -50,8 +50,9 @@ type Step struct {
 	last    *pb.Guard
 	records map[uint64]*pb.Guard_Record
 
-	norms   map[int]float64 // by seat, where owners have refuted its own word
-	accused []accusation
+	norms     map[int]float64 // by seat, where owners have refuted its own word
+	isHearsay bool            // some of those are the word of an owner that nobody could check
+	accused   []accusation
 }
 
 // An accusation is of an owner, whose slices others then compute again.

@@ -229,7 +229,8 @@ func TestAWildGradientCountsForLittleAndItsPeerGoes(t *testing.T) {
 		s := newStage(t, samples...)
 		s.run(30, s.allCount)
 		s.volunteers[0].gradient = times(-10)
-		for range 3 {
+		s.run(1, s.allCount) // it might have been an honest spike
+		for range 2 {
 			s.wantSuspended(pb.Offence_OFFENCE_SIZE)
 			if s.round(); s.used[0] > samples[0]/25 {
 				t.Errorf("of %v, the first counts for %g", samples, s.used[0])
@@ -239,6 +240,15 @@ func TestAWildGradientCountsForLittleAndItsPeerGoes(t *testing.T) {
 		if one := s.last.Suspensions[0]; one.SinceStep != 31 || one.Step != 33 {
 			t.Errorf("its suspension is %v", one)
 		}
+	}
+}
+
+func TestAGradientThatIsFarBeyondIsCutAtOnce(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4)
+	s.run(10, s.allCount)
+	s.volunteers[0].gradient = times(-30)
+	if s.round(); s.used[0] > 0.01 {
+		t.Errorf("it counts for %g", s.used[0])
 	}
 }
 
@@ -267,7 +277,8 @@ func TestAFalseWeight(t *testing.T) {
 	s := newStage(t, 2, 4, 4, 8)
 	s.run(10, s.allCount)
 	s.volunteers[0].claims = 100
-	s.run(3, func() {
+	s.round()
+	s.run(2, func() {
 		if s.used[0] > 2.01 {
 			t.Errorf("it counts for %g", s.used[0])
 		}
@@ -303,12 +314,12 @@ func TestATrueRiseInWeightIsNoAlarm(t *testing.T) {
 }
 
 func TestANewcomersSayIsBoundedUntilItHasARecord(t *testing.T) {
-	s := newStage(t, 4, 4, 4, 64)
+	s := newStage(t, 4, 4, 4, 400)
 	s.volunteers[3].isOut = true
 	s.run(10, nil)
 	s.volunteers[3].isOut = false
 	s.run(8, func() {
-		if s.used[3] != 16 {
+		if s.used[3] != 80 {
 			t.Errorf("in step %d it counts for %g", s.step, s.used[3])
 		}
 	})
@@ -363,7 +374,7 @@ func TestAFalseNormIsRefutedByTheOwners(t *testing.T) {
 			s.run(10, nil)
 			s.volunteers[0].gradient, s.volunteers[0].norm = gradient, func(float64) float64 { return 24 }
 			s.run(3, func() {
-				if s.used[0] > 0.2 || s.aborted != "" {
+				if (s.used[0] > 0.2 && (s.step > 11 || name != "everywhere")) || s.aborted != "" {
 					t.Errorf("it counts for %g; aborted: %q", s.used[0], s.aborted)
 				}
 			})
@@ -442,4 +453,15 @@ func TestTheOnlyOwnerCannotHaveAMemberSuspended(t *testing.T) {
 	s.volunteers[4].measures = slander
 	s.run(120, nil)
 	s.wantSuspended(pb.Offence_OFFENCE_DIRECTION)
+}
+
+func TestTheOnlyOwnerCannotBlameAMemberForItsVastResult(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4)
+	for _, v := range s.volunteers[:3] {
+		v.owns = false
+	}
+	s.run(10, s.allCount)
+	s.volunteers[3].mean, s.volunteers[3].measures = times(100), slander
+	s.run(10, nil)
+	s.wantSuspended(pb.Offence_OFFENCE_SIZE)
 }

@@ -100,13 +100,23 @@ func TestAWitnessThatMakesUpMicrobatchesCostsNobodyItsWeight(t *testing.T) {
 
 func TestAWeightIsForTheMicrobatchesThatNeighboursHaveSeen(t *testing.T) {
 	usual := after(10, nil, all(2))
-	if _, limits := pipe(200, usual, all(2), 60); len(limits) != 1 || limits[0] != (guard.Limit{Seat: 0, Weight: 7}) {
-		t.Errorf("ten times its microbatches is limited to %v", limits)
+	if _, limits := pipe(200, usual, all(2), 300); len(limits) != 1 || limits[0] != (guard.Limit{Seat: 0, Weight: 7}) {
+		t.Errorf("fifty times its microbatches is limited to %v", limits)
 	}
-	if _, limits := pipe(200, usual, all(2), 60, 6, 0, 0); len(limits) != 1 || limits[0] != (guard.Limit{Seat: 0, Weight: 7}) {
+	if _, limits := pipe(200, usual, all(2), 300, 6, 0, 0); len(limits) != 1 || limits[0] != (guard.Limit{Seat: 0, Weight: 7}) {
 		t.Errorf("beside one other member, it is limited to %v", limits)
 	}
 	if _, limits := pipe(200, usual, all(2), 6000, 4000, 9000, 5000); limits != nil {
 		t.Errorf("weights in tokens are limited to %v", limits)
+	}
+}
+
+func TestANewcomerHasTheWeightOfItsMicrobatches(t *testing.T) {
+	peers := []guard.Peer{
+		{ID: 1, IsMember: true, Weight: 1, Norm: 1, Sightings: []*pb.Sighting{{Microbatches: 1}}},
+		{ID: 9, IsMember: true, Weight: 99, Norm: 0.3, Sightings: []*pb.Sighting{{Microbatches: 50}, {Microbatches: 49}}},
+	}
+	if limits := guard.New(200, after(10, nil, all(2))).Weigh(peers); limits != nil {
+		t.Errorf("the limits are %v", limits)
 	}
 }

@@ -56,7 +56,9 @@ func (s *Step) Review(peers []Peer, digest vector.Digest, ownersOf func(chunk in
 	if !isTooLarge {
 		return Verdict{}
 	}
-	if limits := s.refute(peers, seen, func(n seenNorm) float64 { return n.all }); limits != nil { // the result bears one owner's word out
+	s.isHearsay = !isRepeated
+	limits := s.refute(peers, seen, func(n seenNorm) float64 { return n.all }) // the result bears one owner's word out
+	if limits != nil || norm <= slack*s.meanNorm(peers) {
 		s.accused = slices.DeleteFunc(s.accused, func(a accusation) bool { return a.digest == digest })
 		return Verdict{Limits: limits}
 	}

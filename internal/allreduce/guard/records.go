@@ -75,7 +75,9 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard) []pb.Offence {
 	offences := make([]pb.Offence, len(peers))
 	for seat, found := range w.members {
-		offences[seat] = found.offence
+		if !found.isHearsay {
+			offences[seat] = found.offence
+		}
 	}
 	var forward, backward []int
 	next.Forward, forward = screen(peers, s.last.GetForward(), false)

@@ -12,7 +12,8 @@ import (
 // is the same for all where noise prevails: more energy than that is a sign of a weight that no samples are behind.
 
 const (
-	// A weight needs bearing out at so many times the member's own usual one, or the stage's.
+	// A weight needs bearing out at so many times the member's own usual one, or the stage's. A newcomer has at most
+	// so many times that of the heaviest member with a record.
 	farWeight = 20
 	// So it does at this many times what its neighbours' count of its microbatches is worth.
 	farFromSeen = 4
@@ -22,8 +23,10 @@ const (
 	largeSize = 2
 	// A key has a record after so many steps without an alarm.
 	recordSteps = 8
-	// Until then it has at most so many times the weight of the heaviest that has one.
-	newcomersFactor = 4
+	// A first alarm cuts a weight only so many times beyond where it is raised.
+	farBeyond = 5
+	// More than this is left of an alarm for a step or two.
+	freshAlarm = 0.5
 	// A member whose direction is in doubt keeps this part of its weight.
 	doubtedPart = 1.0 / 16
 )
@@ -39,12 +42,12 @@ type weighing struct {
 }
 
 type finding struct {
-	weight  float64 // with which it should count
-	offence pb.Offence
-	isWild  bool
-	hasSize bool    // its vector is not zeros
-	logNorm float64 // by the owners' word, if that is more
-	logSize float64 // over the most that is usual for its weight
+	weight    float64 // with which it should count
+	offence   pb.Offence
+	isHearsay bool    // its norm is one owner's word, which is good for a cut but for no alarm
+	hasSize   bool    // its vector is not zeros
+	logNorm   float64 // by the owners' word, if that is more
+	logSize   float64 // over the most that is usual for its weight
 }
 
 func (s *Step) weigh(peers []Peer) weighing {
@@ -53,6 +56,7 @@ func (s *Step) weigh(peers []Peer) weighing {
 	for seat, p := range peers {
 		found := &w.members[seat]
 		norm := max(p.Norm, s.norms[seat])
+		found.isHearsay = s.isHearsay && norm > p.Norm
 		if found.weight = p.Weight; p.contributes() && norm > leastNorm {
 			found.hasSize, found.logNorm = true, math.Log(norm)
 			weights, energies = append(weights, p.Weight), append(energies, math.Log(p.Weight)+2*found.logNorm)
@@ -64,14 +68,14 @@ func (s *Step) weigh(peers []Peer) weighing {
 	}
 	w.weight, w.logEnergy, w.hasStandard = median(weights), median(energies), len(weights) >= 3
 	w.perMicrobatch, w.agreement = s.weightPerMicrobatch(peers), s.usualAgreement(peers)
-	newcomers := s.newcomersWeight(peers)
+	heaviest := s.heaviestWithRecord(peers)
 	for seat, p := range peers {
 		found, record := &w.members[seat], s.records[p.ID]
 		if p.contributes() && w.hasStandard {
 			s.judge(found, w, p)
 		}
-		if record.GetSteps() < recordSteps {
-			found.weight = min(found.weight, newcomers)
+		if seen, _ := microbatchesOf(p); record.GetSteps() < recordSteps {
+			found.weight = min(found.weight, heaviest*max(farWeight, farFromSeen*seen)) // that one has had a microbatch at least
 		}
 		if record.GetDoubted() > 0 {
 			found.weight *= doubtedPart
@@ -80,7 +84,8 @@ func (s *Step) weigh(peers []Peer) weighing {
 	return w
 }
 
-// judge holds one member against the standard.
+// judge holds one member against the standard. Honest gradients raise an alarm now and then, and a cut would change an honest
+// run's average. So a key's first alarm costs it nothing, unless it is far beyond.
 func (s *Step) judge(found *finding, w weighing, p Peer) {
 	record, tolerated := s.records[p.ID], tolerance(s.last.GetGradients())
 	energy := math.Inf(-1)
@@ -89,22 +94,23 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 		found.logSize = (energy - max(0, math.Log(p.Weight/w.weight))) / 2
 	}
 	isBorne := energy <= math.Log(borneEnergy)+2*(tolerated-math.Log(wildFactor))
-	earned, far := float64(record.GetWeight()), float64(farWeight)
+	earned, most := float64(record.GetWeight()), farWeight*float64(record.GetWeight())
 	if seen, _ := microbatchesOf(p); w.perMicrobatch > 0 {
-		earned, far = w.perMicrobatch*(seen+1), farFromSeen // one may be on its way
+		earned = w.perMicrobatch * (seen + 1) // one may be on its way
+		most = farFromSeen * earned
 	}
-	ownSize := float64(record.GetLogSize())
-	switch excess := found.logSize - min(ownSize, 0); {
-	case found.hasSize && excess > tolerated: // it counts as little as so much noise deserves
-		found.weight, found.isWild = max(p.Weight*math.Exp(-2*excess), math.SmallestNonzeroFloat32), true
-		if found.logSize-ownSize > tolerated { // one with a small batch that gives no weight is always large
-			found.offence = pb.Offence_OFFENCE_SIZE
+	switch excess := found.logSize - float64(record.GetLogSize()); {
+	case found.hasSize && excess > tolerated:
+		if found.offence = pb.Offence_OFFENCE_SIZE; record.GetAlarms() > freshAlarm || found.isHearsay || excess > tolerated+math.Log(farBeyond) {
+			found.weight = max(p.Weight*math.Exp(-2*excess), math.SmallestNonzeroFloat32) // as little as so much noise deserves
 		}
-	case !isBorne && earned > 0 && p.Weight > far*earned:
-		found.weight, found.isWild, found.offence = earned, true, pb.Offence_OFFENCE_WEIGHT
-	case w.perMicrobatch > 0 && p.Weight > farWeight*earned: // a small norm is easily had, but is no sign of guilt
+	case !isBorne && earned > 0 && p.Weight > most:
+		if found.offence = pb.Offence_OFFENCE_WEIGHT; record.GetAlarms() > 0 || p.Weight > farBeyond*most {
+			found.weight = earned
+		}
+	case w.perMicrobatch > 0 && p.Weight > farBeyond*most: // a small norm is easily had, but is no sign of guilt
 		found.weight = earned
-	case w.perMicrobatch == 0 && p.Weight > farWeight*w.weight && (!found.hasSize || isNoSurer(record, w.agreement)):
+	case w.perMicrobatch == 0 && len(p.Sightings) == 0 && p.Weight > farWeight*w.weight && (!found.hasSize || isNoSurer(record, w.agreement)):
 		found.weight = 2 * w.weight // and no alarm, as data of its own would look the same
 	}
 }
@@ -127,15 +133,15 @@ func (s *Step) usualAgreement(peers []Peer) float64 {
 	return median(agreements)
 }
 
-// newcomersWeight is infinite while no member has a record, as at the start of a run.
-func (s *Step) newcomersWeight(peers []Peer) float64 {
+// heaviestWithRecord is infinite while no member has a record, as at the start of a run.
+func (s *Step) heaviestWithRecord(peers []Peer) float64 {
 	heaviest := 0.0
 	for _, p := range peers {
 		if p.contributes() && s.records[p.ID].GetSteps() >= recordSteps {
 			heaviest = max(heaviest, p.Weight)
 		}
 	}
-	return cmp.Or(newcomersFactor*heaviest, math.Inf(1))
+	return cmp.Or(heaviest, math.Inf(1))
 }
 
 // standardAfter gives the next step the usual size, the weight that goes with it, and the spread.
@@ -146,7 +152,7 @@ func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, 
 		if found.hasSize {
 			logNorms = append(logNorms, found.logNorm)
 		}
-		if found.hasSize && !found.isWild {
+		if found.hasSize && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
 			sound, logNorm, logWeight = sound+1, logNorm+found.logNorm, logWeight+math.Log(peers[seat].Weight)
 		}
 	}
@@ -174,7 +180,7 @@ func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, 
 func (w weighing) outliersAfter(last *pb.Guard) float32 {
 	var large, all float64
 	for _, found := range w.members {
-		if found.hasSize && w.hasStandard && !found.isWild {
+		if found.hasSize && w.hasStandard && found.offence == pb.Offence_OFFENCE_UNSPECIFIED {
 			if all++; found.logSize > math.Log(largeSize) {
 				large++
 			}

@@ -229,14 +229,14 @@ func (j *judge) checkGuard(r *pb.Receipt) {
 	}
 }
 
-// checkRogue is for a step that counts the rogue's bad hand-in. Outside storms, a wild one must count for little, and not for long.
+// checkRogue is for a step that counts the rogue's bad hand-in. Outside storms, any but the first must count for little, and not for long.
 func (j *judge) checkRogue(r *pb.Receipt, m *pb.Receipt_Member) {
 	rogue := j.w.rogue
 	weighty := len(slices.DeleteFunc(slices.Clone(r.Members), func(other *pb.Receipt_Member) bool { return other.Weight == 0 }))
 	if j.w.climate == stormy || weighty < 4 || rogue.vice != scales {
 		return
 	}
-	if rogue.caught++; 10*m.Weight > m.Claim() || rogue.caught > 5 {
+	if rogue.caught++; (rogue.caught > 1 && 10*m.Weight > m.Claim()) || rogue.caught > 5 {
 		j.violate(rogueKept, "%s counts with weight %g of %g in step %d, its bad step number %d", m.Name, m.Weight, m.Claim(), r.Step, rogue.caught)
 	}
 }
