@@ -465,3 +465,21 @@ func TestTheOnlyOwnerCannotBlameAMemberForItsVastResult(t *testing.T) {
 	s.run(10, nil)
 	s.wantSuspended(pb.Offence_OFFENCE_SIZE)
 }
+
+func TestASpellOfWildGradientsSuspendsNobody(t *testing.T) {
+	for seed := range uint64(30) {
+		s := newStage(t, 3, 3, 3, 3)
+		s.dice = rand.New(rand.NewPCG(seed, 3))
+		for _, v := range s.volunteers {
+			v.gradient = func(values []float32) {
+				logFactor := 0.15 * s.dice.NormFloat64()
+				if s.step > 20 && s.dice.Float64() < 0.3 {
+					logFactor += 0.5 + 2*s.dice.Float64()
+				}
+				times(float32(math.Exp(logFactor)))(values)
+			}
+		}
+		s.run(50, nil)
+		s.wantSuspended(pb.Offence_OFFENCE_SIZE)
+	}
+}

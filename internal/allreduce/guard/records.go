@@ -14,7 +14,7 @@ import (
 
 const (
 	// Three alarms in a row suspend a key, and so do more with few steps between.
-	mostAlarms, fading = 2.9, 0.7
+	mostAlarms, fading = 3, 0.7
 	// A key stays a suspect while it has so much of an alarm left, and for so many steps if it keeps away.
 	faded, remembered = 0.1, 64
 	// A stage keeps so many suspensions. The oldest lapse, so revoke whom you will not reinstate.
@@ -54,9 +54,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 		}
 		if offences[seat] != pb.Offence_OFFENCE_UNSPECIFIED {
 			s.alarm(record, offences[seat])
-			if record.Alarms++; offences[seat] == pb.Offence_OFFENCE_SIZE {
-				record.Alarms -= float32(1 - gravity(s.last.GetOutliers()))
-			}
+			record.Alarms++
 		} else if p.contributes() && outcome.Digest != nil {
 			noteSound(record, p.Weight, found.logSize)
 		}
@@ -120,9 +118,13 @@ func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
 	case record.Doubted == 0 && record.Alarms == 0:
 		record.Offence, record.AlarmStep, record.SinceStep = pb.Offence_OFFENCE_UNSPECIFIED, 0, 0
 	}
+	most := float64(mostAlarms)
+	if record.Offence == pb.Offence_OFFENCE_SIZE {
+		most = sizeAlarms(s.last)
+	}
 	switch {
 	case slices.ContainsFunc(next.Suspensions, func(other *pb.Suspension) bool { return other.Id == p.ID }):
-	case record.Alarms >= mostAlarms || record.Doubted >= doubtedSteps:
+	case float64(record.Alarms) >= most || record.Doubted >= doubtedSteps:
 		next.Suspensions = append(next.Suspensions, &pb.Suspension{Id: p.ID, Name: p.Name, Step: s.number, Offence: record.Offence, SinceStep: record.SinceStep})
 	case record.Steps > 0 || record.Alarms > 0:
 		next.Records = append(next.Records, record)

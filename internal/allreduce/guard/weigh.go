@@ -99,7 +99,8 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 		earned = w.perMicrobatch * (seen + 1) // one may be on its way
 		most = farFromSeen * earned
 	}
-	switch excess := found.logSize - float64(record.GetLogSize()); {
+	ownSize := max(float64(record.GetLogSize()), min(0, math.Log(w.weight/p.Weight)/2)) // it is usually small only while it is heavy
+	switch excess := found.logSize - ownSize; {
 	case found.hasSize && excess > tolerated:
 		if found.offence = pb.Offence_OFFENCE_SIZE; record.GetAlarms() > freshAlarm || found.isHearsay || excess > tolerated+math.Log(farBeyond) {
 			found.weight = max(p.Weight*math.Exp(-2*excess), math.SmallestNonzeroFloat32) // as little as so much noise deserves
@@ -192,9 +193,13 @@ func (w weighing) outliersAfter(last *pb.Guard) float32 {
 	return toward(last.GetOutliers(), large/all, 1.0/memorySteps)
 }
 
-// gravity is what an alarm for size counts for. Where honest gradients are often large, they are sometimes wild, and
-// it takes five such alarms in place of three.
-func gravity(outliers float32) float64 {
-	const rare, common, least = 0.01, 0.03, 0.6
-	return 1 - (1-least)*max(0, min((float64(outliers)-rare)/(common-rare), 1))
+// sizeAlarms is how many in a row suspend a key. Real gradients have spells in which one in ten is wild, and those begin
+// without warning, so three will do only where sizes have been all but equal.
+func sizeAlarms(last *pb.Guard) float64 {
+	const equal, rare, common, usually, most = 0.05, 0.01, 0.03, 5, 10
+	usual, outliers := last.GetGradients(), float64(last.GetOutliers())
+	if guessed := 1 / float64(usual.GetSamples()); float64(usual.GetSpread())-guessed < equal && outliers < rare {
+		return mostAlarms
+	}
+	return usually + (most-usually)*max(0, min((outliers-rare)/(common-rare), 1))
 }
