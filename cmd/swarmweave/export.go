@@ -15,14 +15,20 @@ import (
 type exportCommand struct {
 	To string `arg:"" type:"path" help:"The folder in which to create model.safetensors and optimizer.safetensors."`
 	archiveFlags
-	Step uint64 `placeholder:"N" help:"Take the checkpoint of this step. The default is the newest."`
+	Step *uint64 `placeholder:"N" help:"Take the checkpoint of this step, from 1 on. The default is the newest."`
 	// Off by default, as the model is then of no one step. Turn it on when stages have ended apart, to have all that each has
 	// learnt. The gain was not measured (journal/bug-last-step-needs-two.md).
 	Latest bool `help:"Take each stage's newest state, up to --step if that is given, though their steps differ. Not for a pipeline."`
 }
 
 func (c exportCommand) Run(ctx context.Context) error {
-	store, choice := archivestore.Store{Dir: c.Dir}, archivestore.Choice{Step: c.Step, Latest: c.Latest}
+	store, choice := archivestore.Store{Dir: c.Dir}, archivestore.Choice{Latest: c.Latest}
+	if c.Step != nil {
+		if choice.Step = *c.Step; choice.Step == 0 {
+			return fmt.Errorf("step 0 has the first weights, of which the archive keeps no record to check an export against: give a later step, "+
+				"or leave --step out for the newest. If it has them, they are the files stage-*-step-0-* in %s", store.Snapshots().Dir)
+		}
+	}
 	model, err := store.Choose(choice)
 	if err != nil {
 		return err
@@ -47,7 +53,7 @@ func (c exportCommand) Run(ctx context.Context) error {
 		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", unanswered)
 	}
 	var warnings []string
-	if c.Step == 0 {
+	if c.Step == nil {
 		warnings = behind(model, verdict.Last)
 	} else if !slices.Contains(verdict.Traces, history.ErrLost) {
 		verdict.Traces = nil // older checkpoints are meant to outlast the receipts

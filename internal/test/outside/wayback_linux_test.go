@@ -36,6 +36,7 @@ func TestARunGoesBackToACheckpointThatOnlyTheArchiveStillHas(t *testing.T) {
 	s.startArchive("0").awaitLine(t, "msg=started")
 	s.archiveSteps(1, ada, ben)
 	s.wantExport(4, "--step=4")
+	s.wantRefusal("step 0 has the first weights", "export", "--dir=archive", "--step=0", "model")
 	s.wantRefusal("it has those of steps 2, 4, 6", "export", "--dir=archive", "--step=3", "model")
 	if found := testkit.Must(filepath.Glob(filepath.Join(s.dir, "???", "state", "stage-0-step-2-*"))); found != nil {
 		t.Fatal("volunteers still have ", found)
