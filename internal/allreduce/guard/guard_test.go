@@ -483,3 +483,12 @@ func TestASpellOfWildGradientsSuspendsNobody(t *testing.T) {
 		s.wantSuspended(pb.Offence_OFFENCE_SIZE)
 	}
 }
+
+func TestAHeavyNewcomerIsHeldAgainstItsLike(t *testing.T) {
+	s := newStage(t, 24, 80, 38, 24, 22, 23, 24, 22, 3, 3, 3, 3, 3, 4, 4, 4, 4)
+	s.signal, s.volunteers[0].isOut = 0.05, true
+	s.run(10, nil)
+	s.volunteers[0].isOut, s.volunteers[0].gradient = false, times(-10)
+	s.run(3, nil)
+	s.wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
+}

@@ -3,6 +3,7 @@ package guard
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -42,12 +43,13 @@ type weighing struct {
 }
 
 type finding struct {
-	weight    float64 // with which it should count
-	offence   pb.Offence
-	isHearsay bool    // its norm is one owner's word, which is good for a cut but for no alarm
-	hasSize   bool    // its vector is not zeros
-	logNorm   float64 // by the owners' word, if that is more
-	logSize   float64 // over the most that is usual for its weight
+	weight      float64 // with which it should count
+	offence     pb.Offence
+	isHearsay   bool    // its norm is one owner's word, which is good for a cut but for no alarm
+	hasSize     bool    // its vector is not zeros
+	logNorm     float64 // by the owners' word, if that is more
+	logSize     float64 // over the most that is usual for its weight
+	likeLogSize float64
 }
 
 func (s *Step) weigh(peers []Peer) weighing {
@@ -67,6 +69,7 @@ func (s *Step) weigh(peers []Peer) weighing {
 		weights, energies = append(weights, weight), append(energies, math.Log(weight)+2*float64(last.LogSize))
 	}
 	w.weight, w.logEnergy, w.hasStandard = median(weights), median(energies), len(weights) >= 3
+	w.size(peers)
 	w.perMicrobatch, w.agreement = s.weightPerMicrobatch(peers), s.usualAgreement(peers)
 	heaviest := s.heaviestWithRecord(peers)
 	for seat, p := range peers {
@@ -84,6 +87,28 @@ func (s *Step) weigh(peers []Peer) weighing {
 	return w
 }
 
+// size holds every norm against the standard, and finds how large each member's like are: those nearest to it in weight.
+func (w weighing) size(peers []Peer) {
+	const like = 5
+	var seats []int
+	for seat, p := range peers {
+		if found := &w.members[seat]; found.hasSize && w.hasStandard {
+			found.logSize, seats = (math.Log(min(p.Weight, w.weight))+2*found.logNorm-w.logEnergy)/2, append(seats, seat)
+		}
+	}
+	slices.SortStableFunc(seats, func(a, b int) int { return cmp.Compare(peers[a].Weight, peers[b].Weight) })
+	for rank, seat := range seats {
+		var sizes []float64
+		from := max(0, min(rank-like/2, len(seats)-like-1))
+		for _, other := range seats[from:min(len(seats), from+like+1)] {
+			if other != seat {
+				sizes = append(sizes, w.members[other].logSize)
+			}
+		}
+		w.members[seat].likeLogSize = median(sizes)
+	}
+}
+
 // judge holds one member against the standard. Honest gradients raise an alarm now and then, and a cut would change an honest
 // run's average. So a key's first alarm costs it nothing, unless it is far beyond.
 func (s *Step) judge(found *finding, w weighing, p Peer) {
@@ -91,7 +116,6 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 	energy := math.Inf(-1)
 	if found.hasSize {
 		energy = math.Log(p.Weight) + 2*found.logNorm - w.logEnergy
-		found.logSize = (energy - max(0, math.Log(p.Weight/w.weight))) / 2
 	}
 	isBorne := energy <= math.Log(borneEnergy)+2*(tolerated-math.Log(wildFactor))
 	earned, most := float64(record.GetWeight()), farWeight*float64(record.GetWeight())
@@ -99,7 +123,12 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 		earned = w.perMicrobatch * (seen + 1) // one may be on its way
 		most = farFromSeen * earned
 	}
-	ownSize := max(float64(record.GetLogSize()), min(0, math.Log(w.weight/p.Weight)/2)) // it is usually small only while it is heavy
+	ownSize := float64(record.GetLogSize())
+	if p.Weight > w.weight { // it is as small as it usually is, or as its like are, as far as its weight can make it
+		ownSize = max(min(ownSize, found.likeLogSize), math.Log(max(leastSize, math.Sqrt(w.weight/p.Weight))))
+	} else {
+		ownSize = max(ownSize, 0)
+	}
 	switch excess := found.logSize - ownSize; {
 	case found.hasSize && excess > tolerated:
 		if found.offence = pb.Offence_OFFENCE_SIZE; record.GetAlarms() > freshAlarm || found.isHearsay || excess > tolerated+math.Log(farBeyond) {
