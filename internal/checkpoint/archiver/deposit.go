@@ -37,6 +37,15 @@ func (f *lentFile) Remove() {
 	}
 }
 
+// Doubt has the host read a deposit again after a failed read, which is no reason to remove it.
+func (f *lentFile) Doubt() {
+	if file, ok := f.File.(member.Doubter); ok && !f.given {
+		file.Doubt()
+	} else {
+		f.Remove()
+	}
+}
+
 // A depository is one stage's deposits.
 type depository struct {
 	fetching *Deposit

@@ -96,6 +96,9 @@ func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *
 	s := r.stages[stage]
 	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), Pipelined: r.config.Pipelined}
 	advice.Advice.Custodian, advice.Advice.Take = true, s.take // also before a view has it
+	if s.check != nil {
+		advice.Advice.Take = s.bridged
+	}
 	for _, p := range s.stock {
 		if advice.MakesFirst = advice.MakesFirst || p.MakesFirst; !p.Archive && len(advice.Peers) < mostPeers {
 			advice.Peers = append(advice.Peers, p.Holder)

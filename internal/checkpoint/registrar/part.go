@@ -32,7 +32,7 @@ type part struct {
 	begunAt, since, hopedAt time.Time
 	timeouts                int
 	file                    *pb.Checkpoint_File // once it is agreed
-	check, take             *pb.Source
+	check, take, bridged    *pb.Source
 }
 
 type outcome int
@@ -174,6 +174,13 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	}
 	if s.check = nil; author != checker && theirs != nil && own != nil {
 		s.check = &pb.Source{Snapshot: theirs.Snapshot, Holders: []*pb.Source_Holder{author.Holder}}
+		for _, p := range those(s.peers, func(p *Peer) bool { return p.Archive && Holds(p.Standing, theirs.Snapshot) }) {
+			s.check.Holders = append(s.check.Holders, p.Holder)
+		}
+		// Neither can dial the other, and their relay may have left. Both dial the archives, which then take the file first.
+		if s.bridged = nil; author.Holder.Address == "" && checker.Holder.Address == "" && theirs.Snapshot.SizeBytes <= 2*own.Snapshot.SizeBytes {
+			s.bridged = s.check
+		}
 	}
 	bytes := max(s.stateBytes(), min(theirs.GetSnapshot().GetSizeBytes(), own.GetSnapshot().GetSizeBytes()))
 	limit := s.patience() + transferSlack*moving(bytes, author.Up, checker.Down)

@@ -141,7 +141,7 @@ func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator
 		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless && !v.onlyAggregates() && !v.sitsOut.offWork,
 		OffWork: v.sitsOut.offWork, Paused: v.sitsOut.offWork && (v.last.GetHasTrainer() || v.last.GetStanding() != nil),
-		Silent: v.silence(now) != nil, Behind: v.pursuit.behind, JustMoved: v.isMoving() || checkpoint.HasJustMoved(v.last.GetStanding()),
+		Silent: v.silence(now) != nil, Behind: v.pursuit.behind, JustMoved: v.isMoving() || v.isReplayingItsWayIn() || checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
 	if up, down, _ := links.Shared(v.id); up.Limited || down.Limited {
 		port := links.PortOf(v.id) + 1
@@ -285,4 +285,10 @@ func (c *Conductor) noteSites(peers []placement.Peer) {
 			c.place(c.volunteers[peer.ID], name)
 		}
 	}
+}
+
+// isReplayingItsWayIn reports whether a joiner has fetched results that a move would throw away.
+func (v *volunteer) isReplayingItsWayIn() bool {
+	at := v.last.GetStanding().GetTrainer()
+	return v.pursuit.behind && at.GetStep() > 0 && at.Stage == v.pursuit.goal.GetStage()
 }

@@ -106,8 +106,8 @@ func (f *file) keep() bool {
 
 func (m *machine) isFull() bool { return m.w.now < m.fullUntil }
 
-// wasFull reports whether its peer may still say so.
-func (m *machine) wasFull() bool { return m.fullUntil > 0 && m.w.now < m.fullUntil+11*time.Second }
+// wasFull reports whether its peer has just said so. It may, for a while after the disk has room.
+func (m *machine) wasFull() bool { return m.saidFullAt > 0 && m.w.now < m.saidFullAt+time.Second }
 
 // refusesBytes is true of some writes to a full disk; memory takes the others.
 func (m *machine) refusesBytes() bool { return m.isFull() && m.w.chance(0.3) }

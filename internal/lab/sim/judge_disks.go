@@ -133,7 +133,7 @@ func (j *judge) checkNeeded(removed *file) {
 			}
 			return needed[i].isIn(c.file, c.synced) && (c.missedAt == 0 || w.now < c.missedAt+noticeTakes)
 		})
-		if !disks[removed.machine.id] && len(disks) < copiesOnDisk {
+		if !needed[i].isAmong(removed.machine.onDisk()) && !disks[removed.machine.id] && len(disks) < copiesOnDisk {
 			j.violate(stateKept, "%s removes a file of step %d (a state: %v), which stage %d needs from step %d on, and %d other disks have",
 				removed.machine.name, removed.step, needed[i].isState, stage, floor, len(disks))
 		}

@@ -36,6 +36,7 @@ type machine struct {
 	records         []*pb.Checkpoint // of an archive
 	unsyncedUntil   time.Duration    // no sync returns before
 	fullUntil       time.Duration
+	saidFullAt      time.Duration
 	unreadableUntil time.Duration
 	rottingUntil    time.Duration
 	garblingUntil   time.Duration // it gets digests wrong

@@ -151,6 +151,9 @@ func (p *peer) report(traffic *pb.Traffic) {
 		report.Archive = p.archivist.summary()
 	}
 	p.admitUnread(report)
+	if p.fullUntil > 0 && slices.ContainsFunc(append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...), (*pb.Standing).GetFull) {
+		p.saidFullAt = p.w.now
+	}
 	p.noteStandings(report)
 	if digest := report.Progress.GetDigest(); len(digest) > 0 && p.w.now < p.garblingUntil && p.hasWitness() {
 		binary.LittleEndian.PutUint64(digest, p.w.Uint64())
