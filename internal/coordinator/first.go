@@ -36,7 +36,7 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 	if err != nil {
 		return nil, err
 	}
-	if offer := request.Offer; offer != nil && (offer.Stage != request.Stage || offer.Step != 0) {
+	if offer := request.Offer; offer != nil && (offer.Stage != request.Stage || offer.Step != 0 || offer.ResultBits != 0) {
 		return nil, status.Error(codes.InvalidArgument, "first weights are the state of their own stage at step 0")
 	}
 	if leader, self := c.ledger.Leader(); request.Lost != nil && leader != "" && !self && !from.relayed {
@@ -56,8 +56,12 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	if request.Checks {
+		if err := payToWalk(ctx, kept); err != nil {
+			return nil, err
+		}
 		stage := recipe.Of(kept, request.Stage)
-		reply.Expected, reply.OptimizerState = firstweights.Expected(stage, run.Weights), firstweights.OptimizerState(stage, run.Weights)
+		reply.PackedExpected = recipe.PackTensors(firstweights.Expected(stage, run.Weights))
+		reply.OptimizerState = firstweights.OptimizerState(stage, run.Weights)
 	}
 	return reply, nil
 }
