@@ -24,7 +24,7 @@ class Learner(Trainer):
     rests_after = None  # the last step that it computes
     skips, astray = False, False  # it will leave out its next update; it has done so, and not loaded a state since
     faulty = False  # every update of its goes wrong
-    believed = False  # it is its stage's only member, and faulty
+    believed = False  # it may be given its own wrong saves back
     lies = False  # it saves false states, with the true sketch
     at_archive = False
     goes_back_to = None  # a step whose state it takes from its own checkpoints at the next restart

@@ -14,7 +14,7 @@ DRAIN_S = 10 * DEADLINE_S
 # A peer does not finish its old stage's steps if its new stage is more than this many ahead.
 FAR_STEPS = 20
 # Until it has a record, a member has at most so many times the weight of one that has.
-RECORD_STEPS, NEWCOMER_TIMES = 8, 4
+RECORD_STEPS, NEWCOMER_TIMES = 8, 20
 
 
 def one_outcome(record):

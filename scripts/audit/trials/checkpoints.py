@@ -5,7 +5,7 @@ import time
 from learner import Learner
 from programs import Program, Stuck, wait_for
 
-from trials.archive import at_rest, await_copy, export, kill, last_step, summary
+from trials.archive import at_rest, await_copy, await_states, export, kill, last_step, summary
 
 INTERVAL = 16  # steps
 
@@ -72,6 +72,33 @@ def one_key_saves_false_states(s):
     s.lose_peer(liar)
     kill(s.trainers[:1], wipe=True)
     time.sleep(1)
+
+
+def a_refused_replica_restarts(s):
+    """It errs once, alone saves that, and is refused. Its peer restarts before it replays, and then only it hands in."""
+    culprit = s.trainers[0]
+    apply = culprit.apply
+
+    def restart_once_refused(call):
+        if not (culprit.astray and call.get("reply", {}).get("error", {}).get("code") == "dropped"):
+            return apply(call)
+        del culprit.apply
+        for trainer in s.others(culprit):
+            trainer.only_follows = True
+        kill([culprit], wipe=False)
+        culprit.peer.start()
+
+    with at_rest(s) as sound:
+        await_states(s, sound)
+        culprit.skips = culprit.believed = True
+        culprit.apply, life = restart_once_refused, culprit.peer.life
+        for trainer in s.others(culprit):
+            trainer.saves, trainer.rests_after = False, sound + 2
+        culprit.rests_after = None
+        wait_for("the restart", lambda: culprit.peer.life > life)
+        s.await_steps(5)
+    for trainer in s.trainers:
+        trainer.saves, trainer.only_follows = True, False
 
 
 def a_volunteer_goes_wild(s):
