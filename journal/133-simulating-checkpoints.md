@@ -58,6 +58,8 @@ No seed had a trainer load a wrong state of two keys or of an archive. The seeds
 | `lies` 50212 | A result that only a moved peer had was given up. | One that is stuck is told of peers of other stages. |
 | `states` 10583 | First weights were fixed on two disks, as those who were fetching them counted. | They are listed only once three hold the file. |
 | `lies` 50086 | At the end of a run, two replicas that rounding had parted were never retried at half the distance. | The last step does not displace a retry. |
+| `disks` 230261 | Two members behind NAT left with other bytes. Their relay had gone, so the last step was never checked. | An archive takes the file first, and gives it to the checker. |
+| `disks` 230031 | The archive deleted a deposit for one failed read. | It reads it again. |
 | **Dead for good** | | |
 | `archive` 12 | Only a live replica had passed a lost result. As a custodian it was "stuck" at the last step, which hid the loss. | `lacking` is a custodian's word, and `stuck` a trainer's. An archive that cannot replay gives its one computation. |
 | `lies` 50004 | A liar that was stuck at the last step hid every loss. | Once most have long been stuck, no volunteer's word counts for more than the next one's. |
@@ -68,6 +70,7 @@ No seed had a trainer load a wrong state of two keys or of an archive. The seeds
 | `states` 3171 | One mishap of the archive tied every later step. | It replays after a tie too. |
 | `ties` 123 | A lone machine checked itself against its own wrong checkpoint, for ever. | Not against one of a state that it has given up as wrong. |
 | `states` 17 | A record behind the newest was written again and again. | None is written there. |
+| `states` 300399 | A result had rotted unread on both disks, and was missed in mid-replay. Both still reported the step that they had given up, which hid the loss. | One that is stuck reports where it is. |
 | `states` 10330 | Beside a forger, a finishing trainer replayed for ever. | Three times at most. |
 | **Time** | | |
 | `archive` 30 | During its second computation the archive showed an old sketch under the new step, and so contradicted every trainer. | It shows none then. |
@@ -75,6 +78,8 @@ No seed had a trainer load a wrong state of two keys or of an archive. The seeds
 | the same | A joiner's lag was read after the new result was counted. It was never ruled out, and 57 of 58 steps waited. | It is read before. |
 | `states` 21215 | A current trainer whose disk lacked an old file was dropped as having no state. | `lacking`, as above. |
 | `lies` 50086 | A liar and one honest key were drawn again and again, for 56 s. | Faults since the last checkpoint weigh first. |
+| `states` 101021 | Replicas that had been exact were refused, as they reloaded a checkpoint at different times. | A load ends that. |
+| `hangs` 9410492005 `--target` | Beside a lone member a joiner had replayed for a minute, and was then moved to another stage. | It is not moved in mid-replay. |
 | `states` 264 | With all volunteers dead, the archive's last checkpoint waited for them as custodians. | For 10 s at most. |
 | `disks` 66 | The archive would replay only from its own checkpoint, which a lost result had cut off. | Ways that have not failed come first. |
 
@@ -83,6 +88,8 @@ No seed had a trainer load a wrong state of two keys or of an archive. The seeds
 - A result whose sync has failed is not synced again, as a second sync proves nothing. That disk is one copy short until the floor passes the step.
 - A machine that comes back with a new key, while its old one still counts as heard, is two keys. The forger keeps its key.
 - An archive that differs from the older of the last two checkpoints has nothing earlier to replay from. It objects on one computation, so a mishap of its own then pauses the run.
+- Beside a lone member, a joiner replays every result since the last settled checkpoint. On a line that brings them no faster than they are made, it is in only once steps wait for it, or a checkpoint settles.
+- A replica checks that it has the results of a replay, but does not read them first. One that has rotted on every disk costs the live state too.
 - One liar beside one honest replica can stop checkpoints, or hide a loss, until it is revoked.
 - Not simulated: runs of older releases, backups' pins, `save_may_wait` by size, real comparisons of tensors, and two archives.
 

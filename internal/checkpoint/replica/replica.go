@@ -178,7 +178,7 @@ func (r *Replica) position() *pb.Position {
 	switch at := r.trainer.At; {
 	case at == nil, r.journey.isWithheld, r.isOutdated(at, r.trainer.Start) && r.originOf(at.Stage).GetFirst() != nil:
 		return nil
-	case at.Step < r.journey.resumeAt: // the results up to there are on this disk
+	case at.Step < r.journey.resumeAt && r.journey.stuckSince.IsZero(): // the results up to there are on this disk, unless one has rotted
 		return &pb.Position{Stage: at.Stage, Step: r.journey.resumeAt}
 	default:
 		return at
