@@ -6,6 +6,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 ## Open
 
 - [A stage whose peers have all died gets no others for 30 s](bug-a-dead-stage-waits-for-its-seats.md)
+- [A joiner beside a lone member replays all its unsettled steps](bug-a-joiner-replays-a-lone-members-steps.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)
 - [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)

@@ -104,6 +104,15 @@ func TestIfTwoDisagreeNobodyWinsAndBothAreNamedUntilAThirdComes(t *testing.T) {
 	}
 }
 
+func TestAFollowerThatIsUnlikeTheOnlyMemberKeepsItsCheckpointsFromSettling(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.peers[1].idle, s.peers[1].lie = true, func(save *pb.Save) { save.Sketch = sketchOf(2) }
+	s.train(300)
+	if s.expect(); fmt.Sprint(s.Glance(0).Disagreeing) != "[peer-1 peer-2]" {
+		t.Errorf("the organiser is shown %v", s.Glance(0))
+	}
+}
+
 func TestALoneMembersCheckpointsSettleOnceItHasLongBeenAlone(t *testing.T) {
 	s := newSwarm(t, 1)
 	s.train(100)

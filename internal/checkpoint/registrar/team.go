@@ -73,10 +73,21 @@ func (s *stage) canReplay(p *Peer, step uint64) bool {
 // isCandidate reports whether a peer has a computation of the step that its sketches allow, or can make one.
 func (s *stage) isCandidate(p *Peer, step uint64) bool {
 	if save := s.saveOf(p, step); save != nil {
-		return !differ(save.Sketch, s.receipts[step+1].GetSketch())
+		return !differ(save.Sketch, s.sharedSketch(step))
 	}
 	isThere := p.Computes && s.hasState(p) && p.Trainer.Step == step
 	return (isThere || s.canReplay(p, step)) && !p.Full && (p.Archive || !s.faults[p.id()].unsaved)
+}
+
+// sharedSketch is that which several members have shown of the state after a step, or nil. One member's own
+// rules no other's save out: the two are to disagree.
+func (s *stage) sharedSketch(step uint64) *pb.Sketch {
+	next := s.receipts[step+1]
+	members := cmp.Or(len(next.GetMembers()), len(s.receipts[step].GetMembers())) // an abort lists none
+	if members < 2 {
+		return nil
+	}
+	return next.GetSketch()
 }
 
 func differ(a, b *pb.Sketch) bool {
