@@ -36,7 +36,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 		}},
 		{"a forger's sketch goes into the record", []edit{
 			{inRegistrar + "part.go", "if differ(theirs.GetSketch(), own.GetSketch()) {", "if false {"},
-			{inRegistrar + "team.go", "return !differ(save.Sketch, s.receipts[step+1].GetSketch())", "return true"},
+			{inRegistrar + "team.go", "return !differ(save.Sketch, s.sharedSketch(step))", "return true"},
 		}},
 	},
 	appointed: {
