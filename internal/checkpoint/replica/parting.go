@@ -12,13 +12,12 @@ const archiveIsHeardIn = 2 * time.Second
 // A parting is what the conductor last said of whether the run needs this peer's files.
 type parting struct {
 	stay, unarchived bool
-	unsure           bool // it could not say yet
 	willing          bool
 	knowsArchive     bool
 }
 
 func (p *parting) heed(order *pb.Order) {
-	if p.unsure = order.Stay == nil; !p.unsure {
+	if order.Stay != nil {
 		p.stay, p.unarchived = *order.Stay, order.Unarchived
 	}
 	p.knowsArchive = p.knowsArchive || len(order.Advice.GetArchives()) > 0
@@ -34,7 +33,7 @@ func (r *Replica) IsParting() bool { return r.willing && r.stay }
 
 // Lingers reports whether a peer that was stopped so long ago should not part yet. An archive may have just come back.
 func (r *Replica) Lingers(since time.Duration) bool {
-	return !r.stay && r.hasFiles() && (since < archiveIsHeardIn || (r.unsure && since < 3*archiveIsHeardIn))
+	return r.IsUnarchived() && since < archiveIsHeardIn
 }
 
 // IsUnarchived reports whether the peer has a state, and no archive can take it.

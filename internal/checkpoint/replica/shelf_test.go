@@ -136,3 +136,14 @@ func TestASyncThatFailsBecauseItsFileWasLetGoIsNoFullDisk(t *testing.T) {
 		t.Error("it passes for one")
 	}
 }
+
+func TestAStoppedPeerGivesAnArchiveAMomentToBeHeard(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.SavesEachStep = true
+	r.train(1)
+	for _, unarchived := range []bool{true, false} {
+		if r.Heed(&pb.Order{Stay: new(true), Unarchived: unarchived}); r.Lingers(time.Second) != unarchived || r.Lingers(3*time.Second) {
+			t.Errorf("that no archive is heard is %v, and that it lingers is %v", unarchived, r.Lingers(time.Second))
+		}
+	}
+}
