@@ -214,7 +214,10 @@ func (r *Replica) Loaded(leg Leg) {
 	reached = max(reached, j.resumeAt)
 	r.lineage = lineage{
 		loaded: leg.File, loadedAt: step, toldUpTo: step, gaveUpAt: reached, excusedUpTo: max(r.lineage.excusedUpTo, r.goal().Step),
-		sketches: map[uint64]*pb.Sketch{},
+		loadedIn: r.goal().Step, sketches: map[uint64]*pb.Sketch{},
+	}
+	if leg.why == none && step > 0 && !leg.File.Named.GetSettled() { // it is this replica's own, so those receipts may speak of it
+		r.lineage.excusedUpTo, r.lineage.sketches[step] = step-1, leg.File.Save.GetSketch()
 	}
 	if r.duty.lastAsked = 0; leg.why == wrong {
 		r.shelf.Disown(step)

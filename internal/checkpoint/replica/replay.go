@@ -61,6 +61,11 @@ func (r *Replica) review() {
 	if r.isArchive { // it audits checkpoints by their files
 		return
 	}
+	// It may have gone wrong just before its end, which no hand-in then showed.
+	if next := r.shelf.Receipt(step + 1); step == l.loadedAt && next.GetStep() > l.excusedUpTo && differ(l.sketches[step], next.Sketch) {
+		l.excusedUpTo = next.Step
+		r.owe(wrong, 0, math.MaxUint64)
+	}
 	for _, n := range advice.Checkpoints {
 		if at := n.GetSource().GetSnapshot().GetStep(); n.Settled && at > d.judgedUpTo && l.sketches[at] != nil && drift.Check(n.Sketch) == nil {
 			d.judgedUpTo = at
@@ -68,6 +73,8 @@ func (r *Replica) review() {
 		}
 	}
 }
+
+func differ(a, b *pb.Sketch) bool { return a != nil && b != nil && drift.Between(a, b).Diverged() }
 
 func refuses(receipt *pb.Receipt, id uint64) bool {
 	return slices.ContainsFunc(receipt.Dropped, func(d *pb.Drop) bool { return d.Id == id && d.Reason == pb.Drop_REASON_DIVERGED }) ||

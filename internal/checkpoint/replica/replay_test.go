@@ -285,3 +285,23 @@ func TestALateSaveOfTheFirstComputationDoesNotPassForTheSecond(t *testing.T) {
 		t.Errorf("after the second computation the verdict is %v", r.standing().Verdict)
 	}
 }
+
+func TestARestartDoesNotLaunderASaveThatTheNextStepSpeaksAgainst(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*pb.Receipt)
+		did    string
+	}{
+		"refused":          {func(next *pb.Receipt) { next.Dropped = []*pb.Drop{{Id: me, Reason: pb.Drop_REASON_DIVERGED}} }, "load 21, load 16"},
+		"unlike the stage": {func(next *pb.Receipt) { next.Sketch = sketchOf(trueWeights(21)) }, "load 21, load 16"},
+		"like it":          {func(next *pb.Receipt) { next.Sketch = sketchOf(666) }, "load 21"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, false)
+			r.commit(23)
+			r.name(16)
+			c.change(r.ledger[22])
+			r.AddSaved(r.disk.Hold(filled(21, 666, stateBytes)), sketchOf(666))
+			r.want(c.did)
+		})
+	}
+}

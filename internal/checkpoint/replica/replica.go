@@ -49,6 +49,8 @@ type lineage struct {
 	// loaded is the file that it came from, which stays until the trainer speaks again.
 	loaded   *shelf.Item
 	loadedAt uint64
+	// loadedIn is the last step that its stage had decided then.
+	loadedIn uint64
 	// gaveUpAt is how far the trainer had come before, and toldUpTo the last step whose outcome it has been given since.
 	gaveUpAt, toldUpTo uint64
 	// Receipts up to excusedUpTo speak of the state that it gave up.
@@ -157,7 +159,7 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 	standing := &pb.Standing{
 		Trainer: r.position(), Stuck: !j.stuckSince.IsZero() || o.lost, MovedAfter: r.movedAfter, AgeMs: uint64(now.Sub(r.bornAt).Milliseconds()),
 		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.IsParting(), KnowsArchive: r.knowsArchive,
-		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(), LoadedIn: r.lineage.excusedUpTo,
+		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(), LoadedIn: r.lineage.loadedIn,
 		Verdict: r.duty.verdict, Objection: r.duty.objection,
 	}
 	if r.isArchive && standing.Trainer == r.trainer.At { // in a replay it is of an earlier step than the one that is reported
