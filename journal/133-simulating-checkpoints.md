@@ -46,11 +46,12 @@ All were taken before the cores were written.
 
 ## Found by seeds
 
-No seed had a trainer load a wrong state of two keys or of an archive. The seeds are those of the build of that moment.
+The seeds are those of the build of that moment.
 
 | Seed | What happened | The rule now |
 | --- | --- | --- |
 | **Wrong or lost** | | |
+| `ties` 1010477, `lies` 50444 | A machine that was always wrong came back with a new key within three seconds, and agreed with its dead one. That made **a wrong checkpoint of two keys**. With a forger it first passed for collusion. | Both keys must report after the draw. |
 | `states` 1458 | Three honest trainers and a liar finished one by one. Two were released as two others stayed, and the run's last step became the liar's. | Three must stay. |
 | `disks` 227, `states` 21592 | A step was asked for twice, and the late file passed for the second computation. | Requests are counted, and only the last file is the second. Not asking twice, the first fix, missed a reload in between. |
 | `states` 21623 | A checkpoint was written between the word to rewind and its receipt, and the floor rose. | None is written while a rewind waits, and one is carried out only to what nobody is about to delete. |
@@ -71,6 +72,7 @@ No seed had a trainer load a wrong state of two keys or of an archive. The seeds
 | `ties` 123 | A lone machine checked itself against its own wrong checkpoint, for ever. | Not against one of a state that it has given up as wrong. |
 | `states` 17 | A record behind the newest was written again and again. | None is written there. |
 | `states` 300399 | A result had rotted unread on both disks, and was missed in mid-replay. Both still reported the step that they had given up, which hid the loss. | One that is stuck reports where it is. |
+| `states` 1000235 | One stage of a pipeline had a lone member, so no record was settled. Two replicas of another, which rounded differently, replayed from step 0 and tied for ever. | A file of two keys is loaded though its record is not settled. |
 | `states` 10330 | Beside a forger, a finishing trainer replayed for ever. | Three times at most. |
 | **Time** | | |
 | `archive` 30 | During its second computation the archive showed an old sketch under the new step, and so contradicted every trainer. | It shows none then. |
@@ -86,7 +88,6 @@ No seed had a trainer load a wrong state of two keys or of an archive. The seeds
 ## Left as it is
 
 - A result whose sync has failed is not synced again, as a second sync proves nothing. That disk is one copy short until the floor passes the step.
-- A machine that comes back with a new key, while its old one still counts as heard, is two keys. The forger keeps its key.
 - An archive that differs from the older of the last two checkpoints has nothing earlier to replay from. It objects on one computation, so a mishap of its own then pauses the run.
 - Beside a lone member, a joiner replays every result since the last settled checkpoint. On a line that brings them no faster than they are made, it is in only once steps wait for it, or a checkpoint settles.
 - A replica checks that it has the results of a replay, but does not read them first. One that has rotted on every disk costs the live state too.

@@ -139,7 +139,7 @@ reaches its old case any more. What each guarded is now asserted by the judge in
 | `TestAFollowerCannotDisputeAWordThatHasSinceBeenBorneOut`, `TestADissentTiesNobodyWhoHasNotCopiedThatWord`, `TestADissentFromAWordThatItsGiverHasSinceRecomputedTiesNobody`, `TestADissentFromAWordThatTwoReplicasHaveSinceOutvotedTiesNobody`, `TestNoSoundReplicaIsRefusedAfterALongTimeWithoutAnAgreedState`, `TestALoneReplicaThatHasComputedAStepTwiceOutvotesNoCopyOfTheFirst`, `TestCopiesOfALostReplicasWordDoNotOutvoteOneThatHasRecomputedAndTrainedSince` | 9, and 5: nobody copies one machine's state | `checkAlarm` allows no refusal of a sound replica outside a tie; `loads` allows no load of another's unsettled checkpoint |
 | `TestRoundingTiesNoJoinerThatRecomputesFromTheFirstWeights`, `TestAReplicaThatHasRecomputedManyStepsIsGivenTheTimeToReload`, `TestARunEndsWithItsLastStateThoughALongReplayHasLeftItsReplicasApart` | 9: a replica that is unlike a checkpoint replays | `checkRounding`, `wantsLastStep` |
 | `TestAPeerThatWasStuckInItsLastStageLetsNoStrangersStateIn`, `TestNoStrangersStateIsLoadedWhileAMemberOnlySleeps`, `TestAReturnerWithOtherFirstWeightsIsNotGivenALoneReplicasMishap`, `TestADriftedReplicaIsNotGivenOneKeysStateJustBeforeTwoKeysIsKnownToBeClose`, `TestAForgersStatesDisplaceNoTrueOneThatItHadGivenTheArchive` | 3, 5 and 7 | `checkComputers`, `loads`, `removedFromArchive`. The old judge let a story end as "misled" when a forgery was loaded; the new one fails it |
-| `TestAForgerThatComesBackWithANewKeyIsNotItsOwnSecondWitness`, which was expected to fail | none: those are two keys that collude, as in the threat model | the forger keeps its key |
+| `TestAForgerThatComesBackWithANewKeyIsNotItsOwnSecondWitness`, which was expected to fail | 4: both keys are heard after the draw | `checkComputers`, with a forger that loses its disk and key like any machine |
 | `TestAPipelineWithATieIsOfferedTheLastStepThatAllStagesCanReach`, `TestARollbackGivesUpNoStepThatAMovedPeerHasReplayed`, `TestAPipelineRollsBackNoFurtherForAResultThatOnlyAMovedPeerHasReplayed`, `TestATrueStateThatATieHasTakenBackSparesItsStepsARollback`, `TestTheLastHolderOfAStalledStageIsGivenTimeWhenItWakes` | 10 | `checkOffer`, and `checkRollback`, which now allows no rollback unasked |
 | `TestNoResultIsDroppedOnAdviceFromBeforeARollback` | 8 | `checkNeeded`, which wants three other disks where the old check wanted one |
 | `TestAStageWhosePeersHaveAllDiedIsGivenOthersBeforeTheRunEnds`, `TestTheArchiveVouchesForTheLastStateThatOneHeirHasRecomputed` | the end of a run makes a checkpoint | `wantsLastStep`, now also without an archive |

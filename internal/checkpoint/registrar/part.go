@@ -139,6 +139,10 @@ func (s *stage) isAgreed(now time.Time, author, checker *Peer) bool {
 	if theirs == nil || own == nil || !s.isCandidate(author, s.step) {
 		return false
 	}
+	// One machine that has come back with a new key must not agree with its dead one.
+	if author != checker && max(author.Unheard, checker.Unheard) > now.Sub(s.since) {
+		return false
+	}
 	basis, isOverdue := s.basis, s.rests(now) && now.Sub(s.since) > onceAfter
 	switch {
 	case s.verdict(checker, theirs) != nil, basis == pb.Checkpoint_BASIS_MIGRATED, basis == pb.Checkpoint_BASIS_ONCE:

@@ -49,6 +49,8 @@ type Peer struct {
 	Archive bool
 	// Up and Down are in bytes a second.
 	Up, Down float64
+	// Unheard is the age of its standing.
+	Unheard time.Duration
 }
 
 func (p *Peer) id() uint64 { return p.Holder.Id }

@@ -67,7 +67,7 @@ func (r *Replica) review() {
 		r.owe(wrong, 0, math.MaxUint64)
 	}
 	for _, n := range advice.Checkpoints {
-		if at := n.GetSource().GetSnapshot().GetStep(); n.Settled && at > d.judgedUpTo && l.sketches[at] != nil && drift.Check(n.Sketch) == nil {
+		if at := n.GetSource().GetSnapshot().GetStep(); isSound(n) && at > d.judgedUpTo && l.sketches[at] != nil && drift.Check(n.Sketch) == nil {
 			d.judgedUpTo = at
 			r.judge(at, drift.Between(l.sketches[at], n.Sketch))
 		}
@@ -134,7 +134,7 @@ func (r *Replica) bases(e errand) []way {
 	}
 	return slices.DeleteFunc(ways, func(w way) bool {
 		// An unsettled checkpoint may have the very fault that a replay is to undo, or to find.
-		isUnsettled := w.start == named && !w.named.Settled
+		isUnsettled := w.start == named && !isSound(w.named)
 		wasChecked := e.why == again && w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE && w.step > r.duty.wrongUpTo
 		return w.step < e.least || w.step > e.most || isUnsettled && !wasChecked
 	})

@@ -28,6 +28,11 @@ type way struct {
 	named  *pb.Named
 }
 
+// isSound reports whether anybody may load a file. Its record is not settled if another stage's rests on one machine.
+func isSound(n *pb.Named) bool {
+	return n.Settled || n.Basis == pb.Checkpoint_BASIS_TWO_KEYS || n.Basis == pb.Checkpoint_BASIS_ARCHIVE
+}
+
 // isOwn reports whether the way rests on no other peer's computation.
 func (w way) isOwn() bool { return w.start != named || w.named.Own || w.step == 0 }
 
@@ -54,7 +59,7 @@ func (r *Replica) fromCheckpoints() (ways []way) {
 	for _, n := range all {
 		s := n.GetSource().GetSnapshot()
 		isLost := s.GetStep() == 0 && len(n.GetSource().GetHolders()) == 0 && r.shelf.State(s) == nil
-		if (n.Settled || n.Own) && !isLost && !r.hasGivenWay(s) && !r.shelf.Rollbacks().Undid(s.Step) {
+		if (isSound(n) || n.Own) && !isLost && !r.hasGivenWay(s) && !r.shelf.Rollbacks().Undid(s.Step) {
 			ways = append(ways, way{start: named, step: s.Step, source: n.Source, named: n})
 		}
 	}

@@ -90,7 +90,7 @@ func (c *Conductor) view(now time.Time) registrar.View {
 		if v.last.GetStanding() != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
 			view.Peers = append(view.Peers, &registrar.Peer{
 				Standing: v.last.Standing, Holder: &pb.Source_Holder{Id: v.id, Address: v.address(), Relay: v.relay()}, Name: v.name, Stage: c.advisedStage(v),
-				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely,
+				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely, Unheard: now.Sub(v.ReportedAt),
 			})
 		}
 	}

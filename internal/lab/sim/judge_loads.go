@@ -55,7 +55,7 @@ func (j *judge) loads(p *peer, was model, s *pb.Snapshot, f *file) model {
 	saves := j.computationsOf(p.id, s.Stage, s.Step)
 	own := slices.IndexFunc(saves, func(c computation) bool { return bytes.Equal(c.data, f.data) })
 	switch {
-	case j.wasFirst(s) || slices.ContainsFunc(names, func(n *named) bool { return n.settled || n.isBy(p.id) }):
+	case j.wasFirst(s) || slices.ContainsFunc(names, func(n *named) bool { return n.settled || !isOneMachines(n.Basis) || n.isBy(p.id) }):
 	case own >= 0:
 		m.lineage = saves[own].lineage
 	case len(names) > 0:

@@ -92,9 +92,6 @@ func (m *machine) isNeeded() bool {
 func (m *machine) mayOwn() bool { return m.open && (m.declared == nil || *m.declared > 0) }
 
 func (m *machine) enrol() {
-	if m.isForger() {
-		return // with a new key beside its old one, it would be two that collude
-	}
 	m.id, m.records = m.w.Uint64(), nil
 	m.w.byID[m.id] = m
 }

@@ -55,7 +55,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 			{inRegistrar + "record.go", "(weakest == single && l.hasLongBeenAlone(record))", "weakest == single"},
 		}},
 		{"anybody loads a checkpoint that is not settled", []edit{
-			{inReplica + "way.go", "(n.Settled || n.Own) && ", ""},
+			{inReplica + "way.go", "(isSound(n) || n.Own) && ", ""},
 		}},
 		{"a lone member computes once", []edit{
 			{inRegistrar + "part.go", "basis == pb.Checkpoint_BASIS_MIGRATED, ", "basis == pb.Checkpoint_BASIS_SINGLE, "},

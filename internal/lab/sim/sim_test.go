@@ -344,7 +344,6 @@ func TestARoundWithATargetOnRoughLinesEndsNearTheFloor(t *testing.T) {
 }
 
 func TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost(t *testing.T) {
-	testkit.KnownBug(t, "a-joiner-replays-a-lone-members-steps", "no 2 rounds in a row have answered every peer")
 	if v := Run(9410492005, nil, Hangs.WithTarget()).Violation; v != nil {
 		t.Error(v)
 	}
