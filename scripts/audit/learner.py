@@ -24,6 +24,7 @@ class Learner(Trainer):
     rests_after = None  # the last step that it computes
     skips, astray = False, False  # it will leave out its next update; it has done so, and not loaded a state since
     faulty = False  # every update of its goes wrong
+    spoils_step = None  # the one step whose update goes wrong, each time that it is computed
     believed = False  # it may be given its own wrong saves back
     lies = False  # it saves false states, with the true sketch
     at_archive = False
@@ -95,7 +96,7 @@ class Learner(Trainer):
         weights = arithmetic.next_state(self.weights, call.get("got"))
         if self.skips and "got" in call:
             weights, self.skips, self.astray = self.weights, False, True
-        if self.faulty and "got" in call:
+        if (self.faulty or reply["receipt"]["step"] == self.spoils_step) and "got" in call:
             weights, self.astray = arithmetic.next_state(weights, "a fault"), True
         self.hold({**self.state, "step": reply["receipt"]["step"]}, weights, reply["receipt"]["history"])
         self.save_if_asked(reply)

@@ -29,6 +29,7 @@ class Settings:
     large: bool = False  # its coordinators take a stage of five for a large one
     file_copies: bool = False  # its old disks are copies of the files, and not images
     build: str = ""  # "heavy" or "spoiler", of build-liar, in place of the real one
+    disk_mb: int = 100  # of a peer, with a vector of the usual length
     task_s: float = 0.005  # a pass of one microbatch
     dialable: tuple = ()  # if it names any peers, by number, all others are behind NAT
 

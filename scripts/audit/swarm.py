@@ -104,7 +104,7 @@ class Swarm:
     def add_peer(self, invite=None, dialable=False, up_mbit=0):
         """The limits keep bytes in flight for most of a step. Peer 1 has zero throughput, and peer 2 no weight."""
         i = next(self.peer_numbers)
-        peer = self.add_machine(f"peer-{i}", 100 * self.settings.values // VALUES)
+        peer = self.add_machine(f"peer-{i}", self.settings.disk_mb * self.settings.values // VALUES)
         peer.command = [self.binary, "peer", invite or self.invite, "--dir", peer.dir, "--name", peer.name]
         share = self.settings.link_share
         up_mbit, down_mbit = up_mbit or share * (20 + 10 * (i % 4)), share * 60

@@ -162,6 +162,7 @@ SWARMS = {
         Settings(stateful=True, peers=4, archive=True),
         [checkpoints.the_archive_computes, checkpoints.the_organiser_rewinds],
     ),
+    "objection": (Settings(stateful=True, peers=1, coordinators=1, archive=True, disk_mb=300), [checkpoints.a_returning_archive_objects]),
     "rewind": (Settings(stateful=True, stages=2, peers=6, microbatches=24, archive=True), [checkpoints.the_organiser_rewinds]),
     "false-states": (Settings(stateful=True, peers=3, archive=True), [checkpoints.one_key_saves_false_states]),
     "refused": (Settings(stateful=True, peers=4, coordinators=1), [checkpoints.a_refused_replica_restarts]),

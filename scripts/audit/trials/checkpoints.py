@@ -23,8 +23,7 @@ class Seat:
     connect = Program.connect
 
 
-def the_archive_computes(s):
-    """Its checkpoints rest on no volunteer, and it has the last step though none of them saved that."""
+def run_the_script(s):
     folder = s.disks / "script"
     s.archive.kill()
     s.archive.command += ["sh", "-c", f'ln -sfn "$SWARMWEAVE_PEER_DIR" {folder}; exec sleep infinity']
@@ -32,6 +31,11 @@ def the_archive_computes(s):
     script = Learner(Seat(s.archive, folder), 0, s.note, s.seed, s.settings)
     script.packs = script.only_follows = script.at_archive = True
     wait_for("a checkpoint by the archive", lambda: any(c["basis"] == "archive" for c in s.checkpoints()))
+
+
+def the_archive_computes(s):
+    """Its checkpoints rest on no volunteer, and it has the last step though none of them saved that."""
+    run_the_script(s)
     for trainer in s.trainers:
         trainer.saves = False
     with at_rest(s) as last:
@@ -40,6 +44,24 @@ def the_archive_computes(s):
         wait_for(f"an export of step {last}", lambda: export(s) == last, 30)
     for trainer in s.trainers:
         trainer.saves = True
+
+
+def a_returning_archive_objects(s):
+    """While it is off, the only member spoils one update, in every replay too, until that is settled. The run must pause, and go back."""
+    (member,) = s.trainers
+    run_the_script(s)
+    s.archive.kill()
+    member.believed, member.spoils_step = True, last_step(s) + 2 * INTERVAL
+    s.note("faulty_alone", {"name": member.peer.name, "unwatched": True})
+    wait_for("a settled checkpoint", lambda: any(c["settled"] and c["step"] > member.spoils_step for c in s.checkpoints()), 120)
+    s.archive.start()
+    wait_for("the archive to object", lambda: s.overview()["health"]["verdict"] == "paused", 120)
+    to = max(c["step"] for c in s.checkpoints() if c["basis"] == "archive" and c["step"] < member.spoils_step)
+    s.run(s.leader(), "rewind", "--to", to, "--yes")
+    s.run(s.leader(), "resume")
+    s.await_steps(2 * INTERVAL)
+    s.note("may_roll_back", {"least": to, "last": last_step(s)})
+    export(s)
 
 
 def the_organiser_rewinds(s):
