@@ -94,7 +94,7 @@ func (s *stage) isOwn(l listing, id uint64) bool {
 // AdviseArchive answers an archive's standing in one stage.
 func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *pb.ArchiveAdvice {
 	s := r.stages[stage]
-	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), Pipelined: r.config.Pipelined}
+	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), MakesFirst: s.isBare, Pipelined: r.config.Pipelined}
 	advice.Advice.Custodian, advice.Advice.Take = true, s.take // also before a view has it
 	if s.check != nil {
 		advice.Advice.Take = s.bridged

@@ -98,6 +98,8 @@ type stage struct {
 	last     *pb.Receipt
 	receipts map[uint64]*pb.Receipt // see wanted
 	first    *pb.Snapshot
+	// isBare says that it has trained a state though the ledger names no first weights, so every trainer makes those.
+	isBare bool
 	// peers are advised of it. The stock has them too, and any others with a file of it, the best connected first.
 	peers, stock []*Peer
 	ableAt       map[uint64]time.Time // by key: when it was last seen able to save
@@ -149,6 +151,9 @@ func (r *Registrar) FirstWeights(all []*pb.FirstWeights) {
 		if at := first.GetSnapshot(); at != nil && int(at.Stage) < len(r.stages) {
 			r.stages[at.Stage].first = at
 		}
+	}
+	for _, s := range r.stages {
+		s.isBare = s.first == nil && s.last.GetStateful() && s.isBehind(0)
 	}
 }
 
