@@ -61,6 +61,9 @@ The seeds are those of the build of that moment.
 | `lies` 50086 | At the end of a run, two replicas that rounding had parted were never retried at half the distance. | The last step does not displace a retry. |
 | `disks` 230261 | Two members behind NAT left with other bytes. Their relay had gone, so the last step was never checked. | An archive takes the file first, and gives it to the checker. |
 | `disks` 230031 | The archive deleted a deposit for one failed read. | It reads it again. |
+| `ties` 1100221 | After that fix, a verdict on equal bytes later passed for the checker's second computation. | Equal digests get no check. |
+| `states` 1090015 | Two stages of a pipeline disagreed at once. The later verdict was dropped with the attempt, and a wrong replica trained on. | A late verdict still has both replay. |
+| `disks` 1160020 | A peer that had only replayed in a stage deleted its results after a move, while that stage had nobody. | Its floor holds until that stage has gone on. |
 | **Dead for good** | | |
 | `archive` 12 | Only a live replica had passed a lost result. As a custodian it was "stuck" at the last step, which hid the loss. | `lacking` is a custodian's word, and `stuck` a trainer's. An archive that cannot replay gives its one computation. |
 | `lies` 50004 | A liar that was stuck at the last step hid every loss. | Once most have long been stuck, no volunteer's word counts for more than the next one's. |

@@ -19,8 +19,11 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 		Floors: r.floors, SafeStep: s.safeStep(), Appointment: &pb.Appointment{Attempt: s.id, Step: s.step}, DisagreedIn: s.faults[id].disagreedIn,
 		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil,
 	}
-	for _, other := range r.stagesOf(standing, -1) { // its disk may not know of which stage a result is
-		advice.SafeStep = min(advice.SafeStep, other.safeStep())
+	hasFiles := r.stagesOf(standing, -1)
+	for _, other := range r.stages { // its disk may not know of which stage a result is
+		if _, wasThere := other.ableAt[id]; wasThere || slices.Contains(hasFiles, other) {
+			advice.SafeStep = min(advice.SafeStep, other.safeStep())
+		}
 	}
 	for _, l := range s.listed {
 		advice.Checkpoints = append(advice.Checkpoints, &pb.Named{Source: l.sourceFor(id, standing), Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id)})

@@ -29,10 +29,13 @@ type attempt struct {
 
 func (l *line) open(step uint64) {
 	// Trainers replay once for each name, so it stays the same if the step is tried again.
-	l.attempt = attempt{id: l.chance(l.disagreements, step) | 1, step: step}
 	for _, s := range l.members {
+		if s.check != nil {
+			s.overtaken, s.overtakenIn = s.team, l.id
+		}
 		s.part = part{}
 	}
+	l.attempt = attempt{id: l.chance(l.disagreements, step) | 1, step: step}
 }
 
 // interval is longer for a large state, so that checkpoints weigh about as much as the results between them.
@@ -110,6 +113,9 @@ func (s *stage) hasState(p *Peer) bool {
 }
 
 func (l *line) tick(now time.Time) {
+	for _, s := range l.members {
+		s.heedLateVerdict(now)
+	}
 	if l.accept(); l.writing != nil || slices.ContainsFunc(l.waivers(), l.isRewind) {
 		return // a newer checkpoint would have the one deleted that the run is about to go back to
 	}

@@ -133,6 +133,18 @@ func (s *stage) disagree(now time.Time, why string, author, checker *Peer) outco
 	return disagreed
 }
 
+// heedLateVerdict has a team replay whose disagreement has come after its attempt.
+func (s *stage) heedLateVerdict(now time.Time) {
+	checker := find(s.peers, s.overtaken.checker)
+	if checker == nil || checker.Verdict.GetAttempt() != s.overtakenIn || checker.Verdict.Agrees || s.overtakenIn == s.id {
+		return
+	}
+	for _, p := range those(s.peers, func(p *Peer) bool { return (p == checker || p.id() == s.overtaken.author) && s.faults[p.id()].disagreedIn != s.overtakenIn }) {
+		s.blame(p, func(f *fault) { f.disagreedIn, f.disagreedAt = s.overtakenIn, now })
+	}
+	s.overtaken = team{}
+}
+
 // isAgreed notes the file if the team has done all that its basis asks.
 func (s *stage) isAgreed(now time.Time, author, checker *Peer) bool {
 	theirs, own := s.saveOf(author, s.step), s.saveOf(checker, s.step)
@@ -176,7 +188,8 @@ func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	if s.isLone() && slices.ContainsFunc(s.teams(s.step), func(t team) bool { return t.author != t.checker }) {
 		return false // it is alone no longer
 	}
-	if s.check = nil; author != checker && theirs != nil && own != nil {
+	// Equal digests need no verdict, and one on its own bytes would later pass for the checker's second computation.
+	if s.check = nil; theirs != nil && own != nil && !checkpoint.Same(theirs.Snapshot, own.Snapshot) {
 		s.check = &pb.Source{Snapshot: theirs.Snapshot, Holders: []*pb.Source_Holder{author.Holder}}
 		for _, p := range those(s.peers, func(p *Peer) bool { return p.Archive && Holds(p.Standing, theirs.Snapshot) }) {
 			s.check.Holders = append(s.check.Holders, p.Holder)

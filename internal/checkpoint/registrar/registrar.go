@@ -105,6 +105,9 @@ type stage struct {
 	ableAt       map[uint64]time.Time // by key: when it was last seen able to save
 	faults       map[uint64]fault     // by key
 	difference   string               // that the last disagreement found
+	// overtaken was still comparing when an attempt ended, as for another stage's disagreement.
+	overtaken   team
+	overtakenIn uint64
 	part
 	custody
 	stall

@@ -222,7 +222,7 @@ func (j *judge) isQuiet(lately time.Duration) bool {
 	return !slices.ContainsFunc(j.disturbances, func(d span) bool { return d.to+lately > j.w.now })
 }
 
-// checkSketch holds a record against its own file, and against the sketch that the next step has elected.
+// checkSketch holds a record against its own file, and against the sketch that several members have shown in the next step.
 func (j *judge) checkSketch(t *term, step uint64, f *pb.Checkpoint_File, author computation) {
 	if isOneMachines(f.Basis) && j.w.byID[f.ComputedBy[0].Id].isForger() || f.Basis == pb.Checkpoint_BASIS_ACCEPTED {
 		return
@@ -235,7 +235,7 @@ func (j *judge) checkSketch(t *term, step uint64, f *pb.Checkpoint_File, author 
 		j.violate(twoAgree, "the checkpoint of step %d of stage %d has a sketch that is not its file's", step, f.Stage)
 	}
 	next := j.w.ledger.receipt(int(f.Stage), step+1)
-	if t.knownStep[f.Stage] > step && next.Sketch != nil && next.Rollback() == nil && isUnlike(next.Sketch, author.sketch()) && !j.isTrue(author.model) {
+	if t.knownStep[f.Stage] > step && len(next.Members) > 1 && next.Sketch != nil && next.Rollback() == nil && isUnlike(next.Sketch, author.sketch()) && !j.isTrue(author.model) {
 		j.violate(twoAgree, "the checkpoint of step %d of stage %d contradicts that step's sketches", step, f.Stage)
 	}
 }

@@ -67,7 +67,7 @@ func (j *judge) checkDrops(r *pb.Receipt) {
 func (j *judge) isStranded(r *pb.Receipt, drop *pb.Drop) bool {
 	p := j.w.running(drop.Id)
 	lacksIt := p.trainer.model.at == nil || p.trainer.model.at.Stage != r.Stage || p.trainer.model.at.Step+1 < r.Step
-	return drop.Reason == pb.Drop_REASON_CATCHING_UP && lacksIt && !j.leadsTo(r.Stage, r.Step-1, j.w.filesAtHand())
+	return (drop.Reason == pb.Drop_REASON_CATCHING_UP || drop.Reason == pb.Drop_REASON_NO_HAND_IN) && lacksIt && !j.leadsTo(r.Stage, r.Step-1, j.w.filesAtHand())
 }
 
 // isMoving reports whether a peer is left out to fetch the state of a stage that a plan has just given it.
