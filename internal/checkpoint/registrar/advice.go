@@ -19,8 +19,11 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 		Floors: r.floors, SafeStep: s.safeStep(), Appointment: &pb.Appointment{Attempt: s.id, Step: s.step}, DisagreedIn: s.faults[id].disagreedIn,
 		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil,
 	}
-	for _, other := range r.stagesOf(standing, -1) { // its disk may not know of which stage a result is
-		advice.SafeStep = min(advice.SafeStep, other.safeStep())
+	hasFiles := r.stagesOf(standing, -1)
+	for _, other := range r.stages { // its disk may not know of which stage a result is
+		if _, wasThere := other.ableAt[id]; wasThere || slices.Contains(hasFiles, other) {
+			advice.SafeStep = min(advice.SafeStep, other.safeStep())
+		}
 	}
 	for _, l := range s.listed {
 		advice.Checkpoints = append(advice.Checkpoints, &pb.Named{Source: l.sourceFor(id, standing), Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id)})
@@ -94,7 +97,7 @@ func (s *stage) isOwn(l listing, id uint64) bool {
 // AdviseArchive answers an archive's standing in one stage.
 func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *pb.ArchiveAdvice {
 	s := r.stages[stage]
-	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), Pipelined: r.config.Pipelined}
+	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), MakesFirst: s.isBare, Pipelined: r.config.Pipelined}
 	advice.Advice.Custodian, advice.Advice.Take = true, s.take // also before a view has it
 	if s.check != nil {
 		advice.Advice.Take = s.bridged
