@@ -197,7 +197,8 @@ func (s *stage) isTaking(heir, from *Peer) bool {
 		}
 	}
 	leadsOn := func(p *Peer) bool { // for a newcomer, which loads no checkpoint that is not settled
-		return slices.ContainsFunc(p.Spans, func(span *pb.Span) bool { return s.isLoadable(span) && !s.isBehind(span.ToStep) })
+		takesAny := p.Archive && s.settled() == nil && !slices.ContainsFunc(from.Spans, s.isLoadable) // no span could do
+		return slices.ContainsFunc(p.Spans, func(span *pb.Span) bool { return (takesAny || s.isLoadable(span)) && !s.isBehind(span.ToStep) })
 	}
 	return (heir.Full || !heir.isHeldUp()) && s.isBehind(0) && len(s.stayers()) == 0 && wouldLeave(leadsOn)
 }
