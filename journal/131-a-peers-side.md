@@ -80,5 +80,6 @@ A custodian's folder then had 1,243 MB, where the release's had 545 MB.
 - When a result was lost, a second computation began from a checkpoint that had been computed once. The two agreed, and a wrong state was settled. Such a stage now stays at "once" until the organiser decides.
 - A restarted trainer took its own save past a lost result, and trained on alone while the sound replicas were stuck. It now waits, unless that step had no other member. This costs a restart the reading of the results since the checkpoint.
 - Every load excused the receipts so far, as they speak of the state that is given up. But an own save is that state, so a restart cleared a refusal, and 59 steps were committed on wrong weights.
+- An archive that found a checkpoint unlike its own state replayed first, in case the mishap was its own. It did so from the members' checkpoint before, came back with their fault, and agreed. It now replays only from what it has computed or audited, and objects if it cannot.
 
-The simulator found the first four, real processes the fifth, reading the sixth, and checks from outside the last three.
+The simulator found the first four, real processes the fifth, reading the sixth, and checks from outside the last four.

@@ -219,6 +219,9 @@ func (r *Replica) Loaded(leg Leg) {
 	if leg.why == none && step > 0 && !leg.File.Named.GetSettled() { // it is this replica's own, so those receipts may speak of it
 		r.lineage.excusedUpTo, r.lineage.sketches[step] = step-1, leg.File.Save.GetSketch()
 	}
+	if leg.why == none {
+		r.duty.trustedAt = step
+	}
 	if r.duty.lastAsked = 0; leg.why == wrong {
 		r.shelf.Disown(step)
 		r.duty.asked, r.duty.wrongUpTo = request{}, reached

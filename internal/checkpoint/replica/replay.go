@@ -136,7 +136,8 @@ func (r *Replica) bases(e errand) []way {
 		// An unsettled checkpoint may have the very fault that a replay is to undo, or to find.
 		isUnsettled := w.start == named && !isSound(w.named)
 		wasChecked := e.why == again && w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE && w.step > r.duty.wrongUpTo
-		return w.step < e.least || w.step > e.most || isUnsettled && !wasChecked
+		isUnaudited := r.isArchive && !w.isOwn() && w.step != r.duty.trustedAt // the archive would come back with the very state that it is to check
+		return w.step < e.least || w.step > e.most || isUnaudited || isUnsettled && !wasChecked
 	})
 }
 

@@ -305,3 +305,20 @@ func TestARestartDoesNotLaunderASaveThatTheNextStepSpeaksAgainst(t *testing.T) {
 		})
 	}
 }
+
+func TestAnArchiveThatReturnsReplaysFromNoCheckpointThatItHasNotAudited(t *testing.T) {
+	r := newRig(t, true)
+	r.advice.Custodian = true
+	r.train(50)
+	r.lose(1)
+	r.nameAs(48, trueWeights(48)+1e4)
+	r.commit(66)
+	r.nameAs(64, trueWeights(64)+1e4)
+	for range 3 {
+		r.wait(time.Second)
+		_ = r.tryToCatchUp() // once it is current, it is kept waiting
+	}
+	if r.wantTrueWeights(); r.standing().Objection.GetCompared().GetStep() != 64 {
+		t.Errorf("having done %q, its objection is %v", r.did, r.standing().Objection)
+	}
+}

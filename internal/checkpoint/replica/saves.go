@@ -35,7 +35,9 @@ type duty struct {
 
 	// An archive has audited the checkpoints up to a step. It has replayed to doubtedAt, as its first save was unlike that one.
 	auditedUpTo, doubtedAt uint64
-	objection              *pb.Verdict
+	// trustedAt is the last checkpoint of others that it has found true, or has had to begin with.
+	trustedAt uint64
+	objection *pb.Verdict
 }
 
 // A request is for one computation of a step.
@@ -253,7 +255,7 @@ func (r *Replica) Compared(c *Comparison, agrees bool, detail string) {
 	case c.attempt != 0:
 		d.verdict = verdict
 	case agrees:
-		d.auditedUpTo = step
+		d.auditedUpTo, d.trustedAt = step, step
 	case d.doubtedAt != step: // the mishap may be the archive's own
 		d.doubtedAt = step
 		r.owe(wrong, 0, step-1)
