@@ -220,7 +220,7 @@ planted in that record, it fails `one_outcome`.
 
 ## The third audit
 
-Somebody new repeated it on the last builds, with no change to any trial or rule. [The table](../docs/audit.md) has every run.
+Somebody new repeated it on the last builds, with no change to any trial or rule. [The table](140-checking-checkpoints.md#earlier-checks) has every run.
 
 **The first run on one machine failed**: `recovers` said that two peers had "exited by themselves". Their logs were
 silent, and we first looked for a crash in `mayhem`. But both had been paused, in different swarms, in the second in which
@@ -400,7 +400,7 @@ A first run, on `00ae044` with seed 80233, broke two rules. The simulator broke 
 - **Averaging seed 200874** aborts a finished round after 20 s without a leader. A conductor had lived for 5 ms in that time,
   so its successor counts all of it. That is [the known price](45-judging-the-hard-end.md#chains-of-takeovers) of not trusting the gap.
 
-More runs on that build and on two later ones found these. [The table of claims](../docs/audit.md) has the records' sizes.
+More runs on that build and on two later ones found these. [The table of claims](140-checking-checkpoints.md#earlier-checks) has the records' sizes.
 
 - **`slow-deaths` failed with 3 of 15 seeds** on `00ae044`. Seed 101 aborted like 80233. Most seeds have a step of 10 to 12 s, so we
   take the aborts for the tail of slow repairs, not for a hang. In seed 118, after the deaths, a sound peer on 2 Mbit/s was the last of

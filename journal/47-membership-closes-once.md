@@ -92,7 +92,7 @@ high figures on both sides came with a busy host. The bar is 1.5. Its floor is 5
   dropped together. In seed 212 that, and the deaths alone in the next round, left less than half of the stage.
 - **The attrition story fails 14 of 1,000 fresh seeds** (from 20001). Six abort near the hard end, and three overrun a calm round.
   Five leave out a newcomer whose first hand-in comes late in a round, as nobody knew that it had a trainer.
-- The audit's `slow-deaths` failed in [3 of 23 runs](../docs/audit.md), by the same aborts and by dropping an overloaded owner.
+- The audit's `slow-deaths` failed in [3 of 23 runs](140-checking-checkpoints.md#earlier-checks), by the same aborts and by dropping an overloaded owner.
 - `lab sim --seeds 100000` passes 99,998 on `fe7d6ed`. In `training` 32493 a step commits with 49.8% of its stage's weight, and in 38543
   a moved peer misses a deadline. Beyond those, `averaging` 200874 aborts after a long outage and two elections, and 321224 drops a sound peer.
 

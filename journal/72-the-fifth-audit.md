@@ -2,7 +2,7 @@
 
 Much had changed since [the fourth audit](09-the-audit.md#the-fourth-audit): the round record, the sealed commit core, the planner,
 the estimator, guests, all-or-none pipelines, ties and the archive's last step. The old trials reached little of that. On the first build
-with guests, 2 of their 1,724 commits had one. Somebody who wrote none of it added ten swarms. [The table of claims](../docs/audit.md) has the outcomes.
+with guests, 2 of their 1,724 commits had one. Somebody who wrote none of it added ten swarms. [The table of claims](140-checking-checkpoints.md#earlier-checks) has the outcomes.
 
 ## Seeing from outside what happens inside
 
@@ -29,7 +29,7 @@ Each rule is shown a forged record, as before. That does not show that a trial r
 
 ## What it found
 
-No trainer got a wrong answer, and no receipt or confirmed result was lost. [Five things failed](../docs/audit.md#what-failed), and they teach two lessons.
+No trainer got a wrong answer, and no receipt or confirmed result was lost. [Five things failed](140-checking-checkpoints.md#earlier-checks), and they teach two lessons.
 
 - **Three are about a peer that is moved.** It could not reach its old stage's results through a relay. Between stages that are many steps
   apart it sat in both, so that a sound member was dropped on its account, or in neither for over a minute.

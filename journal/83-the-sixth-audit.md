@@ -1,7 +1,7 @@
 # The sixth audit: targets, large stages, and no last resort
 
 Since [the fifth audit](72-the-fifth-audit.md) came targets, large stages, head starts, idled peers and the end of the last resort.
-Only targets had trials. Somebody who wrote none of it listed the new claims, and added five swarms. [The table of claims](../docs/audit.md) has the outcomes.
+Only targets had trials. Somebody who wrote none of it listed the new claims, and added five swarms. [The table of claims](140-checking-checkpoints.md#earlier-checks) has the outcomes.
 
 | To try | The difficulty | What the trial does |
 | --- | --- | --- |

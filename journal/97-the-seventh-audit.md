@@ -1,7 +1,7 @@
 # The seventh audit: followers, drafts, and a mend that was worse
 
 Since [the sixth audit](83-the-sixth-audit.md) came previews, drafts and corrections, leads, fewer snapshots of large states, and followers that vote.
-Somebody who wrote none of it listed the new claims and tried them. [The table of claims](../docs/audit.md) has the outcomes.
+Somebody who wrote none of it listed the new claims and tried them. [The table of claims](140-checking-checkpoints.md#earlier-checks) has the outcomes.
 It found one wrong answer, which is fixed, and two ways to lose time, which are open. The last build passed its one whole run, its seeds and real power loss.
 
 ## Every run

@@ -5,7 +5,7 @@
 **Found by** the author of that fix.
 
 **How it shows.** The only coordinator is off for over a minute, and half of the peers of its last plan never come back. It decides nothing until it is started with `--force`, although its disk is the newest.
-Progress was to need only a majority of the coordinators and one peer that can be dialled ([promise 33](../docs/audit.md)).
+Progress was to need only a majority of the coordinators and one peer that can be dialled ([promise 33](140-checking-checkpoints.md#the-promises)).
 
 **Tests.** `TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer` is expected to fail.
 

@@ -5,7 +5,7 @@
 **Found by** the check of the promises.
 
 **How it shows.** All holders of a stage's last steps are gone for good, and the archive lacks those steps. Newcomers are stuck until the organiser runs `rollback`.
-Everybody was to count again within a minute of the last fault, and a stage was to roll back by itself after a deadline for each step ([promises 33 and 69](../docs/audit.md)).
+Everybody was to count again within a minute of the last fault, and a stage was to roll back by itself after a deadline for each step ([promises 33 and 69](140-checking-checkpoints.md#the-promises)).
 
 **Tests.** `TestAStageWhoseHoldersAreGoneForGoodGoesOnUnaided` is expected to fail.
 

@@ -5,7 +5,7 @@
 **Found by** a tester of the archive's fixes, on real processes.
 
 **How it shows.** A run with a stage of one ends with no fault, and its coordinators are shut down. `export` fails until one is started, or it is given `--trust archive`.
-It was to work without the coordinators, and only warn that it cannot ask them ([promise 73](../docs/audit.md)).
+It was to work without the coordinators, and only warn that it cannot ask them ([promise 73](140-checking-checkpoints.md#the-promises)).
 
 **Tests.** `TestALoneReplicasModelIsExportedWithNoCoordinator` is expected to fail.
 

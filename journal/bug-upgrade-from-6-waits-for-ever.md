@@ -5,7 +5,7 @@
 **Found by** a tester of the operator's tools, on real processes.
 
 **How it shows.** The first upgraded coordinator does not become ready until the others are upgraded too, and the run then stands still until its peers are. Nothing is lost.
-The guide of `394f3b0` said to wait for each coordinator, and that a release still speaks the version before. What [the list of promises](../docs/audit.md) has does hold: programs whose versions overlap work together, and a peer that is too old exits and says so.
+The guide of `394f3b0` said to wait for each coordinator, and that a release still speaks the version before. What [the list of promises](140-checking-checkpoints.md#the-promises) has does hold: programs whose versions overlap work together, and a peer that is too old exits and says so.
 
 **Cause.** The two versions have no protocol in common.
 
