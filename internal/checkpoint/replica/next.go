@@ -132,6 +132,9 @@ func (r *Replica) next(now time.Time) (Leg, error) {
 		}
 	}
 	if w.start != held {
+		if may, err := r.mayResume(now, w); !may {
+			return Leg{}, r.endure(now, err)
+		}
 		leg, err := r.load(now, w)
 		return leg, r.endure(now, err)
 	}
@@ -220,7 +223,7 @@ func (r *Replica) Loaded(leg Leg) {
 	if leg.why != none && leg.why != again {
 		r.duty.owed = errand{}
 	}
-	j.resumeAt, j.isAgain, j.isAdrift = reached, leg.Again, false
+	j.resumeAt, j.isAgain, j.isAdrift, j.appliedAt = reached, leg.Again, false, 0
 	r.trainer.At, r.trainer.Sketch = &pb.Position{Stage: r.goal().Stage, Step: step}, nil
 	if leg.File != nil {
 		r.trainer.Start = StartOf(leg.File.Snapshot)
