@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A Joiner is a peer that started during the run, and to which some plan gave work.
+// A Joiner is a peer that started during the run, and to which the plan of some step gave work.
 type Joiner struct {
 	Peer   string  `json:"peer"`
 	Round  uint64  `json:"round"`
@@ -33,10 +33,10 @@ func (r *run) joiners() (joiners []Joiner) {
 	return joiners
 }
 
-// firstSeat finds the stage of the first plan that has a peer and does not idle it.
+// firstSeat finds the stage of the first step whose plan has a peer and does not idle it.
 func (r *run) firstSeat(name string) (stage int, found bool) {
-	for _, p := range r.plans {
-		for id, seat := range p.seats {
+	for step := range uint64(r.Work.Rounds) {
+		for id, seat := range r.planInForce(step + 1).seats {
 			if !seat.idled && r.nameOf[id] == name {
 				return seat.stage, true
 			}
