@@ -46,11 +46,12 @@ All were taken before the cores were written.
 
 ## Found by seeds
 
-No seed had a trainer load a wrong state of two keys or of an archive. The seeds are those of the build of that moment.
+The seeds are those of the build of that moment.
 
 | Seed | What happened | The rule now |
 | --- | --- | --- |
 | **Wrong or lost** | | |
+| `ties` 1010477, `lies` 50444 | A machine that was always wrong came back with a new key within three seconds, and agreed with its dead one. That made **a wrong checkpoint of two keys**. With a forger it first passed for collusion. | Both keys must report after the draw. |
 | `states` 1458 | Three honest trainers and a liar finished one by one. Two were released as two others stayed, and the run's last step became the liar's. | Three must stay. |
 | `disks` 227, `states` 21592 | A step was asked for twice, and the late file passed for the second computation. | Requests are counted, and only the last file is the second. Not asking twice, the first fix, missed a reload in between. |
 | `states` 21623 | A checkpoint was written between the word to rewind and its receipt, and the floor rose. | None is written while a rewind waits, and one is carried out only to what nobody is about to delete. |
@@ -60,6 +61,9 @@ No seed had a trainer load a wrong state of two keys or of an archive. The seeds
 | `lies` 50086 | At the end of a run, two replicas that rounding had parted were never retried at half the distance. | The last step does not displace a retry. |
 | `disks` 230261 | Two members behind NAT left with other bytes. Their relay had gone, so the last step was never checked. | An archive takes the file first, and gives it to the checker. |
 | `disks` 230031 | The archive deleted a deposit for one failed read. | It reads it again. |
+| `ties` 1100221 | After that fix, a verdict on equal bytes later passed for the checker's second computation. | Equal digests get no check. |
+| `states` 1090015 | Two stages of a pipeline disagreed at once. The later verdict was dropped with the attempt, and a wrong replica trained on. | A late verdict still has both replay. |
+| `disks` 1160020 | A peer that had only replayed in a stage deleted its results after a move, while that stage had nobody. | Its floor holds until that stage has gone on. |
 | **Dead for good** | | |
 | `archive` 12 | Only a live replica had passed a lost result. As a custodian it was "stuck" at the last step, which hid the loss. | `lacking` is a custodian's word, and `stuck` a trainer's. An archive that cannot replay gives its one computation. |
 | `lies` 50004 | A liar that was stuck at the last step hid every loss. | Once most have long been stuck, no volunteer's word counts for more than the next one's. |
@@ -71,6 +75,7 @@ No seed had a trainer load a wrong state of two keys or of an archive. The seeds
 | `ties` 123 | A lone machine checked itself against its own wrong checkpoint, for ever. | Not against one of a state that it has given up as wrong. |
 | `states` 17 | A record behind the newest was written again and again. | None is written there. |
 | `states` 300399 | A result had rotted unread on both disks, and was missed in mid-replay. Both still reported the step that they had given up, which hid the loss. | One that is stuck reports where it is. |
+| `states` 1000235 | One stage of a pipeline had a lone member, so no record was settled. Two replicas of another, which rounded differently, replayed from step 0 and tied for ever. | A file of two keys is loaded though its record is not settled. |
 | `states` 10330 | Beside a forger, a finishing trainer replayed for ever. | Three times at most. |
 | **Time** | | |
 | `archive` 30 | During its second computation the archive showed an old sketch under the new step, and so contradicted every trainer. | It shows none then. |
@@ -86,7 +91,6 @@ No seed had a trainer load a wrong state of two keys or of an archive. The seeds
 ## Left as it is
 
 - A result whose sync has failed is not synced again, as a second sync proves nothing. That disk is one copy short until the floor passes the step.
-- A machine that comes back with a new key, while its old one still counts as heard, is two keys. The forger keeps its key.
 - An archive that differs from the older of the last two checkpoints has nothing earlier to replay from. It objects on one computation, so a mishap of its own then pauses the run.
 - Beside a lone member, a joiner replays every result since the last settled checkpoint. On a line that brings them no faster than they are made, it is in only once steps wait for it, or a checkpoint settles.
 - A replica checks that it has the results of a replay, but does not read them first. One that has rotted on every disk costs the live state too.

@@ -49,6 +49,8 @@ type Peer struct {
 	Archive bool
 	// Up and Down are in bytes a second.
 	Up, Down float64
+	// Unheard is the age of its standing.
+	Unheard time.Duration
 }
 
 func (p *Peer) id() uint64 { return p.Holder.Id }
@@ -96,11 +98,16 @@ type stage struct {
 	last     *pb.Receipt
 	receipts map[uint64]*pb.Receipt // see wanted
 	first    *pb.Snapshot
+	// isBare says that it has trained a state though the ledger names no first weights, so every trainer makes those.
+	isBare bool
 	// peers are advised of it. The stock has them too, and any others with a file of it, the best connected first.
 	peers, stock []*Peer
 	ableAt       map[uint64]time.Time // by key: when it was last seen able to save
 	faults       map[uint64]fault     // by key
 	difference   string               // that the last disagreement found
+	// overtaken was still comparing when an attempt ended, as for another stage's disagreement.
+	overtaken   team
+	overtakenIn uint64
 	part
 	custody
 	stall
@@ -147,6 +154,9 @@ func (r *Registrar) FirstWeights(all []*pb.FirstWeights) {
 		if at := first.GetSnapshot(); at != nil && int(at.Stage) < len(r.stages) {
 			r.stages[at.Stage].first = at
 		}
+	}
+	for _, s := range r.stages {
+		s.isBare = s.first == nil && s.last.GetStateful() && s.isBehind(0)
 	}
 }
 
