@@ -115,6 +115,7 @@ The bugs have [a list of their own](bugs.md).
 - [The emulated network](03-the-emulated-network.md)
 - [Rough lines: the lab meets the lines that homes have](50-rough-lines.md)
 - [The lab's runner](04-the-lab.md)
+- [The lab for the real job](127-the-lab-for-the-real-job.md)
 - [The judge: how a run is checked and scored](05-the-judge.md)
 - [The simulator](07-the-simulator.md)
 - [Where the suite's time went](110-the-suites-time.md)

@@ -1,0 +1,40 @@
+package lab_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/lab/check"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func TestTheRealJobPutsOutItsBadVolunteersAndNobodyElse(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	printed, err := labRun(t, "bad-volunteers-16.yaml", out).CombinedOutput()
+	mustHavePassed(t, printed, err)
+	var report check.Report
+	testkit.Check(t, json.Unmarshal(testkit.Must(os.ReadFile(filepath.Join(out, check.ReportName))), &report))
+	for what, ok := range map[string]bool{
+		"ejections":   len(report.Ejected) == 4,
+		"joiners":     len(report.Joiners) == 1,
+		"archive":     len(report.ArchiveBehind) == 18 && report.ArchiveBehind[17] < 16,
+		"checkpoints": slices.ContainsFunc(report.Checkpoints, func(c check.Checkpoint) bool { return c.Round >= 16 }),
+	} {
+		if !ok {
+			t.Errorf("wrong %s:\n%s", what, printed)
+		}
+	}
+}
+
+func TestARunThatNeedsWhatTheSystemLacksIsRefused(t *testing.T) {
+	t.Parallel()
+	printed, err := labRun(t, "bad-volunteers-16.yaml", t.TempDir(), "--overlap", "--noise=0.05").CombinedOutput()
+	if err == nil || !bytes.Contains(printed, []byte("work.overlap")) || !bytes.Contains(printed, []byte("work.noise")) {
+		t.Errorf("got %v:\n%s", err, printed)
+	}
+}
