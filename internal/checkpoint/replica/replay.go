@@ -46,7 +46,7 @@ func (r *Replica) review() {
 		r.owe(wrong, 0, math.MaxUint64)
 	}
 	if r.shelf.Rollbacks().Undid(d.objection.GetCompared().GetStep()) {
-		d.objection = nil
+		d.objection, d.doubtedAt = nil, 0
 	}
 	step, isLive := r.live()
 	if !isLive {

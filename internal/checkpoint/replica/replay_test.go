@@ -314,11 +314,14 @@ func TestAnArchiveThatReturnsReplaysFromNoCheckpointThatItHasNotAudited(t *testi
 	r.nameAs(48, trueWeights(48)+1e4)
 	r.commit(66)
 	r.nameAs(64, trueWeights(64)+1e4)
-	for range 3 {
-		r.wait(time.Second)
-		_ = r.tryToCatchUp() // once it is current, it is kept waiting
+	for step := uint64(80); step <= 144; step += 16 { // each checkpoint is pushed out before a replay is given up
+		for range 5 * time.Second / beat {
+			_, _ = r.step() // once it is current, it is kept waiting
+		}
+		r.commit(step)
+		r.nameAs(step, trueWeights(step)+1e4)
 	}
-	if r.wantTrueWeights(); r.standing().Objection.GetCompared().GetStep() != 64 {
+	if r.catchUp(); r.weights != trueWeights(144) || r.standing().Objection == nil {
 		t.Errorf("having done %q, its objection is %v", r.did, r.standing().Objection)
 	}
 }

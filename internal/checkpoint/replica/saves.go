@@ -255,8 +255,8 @@ func (r *Replica) Compared(c *Comparison, agrees bool, detail string) {
 	case c.attempt != 0:
 		d.verdict = verdict
 	case agrees:
-		d.auditedUpTo, d.trustedAt = step, step
-	case d.doubtedAt != step: // the mishap may be the archive's own
+		d.auditedUpTo, d.trustedAt, d.doubtedAt = step, step, 0
+	case d.doubtedAt == 0: // The mishap may be the archive's own. It replays only once, as the run may outpace that.
 		d.doubtedAt = step
 		r.owe(wrong, 0, step-1)
 	default:
