@@ -107,6 +107,8 @@ The bugs have [a list of their own](bugs.md).
 - [Several addresses, each proved by a dial](122-several-addresses.md)
 - [The switchboard: relays and direct connections behind NAT](123-the-switchboard.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
+- [Weighing gradients, and suspending their peers](117-weighing-gradients.md)
+- [Checking owners, and a pipeline's neighbours](118-owners-and-neighbours.md)
 - [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)
 - [Seeing it](30-seeing-it.md)
 

@@ -5,7 +5,7 @@
 // Across steps, alarms add up, and a key with too many is suspended.
 //
 // Every comparison is with the middle of the stage, so no key moves the standard by itself. All that must outlive a step
-// is in its receipt. Journal 117 has the trials behind the figures.
+// is in its receipt. Journals 117 and 118 have the trials behind the figures.
 package guard
 
 import (
