@@ -117,6 +117,7 @@ The bugs have [a list of their own](bugs.md).
 - [The emulated network](03-the-emulated-network.md)
 - [Rough lines: the lab meets the lines that homes have](50-rough-lines.md)
 - [The lab's runner](04-the-lab.md)
+- [The lab for the real job](127-the-lab-for-the-real-job.md)
 - [The judge: how a run is checked and scored](05-the-judge.md)
 - [The simulator](07-the-simulator.md)
 - [Where the suite's time went](110-the-suites-time.md)
@@ -127,6 +128,7 @@ The bugs have [a list of their own](bugs.md).
 - [The fifth audit: takeovers, guests and whole pipelines](72-the-fifth-audit.md)
 - [The sixth audit: targets, large stages, and no last resort](83-the-sixth-audit.md)
 - [The seventh audit: followers, drafts, and a mend that was worse](97-the-seventh-audit.md)
+- [Checking checkpoints from outside](140-checking-checkpoints.md)
 - [Judging the hard end, and many deaths in a round](45-judging-the-hard-end.md)
 - [What the soaks found](18-what-the-soaks-found.md)
 - [The long runs after the fixes](102-the-long-runs.md)

@@ -376,6 +376,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: hangs
 
+- [A joiner beside a lone member replays all its unsettled steps](bug-a-joiner-replays-a-lone-members-steps.md)
 - [With a bound, one slow link or full disk stopped a stage of two](bug-a-bound-stops-a-stage-of-two.md)
 - [A crowd that joined after the first plan was never placed, and stopped every leader](bug-a-crowd-is-never-placed.md)
 - [A key that lists the right state and gives wrong chunks keeps joiners and the archive out](bug-a-false-co-holder-keeps-joiners-out.md)

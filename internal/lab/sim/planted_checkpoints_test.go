@@ -36,7 +36,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 		}},
 		{"a forger's sketch goes into the record", []edit{
 			{inRegistrar + "part.go", "if differ(theirs.GetSketch(), own.GetSketch()) {", "if false {"},
-			{inRegistrar + "team.go", "return !differ(save.Sketch, s.receipts[step+1].GetSketch())", "return true"},
+			{inRegistrar + "team.go", "return !differ(save.Sketch, s.sharedSketch(step))", "return true"},
 		}},
 	},
 	appointed: {
@@ -52,10 +52,10 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	},
 	singleWaits: {
 		{"a lone member's checkpoint is settled at once", []edit{
-			{inRegistrar + "record.go", "(weakest == single && l.hasLongBeenAlone())", "weakest == single"},
+			{inRegistrar + "record.go", "(weakest == single && l.hasLongBeenAlone(record))", "weakest == single"},
 		}},
 		{"anybody loads a checkpoint that is not settled", []edit{
-			{inReplica + "way.go", "(n.Settled || n.Own) && ", ""},
+			{inReplica + "way.go", "(isSound(n) || n.Own) && ", ""},
 		}},
 		{"a lone member computes once", []edit{
 			{inRegistrar + "part.go", "basis == pb.Checkpoint_BASIS_MIGRATED, ", "basis == pb.Checkpoint_BASIS_SINGLE, "},
