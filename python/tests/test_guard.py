@@ -67,10 +67,7 @@ def test_a_suspension_is_explained_outlives_the_leader_and_can_be_lifted(swarm_o
         torch.testing.assert_close(optimizer.part.module.weight.detach(), expected)
     dees = {r.step: m for r in receipts for m in r.members if m.name == "dee"}
     assert all(dees[step].size > 5 and dees[step].agreement < 0 for step in bad_steps)
-    assert [(dees[step].weight < 0.05, dees[step].claimed_weight) for step in bad_steps] == [
-        (False, None),
-        *[(True, 2)] * 2,
-    ]
+    assert all(dees[step].weight < 0.05 and dees[step].claimed_weight == 2 for step in bad_steps)
     assert (dees.keys() & range(11, 15), dees[18].weight) == (set(), 2)
 
 

@@ -229,8 +229,7 @@ func TestAWildGradientCountsForLittleAndItsPeerGoes(t *testing.T) {
 		s := newStage(t, samples...)
 		s.run(30, s.allCount)
 		s.volunteers[0].gradient = times(-10)
-		s.run(1, s.allCount) // it might have been an honest spike
-		for range 2 {
+		for range 3 {
 			s.wantSuspended(pb.Offence_OFFENCE_SIZE)
 			if s.round(); s.used[0] > samples[0]/25 {
 				t.Errorf("of %v, the first counts for %g", samples, s.used[0])
@@ -243,10 +242,12 @@ func TestAWildGradientCountsForLittleAndItsPeerGoes(t *testing.T) {
 	}
 }
 
-func TestAGradientThatIsFarBeyondIsCutAtOnce(t *testing.T) {
+func TestALoneSpikeCountsUnlessItIsFarBeyond(t *testing.T) {
 	s := newStage(t, 4, 4, 4, 4)
 	s.run(10, s.allCount)
-	s.volunteers[0].gradient = times(-30)
+	s.volunteers[1].gradient = times(10)
+	s.run(1, s.allCount)
+	s.volunteers[0].gradient, s.volunteers[1].gradient = times(30), nil
 	if s.round(); s.used[0] > 0.01 {
 		t.Errorf("it counts for %g", s.used[0])
 	}
@@ -374,7 +375,7 @@ func TestAFalseNormIsRefutedByTheOwners(t *testing.T) {
 			s.run(10, nil)
 			s.volunteers[0].gradient, s.volunteers[0].norm = gradient, func(float64) float64 { return 24 }
 			s.run(3, func() {
-				if (s.used[0] > 0.2 && (s.step > 11 || name != "everywhere")) || s.aborted != "" {
+				if s.used[0] > 0.2 || s.aborted != "" {
 					t.Errorf("it counts for %g; aborted: %q", s.used[0], s.aborted)
 				}
 			})

@@ -28,6 +28,8 @@ const (
 	farBeyond = 5
 	// More than this is left of an alarm for a step or two.
 	freshAlarm = 0.5
+	// An honest spike has hardly a lower cosine to the rest.
+	opposed = -0.05
 	// A member whose direction is in doubt keeps this part of its weight.
 	doubtedPart = 1.0 / 16
 )
@@ -49,6 +51,7 @@ type finding struct {
 	hasSize     bool    // its vector is not zeros
 	logNorm     float64 // by the owners' word, if that is more
 	logSize     float64 // over the most that is usual for its weight
+	opposes     bool    // as its owners have found in the open attempt
 	likeLogSize float64
 }
 
@@ -71,10 +74,10 @@ func (s *Step) weigh(peers []Peer) weighing {
 	w.weight, w.logEnergy, w.hasStandard = median(weights), median(energies), len(weights) >= 3
 	w.size(peers)
 	w.perMicrobatch, w.agreement = s.weightPerMicrobatch(peers), s.usualAgreement(peers)
-	heaviest := s.heaviestWithRecord(peers)
+	heaviest, agreed := s.heaviestWithRecord(peers), agreements(peers)
 	for seat, p := range peers {
 		found, record := &w.members[seat], s.records[p.ID]
-		if p.contributes() && w.hasStandard {
+		if found.opposes = agreed[seat].cosine != nil && *agreed[seat].cosine < opposed; p.contributes() && w.hasStandard {
 			s.judge(found, w, p)
 		}
 		if seen, _ := microbatchesOf(p); record.GetSteps() < recordSteps {
@@ -110,7 +113,7 @@ func (w weighing) size(peers []Peer) {
 }
 
 // judge holds one member against the standard. Honest gradients raise an alarm now and then, and a cut would change an honest
-// run's average. So a key's first alarm costs it nothing, unless it is far beyond.
+// run's average. So a key's first alarm costs it nothing, unless it is far beyond or opposes the rest.
 func (s *Step) judge(found *finding, w weighing, p Peer) {
 	record, tolerated := s.records[p.ID], tolerance(s.last.GetGradients())
 	energy := math.Inf(-1)
@@ -131,7 +134,8 @@ func (s *Step) judge(found *finding, w weighing, p Peer) {
 	}
 	switch excess := found.logSize - ownSize; {
 	case found.hasSize && excess > tolerated:
-		if found.offence = pb.Offence_OFFENCE_SIZE; record.GetAlarms() > freshAlarm || found.isHearsay || excess > tolerated+math.Log(farBeyond) {
+		isSpike := record.GetAlarms() <= freshAlarm && !found.opposes && !found.isHearsay && excess <= tolerated+math.Log(farBeyond)
+		if found.offence = pb.Offence_OFFENCE_SIZE; !isSpike {
 			found.weight = max(p.Weight*math.Exp(-2*excess), math.SmallestNonzeroFloat32) // as little as so much noise deserves
 		}
 	case !isBorne && earned > 0 && p.Weight > most:
