@@ -26,6 +26,7 @@ A mean of w samples has a squared norm of about S + N/w. So a member is held aga
 | Also its own usual size, and a limit of 5 | It missed 0 to 6% of such steps, and raised 0 to 3 alarms in 1,000 honest ones. |
 | A limit that grows with the median spread | Without it, a run whose honest norms differ by factors would be cut all the time. With a mean in place of the median, a slip that is there from step 1 widens the limit for good (on paper). |
 | Cut at the first alarm | **Wrong.** It cut 1 to 4 honest gradients in 1,000 in a pipeline, and under 1 with whole models. The loss did not suffer, but an honest run no longer had the gradient of one process, and two examples that check this failed. Now a first alarm is free up to a size of 25. |
+| A first alarm that is always free | One step of times -10 then cost 0.6% of the final loss with 4 peers, and 1.2% with 16, where it had cost nothing. The honest spikes that were looked at had cosines from -0.02 up, so one below -0.05 is now cut at once. |
 | Three alarms in a row | **Wrong.** This model has a spell, from about step 20, in which up to one gradient in ten is wild. Letting alarms count for less where large gradients are common was not enough, as the spell begins without warning: an honest peer of a pipeline was suspended in step 23, in one of about 30 runs. Now it takes 5 to 10, and 3 only where sizes are all but equal. |
 | Its own usual size, whatever its weight now | That had lowered the limit for a peer that was heavy before, and is light now. |
 | No other standard for the heavy | In `bad-volunteers-48` most members are slow, and their norms mostly noise. A fast peer that had just been moved passed with a size of 4.1. Now its five nearest in weight count too. |
@@ -55,7 +56,22 @@ With microbatches of a few milliseconds one peer often takes them all, and a wro
 
 ## Results
 
-RESULTS
+By `scripts/bad_volunteers.py`, one run of each. The rules changed while these ran. All but the last column are from when a first alarm still cut, and three suspended.
+Each cell has the final held-out loss over that of a run whose same peers leave, and the steps from the turn to the suspension.
+
+| | Steps, and loss without them | Times -10 | Noise | Weight | Times -1 | Times -10, with a free first alarm |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 of 4 | 600, 2.258 | 0.0%, 3 | 0.0%, 3 | 0.0%, 3 | +0.7%, 70 | +0.6%, 5 |
+| 3 of 16 | 450, 2.093 | 0.0%, 3 | 0.0%, 3 | 0.0%, 3 | +0.6%, 64 to 66 | +1.2%, 5 |
+| 1 of 8, in 2 stages | 300, 2.416 | 0.0%, 7 | +0.2%, 8 | 0.0%, 8 | +1.1%, not in 200 | |
+| 3 of 16, in 4 stages | 300, 2.413 | +0.5%, 3 to 8 | +0.3%, 3 to 4 | +0.2%, 5 to 14 | +0.7%, 98 to 158 | +0.3%, 3 to 5 |
+
+The pipelines' counts include steps in which the peer had no microbatch. Their runs had weighted sharing, but for the last column; the script now shares equally.
+With that, a wrong sign took 148 steps in 2 stages, and 120, 149 and over 200 in 4. So **a pipeline misses the aim of 100 steps**. In 2 stages, activations times 10 took 5 steps (+0.2%), and a last stage's loss times -10 took 11 (0.0%).
+
+The honest runs had 16 peers with batches from 1 to 16 of their own text, and a warm-up: plain, with a spike, with 1 bit, with DiLoCo, and a pipeline with a spike. Their 29,000 member-steps had no suspension.
+The honest members of the other runs add 80,000, with the one false suspension above. Only 17,000 of all those came after its fix, so **100,000 without one has not been shown**.
+With a free first alarm, the plain run had no cut and no retry, and the same loss as with the guard off, 2.3409.
 
 ## Cost
 
