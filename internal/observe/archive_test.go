@@ -29,6 +29,7 @@ func TestWhatIsSaidOfTheArchive(t *testing.T) {
 		{stage(&pb.ArchiveGlance_Stage{Failing: []string{"bo"}}), "", "as bo did not give one in time"},
 		{stage(&pb.ArchiveGlance_Stage{Objection: &pb.Verdict{Compared: &pb.Snapshot{Step: 3}}}), "", "another state of stage 0 after step 3"},
 		{&pb.ArchiveGlance{Losses: []*pb.ArchiveGlance_Loss{{At: &pb.Position{Step: 2}, AcceptableStep: 4}}}, "", "checkpoint of step 4 since, which nothing can check"},
+		{&pb.ArchiveGlance{Losses: []*pb.ArchiveGlance_Loss{{Waiver: &pb.Waiver{}, Unread: []string{"ada"}}}}, "", "may still be in files that ada cannot read"},
 		{copyOf(4, false), "The archive is up to date, at step 4. An export would be of step 1.", ""},
 		{copyOf(2, true), "The archive's copy is of step 2, which is 2 steps and 20 s old. An export would be of step 1.", "start it again"},
 		{lost, "2 steps and 20 s old", "bring back its peers (ada)"},

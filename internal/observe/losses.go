@@ -46,6 +46,10 @@ func (r *Record) describeLosses() (losses []Stall) {
 		if !hasArchive {
 			loss.Text += " If the run has an archive, start it."
 		}
+		if len(shown.Unread) > 0 {
+			loss.Text += fmt.Sprintf(" The later steps may still be in files that %s cannot read just now, and a rollback would give them up: "+
+				"first have those disks checked, or wait until they have been read.", strings.Join(shown.Unread, ", "))
+		}
 		if step := shown.AcceptableStep; step > 0 {
 			loss.Text += fmt.Sprintf(" One machine has computed a checkpoint of step %d since, which nothing can check. To have the others load it, run `swarmweave rollback --accept`.", step)
 			loss.Acceptance = &controls.Waiver{Stage: shown.At.GetStage(), ToStep: step, Accepts: true}

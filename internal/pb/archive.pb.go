@@ -514,8 +514,10 @@ type ArchiveGlance_Loss struct {
 	AllStages bool `protobuf:"varint,8,opt,name=all_stages,json=allStages,proto3" json:"all_stages,omitempty"`
 	// A later checkpoint that rests on one machine, and that the organiser may accept instead, or 0.
 	AcceptableStep uint64 `protobuf:"varint,300,opt,name=acceptable_step,json=acceptableStep,proto3" json:"acceptable_step,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The names of some who may have had later steps, and have files that they cannot read.
+	Unread        []string `protobuf:"bytes,301,rep,name=unread,proto3" json:"unread,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveGlance_Loss) Reset() {
@@ -595,6 +597,13 @@ func (x *ArchiveGlance_Loss) GetAcceptableStep() uint64 {
 		return x.AcceptableStep
 	}
 	return 0
+}
+
+func (x *ArchiveGlance_Loss) GetUnread() []string {
+	if x != nil {
+		return x.Unread
+	}
+	return nil
 }
 
 // A LastHolder is the only one, archives included, that has a stage's last steps.
@@ -832,8 +841,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
 	"makesFirst\x124\n" +
 	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
-	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xf7\n" +
-	"\n" +
+	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\x90\v\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -850,7 +858,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x12*\n" +
 	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1b\n" +
 	"\bcomputes\x18\xac\x02 \x01(\bR\bcomputesB\x0e\n" +
-	"\f_export_step\x1a\x88\x02\n" +
+	"\f_export_step\x1a\xa1\x02\n" +
 	"\x04Loss\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12\x18\n" +
 	"\aawaited\x18\x04 \x03(\tR\aawaited\x12#\n" +
@@ -859,7 +867,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x06waiver\x18\a \x01(\v2\x15.swarmweave.v1.WaiverR\x06waiver\x12\x1d\n" +
 	"\n" +
 	"all_stages\x18\b \x01(\bR\tallStages\x12(\n" +
-	"\x0facceptable_step\x18\xac\x02 \x01(\x04R\x0eacceptableStepJ\x04\b\x02\x10\x03\x1aF\n" +
+	"\x0facceptable_step\x18\xac\x02 \x01(\x04R\x0eacceptableStep\x12\x17\n" +
+	"\x06unread\x18\xad\x02 \x03(\tR\x06unreadJ\x04\b\x02\x10\x03\x1aF\n" +
 	"\n" +
 	"LastHolder\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +

@@ -153,6 +153,9 @@ func (p *peer) hold(file *pb.Snapshot) {
 }
 
 func (s *swarm) obey(p *peer) {
+	if p.Stage < 0 {
+		return
+	}
 	advice := s.advice(p)
 	a := advice.Appointment
 	if id := advice.DisagreedIn; id != 0 && !slices.Contains(p.replays, id) && p.Computes {

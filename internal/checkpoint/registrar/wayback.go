@@ -123,6 +123,7 @@ func (s *stage) describe(now time.Time) *pb.ArchiveGlance_Loss {
 	loss := &pb.ArchiveGlance_Loss{
 		At: &pb.Position{Stage: s.index, Step: s.reach}, AllStages: s.config.Pipelined, Counting: s.view.Incomplete || now.Sub(s.reachAt) < takes,
 	}
+	loss.Unread = s.unreadDisks()
 	loss.Counting = loss.Counting || slices.ContainsFunc(s.peers, func(p *Peer) bool {
 		return p.Archive && !p.isHeldUp() && !p.Full && (len(p.Spans) > 0 || p.Fetching != nil)
 	})
@@ -145,6 +146,22 @@ func (s *stage) describe(now time.Time) *pb.ArchiveGlance_Loss {
 		loss.Waiver = &pb.Waiver{Stage: s.index, ToStep: to, LastStep: s.changedAt(), StalledAtMs: uint64(s.reachAt.UnixMilli())}
 	}
 	return loss
+}
+
+// unreadDisks names those who answer, and may have more of the line's steps than they can say. One that was a member
+// may since have been placed elsewhere, and list no file. The offer does not wait for them: a result that has rotted stays unread for good.
+func (l *line) unreadDisks() (names []string) {
+	for _, p := range those(l.view.Peers, func(p *Peer) bool { return p.Unread }) {
+		isOf := func(s *stage) bool {
+			wasMember := slices.ContainsFunc(s.receipts[s.changedAt()].GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == p.id() })
+			return wasMember || slices.Contains(s.stock, p)
+		}
+		if slices.ContainsFunc(l.members, isOf) {
+			names = append(names, p.Name)
+		}
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	return names[:min(len(names), mostAwaited)]
 }
 
 // Losses are the stages that stall for lack of their states.

@@ -75,3 +75,35 @@ func TestAJoinerIsNoCustodianUntilItHasTrained(t *testing.T) {
 		t.Error("the stage has two custodians, and three members")
 	}
 }
+
+func TestTheOfferOfARollbackNamesTheDisksThatCannotBeRead(t *testing.T) {
+	for name, choose := range map[string]func(*swarm) *peer{
+		"a member":                   func(s *swarm) *peer { return s.peers[0] },
+		"a member of the next stage": func(s *swarm) *peer { return s.peers[3] },
+		"an archive":                 func(s *swarm) *peer { return s.archive(false) },
+		"a member that has no seat now": func(s *swarm) *peer {
+			p := s.peers[0]
+			p.Stage, p.Saved = -1, nil
+			return p
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 3, 3)
+			s.train(20)
+			for _, p := range s.peers {
+				p.Stuck, p.lazy, p.Saves, p.Trainer.Step, p.Spans = true, true, nil, 18, []*pb.Span{{FromStep: 16, ToStep: 18}}
+			}
+			p, stranger := choose(s), s.join(0)
+			stranger.Stage, stranger.Unread = -1, true
+			s.pass(time.Minute)
+			if loss := s.Losses()[0]; loss.Waiver.GetToStep() != 18 || len(loss.Unread) > 0 {
+				t.Fatalf("while their disks can be read, the organiser is shown %v", loss)
+			}
+			p.Unread = true
+			s.pass(beat)
+			if loss := s.Losses()[0]; loss.Waiver.GetToStep() != 18 || !slices.Equal(loss.Unread, []string{p.Name}) {
+				t.Errorf("the organiser is shown %v", loss)
+			}
+		})
+	}
+}
