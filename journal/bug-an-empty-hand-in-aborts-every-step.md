@@ -22,3 +22,6 @@ But beside trainers that hang, the step was still undecided after 20 hard ends, 
 
 **Why it stays.** The one that has handed in waits, and is promised that no round waits for a straggler past the deadline. Until the others hand in, nothing tells their computing from a hang.
 So a step that they take longer for must go without them, or break that promise. Nor may their late hand-ins count in a later step.
+
+**Not tried.** At its deadline the early member alone could be told that it is out, while the step stays open for the others. Nobody would then wait past a deadline.
+But a member learns its outcome from the step's receipt, so that takes a new answer in the protocol and in every trainer's loop.

@@ -11,6 +11,9 @@
 **Why it stays.** Without a state, those results are the only way back for a trainer that has missed them, and it is promised 64 steps. A disk may be full for a minute, and for another reason.
 To give them up then would lose for good what cannot be replaced, in order to save time. With `--disk-mb` the volunteer makes that choice.
 
-**What failed.** Nothing was built.
+**What failed.** A full disk was made to give up its oldest results, as in a run with a state. This bug's test passed, but the result that an unconfirmed member was owed went too.
+Sparing what is owed kept that one, and the test still passed. It was not kept either: only a member that a receipt counted is owed anything. A trainer that was dropped, or joins late, needs the same results, and no keeper knows of them all.
+
+**Not tried.** The conductor could tell keepers the oldest step that any trainer needs. That takes a new field in the orders, and the disk would still fill while a trainer is away.
 
 **Test.** `TestOldResultsDoNotFillASmallDiskInARunWithoutAState` is expected to fail.

@@ -5,7 +5,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
-- [A stage whose peers have all died gets no others for 30 s](bug-a-dead-stage-waits-for-its-seats.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)
 - [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)
@@ -379,6 +378,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A joiner beside a lone member replays all its unsettled steps](bug-a-joiner-replays-a-lone-members-steps.md)
 - [With a bound, one slow link or full disk stopped a stage of two](bug-a-bound-stops-a-stage-of-two.md)
 - [A crowd that joined after the first plan was never placed, and stopped every leader](bug-a-crowd-is-never-placed.md)
+- [A stage whose peers have all died got no others for 30 s](bug-a-dead-stage-waits-for-its-seats.md)
 - [A key that lists the right state and gives wrong chunks keeps joiners and the archive out](bug-a-false-co-holder-keeps-joiners-out.md)
 - [A GPU's fused AdamW and a plain one tied for good, with a beta near 1](bug-a-fused-kernel-ties-sound-replicas.md)
 - [A lagging stage of one took its guest for a second peer](bug-a-guest-is-taken-for-a-peer-that-stays.md)

@@ -13,6 +13,9 @@ import (
 // A peer that has sat out a deadline, and this at least, is placed as one without a trainer. Less may be a script's start.
 const offWorkAfter = 20 * time.Second
 
+// So are all of a stage in which nobody has been heard for this long. Less may be a restart.
+const desertedAfter = 10 * time.Second
+
 // A sittingOut is how long the run has gone on while a peer's trainer neither took part, nor was catching up.
 type sittingOut struct {
 	lasted  time.Duration
@@ -32,6 +35,7 @@ func (c *Conductor) watchTrainers(now time.Time) {
 	for _, s := range c.stages {
 		foremost = max(foremost, s.step)
 	}
+	c.watchSilence(now, elapsed)
 	for _, s := range c.stages {
 		for _, seat := range s.seats {
 			out := &seat.sitsOut
@@ -42,10 +46,31 @@ func (c *Conductor) watchTrainers(now time.Time) {
 				out.lasted, out.since, out.step = 0, foremost, s.step
 			}
 			isLeftBehind := len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost) && !seat.mayHaveTheOnlyWeights()
-			offWork := out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || isLeftBehind)
+			offWork := out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || isLeftBehind) || seat.hasDeserted(now)
 			out.stage, out.offWork, c.workersChanged = s, offWork, c.workersChanged || offWork != out.offWork
 		}
 	}
+}
+
+// watchSilence counts a stage's silence only while another is heard, as the fault may else be the conductor's own.
+func (c *Conductor) watchSilence(now time.Time, elapsed time.Duration) {
+	hearsOne := slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.isSilent(now) })
+	for _, s := range c.stages {
+		if !s.isSilent(now) {
+			s.silentFor = 0
+		} else if hearsOne {
+			s.silentFor += elapsed
+		}
+	}
+}
+
+// hasDeserted reports whether a peer fell silent with its whole stage, which is then given others, and is silent still.
+// It keeps its seat. A pipeline has its own rule, as its stages are in step.
+func (s *seat) hasDeserted(now time.Time) bool {
+	if s.stage.isPipelined() || !s.IsSilent(now) || s.mayHaveTheOnlyWeights() {
+		return false
+	}
+	return s.sitsOut.offWork || commit.SilentAfter+s.stage.silentFor > desertedAfter
 }
 
 // mayHaveTheOnlyWeights reports whether the stage has not gone on without a trainer that names no state. Nobody else

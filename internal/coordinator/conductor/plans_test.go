@@ -380,3 +380,79 @@ func TestAStageStillHasAnOwnerWhenTheOnlyOneIsMovedFarAhead(t *testing.T) {
 		t.Error("nobody owns in its old stage, whose step is aborted")
 	}
 }
+
+// silence stops the reports of some peers, and returns what brings them back.
+func (p *parade) silence(ids ...uint64) (end func()) {
+	all := maps.Clone(p.reports)
+	maps.DeleteFunc(p.reports, func(id uint64, _ *pb.Report) bool { return slices.Contains(ids, id) })
+	return func() {
+		for _, id := range ids {
+			p.reports[id] = all[id]
+		}
+	}
+}
+
+// newTrainingParade has two stages with states, which have each just decided a step.
+func newTrainingParade(t *testing.T) *parade {
+	p := newParade([]uint64{10, 10}, []uint64{1, 2, 3, 4, 5}, []uint64{6, 7, 8})
+	p.giveStates(0, 1, 2, 3, 4, 5)
+	p.giveStates(1, 6, 7, 8)
+	p.pass(t, time.Second)
+	p.finishStep(t, 0)
+	p.finishStep(t, 1)
+	return p
+}
+
+func TestAStageWhosePeersHaveAllDiedIsGivenOthersBeforeTheirSeatsLapse(t *testing.T) {
+	p := newTrainingParade(t)
+	p.silence(6, 7, 8)
+	if p.pass(t, 12*time.Second); len(p.present(1)) == 0 || len(p.present(0)) < 2 {
+		t.Errorf("the stages have %v and %v, and the plan is %v", p.present(0), p.present(1), p.plan)
+	}
+}
+
+func TestNobodyIsMovedForASilenceThatIsShortOrOfPartOfAStageOrOfAll(t *testing.T) {
+	for span, ids := range map[time.Duration][]uint64{8 * time.Second: {6, 7, 8}, 20 * time.Second: {7, 8}, 22 * time.Second: {1, 2, 3, 4, 5, 6, 7, 8}} {
+		p := newTrainingParade(t)
+		before, ends := p.plan, []func(){}
+		for _, id := range ids {
+			ends = append(ends, p.silence(id))
+		}
+		p.pass(t, span)
+		for _, end := range ends {
+			end()
+			p.pass(t, 200*time.Millisecond)
+		}
+		if p.plan != before {
+			t.Errorf("after %v without %v, the plan is %v", span, ids, p.plan)
+		}
+	}
+}
+
+// They have the only weights, so nobody else could do their work.
+func TestAStageWhoseTrainersNameNoStateIsGivenNobodyWhileTheyHaveTheirSeats(t *testing.T) {
+	p := newParade([]uint64{10, 10}, []uint64{1, 2, 3, 4, 5}, []uint64{6, 7, 8})
+	p.pass(t, time.Second)
+	p.silence(6, 7, 8)
+	if p.pass(t, 25*time.Second); p.plan.Version != 1 {
+		t.Errorf("the plan is %v", p.plan)
+	}
+}
+
+func TestTheSilentPeersOfAStageThatWasGivenOthersKeepTheirSeats(t *testing.T) {
+	p := newTrainingParade(t)
+	end := p.silence(6, 7, 8)
+	p.pass(t, 12*time.Second)
+	helpers := p.present(1)
+	p.join(9) // for a new survey
+	if p.pass(t, 8*time.Second); len(helpers) == 0 || !slices.Contains(p.present(1), helpers[0]) {
+		t.Errorf("the stage was given %v, and has %v", helpers, p.present(1))
+	}
+	end()
+	p.pass(t, 2*time.Second)
+	for _, id := range []uint64{6, 7, 8} {
+		if !slices.Contains(p.present(1), id) {
+			t.Errorf("peer %d is not back in its stage, and the plan is %v", id, p.plan)
+		}
+	}
+}

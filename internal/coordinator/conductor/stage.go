@@ -30,6 +30,7 @@ type stage struct {
 	entangled      bool                // one of its volunteers has a seat in another stage too
 	heard          []*seat             // whose reports it has yet to take in
 	reported       []*pb.Progress_Flow // by seat: scratch for noteProgress
+	silentFor      time.Duration       // since all its peers have counted as gone
 	churn          churn
 	wantsGuests    bool              // more owners would gain it time, or did in its last step
 	firstBurdens   map[uint64]burden // by ID, as its last round began
