@@ -63,4 +63,4 @@ No swarm of over 80 has been run behind NAT.
 - **A failed dial is not at once a reason to relay.** Every cut and every death would land on the organiser's link, so a way that has worked is only redialled for a minute.
 - **The lab's NAT only filtered**, and so would have let every pair meet. It now rewrites ports, and by default as a symmetric one, which keeps the old scenarios' meaning.
 
-**Not done.** The planner does not know that relayed flows share one limit, and learns it as slow links. The lab cannot change a host's address in mid-run.
+**Not done.** The planner does not know that relayed flows share one limit, and learns it as slow links.

@@ -106,6 +106,8 @@ The bugs have [a list of their own](bugs.md).
 - [Strangers, hostile members and home routers](24-hostile-members.md)
 - [Several addresses, each proved by a dial](122-several-addresses.md)
 - [The switchboard: relays and direct connections behind NAT](123-the-switchboard.md)
+- [Sealed relays, and addresses that change](124-sealed-relays-and-new-addresses.md)
+- [Recipes of 50,000 tensors](125-large-recipes.md)
 - [Absurd contributions, and steps with too little weight](44-safe-defaults.md)
 - [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)
 - [Seeing it](30-seeing-it.md)

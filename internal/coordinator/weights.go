@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -120,6 +121,13 @@ type pieces struct {
 	pb.Coordinator_ReadWeightsServer
 }
 
+// Write may be given a whole header, which can be more than a peer takes in one message.
 func (p pieces) Write(data []byte) (int, error) {
-	return len(data), p.Send(&pb.WeightsPiece{Data: data})
+	const pieceBytes = 32 << 10
+	for piece := range slices.Chunk(data, pieceBytes) {
+		if err := p.Send(&pb.WeightsPiece{Data: piece}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
 }

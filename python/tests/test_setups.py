@@ -161,7 +161,7 @@ def test_a_recipe_may_have_50000_tensors_and_a_larger_one_is_not_tried_again(swa
     noise = random.Random(1)
     too_large = [
         names,
-        [f"{i:0400}" for i in range(50_000)],
+        [f"{i:0400}" for i in range(20_000)],
         [f"{i:01000}" for i in range(30_000)],
         [noise.randbytes(100).hex() for _ in range(12_000)],
     ]

@@ -19,6 +19,8 @@ const (
 	MostTensors = 50_000
 	// mostBytes is the same for their encoding, before it is packed.
 	mostBytes = 16 << 20
+	// Few tensors may not have all of that, or their states would have longer headers than peers read from each other.
+	leastBytes, bytesPerTensor = 1 << 20, 300
 	// A run's stages may come from several trainers, and together have so many times that.
 	runShares = 2
 
@@ -38,11 +40,11 @@ func checkSize(recipe *pb.Recipe, shares int) error {
 	for _, stage := range recipe.Stages {
 		tensors, size = tensors+len(stage.Tensors), size+proto.Size(&pb.Recipe_Stage{Tensors: stage.Tensors})
 	}
-	switch {
+	switch most := min(shares*mostBytes, len(recipe.Stages)*leastBytes+tensors*bytesPerTensor); {
 	case tensors > shares*MostTensors:
 		return fmt.Errorf("the recipe has %d tensors, and may have %d: %s", tensors, shares*MostTensors, FewerTensors)
-	case size > shares*mostBytes:
-		return fmt.Errorf("the names and shapes of the recipe's tensors take %d bytes, and may take %d: %s", size, shares*mostBytes, FewerTensors)
+	case size > most:
+		return fmt.Errorf("the names and shapes of the recipe's tensors take %d bytes, and may take %d: %s", size, most, FewerTensors)
 	}
 	return nil
 }
