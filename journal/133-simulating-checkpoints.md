@@ -76,6 +76,7 @@ The seeds are those of the build of that moment.
 | `states` 17 | A record behind the newest was written again and again. | None is written there. |
 | `states` 300399 | A result had rotted unread on both disks, and was missed in mid-replay. Both still reported the step that they had given up, which hid the loss. | One that is stuck reports where it is. |
 | `states` 1000235 | One stage of a pipeline had a lone member, so no record was settled. Two replicas of another, which rounded differently, replayed from step 0 and tied for ever. | A file of two keys is loaded though its record is not settled. |
+| `states` 1270080 | In a pipeline whose trainers make their own first weights, a stage with nobody in it kept step 0 from being offered. | Any peer's word that they do counts. |
 | `states` 10330 | Beside a forger, a finishing trainer replayed for ever. | Three times at most. |
 | **Time** | | |
 | `archive` 30 | During its second computation the archive showed an old sketch under the new step, and so contradicted every trainer. | It shows none then. |
@@ -94,6 +95,7 @@ The seeds are those of the build of that moment.
 - An archive that differs from the older of the last two checkpoints has nothing earlier to replay from. It objects on one computation, so a mishap of its own then pauses the run.
 - Beside a lone member, a joiner replays every result since the last settled checkpoint. On a line that brings them no faster than they are made, it is in only once steps wait for it, or a checkpoint settles.
 - A replica checks that it has the results of a replay, but does not read them first. One that has rotted on every disk costs the live state too.
+- Two trainers that end without saying so cannot replay. If they then disagree (`ties` 1280062, by rounding), the last step gets no checkpoint, and stays in their own saves. The judge asks for it only of trainers that say so, or that agree.
 - One liar beside one honest replica can stop checkpoints, or hide a loss, until it is revoked.
 - Not simulated: runs of older releases, backups' pins, `save_may_wait` by size, real comparisons of tensors, and two archives.
 

@@ -33,6 +33,9 @@ func (p *Peer) isHeldUp() bool { return p.Stuck || p.Lacking }
 // spans are the steps whose states those who answer can make from checkpoints that anybody may load.
 func (s *stage) spans(now time.Time) (spans []*pb.Span) {
 	believed := s.believed(now)
+	if s.first == nil && slices.ContainsFunc(s.view.Peers, func(p *Peer) bool { return p.MakesFirst }) {
+		spans = append(spans, &pb.Span{}) // whoever comes makes it, though the stage has nobody now
+	}
 	for _, p := range s.stock {
 		for _, span := range s.spansOf(p) {
 			if !p.Archive {

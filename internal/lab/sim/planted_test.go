@@ -166,7 +166,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../checkpoint/replica/binding.go", "s.Step == step && s.Stage != stage {", "s == nil {"},
 	}},
 	{"a moved peer replays its old stage's result", []edit{
-		{"../checkpoint/shelf/fetch.go", "s.receipts[place{r.Stage, r.Step}] = r", "s.receipts[place{s.advice.Goal.Stage, r.Step}] = r"},
+		{"../checkpoint/shelf/fetch.go", "s.receipts[place{r.Stage, r.Step}] = r", "for stage := range uint32(3) {\n\t\t\ts.receipts[place{stage, r.Step}] = r\n\t\t}"},
 	}},
 	{"a hand-in on other weights is counted", []edit{
 		{"../coordinator/conductor/sketches.go", "sketch != nil && alarm.Has(s.tally.Winner, seat.id):", "sketch != nil:"},
