@@ -139,7 +139,9 @@ func (s *stage) heedLateVerdict(now time.Time) {
 	if checker == nil || checker.Verdict.GetAttempt() != s.overtakenIn || checker.Verdict.Agrees || s.overtakenIn == s.id {
 		return
 	}
-	for _, p := range those(s.peers, func(p *Peer) bool { return (p == checker || p.id() == s.overtaken.author) && s.faults[p.id()].disagreedIn != s.overtakenIn }) {
+	for _, p := range those(s.peers, func(p *Peer) bool {
+		return (p == checker || p.id() == s.overtaken.author) && s.faults[p.id()].disagreedIn != s.overtakenIn
+	}) {
 		s.blame(p, func(f *fault) { f.disagreedIn, f.disagreedAt = s.overtakenIn, now })
 	}
 	s.overtaken = team{}
