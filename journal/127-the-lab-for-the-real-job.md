@@ -43,13 +43,16 @@ So `noise: 0.05` needs either a coder that knows where runs end, or that change 
 
 | Run | Fault | Now |
 | --- | --- | --- |
-| `joiners-80` | Joiners worked after 20 s in the median, and after 12 on `6bd6e28e`. Two steps of 11 s took 26 and 28 s, as they waited for one. | [Mended](131-a-peers-side.md#joiners). |
+| `joiners-80` | Joiners worked after 20 s in the median, and after 12 on `6bd6e28e`. Two steps of 11 s took 26 and 28 s, as they waited for one. | [Mended](131-a-peers-side.md#joiners). With another seed: 12.2 s against 12.0 in the median, and 13.7 against 12.2 in the mean, of 17 joiners. |
 | `bad-volunteers-48` | A gradient times -10 counted in full for 15 steps, and its peer was out only after 32. Most of its stage had 3 or 4 microbatches and it had 24, so it was only 4 times the usual size. | A heavy member is also held against those nearest in weight. It is out after 3 steps. |
 | `bad-volunteers-16` | A step aborted and blamed an honest peer, beside one whose activations were being refused. | Refused microbatches no longer count as a split. |
 
-`bad-volunteers-48` was run without overlap, and with uncoded activations.
+`bad-volunteers-48` was run without overlap, with a target of 4 s and uncoded activations. Scale, weight, owner and activations were each out in their third step.
 With a tenth of its vectors and states, an eighth of its activations and compute, and no loss, 118 steps put out the same four after 3 bad steps each, the flipped sign after 66, and nobody else.
 The archive lacked 1 step as each ended, 13 after a minute's death, and 1 again a step later.
+
+In that second pair of `joiners-80`, the steps after checkpoints waited 10.4 to 12.7 s, and the median of all was 11.1 (10.9 on `6bd6e28e`).
+But round 1, which had a death, aborted after 8 and 9 attempts in both versions. The machine's load was near 250 then, and the cause was not traced.
 
 ## Wrong guesses
 
