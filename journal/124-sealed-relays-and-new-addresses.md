@@ -19,10 +19,11 @@ The lab's `renumber` gives a peer another public address and tells nobody. The j
 
 | `lab soak --renumber` | Rounds | Faults, and of those new addresses | Outcome |
 | --- | --- | --- | --- |
-| `--nat --seed 1` | 36 | 50, 17 | All committed, and no promise was broken |
-| `--nat --stages 2 --seed 2` | 26 | 41, 11 | The same |
+| `--nat --seed 1` | 35 | 50, 17 | All committed, and no promise was broken |
+| `--nat --stages 2 --seed 2` | 25 | 41, 11 | The same |
+| `--seed 3`, with open ports | 25 | 39, 11 | The same |
 
-A round in which an address changes takes about 8 s in place of 3.
+In the first, a round in which an address changed took some 8 s, where a quiet one took 3.
 
 ## The abort with seed 2
 

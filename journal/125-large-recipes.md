@@ -14,7 +14,7 @@
 "another peer is reading". The list of digests would have been too long as well, and is now packed too. Then a test with names of 800 bytes had honest first weights called false, as a header
 may have only so much for each tensor. So a recipe's bytes are now bounded by its count too.
 
-**Results.** With 50,000 tensors and the organiser's weights, the wrapping took 105 s and the first step 48 s, at a load of over 100 on 32 cores. A profile at 20,000 has over half of the wrapping in 48 walks of the modules, in Python.
-They were left as they are.
+**Results.** With 50,000 tensors and the organiser's weights, the wrapping took 90 and 105 s in two runs, at a load of over 100 on 32 cores. The first step took 41 and 48 s, and the second 98 s and over 140.
+With 10,000 those were 18, 5 and 7 s, and a newcomer came level. So a step grows faster than the count, which was not explained. A profile at 20,000 has over half of the wrapping in 48 walks of the modules, in Python.
 
-**Not done.** The description of the organiser's file is still one plain record of at most 8 MB, so `init` refuses an export of this size that has an optimizer's state.
+**Not done.** The description of the organiser's file is still one plain record of at most 8 MB, which an export of this size with an optimizer's state would exceed.

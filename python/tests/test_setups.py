@@ -169,7 +169,7 @@ def test_a_recipe_may_have_50000_tensors_and_a_larger_one_is_not_tried_again(swa
         with pytest.raises(swarmweave.Error, match="join small tensors"):
             ada.check_recipe(recipe_of(others))
     assert ada.check_recipe(recipe_of(names[:-1])).values >= 50_000
-    with pytest.raises(swarmweave.WrongRecipe, match="it lacks .*; it also has"):
+    with pytest.raises(swarmweave.WrongRecipe, match=r"it lacks .*; it also has"):
         ben.check_recipe(recipe_of(names[1:]))
     assert not ben.check_recipe(recipe_of(names[:-1])).missing
 
