@@ -15,6 +15,6 @@
 may have only so much for each tensor. So a recipe's bytes are now bounded by its count too.
 
 **Results.** With 50,000 tensors and the organiser's weights, the wrapping took 90 and 105 s in two runs, at a load of over 100 on 32 cores. The first step took 41 and 48 s, and the second 98 s and over 140.
-With 10,000 those were 18, 5 and 7 s, and a newcomer came level. So a step grows faster than the count, which was not explained. A profile at 20,000 has over half of the wrapping in 48 walks of the modules, in Python.
+A newcomer came level in 60 s, and had the same weights after a step together. With 10,000 tensors the first three were 18, 5 and 7 s. So a step grows faster than the count, which was not explained. A profile at 20,000 has over half of the wrapping in 48 walks of the modules, in Python.
 
 **Not done.** The description of the organiser's file is still one plain record of at most 8 MB, which an export of this size with an optimizer's state would exceed.
