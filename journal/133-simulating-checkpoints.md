@@ -107,3 +107,28 @@ Two seeds of open bugs that have nothing to do with states stopped finding them,
 
 ## Sweeps
 
+The aim was 50,000 fresh seeds with no failure. **It was missed.** On a machine with a load of 60 to 200, 2 to 20 seeds ran in a second.
+About 16,000 ran on earlier builds, and found most of the above. These then ran over `states` (plain, heavy and with a target), `ties`,
+`beginning`, `training`, `lies`, `disks` and `hitches`, from seed 1,000,000 on:
+
+| Build | Seeds | Failed |
+| --- | --- | --- |
+| `ee236fdb`, `4f647a39`, `99f94457` | 4,814 | 16 |
+| `efe3c431` | 2,269 | 3 |
+| `ca9b88ce` | 4,959 | 8 |
+
+The last eight are not fixed. In none does a trainer load a wrong state, or is a wrong checkpoint settled.
+
+| Seed on `ca9b88ce` | What is known |
+| --- | --- |
+| `lies` 1420000 | At the end of the run, plans moved the honest members to a stage that had emptied. The forger was left alone, and **the last record is its unsettled one**. To try: move nobody who is finishing or parting. |
+| `disks` 1430121 | All volunteers were killed, and the computing archive made no checkpoint of the last step within 30 s. Not traced. |
+| `disks` 1430132 | Trainers ended without saying so, and disagreed at the last step, which got no checkpoint. It looks like the limit above. |
+| `states` 1450164 | A lone member's step committed without its deposit, a tenth of a second after the archive had stopped `lacking`. |
+| `ties` 1461055 | After a disagreement, a checkpoint was written on two disks where a third could take it. Not traced. |
+| `states` 1470118 `--heavy` | A replica kept an unseen flaw that a comparison had shown. Not traced. |
+| `states` 1450492, and 1470260 `--heavy` | A step was undecided for 16.1 and 16.2 s, where 16 are allowed. Not traced. |
+
+All 24 breaks of the invariants and of liveness were caught, each against its own promise, within 220 seeds. That was on builds before `ca9b88ce`.
+Of the older planted bugs that moved to the new code, "a trainer keeps first weights that have given way" was not caught in 80 seeds,
+and those of the archive's results and of rounding in `long` were not run to the end.
