@@ -28,6 +28,7 @@ class Learner(Trainer):
     believed = False  # it may be given its own wrong saves back
     lies = False  # it saves false states, with the true sketch
     at_archive = False
+    outlives_its_peer = False
     goes_back_to = None  # a step whose state it takes from its own checkpoints at the next restart
     dies_with = None  # a life of its peer that its state must not outlast, even by the rest of a step
 
@@ -37,7 +38,7 @@ class Learner(Trainer):
     def train(self):
         self.checkpoints, self.own_errors = {}, set()  # a peer may give a trainer back a wrong state that it saved itself
         while not self.stopped:
-            if self.life != self.peer.life:
+            if self.life != self.peer.life and not self.outlives_its_peer:
                 self.state, self.weights, self.history = self.checkpoints.get(self.goes_back_to, NO_CHECKPOINT)
                 self.life, self.goes_back_to = self.peer.life, None
             if not self.prepare():

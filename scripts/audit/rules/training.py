@@ -74,7 +74,7 @@ def is_believed(record, receipt):
     """Whether a step's only member is one that a trial has made faulty while no other trainer hands in."""
     names, others = [m["name"] for m in receipt["members"]], [d["name"] for d in receipt.get("dropped", [])]
     alone = not any(c["sent_at"] < record.decided_at[key(receipt)] for name in others for c in record.hand_ins[name, receipt["step"]] if "accepted_at" in c)
-    return alone and any([span["name"]] == names for span in record.entries["faulty_alone"])
+    return alone and any([span["name"]] == names and receipt["step"] > span["after"] for span in record.entries["faulty_alone"])
 
 
 def counted_on_the_true_state(record):

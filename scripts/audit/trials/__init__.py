@@ -166,6 +166,7 @@ SWARMS = {
     "rewind": (Settings(stateful=True, stages=2, peers=6, microbatches=24, archive=True), [checkpoints.the_organiser_rewinds]),
     "false-states": (Settings(stateful=True, peers=3, archive=True), [checkpoints.one_key_saves_false_states]),
     "refused": (Settings(stateful=True, peers=4, coordinators=1), [checkpoints.a_refused_replica_restarts]),
+    "ahead": (Settings(stateful=True, peers=4, coordinators=1), [checkpoints.only_a_running_trainer_is_ahead]),
     "guard": (Settings(stateful=True), [checkpoints.a_volunteer_goes_wild]),
     "recipe": (
         Settings(stateful=True, names_history=True, recipe=True),

@@ -5,7 +5,7 @@ import time
 from learner import Learner
 from programs import Program, Stuck, wait_for
 
-from trials.archive import at_rest, await_copy, await_states, export, kill, last_step, summary
+from trials.archive import at_rest, await_copy, await_states, export, give_up, kill, last_step, summary
 
 INTERVAL = 16  # steps
 
@@ -52,7 +52,7 @@ def a_returning_archive_objects(s):
     run_the_script(s)
     s.archive.kill()
     member.believed, member.spoils_step = True, last_step(s) + 2 * INTERVAL
-    s.note("faulty_alone", {"name": member.peer.name, "unwatched": True})
+    s.note("faulty_alone", {"name": member.peer.name, "after": member.spoils_step, "unwatched": True})
     wait_for("a settled checkpoint", lambda: any(c["settled"] and c["step"] > member.spoils_step for c in s.checkpoints()), 120)
     s.archive.start()
     wait_for("the archive to object", lambda: s.overview()["health"]["verdict"] == "paused", 120)
@@ -121,6 +121,37 @@ def a_refused_replica_restarts(s):
         s.await_steps(5)
     for trainer in s.trainers:
         trainer.saves, trainer.only_follows = True, False
+
+
+def only_a_running_trainer_is_ahead(s):
+    """It has erred in a step whose result is lost, and the next step is lost too. A rollback must go to what every trainer can make."""
+    culprit = s.trainers[0]
+    s.await_steps(INTERVAL)
+    with at_rest(s) as sound:
+        await_states(s, sound)
+        culprit.skips = True
+        for trainer in s.trainers:
+            trainer.saves, trainer.rests_after = False, sound + 1
+        await_states(s, sound + 1)
+        culprit.prepare = lambda: False  # it stands still
+        for trainer in s.others(culprit):
+            trainer.rests_after = sound + 2
+        wait_for("one more step", lambda: last_step(s) == sound + 2, 30)
+        kill(s.others(culprit), wipe=False)
+        culprit.peer.kill()
+    for trainer in s.trainers:
+        for step in (sound + 1, sound + 2):
+            for path in list(trainer.peer.dir.rglob(f"results/step-{step}-*")):
+                path.unlink()
+    culprit.outlives_its_peer = True
+    for trainer in s.trainers:
+        trainer.saves, trainer.prepare = True, lambda trainer=trainer: trainer is culprit  # the others' peers answer, and no more
+        trainer.peer.start()
+    give_up(s)
+    for trainer in s.trainers:
+        del trainer.prepare
+    s.await_commit(s.trainers)
+    s.note("may_roll_back", {"least": sound, "last": last_step(s)})
 
 
 def a_volunteer_goes_wild(s):

@@ -80,7 +80,7 @@ def a_follower_disputes_a_faulty_member(s):
     faulty, follower = s.trainers
     follower.only_follows = True
     s.await_steps(5)
-    s.note("faulty_alone", {"name": faulty.peer.name})
+    s.note("faulty_alone", {"name": faulty.peer.name, "after": faulty.state["step"]})
     faulty.faulty = faulty.believed = True
     try:
         s.await_steps(BELIEVED_AFTER + 40)
