@@ -190,6 +190,9 @@ func (a *archivist) keep(ctx context.Context) {
 	a.restoreFolder(ctx)
 	a.noteReading(false)
 	a.running.Go(func() { a.scrub(ctx) })
+	if a.config.Script != nil { // A new run has no conductor until some script has given it a recipe.
+		a.running.Go(func() { a.keepScript(ctx, 0) })
+	}
 	stages, areIndependent := 0, false
 	for ; stages == 0; ring(a.reportBell) {
 		a.mu.Lock()
@@ -211,7 +214,7 @@ func (a *archivist) keep(ctx context.Context) {
 	}
 	for stage := range uint32(stages) {
 		a.running.Go(func() { a.copyStage(ctx, stage) })
-		if a.config.Script != nil {
+		if a.config.Script != nil && stage > 0 {
 			a.running.Go(func() { a.keepScript(ctx, stage) })
 		}
 	}

@@ -26,6 +26,7 @@ func (a *archivist) keepScript(ctx context.Context, stage uint32) {
 		return
 	}
 	a.mu.Lock()
+	a.copies.Stage(stage) // which it makes, if no advice has yet
 	h := a.stages[stage]
 	a.mu.Unlock()
 	atomicfile.Sweep(h.weightsPath)
@@ -62,7 +63,7 @@ func (a *archivist) statusOf(h *holdings) *trainer.Status {
 	status := a.status()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	status.Archive, status.Stage, status.Step = true, slices.Index(a.stages, h), h.shelf.Advice().Goal.Step+1
+	status.Archive, status.Stage, status.Step = true, slices.Index(a.stages, h), h.shelf.Advice().GetGoal().GetStep()+1
 	status.Values, status.Alignment = a.settings.GetValues(), allreduce.LayoutOf(a.settings, vector.ChunkValues).Alignment()
 	if lengths := a.settings.GetStageValues(); status.Stage < len(lengths) {
 		status.Values = lengths[status.Stage]

@@ -223,6 +223,27 @@ def test_a_computing_archive_has_the_last_step_of_a_volunteer_that_is_killed(tmp
     torch.testing.assert_close(exported, dict(model.state_dict()), atol=0, rtol=0)
 
 
+@pytest.mark.parametrize("mode", ["data-parallel", "pipeline"])
+def test_an_archive_that_starts_first_makes_the_recipe_and_the_first_weights(tmp_path, mode):
+    with swarmweave.LocalSwarm(**(PIPELINE if mode == "pipeline" else {})) as swarm:
+        archive = swarm.add_archive(*follower(tmp_path, f"wrap({mode!r}, peer, lambda _: None)"))
+        swarm.leader()
+        stages, authors, deadline = 2 if mode == "pipeline" else 1, [], time.monotonic() + 150
+        while len(authors) < stages:
+            assert time.monotonic() < deadline, archive.log.read_text()
+            time.sleep(0.2)
+            listed = [line.split() for line in daemon.run("checkpoints", dir=swarm._folder(0)).splitlines()]
+            authors = [row[3] for row in listed if row[2:3] == ["first"]]
+        assert authors == ["archive"] * stages
+
+        volunteers = Volunteers(swarm, mode)
+        volunteers.join("ada", "ben")
+        volunteers.until(lambda receipt: not receipt.aborted)
+        last = volunteers.stop()
+        assert archived_step(swarm, last) == last
+        assert_exports(swarm, mode, tmp_path / "model", last)
+
+
 ALONE = """
 import sys, safetensors.torch, torch, swarmweave.torch
 torch.set_num_threads(1)
