@@ -117,17 +117,20 @@ About 16,000 ran on earlier builds, and found most of the above. These then ran 
 | `efe3c431` | 2,269 | 3 |
 | `ca9b88ce` | 4,959 | 8 |
 
-The last eight are not fixed. In none does a trainer load a wrong state, or is a wrong checkpoint settled.
+In none of the last eight does a trainer load a wrong state, or is a wrong checkpoint settled. They had seven causes.
 
-| Seed on `ca9b88ce` | What is known |
-| --- | --- |
-| `lies` 1420000 | At the end of the run, plans moved the honest members to a stage that had emptied. The forger was left alone, and **the last record is its unsettled one**. To try: move nobody who is finishing or parting. |
-| `disks` 1430121 | All volunteers were killed, and the computing archive made no checkpoint of the last step within 30 s. Not traced. |
-| `disks` 1430132 | Trainers ended without saying so, and disagreed at the last step, which got no checkpoint. It looks like the limit above. |
-| `states` 1450164 | A lone member's step committed without its deposit, a tenth of a second after the archive had stopped `lacking`. |
-| `ties` 1461055 | After a disagreement, a checkpoint was written on two disks where a third could take it. Not traced. |
-| `states` 1470118 `--heavy` | A replica kept an unseen flaw that a comparison had shown. Not traced. |
-| `states` 1450492, and 1470260 `--heavy` | A step was undecided for 16.1 and 16.2 s, where 16 are allowed. Not traced. |
+| Seed on `ca9b88ce` | Cause | The rule now |
+| --- | --- | --- |
+| `lies` 1420000 | At the end of the run, plans moved the honest members to a stage that had emptied. The forger was left alone, and **the last record was its unsettled one**. | To move a finishing trainer is as great a flaw as to risk a stage's last copy. One that parts is in no new plan anyway. |
+| `states` 1470118 `--heavy` | The checker was moved 60 ms after it had found a difference. Its verdict arrived, but only the stage's own peers were heard, so the author kept its flaw. | An objection counts from anybody who still has files of the stage. |
+| `ties` 1461055 | A custodian had fetched the same bytes for an earlier check, and removed them. Its last report still listed them, and made the third disk. | A fetched file counts only by a report from after the agreement. |
+| `states` 1450164 | The archive was `lacking` an old file, and had the last result only as a deposit. That passed for being held up. | It is not held up if it has the next result as a deposit. |
+| `disks` 1430121 | After faults the usual step took 14 s, so a run without volunteers would have rested only after 42 s. | A run rests once a stage has no volunteer that answers. |
+| `disks` 1430132 | A save of a wrong state was brought after a quick replay had passed its step. It stood for the new computation, and disagreed when nobody could replay any more. | Saves that are under way when a state is given up as wrong are dropped. |
+| `states` 1450492, and 1470260 `--heavy` | A lone forger kept its state from the archive, which so had no copy. The step waited for its deposit until the last call. | An archive that has no copy, and stands still for 3 s, is waited for only until the deadline. |
+
+1430132 had been taken for the limit of trainers that end without saying so, which was wrong. For 1450164, the first try went by the last receipt's word that it was deposited.
+That had a step wait 32 s for an archive which had since lost that result. 1470260 now runs on, and meets [another bug](bug-an-ended-round-misses-a-new-archive.md).
 
 All 24 breaks of the invariants and of liveness were caught, each against its own promise, within 220 seeds. That was on builds before `ca9b88ce`.
 Of the older planted bugs that moved to the new code, "a trainer keeps first weights that have given way" was not caught in 80 seeds,

@@ -22,6 +22,7 @@ type Peer struct {
 	Aggregates  bool    // it may own slices, if it is also reachable
 	Contributes bool    // it has a trainer
 	JustMoved   bool    // or its stage needs its vote: little but a flaw is worth moving it
+	Finishing   bool    // its trainer has done its last step, which its stage has yet to keep, so it is of use to no other
 	Silent      bool    // it keeps its place for now, but is probably gone
 	OffWork     bool    // its trainer does nothing, or it has none, so it can own only as another stage's guest
 	Paused      bool    // its trainer does nothing for now, but may still have the weights and come back

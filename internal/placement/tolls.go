@@ -115,6 +115,7 @@ func (t tolled) Stage(position int, peers []int) tolledLoad {
 			kept += t.m.strength(p, position)
 		case t.home[i] != position && t.home[i] != joiner:
 			l.arrivals++
+			l.flaws += lastCopyFlaw * count(p.Finishing)
 			l.again += count(p.JustMoved || p.Silent || p.Paused)
 			l.fetchS += t.m.fetchS(p, &l.load, len(peers))
 		}

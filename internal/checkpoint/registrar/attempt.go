@@ -82,7 +82,13 @@ func (l *line) stepTakes() time.Duration { return slices.Sorted(slices.Values(l.
 
 // rests reports whether no step is to be counted on soon.
 func (l *line) rests(now time.Time) bool {
-	return l.isEnding() || now.Sub(l.changedTime) > max(restsAfter, 3*l.stepTakes()) || slices.ContainsFunc(l.members, (*stage).isThinning)
+	return l.isEnding() || now.Sub(l.changedTime) > max(restsAfter, 3*l.stepTakes()) ||
+		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() || s.isDeserted() })
+}
+
+// isDeserted reports whether no volunteer of the stage answers, though all have had the time to.
+func (s *stage) isDeserted() bool {
+	return !s.view.Incomplete && !slices.ContainsFunc(s.peers, func(p *Peer) bool { return !p.Archive })
 }
 
 // isEnding reports whether the last step is the last for some time to come.

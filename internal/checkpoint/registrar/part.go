@@ -56,12 +56,13 @@ func (s *stage) advance(now time.Time) outcome {
 		return pending
 	}
 	s.begunAt, s.hopedAt = cmp.Or(s.begunAt, now), cmp.Or(s.hopedAt, now)
-	author, checker := find(s.peers, s.author), find(s.peers, s.checker)
+	author, checker := find(s.stock, s.author), find(s.stock, s.checker)
 	if author != nil && checker != nil {
-		if why := s.objection(author, checker); why != "" {
+		if why := s.objection(author, checker); why != "" { // even of one that has just been moved
 			return s.disagree(now, why, author, checker)
 		}
-		if s.isAgreed(now, author, checker) || s.carriesOn(now, author, checker) {
+		isHere := author.Stage == int(s.index) && checker.Stage == int(s.index)
+		if isHere && (s.isAgreed(now, author, checker) || s.carriesOn(now, author, checker)) {
 			s.hopedAt = now
 			return pending
 		}
@@ -135,7 +136,7 @@ func (s *stage) disagree(now time.Time, why string, author, checker *Peer) outco
 
 // heedLateVerdict has a team replay whose disagreement has come after its attempt.
 func (s *stage) heedLateVerdict(now time.Time) {
-	checker := find(s.peers, s.overtaken.checker)
+	checker := find(s.stock, s.overtaken.checker)
 	if checker == nil || checker.Verdict.GetAttempt() != s.overtakenIn || checker.Verdict.Agrees || s.overtakenIn == s.id {
 		return
 	}
@@ -229,11 +230,18 @@ func (s *stage) isSpread(now time.Time) bool {
 // copies counts those who have the agreed file, and are told to keep it. Any other's save of the same bytes may go at any time.
 func (s *stage) copies() int {
 	return len(those(s.peers, func(p *Peer) bool {
-		return (s.isDrawn(p.id()) || slices.Contains(s.custodians, p)) && Holds(p.Standing, s.take.Snapshot)
+		return (s.isDrawn(p.id()) || slices.Contains(s.custodians, p)) && s.hasTaken(p)
 	}))
+}
+
+// hasTaken reports whether a peer has the agreed file. One that fetched it for an earlier check may have removed it since, so
+// that takes a report from after the agreement.
+func (s *stage) hasTaken(p *Peer) bool {
+	isOwn := checkpoint.Same(s.saveOf(p, s.step).GetSnapshot(), s.take.Snapshot)
+	return Holds(p.Standing, s.take.Snapshot) && (isOwn || p.Unheard <= s.viewedAt.Sub(s.since))
 }
 
 // lacking are the custodians that have yet to take the agreed file.
 func (s *stage) lacking() []*Peer {
-	return those(s.custodians, func(p *Peer) bool { return !p.Full && !Holds(p.Standing, s.take.Snapshot) })
+	return those(s.custodians, func(p *Peer) bool { return !p.Full && !s.hasTaken(p) })
 }

@@ -67,12 +67,12 @@ type View struct {
 
 // A Registrar serves one conductor. Calls that only read may be made side by side.
 type Registrar struct {
-	config Config
-	bornAt time.Time
-	view   View
-	lines  []*line
-	stages []*stage
-	floors []uint64
+	config           Config
+	bornAt, viewedAt time.Time
+	view             View
+	lines            []*line
+	stages           []*stage
+	floors           []uint64
 	// These wait for Drain.
 	toStore, toDelete []*pb.Checkpoint
 }
@@ -162,7 +162,7 @@ func (r *Registrar) FirstWeights(all []*pb.FirstWeights) {
 
 // Tick takes a new view, and moves the attempts on.
 func (r *Registrar) Tick(now time.Time, view View) {
-	r.view = view
+	r.view, r.viewedAt = view, now
 	slices.SortFunc(view.Peers, func(a, b *Peer) int {
 		return cmp.Or(first(a.Holder.Address != "", b.Holder.Address != ""), cmp.Compare(b.Up, a.Up), cmp.Compare(a.id(), b.id()))
 	})

@@ -225,6 +225,9 @@ func (r *Replica) Loaded(leg Leg) {
 	if r.duty.lastAsked = 0; leg.why == wrong {
 		r.shelf.Disown(step)
 		r.duty.asked, r.duty.wrongUpTo = request{}, reached
+		for i := range r.duty.savings { // a quick replay may come by their steps before they are brought
+			r.duty.savings[i].isWrong = true
+		}
 	}
 	if leg.why != none && leg.why != again {
 		r.duty.owed = errand{}

@@ -130,21 +130,23 @@ func (r *Replica) wantsSaveAsItIs(now time.Time, step uint64) bool {
 type saving struct {
 	step    uint64
 	askedAt time.Time
+	isWrong bool // it is of a state that has since been given up as wrong
 }
 
 func (r *Replica) ask(now time.Time, step uint64) {
 	d := &r.duty
 	d.savings = slices.DeleteFunc(d.savings, func(s saving) bool { return now.Sub(s.askedAt) >= r.patience() })
-	d.lastAsked, d.lastAskedAt, d.savings = step, now, append(d.savings, saving{step, now})
+	d.lastAsked, d.lastAskedAt, d.savings = step, now, append(d.savings, saving{step: step, askedAt: now})
 }
 
 // brought notes a save, and reports whether it is the last of its step that was asked for. No file says of which computation it is.
-func (d *duty) brought(step uint64) (isLast bool) {
+func (d *duty) brought(step uint64) (isLast, isWrong bool) {
 	isOfStep := func(s saving) bool { return s.step == step }
 	if i := slices.IndexFunc(d.savings, isOfStep); i >= 0 {
+		isWrong = d.savings[i].isWrong
 		d.savings = slices.Delete(d.savings, i, i+1)
 	}
-	return !slices.ContainsFunc(d.savings, isOfStep)
+	return !slices.ContainsFunc(d.savings, isOfStep), isWrong
 }
 
 // isUnchanged reports whether a step is known to have left the state as it was. Its save would only push a useful one out.
@@ -158,9 +160,12 @@ func (r *Replica) AddSaved(item *shelf.Item, sketch *pb.Sketch) {
 	r.Use()
 	d, l := &r.duty, &r.lineage
 	isOfStage := item.Stage == d.stage
-	first, isLast := r.shelf.Saved(item.Stage, item.Step), isOfStage && d.brought(item.Step)
-	switch {
-	case isOfStage && l.toldUpTo < item.Step && item.Step <= l.gaveUpAt && !r.journey.isAgain: // of the state that it has given up
+	var isLast, isWrong bool
+	if isOfStage {
+		isLast, isWrong = d.brought(item.Step)
+	}
+	switch first := r.shelf.Saved(item.Stage, item.Step); {
+	case isWrong, isOfStage && l.toldUpTo < item.Step && item.Step <= l.gaveUpAt && !r.journey.isAgain: // of the state that it has given up
 		r.shelf.Drop(item)
 	case first == nil || item.Step == 0:
 		r.shelf.Add(item, &pb.Save{Snapshot: item.Snapshot, Sketch: sketch})

@@ -53,13 +53,15 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	mayHaveFailed := isOffered && now.Sub(s.deposit().offeredAt) > commit.QuietAfter // or else it speaks of an earlier result
 	isGiven := s.registrar.HasStart(s.index) || s.makesFirst()
 	var progress uint64
+	var hasCopy bool
 	for _, archive := range s.archivesHeard(now, commit.SilentAfter) {
 		if commitment.Deposited = slices.ContainsFunc(archive.Archive.Deposits, isResult); commitment.Deposited {
 			s.deposit().standstill = standstill{}
 			return false
 		}
 		if heard = true; s.canDeposit(now, archive, isAlone, isGiven, mayHaveFailed) {
-			able, progress = true, progress+s.progressOf(archive)
+			_, has := registrar.Reach(standingIn(archive, s.index), uint32(s.index))
+			able, hasCopy, progress = true, hasCopy || has, progress+s.progressOf(archive)
 		}
 	}
 	able = able && !s.deposit().outlasts(now, s.step, progress)
@@ -71,7 +73,8 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	if !isOffered {
 		*s.deposit() = deposit{Source: s.sourceOf(commitment), offeredAt: now, standstill: s.deposit().standstill}
 	}
-	if isAlone {
+	// An archive that has no copy, and does not get one, could make no use of the result.
+	if isAlone && (hasCopy || !able || now.Sub(s.deposit().since) <= commit.SilentAfter) {
 		return now.Before(s.round.LastCall())
 	}
 	return now.Before(s.round.LastCall()) && (s.elapsed(now) < s.deadline || now.Sub(s.deposit().offeredAt) < commit.QuietAfter)
@@ -104,7 +107,8 @@ func (s *stage) canDeposit(now time.Time, report *pb.Report, evenIfBehind, isGiv
 	}
 	// It learns of a commit with the next deposit, at the latest. So one that keeps up may lack the last.
 	keepsUp := reach+1+s.last.Aborts() >= s.last.GetStep()
-	isHeldUp := standing.Lacking && reach+s.last.Aborts() < s.last.GetStep()
+	hasNext := slices.ContainsFunc(archive.Deposits, func(d *pb.Snapshot) bool { return int(d.GetStage()) == s.index && d.GetStep() == reach+1 })
+	isHeldUp := standing.Lacking && reach+s.last.Aborts() < s.last.GetStep() && (!keepsUp || !hasNext) // or else it lacks an older file
 	return !isHeldUp && (!fails || !mayHaveFailed) && (keepsUp || evenIfBehind)
 }
 

@@ -141,7 +141,8 @@ func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator
 		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless && !v.onlyAggregates() && !v.sitsOut.offWork,
 		OffWork: v.sitsOut.offWork, Paused: v.sitsOut.offWork && (v.last.GetHasTrainer() || v.last.GetStanding() != nil),
-		Silent: v.silence(now) != nil, Behind: v.pursuit.behind, JustMoved: v.isMoving() || v.isReplayingItsWayIn() || checkpoint.HasJustMoved(v.last.GetStanding()),
+		Finishing: v.last.GetStanding().GetFinishing(),
+		Silent:    v.silence(now) != nil, Behind: v.pursuit.behind, JustMoved: v.isMoving() || v.isReplayingItsWayIn() || checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
 	if up, down, _ := links.Shared(v.id); up.Limited || down.Limited {
 		port := links.PortOf(v.id) + 1

@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
+	for name, c := range map[string]struct {
+		story Story
+		seed  uint64
+	}{
+		"a stage empties while another's trainers finish":  {Lies, 1420000},
+		"a checker is moved as it objects":                 {States.AsHeavy(), 1470118},
+		"a custodian has removed the file that it checked": {Ties, 1461055},
+		"an archive lacks only an old file":                {States, 1450164},
+		"all volunteers die after slow steps":              {Disks, 1430121},
+		"a replay overtakes a save of the wrong state":     {Disks, 1430132},
+		"a lone member keeps its state from the archive":   {States, 1450492},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if v := Run(c.seed, nil, c.story).Violation; v != nil {
+				t.Error(v)
+			}
+		})
+	}
+}
+
+func TestARoundThatWaitsForAnotherStageIsOfferedToAnArchiveThatHasComeMeanwhile(t *testing.T) {
+	testkit.KnownBug(t, "an-ended-round-misses-a-new-archive", "commits with 2 members, and without the archive")
+	if v := Run(1470260, nil, States.AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
