@@ -130,14 +130,28 @@ func (f controlFlags) giveUp(ctx context.Context, waivers []controls.Waiver) err
 				"so see `swarmweave status`, and repeat this if need be (%w)", err)
 		}
 		for _, receipt := range last {
-			waivers = slices.DeleteFunc(waivers, func(w controls.Waiver) bool {
-				done := receipt.Stage == int(w.Stage) && slices.ContainsFunc(receipt.Rollbacks, func(r trainer.Rollback) bool { return r.AtStep > w.LastStep })
-				if done {
-					fmt.Printf("Stage %d has rolled back. States of the steps that it gave up are kept, in their peers' folders set-aside.\n", w.Stage)
-				}
-				return done
-			})
+			var err error
+			if waivers, err = stillOpen(waivers, receipt); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// stillOpen returns the waivers that a stage's last receipt has not ended. Another command may have been first.
+func stillOpen(waivers []controls.Waiver, last trainer.Receipt) (open []controls.Waiver, _ error) {
+	for _, w := range waivers {
+		i := slices.IndexFunc(last.Rollbacks, func(r trainer.Rollback) bool { return r.AtStep > w.LastStep })
+		switch {
+		case last.Stage != int(w.Stage) || i < 0:
+			open = append(open, w)
+		case last.Rollbacks[i].ToStep != w.ToStep:
+			return nil, fmt.Errorf("another command has taken stage %d back to step %d, not to step %d: see `swarmweave checkpoints`, and repeat this if need be",
+				w.Stage, last.Rollbacks[i].ToStep, w.ToStep)
+		default:
+			fmt.Printf("Stage %d has rolled back. States of the steps that it gave up are kept, in their peers' folders set-aside.\n", w.Stage)
+		}
+	}
+	return open, nil
 }

@@ -37,7 +37,7 @@ func playWayBack(t *testing.T, losses ...observe.Stall) (string, func() []contro
 		case coordinator.CheckpointsPath:
 			return []observe.Checkpoint{{Step: 16}, {Step: 32, Settled: true}, {Step: 48, Settled: true}, {Step: 96, Settled: told.Load().Waivers != nil}}
 		case "/receipts":
-			return []trainer.Receipt{{Rollbacks: []trainer.Rollback{{AtStep: 101}}}}
+			return []trainer.Receipt{{Rollbacks: []trainer.Rollback{{ToStep: told.Load().Waivers[0].ToStep, AtStep: 101}}}}
 		}
 		return observe.Overview{
 			InTouch: true, Pipelined: true, Stages: []observe.Stage{{Step: 101}}, Losses: losses,
@@ -90,5 +90,15 @@ func TestARollbackGivesStepsUpOrAcceptsAStateOnlyAsItIsTold(t *testing.T) {
 		if err := c.command.Run(t.Context()); (err != nil) != c.fails || !slices.Equal(told(), c.want) {
 			t.Errorf("%+v gives %v, and the coordinator is told %v", c.command, err, told())
 		}
+	}
+}
+
+func TestOfTwoRewindsAtOnceOnlyTheOneThatWasMadeSucceeds(t *testing.T) {
+	last := trainer.Receipt{Rollbacks: []trainer.Rollback{{ToStep: 176, AtStep: 201}}}
+	if open, err := stillOpen([]controls.Waiver{{ToStep: 176, LastStep: 200}}, last); err != nil || len(open) > 0 {
+		t.Errorf("the one that was made is left with %v, %v", open, err)
+	}
+	if _, err := stillOpen([]controls.Waiver{{ToStep: 160, LastStep: 200}}, last); err == nil || !strings.Contains(err.Error(), "to step 176, not to step 160") {
+		t.Errorf("the other is told %v", err)
 	}
 }

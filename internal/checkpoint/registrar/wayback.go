@@ -52,7 +52,7 @@ func (s *stage) spansOf(p *Peer) []*pb.Span {
 	if p.MakesFirst || Holds(p.Standing, s.first) {
 		spans = append(spans, &pb.Span{})
 	}
-	if p.Stuck && s.hasState(p) {
+	if p.Stuck && s.hasState(p) && s.isMigrating() { // in any other run, one trainer's state is for the organiser to accept
 		spans = append(spans, &pb.Span{FromStep: p.Trainer.Step, ToStep: p.Trainer.Step})
 	}
 	return spans
@@ -67,6 +67,9 @@ func (s *stage) believed(now time.Time) uint64 {
 	var reaches []uint64
 	for _, p := range those(s.peers, func(p *Peer) bool { return p.Stuck && !p.Archive }) {
 		reach, _ := s.furthest(s.spansOf(p))
+		if s.hasState(p) {
+			reach = max(reach, p.Trainer.Step)
+		}
 		reaches = append(reaches, reach)
 	}
 	slices.Sort(reaches)
@@ -128,7 +131,7 @@ func (s *stage) describe(now time.Time) *pb.ArchiveGlance_Loss {
 	}
 	loss.Unread = s.unreadDisks()
 	loss.Counting = loss.Counting || slices.ContainsFunc(s.peers, func(p *Peer) bool {
-		return p.Archive && !p.isHeldUp() && !p.Full && (len(p.Spans) > 0 || p.Fetching != nil)
+		return p.Archive && !p.isHeldUp() && !p.Full && (slices.ContainsFunc(p.Spans, s.isLoadable) || p.Fetching != nil)
 	})
 	for _, m := range s.receipts[s.changedAt()].GetMembers() {
 		if find(s.stock, m.Id) == nil {

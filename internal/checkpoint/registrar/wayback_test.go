@@ -91,7 +91,7 @@ func TestTheOfferOfARollbackNamesTheDisksThatCannotBeRead(t *testing.T) {
 			s := newSwarm(t, 3, 3)
 			s.train(20)
 			for _, p := range s.peers {
-				p.Stuck, p.lazy, p.Saves, p.Trainer.Step, p.Spans = true, true, nil, 18, []*pb.Span{{FromStep: 16, ToStep: 18}}
+				p.Stuck, p.lazy, p.Saves, p.Trainer.Step, p.Spans = true, true, nil, 18, []*pb.Span{{Stage: uint32(p.Stage), FromStep: 16, ToStep: 18}}
 			}
 			p, stranger := choose(s), s.join(0)
 			stranger.Stage, stranger.Unread = -1, true
@@ -105,5 +105,20 @@ func TestTheOfferOfARollbackNamesTheDisksThatCannotBeRead(t *testing.T) {
 				t.Errorf("the organiser is shown %v", loss)
 			}
 		})
+	}
+}
+
+func TestARollbackGoesToNoStepThatOnlyALiveTrainerHas(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.train(22)
+	for i, p := range s.peers {
+		p.Stuck, p.lazy, p.Saves, p.Trainer.Step, p.Spans = true, true, nil, uint64(18+i), []*pb.Span{{FromStep: 16, ToStep: 18}}
+	}
+	archive := s.archive(false)
+	archive.Trainer, archive.Spans = nil, []*pb.Span{{FromStep: 19, ToStep: 19}} // from no checkpoint that anybody may load
+	for _, wait := range []time.Duration{15 * time.Second, time.Minute} {
+		if s.pass(wait); len(s.Losses()) != 1 || s.Losses()[0].Waiver.GetToStep() != 18 {
+			t.Errorf("after %v the organiser is shown %v", wait, s.Losses())
+		}
 	}
 }
