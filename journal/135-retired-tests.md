@@ -35,15 +35,52 @@ Three more cases had lost their tests, and passed when those were put back: `Tes
 | Python's peers are killed once their test is over | No assertion came after that. |
 | Two cases of a pipeline beside an older release's peer | Rightly gone, as no such peer can connect. The test beside them has 60 cases for 2, and is no longer expected to fail. |
 | `TestACoordinatorIsNotHeardInTheHeartbeatsOfItsSuccessor` | As strict. It [waits for the silence first](110-the-suites-time.md#a-test-that-was-wrong), and asserts what it did. |
-| `TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost` lost its mark | **Not borne out.** Its seed passed by a change of story, and failed again with checkpoints: such a joiner must replay from the last settled one. |
+| `TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost` lost its mark | **Not borne out.** Its seed passed by a change of story, and failed again with checkpoints: such a joiner must replay from the last settled one. It has passed since a joiner is no longer moved in mid-replay. |
 | `TestSeedsThatOnceFailed` | It lost no seed. But those with states tell other stories now, as the retired ones would. |
 | The simulator's judge | Stricter on forgeries, deletions and rollbacks. It newly excuses a replay after a disagreement, a peer that is leaving or has no way to the state, an archive that cannot replay its one slip, and the story's own bad volunteer. Each is tied to its cause. |
-| The forger no longer takes a new key | Looser: two keys that collude are not simulated. `TestAnArchiveThatReturnsObjectsToWhatTwoKeysHaveAgreedOn` has them. |
+| The forger took no new key for a while | That hid [a wrong checkpoint](133-simulating-checkpoints.md#found-by-seeds), and was undone. Two living keys that collude are still not simulated. `TestAnArchiveThatReturnsObjectsToWhatTwoKeysHaveAgreedOn` has them. |
 | The planted bug of a refused replica now cuts three ways to a replay | Looser, but a test of `replica` fails if the first alone is cut. |
 | The lab's judge lets a peer behind NAT own | Looser, as the product changed. A peer that reports zero throughput still never may, and the planted unreachable owner stays. After a fault of every other owner, it excuses one behind NAT for that round and the next. |
 | `FuzzDialBack` allows other addresses than the caller's | Looser, as the product changed. It bounds their number, and forbids inside ones by the product's own test of that. |
 | A scenario with no reachable peer is no longer refused | Right, as the relay serves it. The case in which all declare 0 keeps that error tested. |
-| `TestNoStepIsGivenUpOnTheWordOfADiskThatCannotBeRead` | Moot, as only the organiser gives steps up. But a rollback is offered beside such a disk, with no word of it. |
+| `TestNoStepIsGivenUpOnTheWordOfADiskThatCannotBeRead` | Moot, as only the organiser gives steps up. The offer of a rollback names such a disk. |
+
+## Changes after `1aca2841`
+
+Another model that wrote none of the code read these at `63b932f2`, with some that the first had passed over. It broke no line of the product, so the verdicts rest on reading.
+
+**Excuses that hide a fault of the product**
+
+| Change | What it hides |
+| --- | --- |
+| The simulator ends a story as "fooled" if a liar's false mean commits after slices have moved, or in any storm | Chunks that changed hands are only held to a norm, which a negated mean keeps. The lab's judge has no such excuse, and [failed a run](127-the-lab-for-the-real-job.md) whose liar was a late guest. |
+| `a_follower_disputes_a_faulty_member`, for `..._stops_...` | Weaker than the release: 136 steps commit on wrong weights beside a sound follower. [The promise changed](140-checking-checkpoints.md#what-changed-in-the-audit). The excuse is narrow: one named member, alone, with no other hand-in. |
+| Simulated trainers always say `last` once rounding has nearly parted them | The story was changed after `ties` 1280062 failed. Two trainers that end without `last`, and disagree, leave the last step with no checkpoint. |
+| `checkNeeded` lets a volunteer remove a result after a failed read, if it was no member of that step | Its reason is a round that left the peer out. But it also covers a result that was fetched, and asks for no other copy. `TestAFailedReadCostsAReplayNoResult` is what is left. |
+
+**Looser, with no fault known behind it**
+
+| Change | Verdict |
+| --- | --- |
+| The lab's and the simulator's judges match hand-ins by claimed weight | They still recompute each average from the weights that were used. But **neither asks why a weight was cut**, where any difference used to fail. So neither could have seen that the guard once cut honest peers. The audit's `true_weights` and `test_every_mode.py` would fail. |
+| The audit's `true_weights` | It lets a newcomer be cut to 20 times any member's weight. The rule says the heaviest with a record. |
+| The simulator's `wasFull` goes by the peer's report, not by 11 s | A peer whose disk was once full is excused for as long as it says so, even for ever. |
+| `checkRogue` spares the first wild step, and so does `TestAFalseWeight`. Two other tests of the guard went from 10 times to 50, and from a bound of 16 to 80. | The product changed: a first alarm costs nothing. `test_guard.py` and the audit's `guard` still want a cut in the first step, of what is opposed or far beyond. |
+| `checkSketch` holds a record only to a sketch of several members | Right for a lone member, whose sketch had ruled a sound follower out. It also skips aborted steps, which the registrar does not. `checkComputers` still wants the true state of two keys or an archive. |
+| The lab's new rules for bad volunteers and the real job | Each excuse is tied to a planted fault or an idled seat, and a wrong ejection fails. But a bad peer that is never caught passes. |
+
+**As strict, or stricter**
+
+| Change | Verdict |
+| --- | --- |
+| `loads` allows an unsettled record's file of two keys or an archive | Such a file is checked to be the true state as it is named. |
+| `isStranded` also takes "no hand-in"; `checkNeeded` allows a removal that leaves a copy on the same disk | Each is still tied to its cause. |
+| The audit's other rows in [140](140-checking-checkpoints.md#what-changed-in-the-audit) | As that page says. A wrong state may come back only to the trainer that saved it, and only in trials that ask for that. |
+| Each upgrade test has its own `/dev/shm` | Right: they are copies of one run, and rightly took each other's notes for proof of an old ledger. No assertion went. The case `backup` no longer starts the old coordinator first; the tests of backups restore over one. All are skipped where no such folder can be mounted. |
+| Two tests of backups wait until the coordinator serves | The first backup had raced with its start, which neither is about. No assertion went, and a third test gained one. |
+| The test of a recipe's size | 6,000 long names are now accepted, by design. It has four refusals for two, and both sides of the limit. |
+| `test_every_mode.py`, `test_guard.py` | Stricter: the first allows no cut, and the second also checks the size. |
+| The lab's `renumber` | It excuses nothing in later rounds. |
 
 ## The coordinators' side
 
