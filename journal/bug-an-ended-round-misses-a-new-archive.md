@@ -1,6 +1,6 @@
 # A round that has ended, and waits for another stage, misses an archive that starts meanwhile
 
-**Open.**
+**Open.** MINOR
 
 **Found by** the simulator: `swarmweave lab sim --story states --heavy --seed 1470260 -v`.
 
