@@ -131,6 +131,7 @@ In none of the last eight does a trainer load a wrong state, or is a wrong check
 
 1430132 had been taken for the limit of trainers that end without saying so, which was wrong. For 1450164, the first try went by the last receipt's word that it was deposited.
 That had a step wait 32 s for an archive which had since lost that result. 1470260 now runs on, and meets [another bug](bug-an-ended-round-misses-a-new-archive.md).
+With these rules, 120 seeds from 1,500,000 on ran in each of `states` (plain and heavy), `lies`, `disks`, `ties` and `archive`. One of the 720 failed, by that bug, as it does without them.
 
 All 24 breaks of the invariants and of liveness were caught, each against its own promise, within 220 seeds. That was on builds before `ca9b88ce`.
 Of the older planted bugs that moved to the new code, "a trainer keeps first weights that have given way" was not caught in 80 seeds,

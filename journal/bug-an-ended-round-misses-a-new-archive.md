@@ -5,7 +5,7 @@
 **Found by** the simulator: `swarmweave lab sim --story states --heavy --seed 1470260 -v`.
 
 **How it shows.** A stage of two ends the round of step 13 while no archive runs. The archive starts 0.4 s later, and catches up within two seconds.
-The other stage of the pipeline takes 13 s more, and step 13 then commits on two disks, without a deposit.
+The other stage of the pipeline takes 13 s more, and step 13 then commits on two disks, without a deposit. `states` 1500030 is alike, with an archive that is first heard 0.6 s after the round.
 
 **Cause.** Whether a commit waits for the archive is settled when the stage's round ends, and is not looked at again while the receipt waits for the other stages.
 
