@@ -309,6 +309,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [An archive that is away while it fetches or compares a state can keep it unchecked](bug-an-absent-archive-keeps-a-state-unchecked.md)
 - [One key's hand-in before any microbatch had the conductor replaced](bug-an-early-hand-in-ends-terms.md)
 - [A first update without gradients set the sketches' tolerance for good](bug-an-empty-first-update-sets-the-tolerance.md)
+- [An owner's false means were committed in chunks that it was given within the round](bug-moved-chunks-are-not-checked.md)
 - [A hostile owner could have honest members dropped as disputers](bug-an-owner-frames-a-disputer.md)
 - [An owner that reports no progress stops a stage of three](bug-an-owner-of-three-stops-a-stage-unnamed.md)
 - [A peer's budgets for others added up to more than its memory](bug-budgets-add-up.md)

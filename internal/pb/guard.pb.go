@@ -84,9 +84,11 @@ func (Offence) EnumDescriptor() ([]byte, []int) {
 
 // Measures are what one peer has found in an attempt. But for the norms, they are of chunks that it has drawn in secret.
 type Measures struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parts         []*Measures_Part       `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
-	Slices        []*Measures_Slice      `protobuf:"bytes,2,rep,name=slices,proto3" json:"slices,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parts  []*Measures_Part       `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	Slices []*Measures_Slice      `protobuf:"bytes,2,rep,name=slices,proto3" json:"slices,omitempty"`
+	// The same of chunks that have changed hands in this attempt, by their new owner. Anybody may have made those results.
+	MovedSlices   []*Measures_Slice `protobuf:"bytes,3,rep,name=moved_slices,json=movedSlices,proto3" json:"moved_slices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,13 @@ func (x *Measures) GetParts() []*Measures_Part {
 func (x *Measures) GetSlices() []*Measures_Slice {
 	if x != nil {
 		return x.Slices
+	}
+	return nil
+}
+
+func (x *Measures) GetMovedSlices() []*Measures_Slice {
+	if x != nil {
+		return x.MovedSlices
 	}
 	return nil
 }
@@ -727,10 +736,11 @@ var File_swarmweave_v1_guard_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\n" +
-	"\x19swarmweave/v1/guard.proto\x12\rswarmweave.v1\"\x89\x02\n" +
+	"\x19swarmweave/v1/guard.proto\x12\rswarmweave.v1\"\xcb\x02\n" +
 	"\bMeasures\x122\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1c.swarmweave.v1.Measures.PartR\x05parts\x125\n" +
-	"\x06slices\x18\x02 \x03(\v2\x1d.swarmweave.v1.Measures.SliceR\x06slices\x1a_\n" +
+	"\x06slices\x18\x02 \x03(\v2\x1d.swarmweave.v1.Measures.SliceR\x06slices\x12@\n" +
+	"\fmoved_slices\x18\x03 \x03(\v2\x1d.swarmweave.v1.Measures.SliceR\vmovedSlices\x1a_\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x02R\x04norm\x12!\n" +
@@ -818,20 +828,21 @@ var file_swarmweave_v1_guard_proto_goTypes = []any{
 	(*Guard_Usual)(nil),    // 8: swarmweave.v1.Guard.Usual
 }
 var file_swarmweave_v1_guard_proto_depIdxs = []int32{
-	5, // 0: swarmweave.v1.Measures.parts:type_name -> swarmweave.v1.Measures.Part
-	6, // 1: swarmweave.v1.Measures.slices:type_name -> swarmweave.v1.Measures.Slice
-	7, // 2: swarmweave.v1.Guard.records:type_name -> swarmweave.v1.Guard.Record
-	4, // 3: swarmweave.v1.Guard.suspensions:type_name -> swarmweave.v1.Suspension
-	8, // 4: swarmweave.v1.Guard.gradients:type_name -> swarmweave.v1.Guard.Usual
-	8, // 5: swarmweave.v1.Guard.forward:type_name -> swarmweave.v1.Guard.Usual
-	8, // 6: swarmweave.v1.Guard.backward:type_name -> swarmweave.v1.Guard.Usual
-	0, // 7: swarmweave.v1.Suspension.offence:type_name -> swarmweave.v1.Offence
-	0, // 8: swarmweave.v1.Guard.Record.offence:type_name -> swarmweave.v1.Offence
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: swarmweave.v1.Measures.parts:type_name -> swarmweave.v1.Measures.Part
+	6,  // 1: swarmweave.v1.Measures.slices:type_name -> swarmweave.v1.Measures.Slice
+	6,  // 2: swarmweave.v1.Measures.moved_slices:type_name -> swarmweave.v1.Measures.Slice
+	7,  // 3: swarmweave.v1.Guard.records:type_name -> swarmweave.v1.Guard.Record
+	4,  // 4: swarmweave.v1.Guard.suspensions:type_name -> swarmweave.v1.Suspension
+	8,  // 5: swarmweave.v1.Guard.gradients:type_name -> swarmweave.v1.Guard.Usual
+	8,  // 6: swarmweave.v1.Guard.forward:type_name -> swarmweave.v1.Guard.Usual
+	8,  // 7: swarmweave.v1.Guard.backward:type_name -> swarmweave.v1.Guard.Usual
+	0,  // 8: swarmweave.v1.Suspension.offence:type_name -> swarmweave.v1.Offence
+	0,  // 9: swarmweave.v1.Guard.Record.offence:type_name -> swarmweave.v1.Offence
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_guard_proto_init() }

@@ -53,6 +53,7 @@ type Step struct {
 	norms     map[int]float64 // by seat, where owners have refuted its own word
 	isHearsay bool            // some of those are the word of an owner that nobody could check
 	accused   []accusation
+	doubted   []vector.Digest // results that were computed again with nobody to answer for them
 }
 
 // An accusation is of an owner, whose slices others then compute again.

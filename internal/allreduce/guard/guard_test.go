@@ -119,7 +119,7 @@ func (s *stage) reduce(peers []guard.Peer, gradients [][]float32, owners []int) 
 			s.isTrue = false
 		}
 		for seat, values := range parts {
-			meters[seat].AddResult(owner, values, mean)
+			meters[seat].AddResult(guard.Share{Owner: owner}, values, mean)
 		}
 		if norms.ResultSquares += norm(mean) * norm(mean); norm(mean) > largest {
 			largest, norms.LargestChunk = norm(mean), uint32(chunk)

@@ -11,9 +11,15 @@ import (
 
 // A Meter adds up what one peer finds in the chunks that it samples. The zero value is ready.
 type Meter struct {
-	parts   map[int]partSums  // by the member's seat
-	results map[int]sliceSums // by the owner's
+	parts   map[int]partSums // by the member's seat
+	results map[Share]sliceSums
 	rest    []float32
+}
+
+// A Share is the chunks that an owner has had since the attempt began, or else those that it has been given since.
+type Share struct {
+	Owner   int
+	IsMoved bool
 }
 
 // The agreement is the mean of the chunks' cosines, weighted by the member's norms in them.
@@ -72,20 +78,20 @@ func (m *Meter) AddParts(parts iter.Seq2[int, []float32], hasSay func(seat int) 
 	}
 }
 
-// AddResult takes one chunk of a result that an owner has sent, and the peer's own values there.
-func (m *Meter) AddResult(owner int, own, result []float32) {
+// AddResult takes one chunk of a result, and the peer's own values there.
+func (m *Meter) AddResult(share Share, own, result []float32) {
 	ownSquares, squares := dot(own, own), dot(result, result)
 	if len(own) < leastValues || !(ownSquares > leastNorm*leastNorm && squares <= math.MaxFloat64) {
 		return // it has nothing to hold the result against, and one that is not finite is refused anyway
 	}
 	if m.results == nil {
-		m.results = map[int]sliceSums{}
+		m.results = map[Share]sliceSums{}
 	}
-	sums := m.results[owner]
+	sums := m.results[share]
 	if sums.chunks++; squares > 0 {
 		sums.reaches += max(-mostReach, min(dot(own, result)/squares, mostReach))
 	}
-	m.results[owner] = sums
+	m.results[share] = sums
 }
 
 // Measures is for a report.
@@ -99,9 +105,12 @@ func (m *Meter) Measures() *pb.Measures {
 		}
 		measures.Parts = append(measures.Parts, part)
 	}
-	for _, seat := range slices.Sorted(maps.Keys(m.results)) {
-		sums := m.results[seat]
-		measures.Slices = append(measures.Slices, &pb.Measures_Slice{Seat: uint32(seat), Reach: float32(sums.reaches / float64(sums.chunks))})
+	for _, share := range slices.SortedFunc(maps.Keys(m.results), func(a, b Share) int { return a.Owner - b.Owner }) {
+		sums, list := m.results[share], &measures.Slices
+		if share.IsMoved {
+			list = &measures.MovedSlices
+		}
+		*list = append(*list, &pb.Measures_Slice{Seat: uint32(share.Owner), Reach: float32(sums.reaches / float64(sums.chunks))})
 	}
 	return measures
 }

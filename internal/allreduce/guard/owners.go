@@ -12,7 +12,8 @@ import (
 
 // Whatever its weight, a member's values are expected to reach along the true mean by just its length. If most members find that
 // an owner's results fall far short of that, others compute the same slices again. Only if that changes the result is it held
-// against the owner, so no word of the members can frame one.
+// against the owner, so no word of the members can frame one. Chunks that have changed hands are computed again too, but held
+// against nobody: their new owner may only have passed on what it was sent.
 
 const (
 	// A member objects to results along which its values reach less than this part of what they do in other slices.
@@ -42,7 +43,7 @@ func (s *Step) Review(peers []Peer, digest vector.Digest, ownersOf func(chunk in
 	if limits := s.refute(peers, seen, func(n seenNorm) float64 { return n.all - n.largest }); limits != nil {
 		return Verdict{Limits: limits}
 	}
-	suspects := objectedTo(peers)
+	suspects := objectedTo(peers, (*pb.Measures).GetSlices)
 	norm, largestChunk := resultNorm(peers)
 	isTooLarge := norm > slack*s.meanNorm(peers)+leastNorm
 	if isTooLarge {
@@ -54,7 +55,7 @@ func (s *Step) Review(peers []Peer, digest vector.Digest, ownersOf func(chunk in
 		return Verdict{Accused: &suspects[i]}
 	}
 	if !isTooLarge {
-		return Verdict{}
+		return s.reviewMoved(peers, digest, func(seat int) bool { return !isRepeated && canReplace(seat) })
 	}
 	s.isHearsay = !isRepeated
 	limits := s.refute(peers, seen, func(n seenNorm) float64 { return n.all }) // the result bears one owner's word out
@@ -64,6 +65,17 @@ func (s *Step) Review(peers []Peer, digest vector.Digest, ownersOf func(chunk in
 	}
 	return Verdict{Abort: fmt.Sprintf("the average is larger than its members' gradients can make it, most of all in a slice of %s: "+
 		"that peer or a member is broken or hostile, so consider `swarmweave revoke`", NamesOf(peers, ownersOf(largestChunk)))}
+}
+
+// reviewMoved is for a result that has passed in all other chunks.
+func (s *Step) reviewMoved(peers []Peer, digest vector.Digest, canReplace func(seat int) bool) Verdict {
+	owners := objectedTo(peers, (*pb.Measures).GetMovedSlices)
+	i := slices.IndexFunc(owners, canReplace)
+	if i < 0 || slices.Contains(s.doubted, digest) {
+		return Verdict{}
+	}
+	s.doubted = append(s.doubted, digest)
+	return Verdict{Accused: &owners[i]}
 }
 
 // NamesOf is for a message.
@@ -127,24 +139,24 @@ func resultNorm(peers []Peer) (norm float64, largestChunk int) {
 // A vote is one member's reach in an owner's slices, and its usual one in the others'.
 type vote struct{ weight, reach, elsewhere float64 }
 
-// objectedTo lists the owners to whom most members object, the worst first.
-func objectedTo(peers []Peer) (owners []int) {
+// objectedTo lists the owners to whom most members object in one kind of slice, the worst first.
+func objectedTo(peers []Peer, kind func(*pb.Measures) []*pb.Measures_Slice) (owners []int) {
 	votes, reaches := make([][]vote, len(peers)), make([][]float64, len(peers))
 	for seat, p := range peers {
 		if !p.contributes() || p.Ceiling > 0 {
 			continue
 		}
 		var all []float64
-		measured := reachesOf(p, seat, len(peers))
-		for _, slice := range measured {
+		for _, slice := range ofOthers(p.Measures.GetSlices(), seat, len(peers)) {
 			all = append(all, float64(slice.Reach))
 		}
 		elsewhere := min(median(all), 1) // one far larger gradient, or its own sign, may shorten its reach whoever owns
-		if len(all) == 1 {
+		if len(all) <= 1 {
 			elsewhere = loneReach
 		}
-		for i, slice := range measured {
-			votes[slice.Seat], reaches[slice.Seat] = append(votes[slice.Seat], vote{p.Weight, all[i], elsewhere}), append(reaches[slice.Seat], all[i])
+		for _, slice := range ofOthers(kind(p.Measures), seat, len(peers)) {
+			reach := float64(slice.Reach)
+			votes[slice.Seat], reaches[slice.Seat] = append(votes[slice.Seat], vote{p.Weight, reach, elsewhere}), append(reaches[slice.Seat], reach)
 		}
 	}
 	for seat, p := range peers {
@@ -180,8 +192,8 @@ func partsOf(owner Peer, peers int) []*pb.Measures_Part {
 	return onceEach(owner.Measures.GetParts(), func(seat int) bool { return seat < peers })
 }
 
-func reachesOf(member Peer, own, peers int) []*pb.Measures_Slice {
-	return onceEach(member.Measures.GetSlices(), func(seat int) bool { return seat < peers && seat != own })
+func ofOthers(measured []*pb.Measures_Slice, own, peers int) []*pb.Measures_Slice {
+	return onceEach(measured, func(seat int) bool { return seat < peers && seat != own })
 }
 
 func onceEach[T interface{ GetSeat() uint32 }](list []T, exists func(seat int) bool) []T {

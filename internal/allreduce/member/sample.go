@@ -24,7 +24,7 @@ const (
 type sample struct {
 	guard.Meter
 	secret uint64
-	owned  map[int]int // by seat: its chunks in this peer's group, when first asked
+	shares map[guard.Share]int // their chunks in this peer's group, or nil if not yet counted under this schedule
 	values [2][]float32
 }
 
@@ -64,29 +64,31 @@ func (s *step) sampleParts(group, chunk int) {
 	}, func(seat int) bool { return s.Seats[seat].Ceiling == 0 })
 }
 
-// sampleResult is for a chunk that has just been added to the result. Once it has changed hands, anybody may have sent it.
+// sampleResult is for a chunk that has just been added to the result.
 func (s *step) sampleResult(chunk int, data []byte) {
-	if !s.Guarded || !s.IsMember(s.me) || s.input == nil || s.input.Weight == 0 || s.Moved.Has(chunk) {
+	if !s.Guarded || !s.IsMember(s.me) || s.input == nil || s.input.Weight == 0 {
 		return
 	}
 	group := s.GroupOf(s.me)
-	owner := s.Owner(group, chunk)
-	if owner < 0 || owner == s.me {
+	share := guard.Share{Owner: s.Owner(group, chunk), IsMoved: s.Moved.Has(chunk)}
+	if share.Owner < 0 || share.Owner == s.me {
 		return
 	}
-	if s.sample.owned == nil {
-		s.sample.owned = map[int]int{}
+	if s.sample.shares == nil {
+		s.sample.shares = map[guard.Share]int{}
 		for _, slice := range s.Owners[group] {
-			s.sample.owned[slice.Owner] += slice.Chunks()
+			for owned := slice.From; owned < slice.To; owned++ {
+				s.sample.shares[guard.Share{Owner: slice.Owner, IsMoved: s.Moved.Has(owned)}]++
+			}
 		}
 	}
-	if !s.sample.has(chunk, s.sample.owned[owner], leastOtherSample) {
+	if !s.sample.has(chunk, s.sample.shares[share], leastOtherSample) {
 		return
 	}
 	s.plain = slices.Grow(s.plain[:0], s.input.layout.Size(chunk))
 	own, ok := s.input.read(chunk, s.plain)
 	if result := s.buffer(0, chunk); ok && allreduce.ResultCoder(s).Decode(result, data, s.Layout.Start(chunk)) {
-		s.sample.AddResult(owner, vector.Floats(s.buffer(1, chunk), own), result)
+		s.sample.AddResult(share, vector.Floats(s.buffer(1, chunk), own), result)
 	}
 }
 

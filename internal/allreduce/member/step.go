@@ -75,7 +75,7 @@ func newStep(now time.Time, m *Member, schedule *allreduce.Schedule, me int) *st
 // follow moves to another schedule of the same step, keeping all that is still good.
 func (s *step) follow(now time.Time, schedule *allreduce.Schedule) {
 	old := s.Schedule
-	s.Schedule = schedule
+	s.Schedule, s.sample.shares = schedule, nil
 	if s.over {
 		return
 	}
