@@ -9,6 +9,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](bug-a-wiped-stage-waits-for-the-organiser.md)
+- [A round that has ended, and waits for another stage, misses an archive that starts meanwhile](bug-an-ended-round-misses-a-new-archive.md)
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
 - [A stage has no owner once the run's only one has been moved far ahead](bug-an-only-owner-moves-on-early.md)
 - [A member of three that fakes its progress aborts one step in 65](bug-faked-progress-aborts-a-step-of-three.md)
@@ -309,6 +310,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [An archive that is away while it fetches or compares a state can keep it unchecked](bug-an-absent-archive-keeps-a-state-unchecked.md)
 - [One key's hand-in before any microbatch had the conductor replaced](bug-an-early-hand-in-ends-terms.md)
 - [A first update without gradients set the sketches' tolerance for good](bug-an-empty-first-update-sets-the-tolerance.md)
+- [An owner's false means were committed in chunks that it was given within the round](bug-moved-chunks-are-not-checked.md)
 - [A hostile owner could have honest members dropped as disputers](bug-an-owner-frames-a-disputer.md)
 - [An owner that reports no progress stops a stage of three](bug-an-owner-of-three-stops-a-stage-unnamed.md)
 - [A peer's budgets for others added up to more than its memory](bug-budgets-add-up.md)
