@@ -84,3 +84,9 @@ With a free first alarm, the plain run had no cut and no retry, and the same los
 
 The second row is too noisy to show 2%. Its peers used 2 to 11% more processor time, as each decoded the result once more to measure it. They now sum the coded values' squares,
 at 0.3 ns a value in place of over 1; that was not timed again in the lab. For 80 members a receipt is about 4 kB larger, an owner's last reports 1.5 kB and a member's 0.4 kB, and the conductor spends about 1 ms a step.
+
+## A suspect that was never suspended
+
+The suite's pipeline trial failed once: a peer whose activations were ten times too large was still in after 30 steps. Its receipts were not kept. In ten more runs it was out after 3 to 14 steps,
+and the two slow ones whose receipts were read had one cause: an alarm took two neighbours' word in one step, and most steps' microbatches went to one. The failed run's log suggests a second: a step in which only that peer sent anything, so that
+its size became the usual one. Now one neighbour's word is enough against a peer that two have accused, and its sizes set no standard. The cost: one liar can add to an honest peer's true alarm.

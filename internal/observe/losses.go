@@ -50,7 +50,7 @@ func (r *Record) describeLosses() (losses []Stall) {
 			loss.Text += fmt.Sprintf(" The later steps may still be in files that %s cannot read just now, and a rollback would give them up: "+
 				"first have those disks checked, or wait until they have been read.", strings.Join(shown.Unread, ", "))
 		}
-		if step := shown.AcceptableStep; step > 0 {
+		if step := shown.AcceptableStep; step > 0 && !shown.Counting { // or the command would be refused
 			loss.Text += fmt.Sprintf(" One machine has computed a checkpoint of step %d since, which nothing can check. To have the others load it, run `swarmweave rollback --accept`.", step)
 			loss.Acceptance = &controls.Waiver{Stage: shown.At.GetStage(), ToStep: step, Accepts: true}
 		}

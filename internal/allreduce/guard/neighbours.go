@@ -88,14 +88,23 @@ func Sight(s *pb.Sighting, size float64) {
 
 // screen looks at all that the stage's peers have sent one way. It returns what is now usual, and the seats that most of
 // their neighbours, and two at least, have had wild ones from. Those that were refused count, so the usual follows a true spike.
-func screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_Usual, wild []int) {
+//
+// Once two have, one is enough, as a step's microbatches often go to one neighbour. Nor does such a suspect set the standard.
+func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_Usual, wild []int) {
+	isSuspect := func(p Peer) bool {
+		return last != nil && s.records[p.ID].GetOffence() == pb.Offence_OFFENCE_ACTIVATIONS
+	}
 	words := make([][]float64, len(peers))
 	var sizes, spreads []float64
 	for seat, p := range peers {
 		for _, s := range sightingsOf(p, backward) {
 			words[seat] = append(words[seat], meanLogSize(s))
 		}
-		if len(words[seat]) > 0 {
+		switch {
+		case len(words[seat]) == 0:
+		case isSuspect(p):
+			sizes = append(sizes, float64(last.LogSize))
+		default:
 			sizes = append(sizes, median(words[seat])) // so that one witness can lower no limit
 		}
 	}
@@ -108,7 +117,8 @@ func screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_
 	middle, sound, sum := median(sizes), 0.0, 0.0
 	for seat, p := range peers {
 		size := median(words[seat])
-		if len(words[seat]) >= 2 && lowerMedian(words[seat]) > middle+tolerance(last) {
+		isWitnessed := len(words[seat]) >= 2 || (len(words[seat]) == 1 && isSuspect(p))
+		if isWitnessed && lowerMedian(words[seat]) > middle+tolerance(last) {
 			wild = append(wild, seat)
 		}
 		if len(words[seat]) == 0 || math.Abs(size-middle) > tolerance(last) {

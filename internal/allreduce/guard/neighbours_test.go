@@ -64,6 +64,19 @@ func TestTheLimitIsTightWhileAStageHasASuspect(t *testing.T) {
 	}
 }
 
+func TestASuspectThatSendsAloneToOneNeighbourIsStillFoundOut(t *testing.T) {
+	g := after(1, after(10, nil, all(2)), func(sender, _ int) float64 { return []float64{20, 2, 2, 2}[sender] })
+	for step := range uint64(2) {
+		sighting := &pb.Sighting{Microbatches: 1}
+		guard.Sight(sighting, 20)
+		peers := []guard.Peer{{ID: 1, IsMember: true, Sightings: []*pb.Sighting{sighting}}, {ID: 2, IsMember: true}}
+		g, _ = guard.New(300+step, g).Close(peers, guard.Outcome{Lifted: func(*pb.Suspension) bool { return false }})
+	}
+	if most, _ := guard.MostSizes(g, nil); len(g.Suspensions) != 1 || most > 51 {
+		t.Errorf("the limit is %g, and the suspensions %v", most, g.Suspensions)
+	}
+}
+
 func TestARollbackForgetsTheSizes(t *testing.T) {
 	receipt := &pb.Receipt{Step: 9, Guard: after(10, nil, all(2)), Rollbacks: []*pb.Rollback{{ToStep: 2, AtStep: 9}}}
 	if most, _ := guard.MostSizes(guard.Of(receipt), nil); most != 0 || len(guard.Of(receipt).Records) != 4 {

@@ -78,8 +78,8 @@ func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard)
 		}
 	}
 	var forward, backward []int
-	next.Forward, forward = screen(peers, s.last.GetForward(), false)
-	next.Backward, backward = screen(peers, s.last.GetBackward(), true)
+	next.Forward, forward = s.screen(peers, s.last.GetForward(), false)
+	next.Backward, backward = s.screen(peers, s.last.GetBackward(), true)
 	for _, seat := range slices.Concat(forward, backward) {
 		offences[seat] = pb.Offence_OFFENCE_ACTIVATIONS
 	}
