@@ -5,8 +5,8 @@ Somebody who wrote none of that listed the promises anew, ported both outside ha
 
 ## What it found
 
-No storm had a wrong average, and none a wrong state in anybody but the replica that had erred. All four wrong models came from scripts in stages of one to three,
-and the first two from trials that the build before checkpoints had passed.
+No storm had a wrong average, and none gave a trainer another's wrong state. Five ways to a wrong model were found, all in stages of one to three, and all are fixed.
+The first two came from trials that the build before checkpoints had passed.
 
 | | What happened | Why | Trial |
 | --- | --- | --- | --- |
@@ -14,6 +14,7 @@ and the first two from trials that the build before checkpoints had passed.
 | 2 | A sound follower loaded a faulty member's state of step 128. | The follower's saves were left out for differing from the receipts' sketch, which was that member's own. | `sound-follower` |
 | 3 | A replica that a receipt had refused restarted, and committed 59 steps on the refused weights. | Any load excused the receipts before it, also a load of the very state that they spoke of. A storm showed the load, and a script the rest. | `refused` |
 | 4 | An archive returned, found that a lone member's checkpoint was wrong, and adopted it. `status` said `healthy`, and later checkpoints had the basis `archive`. | To rule out a mishap of its own it replayed, but from that member's checkpoint before. | `objection` |
+| 5 | In a storm, `rollback` went to a step that only one running trainer had, which had erred. That one trained on alone, and the sound peer never got in. | A stuck trainer's own step counted as one that could be made. | `ahead` |
 
 The fourth was nearly missed. A key that lied anew in every file was objected to, as no two of its checkpoints fitted together. Only the list of what the archive had loaded showed that a single, consistent lie would pass.
 
@@ -23,6 +24,9 @@ Smaller ones, each since fixed:
 - The guard cut honest newcomers in a calm pipeline, from 22 microbatches to the weight of 8.
 - An archive set its own first weights aside, 10 ms after it had saved them, and a volunteer's took their place.
 - `export --step 0` exported the newest checkpoint.
+- Of two rewinds at once, to different steps, both said that they were done.
+
+Still open: in `target-pipeline` a moved peer sits out two or three steps, where the rule excuses one. It failed so on all three builds on which it ran, and the rule was left as it is.
 
 ## What changed in the audit
 
@@ -37,9 +41,76 @@ No limit, timing, workload or seed of an old trial changed, but for these.
 | The swarms of guests have default coordinators. | They have `--relay-mbit 0`. | Otherwise peers behind NAT own, and nobody is a guest. Storms cover the relay. |
 | A trainer saves only when a result asks. | Also when `current` does. | The documented loop |
 
-New are the rule `true_checkpoints`, which recomputes the digest of every settled checkpoint, and the swarms `script`, `objection`, `rewind`, `false-states`, `refused` and `guard`. Each new rule has its planted lie.
+New are the rule `true_checkpoints`, which recomputes the digest of every settled checkpoint, and the swarms `script`, `objection`, `rewind`, `false-states`, `refused`, `ahead` and `guard`. Each new rule has its planted lie.
 
 The storms' harness got the same rules, an archive that runs its trainer, a key that saves false states under the true sketch, rewinds, exports of older steps, wild gradients, and mishaps in the archive's script.
+
+## Every run
+
+The machine's load was between 10 and 170 on 32 cores. Nothing was run again on one build to get a pass. The first forms of `refused` and `ahead` missed their bugs, and were sharpened until they failed.
+
+| Build | The audit's swarms | Trials | Commits | What failed |
+| --- | --- | --- | --- | --- |
+| c4bd0952 | 16, before the port | 39 | 1,262 | Bugs 1 and 2, and cut weights |
+| 99284039 | 28 | 85 | 3,682 | Bug 2, a cut weight, a moved peer, and one trial whose faults all missed their rounds |
+| bddf3da0 | 3 | 3 | 171 | Bugs 2 and 3 |
+| 31b0eebb | 23 | 66 | 1,533 | Bug 4 |
+| f3e9e302 | 1 | 1 | 238 | The judge missed a planted lie, as its excuse for a lone member began too soon |
+| 97e7136f | 32 | 119 | 2,878 | Bug 5 |
+| df14f43e | 36 | 88 | 3,193 | A moved peer |
+| 1df0ae83 | 67 | 206 | 5,969 | A moved peer |
+
+In the storms, `-alone` has no archive. *Faulty* has a trainer err in every update for 10 to 40 s, and *nights* stops whole continents at once. *Operator* counts the rollbacks that a stalled stage needed of its organiser.
+
+| Build | Mode | Seed | Peers in stages | Minutes | Faults | Commits | Aborts | Operator | Alarms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c4bd0952 | `state` | 101 | 4 in 1 | 8.2 | 167 | 378 | 14 | 0 | 1 cut, 6 late |
+| c4bd0952 | `pipeline-alone` | 102 | 6 in 2 | 7.7 | 105 | 334 | 10 | 0 | 2 cut |
+| c4bd0952 | unattended `state-alone` | 103 | 5 in 1 | 10.4 | 20 | 765 | 0 | 0 | none |
+| c4bd0952 | unattended `pipeline` | 104 | 7 in 2 | 10.6 | 31 | 796 | 4 | 0 | none |
+| c4bd0952 | `state`, script | 111 | 4 in 1 | 8.2 | 142 | 217 | 13 | 1 | 3 late, 1 log |
+| c4bd0952 | `pipeline`, script | 112 | 6 in 2 | 7.4 | 94 | 284 | 24 | 0 | 5 cut, 1 abort, 2 archive |
+| c4bd0952 | `state`, a liar | 113 | 5 in 1 | 8.9 | 87 | 271 | 14 | 1 | 3 late, 1 dropped |
+| c4bd0952 | `state-alone` | 121 | 3 in 1 | 7.2 | 169 | 254 | 8 | 0 | 2 gone, 6 late |
+| c4bd0952 | `stages`, script | 122 | 5 in 2 | 7.6 | 116 | 919 | 89 | 1 | 12 cut, 4 late, 2 abort, 1 log |
+| 12015139 | `pipeline`, script, a liar | 123 | 6 in 2 | 9.2 | 193 | 338 | 12 | 1 | 3 cut, 3 late, 2 export |
+| 12015139 | `state-target` | 124 | 3 in 1 | 9.0 | 131 | 270 | 11 | 1 | 3 late, 1 archive |
+| 99284039 | unattended `pipeline-alone`, nights | 131 | 6 in 2 | 10.9 | 38 | 404 | 42 | 0 | 8 cut, 1 abort |
+| 99284039 | unattended `state`, script | 132 | 3 in 1 | 11.0 | 18 | 620 | 1 | 0 | 1 late |
+| 99284039 | unattended `state-alone` | 133 | 3 in 1 | 11.0 | 12 | 993 | 0 | 0 | none |
+| bddf3da0 | `pipeline`, script | 112 | 6 in 2 | 8.1 | 95 | 302 | 20 | 1 | 4 cut, 1 late, 1 export |
+| bddf3da0 | `state` | 141 | 3 in 1 | 9.2 | 208 | 335 | 15 | 0 | 1 gone, 4 late, 1 counted |
+| bddf3da0 | `pipeline-alone`, no relay | 142 | 4 in 2 | 8.7 | 124 | 322 | 42 | 0 | 4 gone, 2 abort, 4 counted |
+| 3b3f71e1 | unattended `pipeline`, script, nights | 151 | 5 in 2 | 12.4 | 31 | 568 | 44 | 1 | none |
+| 3b3f71e1 | unattended `state-alone`, a liar, nights | 152 | 4 in 1 | 11.8 | 32 | 524 | 1 | 1 | none |
+| 3b3f71e1 | unattended `stages` | 153 | 5 in 2 | 12.3 | 31 | 1447 | 307 | 0 | 1 late, 2 idle |
+| 3b3f71e1 | `pipeline`, large states | 161 | 5 in 2 | 10.0 | 129 | 458 | 44 | 0 | 3 abort, 3 counted |
+| 3b3f71e1 | `state`, script | 162 | 3 in 1 | 8.8 | 185 | 306 | 11 | 0 | 3 late, 2 abort, 1 log |
+| 31b0eebb | `pipeline-target`, script | 171 | 6 in 3 | 9.9 | 156 | 633 | 57 | 0 | 2 abort, 3 late, 1 rewind |
+| 31b0eebb | `state`, faulty | 181 | 2 in 1 | 12.3 | 94 | 475 | 39 | 1 | 15 abort, 1 late, 1 stuck, 275 counted, 1 export |
+| 31b0eebb | `state-alone`, faulty | 182 | 3 in 1 | 10.4 | 137 | 320 | 12 | 0 | 1 late, 1 abort, 15 counted |
+| 31b0eebb | `pipeline`, script, faulty | 183 | 4 in 2 | 10.6 | 169 | 494 | 58 | 0 | 2 abort, 2 late, 2 counted |
+| 31b0eebb | `state`, faulty | 184 | 3 in 1 | 11.1 | 130 | 523 | 9 | 1 | 8 late, 336 counted |
+| 31b0eebb | `pipeline-alone`, faulty | 185 | 4 in 2 | 10.6 | 161 | 322 | 88 | 0 | 4 abort, 4 idle, 11 counted |
+| df14f43e | `state`, faulty | 181 | 2 in 1 | 9.5 | 78 | 246 | 30 | 0 | 7 abort, 3 late |
+| df14f43e | `pipeline`, script, a liar | 192 | 5 in 2 | 10.0 | 162 | 402 | 48 | 0 | 4 late |
+| df14f43e | `pipeline-alone` | 193 | 6 in 3 | 9.6 | 151 | 642 | 87 | 0 | 1 abort, 1 log |
+| df14f43e | `state-target`, a liar | 194 | 4 in 1 | 9.6 | 183 | 419 | 15 | 1 | 2 late |
+| df14f43e | unattended `pipeline-alone` | 195 | 5 in 2 | 10.3 | 22 | 452 | 18 | 1 | none |
+| df14f43e | unattended `state-alone` | 196 | 4 in 1 | 10.1 | 20 | 610 | 1 | 0 | none |
+| df14f43e | unattended `state`, script, nights | 197 | 3 in 1 | 10.4 | 25 | 558 | 0 | 0 | none |
+| 1df0ae83 | `state`, script, faulty | 201 | 3 in 1 | 8.5 | 126 | 185 | 15 | 0 | 1 gone, 1 late, 1 counted |
+| 1df0ae83 | `pipeline`, a liar | 202 | 6 in 2 | 9.2 | 178 | 388 | 32 | 0 | 1 late |
+| 1df0ae83 | `pipeline-alone` | 203 | 5 in 2 | 8.6 | 144 | 516 | 20 | 0 | 1 spared, 1 abort, 1 log |
+| 1df0ae83 | unattended `state-alone` | 204 | 4 in 1 | 8.5 | 15 | 656 | 1 | 0 | none |
+| 1df0ae83 | unattended `pipeline-target`, script | 205 | 5 in 2 | 8.5 | 17 | 544 | 18 | 0 | none |
+
+- *Late*: a round took over its deadline and 2 s. None passed the hard end. *Idle*: a step took over four deadlines, in those that were read while its stage's peers were away.
+- *Counted*: a gradient on wrong weights counted. Its replica handed in alone, or the run had no sketches (seed 184).
+- *Abort*: a step aborted while at most one peer had a fault. Those that were read were ties, mishaps, or stages with one working peer. Not all were read.
+- *Gone*: an old result was not given, in those that were read after its keepers' disks had been full. *Dropped*: a sound peer was left out while it caught up.
+- *Export*: three were of `--step 0`, and one was of a lone faulty member's checkpoint, asked for by its step and given with its note. *Spared*: a first alarm of the guard. *Log*: an error line about a full disk or a cut.
+- *Cut*, *archive*, *rewind* and *stuck* are the bugs above.
 
 ## Earlier checks
 
