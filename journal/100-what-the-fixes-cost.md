@@ -78,3 +78,15 @@ the local API has the new error `gone`. Coded bytes are others, though old ones 
 
 Folders of `394f3b0` and `4ce75f1` are read. Of 17 runs that were upgraded from them, 13 went on, and four waited for holders that had been killed while the archive was behind. That found [one bug](bug-upgrade-then-tie-voids-all-states.md).
 Going back to an earlier build on folders that the new program has written has not been tried.
+
+## Protocol 8
+
+What [checkpoints](130-checkpoints-that-the-ledger-names.md), [the guard](117-weighing-gradients.md) and several addresses cost a plain average: `fast-16` with seed 4242, `6bd6e28e` and `df14f43e` in turn,
+on a machine of 32 cores that ran nothing else. Every answer was right, and no run was overloaded. That scenario has no state, so the guard judges nothing in it.
+
+| | Median wait / floor | MB sent |
+| --- | --- | --- |
+| `6bd6e28e` | 1.354, 1.288, 1.222 | 19,467, 19,451, 19,455 |
+| `df14f43e` | 1.309, 1.252, 1.265 | 19,463, 19,469, 19,454 |
+
+There is no difference beyond the runs' own.

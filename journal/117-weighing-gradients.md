@@ -87,6 +87,6 @@ at 0.3 ns a value in place of over 1; that was not timed again in the lab. For 8
 
 ## A suspect that was never suspended
 
-The suite's pipeline trial failed once: a peer whose activations were ten times too large was still in after 30 steps. Its receipts were not kept. In ten more runs it was out after 3 to 14 steps,
+The suite's pipeline trial failed once: a peer whose activations were ten times too large was still in after 30 steps. Its receipts were not kept. In twenty more runs it was out after 3 to 14 steps,
 and the two slow ones whose receipts were read had one cause: an alarm took two neighbours' word in one step, and most steps' microbatches went to one. The failed run's log suggests a second: a step in which only that peer sent anything, so that
 its size became the usual one. Now one neighbour's word is enough against a peer that two have accused, and its sizes set no standard. The cost: one liar can add to an honest peer's true alarm.
