@@ -136,3 +136,6 @@ With these rules, 120 seeds from 1,500,000 on ran in each of `states` (plain and
 All 24 breaks of the invariants and of liveness were caught, each against its own promise, within 220 seeds. That was on builds before `ca9b88ce`.
 Of the older planted bugs that moved to the new code, "a trainer keeps first weights that have given way" was not caught in 80 seeds,
 and those of the archive's results and of rounding in `long` were not run to the end.
+
+The last sweep was of `21699c38`, from seeds 7,000,000 and 7,100,000 on, over `states` (plain, heavy and with a target), `lies`, `ties`, `archive` and `disks`.
+**4 of 8,400 failed**: [an archive's mishap](bug-an-archives-mishap-pauses-the-run.md), and [three that are not diagnosed](bug-three-seeds-with-states-fail.md). On 24 cores, 6,000 seeds took under three minutes.

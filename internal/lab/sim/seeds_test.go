@@ -34,3 +34,29 @@ func TestARoundThatWaitsForAnotherStageIsOfferedToAnArchiveThatHasComeMeanwhile(
 		t.Error(v)
 	}
 }
+
+func TestAnArchivesOwnMishapPausesNoRun(t *testing.T) {
+	testkit.KnownBug(t, "an-archives-mishap-pauses-the-run", "though no volunteer has erred")
+	if v := Run(7000140, nil, Disks).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestSeedsWithStatesThatStillFail(t *testing.T) {
+	for name, c := range map[string]struct {
+		story   Story
+		seed    uint64
+		symptom string
+	}{
+		"the last step of a short run": {Archiving, 7100428, "the last checkpoint of stage 0 is of step 6, not 8"},
+		"the last step, large states":  {States.AsHeavy(), 7100505, "the last checkpoint of stage 0 is of step 62, not 88"},
+		"a stall in the second step":   {States.WithTarget(), 7100668, "no 2 rounds in a row have answered every peer"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.KnownBug(t, "three-seeds-with-states-fail", c.symptom)
+			if v := Run(c.seed, nil, c.story).Violation; v != nil {
+				t.Error(v)
+			}
+		})
+	}
+}
