@@ -21,7 +21,6 @@ from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
 import language_model as lm
 import swarmweave
-from swarmweave import Receipt
 from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes
 from swarmweave.torch.passes import Passes
 from volunteers import Volunteers
@@ -67,6 +66,7 @@ class Outcome:
     retried: int  # steps
     aborted: int
     least_bits: float
+    named: dict[str, int]  # the last step that had ended when `status` first named each
     suspended: dict[str, tuple[int, str]]  # by name: the step, and the offence
     bad_steps: dict[str, list[tuple[int, bool]]]  # the first in which each had weight, and whether that was cut
     status: str
@@ -185,11 +185,27 @@ def run(trial: Trial) -> Outcome:
         for name in bad if trial.attack == "leave" else []:
             volunteers.trainers[name].join()
             volunteers.peers[name].close()
+        named = watch(trial, volunteers, [] if trial.attack == "leave" else bad)
         weights = dict(result for name, result in volunteers.results().items() if name not in bad)
-        return sum_up(trial, weights, bad, swarm.receipts(), swarm.control("status"))
+        return sum_up(trial, weights, bad, named, swarm)
 
 
-def sum_up(trial: Trial, weights: dict[int, Tensor], bad: list[str], receipts: list[Receipt], status: str) -> Outcome:
+def watch(trial: Trial, volunteers: Volunteers, bad: list[str]) -> dict[str, int]:
+    """Asks `status` in every step from the turn on, until it has named all the bad."""
+    named: dict[str, int] = {}
+    step = trial.turn
+    while step < trial.steps and not named.keys() >= set(bad):
+        volunteers.await_step(step + 1)
+        status = json.loads(volunteers.swarm.control("status", "--json"))
+        named = {suspect["name"]: status["step"] - 1 for suspect in status.get("suspects", [])} | named
+        step = status["step"]
+    return named
+
+
+def sum_up(
+    trial: Trial, weights: dict[int, Tensor], bad: list[str], named: dict[str, int], swarm: swarmweave.LocalSwarm
+) -> Outcome:
+    receipts = swarm.receipts()
     model = lm.build()
     for stage, cut in enumerate(CUTS[trial.stages]):
         vector_to_parameters(weights[stage], model[cut].parameters())
@@ -203,9 +219,10 @@ def sum_up(trial: Trial, weights: dict[int, Tensor], bad: list[str], receipts: l
         retried=sum(receipt.attempt > 1 for receipt in receipts),
         aborted=sum(bool(receipt.aborted) for receipt in receipts),
         least_bits=min(member.bits for member in honest),
+        named=named,
         suspended={one.name: (receipt.step, one.reason) for receipt in receipts for one in receipt.suspended},
         bad_steps={name: [(step, bool(m.claimed_weight)) for step, m in since if m.name == name][:8] for name in bad},
-        status=status,
+        status=swarm.control("status"),
     )
 
 

@@ -20,28 +20,39 @@ type Suspect struct {
 	// SinceStep is the first that it may have harmed, and SuspendedStep the last, or 0 while it is at work.
 	SinceStep     uint64 `json:"since_step"`
 	SuspendedStep uint64 `json:"suspended_step,omitempty"`
+	// MayBeFramedBy is another peer that could have caused most of its alarms. It is not suspended while there is one.
+	MayBeFramedBy string `json:"may_be_framed_by,omitempty"`
 	id            uint64
 }
 
 // suspects lists the newest first.
 func (r *Record) suspects() (suspects []Suspect) {
 	for stage, g := range r.guards {
-		add := func(id uint64, name string, offence pb.Offence, since, suspended uint64) {
-			suspects = append(suspects, Suspect{whoIs(id, name), stage, view.Offence(offence), guard.Describe(offence), since, suspended, id})
+		add := func(id uint64, name string, offence pb.Offence, since, suspended uint64, framer string) {
+			suspects = append(suspects, Suspect{whoIs(id, name), stage, view.Offence(offence), guard.Describe(offence), since, suspended, framer, id})
 		}
 		for _, s := range g.GetSuspensions() {
 			if !controls.Lifts(r.lastPlan.GetControls(), s) {
-				add(s.Id, s.Name, s.Offence, s.SinceStep, s.Step)
+				add(s.Id, s.Name, s.Offence, s.SinceStep, s.Step, "")
 			}
 		}
 		for _, record := range g.GetRecords() {
 			if guard.IsSuspect(record) {
-				add(record.Id, cmp.Or(r.peers[record.Id], &Peer{}).Name, record.Offence, record.SinceStep, 0)
+				add(record.Id, cmp.Or(r.peers[record.Id], &Peer{}).Name, record.Offence, record.SinceStep, 0, r.framerOf(record))
 			}
 		}
 	}
 	slices.SortStableFunc(suspects, func(a, b Suspect) int { return cmp.Compare(b.SinceStep, a.SinceStep) })
 	return suspects
+}
+
+func (r *Record) framerOf(record *pb.Guard_Record) string {
+	id := guard.MainCause(record)
+	if id == 0 {
+		return ""
+	}
+	who := whoIs(id, cmp.Or(r.peers[id], &Peer{}).Name)
+	return cmp.Or(who.Name, who.ID)
 }
 
 // accusations are a strain for a while. An older suspension is only a remark, as no step suffers for it.
@@ -56,6 +67,9 @@ func (r *Record) accusations(suspects []Suspect) (strains, remarks []string) {
 		case s.SuspendedStep > 0:
 			strains = append(strains, fmt.Sprintf("%s is suspended since step %d, as %s. Use `swarmweave reinstate` once that is mended, or `swarmweave revoke`.",
 				name, s.SuspendedStep, s.Why))
+		case s.MayBeFramedBy != "":
+			strains = append(strains, fmt.Sprintf("%s is a suspect since step %d, as %s. It is not suspended while what %s sends it may be the cause: "+
+				"find out which of them is at fault, and use `swarmweave revoke`.", name, s.SinceStep, s.Why, s.MayBeFramedBy))
 		default:
 			strains = append(strains, fmt.Sprintf("%s is a suspect since step %d, as %s. It is suspended if that goes on.", name, s.SinceStep, s.Why))
 		}

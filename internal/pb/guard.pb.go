@@ -88,7 +88,9 @@ type Measures struct {
 	Parts  []*Measures_Part       `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
 	Slices []*Measures_Slice      `protobuf:"bytes,2,rep,name=slices,proto3" json:"slices,omitempty"`
 	// The same of chunks that have changed hands in this attempt, by their new owner. Anybody may have made those results.
-	MovedSlices   []*Measures_Slice `protobuf:"bytes,3,rep,name=moved_slices,json=movedSlices,proto3" json:"moved_slices,omitempty"`
+	MovedSlices []*Measures_Slice `protobuf:"bytes,3,rep,name=moved_slices,json=movedSlices,proto3" json:"moved_slices,omitempty"`
+	// For each chunk that the digest draws: the result's norm, and a sketch of the member's part less the result.
+	Residuals     []float32 `protobuf:"fixed32,420,rep,packed,name=residuals,proto3" json:"residuals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *Measures) GetMovedSlices() []*Measures_Slice {
 	return nil
 }
 
+func (x *Measures) GetResiduals() []float32 {
+	if x != nil {
+		return x.Residuals
+	}
+	return nil
+}
+
 // A Guard is what a stage knows of its peers' conduct after some step. Each receipt passes it on to the next.
 type Guard struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -160,8 +169,10 @@ type Guard struct {
 	Backward *Guard_Usual `protobuf:"bytes,6,opt,name=backward,proto3" json:"backward,omitempty"`
 	// And the usual weight of a microbatch, or 0.
 	PerMicrobatch float32 `protobuf:"fixed32,8,opt,name=per_microbatch,json=perMicrobatch,proto3" json:"per_microbatch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last step in which the members' residuals did not cancel, though other owners made the same result.
+	SpoiltSumsStep uint64 `protobuf:"varint,423,opt,name=spoilt_sums_step,json=spoiltSumsStep,proto3" json:"spoilt_sums_step,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Guard) Reset() {
@@ -246,6 +257,13 @@ func (x *Guard) GetBackward() *Guard_Usual {
 func (x *Guard) GetPerMicrobatch() float32 {
 	if x != nil {
 		return x.PerMicrobatch
+	}
+	return 0
+}
+
+func (x *Guard) GetSpoiltSumsStep() uint64 {
+	if x != nil {
+		return x.SpoiltSumsStep
 	}
 	return 0
 }
@@ -551,7 +569,10 @@ type Guard_Record struct {
 	Offence   Offence `protobuf:"varint,8,opt,name=offence,proto3,enum=swarmweave.v1.Offence" json:"offence,omitempty"`
 	AlarmStep uint64  `protobuf:"varint,9,opt,name=alarm_step,json=alarmStep,proto3" json:"alarm_step,omitempty"`
 	// The first step of those alarms.
-	SinceStep     uint64 `protobuf:"varint,10,opt,name=since_step,json=sinceStep,proto3" json:"since_step,omitempty"`
+	SinceStep uint64 `protobuf:"varint,10,opt,name=since_step,json=sinceStep,proto3" json:"since_step,omitempty"`
+	// Its alarms and its steps in doubt since then, and the other keys that could have caused some: the likeliest first.
+	Charges       uint32         `protobuf:"varint,421,opt,name=charges,proto3" json:"charges,omitempty"`
+	Causes        []*Guard_Cause `protobuf:"bytes,422,rep,name=causes,proto3" json:"causes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +691,72 @@ func (x *Guard_Record) GetSinceStep() uint64 {
 	return 0
 }
 
+func (x *Guard_Record) GetCharges() uint32 {
+	if x != nil {
+		return x.Charges
+	}
+	return 0
+}
+
+func (x *Guard_Record) GetCauses() []*Guard_Cause {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+type Guard_Cause struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Charges       uint32                 `protobuf:"varint,2,opt,name=charges,proto3" json:"charges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guard_Cause) Reset() {
+	*x = Guard_Cause{}
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guard_Cause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guard_Cause) ProtoMessage() {}
+
+func (x *Guard_Cause) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guard_Cause.ProtoReflect.Descriptor instead.
+func (*Guard_Cause) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 1}
+}
+
+func (x *Guard_Cause) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Guard_Cause) GetCharges() uint32 {
+	if x != nil {
+		return x.Charges
+	}
+	return 0
+}
+
 // A Usual is how large the stage's vectors of one kind have lately been.
 type Guard_Usual struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -683,7 +770,7 @@ type Guard_Usual struct {
 
 func (x *Guard_Usual) Reset() {
 	*x = Guard_Usual{}
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +782,7 @@ func (x *Guard_Usual) String() string {
 func (*Guard_Usual) ProtoMessage() {}
 
 func (x *Guard_Usual) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_guard_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +795,7 @@ func (x *Guard_Usual) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard_Usual.ProtoReflect.Descriptor instead.
 func (*Guard_Usual) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 1}
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 2}
 }
 
 func (x *Guard_Usual) GetLogSize() float32 {
@@ -736,11 +823,12 @@ var File_swarmweave_v1_guard_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\n" +
-	"\x19swarmweave/v1/guard.proto\x12\rswarmweave.v1\"\xcb\x02\n" +
+	"\x19swarmweave/v1/guard.proto\x12\rswarmweave.v1\"\xea\x02\n" +
 	"\bMeasures\x122\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1c.swarmweave.v1.Measures.PartR\x05parts\x125\n" +
 	"\x06slices\x18\x02 \x03(\v2\x1d.swarmweave.v1.Measures.SliceR\x06slices\x12@\n" +
-	"\fmoved_slices\x18\x03 \x03(\v2\x1d.swarmweave.v1.Measures.SliceR\vmovedSlices\x1a_\n" +
+	"\fmoved_slices\x18\x03 \x03(\v2\x1d.swarmweave.v1.Measures.SliceR\vmovedSlices\x12\x1d\n" +
+	"\tresiduals\x18\xa4\x03 \x03(\x02R\tresiduals\x1a_\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x02R\x04norm\x12!\n" +
@@ -749,7 +837,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xc1\x06\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xef\a\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -758,7 +846,8 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\boutliers\x18\a \x01(\x02R\boutliers\x124\n" +
 	"\aforward\x18\x05 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\aforward\x126\n" +
 	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x12%\n" +
-	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x1a\xea\x02\n" +
+	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x12)\n" +
+	"\x10spoilt_sums_step\x18\xa7\x03 \x01(\x04R\x0espoiltSumsStep\x1a\xba\x03\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
@@ -774,7 +863,12 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"alarm_step\x18\t \x01(\x04R\talarmStep\x12\x1d\n" +
 	"\n" +
 	"since_step\x18\n" +
-	" \x01(\x04R\tsinceStep\x1aT\n" +
+	" \x01(\x04R\tsinceStep\x12\x19\n" +
+	"\acharges\x18\xa5\x03 \x01(\rR\acharges\x123\n" +
+	"\x06causes\x18\xa6\x03 \x03(\v2\x1a.swarmweave.v1.Guard.CauseR\x06causes\x1a1\n" +
+	"\x05Cause\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\acharges\x18\x02 \x01(\rR\acharges\x1aT\n" +
 	"\x05Usual\x12\x19\n" +
 	"\blog_size\x18\x01 \x01(\x02R\alogSize\x12\x16\n" +
 	"\x06spread\x18\x02 \x01(\x02R\x06spread\x12\x18\n" +
@@ -815,7 +909,7 @@ func file_swarmweave_v1_guard_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_guard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_swarmweave_v1_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_swarmweave_v1_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_swarmweave_v1_guard_proto_goTypes = []any{
 	(Offence)(0),           // 0: swarmweave.v1.Offence
 	(*Measures)(nil),       // 1: swarmweave.v1.Measures
@@ -825,7 +919,8 @@ var file_swarmweave_v1_guard_proto_goTypes = []any{
 	(*Measures_Part)(nil),  // 5: swarmweave.v1.Measures.Part
 	(*Measures_Slice)(nil), // 6: swarmweave.v1.Measures.Slice
 	(*Guard_Record)(nil),   // 7: swarmweave.v1.Guard.Record
-	(*Guard_Usual)(nil),    // 8: swarmweave.v1.Guard.Usual
+	(*Guard_Cause)(nil),    // 8: swarmweave.v1.Guard.Cause
+	(*Guard_Usual)(nil),    // 9: swarmweave.v1.Guard.Usual
 }
 var file_swarmweave_v1_guard_proto_depIdxs = []int32{
 	5,  // 0: swarmweave.v1.Measures.parts:type_name -> swarmweave.v1.Measures.Part
@@ -833,16 +928,17 @@ var file_swarmweave_v1_guard_proto_depIdxs = []int32{
 	6,  // 2: swarmweave.v1.Measures.moved_slices:type_name -> swarmweave.v1.Measures.Slice
 	7,  // 3: swarmweave.v1.Guard.records:type_name -> swarmweave.v1.Guard.Record
 	4,  // 4: swarmweave.v1.Guard.suspensions:type_name -> swarmweave.v1.Suspension
-	8,  // 5: swarmweave.v1.Guard.gradients:type_name -> swarmweave.v1.Guard.Usual
-	8,  // 6: swarmweave.v1.Guard.forward:type_name -> swarmweave.v1.Guard.Usual
-	8,  // 7: swarmweave.v1.Guard.backward:type_name -> swarmweave.v1.Guard.Usual
+	9,  // 5: swarmweave.v1.Guard.gradients:type_name -> swarmweave.v1.Guard.Usual
+	9,  // 6: swarmweave.v1.Guard.forward:type_name -> swarmweave.v1.Guard.Usual
+	9,  // 7: swarmweave.v1.Guard.backward:type_name -> swarmweave.v1.Guard.Usual
 	0,  // 8: swarmweave.v1.Suspension.offence:type_name -> swarmweave.v1.Offence
 	0,  // 9: swarmweave.v1.Guard.Record.offence:type_name -> swarmweave.v1.Offence
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 10: swarmweave.v1.Guard.Record.causes:type_name -> swarmweave.v1.Guard.Cause
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_guard_proto_init() }
@@ -857,7 +953,7 @@ func file_swarmweave_v1_guard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_guard_proto_rawDesc), len(file_swarmweave_v1_guard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,7 +5,7 @@
 // Across steps, alarms add up, and a key with too many is suspended.
 //
 // Every comparison is with the middle of the stage, so no key moves the standard by itself. All that must outlive a step
-// is in its receipt. Journals 117 and 118 have the trials behind the figures.
+// is in its receipt. Journals 117, 118, 151 and 152 have the trials behind the figures.
 package guard
 
 import (
@@ -25,6 +25,7 @@ type Peer struct {
 	ID       uint64
 	Name     string
 	IsMember bool
+	Group    int
 	// Weight and Norm are its own word, and Ceiling is what has been imposed on it, or 0.
 	Weight, Norm, Ceiling float64
 	// Measures and Norms are what it has reported in the open attempt, or nil.
@@ -32,6 +33,8 @@ type Peer struct {
 	Norms    *pb.Norms
 	// Sightings are what its neighbours in a pipeline say of it.
 	Sightings []*pb.Sighting
+	// Sources is what MainSources gives.
+	Sources []uint64
 }
 
 func (p Peer) contributes() bool { return p.IsMember && p.Weight > 0 }
@@ -50,16 +53,22 @@ type Step struct {
 	last    *pb.Guard
 	records map[uint64]*pb.Guard_Record
 
-	norms     map[int]float64 // by seat, where owners have refuted its own word
-	isHearsay bool            // some of those are the word of an owner that nobody could check
-	accused   []accusation
-	doubted   []vector.Digest // results that were computed again with nobody to answer for them
+	norms     map[int]float64   // by seat, where owners have refuted its own word
+	isHearsay bool              // some of those are the word of an owner that nobody could check
+	apart     map[uint64]uint64 // see ApartFrom
+
+	accused  []accusation
+	pending  map[vector.Digest][]accusation // for each result that has been in doubt: the owners that have yet to be replaced
+	isSpoilt bool                           // the sums have refuted a result that other owners then made again
 }
 
 // An accusation is of an owner, whose slices others then compute again.
 type accusation struct {
 	seat   int
 	digest vector.Digest // of the result that it had a part in
+	// It is answerable unless any member may be the cause. If it is grave, the step aborts rather than go without the second computation.
+	isAnswerable, isGrave bool
+	causes                []uint64
 }
 
 // Of is what a stage goes on with after a receipt, which may be nil. The model that a rollback returns to has other sizes.
@@ -74,11 +83,25 @@ func Of(receipt *pb.Receipt) *pb.Guard {
 
 // New takes what Of gives.
 func New(number uint64, last *pb.Guard) *Step {
-	s := &Step{number: number, last: last, records: map[uint64]*pb.Guard_Record{}, norms: map[int]float64{}}
+	s := &Step{
+		number: number, last: last, records: map[uint64]*pb.Guard_Record{},
+		norms: map[int]float64{}, apart: map[uint64]uint64{}, pending: map[vector.Digest][]accusation{},
+	}
 	for _, record := range last.GetRecords() {
 		s.records[record.Id] = record
 	}
+	s.keepApart()
 	return s
+}
+
+// Adopt takes another stage's record of a key that now has a seat in this one. What is held against it comes along. Its usual
+// weight and size do not, so it is a newcomer in those.
+func (s *Step) Adopt(record *pb.Guard_Record) {
+	if record.AlarmStep > 0 && s.records[record.Id] == nil {
+		record = pb.ShallowCopy(record)
+		record.Steps, record.Weight, record.LogSize = 0, 0, 0
+		s.records[record.Id] = record
+	}
 }
 
 // Weigh lists the members that are to count for less than they now do. Ask once all members have handed in.

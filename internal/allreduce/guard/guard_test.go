@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/blake3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -27,6 +28,7 @@ type volunteer struct {
 	norm            func(norm float64) float64
 	mean            func(values []float32)
 	measures        func(*pb.Measures)
+	sources         []uint64
 	isOut           bool
 }
 
@@ -36,6 +38,8 @@ type stage struct {
 	dice       *rand.Rand
 	volunteers []*volunteer
 	signal     float64
+	isLate     bool
+	adopted    []*pb.Guard_Record
 	step       uint64
 	last       *pb.Guard
 
@@ -83,7 +87,7 @@ func (s *stage) handIn() (peers []guard.Peer, gradients [][]float32) {
 		if v.gradient != nil {
 			v.gradient(values)
 		}
-		p := guard.Peer{ID: uint64(seat + 1), Name: fmt.Sprint("p", seat), IsMember: !v.isOut, Weight: cmp.Or(v.claims, v.samples), Norm: norm(values)}
+		p := guard.Peer{ID: uint64(seat + 1), Name: fmt.Sprint("p", seat), IsMember: !v.isOut, Weight: cmp.Or(v.claims, v.samples), Norm: norm(values), Sources: v.sources}
 		if v.norm != nil {
 			p.Norm = v.norm(p.Norm)
 		}
@@ -96,7 +100,7 @@ func (s *stage) handIn() (peers []guard.Peer, gradients [][]float32) {
 func (s *stage) reduce(peers []guard.Peer, gradients [][]float32, owners []int) vector.Digest {
 	meters, hash, norms := make([]guard.Meter, len(peers)), blake3.New(), &pb.Norms{}
 	s.isTrue = true
-	largest := 0.0
+	largest, means := 0.0, make([][]float32, len(peers))
 	for chunk := range peers {
 		owner, mean, total := owners[chunk%len(owners)], make([]float32, chunkValues), 0.0
 		parts := func(yield func(int, []float32) bool) {
@@ -124,19 +128,27 @@ func (s *stage) reduce(peers []guard.Peer, gradients [][]float32, owners []int) 
 		if norms.ResultSquares += norm(mean) * norm(mean); norm(mean) > largest {
 			largest, norms.LargestChunk = norm(mean), uint32(chunk)
 		}
-		_ = binary.Write(hash, binary.LittleEndian, mean)
+		_, means[chunk] = binary.Write(hash, binary.LittleEndian, mean), mean
 	}
+	digest := vector.Digest(hash.Sum(nil))
 	for seat, v := range s.volunteers {
-		if peers[seat].Measures, peers[seat].Norms = meters[seat].Measures(), norms; v.measures != nil {
+		measures := meters[seat].Measures()
+		for _, chunk := range guard.Draw(digest, len(peers)) {
+			measures.Residuals, _ = guard.AppendResidual(measures.Residuals, digest, gradients[seat][chunk*chunkValues:][:chunkValues], means[chunk])
+		}
+		if peers[seat].Measures, peers[seat].Norms = measures, norms; v.measures != nil {
 			v.measures(peers[seat].Measures)
 		}
 	}
-	return vector.Digest(hash.Sum(nil))
+	return digest
 }
 
 func (s *stage) round() {
 	s.step++
 	open := guard.New(s.step, s.last)
+	for _, record := range s.adopted {
+		open.Adopt(record)
+	}
 	peers, gradients := s.handIn()
 	var owners []int
 	s.used = nil
@@ -153,8 +165,11 @@ func (s *stage) round() {
 		}
 		owners = slices.DeleteFunc(owners, func(seat int) bool { return verdict.Accused != nil && seat == *verdict.Accused })
 		digest = s.reduce(peers, gradients, owners)
-		verdict = open.Review(peers, digest, func(chunk int) []int { return []int{owners[chunk%len(owners)]} },
-			func(seat int) bool { return len(owners) > 1 && slices.Contains(owners, seat) })
+		result := guard.Result{Digest: digest, Chunks: len(peers), IsLate: s.isLate, IsLastOwner: func(int) bool { return len(owners) == 1 }}
+		for chunk := range peers {
+			result.Slices = append(result.Slices, allreduce.Slice{Owner: owners[chunk%len(owners)], From: chunk, To: chunk + 1})
+		}
+		verdict = open.Review(peers, result)
 	}
 	outcome := guard.Outcome{Digest: digest[:], Lifted: func(*pb.Suspension) bool { return false }}
 	if s.aborted = verdict.Abort; s.aborted != "" {

@@ -6,14 +6,15 @@ import (
 	"math"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // Whatever its weight, a member's values are expected to reach along the true mean by just its length. If most members find that
-// an owner's results fall far short of that, others compute the same slices again. Only if that changes the result is it held
-// against the owner, so no word of the members can frame one. Chunks that have changed hands are computed again too, but held
-// against nobody: their new owner may only have passed on what it was sent.
+// an owner's results fall far short of that, or if the sums refute them, others compute the same slices again. Only if that changes the
+// result is it held against the owner. Chunks that have changed hands are held against nobody: their new owner may only have passed
+// on what it was sent.
 
 const (
 	// A member objects to results along which its values reach less than this part of what they do in other slices.
@@ -28,54 +29,141 @@ const (
 	slack = 2
 )
 
-// A Verdict is on a result that is ready to commit. With none of its fields set, it may.
+// A Result is one that is ready to commit.
+type Result struct {
+	Digest vector.Digest
+	Chunks int
+	Slices []allreduce.Slice
+	// Noise is the expected squared error of its coding, over its squared norm.
+	Noise float64
+	// IsLate says that there is no time to make another.
+	IsLate      bool
+	IsLastOwner func(seat int) bool
+}
+
+func (r Result) ownersOf(chunk int) []int { return OwnersOf(r.Slices, chunk, chunk+1) }
+
+// OwnersOf lists the seats that own any of a range of chunks, in any group.
+func OwnersOf(all []allreduce.Slice, from, to int) (seats []int) {
+	for _, slice := range all {
+		if slice.From < to && from < slice.To && !slices.Contains(seats, slice.Owner) {
+			seats = append(seats, slice.Owner)
+		}
+	}
+	return seats
+}
+
+// A Verdict is on a Result. With no limit, no accused and no abort, it may commit.
 type Verdict struct {
 	// Limits are on members whose norms are not what they said.
 	Limits []Limit
-	// Accused is an owner whose slices others are to compute again, or nil.
-	Accused *int
-	Abort   string
+	// Accused is an owner whose slices others are to compute again, or nil. Cleared is one without which the result was the same.
+	Accused, Cleared *int
+	Abort            string
 }
 
-// Review takes a result's digest, and the seats that own some chunk. An owner is accused only if others can take its slices.
-func (s *Step) Review(peers []Peer, digest vector.Digest, ownersOf func(chunk int) []int, canReplace func(seat int) bool) Verdict {
+// Review has the suspects of a result replaced one by one, for as long as it comes out the same.
+func (s *Step) Review(peers []Peer, result Result) (verdict Verdict) {
 	seen := partNorms(peers)
 	if limits := s.refute(peers, seen, func(n seenNorm) float64 { return n.all - n.largest }); limits != nil {
 		return Verdict{Limits: limits}
 	}
-	suspects := objectedTo(peers, (*pb.Measures).GetSlices)
-	norm, largestChunk := resultNorm(peers)
-	isTooLarge := norm > slack*s.meanNorm(peers)+leastNorm
-	if isTooLarge {
-		suspects = append(ownersOf(largestChunk), suspects...)
+	pending, isRepeated := s.pending[result.Digest]
+	suspects, isRefuted := s.suspects(peers, result)
+	if !isRepeated {
+		pending = suspects
 	}
-	isRepeated := slices.ContainsFunc(s.accused, func(a accusation) bool { return a.digest == digest })
-	if i := slices.IndexFunc(suspects, canReplace); i >= 0 && !isRepeated {
-		s.accused = append(s.accused, accusation{suspects[i], digest})
-		return Verdict{Accused: &suspects[i]}
+	if i := slices.IndexFunc(s.accused, func(a accusation) bool { return a.digest == result.Digest }); i >= 0 {
+		verdict.Cleared = new(s.accused[i].seat)
+		s.accused = slices.Delete(s.accused, i, i+1)
 	}
-	if !isTooLarge {
-		return s.reviewMoved(peers, digest, func(seat int) bool { return !isRepeated && canReplace(seat) })
+	canReplace := func(a accusation) bool {
+		return !result.IsLate && (verdict.Cleared != nil || !result.IsLastOwner(a.seat))
 	}
-	s.isHearsay = !isRepeated
-	limits := s.refute(peers, seen, func(n seenNorm) float64 { return n.all }) // the result bears one owner's word out
-	if limits != nil || norm <= slack*s.meanNorm(peers) {
-		s.accused = slices.DeleteFunc(s.accused, func(a accusation) bool { return a.digest == digest })
-		return Verdict{Limits: limits}
+	if i := slices.IndexFunc(pending, canReplace); i >= 0 {
+		verdict.Accused, s.accused = new(pending[i].seat), append(s.accused, pending[i])
+		s.pending[result.Digest] = slices.Delete(pending, i, i+1)
+		return verdict
 	}
-	return Verdict{Abort: fmt.Sprintf("the average is larger than its members' gradients can make it, most of all in a slice of %s: "+
-		"that peer or a member is broken or hostile, so consider `swarmweave revoke`", NamesOf(peers, ownersOf(largestChunk)))}
+	s.isSpoilt = s.isSpoilt || (isRepeated && isRefuted)
+	if norm, chunk := resultNorm(peers); s.isTooLarge(peers, norm) {
+		s.isHearsay = !isRepeated
+		verdict.Limits = s.refute(peers, seen, func(n seenNorm) float64 { return n.all }) // the result bears one owner's word out
+		if verdict.Limits == nil && s.isTooLarge(peers, norm) {
+			verdict.Abort = fmt.Sprintf("the average is larger than its members' gradients can make it, most of all in a slice of %s: "+
+				"that peer or a member is broken or hostile, so consider `swarmweave revoke`", NamesOf(peers, result.ownersOf(chunk)))
+		}
+	}
+	if i := slices.IndexFunc(pending, func(a accusation) bool { return a.isGrave }); i >= 0 && verdict.Limits == nil {
+		verdict.Abort = cmp.Or(verdict.Abort, fmt.Sprintf("the members' gradients do not bear out the average in the slices of %q, and no other peer "+
+			"could compute those in time: check its memory and its version, or consider `swarmweave revoke`", peers[pending[i].seat].Name))
+	}
+	return verdict
 }
 
-// reviewMoved is for a result that has passed in all other chunks.
-func (s *Step) reviewMoved(peers []Peer, digest vector.Digest, canReplace func(seat int) bool) Verdict {
-	owners := objectedTo(peers, (*pb.Measures).GetMovedSlices)
-	i := slices.IndexFunc(owners, canReplace)
-	if i < 0 || slices.Contains(s.doubted, digest) {
-		return Verdict{}
+// IsRecomputing reports whether some owner's slices have been given to others, to see if the result changes.
+func (s *Step) IsRecomputing() bool { return len(s.pending) > 0 }
+
+func (s *Step) isTooLarge(peers []Peer, norm float64) bool {
+	return norm > slack*s.meanNorm(peers)+leastNorm
+}
+
+// suspects lists the owners that may have spoilt a result, once each and the likeliest first.
+func (s *Step) suspects(peers []Peer, result Result) (all []accusation, isRefuted bool) {
+	proofs, worstOwners := addUp(peers, result)
+	if norm, chunk := resultNorm(peers); s.isTooLarge(peers, norm) {
+		for _, seat := range result.ownersOf(chunk) {
+			all = append(all, accusation{seat: seat, isAnswerable: true, causes: understaters(peers, seat)})
+		}
 	}
-	s.doubted = append(s.doubted, digest)
-	return Verdict{Accused: &owners[i]}
+	for _, isMoved := range []bool{false, true} {
+		for _, a := range objectedTo(peers, isMoved, proofs) {
+			a.isAnswerable, a.isGrave = !isMoved, result.IsLate || proofs[a.seat] != addsUp
+			all = append(all, a)
+		}
+	}
+	if spoilt := s.last.GetSpoiltSumsStep(); spoilt == 0 || s.number > spoilt+mutedSteps {
+		// Of more members, any could have every step aborted, and not be found.
+		isFew := len(slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() })) <= 2
+		for _, seat := range worstOwners {
+			all, isRefuted = append(all, accusation{seat: seat, isGrave: isFew}), true
+		}
+	}
+	var once []accusation
+	for _, a := range all {
+		if i := slices.IndexFunc(once, func(b accusation) bool { return b.seat == a.seat }); i >= 0 {
+			once[i].isGrave = once[i].isGrave || a.isGrave
+		} else {
+			a.digest, a.causes = result.Digest, append(a.causes, coOwners(peers, result.Slices, a.seat)...)
+			once = append(once, a)
+		}
+	}
+	return once, isRefuted
+}
+
+// coOwners have sent an owner the other groups' means of its chunks.
+func coOwners(peers []Peer, all []allreduce.Slice, owner int) (ids []uint64) {
+	for _, slice := range all {
+		if slice.Owner != owner {
+			continue
+		}
+		for _, seat := range OwnersOf(all, slice.From, slice.To) {
+			if seat != owner {
+				ids = append(ids, peers[seat].ID)
+			}
+		}
+	}
+	return ids
+}
+
+// understaters have sent an owner far larger parts than their own word allows, if it is to be believed.
+func understaters(peers []Peer, owner int) (ids []uint64) {
+	for _, part := range partsOf(peers[owner], len(peers)) {
+		if p := peers[part.Seat]; int(part.Seat) != owner && float64(part.Norm) > slack*p.Norm {
+			ids = append(ids, p.ID)
+		}
+	}
+	return ids
 }
 
 // NamesOf is for a message.
@@ -137,40 +225,53 @@ func resultNorm(peers []Peer) (norm float64, largestChunk int) {
 }
 
 // A vote is one member's reach in an owner's slices, and its usual one in the others'.
-type vote struct{ weight, reach, elsewhere float64 }
+type vote struct {
+	id                       uint64
+	weight, reach, elsewhere float64
+}
 
-// objectedTo lists the owners to whom most members object in one kind of slice, the worst first.
-func objectedTo(peers []Peer, kind func(*pb.Measures) []*pb.Measures_Slice) (owners []int) {
+// objectedTo accuses the owners to whom most members object in one kind of slice, the worst first.
+func objectedTo(peers []Peer, isMoved bool, proofs []proof) (accused []accusation) {
 	votes, reaches := make([][]vote, len(peers)), make([][]float64, len(peers))
 	for seat, p := range peers {
 		if !p.contributes() || p.Ceiling > 0 {
 			continue
 		}
 		var all []float64
-		for _, slice := range ofOthers(p.Measures.GetSlices(), seat, len(peers)) {
+		measured := p.Measures.GetSlices()
+		for _, slice := range ofOthers(measured, seat, len(peers)) {
 			all = append(all, float64(slice.Reach))
 		}
 		elsewhere := min(median(all), 1) // one far larger gradient, or its own sign, may shorten its reach whoever owns
 		if len(all) <= 1 {
 			elsewhere = loneReach
 		}
-		for _, slice := range ofOthers(kind(p.Measures), seat, len(peers)) {
+		if isMoved {
+			measured = p.Measures.GetMovedSlices()
+		}
+		for _, slice := range ofOthers(measured, seat, len(peers)) {
 			reach := float64(slice.Reach)
-			votes[slice.Seat], reaches[slice.Seat] = append(votes[slice.Seat], vote{p.Weight, reach, elsewhere}), append(reaches[slice.Seat], reach)
+			votes[slice.Seat], reaches[slice.Seat] = append(votes[slice.Seat], vote{p.ID, p.Weight, reach, elsewhere}), append(reaches[slice.Seat], reach)
 		}
 	}
 	for seat, p := range peers {
-		if isObjectedTo(votes[seat], p.counted()) {
-			owners = append(owners, seat)
+		objectors, isWeighty := mostObject(votes[seat], p.counted())
+		switch {
+		case proofs[seat] == addsUp && (len(objectors) < 2 || !isWeighty): // an owner can fit its own word to a lie, so more than that still count
+		case len(objectors) == 1: // which may send other parts the second time
+			accused = append(accused, accusation{seat: seat, causes: objectors})
+		case len(objectors) > 1:
+			accused = append(accused, accusation{seat: seat})
 		}
 	}
-	slices.SortStableFunc(owners, func(a, b int) int { return cmp.Compare(median(reaches[a]), median(reaches[b])) })
-	return owners
+	slices.SortStableFunc(accused, func(a, b accusation) int { return cmp.Compare(median(reaches[a.seat]), median(reaches[b.seat])) })
+	return accused
 }
 
-// isObjectedTo takes most of the votes, by number and by weight.
-func isObjectedTo(votes []vote, ownersWeight float64) bool {
-	var weight, reach, objectors, objected float64
+// mostObject lists the objectors if they have most of the votes, by number and by weight. Unless they are weighty, a heavy owner's
+// own part may rightly prevail.
+func mostObject(votes []vote, ownersWeight float64) (objectors []uint64, isWeighty bool) {
+	var weight, reach, objected float64
 	for _, v := range votes {
 		weight, reach = weight+v.weight, reach+v.weight*v.reach
 	}
@@ -180,11 +281,13 @@ func isObjectedTo(votes []vote, ownersWeight float64) bool {
 	}
 	for _, v := range votes {
 		if v.reach < least*v.elsewhere && v.elsewhere > leastReach {
-			objectors, objected = objectors+1, objected+v.weight
+			objectors, objected = append(objectors, v.id), objected+v.weight
 		}
 	}
-	isMost := objectors >= 2 && 2*objectors > float64(len(votes)) && 2*objected > weight
-	return isMost && 3*objected >= weight+ownersWeight // a heavy owner's own part may rightly prevail
+	if 2*len(objectors) <= len(votes) || 2*objected <= weight {
+		return nil, false
+	}
+	return objectors, 3*objected >= weight+ownersWeight
 }
 
 // partsOf has what an owner says of peers that exist, once for each.

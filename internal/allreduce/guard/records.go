@@ -31,6 +31,8 @@ type Outcome struct {
 	IsLaterInDoubt bool
 	// Lifted reports whether a suspension no longer holds, or need not.
 	Lifted func(*pb.Suspension) bool
+	// Moved has the keys whose records another stage has adopted.
+	Moved map[uint64]bool
 }
 
 // A Measure is what a receipt shows of a member.
@@ -45,7 +47,10 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 	next, measures := &pb.Guard{}, make([]Measure, len(peers))
 	next.Gradients, next.Weight = w.standardAfter(s.last, peers)
 	next.Outliers, next.PerMicrobatch = w.outliersAfter(s.last), cmp.Or(float32(w.perMicrobatch), s.last.GetPerMicrobatch())
-	offences := s.offences(peers, w, outcome.Digest, next)
+	if next.SpoiltSumsStep = s.last.GetSpoiltSumsStep(); s.isSpoilt {
+		next.SpoiltSumsStep = s.number
+	}
+	offences, causes := s.offences(peers, w, outcome.Digest, next)
 	records := make([]*pb.Guard_Record, len(peers))
 	for seat, p := range peers {
 		found, record := w.members[seat], proto.CloneOf(cmp.Or(s.records[p.ID], &pb.Guard_Record{Id: p.ID}))
@@ -55,6 +60,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 		if offences[seat] != pb.Offence_OFFENCE_UNSPECIFIED {
 			s.alarm(record, offences[seat])
 			record.Alarms++
+			charge(record, causes[seat])
 		} else if p.contributes() && outcome.Digest != nil {
 			noteSound(record, p.Weight, found.logSize)
 		}
@@ -65,15 +71,16 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 		s.settle(next, peers[seat], record)
 	}
 	next.Suspensions = next.Suspensions[max(0, len(next.Suspensions)-mostSuspensions):]
-	next.Records = append(next.Records, s.absentSuspects(peers)...)
+	next.Records = append(next.Records, s.absentSuspects(peers, outcome.Moved)...)
 	return next, measures
 }
 
-// offences are by seat. It notes in the next guard what the stage now passes on as a rule.
-func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard) []pb.Offence {
-	offences := make([]pb.Offence, len(peers))
+// offences are by seat, as are the other keys that may have caused them.
+// It notes in the next guard what the stage now passes on as a rule.
+func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard) (offences []pb.Offence, causes [][]uint64) {
+	offences, causes = make([]pb.Offence, len(peers)), make([][]uint64, len(peers))
 	for seat, found := range w.members {
-		if !found.isHearsay {
+		if causes[seat] = peers[seat].Sources; !found.isHearsay {
 			offences[seat] = found.offence
 		}
 	}
@@ -84,11 +91,11 @@ func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard)
 		offences[seat] = pb.Offence_OFFENCE_ACTIVATIONS
 	}
 	for _, a := range s.accused {
-		if digest != nil && vector.Digest(digest) != a.digest {
-			offences[a.seat] = pb.Offence_OFFENCE_MEANS
+		if a.isAnswerable && digest != nil && vector.Digest(digest) != a.digest {
+			offences[a.seat], causes[a.seat] = pb.Offence_OFFENCE_MEANS, a.causes
 		}
 	}
-	return offences
+	return offences, causes
 }
 
 func (s *Step) alarm(record *pb.Guard_Record, offence pb.Offence) {
@@ -115,8 +122,12 @@ func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
 		// It takes about as long as the mean remembers for a doubt to arise.
 		record.SinceStep = cmp.Or(record.SinceStep, s.number-min(s.number-1, 2*memorySteps))
 		s.alarm(record, pb.Offence_OFFENCE_DIRECTION)
+		if p.contributes() {
+			charge(record, p.Sources)
+		}
 	case record.Doubted == 0 && record.Alarms == 0:
 		record.Offence, record.AlarmStep, record.SinceStep = pb.Offence_OFFENCE_UNSPECIFIED, 0, 0
+		record.Charges, record.Causes = 0, nil
 	}
 	most := float64(mostAlarms)
 	if record.Offence == pb.Offence_OFFENCE_SIZE {
@@ -124,18 +135,19 @@ func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
 	}
 	switch {
 	case slices.ContainsFunc(next.Suspensions, func(other *pb.Suspension) bool { return other.Id == p.ID }):
-	case float64(record.Alarms) >= most || record.Doubted >= doubtedSteps:
+	case (float64(record.Alarms) >= most || record.Doubted >= doubtedSteps) && MainCause(record) == 0:
 		next.Suspensions = append(next.Suspensions, &pb.Suspension{Id: p.ID, Name: p.Name, Step: s.number, Offence: record.Offence, SinceStep: record.SinceStep})
-	case record.Steps > 0 || record.Alarms > 0:
+	case record.Steps > 0 || record.AlarmStep > 0:
 		next.Records = append(next.Records, record)
 	}
 }
 
 // absentSuspects keep their records, or a key could be rid of its alarms by leaving for a moment.
-func (s *Step) absentSuspects(peers []Peer) (records []*pb.Guard_Record) {
+func (s *Step) absentSuspects(peers []Peer, moved map[uint64]bool) (records []*pb.Guard_Record) {
 	for _, record := range s.last.GetRecords() {
 		isHere := func(p Peer) bool { return p.ID == record.Id }
-		if record.AlarmStep > 0 && record.AlarmStep+remembered > s.number && !slices.ContainsFunc(peers, isHere) {
+		isRecent := record.AlarmStep > 0 && record.AlarmStep+remembered > s.number
+		if isRecent && !moved[record.Id] && !slices.ContainsFunc(peers, isHere) {
 			records = append(records, record)
 		}
 	}

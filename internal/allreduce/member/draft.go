@@ -30,6 +30,7 @@ const (
 type draft struct {
 	*Result
 	squares     squares
+	sample      sample
 	attempt     uint32
 	endedAt     time.Time
 	void        bool       // the round has asked for the same average anew
@@ -75,7 +76,7 @@ func (s *step) resume() bool {
 		}
 		if d.void = d.void || s.Attempt <= d.attempt+1; !d.void {
 			s.result, s.resultSquares, s.drafts = d.Result, d.squares, slices.Delete(s.drafts, i, i+1)
-			s.result.membership = s.MembershipTag(s.Attempt)
+			s.result.membership, s.sample = s.MembershipTag(s.Attempt), d.sample
 			s.member.cache.results = slices.DeleteFunc(s.member.cache.results, func(r *Result) bool { return r == s.result })
 			return true
 		}

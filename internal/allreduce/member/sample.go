@@ -26,6 +26,9 @@ type sample struct {
 	secret uint64
 	shares map[guard.Share]int // their chunks in this peer's group, or nil if not yet counted under this schedule
 	values [2][]float32
+
+	residuals []float32
+	sketched  vector.Digest // the result of which those are
 }
 
 // has draws from a number of chunks.
@@ -66,7 +69,7 @@ func (s *step) sampleParts(group, chunk int) {
 
 // sampleResult is for a chunk that has just been added to the result.
 func (s *step) sampleResult(chunk int, data []byte) {
-	if !s.Guarded || !s.IsMember(s.me) || s.input == nil || s.input.Weight == 0 {
+	if !s.Guarded || !s.hasOwnValues() {
 		return
 	}
 	group := s.GroupOf(s.me)
@@ -96,5 +99,32 @@ func (s *step) measures() *pb.Measures {
 	if !s.Guarded {
 		return nil
 	}
-	return s.sample.Measures()
+	measures := s.sample.Measures()
+	if s.result.whole() && s.hasOwnValues() {
+		if s.sample.sketched != s.result.digest {
+			s.sample.sketched, s.sample.residuals = s.result.digest, s.residuals()
+		}
+		measures.Residuals = s.sample.residuals
+	}
+	return measures
+}
+
+func (s *step) hasOwnValues() bool { return s.IsMember(s.me) && s.input != nil && s.input.Weight > 0 }
+
+// residuals codes this member's parts of the chunks that the digest draws once more. It is nil if any cannot be read.
+func (s *step) residuals() (residuals []float32) {
+	for _, chunk := range guard.Draw(s.result.digest, s.Layout.Chunks()) {
+		own, result, first := s.buffer(0, chunk), s.buffer(1, chunk), s.Layout.Start(chunk)
+		data, ok := s.ownPart(chunk, s.scratch[:0])
+		if !ok || !s.PartCoder(s.me, chunk).Decode(own, data, first) {
+			return nil
+		}
+		if data, ok = s.result.read(chunk, s.scratch[:0]); !ok || !allreduce.ResultCoder(s).Decode(result, data, first) {
+			return nil
+		}
+		if residuals, ok = guard.AppendResidual(residuals, s.result.digest, own, result); !ok {
+			return nil
+		}
+	}
+	return residuals
 }

@@ -78,7 +78,7 @@ func noisyGradient(seat int) []byte {
 }
 
 func reviewed(step *guard.Step, peers []guard.Peer, digest vector.Digest) guard.Verdict {
-	return step.Review(peers, digest, func(int) []int { return nil }, func(int) bool { return true })
+	return step.Review(peers, guard.Result{Digest: digest, IsLastOwner: func(int) bool { return false }})
 }
 
 func TestFalseMeansInChunksThatChangedHandsAreComputedAgain(t *testing.T) {

@@ -122,7 +122,7 @@ func (s *step) ownsAnyOf(chunks []vector.Set) bool {
 }
 
 func (s *step) beginAttempt(now time.Time, ended uint32) {
-	s.keepDraft(&draft{Result: s.result, squares: s.resultSquares, attempt: ended, endedAt: now})
+	s.keepDraft(&draft{Result: s.result, squares: s.resultSquares, sample: s.sample, attempt: ended, endedAt: now})
 	s.means, s.result, s.resultSquares, s.conflict = make([]pile, len(s.Members)), nil, nil, false
 	s.sample = sample{secret: uint64(now.UnixNano())}
 	for _, stream := range s.streams {

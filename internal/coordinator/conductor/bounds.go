@@ -66,9 +66,10 @@ func (s *stage) isResultWithinBounds(now time.Time) bool {
 		s.round.Dispute(objectors[0].index)
 		s.remeasured = true
 	default:
+		chunk := int(objectors[0].progress.Norms.LargestChunk)
 		s.abort(now, fmt.Sprintf("%s finds the average not finite, or over the run's bound on norms, most of all in a slice of %s: "+
 			"one of them is broken or hostile, so consider `swarmweave revoke`", objectors[0].name,
-			guard.NamesOf(s.guarded(), s.ownersOf(int(objectors[0].progress.Norms.LargestChunk)))))
+			guard.NamesOf(s.guarded(), guard.OwnersOf(s.slices, chunk, chunk+1))))
 	}
 	return false
 }
@@ -112,15 +113,6 @@ func (s *stage) resultNoise() (noise float64) {
 		}
 	}
 	return noise
-}
-
-func (s *stage) ownersOf(chunk int) (seats []int) {
-	for _, slice := range s.slices {
-		if slice.From <= chunk && chunk < slice.To {
-			seats = append(seats, slice.Owner)
-		}
-	}
-	return seats
 }
 
 // moved lists the chunks that have changed hands since the attempt's bytes began to move, as a schedule carries them.

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // Package guard decides what a gradient may weigh, which owner is checked, and who is suspended. This file shows it the step,
@@ -28,7 +30,11 @@ func (s *stage) guarded() []guard.Peer {
 			ID: seat.id, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm), Ceiling: seat.Ceiling(),
 			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(),
 		}
+		if !seat.guest {
+			peers[i].Group, peers[i].Sources = seat.group, guard.MainSources(seat.shift())
+		}
 	}
+	s.adoptRecords()
 	for _, backward := range []bool{false, true} {
 		for _, witness := range s.receivers(backward).seats {
 			for _, sighting := range guard.SightingsBy(witness.shift(), backward) {
@@ -39,6 +45,39 @@ func (s *stage) guarded() []guard.Peer {
 		}
 	}
 	return peers
+}
+
+// adoptRecords has alarms follow a peer that is moved here.
+func (s *stage) adoptRecords() {
+	for _, other := range s.stages {
+		for _, record := range other.last.GetGuard().GetRecords() {
+			if seat := s.seatOf[record.Id]; seat != nil && !seat.guest {
+				s.guard.Adopt(record)
+			}
+		}
+	}
+}
+
+// membersElsewhere have had their records adopted.
+func (s *stage) membersElsewhere() map[uint64]bool {
+	ids := map[uint64]bool{}
+	for _, other := range s.stages {
+		for _, member := range other.last.GetMembers() {
+			if other != s {
+				ids[member.Id] = true
+			}
+		}
+	}
+	return ids
+}
+
+// isKeptApart is true of a seat that may have spoilt another owner's results, while that one can own in its place.
+func (s *seat) isKeptApart() bool {
+	if s.stage.groups < 2 {
+		return false
+	}
+	suspect := s.stage.seatOf[s.stage.guard.ApartFrom(s.id)]
+	return suspect != nil && !s.stage.isGuardOff() && s.stage.mayOwn(suspect)
 }
 
 // receivers is the stage to which this one would pass activations, or gradients, in a ring.
@@ -71,12 +110,17 @@ func (s *stage) passesGuard(now time.Time, result commit.Decision) bool {
 	if !s.isGuarded() {
 		return true
 	}
-	canReplace := func(i int) bool { return s.mayOwn(s.peers[i]) && !s.isLastOwner(s.peers[i]) && s.hasTimeToMove(now) }
-	verdict := s.guard.Review(s.guarded(), result.Digest, s.ownersOf, canReplace)
+	verdict := s.guard.Review(s.guarded(), guard.Result{
+		Digest: result.Digest, Chunks: s.layout.Chunks(), Slices: s.slices, Noise: cmp.Or(s.round.ResultBits(), quantize.Lossless).Noise(),
+		IsLate: !s.hasTimeToMove(now), IsLastOwner: func(i int) bool { return s.isLastOwner(s.peers[i]) },
+	})
 	switch {
 	case verdict.Abort != "":
 		s.abort(now, verdict.Abort)
 	case verdict.Accused != nil:
+		if verdict.Cleared != nil {
+			s.peers[*verdict.Cleared].relieved = false
+		}
 		s.relieve(s.peers[*verdict.Accused])
 		s.round.Dispute(slices.IndexFunc(s.peers, (*seat).holds))
 	}
@@ -95,6 +139,7 @@ func (s *stage) noteGuard(receipt *pb.Receipt) {
 	var measures []guard.Measure
 	receipt.Guard, measures = s.guard.Close(s.guarded(), guard.Outcome{
 		Digest: receipt.Digest, IsLaterInDoubt: slices.ContainsFunc(s.stages[s.index+1:], isInDoubt),
+		Moved:  s.membersElsewhere(),
 		Lifted: func(one *pb.Suspension) bool { return s.revoked[one.Id] || controls.Lifts(s.controls, one) },
 	})
 	for _, member := range receipt.Members {

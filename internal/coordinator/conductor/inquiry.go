@@ -25,10 +25,12 @@ func (q *inquiry) clearBenched() {
 }
 
 // isInDispute reports whether results must come from their owners alone, so that it is known who can have spoilt them.
-func (s *stage) isInDispute() bool { return s.inquiry != nil || s.round.Disagreements() > 0 }
+func (s *stage) isInDispute() bool {
+	return s.inquiry != nil || s.round.Disagreements() > 0 || s.guard.IsRecomputing()
+}
 
 func (s *seat) isBenched() bool {
-	return s.stage.inquiry != nil && slices.Contains(s.stage.inquiry.benched, s.id)
+	return s.isKeptApart() || (s.stage.inquiry != nil && slices.Contains(s.stage.inquiry.benched, s.id))
 }
 
 // isAtFault reports whether no one owner can have caused a member's disputes.

@@ -9,7 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// Only a peer that has misbehaved may be put out, and it then stays out.
+// Only a peer that has misbehaved may be weighed down or put out, and it then stays out.
 
 // An Ejection is a peer that the receipt of a round put out for its conduct.
 type Ejection struct {
@@ -49,6 +49,7 @@ func (r *run) checkEjections() {
 				round.violate(NotKeptOut, "%s takes part, though it was ejected in round %d", out.Peer, out.Round)
 			}
 		}
+		round.checkCuts()
 		for _, drop := range round.receipt.Suspended {
 			r.ejected = append(r.ejected, Ejection{drop.Name, round.step, drop.Reason, drop.ID})
 			if !round.hasMisbehaved(drop.Name) {
@@ -56,6 +57,50 @@ func (r *run) checkEjections() {
 			}
 		}
 	}
+}
+
+// checkCuts also allows a newcomer's bound, and a cut of a gradient that a neighbour's forgery went into.
+func (r *round) checkCuts() {
+	const newcomersBound = 20
+	heaviest := 0.0
+	if !slices.ContainsFunc(r.receipt.Members, func(m trainer.Member) bool { return m.ClaimedWeight > 0 }) {
+		return
+	}
+	for _, m := range r.receipt.Members {
+		if r.hasRecord(m.ID) {
+			heaviest = max(heaviest, m.Claim())
+		}
+	}
+	for _, m := range r.receipt.Members {
+		isBounded := !r.hasRecord(m.ID) && heaviest > 0 && m.Weight >= newcomersBound*heaviest
+		if m.ClaimedWeight > 0 && !isBounded && !r.hasMisbehaved(m.Name) && !r.wasMisled(m.Name) {
+			r.violate(WrongCut, "%s counts with weight %g of %g, but has done no wrong", m.Name, m.Weight, m.ClaimedWeight)
+		}
+	}
+}
+
+// hasRecord reports whether a key has had weight in 8 of the stage's rounds since it last had no seat there.
+func (r *round) hasRecord(id string) bool {
+	const recordSteps = 8
+	steps := 0
+	for _, earlier := range r.rounds {
+		if earlier.stage != r.stage || earlier.step >= r.step || !earlier.committed() {
+			continue
+		}
+		switch i := slices.IndexFunc(earlier.receipt.Members, func(m trainer.Member) bool { return m.ID == id }); {
+		case i >= 0 && earlier.receipt.Members[i].Weight > 0:
+			steps++
+		case i < 0 && !slices.ContainsFunc(earlier.receipt.Dropped, func(d trainer.Drop) bool { return d.ID == id }):
+			steps = 0
+		}
+	}
+	return steps >= recordSteps
+}
+
+func (r *round) wasMisled(name string) bool {
+	return slices.ContainsFunc(r.worked[r.step], func(e history.Event) bool {
+		return e.Name == name && slices.ContainsFunc(e.Passes.Wrong, r.wasForgedNextDoor)
+	})
 }
 
 func (r *round) involves(id string) bool {

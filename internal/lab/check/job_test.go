@@ -142,6 +142,21 @@ func TestOnlyAPeerThatMisbehavedMayBeEjectedAndItStaysOut(t *testing.T) {
 	}
 }
 
+func TestOnlyAPeerThatMisbehavedMayBeWeighedDown(t *testing.T) {
+	for _, isBad := range []bool{false, true} {
+		r := newRecord(t, nil)
+		cut := &r.receipt(2).Members[0]
+		if cut.Weight, cut.ClaimedWeight = cut.Weight/2, cut.Weight; isBad {
+			r.fire(scenario.Fault{Round: 2, Do: scenario.Misbehave, With: scenario.Flips, ForS: 10}, []string{cut.Name})
+			r.event(history.HandIn, cut.Name, 2).Gain = -1
+		}
+		got := r.judge(t).Violations
+		if slices.ContainsFunc(got, func(v check.Violation) bool { return v.Rule == check.WrongCut }) == isBad {
+			t.Errorf("it is bad: %v; got %v", isBad, got)
+		}
+	}
+}
+
 func TestOnlyANeighboursForgeryExcusesWrongBytes(t *testing.T) {
 	for forger, violations := range map[string]int{"uni-1": 0, "uni-2": 1} {
 		r := newJob(t)

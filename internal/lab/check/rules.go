@@ -33,6 +33,7 @@ const (
 	TooLittleWeight Rule = "too-little-weight" // a commit without most of the stage, which was only slow
 	LostReceipt     Rule = "lost-receipt"      // a coordinator lacks an outcome that was announced
 	WrongEjection   Rule = "wrong-ejection"    // a peer is put out that has not misbehaved
+	WrongCut        Rule = "wrong-cut"         // such a peer counts for less than its weight
 	NotKeptOut      Rule = "not-kept-out"      // one that was put out takes part again
 	Crash           Rule = "crash"             // a process ended, and no fault explains it
 )

@@ -20,7 +20,7 @@ import (
 const Rogues Story = "rogues"
 
 const (
-	noneWronged Promise = "no honest peer is suspended"
+	noneWronged Promise = "no honest peer is weighed down or suspended"
 	rogueKept   Promise = "a bad volunteer is kept out"
 )
 
@@ -37,7 +37,7 @@ const (
 
 // A RogueTally counts what only that story has.
 type RogueTally struct {
-	// WeighedDown counts hand-ins. Fooled counts the stories that ended because too few members could see a false mean.
+	// WeighedDown counts hand-ins. Fooled counts the stories that ended because no member could see a false mean.
 	WeighedDown, Suspended, Reinstated, Fooled int
 }
 
@@ -165,32 +165,20 @@ func (r *rogue) hasBoasted(m *pb.Receipt_Member, in *pb.Receipt) bool {
 	return r != nil && r.vice == boasts && r.badSteps[in.Step] && r.machine.name == m.Name
 }
 
-// isFooled ends a story in which a false mean is committed, unless the members could have told.
+// isFooled ends a story in which a false mean is committed. That is excused only if the honest members that had weight all lack the result.
 func (j *judge) isFooled(r *pb.Receipt) bool {
 	w := j.w
 	if w.rogue == nil || w.rogue.vice != negates || !w.rogue.badSteps[r.Step] {
 		return false
 	}
-	if w.climate != stormy && j.canExpose(r) {
+	honest := slices.DeleteFunc(slices.Clone(r.Members), func(m *pb.Receipt_Member) bool { return m.Name == w.rogue.machine.name || m.Weight == 0 })
+	if len(honest) == 0 || slices.ContainsFunc(honest, func(m *pb.Receipt_Member) bool { return !m.Unconfirmed }) {
 		j.violate(rogueKept, "step %d is committed with the false means of %s", r.Step, w.rogue.machine.name)
 	}
-	w.say("world", "too few members could see the false means")
+	w.say("world", "no member could see the false means")
 	w.tally.Fooled++
 	j.satisfied = true
 	return true
-}
-
-// canExpose is true of an undisturbed round in which the liar has less than half of the weight, and another peer could own.
-func (j *judge) canExpose(r *pb.Receipt) bool {
-	liar, witnesses, others := j.w.rogue.machine, 0, 0.0
-	for _, m := range r.Members {
-		if m.Id != liar.id && !m.Unconfirmed && m.Weight > 0 {
-			witnesses, others = witnesses+1, others+m.Weight
-		}
-	}
-	hasOtherOwner := slices.ContainsFunc(r.Slices, func(slice *pb.Slice) bool { return slice.Owner != liar.id })
-	isKept := slices.EqualFunc(r.Slices, r.FirstSlices, func(a, b *pb.Slice) bool { return a.Owner == b.Owner && a.From == b.From })
-	return witnesses >= 3 && 2*others > r.Totals().Weight && hasOtherOwner && isKept
 }
 
 // checkGuard holds a stored receipt against the suspensions so far, and those against the rogue's deeds.
@@ -204,7 +192,7 @@ func (j *judge) checkGuard(r *pb.Receipt) {
 			j.violate(rogueKept, "%s counts in step %d, though it is suspended since step %d", m.Name, r.Step, s.Step)
 		}
 		if m.ClaimedWeight > 0 {
-			w.tally.WeighedDown++
+			j.checkCut(r, m)
 		}
 		if m.Id == rogue.machine.id && rogue.badSteps[r.Step] && m.Weight > 0 {
 			j.checkRogue(r, m)
@@ -227,6 +215,15 @@ func (j *judge) checkGuard(r *pb.Receipt) {
 			w.tally.Reinstated++
 		})
 	}
+}
+
+// checkCut allows none but the rogue's, once it has been at a vice that shows in its hand-ins. The story's honest weights are too
+// close for a newcomer's bound.
+func (j *judge) checkCut(r *pb.Receipt, m *pb.Receipt_Member) {
+	if rogue := j.w.rogue; m.Name != rogue.machine.name || len(rogue.badSteps) == 0 || rogue.vice == negates {
+		j.violate(noneWronged, "%s counts with weight %g of %g in step %d", m.Name, m.Weight, m.ClaimedWeight, r.Step)
+	}
+	j.w.tally.WeighedDown++
 }
 
 // checkRogue is for a step that counts the rogue's bad hand-in. Outside storms, any but the first must count for little, and not for long.

@@ -2,6 +2,15 @@ package sim
 
 import "testing"
 
+func TestFalseMeansDoNotCommitInStepsWithFewMembers(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{47, 310, 348} {
+		if v := Run(seed, nil, Rogues).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}
+
 func TestRogueSeeds(t *testing.T) {
 	t.Parallel()
 	for _, story := range []Story{Rogues, Rogues.WithTarget()} {

@@ -67,6 +67,7 @@ var rules = map[protoreflect.FullName]rule{
 	"HandIn.loss":             {signed: true},
 	"Measures.Part.agreement": {signed: true},
 	"Measures.Slice.reach":    {signed: true},
+	"Measures.residuals":      {signed: true},
 	"Sighting.log_sizes":      {signed: true},
 	"HandIn.weight":           {judged: true},
 	"HandIn.norm":             {judged: true},

@@ -1,0 +1,71 @@
+package guard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// What a peer gives out rests on what others have sent it, and nothing shows which end of a link has lied. So every charge, be it an
+// alarm or a step in doubt, names the other keys that could each have caused it. Nobody is suspended while one key could have caused most.
+
+// A record keeps the keys that are behind the most charges.
+const mostCauses = 16
+
+func charge(record *pb.Guard_Record, causes []uint64) {
+	record.Charges++
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(causes))) {
+		i := slices.IndexFunc(record.Causes, func(c *pb.Guard_Cause) bool { return c.Id == id })
+		if i < 0 {
+			i, record.Causes = len(record.Causes), append(record.Causes, &pb.Guard_Cause{Id: id})
+		}
+		record.Causes[i].Charges++
+	}
+	slices.SortStableFunc(record.Causes, func(a, b *pb.Guard_Cause) int { return cmp.Compare(b.Charges, a.Charges) })
+	record.Causes = record.Causes[:min(len(record.Causes), max(mostCauses, len(causes)))]
+}
+
+// MainCause is the other key that could have caused most of what is held against one, or 0.
+func MainCause(record *pb.Guard_Record) uint64 {
+	if len(record.Causes) == 0 || 2*record.Causes[0].Charges <= record.Charges {
+		return 0
+	}
+	return record.Causes[0].Id
+}
+
+// MainSources lists the neighbours that have sent a peer most of its activations, or most of its gradients, by its own word.
+func MainSources(shift *pb.Shift) (ids []uint64) {
+	for _, backward := range []bool{false, true} {
+		sightings, all := SightingsBy(shift, backward), uint64(0)
+		for _, s := range sightings {
+			all += uint64(s.Microbatches)
+		}
+		if i := slices.IndexFunc(sightings, func(s *pb.Sighting) bool { return 2*uint64(s.Microbatches) > all }); i >= 0 {
+			ids = append(ids, sightings[i].Id)
+		}
+	}
+	return ids
+}
+
+// ApartFrom returns an owner whose fresh alarm may have been caused by a key, or 0. If that key owns nothing meanwhile, the next
+// alarm is not its doing. It may own again once a result is in doubt, as the step may then need it.
+func (s *Step) ApartFrom(id uint64) uint64 {
+	if s.IsRecomputing() {
+		return 0
+	}
+	return s.apart[id]
+}
+
+func (s *Step) keepApart() {
+	isFresh := func(r *pb.Guard_Record) bool {
+		return r.GetOffence() == pb.Offence_OFFENCE_MEANS && r.Alarms > freshAlarm
+	}
+	for _, record := range s.last.GetRecords() {
+		for _, cause := range record.Causes {
+			if isFresh(record) && !isFresh(s.records[cause.Id]) {
+				s.apart[cause.Id] = record.Id
+			}
+		}
+	}
+}

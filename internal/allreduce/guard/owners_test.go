@@ -1,0 +1,136 @@
+package guard_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/guard"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+func TestNoLieInADrawnChunkCommitsHoweverFewOrLightTheOthersAre(t *testing.T) {
+	forgeries := map[string]func([]float32){"negated": times(-1), "a thousandth more": times(1.001), "one value": func(values []float32) { values[7] += 0.01 }}
+	for name, forge := range forgeries {
+		for _, samples := range [][]float64{{4, 4}, {16, 1}, {1, 16}, {16, 1, 1}, {4, 4, 4, 4, 4}} {
+			s := newStage(t, samples...)
+			s.volunteers[0].mean = forge
+			s.run(3, func() {
+				if !s.isTrue || s.aborted != "" {
+					t.Errorf("%s, of %v: the result is true: %v; aborted: %q", name, samples, s.isTrue, s.aborted)
+				}
+			})
+		}
+	}
+}
+
+func TestALiarThatKeepsItsResidualsToItselfIsCaughtByOneWitness(t *testing.T) {
+	s := newStage(t, 16, 4)
+	s.volunteers[0].mean, s.volunteers[0].measures = times(-1), func(m *pb.Measures) { m.Residuals = nil }
+	if s.round(); !s.isTrue {
+		t.Error("its result commits")
+	}
+}
+
+func TestFalseMeansThatNobodyCanComputeAgainAbortTheStep(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		s := newStage(t, 4, 4, 4)
+		s.isLate, s.volunteers[0].owns, s.volunteers[1].owns = isLate, isLate, isLate
+		if s.round(); s.aborted != "" {
+			t.Errorf("a true result: %s", s.aborted)
+		}
+		s.volunteers[2].mean = times(-1)
+		if s.round(); !strings.Contains(s.aborted, `"p2"`) {
+			t.Errorf("late: %v; aborted: %q", isLate, s.aborted)
+		}
+	}
+}
+
+func TestAnHonestOwnerMayOutweighAMemberThatOpposesIt(t *testing.T) {
+	s := newStage(t, 16, 1)
+	s.signal, s.volunteers[1].owns, s.volunteers[1].gradient = 5, false, times(-1)
+	if s.round(); s.aborted != "" {
+		t.Error(s.aborted)
+	}
+}
+
+func TestFalseResidualsCostARetryNowAndThenAndFrameNobody(t *testing.T) {
+	s, retries := newStage(t, 4, 4, 4, 4), 0
+	s.volunteers[3].measures = func(m *pb.Measures) { m.Residuals[1] = 1e30 }
+	s.run(130, func() {
+		s.allCount()
+		retries += s.attempts - 1
+	})
+	if retries != 2 {
+		t.Errorf("%d retries", retries)
+	}
+}
+
+// linked closes a step of two groups whose owners are seats 0 and 1. Both groups object until seat 1 is replaced, or seat 0 if the
+// liar wants it so.
+func linked(t *testing.T, step uint64, last *pb.Guard, isFraming bool) *pb.Guard {
+	open, peers := guard.New(step, last), make([]guard.Peer, 6)
+	for seat := range peers {
+		measures := &pb.Measures{Slices: []*pb.Measures_Slice{{Seat: uint32(seat % 2), Reach: float32(seat%2 - 2)}}}
+		peers[seat] = guard.Peer{ID: uint64(seat + 1), IsMember: true, Group: seat % 2, Weight: 1, Norm: 1, Measures: measures}
+	}
+	result := guard.Result{
+		Digest: vector.Digest{1}, Chunks: 1, Slices: []allreduce.Slice{{To: 1}, {Group: 1, Owner: 1, To: 1}}, IsLastOwner: func(int) bool { return false },
+	}
+	if v := open.Review(peers, result); v.Accused == nil || *v.Accused != 0 {
+		t.Fatalf("the first verdict is %+v", v)
+	}
+	if !isFraming {
+		if v := open.Review(peers, result); v.Accused == nil || *v.Accused != 1 || *v.Cleared != 0 {
+			t.Fatalf("the verdict on the same result without the honest owner is %+v", v)
+		}
+	}
+	next, _ := open.Close(peers, guard.Outcome{Digest: make([]byte, 32), Lifted: func(*pb.Suspension) bool { return false }})
+	return next
+}
+
+func TestAnHonestCoOwnerThatIsAccusedFirstHidesNoLiar(t *testing.T) {
+	if g := linked(t, 1, nil, false); g.Records[0].Alarms != 0 || g.Records[1].Alarms != 1 {
+		t.Errorf("the records are %v", g.Records)
+	}
+}
+
+func TestAnOwnerCannotFrameItsCoOwner(t *testing.T) {
+	var g *pb.Guard
+	for step := range uint64(10) {
+		g = linked(t, step+1, g, true)
+		if apart := guard.New(step+2, g).ApartFrom(2); apart != 1 || len(g.Suspensions) > 0 {
+			t.Fatalf("the liar is kept apart from %d, and the suspensions are %v", apart, g.Suspensions)
+		}
+	}
+}
+
+func TestNobodyIsSuspendedForWhatOneSourceOfMicrobatchesMayHaveCaused(t *testing.T) {
+	for offence, factor := range map[pb.Offence]float32{pb.Offence_OFFENCE_SIZE: -10, pb.Offence_OFFENCE_DIRECTION: -1} {
+		for sources, want := range map[uint64][]uint64{1: nil, 3: {0}} {
+			s := newStage(t, 4, 4, 4, 4)
+			s.run(30, nil)
+			s.volunteers[0].gradient = times(factor)
+			for range 100 {
+				s.volunteers[0].sources = []uint64{100 + s.step%sources}
+				s.round()
+			}
+			if s.wantSuspended(offence, want...); want == nil && (!guard.IsSuspect(s.last.Records[0]) || s.used[0] > 0.25) {
+				t.Errorf("it counts for %g, and its record is %v", s.used[0], s.last.Records[0])
+			}
+		}
+	}
+}
+
+func TestAlarmsFollowAPeerThatIsMoved(t *testing.T) {
+	from, to := newStage(t, 4, 4, 4, 4), newStage(t, 4, 4, 4, 4)
+	to.volunteers[0].isOut = true
+	from.run(30, nil)
+	to.run(32, nil)
+	from.volunteers[0].gradient = times(-10)
+	from.run(2, nil)
+	to.volunteers[0], to.adopted = from.volunteers[0], from.last.Records[:1]
+	to.round()
+	to.wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
+}

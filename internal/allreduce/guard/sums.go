@@ -1,0 +1,131 @@
+package guard
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A result's digest draws some chunks. Every member sketches how far its own part is from the result there, and the conductor
+// averages the sketches. For a true mean they cancel but for the result's coding, whatever the gradients are like and however few
+// the members. But the sums need every member's word, and any one can spoil them, so they are never held against a key.
+
+const (
+	drawnChunks, sketchValues = 16, 16
+	// Sums that are spoilt though the result is true cost a retry. They are then not heard for so many steps.
+	mutedSteps = 64
+)
+
+// Draw picks one chunk from each of some equal stretches of a vector.
+func Draw(digest vector.Digest, chunks int) []int {
+	dice, drawn := rand.New(rand.NewChaCha8(digest)), make([]int, min(drawnChunks, chunks))
+	for i := range drawn {
+		from, to := i*chunks/len(drawn), (i+1)*chunks/len(drawn)
+		drawn[i] = from + dice.IntN(to-from)
+	}
+	return drawn
+}
+
+// AppendResidual takes a drawn chunk of a member's part, as its owner decodes it, and of the result. It appends the result's norm, and
+// a count sketch of their difference. It reports false if one of those is too large to be sent.
+func AppendResidual(residuals []float32, digest vector.Digest, part, result []float32) ([]float32, bool) {
+	var sums [1 + sketchValues]float64
+	sums[0] = math.Sqrt(dot(result, result))
+	dice, signs := rand.NewPCG(binary.LittleEndian.Uint64(digest[:]), uint64(len(residuals))), uint64(0)
+	for i, value := range part {
+		if i%64 == 0 {
+			signs = dice.Uint64()
+		}
+		sums[1+i%sketchValues] += (float64(value) - float64(result[i])) * (float64(signs>>(i%64)&1)*2 - 1)
+	}
+	for _, sum := range sums {
+		if !(math.Abs(sum) <= math.MaxFloat32) {
+			return nil, false
+		}
+		residuals = append(residuals, float32(sum))
+	}
+	return residuals, true
+}
+
+// A proof is what the sums say of one owner's chunks.
+type proof uint8
+
+const (
+	untested proof = iota
+	addsUp
+	refuted
+)
+
+// addUp returns each seat's proof, and the owners of the worst chunk if any is refuted.
+func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int) {
+	// One true chunk in 10^10 has over five times the error that is expected. A negated one has an error of three times its squares, or more.
+	const chance, telling = 4, 1.5
+	errors, counts := make([]float64, len(peers)), make([]float64, len(peers))
+	proofs = make([]proof, len(peers))
+	drawn, worst := Draw(result.Digest, result.Chunks), 0.0
+	chunkErrors := relativeErrors(peers, len(drawn), result.Noise)
+	for i, relative := range chunkErrors {
+		for _, seat := range result.ownersOf(drawn[i]) {
+			errors[seat], counts[seat] = errors[seat]+relative, counts[seat]+1
+		}
+	}
+	for i, relative := range chunkErrors {
+		owners := result.ownersOf(drawn[i])
+		for _, seat := range owners {
+			switch most := 1 + chance/math.Sqrt(counts[seat]); {
+			case errors[seat] > most*counts[seat]:
+				if proofs[seat] = refuted; relative > worst {
+					worst, worstOwners = relative, owners
+				}
+			case most*result.Noise < telling:
+				proofs[seat] = addsUp
+			}
+		}
+	}
+	return proofs, worstOwners
+}
+
+// relativeErrors has each drawn chunk's squared error, over what a true mean is expected to have. It is nil unless all members have spoken.
+func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64) {
+	const rounding = 1e-10
+	var members []Peer
+	total, groups := 0.0, 0
+	for _, p := range peers {
+		if !p.contributes() {
+			continue
+		}
+		if len(p.Measures.GetResiduals()) != chunks*(1+sketchValues) {
+			return nil
+		}
+		members, total, groups = append(members, p), total+p.counted(), max(groups, p.Group+1)
+	}
+	parts, sums := make([]float64, groups), make([]float64, groups)
+	for _, p := range members {
+		parts[p.Group] += p.counted() / total
+	}
+	for chunk := range chunks {
+		first := chunk * (1 + sketchValues)
+		var norms []float64
+		for _, p := range members {
+			norms = append(norms, float64(p.Measures.Residuals[first]))
+		}
+		var off, ofMembers, ofGroups float64
+		for i := first + 1; i <= first+sketchValues; i++ {
+			mean := 0.0
+			clear(sums)
+			for _, p := range members {
+				part, value := p.counted()/total, float64(p.Measures.Residuals[i])
+				mean, sums[p.Group], ofMembers = mean+part*value, sums[p.Group]+part*value, ofMembers+part*value*value
+			}
+			for group, sum := range sums { // the groups' means are coded too, and may be larger than the result
+				ofGroups += (sum - parts[group]*mean) * (sum - parts[group]*mean)
+			}
+			off += mean * mean
+		}
+		norm := lowerMedian(norms)
+		errors = append(errors, off/(noise*(norm*norm+ofGroups)+rounding*(norm*norm+ofMembers)+leastNorm*leastNorm))
+	}
+	return errors
+}
