@@ -1,6 +1,6 @@
 # An archive's own mishap can pause the run
 
-**Open.** STUCK until the organiser resumes
+**Fixed.** STUCK until the organiser resumes
 
 **Found by** the simulator: `disks` 7000140.
 
@@ -9,6 +9,8 @@ The run pauses, though no volunteer has erred. Nothing is lost.
 
 **Why it objects.** To load the volunteers' file instead [let a poisoned model pass for the archive's own](140-checking-checkpoints.md).
 
-**Left to try.** Have `status` say that the objection rests on one computation.
+**Cause.** It replays only from a checkpoint that it trusts, and a restart made it forget which that was.
+
+**Fix.** It keeps [what its state rests on](146-what-an-archive-rests-on.md) on its disk.
 
 **Test.** `TestAnArchivesOwnMishapPausesNoRun`.

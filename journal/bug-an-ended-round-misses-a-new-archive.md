@@ -1,6 +1,6 @@
 # A round that has ended, and waits for another stage, misses an archive that starts meanwhile
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** the simulator: `swarmweave lab sim --story states --heavy --seed 1470260 -v`.
 
@@ -11,6 +11,8 @@ The other stage of the pipeline takes 13 s more, and step 13 then commits on two
 
 **What it costs.** That one result is on the members' disks alone until the archive has fetched it after the commit, as it would be had the other stage been quick.
 
-**To try.** Offer the deposit for as long as the receipt is held, and let the commit wait for it within the deadline.
+**Fix.** A commit that is held is asked the same question as one that is new, with its round's clock stopped. If it should now wait for an archive, it is withdrawn, as one is whose keeper has died.
 
-**Test**, expected to fail: `TestARoundThatWaitsForAnotherStageIsOfferedToAnArchiveThatHasComeMeanwhile`.
+The seed then met a second fault. An archive's fetch from a lone member that garbles kept starting over, which passed for progress, so each step waited to its last call. Only more bytes than before count now.
+
+**Test.** `TestARoundThatWaitsForAnotherStageIsOfferedToAnArchiveThatHasComeMeanwhile`.

@@ -1,15 +1,13 @@
-# Three seeds with states fail, and are not yet diagnosed
+# Three seeds with states failed
 
-**Open.** STUCK, or an export that is behind
+**Fixed.** STUCK, or an export that is behind. No step was lost.
 
-**Found by** [the last sweep](133-simulating-checkpoints.md#sweeps) of the simulator.
+**Found by** [a sweep](133-simulating-checkpoints.md#sweeps) of the simulator.
 
-| Story and seed | What the judge says |
-| --- | --- |
-| `archive` 7100428 | The run has ended with step 8, and its last checkpoint is of step 6. |
-| `states --heavy` 7100505 | The run has ended with step 88, and its last checkpoint is of step 62. |
-| `states --target` 7100668 | 102 s after the last fault, the run is still at step 2. |
+| Story and seed | How it showed | Cause | The rule now |
+| --- | --- | --- | --- |
+| `archive` 7100428 | The run ended with step 8, and its last checkpoint was of step 6. | A plan moved all three who saved each step just after the last, and the trainers who stayed ended without a word. | Those who save are drawn among those whom the newest plan leaves in the stage. |
+| `states --heavy` 7100505 | The same, with steps 88 and 62. | The archive audited a checkpoint of one computation, and so gave up trusting the settled one before. No replay may begin with the first kind. | It moves its trust only to a checkpoint that anybody may load. |
+| `states --target` 7100668 | The run stayed at step 2. | The only holder of a stage's first weights claimed them and garbled them. They gave way only if nobody claimed them. | First weights that are not fixed also give way once most of the stage's trainers have been stuck for 20 s, unless an archive has them. |
 
-They may have three causes. The judge stops at the first broken rule, and none of these is about a wrong state.
-
-**Test.** `TestSeedsWithStatesThatStillFail`.
+**Test.** `TestSeedsThatHaveFoundFaultsOfCheckpointsPass`.

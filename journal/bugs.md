@@ -9,10 +9,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](bug-a-wiped-stage-waits-for-the-organiser.md)
-- [Three seeds with states fail](bug-three-seeds-with-states-fail.md)
-- [An archive's own mishap can pause the run](bug-an-archives-mishap-pauses-the-run.md)
 - [A moved peer sits out more steps than it did](bug-a-moved-peer-sits-out-more-steps.md)
-- [A round that has ended, and waits for another stage, misses an archive that starts meanwhile](bug-an-ended-round-misses-a-new-archive.md)
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
 - [A stage has no owner once the run's only one has been moved far ahead](bug-an-only-owner-moves-on-early.md)
 - [A member of three that fakes its progress aborts one step in 65](bug-faked-progress-aborts-a-step-of-three.md)
@@ -38,6 +35,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: lost data
 
+- [A round that has ended, and waits for another stage, misses an archive that starts meanwhile](bug-an-ended-round-misses-a-new-archive.md)
 - [A backup that lost its last answer said to rely on the one before, which had lost its weights](bug-a-backups-last-answer-is-lost.md)
 - [A folder that was put back from a backup of its files passed for the original](bug-a-copied-folder-passes-for-the-original.md)
 - [A backup that failed took the last good one's state](bug-a-failed-backup-takes-the-good-ones-state.md)
@@ -380,6 +378,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: hangs
 
+- [An archive's own mishap can pause the run](bug-an-archives-mishap-pauses-the-run.md)
+- [Three seeds with states fail](bug-three-seeds-with-states-fail.md)
 - [A joiner beside a lone member replays all its unsettled steps](bug-a-joiner-replays-a-lone-members-steps.md)
 - [With a bound, one slow link or full disk stopped a stage of two](bug-a-bound-stops-a-stage-of-two.md)
 - [A crowd that joined after the first plan was never placed, and stopped every leader](bug-a-crowd-is-never-placed.md)

@@ -100,6 +100,9 @@ func (c exportCommand) describe(model archivestore.Model) {
 		} else if note := notes[state.Basis]; note != "" {
 			fmt.Printf("Note: stage %d's state %s.\n", stage, note)
 		}
+		if state.UnauditedStep > 0 {
+			fmt.Printf("Note: stage %d's state rests on the volunteers' checkpoint of step %d, which the archive could not audit.\n", stage, state.UnauditedStep)
+		}
 	}
 	if model.Damage != "" {
 		fmt.Printf("Warning: %s.\n", model.Damage)

@@ -19,3 +19,15 @@ func Same(a, b *pb.Snapshot) bool {
 	return a != nil && b != nil && a.Stage == b.Stage && a.Step == b.Step && a.History == b.History &&
 		a.SizeBytes == b.SizeBytes && bytes.Equal(a.Digest, b.Digest)
 }
+
+// LastIndependent is the step of a stage's newest checkpoint that an archive has computed, and that rests on no volunteer, or 0.
+func LastIndependent(records []*pb.Checkpoint, stage uint32, rollbacks Rollbacks) (step uint64) {
+	for _, record := range records {
+		for _, file := range record.Files {
+			if file.Stage == stage && file.Basis == pb.Checkpoint_BASIS_ARCHIVE && file.UnauditedStep == 0 && !rollbacks.Undid(record.Step) {
+				step = max(step, record.Step)
+			}
+		}
+	}
+	return step
+}

@@ -20,6 +20,8 @@ type Checkpoint struct {
 	ComputedBy []string `json:"computed_by"`
 	Bytes      uint64   `json:"bytes"`
 	Digest     string   `json:"digest"`
+	// UnauditedStep is that of a volunteers' checkpoint from which an archive has computed it, without an audit.
+	UnauditedStep uint64 `json:"unaudited_step,omitempty"`
 	// Held says that somebody who answers has the file. The ledger does not know that.
 	Held bool `json:"held"`
 }
@@ -41,6 +43,7 @@ func CheckpointsIn(firsts []*pb.FirstWeights, records []*pb.Checkpoint, last []*
 			}
 			shown := Checkpoint{
 				Stage: int(file.Stage), Step: record.Step, Basis: basisOf(file.Basis), Settled: record.Settled, Bytes: file.SizeBytes, Digest: hex.EncodeToString(file.Digest),
+				UnauditedStep: file.UnauditedStep,
 			}
 			for _, computer := range file.ComputedBy {
 				shown.ComputedBy = append(shown.ComputedBy, Printable(computer.Name))
@@ -69,6 +72,8 @@ type Checkpointing struct {
 	HeldSteps []uint64 `json:"held_steps"`
 	// Disagreeing names those whose computations have differed since the newest.
 	Disagreeing []string `json:"disagreeing,omitempty"`
+	// UnauditedStep is that of a volunteers' checkpoint from which an archive has gone on without an audit.
+	UnauditedStep uint64 `json:"unaudited_step,omitempty"`
 	// Objected says that an archive has computed another state than the volunteers.
 	Objected bool   `json:"objected,omitempty"`
 	Text     string `json:"text"`
@@ -78,7 +83,7 @@ func (r *Record) checkpointing() (all []Checkpointing) {
 	for _, g := range r.glance.GetArchive().GetStages() {
 		c := Checkpointing{
 			Step: g.NewestStep, Basis: basisOf(g.Basis), SettledStep: g.SettledStep, Copies: int(g.Copies), NextStep: g.AppointedStep, HeldSteps: g.HeldSteps,
-			FloorStep: g.FloorStep, Objected: g.Objection != nil,
+			FloorStep: g.FloorStep, Objected: g.Objection != nil, UnauditedStep: g.UnauditedStep,
 		}
 		for _, name := range g.Disagreeing {
 			c.Disagreeing = append(c.Disagreeing, Printable(name))
@@ -87,6 +92,9 @@ func (r *Record) checkpointing() (all []Checkpointing) {
 		if c.Step > c.SettledStep {
 			c.Text += fmt.Sprintf("; step %d from one machine", c.Step)
 		}
+		if c.UnauditedStep > 0 {
+			c.Text += fmt.Sprintf("; the archive's rest on the volunteers' step %d", c.UnauditedStep)
+		}
 		all = append(all, c)
 	}
 	return all
@@ -94,7 +102,7 @@ func (r *Record) checkpointing() (all []Checkpointing) {
 
 // checkpointStrains names the stages whose checkpoints do not get made, and who is in the way.
 func (r *Record) checkpointStrains() (strains []string) {
-	const mostStrains, overdueIntervals = 3, 4
+	const mostStrains, overdueIntervals, newsSteps = 3, 4, 1000
 	for index, g := range r.glance.GetArchive().GetStages() {
 		switch isOverdue := r.lastStep(index) > g.NewestStep+overdueIntervals*g.Interval; {
 		case len(g.Disagreeing) > 0:
@@ -104,6 +112,9 @@ func (r *Record) checkpointStrains() (strains []string) {
 		case isOverdue && len(g.Failing) > 0:
 			strains = append(strains, fmt.Sprintf("Stage %d has no checkpoint since step %d, as %s did not give one in time, so results pile up on the disks. "+
 				"Add a volunteer or run the script in the archive, or consider `swarmweave revoke`.", index, g.NewestStep, Printable(strings.Join(g.Failing, " and "))))
+		case 0 < g.IndependentStep && g.IndependentStep < g.UnauditedStep && r.lastStep(index) < g.UnauditedStep+newsSteps:
+			strains = append(strains, fmt.Sprintf("The archive could not audit stage %d's checkpoint of step %d, as results that lead to it are gone, so all since rests on volunteers. "+
+				"It keeps its own of step %d. If you do not trust them, %s.", index, g.UnauditedStep, g.IndependentStep, r.wayBackTo(g.IndependentStep)))
 		}
 	}
 	return strains[:min(len(strains), mostStrains)]

@@ -688,9 +688,13 @@ type ArchiveGlance_Stage struct {
 	// An archive's, for which the run was paused, until those steps are given up or the archive withdraws it.
 	Objection *Verdict `protobuf:"bytes,11,opt,name=objection,proto3" json:"objection,omitempty"`
 	// The results since this step are kept.
-	FloorStep     uint64 `protobuf:"varint,12,opt,name=floor_step,json=floorStep,proto3" json:"floor_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FloorStep uint64 `protobuf:"varint,12,opt,name=floor_step,json=floorStep,proto3" json:"floor_step,omitempty"`
+	// The step of a volunteers' checkpoint from which an archive has gone on without an audit, or 0.
+	UnauditedStep uint64 `protobuf:"varint,410,opt,name=unaudited_step,json=unauditedStep,proto3" json:"unaudited_step,omitempty"`
+	// That of the last checkpoint which an archive has computed, and which rests on no volunteer, or 0.
+	IndependentStep uint64 `protobuf:"varint,411,opt,name=independent_step,json=independentStep,proto3" json:"independent_step,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ArchiveGlance_Stage) Reset() {
@@ -807,6 +811,20 @@ func (x *ArchiveGlance_Stage) GetFloorStep() uint64 {
 	return 0
 }
 
+func (x *ArchiveGlance_Stage) GetUnauditedStep() uint64 {
+	if x != nil {
+		return x.UnauditedStep
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_Stage) GetIndependentStep() uint64 {
+	if x != nil {
+		return x.IndependentStep
+	}
+	return 0
+}
+
 var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
@@ -841,7 +859,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
 	"makesFirst\x124\n" +
 	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
-	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\x90\v\n" +
+	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xe4\v\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -873,7 +891,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"LastHolder\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\x1a\xad\x03\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x1a\x81\x04\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vnewest_step\x18\x01 \x01(\x04R\n" +
 	"newestStep\x125\n" +
@@ -892,7 +910,9 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	" \x03(\x04R\theldSteps\x124\n" +
 	"\tobjection\x18\v \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\x12\x1d\n" +
 	"\n" +
-	"floor_step\x18\f \x01(\x04R\tfloorStepB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"floor_step\x18\f \x01(\x04R\tfloorStep\x12&\n" +
+	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\x12*\n" +
+	"\x10independent_step\x18\x9b\x03 \x01(\x04R\x0findependentStepB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_archive_proto_rawDescOnce sync.Once

@@ -328,7 +328,9 @@ type Checkpoint_File struct {
 	Sketch *Sketch          `protobuf:"bytes,5,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	Basis  Checkpoint_Basis `protobuf:"varint,6,opt,name=basis,proto3,enum=swarmweave.v1.Checkpoint_Basis" json:"basis,omitempty"`
 	// The file is the first one's.
-	ComputedBy    []*Checkpoint_Computer `protobuf:"bytes,7,rep,name=computed_by,json=computedBy,proto3" json:"computed_by,omitempty"`
+	ComputedBy []*Checkpoint_Computer `protobuf:"bytes,7,rep,name=computed_by,json=computedBy,proto3" json:"computed_by,omitempty"`
+	// As in the Footing of the archive that computed it. Unless it is 0, the file rests on volunteers too.
+	UnauditedStep uint64 `protobuf:"varint,410,opt,name=unaudited_step,json=unauditedStep,proto3" json:"unaudited_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,11 +414,18 @@ func (x *Checkpoint_File) GetComputedBy() []*Checkpoint_Computer {
 	return nil
 }
 
+func (x *Checkpoint_File) GetUnauditedStep() uint64 {
+	if x != nil {
+		return x.UnauditedStep
+	}
+	return 0
+}
+
 var File_swarmweave_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1eswarmweave/v1/checkpoint.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\x8a\x05\n" +
+	"\x1eswarmweave/v1/checkpoint.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xb2\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x124\n" +
@@ -426,7 +435,7 @@ const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\x04seal\x18\x05 \x01(\fR\x04seal\x1a.\n" +
 	"\bComputer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x1a\x98\x02\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x1a\xc0\x02\n" +
 	"\x04File\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x16\n" +
@@ -436,7 +445,8 @@ const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\x06sketch\x18\x05 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x125\n" +
 	"\x05basis\x18\x06 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12C\n" +
 	"\vcomputed_by\x18\a \x03(\v2\".swarmweave.v1.Checkpoint.ComputerR\n" +
-	"computedBy\"\xa0\x01\n" +
+	"computedBy\x12&\n" +
+	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\xa0\x01\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vBASIS_FIRST\x10\x01\x12\x12\n" +

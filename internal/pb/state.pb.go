@@ -650,7 +650,8 @@ type Named struct {
 	Settled bool             `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
 	Basis   Checkpoint_Basis `protobuf:"varint,4,opt,name=basis,proto3,enum=swarmweave.v1.Checkpoint_Basis" json:"basis,omitempty"`
 	// The peer that is advised was among those who computed it.
-	Own           bool `protobuf:"varint,5,opt,name=own,proto3" json:"own,omitempty"`
+	Own           bool   `protobuf:"varint,5,opt,name=own,proto3" json:"own,omitempty"`
+	UnauditedStep uint64 `protobuf:"varint,410,opt,name=unaudited_step,json=unauditedStep,proto3" json:"unaudited_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +721,77 @@ func (x *Named) GetOwn() bool {
 	return false
 }
 
+func (x *Named) GetUnauditedStep() uint64 {
+	if x != nil {
+		return x.UnauditedStep
+	}
+	return 0
+}
+
+// A Footing is what an archive's state of one stage rests on. The archive keeps it on its disk.
+type Footing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last checkpoint of others that it has found like its own state, or has had to begin with.
+	Trusted *Snapshot `protobuf:"bytes,1,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// The step of the first that it has had to begin with, and so to take on its authors' word, or 0.
+	UnauditedStep uint64 `protobuf:"varint,2,opt,name=unaudited_step,json=unauditedStep,proto3" json:"unaudited_step,omitempty"`
+	// The step of the last that it has found true before that.
+	AuditedStep   uint64 `protobuf:"varint,3,opt,name=audited_step,json=auditedStep,proto3" json:"audited_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Footing) Reset() {
+	*x = Footing{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Footing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Footing) ProtoMessage() {}
+
+func (x *Footing) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Footing.ProtoReflect.Descriptor instead.
+func (*Footing) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Footing) GetTrusted() *Snapshot {
+	if x != nil {
+		return x.Trusted
+	}
+	return nil
+}
+
+func (x *Footing) GetUnauditedStep() uint64 {
+	if x != nil {
+		return x.UnauditedStep
+	}
+	return 0
+}
+
+func (x *Footing) GetAuditedStep() uint64 {
+	if x != nil {
+		return x.AuditedStep
+	}
+	return 0
+}
+
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -764,14 +836,16 @@ type Standing struct {
 	// As a custodian, it cannot get the newest checkpoint or a result since. Its trainer may have passed those.
 	Lacking bool `protobuf:"varint,308,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	// The last step that its stage had decided when its trainer was last given a state. That may be rounded otherwise than its own was.
-	LoadedIn      uint64 `protobuf:"varint,320,opt,name=loaded_in,json=loadedIn,proto3" json:"loaded_in,omitempty"`
+	LoadedIn uint64 `protobuf:"varint,320,opt,name=loaded_in,json=loadedIn,proto3" json:"loaded_in,omitempty"`
+	// Only from an archive: as in its Footing.
+	UnauditedStep uint64 `protobuf:"varint,410,opt,name=unaudited_step,json=unauditedStep,proto3" json:"unaudited_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +857,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +870,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -960,6 +1034,13 @@ func (x *Standing) GetLoadedIn() uint64 {
 	return 0
 }
 
+func (x *Standing) GetUnauditedStep() uint64 {
+	if x != nil {
+		return x.UnauditedStep
+	}
+	return 0
+}
+
 // A Source is a snapshot, and some of the peers that hold it.
 type Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -971,7 +1052,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1064,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1077,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -1026,7 +1107,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1119,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1132,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchiveCopy) GetHolder() *Source_Holder {
@@ -1110,7 +1191,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1203,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1216,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Advice) GetGoal() *Position {
@@ -1248,7 +1329,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1341,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1354,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -1346,13 +1427,18 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
 	"\x06needed\x18\x03 \x01(\bR\x06needed\x12\x14\n" +
 	"\x05twice\x18\x04 \x01(\bR\x05twice\x12+\n" +
-	"\x05check\x18\x05 \x01(\v2\x15.swarmweave.v1.SourceR\x05check\"\xc8\x01\n" +
+	"\x05check\x18\x05 \x01(\v2\x15.swarmweave.v1.SourceR\x05check\"\xf0\x01\n" +
 	"\x05Named\x12-\n" +
 	"\x06source\x18\x01 \x01(\v2\x15.swarmweave.v1.SourceR\x06source\x12-\n" +
 	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x125\n" +
 	"\x05basis\x18\x04 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12\x10\n" +
-	"\x03own\x18\x05 \x01(\bR\x03own\"\xdd\x06\n" +
+	"\x03own\x18\x05 \x01(\bR\x03own\x12&\n" +
+	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\x86\x01\n" +
+	"\aFooting\x121\n" +
+	"\atrusted\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\atrusted\x12%\n" +
+	"\x0eunaudited_step\x18\x02 \x01(\x04R\runauditedStep\x12!\n" +
+	"\faudited_step\x18\x03 \x01(\x04R\vauditedStep\"\x85\a\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1378,7 +1464,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x06sketch\x18\xb2\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x125\n" +
 	"\tobjection\x18\xb3\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\x12\x19\n" +
 	"\alacking\x18\xb4\x02 \x01(\bR\alacking\x12\x1c\n" +
-	"\tloaded_in\x18\xc0\x02 \x01(\x04R\bloadedIn\"\xdd\x01\n" +
+	"\tloaded_in\x18\xc0\x02 \x01(\x04R\bloadedIn\x12&\n" +
+	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +
@@ -1420,7 +1507,7 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),      // 0: swarmweave.v1.Position
 	(*Mark)(nil),          // 1: swarmweave.v1.Mark
@@ -1432,47 +1519,49 @@ var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Verdict)(nil),       // 7: swarmweave.v1.Verdict
 	(*Appointment)(nil),   // 8: swarmweave.v1.Appointment
 	(*Named)(nil),         // 9: swarmweave.v1.Named
-	(*Standing)(nil),      // 10: swarmweave.v1.Standing
-	(*Source)(nil),        // 11: swarmweave.v1.Source
-	(*ArchiveCopy)(nil),   // 12: swarmweave.v1.ArchiveCopy
-	(*Advice)(nil),        // 13: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 14: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),        // 15: swarmweave.v1.Sketch
-	(Checkpoint_Basis)(0), // 16: swarmweave.v1.Checkpoint.Basis
+	(*Footing)(nil),       // 10: swarmweave.v1.Footing
+	(*Standing)(nil),      // 11: swarmweave.v1.Standing
+	(*Source)(nil),        // 12: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),   // 13: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),        // 14: swarmweave.v1.Advice
+	(*Source_Holder)(nil), // 15: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),        // 16: swarmweave.v1.Sketch
+	(Checkpoint_Basis)(0), // 17: swarmweave.v1.Checkpoint.Basis
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	5,  // 0: swarmweave.v1.Save.snapshot:type_name -> swarmweave.v1.Snapshot
-	15, // 1: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
+	16, // 1: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 2: swarmweave.v1.Verdict.compared:type_name -> swarmweave.v1.Snapshot
-	11, // 3: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
-	11, // 4: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
-	15, // 5: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
-	16, // 6: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	0,  // 7: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	5,  // 8: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	5,  // 9: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	5,  // 10: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	4,  // 11: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	6,  // 12: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
-	7,  // 13: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
-	15, // 14: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
-	7,  // 15: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
-	5,  // 16: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	14, // 17: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	14, // 18: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 19: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 20: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	12, // 21: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	9,  // 22: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
-	8,  // 23: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
-	11, // 24: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
-	14, // 25: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
-	14, // 26: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	12, // 3: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
+	12, // 4: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
+	16, // 5: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
+	17, // 6: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	5,  // 7: swarmweave.v1.Footing.trusted:type_name -> swarmweave.v1.Snapshot
+	0,  // 8: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	5,  // 9: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	5,  // 10: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	5,  // 11: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	4,  // 12: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	6,  // 13: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
+	7,  // 14: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
+	16, // 15: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
+	7,  // 16: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
+	5,  // 17: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	15, // 18: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	15, // 19: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 20: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 21: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	13, // 22: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	9,  // 23: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
+	8,  // 24: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
+	12, // 25: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
+	15, // 26: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
+	15, // 27: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -1488,7 +1577,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

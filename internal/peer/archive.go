@@ -91,6 +91,11 @@ func (a *archivist) NewStage(index uint32) (*shelf.Shelf, *replica.Replica) {
 	h := a.newHoldings(a, store, filepath.Join(a.scriptDir(index), "swarmweave-"+firstweights.FileName))
 	h.store, h.checked, h.onReceipt = store, true, a.jot // its socket opens only once the folder has been read
 	h.marked.Store(true)
+	footing, err := a.store.Footing(index)
+	if err != nil { // its second computations then begin only with its own checkpoints, whose records say as much
+		a.log.Error("cannot read what the archive's state rests on; check its disk", "stage", index, "error", err)
+	}
+	h.Stand(footing, func(next *pb.Footing) error { return a.noteWrite(a.store.SetFooting(index, next)) })
 	a.stages = append(a.stages, h)
 	return h.shelf, h.Replica
 }

@@ -2,6 +2,7 @@ package archiver_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -47,6 +48,7 @@ type rig struct {
 	advice    []*pb.ArchiveAdvice
 	disk      archiver.Disk
 	budget    uint64
+	basis     pb.Checkpoint_Basis
 	freeBytes *uint64 // if it is set, the budget is the default
 	records   map[*pb.Checkpoint]bool
 	aside     []uint64
@@ -132,7 +134,7 @@ func (r *rig) name(step uint64, settled bool, lacking ...uint32) {
 		if s := r.Stage(stage).Shelf; !slices.Contains(lacking, stage) {
 			s.Add(s.Hold(at, f, fingerprint, chunks), nil)
 		}
-		record.Files = append(record.Files, &pb.Checkpoint_File{Stage: stage, Digest: at.Digest, Basis: pb.Checkpoint_BASIS_TWO_KEYS})
+		record.Files = append(record.Files, &pb.Checkpoint_File{Stage: stage, Digest: at.Digest, Basis: cmp.Or(r.basis, pb.Checkpoint_BASIS_TWO_KEYS)})
 		advice := r.advice[stage].Advice
 		older := slices.DeleteFunc(advice.Checkpoints, func(n *pb.Named) bool { return !n.Settled })
 		if settled {
@@ -198,6 +200,15 @@ func TestOlderCheckpointsAreKeptEverMoreSparselyWithinTheBudget(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheLastCheckpointThatRestsOnNoVolunteerStaysWhateverTheBudget(t *testing.T) {
+	r := newRig(t, 2)
+	r.budget, r.basis = 0, pb.Checkpoint_BASIS_ARCHIVE
+	r.nameEach(2, 6, 2)
+	r.basis = pb.Checkpoint_BASIS_TWO_KEYS
+	r.nameEach(8, 40, 2)
+	r.wantStates(6, 38, 40)
 }
 
 func TestOtherFilesThatFillTheDiskCostNoOlderCheckpoint(t *testing.T) {

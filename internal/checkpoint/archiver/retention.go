@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -38,7 +39,7 @@ func (a *Archive) named(at *pb.Snapshot) (named *pb.Named) {
 		if file := fileOf(record, at); file != nil && !named.GetSettled() {
 			named = &pb.Named{
 				Source: &pb.Source{Snapshot: at}, Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis,
-				Own: file.Basis == pb.Checkpoint_BASIS_ARCHIVE,
+				Own: file.Basis == pb.Checkpoint_BASIS_ARCHIVE, UnauditedStep: file.UnauditedStep,
 			}
 		}
 	}
@@ -147,9 +148,12 @@ func (a *Archive) review(line []*Stage, budgetBytes uint64, disk Disk) uint64 {
 		for _, item := range s.Shelf.States() {
 			a.spare[item] = item.Step > 0
 		}
-		if pins = append(pins, ways...); s.objectedAt > 0 { // the organiser may want to go back to the last that it agreed with
-			agreed := lastWhole(models, s.objectedAt-1, true)
-			pins = append(pins, &pb.Span{FromStep: agreed, ToStep: agreed})
+		pins = append(pins, ways...)
+		// The organiser may want to go back to the last that it has computed, or audited, or that came before its objection.
+		independent := checkpoint.LastIndependent(a.records, s.advice.Advice.Goal.Stage, s.advice.Advice.Rollbacks)
+		for _, upTo := range []uint64{independent, max(independent, s.Replica.AuditedStep()), max(s.objectedAt, 1) - 1} {
+			step := lastWhole(models, upTo, true)
+			pins = append(pins, &pb.Span{FromStep: step, ToStep: step})
 		}
 		s.follow(base)
 	}

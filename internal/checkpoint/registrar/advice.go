@@ -26,7 +26,9 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 		}
 	}
 	for _, l := range s.listed {
-		advice.Checkpoints = append(advice.Checkpoints, &pb.Named{Source: l.sourceFor(id, standing), Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id)})
+		advice.Checkpoints = append(advice.Checkpoints, &pb.Named{
+			Source: l.sourceFor(id, standing), Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id), UnauditedStep: l.UnauditedStep,
+		})
 	}
 	for _, p := range s.custodians {
 		if advice.Custodians = append(advice.Custodians, p.Holder); p.Archive {

@@ -70,7 +70,7 @@ func (s *stage) appointSavers() {
 	fit, weighs := those(s.peers, func(p *Peer) bool { return !p.Archive && p.Computes }), weighty(s.receipts[s.changedAt()])
 	draw := s.newest().GetStep()
 	slices.SortFunc(fit, func(a, b *Peer) int {
-		return cmp.Or(first(!a.Full, !b.Full), first(weighs[a.id()], weighs[b.id()]), cmp.Compare(s.chance(draw, a.id()), s.chance(draw, b.id())))
+		return cmp.Or(first(!a.Full, !b.Full), first(!a.Moving, !b.Moving), first(weighs[a.id()], weighs[b.id()]), cmp.Compare(s.chance(draw, a.id()), s.chance(draw, b.id())))
 	})
 	s.savers = fit[:min(len(fit), Copies)]
 }
@@ -79,7 +79,7 @@ func (s *stage) appointSavers() {
 func (s *stage) list(record *pb.Checkpoint) {
 	if s.floor = record.GetStep(); record != nil {
 		file := s.fileIn(record)
-		named := &pb.Named{Source: s.source(snapshotOf(record.Step, file)), Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis}
+		named := &pb.Named{Source: s.source(snapshotOf(record.Step, file)), Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis, UnauditedStep: file.UnauditedStep}
 		s.listed = append(s.listed, listing{Named: named, record: record})
 	} else if s.first != nil {
 		s.listed = append(s.listed, listing{Named: &pb.Named{Source: s.source(s.first), Settled: true, Basis: pb.Checkpoint_BASIS_FIRST}})

@@ -172,6 +172,9 @@ func (s *stage) isAgreed(now time.Time, author, checker *Peer) bool {
 	}
 	at := theirs.Snapshot
 	s.file = &pb.Checkpoint_File{Stage: s.index, History: at.History, Digest: at.Digest, SizeBytes: at.SizeBytes, Basis: basis}
+	if author.Archive {
+		s.file.UnauditedStep = author.UnauditedStep
+	}
 	if len(own.Sketch.GetParts()) > 0 && len(theirs.Sketch.GetParts()) > 0 { // or one key could have all replicas replay
 		s.file.Sketch = theirs.Sketch
 	}

@@ -47,6 +47,8 @@ type Peer struct {
 	// Stage is the one of which it is advised, or -1.
 	Stage   int
 	Archive bool
+	// Moving says that the newest plan has it in another stage.
+	Moving bool
 	// Up and Down are in bytes a second.
 	Up, Down float64
 	// Unheard is the age of its standing.

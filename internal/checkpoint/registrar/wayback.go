@@ -1,12 +1,14 @@
 package registrar
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -58,10 +60,15 @@ func (s *stage) spansOf(p *Peer) []*pb.Span {
 	return spans
 }
 
+// Believes reports whether volunteers' words on what they hold of a stage count: not once most of its trainers have long been stuck.
+func (r *Registrar) Believes(now time.Time, stage uint32) bool {
+	return now.Sub(cmp.Or(r.stages[stage].hungAt, now)) < claimsLast
+}
+
 // believed is the furthest step that a volunteer's word counts for. Those who have long been stuck have all fetched what is
 // to be had, so no one of them has more than the next.
 func (s *stage) believed(now time.Time) uint64 {
-	if now.Sub(s.hungAt) < claimsLast {
+	if s.Believes(now, s.index) {
 		return s.decided()
 	}
 	var reaches []uint64
@@ -267,6 +274,10 @@ func (r *Registrar) Glance(stage int) *pb.ArchiveGlance_Stage {
 	if newest := s.newest(); newest != nil {
 		glance.Basis = s.fileIn(newest).Basis
 	}
+	for _, p := range those(s.peers, func(p *Peer) bool { return p.Archive }) {
+		glance.UnauditedStep = max(glance.UnauditedStep, p.UnauditedStep)
+	}
+	glance.IndependentStep = checkpoint.LastIndependent(s.present, s.index, nil)
 	return glance
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -119,6 +120,16 @@ func (r *Replica) begin(now time.Time, w way) (Leg, bool, error) {
 	return Leg{Request: ask.Request}, true, fmt.Errorf("%w of stage %d, which %s made, or a later state; "+
 		"bring back the stage's peers with their disks, and ask again. If they are gone for good, the organiser must revoke "+
 		"all who have handed in, or create a new run if a step has committed", ErrNoFirst, goal.Stage, o.First.Author)
+}
+
+// orBeginAnew has other first weights offered in place of those that are not fixed, and that their holders do not give.
+func (r *Replica) orBeginAnew(now time.Time, leg Leg, err error) (Leg, error) {
+	o := r.goalOrigin()
+	if !errors.Is(err, shelf.ErrStuck) || o.First == nil || o.First.Fixed {
+		return leg, err
+	}
+	o.missedSince, o.lost = now, true
+	return r.initialise(), nil
 }
 
 // A Clearance says whether a trainer may compute on its state.

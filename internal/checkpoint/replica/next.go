@@ -136,7 +136,7 @@ func (r *Replica) next(now time.Time) (Leg, error) {
 			return Leg{}, r.endure(now, err)
 		}
 		leg, err := r.load(now, w)
-		return leg, r.endure(now, err)
+		return r.orBeginAnew(now, leg, r.endure(now, err))
 	}
 	if r.goalOrigin().found(); step < end {
 		return r.apply(now, step, min(end, step+stepsAhead))
@@ -152,6 +152,9 @@ func (r *Replica) load(now time.Time, w way) (Leg, error) {
 	item, err := r.shelf.FetchState(now, w.source)
 	if r.journey.file = item; item == nil {
 		return Leg{}, err
+	}
+	if err := r.restOn(item); err != nil {
+		return Leg{}, fmt.Errorf("%w (%w)", shelf.ErrNoRoom, err)
 	}
 	return Leg{Move: Load, File: item, Result: item.Result()}, nil
 }
@@ -218,9 +221,6 @@ func (r *Replica) Loaded(leg Leg) {
 	}
 	if leg.why == none && step > 0 && !leg.File.Named.GetSettled() { // it is this replica's own, so those receipts may speak of it
 		r.lineage.excusedUpTo, r.lineage.sketches[step] = step-1, leg.File.Save.GetSketch()
-	}
-	if leg.why == none {
-		r.duty.trustedAt = step
 	}
 	if r.duty.lastAsked = 0; leg.why == wrong {
 		r.shelf.Disown(step)

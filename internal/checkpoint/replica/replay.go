@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -136,7 +137,8 @@ func (r *Replica) bases(e errand) []way {
 		// An unsettled checkpoint may have the very fault that a replay is to undo, or to find.
 		isUnsettled := w.start == named && !isSound(w.named)
 		wasChecked := e.why == again && w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE && w.step > r.duty.wrongUpTo
-		isUnaudited := r.isArchive && !w.isOwn() && w.step != r.duty.trustedAt // the archive would come back with the very state that it is to check
+		isTrusted := w.isOwn() || w.named.Basis == pb.Checkpoint_BASIS_ARCHIVE || checkpoint.Same(w.source.GetSnapshot(), r.footing.GetTrusted())
+		isUnaudited := r.isArchive && !isTrusted // the archive would come back with the very state that it is to check
 		return w.step < e.least || w.step > e.most || isUnaudited || isUnsettled && !wasChecked
 	})
 }

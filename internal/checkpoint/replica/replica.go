@@ -39,6 +39,7 @@ type Replica struct {
 	lineage    lineage
 	journey    journey
 	duty       duty
+	footing    footing
 	binding
 	parting
 	origins map[uint32]*origin // by stage
@@ -160,7 +161,7 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 		Trainer: r.position(), Stuck: !j.stuckSince.IsZero() || o.lost, MovedAfter: r.movedAfter, AgeMs: uint64(now.Sub(r.bornAt).Milliseconds()),
 		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.IsParting(), KnowsArchive: r.knowsArchive,
 		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(), LoadedIn: r.lineage.loadedIn,
-		Verdict: r.duty.verdict, Objection: r.duty.objection,
+		Verdict: r.duty.verdict, Objection: r.duty.objection, UnauditedStep: r.unauditedStep(),
 	}
 	if r.isArchive && standing.Trainer == r.trainer.At { // in a replay it is of an earlier step than the one that is reported
 		standing.Sketch = r.trainer.Sketch

@@ -109,9 +109,10 @@ type rig struct {
 	ledger      map[uint64]*pb.Receipt
 	first       *pb.FirstWeightsReply
 	// loses may drop any frame that this peer sends.
-	loses func(to uint64, f wire.Frame) bool
-	asked []uint64
-	reads int
+	loses   func(to uint64, f wire.Frame) bool
+	asked   []uint64
+	reads   int
+	footing *pb.Footing
 
 	at      *pb.Position
 	weights uint64
@@ -130,9 +131,17 @@ func newRig(t *testing.T, isArchive bool) *rig {
 		advice: &pb.Advice{Goal: &pb.Position{}, ResultBytes: resultBytes, Floors: []uint64{0}},
 	}
 	r.Replica = replica.New(r.now, r.disk.member, r.disk.Shelf, isArchive)
-	r.Use()
+	if r.Use(); isArchive {
+		r.restartArchive()
+	}
 	r.advise()
 	return r
+}
+
+// restartArchive leaves only what is on the disk.
+func (r *rig) restartArchive() {
+	r.Replica, r.at = replica.New(r.now, r.disk.member, r.disk.Shelf, true), nil
+	r.Stand(r.footing, func(next *pb.Footing) error { r.footing = next; return nil })
 }
 
 func (r *rig) advise() {

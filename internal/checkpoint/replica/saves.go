@@ -35,9 +35,7 @@ type duty struct {
 
 	// An archive has audited the checkpoints up to a step. It has replayed to doubtedAt, as its first save was unlike that one.
 	auditedUpTo, doubtedAt uint64
-	// trustedAt is the last checkpoint of others that it has found true, or has had to begin with.
-	trustedAt uint64
-	objection *pb.Verdict
+	objection              *pb.Verdict
 }
 
 // A request is for one computation of a step.
@@ -260,7 +258,9 @@ func (r *Replica) Compared(c *Comparison, agrees bool, detail string) {
 	case c.attempt != 0:
 		d.verdict = verdict
 	case agrees:
-		d.auditedUpTo, d.trustedAt, d.doubtedAt = step, step, 0
+		if d.auditedUpTo, d.doubtedAt = step, 0; isSound(c.Theirs.Named) { // no replay begins with any other
+			r.trust(c.Theirs.Snapshot)
+		}
 	case d.doubtedAt == 0: // The mishap may be the archive's own. It replays only once, as the run may outpace that.
 		d.doubtedAt = step
 		r.owe(wrong, 0, step-1)

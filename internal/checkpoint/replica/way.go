@@ -30,7 +30,7 @@ type way struct {
 
 // isSound reports whether anybody may load a file. Its record is not settled if another stage's rests on one machine.
 func isSound(n *pb.Named) bool {
-	return n.Settled || n.Basis == pb.Checkpoint_BASIS_TWO_KEYS || n.Basis == pb.Checkpoint_BASIS_ARCHIVE
+	return n.GetSettled() || n.GetBasis() == pb.Checkpoint_BASIS_TWO_KEYS || n.GetBasis() == pb.Checkpoint_BASIS_ARCHIVE
 }
 
 // isOwn reports whether the way rests on no other peer's computation.

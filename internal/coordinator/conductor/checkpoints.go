@@ -36,7 +36,9 @@ func (c *Conductor) Losses() []*pb.ArchiveGlance_Loss { return c.registrar.Losse
 
 // HasHolder reports whether a peer or an archive that answers has a file on its disk.
 func (c *Conductor) HasHolder(now time.Time, file *pb.Snapshot) bool {
-	return slices.ContainsFunc(c.view(now).Peers, func(p *registrar.Peer) bool { return registrar.Holds(p.Standing, file) })
+	return slices.ContainsFunc(c.view(now).Peers, func(p *registrar.Peer) bool {
+		return registrar.Holds(p.Standing, file) && (p.Archive || c.registrar.Believes(now, file.Stage))
+	})
 }
 
 // tendStates moves the checkpoints on, and tells at once those for whom one waits. A run without state has no standings, and pays one loop.
@@ -90,7 +92,7 @@ func (c *Conductor) view(now time.Time) registrar.View {
 		if v.last.GetStanding() != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
 			view.Peers = append(view.Peers, &registrar.Peer{
 				Standing: v.last.Standing, Holder: &pb.Source_Holder{Id: v.id, Address: v.address(), Relay: v.relay()}, Name: v.name, Stage: c.advisedStage(v),
-				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely, Unheard: now.Sub(v.ReportedAt),
+				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely, Unheard: now.Sub(v.ReportedAt), Moving: c.stageByID[v.id] != c.advisedStage(v),
 			})
 		}
 	}

@@ -60,7 +60,7 @@ func (c *Conductor) reconsider(now time.Time) {
 		return
 	}
 	for _, s := range c.stages {
-		if s.decided && s.verdict.Aborted == "" && !s.stands(now, s.verdict) {
+		if s.decided && s.verdict.Aborted == "" && (!s.stands(now, s.verdict) || s.awaitsArchive(now, s.verdict)) {
 			s.withdraw(now)
 		}
 	}

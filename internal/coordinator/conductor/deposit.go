@@ -25,25 +25,25 @@ type deposit struct {
 
 // A standstill is how far the archives had got when a step last waited for them, and since when they have got no further.
 type standstill struct {
-	progress, step uint64
-	since          time.Time
+	progress, fetchedBytes, step uint64
+	since                        time.Time
 }
 
 // outlasts notes the archives' progress, and reports whether they have made none since an earlier step waited.
-// An archive whose disk hangs still reports, and would otherwise hold up every step.
-func (s *standstill) outlasts(now time.Time, step, progress uint64) bool {
-	if s.since.IsZero() || progress != s.progress {
-		*s = standstill{progress, step, now}
+// An archive whose disk hangs still reports, and would otherwise hold up every step. So would a fetch that keeps starting over.
+func (s *standstill) outlasts(now time.Time, step, progress, fetchedBytes uint64) bool {
+	if s.since.IsZero() || progress != s.progress || fetchedBytes > s.fetchedBytes {
+		*s = standstill{progress, fetchedBytes, step, now}
 	}
 	return step > s.step && now.Sub(s.since) > commit.SilentAfter
 }
 
 // awaitsArchive reports whether a commit should wait, as an archive that is able to has yet to put its result on disk.
 // One disk alone waits as long as a round can, and also for an archive that is behind. Two wait until the deadline.
-// It notes in the commitment if one has.
+// It notes in the commitment if one has. A commit that is held for other stages is asked again, with its clock stopped.
 func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	isAlone := len(commitment.Members) == 1
-	if len(commitment.Members) >= commit.Copies {
+	if len(commitment.Members) >= commit.Copies || commitment.Deposited {
 		return false
 	}
 	isResult := func(named *pb.Snapshot) bool {
@@ -52,19 +52,23 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	isOffered, heard, able := isResult(s.deposit().GetSnapshot()), false, false
 	mayHaveFailed := isOffered && now.Sub(s.deposit().offeredAt) > commit.QuietAfter // or else it speaks of an earlier result
 	isGiven := s.registrar.HasStart(s.index) || s.makesFirst()
-	var progress uint64
+	var progress, fetchedBytes uint64
 	var hasCopy bool
 	for _, archive := range s.archivesHeard(now, commit.SilentAfter) {
-		if commitment.Deposited = slices.ContainsFunc(archive.Archive.Deposits, isResult); commitment.Deposited {
-			s.deposit().standstill = standstill{}
+		if slices.ContainsFunc(archive.Archive.Deposits, isResult) {
+			if s.deposit().standstill = (standstill{}); !s.decided { // a verdict has other readers
+				commitment.Deposited = true
+			}
 			return false
 		}
 		if heard = true; s.canDeposit(now, archive, isAlone, isGiven, mayHaveFailed) {
-			_, has := registrar.Reach(standingIn(archive, s.index), uint32(s.index))
-			able, hasCopy, progress = true, hasCopy || has, progress+s.progressOf(archive)
+			standing := standingIn(archive, s.index)
+			reach, has := registrar.Reach(standing, uint32(s.index))
+			able, hasCopy = true, hasCopy || has
+			progress, fetchedBytes = progress+archive.Archive.WorkDone+reach, fetchedBytes+standing.GetFetchedBytes()
 		}
 	}
-	able = able && !s.deposit().outlasts(now, s.step, progress)
+	able = able && !s.deposit().outlasts(now, s.step, progress, fetchedBytes)
 	// The last leader's archive needs a moment to find this one. No abort shows that there is one, nor a step of three.
 	mayHaveOne := s.lastBeforeTerm.GetDeposited() || slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetStanding().GetKnowsArchive() })
 	if isExpected := !heard && mayHaveOne && now.Sub(s.bornAt) < commit.SilentAfter; !able && !isExpected {
@@ -73,18 +77,15 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	if !isOffered {
 		*s.deposit() = deposit{Source: s.sourceOf(commitment), offeredAt: now, standstill: s.deposit().standstill}
 	}
+	clock := now
+	if s.decided {
+		clock = now.Add(s.took - s.elapsed(now))
+	}
 	// An archive that has no copy, and does not get one, could make no use of the result.
 	if isAlone && (hasCopy || !able || now.Sub(s.deposit().since) <= commit.SilentAfter) {
-		return now.Before(s.round.LastCall())
+		return clock.Before(s.round.LastCall())
 	}
-	return now.Before(s.round.LastCall()) && (s.elapsed(now) < s.deadline || now.Sub(s.deposit().offeredAt) < commit.QuietAfter)
-}
-
-// progressOf changes whenever an archive gets on.
-func (s *stage) progressOf(archive *pb.Report) uint64 {
-	standing := standingIn(archive, s.index)
-	reach, _ := registrar.Reach(standing, uint32(s.index))
-	return archive.Archive.WorkDone + reach + standing.GetFetchedBytes()
+	return clock.Before(s.round.LastCall()) && (s.elapsed(clock) < s.deadline || now.Sub(s.deposit().offeredAt) < commit.QuietAfter)
 }
 
 func (s *stage) makesFirst() bool {

@@ -87,9 +87,16 @@ func (p *peer) newArchivist() *archivist {
 	return a
 }
 
-func (a *archivist) NewStage(uint32) (*shelf.Shelf, *replica.Replica) {
+func (a *archivist) NewStage(stage uint32) (*shelf.Shelf, *replica.Replica) {
 	t := &trainer{peer: a.peer, shelf: shelf.New(a.member, a.w.chunkValues, a)}
 	t.replica, a.scripts = replica.New(a.clock(), a.member, t.shelf, true), append(a.scripts, t)
+	t.replica.Stand(a.footings[stage], func(next *pb.Footing) error {
+		if a.isFull() {
+			return errDiskFull
+		}
+		a.footings[stage] = next
+		return nil
+	})
 	return t.shelf, t.replica
 }
 

@@ -145,6 +145,9 @@ func (j *judge) checkComputers(step uint64, f *pb.Checkpoint_File, author comput
 		j.checkVouches(ids[1], f, author)
 	case pb.Checkpoint_BASIS_ARCHIVE:
 		j.checkTwice(ids[0], author)
+		if f.UnauditedStep == 0 && j.isBorrowed(author.file.snapshot, author.data) {
+			j.violate(appointed, "step %d of stage %d passes for the archive's own, and rests on volunteers", step, f.Stage)
+		}
 	case pb.Checkpoint_BASIS_SINGLE:
 		j.checkTwice(ids[0], author)
 		j.checkAlone(ids[0], step, f.Stage)

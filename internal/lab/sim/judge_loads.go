@@ -63,15 +63,25 @@ func (j *judge) loads(p *peer, was model, s *pb.Snapshot, f *file) model {
 	default:
 		j.violate(onlyNamed, "%s loads a state of step %d that is neither named nor its own", p.name, s.Step)
 	}
+	m.isBorrowed = p.archivist != nil && j.isBorrowed(s, f.data)
 	if m.flaw == forgedFlaw && !p.isForger() && !j.isTrue(m) {
 		j.violate(onlyNamed, "%s loads the forged state of step %d", p.name, s.Step)
 	}
 	return m
 }
 
+// isBorrowed reports whether the archive has never come to a file's state from step 0 by itself.
+func (j *judge) isBorrowed(s *pb.Snapshot, data []byte) bool {
+	id := j.w.archive.id
+	return s.Step > 0 && !slices.ContainsFunc(j.computationsOf(id, s.Stage, s.Step), func(c computation) bool { return !c.isBorrowed && bytes.Equal(c.data, data) }) &&
+		!slices.ContainsFunc(j.comparisons, func(c comparison) bool {
+			return c.by == id && bytes.Equal(c.digest, s.Digest) && c.own.agrees(c.theirs) && !c.own.isBorrowed
+		})
+}
+
 func (j *judge) newLineage(step uint64) lineage {
 	j.lineages++
-	return lineage{j.lineages, step}
+	return lineage{number: j.lineages, fromStep: step}
 }
 
 // checkGivenUp holds that a trainer goes back from a state of the present history only over results that its disk has.

@@ -34,7 +34,8 @@ type machine struct {
 
 	files           []*file
 	records         []*pb.Checkpoint // of an archive
-	unsyncedUntil   time.Duration    // no sync returns before
+	footings        [mostStages]*pb.Footing
+	unsyncedUntil   time.Duration // no sync returns before
 	fullUntil       time.Duration
 	saidFullAt      time.Duration
 	unreadableUntil time.Duration

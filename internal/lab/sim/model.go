@@ -32,6 +32,8 @@ type model struct {
 type lineage struct {
 	number   int
 	fromStep uint64
+	// isBorrowed says that it goes back to a volunteers' checkpoint which the archive has not audited.
+	isBorrowed bool
 }
 
 // after takes a step's average, or nil if it was aborted.

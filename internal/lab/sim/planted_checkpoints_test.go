@@ -43,6 +43,9 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 		{"the checker is not waited for", []edit{
 			{inRegistrar + "part.go", "case author != checker && checkpoint.Same(theirs.Snapshot, own.Snapshot):", "case author != checker:"},
 		}},
+		{"an archive passes what it has not audited for its own", []edit{
+			{inRegistrar + "part.go", "s.file.UnauditedStep = author.UnauditedStep", "s.file.UnauditedStep = 0"},
+		}},
 		{"one key checks itself", []edit{
 			{inRegistrar + "team.go", "return team{author.id(), checker.id(), pb.Checkpoint_BASIS_TWO_KEYS}", "return team{author.id(), author.id(), pb.Checkpoint_BASIS_TWO_KEYS}"},
 		}},

@@ -171,6 +171,9 @@ func Checkpoints(to io.Writer, all []observe.Checkpoint) error {
 		if !c.Settled {
 			remarks = append(remarks, "not settled")
 		}
+		if c.UnauditedStep > 0 {
+			remarks = append(remarks, fmt.Sprintf("rests on the volunteers' step %d", c.UnauditedStep))
+		}
 		if !c.Held {
 			remarks = append(remarks, "nobody who answers has it")
 		}

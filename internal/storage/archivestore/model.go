@@ -35,6 +35,8 @@ type Model struct {
 type State struct {
 	*checkpointstore.File
 	Basis pb.Checkpoint_Basis
+	// UnauditedStep is that of a volunteers' checkpoint from which the archive has computed it, without an audit, or 0.
+	UnauditedStep uint64
 	// Doubt says why it may not be the run's, or is empty.
 	Doubt string
 
@@ -167,7 +169,7 @@ func stateOf(file *checkpointstore.File, records []*pb.Checkpoint, objections []
 	for _, record := range records {
 		for _, named := range record.Files {
 			if record.Step == at.Step && named.Stage == at.Stage && named.History == at.History && bytes.Equal(named.Digest, at.Digest) && !state.settled {
-				state.Basis, state.settled = named.Basis, record.Settled
+				state.Basis, state.UnauditedStep, state.settled = named.Basis, named.UnauditedStep, record.Settled
 			}
 		}
 	}

@@ -113,3 +113,23 @@ func (d Drawer[R]) All() (records []R, flaws error) {
 	}
 	return records, flaws
 }
+
+func (s Store) footingPath(stage uint32) string {
+	return filepath.Join(s.Dir, fmt.Sprintf("footing-%d.pb", stage))
+}
+
+// Footing is what the archive's state of a stage rests on. It is empty if none has been stored.
+func (s Store) Footing(stage uint32) (*pb.Footing, error) {
+	footing := &pb.Footing{}
+	encoded, err := os.ReadFile(s.footingPath(stage))
+	if errors.Is(err, os.ErrNotExist) {
+		return footing, nil
+	}
+	return footing, errors.Join(err, proto.Unmarshal(encoded, footing))
+}
+
+// SetFooting returns once that would survive a loss of power.
+func (s Store) SetFooting(stage uint32, footing *pb.Footing) error {
+	encoded, _ := proto.Marshal(footing) // it has no text
+	return atomicfile.Write(s.footingPath(stage), bytes.NewReader(encoded))
+}

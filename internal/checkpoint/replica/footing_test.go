@@ -1,0 +1,38 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func TestAnArchiveThatCannotAuditSaysSoInEveryLifeUntilThatStepIsGivenUp(t *testing.T) {
+	r := newRig(t, true)
+	r.advice.Custodian = true
+	r.want("load 0")
+	r.commit(20)
+	audited := r.name(16)
+	r.want("save 16")
+	if r.wait(20 * beat); r.standing().UnauditedStep != 0 || r.AuditedStep() != 16 {
+		t.Fatalf("after an audit, its footing is %v", r.footing)
+	}
+
+	r.lose(21)
+	r.commit(66)
+	r.name(48)
+	r.name(64)
+	r.advice.Appointment = &pb.Appointment{Attempt: 1, Step: 66}
+	if r.tryToCatchUp() == nil {
+		t.Fatal("it gives its own state up without a word")
+	}
+	r.want("load 64, save 66")
+	r.restartArchive()
+	if r.want("load 66"); r.standing().UnauditedStep != 64 || r.AuditedStep() != 16 {
+		t.Errorf("it reports %v, on the footing %v", r.standing(), r.footing)
+	}
+
+	r.advice.Rollbacks, r.advice.Checkpoints = []*pb.Rollback{{ToStep: 16, AtStep: 67}}, []*pb.Named{audited}
+	if r.advise(); r.standing().UnauditedStep != 0 {
+		t.Error("a rewind leaves the mark")
+	}
+}
