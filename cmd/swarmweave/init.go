@@ -32,6 +32,9 @@ type initCommand struct {
 	// among 64 peers took 180 s, where the floor without loss is 4,000 s (journal/77-judging-targets.md). A model of 10M
 	// parameters ended with 0.12% more loss; none larger was compared (journal/74-training-at-mixed-precisions.md).
 	Target time.Duration `help:"How long a round should take. Each peer then sends as finely as its link allows, from 1 bit a value up. The default is: lose nothing."`
+	// Off by default, as it makes averages inexact. Turn it on, at 0.05, to train over home links: a round then moves a tenth
+	// of the bytes, and nobody has to guess a target (journal/154-the-shortest-round.md).
+	Noise float64 `help:"Make rounds as short as this much error allows, such as 0.05: an average's squared error over its squared norm. The default is: lose nothing."`
 	// Equal slices are off by default, as they only give the baseline: weighted ones took 0.54 of their time on volunteers-16.
 	// Choose them to compare (journal/15-the-baseline.md).
 	Slices string `default:"weighted" enum:"weighted,equal" help:"Whether slices follow throughput (weighted) or not (equal)."`
@@ -63,7 +66,7 @@ func (c *initCommand) Run() error {
 	deadline := cmp.Or(c.Deadline, new(max(2*time.Minute, 2*c.Target)))
 	settings := &pb.Settings{
 		Name: c.Name, Coordinators: c.Coordinators, Values: c.Values, Stages: c.Stages, GroupMin: c.GroupMin, GroupMax: c.GroupMax,
-		DeadlineMs: inMilliseconds(*deadline), TargetMs: inMilliseconds(c.Target), EqualSlices: c.Slices == "equal",
+		DeadlineMs: inMilliseconds(*deadline), TargetMs: inMilliseconds(c.Target), Noise: c.Noise, EqualSlices: c.Slices == "equal",
 		Bounds: &pb.Bounds{Weight: c.MaxWeight, Norm: c.MaxNorm},
 		Pipeline: &pb.Pipeline{
 			Microbatches: c.Microbatches, ActivationBytes: c.ActivationBytes,

@@ -16,6 +16,9 @@ const (
 	MostRanges = 8
 )
 
+// IsLossy reports whether a run codes its vectors.
+func IsLossy(s *pb.Settings) bool { return s.GetTargetMs() > 0 || s.GetNoise() > 0 }
+
 // A Range is the chunks whose turns are from its own to the next range's, and the bits in which they travel.
 type Range struct {
 	// FromTurn is in 2^32ths of the round.

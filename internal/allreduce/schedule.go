@@ -59,7 +59,7 @@ func LayoutOf(message Sized, chunkValues int) vector.Layout {
 	if coded, ok := message.(Coded); ok && coded.GetResultBits() > 0 && ResultCoder(coded).Bits.Valid() {
 		return plain.Quantized(ResultCoder(coded).Bits)
 	}
-	if settings, ok := message.(*pb.Settings); ok && settings.GetTargetMs() > 0 {
+	if settings, ok := message.(*pb.Settings); ok && IsLossy(settings) {
 		return plain.Quantized(LeastResultBits)
 	}
 	return plain

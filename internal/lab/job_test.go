@@ -33,8 +33,8 @@ func TestTheRealJobPutsOutItsBadVolunteersAndNobodyElse(t *testing.T) {
 
 func TestARunThatNeedsWhatTheSystemLacksIsRefused(t *testing.T) {
 	t.Parallel()
-	printed, err := labRun(t, "bad-volunteers-16.yaml", t.TempDir(), "--overlap", "--noise=0.05").CombinedOutput()
-	if err == nil || !bytes.Contains(printed, []byte("work.overlap")) || !bytes.Contains(printed, []byte("work.noise")) {
+	printed, err := labRun(t, "bad-volunteers-16.yaml", t.TempDir(), "--overlap").CombinedOutput()
+	if err == nil || !bytes.Contains(printed, []byte("work.overlap")) {
 		t.Errorf("got %v:\n%s", err, printed)
 	}
 }

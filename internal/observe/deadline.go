@@ -26,6 +26,9 @@ func Requirement(settings *pb.Settings) string {
 	if settings.TargetMs > 0 {
 		return targetRequirement(float64(settings.Values), inSeconds(settings.TargetMs))
 	}
+	if settings.Noise > 0 {
+		return noiseRequirement(settings.Noise)
+	}
 	if bytes == 0 {
 		return fmt.Sprintf("Within the deadline of %s, a home uplink of %s Mbit/s can send a stage of %s million parameters. "+
 			"A larger one needs faster links, a longer --deadline or a --target.",
@@ -53,7 +56,7 @@ func targetRequirement(values, targetS float64) string {
 func remedy(settings *pb.Settings, deadlineS, needS float64) string {
 	text := fmt.Sprintf("--deadline %v would do", time.Duration(math.Ceil(slack*needS))*time.Second)
 	coarsestS := needS * quantize.Bits(quantize.MinBits).PerValue() / quantize.Lossless
-	if settings.TargetMs == 0 && slack*coarsestS <= deadlineS {
+	if !allreduce.IsLossy(settings) && slack*coarsestS <= deadlineS {
 		text += ", and so would a --target, with some loss"
 	}
 	return text

@@ -34,7 +34,11 @@ func (r *Record) precision(glance *pb.Glance_Precision, l links) *Precision {
 	if p.MostBits == 0 {
 		return nil
 	}
-	if p.Text = fmt.Sprintf("Within the target of %s, nothing is lost.", Duration(r.targetS())); p.Noise > 0 {
+	if r.settings.Noise > 0 {
+		p.LongerNoise = p.Noise
+		p.Text = fmt.Sprintf("For the shortest rounds, peers send %s to %s bits a value, and the result has %d. The noise is %s%%, and may be %s%%.",
+			Figure(p.LeastBits), Figure(p.MostBits), p.ResultBits, Figure(100*p.Noise), Figure(100*r.settings.Noise))
+	} else if p.Text = fmt.Sprintf("Within the target of %s, nothing is lost.", Duration(r.targetS())); p.Noise > 0 {
 		p.Text = fmt.Sprintf("For the target of %s, peers send %s to %s bits a value, and the result has %d. That adds %s%% to the gradients' noise; a target of %s could make it %s%%.",
 			Duration(r.targetS()), Figure(p.LeastBits), Figure(p.MostBits), p.ResultBits, Figure(100*p.Noise), Duration(2*r.targetS()), Figure(100*p.LongerNoise))
 	}
@@ -52,4 +56,8 @@ func (r *Record) missedTarget() (concerns []string) {
 		}
 	}
 	return concerns
+}
+
+func noiseRequirement(noise float64) string {
+	return fmt.Sprintf("Its rounds will be as short as a noise of %s%% allows. `swarmweave plan` says how short that is on given links.", Figure(100*noise))
 }

@@ -173,7 +173,9 @@ type Settings struct {
 	Coordinators uint32  `protobuf:"varint,40,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
 	Bounds       *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// How long a round should take. Each member's precision then follows from its link. With 0, nothing is lost.
-	TargetMs      uint32 `protobuf:"varint,23,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
+	TargetMs uint32 `protobuf:"varint,23,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
+	// In place of a target: rounds are as short as they can be with this much squared error, over the average's squared norm.
+	Noise         float64 `protobuf:"fixed64,430,opt,name=noise,proto3" json:"noise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *Settings) GetBounds() *Bounds {
 func (x *Settings) GetTargetMs() uint32 {
 	if x != nil {
 		return x.TargetMs
+	}
+	return 0
+}
+
+func (x *Settings) GetNoise() float64 {
+	if x != nil {
+		return x.Noise
 	}
 	return 0
 }
@@ -2176,7 +2185,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xca\x03\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xe1\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
@@ -2191,7 +2200,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\fequal_slices\x18\a \x01(\bR\vequalSlices\x12\"\n" +
 	"\fcoordinators\x18( \x01(\rR\fcoordinators\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x1b\n" +
-	"\ttarget_ms\x18\x17 \x01(\rR\btargetMs\"8\n" +
+	"\ttarget_ms\x18\x17 \x01(\rR\btargetMs\x12\x15\n" +
+	"\x05noise\x18\xae\x03 \x01(\x01R\x05noise\"8\n" +
 	"\x05Range\x12\x1b\n" +
 	"\tfrom_turn\x18\x01 \x01(\rR\bfromTurn\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\"4\n" +

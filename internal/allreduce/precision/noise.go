@@ -26,13 +26,15 @@ func (s *Situation) sends(peer int) bool { return s.Peers[peer].Sends }
 func (s *Situation) shares() []float64 { return Shares(s.Pulls, s.sends) }
 
 // Noise is what a choice adds to the average: in all, and by peer.
-func (s Situation) Noise(c Choice) (all float64, byPeer []float64) {
-	all, byPeer = c.Result.Noise(), s.shares()
+func (s Situation) Noise(c Choice) (all float64, byPeer []float64) { return c.noise(s.Pulls, s.sends) }
+
+func (c Choice) noise(pulls []float64, sends func(int) bool) (all float64, byPeer []float64) {
+	byPeer = Shares(pulls, sends)
 	for i, coding := range c.Codings {
-		if byPeer[i] *= coding.Noise(); !s.sends(i) {
+		if byPeer[i] *= coding.Noise(); !sends(i) {
 			byPeer[i] = 0
 		}
 		all += byPeer[i]
 	}
-	return all, byPeer
+	return compound(all, c.Result.Noise()), byPeer
 }

@@ -39,7 +39,7 @@ func (s *stage) isWithinBounds(now time.Time) bool {
 			return false
 		}
 	}
-	return s.isResultWithinBounds(now)
+	return s.isResultWithinBounds(now) && s.isWithinNoise(now)
 }
 
 // isResultWithinBounds hears those who have measured the result. An average of vectors within the bound is within it

@@ -17,13 +17,16 @@ import (
 // A rehearsal changes the estimates at every tick, and to choose the bits takes several plans.
 const replanBitsEvery = time.Second
 
-func (c *Conductor) hasTarget() bool { return c.settings.TargetMs > 0 }
+// hasTarget reports whether vectors are coded: for a time, or within a bound on the noise.
+func (c *Conductor) hasTarget() bool { return allreduce.IsLossy(c.settings) }
 
 // recode chooses the precisions: afresh before any bytes move, and after that from how far they have come.
 func (s *stage) recode(now time.Time, due bool) {
 	stale := s.isStale()
 	switch since := now.Sub(s.recodedAt); {
 	case !s.hasTarget():
+	case s.boundsNoise():
+		s.recodeWithinNoise(now, due)
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (stale || (due && s.rehearsing() && since >= replanBitsEvery))):
 		var choice precision.Choice
 		choice, s.leastTarget = s.precisions(now).Plan()
@@ -77,10 +80,14 @@ func (s *stage) noteResultBits(was quantize.Bits) {
 func (s *stage) recodeMembers(now time.Time, codings []allreduce.Coding) {
 	for i, seat := range s.seats {
 		if was := seat.Coding(); !slices.Equal(was, codings[i]) && s.round.Recode(i, codings[i]) {
-			if s.changed = true; s.started() {
-				s.log.Info("recoded", "stage", s.index, "step", s.step, "after", s.elapsed(now), "peer", seat.name, "uplink", s.up(seat), "from", was, "to", codings[i])
-			}
+			s.noteCoding(now, seat, was)
 		}
+	}
+}
+
+func (s *stage) noteCoding(now time.Time, seat *seat, was allreduce.Coding) {
+	if s.changed = true; s.started() {
+		s.log.Info("recoded", "stage", s.index, "step", s.step, "after", s.elapsed(now), "peer", seat.name, "uplink", s.up(seat), "from", was, "to", seat.Coding())
 	}
 }
 
@@ -130,7 +137,7 @@ type peak struct {
 func (s *stage) withoutDips(now time.Time) precision.Situation {
 	const share = 1.0 / 16
 	p := s.precisions(now)
-	patience := seconds(share * (p.Target - s.elapsed(now).Seconds()))
+	patience := seconds(share * (cmp.Or(p.Target, p.Deadline) - s.elapsed(now).Seconds()))
 	for link := range 2 * len(s.seats) {
 		high := &s.seats[link/2].peaks[link%2]
 		if p.Guessed[link] {

@@ -84,7 +84,7 @@ const leastBits, leastResultBits = 1, 4
 
 // transferS is the time that a link needs for a peer's own vector and the result, which move at once.
 func (r *run) transferS(link scenario.Peer) float64 {
-	if r.Work.TargetS == 0 {
+	if !r.Work.IsLossy() {
 		return floor.OwnTransferS(link, r.Work.VectorMB)
 	}
 	link.UpMbit, link.DownMbit = link.UpMbit*32/leastBits, link.DownMbit*32/leastResultBits

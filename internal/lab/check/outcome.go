@@ -111,7 +111,7 @@ func (r *round) checkAverage() {
 		return
 	}
 	var digest, hash string
-	if r.Work.TargetS > 0 {
+	if r.Work.IsLossy() {
 		var err error
 		if digest, hash, err = r.codedAverage(inputs); err != nil {
 			r.violate(WrongResult, "the receipt fixes no result: %v", err)
@@ -147,7 +147,7 @@ func (r *round) findInputs() []input {
 
 		candidates := r.candidates(m)
 		i := slices.IndexFunc(candidates, func(e history.Event) bool {
-			if r.Work.TargetS > 0 { // the name is then no hash, and only the digest shows what was counted
+			if r.Work.IsLossy() { // the name is then no hash, and only the digest shows what was counted
 				return r.accepted[naming{e.Seed, m.HandIn}] || e.Weight == 0
 			}
 			return m.HandIn == r.handInOf(input{vector: e.Vector(), weight: e.Weight})

@@ -49,6 +49,7 @@ func codingsOf(receipt *trainer.Receipt, values uint64) *reference.Receipt {
 // codedAverage is average for a run with a target. The inputs are those of the receipt's members, in order.
 func (r *round) codedAverage(inputs []input) (digest, hash string, _ error) {
 	codings := codingsOf(r.receipt, r.Work.Values())
+	codings.BoundsNoise = r.Work.TargetS == 0
 	if err := codings.Validate(); err != nil {
 		return "", "", err
 	}
@@ -127,7 +128,7 @@ func (all *runErrors) mean() float64 {
 // resultMB is the size of the round's result, without its scales.
 func (r *round) resultMB() float64 {
 	switch {
-	case r.Work.TargetS == 0:
+	case !r.Work.IsLossy():
 		return r.Work.VectorMB
 	case r.committed():
 		return r.Work.VectorMB * float64(r.receipt.ResultBits) / reference.Lossless

@@ -19,6 +19,7 @@ type Receipt struct {
 	Values, ChunkValues int
 	ResultBits          int
 	Members             []Member
+	BoundsNoise         bool
 }
 
 // A Member is one contribution.
@@ -39,7 +40,7 @@ type Range struct {
 func (r *Receipt) Validate() error {
 	const mostRanges = 8
 	within := func(bits, least int) bool { return least <= bits && bits <= 8 || bits == Lossless }
-	if !within(r.ResultBits, 4) {
+	if !within(r.ResultBits, 4) && !(r.BoundsNoise && within(r.ResultBits, 1)) {
 		return fmt.Errorf("its result has %d bits", r.ResultBits)
 	}
 	for _, m := range r.Members {

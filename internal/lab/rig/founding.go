@@ -52,6 +52,8 @@ func (r *Rig) initArguments() []string {
 	}
 	if work.TargetS > 0 {
 		arguments = append(arguments, flag("target", scenario.Seconds(work.TargetS)))
+	} else if work.Noise > 0 {
+		arguments = append(arguments, flag("noise", work.Noise))
 	}
 	return arguments
 }

@@ -22,6 +22,9 @@ func (w Work) IsRealJob() bool { return w.MicrobatchTokens > 0 }
 // HasBarrier reports whether a round opens only when all have the last one's result. Real training has no such thing.
 func (w Work) HasBarrier() bool { return !w.NoBarrier && !w.IsRealJob() }
 
+// IsLossy reports whether vectors are coded. With both keys, the target chooses the bits, and the noise is only a limit.
+func (w Work) IsLossy() bool { return w.TargetS > 0 || w.Noise > 0 }
+
 // ActivationBytes is what one microbatch sends across a boundary, each way.
 func (w Work) ActivationBytes() int {
 	return int(math.Round(w.ActivationMB*1e6)) + 4*w.ActivationValues
@@ -30,8 +33,6 @@ func (w Work) ActivationBytes() int {
 // Runnable names each key that asks for what the system does not have, and the flag that does without.
 func (w Work) Runnable() error {
 	var v validator
-	v.require(w.Noise == 0 || w.TargetS > 0, "work.noise",
-		"the system cannot choose its precision by an error. Give --target-s, and noise is still the limit, or --noise 0 to lose nothing")
 	v.require(!w.Overlap, "work.overlap", "the system cannot run microbatches while the last step is averaged. Give --overlap=false")
 	v.require(w.ActivationValues == 0 || w.ActivationCodec == Float32, "work.activation_values",
 		"the system codes activations only in Python. Give --activation-codec float32 to send them uncoded, or --activation-mb for plain bytes")

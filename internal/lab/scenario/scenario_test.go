@@ -74,7 +74,7 @@ func TestDefaultsPathsAndSaving(t *testing.T) {
 
 func TestWhatTheSystemLacksIsRefusedByItsKey(t *testing.T) {
 	for keys, refused := range map[string]string{
-		"noise: 0.05":               "work.noise",
+		"noise: 0.05":               "",
 		"overlap: true":             "work.overlap",
 		"activation_values: 256":    "work.activation_values",
 		"noise: 0.05, target_s: 10": "",

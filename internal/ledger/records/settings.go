@@ -24,6 +24,10 @@ func CheckSettings(s *pb.Settings) error {
 		return errors.New("--deadline must be from 1ms to 49 days")
 	case s.TargetMs > s.DeadlineMs:
 		return errors.New("--target must not be longer than --deadline")
+	case s.Noise != 0 && !(s.Noise >= 0.001 && s.Noise <= 1):
+		return errors.New("--noise must be a share from 0.001 to 1, such as 0.05, or 0 to lose nothing")
+	case s.Noise > 0 && s.TargetMs > 0:
+		return errors.New("--noise and --target both choose the precision: give one of them")
 	case !(s.Bounds.GetWeight() >= 0 && s.Bounds.GetNorm() >= 0):
 		return errors.New("--max-weight and --max-norm must be positive, or 0 for no bound")
 	case s.Pipeline.GetMicrobatches() > 1e6 || s.Pipeline.GetActivationBytes() > 1e9:

@@ -1,0 +1,78 @@
+package precision
+
+import (
+	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/allreduce/planner"
+)
+
+// This file puts a round of a run with a bound on its noise in the terms of shortest.go.
+
+// PlanWithin chooses for a round that has not begun.
+func (s Situation) PlanWithin(bound float64) Choice {
+	return s.problem(bound).Shortest().choice()
+}
+
+// Exceeds reports whether a choice has too much noise for the members and weights as they are now.
+func (c Choice) Exceeds(bound float64, pulls []float64, sends func(int) bool) bool {
+	noise, _ := c.noise(pulls, sends)
+	return noise > toleratedNoise*bound
+}
+
+// ReviseWithin returns the precisions from here on. Whatever changes is sent again from its start, so nothing does
+// unless the bound demands it, or a link has fallen so far that the round would end much sooner.
+func (s Situation) ReviseWithin(bound float64, p Progress) Choice {
+	problem := s.problem(bound)
+	held := 1.0
+	for i := range s.Peers {
+		if s.isDownloading(i) {
+			held = min(held, 1-s.resultLeft(i)/(float64(s.Chunks)*s.ChunkBytes))
+		}
+	}
+	// A change also voids what is on its way, and one of the result takes a new attempt.
+	const underWay = 0.1
+	problem.Result = Begun{p.Result, min(1, held+underWay)}
+	for i, upload := range p.Uploads {
+		party := &problem.Parties[i]
+		party.Sent = Begun{p.Codings[i].At(0), min(1, upload.arrived()+underWay)}
+		if s.Peers[i].Gone { // to change its bits is to drop it
+			party.Up, party.Sent.Share = 1, 1
+		}
+	}
+	next := problem.Shortest()
+	if p.Exceeds(bound, s.Pulls, s.sends) || next.Seconds+patience < muchSooner*problem.Rest() {
+		return next.choice()
+	}
+	return p.Choice
+}
+
+// Estimates waver, above all while microbatches share the links. So a new choice must cut the time left to this share.
+const muchSooner = 0.6
+
+func (u Upload) arrived() float64 {
+	var arrived, all float64
+	for _, f := range u.Flows {
+		arrived, all = arrived+f.Turn*f.Chunks, all+f.Chunks
+	}
+	return arrived / max(1, all)
+}
+
+// problem goes by what the links can carry, and not by what else they are carrying just now.
+func (s *Situation) problem(bound float64) Problem {
+	p := Problem{Vector: s.Vector, Noise: bound}
+	for i, peer := range s.Peers {
+		p.Parties = append(p.Parties, Party{
+			Up: max(1, s.Rates[forecast.Uplink(i)]), Down: max(1, s.Rates[forecast.Downlink(i)]), Pull: s.Pulls[i],
+			Sends: peer.Sends, Receives: s.isDownloading(i), Owns: !peer.Gone && s.Owning[i] != planner.Cannot,
+		})
+	}
+	return p
+}
+
+func (s Solution) choice() Choice {
+	c := Choice{Result: s.Result}
+	for _, bits := range s.Bits {
+		c.Codings = append(c.Codings, allreduce.Uniform(bits))
+	}
+	return c
+}

@@ -1,0 +1,56 @@
+package conductor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/precision"
+)
+
+// In a run with a bound on its noise, the precisions follow the members and their weights, up to the commit.
+
+func (c *Conductor) boundsNoise() bool { return c.settings.Noise > 0 }
+
+// recodeWithinNoise is recode for such a run.
+func (s *stage) recodeWithinNoise(now time.Time, due bool) {
+	due = due && now.Sub(s.recodedAt) >= replanBitsEvery
+	switch {
+	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (s.isStale() || (due && s.rehearsing()))):
+		s.refine(now, s.precisions(now).PlanWithin(s.settings.Noise))
+	case !s.started() || !s.hasReported():
+	case s.isTooNoisy() || (due && len(s.slices) > 0 && !s.round.IsFixed()):
+		s.reviseWithinNoise(now)
+	}
+}
+
+func (s *stage) reviseWithinNoise(now time.Time) {
+	s.refine(now, s.withoutDips(now).ReviseWithin(s.settings.Noise, s.uploads(now)))
+}
+
+func (s *stage) isTooNoisy() bool {
+	sends := func(i int) bool { return s.peers[i].isMember() && s.peers[i].contributes() }
+	return s.choice().Exceeds(s.settings.Noise, s.pulls(), sends)
+}
+
+// isWithinNoise reports whether a result may be committed. If not, it has seen to a finer one.
+func (s *stage) isWithinNoise(now time.Time) bool {
+	if s.boundsNoise() && s.isTooNoisy() {
+		s.reviseWithinNoise(now)
+	}
+	return !s.round.IsRetrying()
+}
+
+func (s *stage) refine(now time.Time, next precision.Choice) {
+	was, seats := s.choice(), len(s.seats)
+	if s.recodedAt = now; was.Result == next.Result && slices.EqualFunc(was.Codings[:seats], next.Codings[:seats], slices.Equal) {
+		return
+	}
+	s.round.Refine(next.Result, next.Codings)
+	s.noteResultBits(was.Result)
+	for i, seat := range s.seats {
+		if !slices.Equal(was.Codings[i], next.Codings[i]) {
+			s.noteCoding(now, seat, was.Codings[i])
+			seat.wasHeld = seat.wasHeld || s.started() // so it has time to send again
+		}
+	}
+}
