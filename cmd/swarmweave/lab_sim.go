@@ -24,7 +24,7 @@ type labSimCommand struct {
 	Large bool `help:"Treat stages of five peers as large ones, whose peers get excerpts of schedules and receipts, and work out their own rates."`
 	// Off by default, as the stories' states are small. Turn it on after a change to what is kept or deleted, to take the real
 	// job's path. Its gain was not measured (journal/bug-large-state-needs-two-disks.md).
-	Heavy bool `help:"Treat every state as one of 256 MiB or more, of which peers keep fewer, with fewer results."`
+	Heavy bool `help:"Treat every state as one of 128 MiB or more, of which peers keep fewer, with fewer results."`
 	// Off by default, as seeds then run one at a time. Turn it on to read a seed that fails. There is no gain to measure
 	// (journal/07-the-simulator.md).
 	Verbose bool `short:"v" help:"Print what happens, one seed after another."`

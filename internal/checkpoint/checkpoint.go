@@ -12,7 +12,7 @@ import (
 )
 
 // LargeBytes is the size of a large state. A smaller one costs too little to be worth sparing.
-const LargeBytes = 256 << 20
+const LargeBytes = 128 << 20
 
 // Same reports whether two snapshots are one. Either may be nil, which is the same as nothing.
 func Same(a, b *pb.Snapshot) bool {

@@ -42,6 +42,8 @@ type Lag struct {
 	Attempts
 	// Period is the time from one step to the next in a run whose results leave a downlink room, or 0.
 	Period time.Duration
+	// Dispensable means that others do its share of the work meanwhile, so a wait for it would only cost time.
+	Dispensable bool
 	// Sourceless means that nobody gives what it needs next. Then no link is fast enough.
 	Sourceless bool
 	// RolledBack means that the stage's last step took the state from all its trainers at once, so none has had a head start.
@@ -94,7 +96,7 @@ func (l Lag) Expected(deadline time.Duration) bool {
 	if l.Bytes <= l.ResultBytes {
 		return true // as is any member that has just been given the last result
 	}
-	if l.gainsAlone() {
+	if l.Dispensable || l.gainsAlone() {
 		return false
 	}
 	if l.gaining {

@@ -571,7 +571,9 @@ type Appointment struct {
 	// Having saved, it replays to the step, saves again, and gives a verdict on its first file.
 	Twice bool `protobuf:"varint,4,opt,name=twice,proto3" json:"twice,omitempty"`
 	// Another's save, to fetch and give a verdict on.
-	Check         *Source `protobuf:"bytes,5,opt,name=check,proto3" json:"check,omitempty"`
+	Check *Source `protobuf:"bytes,5,opt,name=check,proto3" json:"check,omitempty"`
+	// Others save the step. A custodian may too, if that is likely to spare it the fetch of their file.
+	Spared        bool `protobuf:"varint,410,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +641,13 @@ func (x *Appointment) GetCheck() *Source {
 		return x.Check
 	}
 	return nil
+}
+
+func (x *Appointment) GetSpared() bool {
+	if x != nil {
+		return x.Spared
+	}
+	return false
 }
 
 // A Named is one stage's part of a checkpoint of the present history.
@@ -1184,7 +1193,9 @@ type Advice struct {
 	// Custodians and archives, to ask for results beside a receipt's members.
 	Custodians []*Source_Holder `protobuf:"bytes,307,rep,name=custodians,proto3" json:"custodians,omitempty"`
 	// The conductor has heard that the trainer is finishing, and no checkpoint wants anything more of it.
-	Released      bool `protobuf:"varint,308,opt,name=released,proto3" json:"released,omitempty"`
+	Released bool `protobuf:"varint,308,opt,name=released,proto3" json:"released,omitempty"`
+	// The state is large, so the disk is to have only what somebody counts on.
+	Large         bool `protobuf:"varint,410,opt,name=large,proto3" json:"large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1317,6 +1328,13 @@ func (x *Advice) GetReleased() bool {
 	return false
 }
 
+func (x *Advice) GetLarge() bool {
+	if x != nil {
+		return x.Large
+	}
+	return false
+}
+
 type Source_Holder struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1421,13 +1439,14 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x123\n" +
 	"\bcompared\x18\x02 \x01(\v2\x17.swarmweave.v1.SnapshotR\bcompared\x12\x16\n" +
 	"\x06agrees\x18\x03 \x01(\bR\x06agrees\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x96\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xaf\x01\n" +
 	"\vAppointment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
 	"\x06needed\x18\x03 \x01(\bR\x06needed\x12\x14\n" +
 	"\x05twice\x18\x04 \x01(\bR\x05twice\x12+\n" +
-	"\x05check\x18\x05 \x01(\v2\x15.swarmweave.v1.SourceR\x05check\"\xf0\x01\n" +
+	"\x05check\x18\x05 \x01(\v2\x15.swarmweave.v1.SourceR\x05check\x12\x17\n" +
+	"\x06spared\x18\x9a\x03 \x01(\bR\x06spared\"\xf0\x01\n" +
 	"\x05Named\x12-\n" +
 	"\x06source\x18\x01 \x01(\v2\x15.swarmweave.v1.SourceR\x06source\x12-\n" +
 	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
@@ -1476,7 +1495,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xe9\x04\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\x80\x05\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -1493,7 +1512,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"custodians\x18\xb3\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\n" +
 	"custodians\x12\x1b\n" +
-	"\breleased\x18\xb4\x02 \x01(\bR\breleasedB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\breleased\x18\xb4\x02 \x01(\bR\breleased\x12\x15\n" +
+	"\x05large\x18\x9a\x03 \x01(\bR\x05largeB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once

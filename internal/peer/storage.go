@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
+	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/partstore"
@@ -58,6 +60,7 @@ func asFile(file *resultstore.File, err error) (member.File, error) {
 
 // limitDisk gives old results a quarter of the volunteer's limit. The rest is for the round, and the stage's state.
 func (p *Peer) limitDisk() {
+	p.results.MemoryBytes = cmp.Or(p.config.MemoryBytes, budget.DefaultBytes)
 	if limit := p.config.DiskBytes; limit > 0 {
 		p.results.Quota = &quota.Quota{Dir: p.config.Dir, LimitBytes: limit, Aside: asideFolder + "*", Log: p.log}
 		p.member.KeepWithin(limit / 4)

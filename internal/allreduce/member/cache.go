@@ -38,6 +38,7 @@ type cache struct {
 	inflow        inflow
 	trickle       trickle
 	keepAfter     uint64 // the results of later steps stay, however old
+	unsyncedAfter uint64 // but only if they are synced, or later than this too
 	keepsRestored bool
 	budgetBytes   int64    // for the results that are kept for others
 	followed      []uint64 // the last few steps that the member was in
@@ -183,7 +184,10 @@ func (a *cache) find(wanted func(*Result) bool) *Result {
 }
 
 // KeepAfter has the member keep the results of all later steps, however old: a stage's state depends on them.
-func (m *Member) KeepAfter(step uint64) { m.cache.keepAfter = step }
+func (m *Member) KeepAfter(step uint64) { m.cache.keepAfter, m.cache.unsyncedAfter = step, 0 }
+
+// KeepUnsyncedAfter narrows the last KeepAfter for the results that were never put on disk, on which nobody counts.
+func (m *Member) KeepUnsyncedAfter(step uint64) { m.cache.unsyncedAfter = step }
 
 // KeepRestored says whether the results of an earlier life all stay, as it is not known yet whether a state depends on them.
 func (m *Member) KeepRestored(all bool) { m.cache.keepsRestored = all }
@@ -217,15 +221,19 @@ func (a *cache) prune() {
 		if r.OnDisk || r.wasOnDisk {
 			return !a.keeps(r.step, max(recentSteps, min(asKeeper, a.budgetBytes/r.layout.Bytes())))
 		}
-		return !a.keeps(r.step, recentSteps)
+		return !a.keeps(r.step, recentSteps) || r.step <= a.unsyncedAfter && !r.syncing && !a.isRecent(r.step, recentSteps)
 	})
 	maps.DeleteFunc(a.outcomes, func(step uint64, o *Outcome) bool { return o.result == nil && !a.keeps(step, recentSteps) })
 }
 
 // keeps reports whether a step is among the last so many, or its result must stay however old it is.
 func (a *cache) keeps(step uint64, steps int64) bool {
+	return step > a.keepAfter || a.isRecent(step, steps)
+}
+
+func (a *cache) isRecent(step uint64, steps int64) bool {
 	now, o := a.member.step.Step, a.outcomes[step]
-	return step+uint64(steps) >= now || step > a.keepAfter || slices.Contains(a.followed, step) ||
+	return step+uint64(steps) >= now || slices.Contains(a.followed, step) ||
 		(o != nil && o.fetch != nil && o.fetch.wantedInStep+recentSteps >= now)
 }
 

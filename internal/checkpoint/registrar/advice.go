@@ -16,8 +16,8 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 	s := r.stages[stage]
 	advice := &pb.Advice{
 		Goal: &pb.Position{Stage: s.index, Step: s.decided()}, Rollbacks: s.rollbacks(), ResultBytes: s.resultBytes(),
-		Floors: r.floors, SafeStep: s.safeStep(), Appointment: &pb.Appointment{Attempt: s.id, Step: s.step}, DisagreedIn: s.faults[id].disagreedIn,
-		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil,
+		Floors: r.floors, SafeStep: s.safeStep(), Appointment: &pb.Appointment{Attempt: s.id, Step: s.step, Spared: s.isSpared(id)}, DisagreedIn: s.faults[id].disagreedIn,
+		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil, Large: s.isLarge(),
 	}
 	hasFiles := r.stagesOf(standing, -1)
 	for _, other := range r.stages { // its disk may not know of which stage a result is
@@ -100,7 +100,7 @@ func (s *stage) isOwn(l listing, id uint64) bool {
 func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *pb.ArchiveAdvice {
 	s := r.stages[stage]
 	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), MakesFirst: s.isBare, Pipelined: r.config.Pipelined}
-	advice.Advice.Custodian, advice.Advice.Take = true, s.take // also before a view has it
+	advice.Advice.Custodian, advice.Advice.Take, advice.Advice.Appointment.Spared = true, s.take, false // also before a view has it
 	if s.check != nil {
 		advice.Advice.Take = s.bridged
 	}

@@ -42,13 +42,12 @@ func (l *line) open(step uint64) {
 // It is a power of two, so stages that are no pipeline still have checkpoints of the same steps.
 func (l *line) interval() uint64 {
 	var stateBytes, resultBytes uint64
-	isLarge := false
 	for _, s := range l.members {
-		stateBytes, resultBytes, isLarge = stateBytes+s.stateBytes(), resultBytes+s.resultBytes(), isLarge || s.stateBytes() >= l.config.LargeBytes
+		stateBytes, resultBytes = stateBytes+s.stateBytes(), resultBytes+s.resultBytes()
 	}
 	byBytes := uint64(1) << (bits.Len64(min(max(stateBytes/max(1, resultBytes), shortestInterval), longestInterval)) - 1)
 	switch {
-	case isLarge:
+	case slices.ContainsFunc(l.members, (*stage).isLarge):
 		return byBytes
 	case stateBytes > 0 && resultBytes >= heavyResultBytes:
 		return min(byBytes, l.config.Interval)
@@ -78,7 +77,9 @@ func (l *line) pass(now time.Time, receipt *pb.Receipt) {
 }
 
 // stepTakes is a median, as one gap may be a pause.
-func (l *line) stepTakes() time.Duration { return slices.Sorted(slices.Values(l.gaps[:]))[1] }
+func (l *line) stepTakes() time.Duration {
+	return max(min(l.gaps[0], l.gaps[1]), min(max(l.gaps[0], l.gaps[1]), l.gaps[2]))
+}
 
 // rests reports whether no step is to be counted on soon.
 func (l *line) rests(now time.Time) bool {

@@ -49,32 +49,6 @@ func (s *stage) source(file *pb.Snapshot) *pb.Source {
 	return source
 }
 
-// appointCustodians keeps those in office that still do, as a new one has whole states to fetch.
-func (s *stage) appointCustodians() {
-	fit := those(s.peers, func(p *Peer) bool { return p.Archive || (!p.Parting && !p.Full) })
-	serves := func(p *Peer) bool { return find(s.custodians, p.id()) != nil }
-	members := weighty(s.receipts[s.changedAt()])
-	isMember := func(p *Peer) bool { _, is := members[p.id()]; return is }
-	if slices.ContainsFunc(fit, isMember) { // a joiner needs its link to get in
-		fit = those(fit, func(p *Peer) bool { return p.Archive || serves(p) || isMember(p) })
-	}
-	slices.SortStableFunc(fit, func(a, b *Peer) int {
-		return cmp.Or(first(a.Archive, b.Archive), first(!s.faults[a.id()].lapsed, !s.faults[b.id()].lapsed),
-			first(a.Holder.Address != "", b.Holder.Address != ""), first(serves(a), serves(b)))
-	})
-	s.custodians = fit[:min(len(fit), max(Copies, len(those(fit, func(p *Peer) bool { return p.Archive }))))]
-}
-
-// appointSavers draws the replicas that save each step, anew after each checkpoint.
-func (s *stage) appointSavers() {
-	fit, weighs := those(s.peers, func(p *Peer) bool { return !p.Archive && p.Computes }), weighty(s.receipts[s.changedAt()])
-	draw := s.newest().GetStep()
-	slices.SortFunc(fit, func(a, b *Peer) int {
-		return cmp.Or(first(!a.Full, !b.Full), first(!a.Moving, !b.Moving), first(weighs[a.id()], weighs[b.id()]), cmp.Compare(s.chance(draw, a.id()), s.chance(draw, b.id())))
-	})
-	s.savers = fit[:min(len(fit), Copies)]
-}
-
 // list adds an older checkpoint than those listed. With no record it is that of step 0.
 func (s *stage) list(record *pb.Checkpoint) {
 	if s.floor = record.GetStep(); record != nil {

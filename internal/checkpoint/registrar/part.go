@@ -28,6 +28,8 @@ const (
 // A part is one stage's share of an attempt.
 type part struct {
 	team
+	// asked are the only volunteers that were told ahead to save the step, or nil if any may be drawn.
+	asked []uint64
 	// begunAt is when saves could first be judged, since when the team was drawn or had agreed, and hopedAt when one last could be had.
 	begunAt, since, hopedAt time.Time
 	timeouts                int
@@ -50,6 +52,9 @@ func (s *stage) advance(now time.Time) outcome {
 			return pending
 		}
 		s.part = part{}
+	}
+	if s.rests(now) {
+		s.asked = nil
 	}
 	awaitsSketch := s.receipts[s.step+1] == nil && (s.step < s.decided() || !s.rests(now))
 	if s.receipts[s.step] == nil || (awaitsSketch && s.begunAt.IsZero()) {
@@ -85,7 +90,9 @@ func (s *stage) draw(now time.Time) {
 	if !waitsForOthers || s.rests(now) {
 		s.hopedAt = now
 	}
-	isSaving := func(p *Peer) bool { return s.isCandidate(p, s.step) && s.saveOf(p, s.step) == nil }
+	isSaving := func(p *Peer) bool {
+		return s.isCandidate(p, s.step) && s.saveOf(p, s.step) == nil && !s.isSpared(p.id())
+	}
 	gathers := best.author != best.checker && slices.ContainsFunc(s.peers, isSaving) &&
 		now.Sub(s.begunAt) < gatherFor+moving(s.stateBytes(), savedBytesPerSecond, savedBytesPerSecond)
 	if !waitsForOthers && !gathers && s.isRested(now, best.author) && s.isRested(now, best.checker) {

@@ -108,6 +108,8 @@ func (l *line) write() {
 	record := &pb.Checkpoint{Step: l.step}
 	for _, s := range l.members {
 		record.Files = append(record.Files, s.file)
+		s.charge(s.file.SizeBytes, append([]uint64{s.checker}, s.asked...))
+		s.wear[s.checker] += float64(s.file.SizeBytes)
 		if s.copies() < Copies {
 			for _, p := range s.lacking() {
 				s.blame(p, func(f *fault) { f.lapsed = true })

@@ -75,6 +75,7 @@ type Registrar struct {
 	lines            []*line
 	stages           []*stage
 	floors           []uint64
+	wear             wear
 	// These wait for Drain.
 	toStore, toDelete []*pb.Checkpoint
 }
@@ -119,7 +120,7 @@ type stage struct {
 func New(now time.Time, config Config) *Registrar {
 	config.Interval, config.SettleAfter = cmp.Or(config.Interval, Interval), cmp.Or(config.SettleAfter, SettleAfter)
 	config.LargeBytes = cmp.Or(config.LargeBytes, checkpoint.LargeBytes)
-	r := &Registrar{config: config, bornAt: now, view: View{ResultBytes: make([]uint64, len(config.Last)), Incomplete: true}}
+	r := &Registrar{config: config, bornAt: now, viewedAt: now, wear: wear{}, view: View{ResultBytes: make([]uint64, len(config.Last)), Incomplete: true}}
 	for index, last := range config.Last {
 		if index == 0 || !config.Pipelined {
 			took := time.Duration(last.GetElapsedMs()) * time.Millisecond
@@ -164,6 +165,7 @@ func (r *Registrar) FirstWeights(all []*pb.FirstWeights) {
 
 // Tick takes a new view, and moves the attempts on.
 func (r *Registrar) Tick(now time.Time, view View) {
+	r.wear.heal(now.Sub(r.viewedAt))
 	r.view, r.viewedAt = view, now
 	slices.SortFunc(view.Peers, func(a, b *Peer) int {
 		return cmp.Or(first(a.Holder.Address != "", b.Holder.Address != ""), cmp.Compare(b.Up, a.Up), cmp.Compare(a.id(), b.id()))
@@ -227,6 +229,7 @@ func (r *Registrar) Decided(now time.Time, receipts ...*pb.Receipt) {
 	for _, receipt := range receipts {
 		s := r.stages[receipt.Stage]
 		s.last, s.receipts[receipt.Step] = receipt, receipt
+		s.charge(s.resultBytes(), keepersOf(receipt))
 	}
 	for _, receipt := range receipts {
 		if s := r.stages[receipt.Stage]; s == s.members[0] {
@@ -306,6 +309,21 @@ func first(a, b bool) int {
 	}
 	return 1
 }
+
+// rank sorts peers by their marks, of which the first counts most and the lowest is best.
+func rank(peers []*Peer, marksOf func(*Peer) []int) {
+	marks := make(map[*Peer][]int, len(peers))
+	for _, p := range peers {
+		marks[p] = marksOf(p)
+	}
+	slices.SortStableFunc(peers, func(a, b *Peer) int { return slices.Compare(marks[a], marks[b]) })
+}
+
+// unless is the mark for something that a peer should be.
+func unless(is bool) int { return first(is, true) }
+
+// lot is the mark of chance.
+func (r *Registrar) lot(draw uint64, p *Peer) int { return int(r.chance(draw, p.id()) >> 33) }
 
 func those(peers []*Peer, are func(*Peer) bool) []*Peer {
 	return slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return !are(p) })

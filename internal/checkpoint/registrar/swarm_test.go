@@ -28,9 +28,10 @@ type swarm struct {
 	controls *pb.Controls
 	written  []*pb.Checkpoint
 
-	stateBytes   uint64
-	forgotten    int
-	ledgerIsDown bool
+	stateBytes, resultBytes uint64
+	beat                    time.Duration
+	forgotten               int
+	ledgerIsDown            bool
 }
 
 type peer struct {
@@ -41,13 +42,14 @@ type peer struct {
 	// It gives no verdict if it is mute, and does not even save if it is lazy.
 	mute, lazy bool
 	// lie changes each of its saves.
-	lie     func(*pb.Save)
-	replays []uint64
+	lie          func(*pb.Save)
+	replays      []uint64
+	writtenBytes uint64
 }
 
 // newSwarm is a pipeline with so many members in each stage. Their IDs count from 1.
 func newSwarm(t testing.TB, members ...int) *swarm {
-	s := &swarm{TB: t, now: time.Unix(1e9, 0), receipts: map[[2]uint64]*pb.Receipt{}, stateBytes: 300}
+	s := &swarm{TB: t, now: time.Unix(1e9, 0), receipts: map[[2]uint64]*pb.Receipt{}, stateBytes: 300, resultBytes: resultBytes, beat: beat}
 	s.config = registrar.Config{Last: make([]*pb.Receipt, len(members)), Pipelined: len(members) > 1, Seed: 1}
 	for stage, count := range members {
 		for range count {
@@ -104,7 +106,7 @@ func (s *swarm) decide(change func(*pb.Receipt)) {
 	s.Decided(s.now, s.config.Last...)
 	for _, p := range s.peers {
 		if advice := s.advice(p); p.Computes && !p.dead {
-			if p.Trainer.Step = step; s.config.Last[0].ChangesState() && (advice.Appointment.Step == step || advice.SavesEachStep) {
+			if p.Trainer.Step = step; s.config.Last[0].ChangesState() && (advice.Appointment.Step == step && !advice.Appointment.Spared || advice.SavesEachStep && !advice.Large) {
 				s.save(p, step)
 			}
 		}
@@ -142,12 +144,16 @@ func (s *swarm) save(p *peer, step uint64) {
 	if p.lie != nil {
 		p.lie(save)
 	}
+	p.writtenBytes += s.stateBytes
 	appointed := s.advice(p).Appointment.Step
 	p.Saves = append(slices.DeleteFunc(p.Saves, func(old *pb.Save) bool { return old.Snapshot.Step != appointed }), save)
 }
 
 func (p *peer) hold(file *pb.Snapshot) {
 	if file != nil && !p.Full && !slices.ContainsFunc(p.Saved, func(saved *pb.Snapshot) bool { return checkpoint.Same(saved, file) }) {
+		if !checkpoint.Same(file, p.saveOf(file.Step)) {
+			p.writtenBytes += file.SizeBytes
+		}
 		p.Saved = append(p.Saved[max(0, len(p.Saved)-4):], file)
 	}
 }
@@ -161,11 +167,11 @@ func (s *swarm) obey(p *peer) {
 	if id := advice.DisagreedIn; id != 0 && !slices.Contains(p.replays, id) && p.Computes {
 		p.replays, p.Saves = append(p.replays, id), nil
 	}
-	if p.Computes && (a.Step == p.Trainer.Step || (a.Needed && !p.CannotReplay)) {
+	if p.Computes && (a.Step == p.Trainer.Step && !a.Spared || (a.Needed && !p.CannotReplay)) {
 		s.save(p, a.Step)
 	}
 	switch own := p.saveOf(a.Step); {
-	case a.Check.GetSnapshot().GetSizeBytes() > 1<<30:
+	case a.Check.GetSnapshot().GetSizeBytes() > max(1<<30, s.stateBytes):
 		s.Fatalf("%s is to fetch %v", p.Name, a.Check)
 	case own == nil || p.mute:
 	case a.Twice && p.Computes && !p.CannotReplay:
@@ -185,8 +191,8 @@ func (s *swarm) obey(p *peer) {
 }
 
 func (s *swarm) pass(span time.Duration) {
-	for end := s.now.Add(span); s.now.Before(end); s.now = s.now.Add(beat) {
-		view := registrar.View{Controls: s.controls, ResultBytes: slices.Repeat([]uint64{resultBytes}, len(s.config.Last))}
+	for end := s.now.Add(span); s.now.Before(end); s.now = s.now.Add(s.beat) {
+		view := registrar.View{Controls: s.controls, ResultBytes: slices.Repeat([]uint64{s.resultBytes}, len(s.config.Last))}
 		for _, p := range s.peers {
 			if !p.dead {
 				s.obey(p)

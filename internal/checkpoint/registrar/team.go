@@ -76,7 +76,8 @@ func (s *stage) isCandidate(p *Peer, step uint64) bool {
 		return !differ(save.Sketch, s.sharedSketch(step))
 	}
 	isThere := p.Computes && s.hasState(p) && p.Trainer.Step == step
-	return (isThere || s.canReplay(p, step)) && !p.Full && (p.Archive || !s.faults[p.id()].unsaved)
+	mayBeAsked := s.asked == nil || step != s.step || slices.Contains(s.asked, p.id()) // steps would wait for another's replay
+	return (isThere || s.canReplay(p, step)) && !p.Full && (p.Archive || mayBeAsked && !s.faults[p.id()].unsaved)
 }
 
 // sharedSketch is that which several members have shown of the state after a step, or nil. One member's own
@@ -135,23 +136,13 @@ func (s *stage) alone(p *Peer, step uint64) team {
 
 // pair draws two keys among the fittest. Only one that had weight in the step has its running statistics.
 func (s *stage) pair(members []*Peer, step uint64) team {
-	type entrant struct {
-		*Peer
-		faults, slowness int
-		hasSaved         bool
-		lot              uint64
-	}
-	entrants, budget := make([]entrant, len(members)), s.patience()
-	for i, p := range members {
-		slowness := int(2 * moving(s.stateBytes(), p.Up, p.Down) / budget)
-		entrants[i] = entrant{p, s.faults[p.id()].weight(), slowness, s.saveOf(p, step) != nil, s.chance(s.id, p.id())}
-	}
-	slices.SortFunc(entrants, func(a, b entrant) int {
-		return cmp.Or(a.faults-b.faults, first(a.hasSaved, b.hasSaved), first(!a.Full, !b.Full), a.slowness-b.slowness, cmp.Compare(a.lot, b.lot))
+	faults := func(p *Peer) int { return s.faults[p.id()].weight() }
+	rank(members, func(p *Peer) []int {
+		return []int{faults(p), unless(s.saveOf(p, step) != nil), unless(!p.Full), s.slowness(p), s.lot(s.id, p)}
 	})
 	weighs := weighty(s.receipts[step])
-	author := slices.MinFunc(entrants, func(a, b entrant) int { return cmp.Or(a.faults-b.faults, first(weighs[a.id()], weighs[b.id()])) })
-	checker := entrants[slices.IndexFunc(entrants, func(e entrant) bool { return e.Peer != author.Peer })]
+	author := slices.MinFunc(members, func(a, b *Peer) int { return cmp.Or(faults(a)-faults(b), first(weighs[a.id()], weighs[b.id()])) })
+	checker := members[slices.IndexFunc(members, func(p *Peer) bool { return p != author })]
 	if checker.Full { // it could not take the other's file
 		author, checker = checker, author
 	}

@@ -68,6 +68,9 @@ func (r *Replica) review() {
 		r.owe(wrong, 0, math.MaxUint64)
 	}
 	for _, n := range advice.Checkpoints {
+		if own := r.shelf.Saved(d.stage, n.GetSource().GetSnapshot().GetStep()); own != nil {
+			d.isUnlike = !checkpoint.Same(own.Snapshot, n.Source.Snapshot)
+		}
 		if at := n.GetSource().GetSnapshot().GetStep(); isSound(n) && at > d.judgedUpTo && l.sketches[at] != nil && drift.Check(n.Sketch) == nil {
 			d.judgedUpTo = at
 			r.judge(at, drift.Between(l.sketches[at], n.Sketch))
@@ -83,12 +86,14 @@ func refuses(receipt *pb.Receipt, id uint64) bool {
 }
 
 // judge takes the gap between the trainer's state and a checkpoint's. In a replica that has rounded as the others do,
-// any gap is a mishap.
+// any gap is a mishap, unless the stage has shown this very state: it is then the checkpoint's author that rounds otherwise.
 func (r *Replica) judge(step uint64, gap drift.Gap) {
+	next := r.shelf.Receipt(step + 1)
+	isShared := next.GetSketch() != nil && next.Totals().Members > 2 && drift.Between(r.lineage.sketches[step], next.Sketch).None()
 	switch l := &r.lineage; {
 	case gap.Diverged():
 		r.owe(wrong, step, math.MaxUint64)
-	case gap.Drifted(), l.isExact && !gap.None():
+	case gap.Drifted(), l.isExact && !gap.None() && !isShared:
 		r.owe(drifted, step, math.MaxUint64)
 	default:
 		l.isExact = gap.None() && step > l.loadedAt

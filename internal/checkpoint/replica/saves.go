@@ -31,6 +31,7 @@ type duty struct {
 	failedIn    *uint64 // the attempt in which a replay was given up
 	disagreedIn uint64
 	judgedUpTo  uint64
+	isUnlike    bool   // its last save of a checkpoint's step had other bytes than the checkpoint
 	wrongUpTo   uint64 // its own checkpoints up to this step are of a state that it has given up as wrong
 
 	// An archive has audited the checkpoints up to a step. It has replayed to doubtedAt, as its first save was unlike that one.
@@ -48,7 +49,8 @@ type request struct {
 func (r *Replica) lacked() request {
 	a, d := r.shelf.Advice().GetAppointment(), &r.duty
 	first := r.shelf.Saved(d.stage, a.GetStep())
-	if d.owed.why == wrong || first != nil && (!a.GetTwice() || d.second != nil || r.hasJudged(first.Snapshot)) {
+	isSpared := a.GetSpared() && (d.isUnlike || !r.shelf.Advice().Custodian)
+	if isSpared || d.owed.why == wrong || first != nil && (!a.GetTwice() || d.second != nil || r.hasJudged(first.Snapshot)) {
 		return request{}
 	}
 	return request{a.GetStep(), first != nil}

@@ -185,6 +185,11 @@ func (s *Shelf) NewestStep() (step uint64) {
 	return step
 }
 
+// isSuperseded reports whether a save is large, and a restart could as well begin with a checkpoint of this disk.
+func (s *Shelf) isSuperseded(save *Item) bool {
+	return s.advice.Large && slices.ContainsFunc(s.heldCheckpoints(), func(i *Item) bool { return i.Named.Settled && i.Step >= save.Step })
+}
+
 func (s *Shelf) spareStates(now time.Time) (spare []*Item) {
 	room := mostUnnamed - len(s.statesThat(func(i *Item) bool { return s.isAppointed(i) && !s.isListed(i) }))
 	for _, item := range slices.SortedStableFunc(slices.Values(s.states), func(a, b *Item) int { return cmp.Compare(b.Step, a.Step) }) {
@@ -193,7 +198,7 @@ func (s *Shelf) spareStates(now time.Time) (spare []*Item) {
 		case !item.sealed, item.Step < s.floor(item.Stage):
 			spare = append(spare, item)
 		case item.Step == 0, !s.isOfStage(item), item.Named != nil && item.Step > s.NewestStep(): // this advice cannot tell
-		case item.Save != nil && room > 0:
+		case item.Save != nil && room > 0 && !s.isSuperseded(item):
 			room--
 		default:
 			spare = append(spare, item)

@@ -109,7 +109,7 @@ func (s *Shelf) Advice() *pb.Advice { return s.advice }
 // Heed takes advice that has a goal. It must come before the member follows the same order's schedule.
 func (s *Shelf) Heed(advice *pb.Advice) {
 	s.advice = advice
-	s.member.KeepAfter(s.keepAfter())
+	s.Pin(s.pinnedAfter, s.pinned...)
 	s.label()
 }
 
@@ -125,7 +125,9 @@ func (s *Shelf) NoteFull(now time.Time) { s.fullUntil = now.Add(fullFor) }
 // Pin keeps some files, and the results after a step, until the next call.
 func (s *Shelf) Pin(after uint64, files ...*Item) {
 	s.pinnedAfter, s.pinned = after, files
-	s.member.KeepAfter(s.keepAfter())
+	if s.member.KeepAfter(s.keepAfter()); s.advice.GetLarge() && !s.advice.Custodian {
+		s.member.KeepUnsyncedAfter(after)
+	}
 }
 
 func (s *Shelf) keepAfter() uint64 { return min(s.advice.GetSafeStep(), s.pinnedAfter) }

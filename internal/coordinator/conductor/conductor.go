@@ -139,6 +139,12 @@ func New(now time.Time, config Config) *Conductor {
 		}
 		c.stages = append(c.stages, s)
 	}
+	last := make([]*pb.Receipt, len(c.stages))
+	copy(last, config.LastReceipts)
+	c.archives, c.registrar = map[uint64]heardArchive{}, registrar.New(now, registrar.Config{
+		Last: last, Checkpoints: config.Checkpoints, Pipelined: c.isPipelined(), Seed: config.Seed,
+		Interval: config.Interval, SettleAfter: config.SettleAfter, LargeBytes: config.LargeStateBytes,
+	})
 	c.noteSuspensions()
 	for _, s := range c.stages {
 		s.open(now)
@@ -157,12 +163,6 @@ func New(now time.Time, config Config) *Conductor {
 	}
 	c.rehome()
 	c.inheritPipeline()
-	last := make([]*pb.Receipt, len(c.stages))
-	copy(last, config.LastReceipts)
-	c.archives, c.registrar = map[uint64]heardArchive{}, registrar.New(now, registrar.Config{
-		Last: last, Checkpoints: config.Checkpoints, Pipelined: c.isPipelined(), Seed: config.Seed,
-		Interval: config.Interval, SettleAfter: config.SettleAfter, LargeBytes: config.LargeStateBytes,
-	})
 	return c
 }
 

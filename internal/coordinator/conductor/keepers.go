@@ -3,6 +3,7 @@ package conductor
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -10,11 +11,18 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 )
 
-// lastKeepers are asked again, so that a joiner finds a run of results on the same few disks.
+// lastKeepers are asked again for as long as their turns last, so that a joiner finds a run of results on the same few disks.
+// The custodians come first, as they write each result anyway.
 func (s *stage) lastKeepers() map[uint64]bool {
-	keepers := map[uint64]bool{}
+	keepers, fewest := map[uint64]bool{}, math.MaxInt
+	for _, id := range s.registrar.Custodians(s.index) {
+		keepers[id] = true
+	}
 	for _, member := range s.last.GetMembers() {
-		if member.OnDisk && len(keepers) <= commit.Copies {
+		fewest = min(fewest, s.registrar.Turns(member.Id, member.OnDisk))
+	}
+	for _, member := range s.last.GetMembers() {
+		if member.OnDisk && len(keepers) <= commit.Copies && s.registrar.Turns(member.Id, true) == fewest {
 			keepers[member.Id] = true
 		}
 	}
@@ -41,7 +49,7 @@ func (s *stage) appointKeepers(now time.Time) {
 		}
 	}
 	worth := func(seat *seat) float64 {
-		worth := s.up(seat).Likely
+		worth := math.Ldexp(s.up(seat).Likely, -5*s.registrar.Turns(seat.id, false)) // a turn outweighs most differences of links
 		if seat.address() == "" {
 			worth /= 1000
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -90,6 +91,7 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 	lag := c.registrar.Lag(v.id, v.last.Standing, int(goal.Stage))
 	if c.hasTarget() {
 		lag.HandInBytes, lag.Period = uint64(c.stages[goal.Stage].leastBytes(outbound)), c.stages[goal.Stage].period()
+		lag.Dispensable = c.isPipelined() && len(c.stages[goal.Stage].last.GetMembers()) >= commit.Copies
 	}
 	lag.Up, lag.Down, lag.Attempts = limit(c.estimator.Up(v.id)), limit(c.estimator.Down(v.id)), v.pursuit.attempts
 	if lag.StateBytes > 0 {

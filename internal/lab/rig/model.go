@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/wait"
@@ -15,10 +16,13 @@ import (
 
 // A model is a trainee's weights, in a scenario with state_mb. It is only in memory, so each life begins without.
 type model struct {
-	at       *trainer.State // nil until it has one
-	state    history.State
-	saving   sync.WaitGroup // one state at a time
-	isSaving atomic.Bool
+	at     *trainer.State // nil until it has one
+	state  history.State
+	saving sync.WaitGroup // one state at a time
+	// rests tells the save that may wait, if there is one, whether the run rests here.
+	rests     chan bool
+	appliedAt time.Time
+	stepTook  time.Duration
 	// After the fault skip, it leaves out its next update, and is diverged until it loads a state.
 	skipsNext atomic.Bool
 	diverged  bool
@@ -74,6 +78,7 @@ func (t *trainee) catchUp() bool {
 // finish does what a checkpoint of the last step needs of the trainee.
 func (t *trainee) finish() {
 	for t.model.at != nil && t.awake() {
+		t.model.endWait(true)
 		t.model.saving.Wait()
 		if reply, err := t.follow(trainer.Client.Finish); err != nil || reply.Current && !reply.Save {
 			return
@@ -104,6 +109,8 @@ func (t *trainee) stateEvent(kind history.Kind) history.Event {
 }
 
 func (t *trainee) load(given trainer.State) {
+	t.model.endWait(false)
+	t.model.appliedAt = time.Now()
 	t.model.saving.Wait()
 	state := history.FirstState(t.rig.Scenario.Seed, given.Stage)
 	if given.Path != "" {
@@ -150,24 +157,50 @@ func (t *trainee) apply(reply trainer.Reply) string {
 	} else {
 		t.model.state = t.model.state.After(hash)
 	}
+	t.model.endWait(false)
+	t.model.stepTook, t.model.appliedAt = max(t.model.stepTook, time.Since(t.model.appliedAt)), time.Now()
 	t.saveIfAsked(reply)
 	return hash
 }
 
-// saveIfAsked saves beside the next step. It waits for the last save, unless this one may wait too.
+// saveIfAsked saves beside the next step. As in the Python client, a save that may wait is made only if no step follows in three steps' time.
 func (t *trainee) saveIfAsked(reply trainer.Reply) {
-	if !reply.Save || reply.SaveMayWait && t.model.isSaving.Load() {
+	if !reply.Save {
 		return
 	}
+	t.model.endWait(false)
 	t.model.saving.Wait()
-	t.model.isSaving.Store(true)
-	client, saved := t.client, t.stateEvent(history.Saved)
+	client, saved, rests := t.client, t.stateEvent(history.Saved), make(chan bool, 2)
 	client.State, client.Sketch = t.model.at, t.sketch()
-	t.model.saving.Go(func() { t.save(client, saved) })
+	if t.model.rests = rests; reply.SaveMayWait {
+		time.AfterFunc(3*t.model.stepTook, func() { rests <- true })
+	} else {
+		t.model.endWait(true)
+	}
+	t.model.saving.Go(func() {
+		select {
+		case <-t.ctx.Done():
+		case isDue := <-rests:
+			if isDue {
+				t.save(client, saved)
+			}
+		}
+	})
 }
 
+func (m *model) endWait(rests bool) {
+	if m.rests != nil {
+		m.rests <- rests
+		m.rests = nil
+	}
+}
+
+// savesAtOnce bounds the lab's memory, as all trainees make first weights at the start.
+var savesAtOnce = make(chan struct{}, 16)
+
 func (t *trainee) save(client trainer.Client, saved history.Event) {
-	defer t.model.isSaving.Store(false)
+	savesAtOnce <- struct{}{}
+	defer func() { <-savesAtOnce }()
 	path := filepath.Join(t.rig.inputs.folder, fmt.Sprintf("state-%d-%d", t.host, t.life))
 	defer os.Remove(path)
 	if saved.State.WriteFile(path, t.rig.Scenario.Work.StateMB) == nil && client.Save(t.ctx, path) == nil {

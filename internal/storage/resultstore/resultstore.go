@@ -33,7 +33,10 @@ var (
 type Store struct {
 	// Quota, if set before the first New, bounds the folder.
 	Quota *quota.Quota
-	dir   string
+	// MemoryBytes, likewise, is how much of the coded results stays off the disk until Keep.
+	MemoryBytes int64
+	dir         string
+	heldBytes   atomic.Int64
 
 	mu       sync.Mutex
 	spareDir string // in memory, for when the disk is full
@@ -60,6 +63,11 @@ type File struct {
 	path  string // of one from an earlier life
 	store *Store // nil for scratch
 	kept  atomic.Bool
+
+	// Of a file that is in memory: how its name will begin, and its size.
+	prefix         string
+	heldBytes      int64
+	moving, handle sync.RWMutex
 }
 
 // Open returns the store in dir, and the files that it holds. It removes an earlier life's scratch files.
@@ -103,14 +111,19 @@ func (s *Store) HasSlack() bool {
 }
 
 // New returns an empty result. If the disk has no room it is made in memory, and cannot be synced.
-func (s *Store) New(step uint64, bits quantize.Bits, sizeBytes int64) (*File, error) {
+func (s *Store) New(step uint64, bits quantize.Bits, sizeBytes int64) (f *File, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	name := fmt.Sprintf("step-%d-", step)
 	if bits != 0 {
 		name = fmt.Sprintf(quantizedName, step, bits)
 	}
-	f, err := s.createAnywhere(name, sizeBytes)
+	if isKeeper := s.newest != nil && s.newest.kept.Load(); bits != 0 && !isKeeper { // a keeper's is written as it comes
+		f = s.inMemory(name, sizeBytes)
+	}
+	if f == nil {
+		f, err = s.createAnywhere(name, sizeBytes)
+	}
 	if err == nil {
 		f.Step, f.store, s.newest = step, s, f
 	}
@@ -190,7 +203,10 @@ func (s *Store) Flush() {
 	if f := s.newest; f != nil && s.flushing.CompareAndSwap(false, true) {
 		go func() {
 			defer s.flushing.Store(false)
-			startWriting(f.File.File)
+			f.handle.RLock()
+			file := f.File.File
+			f.handle.RUnlock()
+			startWriting(file)
 		}()
 	}
 }
@@ -224,6 +240,9 @@ func (f *File) Keep() error {
 	if f.spare {
 		return errors.New("the disk is full")
 	}
+	if err := f.moveToDisk(); err != nil {
+		return err
+	}
 	if err := f.Sync(); err != nil {
 		return err
 	}
@@ -233,6 +252,11 @@ func (f *File) Keep() error {
 
 // Remove deletes the result in the background. A trainer that has it open can go on reading.
 func (f *File) Remove() {
+	f.moving.Lock()
+	defer f.moving.Unlock()
+	if f.leaveMemory() {
+		return
+	}
 	if f.kept.Load() || f.path != "" {
 		if undone := f.store.undone.Load(); undone != nil && undone.Has(f.Step) {
 			f.Close()

@@ -1,0 +1,113 @@
+package registrar
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Few disks are needed for a promise, and each wears out. So the duties that write go round.
+
+const (
+	// A duty passes on once it has cost a disk this much, if another's has had less. A new custodian fetches a tenth of that at the real job's size.
+	turnBytes = 64e9
+	// So much is forgiven each day. With the turn, that bounds a disk's day, if the stage has enough of them.
+	dailyBytes = 200e9
+)
+
+// wear is the bytes that each key has been asked to write, less those that time has forgiven.
+type wear map[uint64]float64
+
+func (w wear) heal(passed time.Duration) {
+	for id := range w {
+		w[id] -= dailyBytes * passed.Hours() / 24
+	}
+	maps.DeleteFunc(w, func(_ uint64, bytes float64) bool { return bytes <= 0 })
+}
+
+// Turns is how many a key's disk has had. Those with the fewest are asked first. One that is out of office must have half a turn left.
+func (r *Registrar) Turns(id uint64, isInOffice bool) int {
+	if isInOffice {
+		return int(r.wear[id] / turnBytes)
+	}
+	return int(r.wear[id]/turnBytes + 0.5)
+}
+
+// Custodians are the volunteers that put a stage's results on disk in any case.
+func (r *Registrar) Custodians(stage int) []uint64 {
+	return idsOf(those(r.stages[stage].custodians, func(p *Peer) bool { return !p.Archive }))
+}
+
+func idsOf(peers []*Peer) (ids []uint64) {
+	for _, p := range peers {
+		ids = append(ids, p.id())
+	}
+	return ids
+}
+
+// charge counts a file against the custodians, and against some others that have it too.
+func (s *stage) charge(sizeBytes uint64, others []uint64) {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(append(s.Custodians(int(s.index)), others...)))) {
+		s.wear[id] += float64(sizeBytes)
+	}
+}
+
+func keepersOf(receipt *pb.Receipt) (ids []uint64) {
+	for _, m := range receipt.Members {
+		if m.OnDisk {
+			ids = append(ids, m.Id)
+		}
+	}
+	return ids
+}
+
+// isLarge reports whether the stage's state is worth sparing the disks. Of a smaller one, every replica saves each announced step.
+func (s *stage) isLarge() bool { return s.stateBytes() >= s.config.LargeBytes }
+
+// appointCustodians keeps those in office for their turn, as a new one has whole states to fetch.
+func (s *stage) appointCustodians() {
+	fit := those(s.peers, func(p *Peer) bool { return p.Archive || (!p.Parting && !p.Full) })
+	serves := func(p *Peer) bool { return find(s.custodians, p.id()) != nil }
+	members := weighty(s.receipts[s.changedAt()])
+	isMember := func(p *Peer) bool { _, is := members[p.id()]; return is }
+	if slices.ContainsFunc(fit, isMember) { // a joiner needs its link to get in
+		fit = those(fit, func(p *Peer) bool { return p.Archive || serves(p) || isMember(p) })
+	}
+	// A new leader hears the last one's custodians in no order, and knows them by their disks.
+	hasServed := func(p *Peer) bool { return s.view.Incomplete && Holds(p.Standing, s.fileAt(s.floor)) }
+	rank(fit, func(p *Peer) []int {
+		return []int{unless(p.Archive), unless(!s.faults[p.id()].lapsed), unless(p.Holder.Address != ""), s.burden(p, serves(p)), unless(hasServed(p)), unless(serves(p))}
+	})
+	s.custodians = fit[:min(len(fit), max(Copies, len(those(fit, func(p *Peer) bool { return p.Archive }))))]
+}
+
+// burden weighs a worn disk against a slow link.
+func (s *stage) burden(p *Peer, isInOffice bool) int {
+	return s.slowness(p) + 2*s.Turns(p.id(), isInOffice)
+}
+
+// slowness is 0 for any link that moves the state well within an interval.
+func (s *stage) slowness(p *Peer) int {
+	return int(2 * moving(s.stateBytes(), p.Up, p.Down) / s.patience())
+}
+
+// appointSavers draws the replicas that save each step, anew after each checkpoint. Of a large state, two of them are asked for the announced step.
+func (s *stage) appointSavers() {
+	fit, weighs := those(s.peers, func(p *Peer) bool { return !p.Archive && p.Computes }), weighty(s.receipts[s.changedAt()])
+	rank(fit, func(p *Peer) []int {
+		return []int{unless(!p.Full), unless(!p.Moving), unless(weighs[p.id()]), s.faults[p.id()].count, s.burden(p, true), s.lot(s.newest().GetStep(), p)}
+	})
+	if s.savers = fit[:min(len(fit), Copies)]; s.isLarge() && s.step > s.decided() {
+		s.asked = idsOf(fit[:min(len(fit), 2)])
+	}
+}
+
+// isSpared reports whether a volunteer need not save the appointed step.
+func (s *stage) isSpared(id uint64) bool {
+	if s.asked == nil {
+		return s.isLarge() && !s.isDrawn(id) && find(s.savers, id) == nil
+	}
+	return !s.isDrawn(id) && !slices.Contains(s.asked, id)
+}

@@ -1,0 +1,35 @@
+package resultstore_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func TestACodedResultReachesTheDiskOnlyIfItIsKeptOrTheMemoryIsUsedUp(t *testing.T) {
+	store, _, err := resultstore.Open(t.TempDir())
+	testkit.Check(t, err)
+	store.MemoryBytes = 8
+	wantFiles := func(want int) {
+		t.Helper()
+		if got := len(testkit.Must(os.ReadDir(store.Dir()))); got != want {
+			t.Fatalf("the folder has %d files, want %d", got, want)
+		}
+	}
+	testkit.Must(store.New(1, 4, 4)).Remove()
+	kept := testkit.Must(store.New(2, 4, 4))
+	testkit.Must(kept.WriteAt([]byte("mean"), 0))
+	testkit.Must(store.New(3, 4, 4))
+	wantFiles(0)
+	testkit.Must(store.New(4, 4, 4))
+	wantFiles(1)
+
+	testkit.Check(t, kept.Keep())
+	read := make([]byte, 4)
+	testkit.Must(kept.ReadAt(read, 0))
+	if onDisk := testkit.Must(os.ReadFile(kept.Name())); string(onDisk) != "mean" || string(read) != "mean" {
+		t.Errorf("the disk has %q, and the handle %q", onDisk, read)
+	}
+}
