@@ -14,7 +14,7 @@ peers:
   - {name: late, site: here, up_mbit: 100, down_mbit: 100, joins_at_round: 3}
 work:
   {stages: 2, vector_mb: 1, state_mb: 3, values: gradients, deadline_s: 20, rounds: 18,
-   microbatches: 80, microbatch_tokens: 128, activation_values: 16384, activation_codec: float32, compute_s: 0.05}
+   microbatches: 80, microbatch_tokens: 128, activation_values: 16384, compute_s: 0.05}
 faults:
   - {round: 6, at: pipeline, do: misbehave, with: scale, who: home-0}
   - {round: 7, at: pipeline, do: misbehave, with: weight, who: home-1}

@@ -80,6 +80,7 @@ func (l *line) next(pass Pass) (Reply, error) {
 				head.InputSize = math.MaxFloat32
 			}
 		}
+		reply.Task.Code = func(tensors ...Coded) { head.Coded = tensors }
 		output := pass(reply.Event, *reply.Task, l.input)
 		l.answer(head, output)
 	}

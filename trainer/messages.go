@@ -273,12 +273,14 @@ type Task struct {
 	// Microbatch, with the step, chooses the samples: the first stage reads their data, and the last their labels.
 	Microbatch uint64 `json:"microbatch"`
 	Bytes      int    `json:"bytes"`
-	// MostBytes bounds the answer. A neighbour's input may lead to a longer one.
+	// MostBytes bounds an answer with nothing Coded. A neighbour's input may lead to a longer one.
 	MostBytes int `json:"most_bytes,omitempty"`
 	// MostSize, unless it is 0, bounds the input's size: the mean magnitude of its values. Give up a microbatch that is larger.
 	MostSize float32 `json:"most_size,omitempty"`
 	// Measured is for a Pass to tell that size, whether or not it takes the input. It is nil in a peer.
 	Measured func(size float64) `json:"-"`
+	// Code is for a Pass to mark the tensors in its output. It is nil in a peer.
+	Code func(...Coded) `json:"-"`
 	// Forget lists earlier microbatches whose backward pass will never come. Drop them first.
 	Forget []uint64 `json:"forget,omitempty"`
 }
@@ -288,10 +290,14 @@ type Answer struct {
 	Bytes int `json:"bytes"`
 	// InputSize is that of the task's input, or 0 if it was not measured. A wild one is held against its sender.
 	InputSize float64 `json:"input_size,omitempty"`
+	Coded     []Coded `json:"coded,omitempty"`
 }
 
 // A Tally is what came of a trainer's microbatches in one step.
 type Tally struct {
+	// InputBytes and OutputBytes are those of all its tasks, as they crossed the links.
+	InputBytes  uint64 `json:"input_bytes,omitempty"`
+	OutputBytes uint64 `json:"output_bytes,omitempty"`
 	// Finished counts its backward passes. It is the weight to hand in.
 	Finished int `json:"finished"`
 	// Lost lists those that came to this peer and do not count here, because a peer with them was lost.

@@ -32,7 +32,7 @@ func (c *planCommand) Run() error {
 		return err
 	}
 	if s.Work.Runnable() != nil {
-		fmt.Fprintln(os.Stderr, "This plan is for what the system can run: no work.noise, no work.overlap, and work.activation_values as float32.")
+		fmt.Fprintln(os.Stderr, "This plan is for what the system can run: no work.noise and no work.overlap.")
 	}
 	problem, err := planning.NewProblem(s, c.Without)
 	if err != nil {

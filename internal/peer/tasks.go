@@ -3,9 +3,7 @@ package peer
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"net"
 	"time"
 
@@ -19,6 +17,8 @@ type workbench struct {
 	*call
 	conn    net.Conn
 	answers chan answer
+	// inputBytes and outputBytes count parcels, as they cross the links.
+	inputBytes, outputBytes uint64
 }
 
 type answer struct {
@@ -47,28 +47,15 @@ func (c *call) work(conn net.Conn, hangUp context.CancelFunc) (trainer.Reply, er
 	if len(tally.Lost) > 0 {
 		c.log.Info("microbatches were lost", "step", c.Step, "finished", tally.Finished, "lost", len(tally.Lost))
 	}
-	return trainer.Reply{Tally: &trainer.Tally{Finished: tally.Finished, Lost: tally.Lost, Early: tally.Early}}, nil
+	return trainer.Reply{Tally: &trainer.Tally{Finished: tally.Finished, Lost: tally.Lost, Early: tally.Early, InputBytes: w.inputBytes, OutputBytes: w.outputBytes}}, nil
 }
 
 // listen reads the trainer's answers until it hangs up.
 func (w *workbench) listen() {
 	for lines := bufio.NewReader(w.conn); ; {
-		line, err := lines.ReadSlice('\n')
+		a, err := w.readAnswer(lines)
 		if err != nil {
 			return
-		}
-		w.mu.Lock()
-		mostBytes := int(w.station.Course().GetPipeline().GetActivationBytes())
-		w.mu.Unlock()
-		var head trainer.Answer
-		a := answer{at: time.Now()}
-		if json.Unmarshal(line, &head) != nil || head.Bytes < 0 || head.Bytes > mostBytes {
-			a.err = failure(trainer.CodeBadInput, "a task's answer is {\"bytes\": N} and then N bytes, at most %d in this run: see docs/local-api.md", mostBytes)
-		} else {
-			a.output, a.size = make([]byte, head.Bytes), head.InputSize
-			if _, err := io.ReadFull(lines, a.output); err != nil {
-				return
-			}
 		}
 		select {
 		case w.answers <- a:
@@ -80,13 +67,12 @@ func (w *workbench) listen() {
 
 // ask gives the trainer a task, and waits for as long as it takes: the swarm works around a slow one.
 func (w *workbench) ask(event string, task trainer.Task, input []byte) answer {
-	task.Bytes = len(input)
-	w.emit(trainer.Reply{Event: event, Task: &task})
-	if _, err := w.conn.Write(input); err != nil {
+	if err := w.writeTask(event, task, input); err != nil {
 		return answer{err: fmt.Errorf("give the trainer its task: %w", err)}
 	}
 	select {
 	case a := <-w.answers:
+		w.inputBytes, w.outputBytes = w.inputBytes+uint64(len(input)), w.outputBytes+uint64(len(a.output))
 		return a
 	case <-w.ctx.Done():
 		return answer{err: w.ctx.Err()}

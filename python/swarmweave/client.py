@@ -59,7 +59,7 @@ class Client:
                     log.warning("%s", self._notice)
                 if do and (task := reply.get("task")):
                     output = do(reply["event"], task, line.read(task["bytes"]))
-                    head = {"bytes": len(output), "input_size": task.get("input_size", 0)}
+                    head = {"bytes": len(output), "input_size": task.get("input_size", 0), "coded": task.get("coded")}
                     line.send(json.dumps(head).encode() + b"\n" + output)
         vectors.unanswered.difference_update(paths)
         if error := reply.get("error"):

@@ -144,12 +144,25 @@ def test_a_cut_by_hand_that_would_untie_the_head_is_refused():
             Part(module, torch.optim.SGD(module.parameters()), model=model)
 
 
-@pytest.mark.parametrize(("codec", "smaller", "most_gap"), [("bfloat16", 1.95, 0.01), ("int8", 3.7, 0.04)])
-def test_coded_activations_are_smaller_and_close(codec, smaller, most_gap):
+@pytest.mark.parametrize(
+    ("codec", "smaller", "most_gap"), [("bfloat16", 1.95, 0.01), ("int8", 3.7, 0.04), ("compact", 6.7, 0.4)]
+)
+def test_coded_activations_are_smaller_and_close(swarm_of, together, codec, smaller, most_gap):
     activation = {"hidden_states": torch.empty(4, 128, 512), "attention_mask": torch.ones(4, 128, dtype=torch.int64)}
     assert activation_bytes(activation) > smaller * activation_bytes(activation, codec)
-    exact, coded = (run_by_hand(cut_all(tied_llama(), 4), range(3), c)[1] for c in (None, codec))
-    assert 0 < max(gap(coded[name], exact[name]) for name in exact) < most_gap
+    modules = cut_all(model := tied_llama(), 4)
+    size = activation_bytes(modules[0](batch(0, 0)[0]), codec)
+    _, *peers = swarm_of(None, *"abcd", stages=4, microbatches=3, activation_bytes=size)
+
+    def train(peer):
+        peer.wait_for()
+        stage = Stage(peer, lambda at: Part(modules[at], optimizer(modules[at])), batch, causal_lm.loss, codec=codec)
+        assert len(stage.step().microbatches) == 3
+        return {name: parameter.grad.clone() for name, parameter in stage.part.parameters().items()}
+
+    coded = {name: gradient for gradients in together(train, peers) for name, gradient in gradients.items()}
+    exact = run_by_hand(cut_all(model, 4), range(3))[1]
+    assert 1e-4 < max(gap(coded[name], exact[name]) for name in exact) < most_gap
 
 
 def test_few_graphs_are_kept_and_the_others_are_computed_again_with_the_same_dropout():

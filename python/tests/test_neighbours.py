@@ -19,7 +19,6 @@ BOMBS = {
     "broadcast": {"": torch.ones(4000, 1).char(), "/scales": torch.ones(1, 1000), "/like": torch.empty(0, 1)},
     "empty": {"": torch.empty(0, 10**10)},
     "short code": {"": torch.full([4000], 8).byte(), "/like": torch.empty(0, 64, 64)},
-    "broadcast mask": {"": torch.ones(4000, 1).bool(), "/masked": torch.ones(1, 1000)},
     "no values": {"/like": torch.empty(0, 4)},
 }
 

@@ -67,7 +67,7 @@ func (t *trainee) work(step uint64) history.Event {
 	client := t.client
 	client.State, client.Sketch = t.model.at, t.sketch()
 	tally, err := client.Pipeline(t.ctx, step, t.unlessIdle(stage.pass))
-	stage.Lost = tally.Lost
+	stage.Lost, stage.InputBytes, stage.OutputBytes = tally.Lost, tally.InputBytes, tally.OutputBytes
 	event := history.Event{
 		Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &stage.Passes,
 		Microbatches: max(0, tally.Finished-stage.givenUp), Early: tally.Early,

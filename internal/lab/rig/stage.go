@@ -42,10 +42,10 @@ func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte 
 	} else {
 		m.take(in, input)
 		m.make(out)
+		m.mark(task, out)
 		m.labour(began, share)
 	}
 	m.BusyS += time.Since(began).Seconds()
-	m.InputBytes, m.OutputBytes = m.InputBytes+uint64(len(input)), m.OutputBytes+uint64(len(m.output))
 	return m.output
 }
 
@@ -90,7 +90,7 @@ func (m *stageModel) giveUp(backward bool) {
 	}
 }
 
-// take holds an input against what the neighbour made. No codec loses anything yet, so any error is a wrong byte too.
+// take holds an input against what the neighbour made. Another microbatch's values would have an error of about 2.
 func (m *stageModel) take(in history.Crossing, input []byte) {
 	isRight := len(input) == m.sizeBytes(in)
 	if m.rig.Scenario.Work.ActivationValues == 0 {
@@ -100,7 +100,7 @@ func (m *stageModel) take(in history.Crossing, input []byte) {
 		if in.Backward {
 			worst = &m.BackError
 		}
-		*worst, isRight = max(*worst, found), isRight && found == 0
+		*worst, isRight = max(*worst, found), isRight && (found == 0 || m.rig.Scenario.Work.IsCoded() && found < 0.5)
 	}
 	if !isRight {
 		m.Wrong = append(m.Wrong, in.Microbatch)
@@ -123,9 +123,20 @@ func (m *stageModel) make(out history.Crossing) {
 	}
 }
 
+// mark has the peer code an output, as coarsely as the limits allow.
+func (m *stageModel) mark(task trainer.Task, out history.Crossing) {
+	if work := m.rig.Scenario.Work; work.IsCoded() && len(m.output) > 0 {
+		coded := trainer.Coded{Rows: work.ActivationValues / scenario.RowValues, Width: scenario.RowValues, Error: history.MostActivationError}
+		if out.Backward {
+			coded.Error = history.MostBackError
+		}
+		task.Code(coded)
+	}
+}
+
 func (m *stageModel) sizeBytes(c history.Crossing) int {
 	if work := m.rig.Scenario.Work; c.Boundary > 0 && c.Boundary < work.Stages {
-		return work.ActivationBytes()
+		return work.PlainActivationBytes()
 	}
 	return 0
 }

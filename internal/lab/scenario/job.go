@@ -22,8 +22,20 @@ func (w Work) IsRealJob() bool { return w.MicrobatchTokens > 0 }
 // HasBarrier reports whether a round opens only when all have the last one's result. Real training has no such thing.
 func (w Work) HasBarrier() bool { return !w.NoBarrier && !w.IsRealJob() }
 
-// ActivationBytes is what one microbatch sends across a boundary, each way.
+// IsCoded reports whether the peers code the activations.
+func (w Work) IsCoded() bool { return w.ActivationValues > 0 && w.ActivationCodec != Float32 }
+
+// ActivationBytes is what one microbatch sends across a boundary, as the mean of the two ways.
 func (w Work) ActivationBytes() int {
+	const bits, tableBytes = 3.4, 450 // as measured on the lab's values
+	if w.IsCoded() {
+		return int(bits*float64(w.ActivationValues)/8) + tableBytes
+	}
+	return w.PlainActivationBytes()
+}
+
+// PlainActivationBytes is what a trainer gives and gets for that.
+func (w Work) PlainActivationBytes() int {
 	return int(math.Round(w.ActivationMB*1e6)) + 4*w.ActivationValues
 }
 
@@ -33,8 +45,6 @@ func (w Work) Runnable() error {
 	v.require(w.Noise == 0 || w.TargetS > 0, "work.noise",
 		"the system cannot choose its precision by an error. Give --target-s, and noise is still the limit, or --noise 0 to lose nothing")
 	v.require(!w.Overlap, "work.overlap", "the system cannot run microbatches while the last step is averaged. Give --overlap=false")
-	v.require(w.ActivationValues == 0 || w.ActivationCodec == Float32, "work.activation_values",
-		"the system codes activations only in Python. Give --activation-codec float32 to send them uncoded, or --activation-mb for plain bytes")
 	return errors.Join(v.problems...)
 }
 

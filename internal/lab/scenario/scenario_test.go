@@ -76,7 +76,7 @@ func TestWhatTheSystemLacksIsRefusedByItsKey(t *testing.T) {
 	for keys, refused := range map[string]string{
 		"noise: 0.05":               "work.noise",
 		"overlap: true":             "work.overlap",
-		"activation_values: 256":    "work.activation_values",
+		"activation_values: 256":    "",
 		"noise: 0.05, target_s: 10": "",
 		"activation_values: 256, activation_codec: float32": "",
 	} {

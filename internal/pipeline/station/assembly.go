@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/activation"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -34,7 +35,7 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 	ticket, size, chunk := f.Attempt, int(f.Group), int(f.Chunk)
 	awaiting := slices.IndexFunc(s.held, func(m *microbatch) bool { return m.to == n && m.toTicket == ticket })
 	wanted := awaiting >= 0 || (s.takesFrom(n) && n.fates[ticket] == 0 && !n.isVoid(ticket))
-	fits := size <= int(s.course.Pipeline.ActivationBytes) && chunk < chunks(size) && len(f.Payload) == min(chunkBytes, size-chunk*chunkBytes)
+	fits := size <= activation.MostBytes(int(s.course.Pipeline.ActivationBytes)) && chunk < chunks(size) && len(f.Payload) == min(chunkBytes, size-chunk*chunkBytes)
 	if !wanted || !fits {
 		return
 	}

@@ -65,7 +65,6 @@ class Job:
     codec: Codec
     most_graphs: int
     unrepeatable: set[int] = field(default_factory=set)  # stages that have shown that they must keep all graphs
-    encoders: dict[tuple[int, str], activations.Encoder] = field(default_factory=dict)  # by stage and pass
 
 
 @dataclass
@@ -138,7 +137,7 @@ class Passes:
                 else:
                     answer = self._end(microbatch, given)
             with _trusting_nothing() if data else contextlib.nullcontext():
-                output = self._encode(event, answer, task.get("most_bytes", math.inf))
+                output = self._encode(event, answer, task)
         except _Unfit as unfit:
             self._give_up(microbatch, event, unfit.__cause__)
             return self.lose(event, task)
@@ -164,10 +163,12 @@ class Passes:
                 self._sums[parameter] = parameter.grad.float() if total is None else total.add_(parameter.grad)
                 parameter.grad = None
 
-    def _encode(self, event: str, answer: Tensors, most_bytes: float) -> bytes:
-        if (way := (self._work.stage, event)) not in self._job.encoders:
-            self._job.encoders[way] = activations.Encoder(self._job.codec)
-        return self._job.encoders[way].encode(answer, most_bytes) if answer else b""
+    def _encode(self, event: str, answer: Tensors, task: Json) -> bytes:
+        if not answer:
+            return b""
+        data = activations.encode(answer, self._job.codec)
+        task["coded"] = activations.marks(data, self._job.codec, event == "forward", task.get("most_bytes", math.inf))
+        return data
 
     def _give_up(self, microbatch: int, event: str, why: BaseException | None) -> None:
         """Loses one microbatch, as if the neighbour had died with it."""

@@ -1,0 +1,17 @@
+package activation
+
+import "golang.org/x/sys/cpu"
+
+var useAVX2 = cpu.X86.HasAVX2
+
+//go:noescape
+func measureAVX2(sums *[8]float32, row, mean *float32, n int)
+
+//go:noescape
+func quantizeAVX2(counts *int32, symbols *byte, row, base, dither *float32, n int, perStep float32)
+
+//go:noescape
+func widenAVX2(counts *int32, symbols *byte, n int)
+
+//go:noescape
+func dequantizeAVX2(row, mean *float32, counts *int32, base, dither *float32, n int, step, share float32)

@@ -1,0 +1,13 @@
+//go:build !amd64
+
+package activation
+
+const useAVX2 = false
+
+// Nothing calls these.
+var (
+	measureAVX2    func(sums *[8]float32, row, mean *float32, n int)
+	quantizeAVX2   func(counts *int32, symbols *byte, row, base, dither *float32, n int, perStep float32)
+	widenAVX2      func(counts *int32, symbols *byte, n int)
+	dequantizeAVX2 func(row, mean *float32, counts *int32, base, dither *float32, n int, step, share float32)
+)

@@ -1,0 +1,217 @@
+package activation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"math"
+	"math/rand/v2"
+)
+
+// A row is one token's values. It is rounded to even steps, after a dither is added that the receiver takes out again.
+// The error is then uniform, has a mean of zero, and is independent of the values.
+//
+// The step follows from the row's distance to the mean of the rows before it. Both ends keep that mean from what is
+// decoded. So it costs no bytes, and nothing that a row decodes to depends on a later one.
+
+const (
+	meanMemory = 63.0 / 64
+	// A row is taken to be no nearer to the mean than this share of its size. Equal rows would need ever finer steps.
+	nearest = 1.0 / 256
+	// A few vast values must not drown the rest: a step is at most that of a row of so many times the geometric mean.
+	mostUneven = 5
+	// Beyond these sizes, a step's inverse or a decoded value might overflow.
+	leastStep, tooLarge = 0x1p-120, 0x1p110
+	// A symbol is a number of steps, with its sign in the lowest bit. This one stands for itself and all above.
+	escape = 255
+)
+
+// A table is a rounded tensor.
+type table struct {
+	rows, width int
+	seed        uint32
+	heads       []byte // the high bytes of all rows' heads, and then the low ones
+	symbols     []byte
+	escaped     []byte // as varints, in order: by how much each escape exceeds its symbol, and each mask's value in halves
+}
+
+func (t *table) reset(rows, width int) {
+	*t = table{rows: rows, width: width, heads: sized(t.heads, 2*rows), symbols: sized(t.symbols, rows*width), escaped: t.escaped[:0]}
+}
+
+func (t *table) row(i int) []byte { return t.symbols[i*t.width:][:t.width] }
+
+// A head says how a row is rounded. From the top it has the first 11 bits of a positive float32, which is the coarse
+// step, a bit that is set if the mean is taken out, and by how many half bits the step is finer.
+type head uint16
+
+const (
+	// A mask has only zeros and one other value, which travels exactly. A row that is not finite is a mask of NaNs.
+	mask      head = 0
+	centred   head = 1 << 4
+	mostFiner head = centred - 1
+)
+
+func (h head) coarseStep() float32 { return math.Float32frombits(uint32(h>>5) << 20) }
+
+func (h head) step() float32 {
+	finer := h & mostFiner
+	return h.coarseStep() * [2]float32{1, math.Sqrt2 / 2}[finer%2] / float32(int(1)<<(finer/2))
+}
+
+// dithers is an even spread over a step, shuffled. Each row begins at a random place in it.
+var dithers = func() (table [4096]float32) {
+	for i := range table {
+		table[i] = (float32(i)+0.5)/float32(len(table)) - 0.5
+	}
+	dice := rand.NewPCG(1, 2)
+	for i := range table {
+		other := dice.Uint64() % uint64(i+1)
+		table[i], table[other] = table[other], table[i]
+	}
+	return table
+}()
+
+// A rounder goes through a tensor's rows, in the same way at both ends.
+type rounder struct {
+	table       table
+	dice        rand.PCG // for the tables' seeds
+	places      rand.PCG // in dithers
+	dithers     []float32
+	mean, zeros []float32
+	weight      float64 // of the rows in the mean
+	counts      []int32 // a row, in steps
+	decoded     []float32
+}
+
+func (r *rounder) begin() {
+	width := r.table.width
+	r.mean, r.zeros, r.counts, r.decoded = sized(r.mean, width), sized(r.zeros, width), sized(r.counts, width), sized(r.decoded, width)
+	clear(r.mean)
+	r.weight = 0
+	r.places.Seed(uint64(r.table.seed), 0)
+	for len(r.dithers) < len(dithers)+width {
+		r.dithers = append(r.dithers, dithers[:]...)
+	}
+}
+
+func (r *rounder) nextDither() []float32 {
+	return r.dithers[r.places.Uint64()%uint64(len(dithers)):][:r.table.width]
+}
+
+func (r *rounder) base(h head) []float32 {
+	if h&centred != 0 {
+		return r.mean
+	}
+	return r.zeros
+}
+
+// round keeps the mean, over rows, of the squared error over the squared distance from the channels' means within most.
+func (r *rounder) round(values []float32, width int, most float64) *table {
+	t := &r.table
+	t.reset(len(values)/width, width)
+	t.seed = uint32(r.dice.Uint64() >> 33)
+	r.begin()
+	for i := range t.rows {
+		row, symbols, h := values[i*width:][:width], t.row(i), mask
+		if value, is := maskValue(row); is {
+			t.keepMask(symbols, row, value)
+		} else if h = r.choose(row, most/margin(i, width)); h == mask {
+			t.keepMask(symbols, row, float32(math.NaN()))
+		} else {
+			dither := r.nextDither()
+			quantize(r.counts, symbols, row, r.base(h), dither, 1/h.step())
+			for at := range escapes(symbols) {
+				t.escaped = binary.AppendUvarint(t.escaped, uint64(zigzag(r.counts[at])-escape))
+			}
+			r.decode(r.decoded, h, dither)
+		}
+		t.heads[i], t.heads[t.rows+i] = byte(h>>8), byte(h)
+	}
+	return t
+}
+
+// margin is by how much a row aims below the limit. The running mean is off the true one, the more so in the first rows.
+// And an error is random: the last term sums to six of its deviations, wherever the tensor ends.
+func margin(row, width int) float64 {
+	n := float64(row + 1)
+	return 1.01 + 1/n + 3.3/math.Sqrt(n*float64(min(width, 256)))
+}
+
+// choose gives a row the longest step that its error allows.
+func (r *rounder) choose(row []float32, allowed float64) (h head) {
+	whole, off := measure(row, r.mean)
+	size := math.Sqrt(whole.squares / float64(len(row)))
+	if !(size < tooLarge) {
+		return mask
+	}
+	if off.squares < whole.squares {
+		h, whole, size = centred, off, max(nearest*size, math.Sqrt(off.squares/float64(len(row))))
+	}
+	halfBits := 2 * (roughLog(float32(size/mostUneven)) - whole.logs/max(1, whole.nonzero)) / (1 << 23)
+	step := float32(max(leastStep, size*math.Sqrt(12*allowed)))
+	return h | head((math.Float32bits(step)+1<<19)>>20<<5) | head(min(max(halfBits, 0), float64(mostFiner)))
+}
+
+// decode turns the counts into a row, and adds that to the mean. A vast row counts the less, as in a geometric median.
+func (r *rounder) decode(row []float32, h head, dither []float32) {
+	weight := 1 / float64(h.coarseStep())
+	r.weight = float64(meanMemory*r.weight) + weight
+	dequantize(row, r.mean, r.counts, r.base(h), dither, h.step(), float32(weight/r.weight))
+}
+
+// restore undoes round, and reports whether the table was whole.
+func (r *rounder) restore(values []float32) bool {
+	t := &r.table
+	escaped := reader{rest: t.escaped}
+	r.begin()
+	for i := range t.rows {
+		row, symbols, h := values[i*t.width:][:t.width], t.row(i), head(t.heads[i])<<8|head(t.heads[t.rows+i])
+		if h == mask {
+			both := [2]float32{0, math.Float32frombits(uint32(escaped.count()<<16 | escaped.count()))}
+			for at, symbol := range symbols {
+				row[at] = both[symbol&1]
+			}
+			continue
+		}
+		widen(r.counts, symbols)
+		for at := range escapes(symbols) {
+			r.counts[at] = unzigzag(uint32(escaped.count()) + escape)
+		}
+		r.decode(row, h, r.nextDither())
+	}
+	return !escaped.failed
+}
+
+func maskValue(row []float32) (value float32, isMask bool) {
+	for _, x := range row {
+		if value == 0 {
+			value = x
+		} else if x != 0 && x != value {
+			return 0, false
+		}
+	}
+	return value, true
+}
+
+func (t *table) keepMask(symbols []byte, row []float32, value float32) {
+	clear(symbols)
+	for at, x := range row {
+		if x != 0 {
+			symbols[at] = 1
+		}
+	}
+	bits := uint64(math.Float32bits(value))
+	t.escaped = binary.AppendUvarint(binary.AppendUvarint(t.escaped, bits>>16), bits&0xffff)
+}
+
+func escapes(symbols []byte) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for at := 0; ; at++ {
+			skipped := bytes.IndexByte(symbols[at:], escape)
+			if at += skipped; skipped < 0 || !yield(at) {
+				return
+			}
+		}
+	}
+}
