@@ -25,8 +25,20 @@ func (w Work) HasBarrier() bool { return !w.NoBarrier && !w.IsRealJob() }
 // IsLossy reports whether vectors are coded. With both keys, the target chooses the bits, and the noise is only a limit.
 func (w Work) IsLossy() bool { return w.TargetS > 0 || w.Noise > 0 }
 
-// ActivationBytes is what one microbatch sends across a boundary, each way.
+// IsCoded reports whether the peers code the activations.
+func (w Work) IsCoded() bool { return w.ActivationValues > 0 && w.ActivationCodec != Float32 }
+
+// ActivationBytes is what one microbatch sends across a boundary, as the mean of the two ways.
 func (w Work) ActivationBytes() int {
+	const bits, tableBytes = 3.4, 450 // as measured on the lab's values
+	if w.IsCoded() {
+		return int(bits*float64(w.ActivationValues)/8) + tableBytes
+	}
+	return w.PlainActivationBytes()
+}
+
+// PlainActivationBytes is what a trainer gives and gets for that.
+func (w Work) PlainActivationBytes() int {
 	return int(math.Round(w.ActivationMB*1e6)) + 4*w.ActivationValues
 }
 
@@ -34,8 +46,6 @@ func (w Work) ActivationBytes() int {
 func (w Work) Runnable() error {
 	var v validator
 	v.require(!w.Overlap, "work.overlap", "the system cannot run microbatches while the last step is averaged. Give --overlap=false")
-	v.require(w.ActivationValues == 0 || w.ActivationCodec == Float32, "work.activation_values",
-		"the system codes activations only in Python. Give --activation-codec float32 to send them uncoded, or --activation-mb for plain bytes")
 	return errors.Join(v.problems...)
 }
 
