@@ -38,7 +38,8 @@ func (r *Record) suspects() (suspects []Suspect) {
 		}
 		for _, record := range g.GetRecords() {
 			if guard.IsSuspect(record) {
-				add(record.Id, cmp.Or(r.peers[record.Id], &Peer{}).Name, record.Offence, record.SinceStep, 0, r.framerOf(record))
+				offence, since := guard.Suspicion(record)
+				add(record.Id, cmp.Or(r.peers[record.Id], &Peer{}).Name, offence, since, 0, r.framerOf(record))
 			}
 		}
 	}

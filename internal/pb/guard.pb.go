@@ -571,8 +571,11 @@ type Guard_Record struct {
 	// The first step of those alarms.
 	SinceStep uint64 `protobuf:"varint,10,opt,name=since_step,json=sinceStep,proto3" json:"since_step,omitempty"`
 	// Its alarms and its steps in doubt since then, and the other keys that could have caused some: the likeliest first.
-	Charges       uint32         `protobuf:"varint,421,opt,name=charges,proto3" json:"charges,omitempty"`
-	Causes        []*Guard_Cause `protobuf:"bytes,422,rep,name=causes,proto3" json:"causes,omitempty"`
+	Charges uint32         `protobuf:"varint,421,opt,name=charges,proto3" json:"charges,omitempty"`
+	Causes  []*Guard_Cause `protobuf:"bytes,422,rep,name=causes,proto3" json:"causes,omitempty"`
+	// The logarithm of how much likelier a wrong sign has made its agreements than the right one would, since a step.
+	Evidence      float32 `protobuf:"fixed32,424,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	EvidenceStep  uint64  `protobuf:"varint,425,opt,name=evidence_step,json=evidenceStep,proto3" json:"evidence_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +706,20 @@ func (x *Guard_Record) GetCauses() []*Guard_Cause {
 		return x.Causes
 	}
 	return nil
+}
+
+func (x *Guard_Record) GetEvidence() float32 {
+	if x != nil {
+		return x.Evidence
+	}
+	return 0
+}
+
+func (x *Guard_Record) GetEvidenceStep() uint64 {
+	if x != nil {
+		return x.EvidenceStep
+	}
+	return 0
 }
 
 type Guard_Cause struct {
@@ -837,7 +854,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xef\a\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xb2\b\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -847,7 +864,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\aforward\x18\x05 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\aforward\x126\n" +
 	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x12%\n" +
 	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x12)\n" +
-	"\x10spoilt_sums_step\x18\xa7\x03 \x01(\x04R\x0espoiltSumsStep\x1a\xba\x03\n" +
+	"\x10spoilt_sums_step\x18\xa7\x03 \x01(\x04R\x0espoiltSumsStep\x1a\xfd\x03\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
@@ -865,7 +882,9 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"since_step\x18\n" +
 	" \x01(\x04R\tsinceStep\x12\x19\n" +
 	"\acharges\x18\xa5\x03 \x01(\rR\acharges\x123\n" +
-	"\x06causes\x18\xa6\x03 \x03(\v2\x1a.swarmweave.v1.Guard.CauseR\x06causes\x1a1\n" +
+	"\x06causes\x18\xa6\x03 \x03(\v2\x1a.swarmweave.v1.Guard.CauseR\x06causes\x12\x1b\n" +
+	"\bevidence\x18\xa8\x03 \x01(\x02R\bevidence\x12$\n" +
+	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStep\x1a1\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acharges\x18\x02 \x01(\rR\acharges\x1aT\n" +

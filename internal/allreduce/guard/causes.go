@@ -50,12 +50,7 @@ func MainSources(shift *pb.Shift) (ids []uint64) {
 
 // ApartFrom returns an owner whose fresh alarm may have been caused by a key, or 0. If that key owns nothing meanwhile, the next
 // alarm is not its doing. It may own again once a result is in doubt, as the step may then need it.
-func (s *Step) ApartFrom(id uint64) uint64 {
-	if s.IsRecomputing() {
-		return 0
-	}
-	return s.apart[id]
-}
+func (s *Step) ApartFrom(id uint64) uint64 { return s.apart[id] }
 
 func (s *Step) keepApart() {
 	isFresh := func(r *pb.Guard_Record) bool {

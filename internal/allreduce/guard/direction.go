@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -20,6 +21,8 @@ const (
 	leastAgreement = 0.01
 	// An honest member with quite other data has been in doubt for 30.
 	doubtedSteps = 48
+	// So much evidence names a suspect. It only names: data of its own can give an honest member as much.
+	tellingEvidence = 12
 )
 
 // An agreement is the middle of the owners' words on a member. Its own counts only if there is no other: a slip in its
@@ -68,6 +71,30 @@ func steadiness(record *pb.Guard_Record) float64 {
 		return 0
 	}
 	return float64(record.Agreement) / math.Sqrt(float64(record.AgreementSquared))
+}
+
+// noteEvidence is Page's CUSUM test, of whether a member's agreement is the opposite of its stage's. A running mean must first
+// forget the steps before the turn, and a pipeline's member is not measured in all.
+func (s *Step) noteEvidence(records []*pb.Guard_Record, agreed []agreement) {
+	const mostSteady, mostDeviations = 0.7, 3 // or one step could be enough
+	var all []float64
+	for _, record := range records {
+		if record.Measured > 0 {
+			all = append(all, steadiness(record))
+		}
+	}
+	usual := max(0, min(median(all), mostSteady))
+	for seat, record := range records {
+		if len(all) < 3 || agreed[seat].cosine == nil || record.AgreementSquared == 0 {
+			continue
+		}
+		own := max(-mostDeviations, min(float64(*agreed[seat].cosine)/math.Sqrt(float64(record.AgreementSquared)), mostDeviations))
+		evidence := float64(record.Evidence) - 2*own*usual/(1-usual*usual)
+		record.Evidence, record.EvidenceStep = float32(min(evidence, 1.5*tellingEvidence)), cmp.Or(record.EvidenceStep, s.number)
+		if evidence <= 0 {
+			record.Evidence, record.EvidenceStep = 0, 0
+		}
+	}
 }
 
 // doubt goes on with the records of the members that the step has measured. While a later stage of a pipeline is in doubt, what

@@ -97,7 +97,7 @@ func New(number uint64, last *pb.Guard) *Step {
 // Adopt takes another stage's record of a key that now has a seat in this one. What is held against it comes along. Its usual
 // weight and size do not, so it is a newcomer in those.
 func (s *Step) Adopt(record *pb.Guard_Record) {
-	if record.AlarmStep > 0 && s.records[record.Id] == nil {
+	if (record.AlarmStep > 0 || IsSuspect(record)) && s.records[record.Id] == nil {
 		record = pb.ShallowCopy(record)
 		record.Steps, record.Weight, record.LogSize = 0, 0, 0
 		s.records[record.Id] = record

@@ -355,6 +355,23 @@ func TestAWrongSign(t *testing.T) {
 	}
 }
 
+func TestAWrongSignIsNamedBeforeItIsCutAndNobodyElseIs(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4)
+	othersAreClear := func() {
+		if slices.ContainsFunc(s.last.Records[1:], guard.IsSuspect) {
+			t.Fatalf("after step %d, the records are %v", s.step, s.last.Records)
+		}
+	}
+	s.run(30, othersAreClear)
+	s.volunteers[0].gradient = times(-1)
+	s.run(8, othersAreClear)
+	s.allCount()
+	record := s.last.Records[0]
+	if offence, since := guard.Suspicion(record); !guard.IsSuspect(record) || offence != pb.Offence_OFFENCE_DIRECTION || since != 31 {
+		t.Errorf("its record is %v", record)
+	}
+}
+
 func TestAWrongSignIsFoundWithOneOwner(t *testing.T) {
 	for owner := range 2 {
 		s := newStage(t, 4, 4, 4, 4)

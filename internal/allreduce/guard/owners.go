@@ -73,6 +73,9 @@ func (s *Step) Review(peers []Peer, result Result) (verdict Verdict) {
 	if !isRepeated {
 		pending = suspects
 	}
+	if len(suspects) > 0 {
+		clear(s.apart) // or the suspect may be the last owner
+	}
 	if i := slices.IndexFunc(s.accused, func(a accusation) bool { return a.digest == result.Digest }); i >= 0 {
 		verdict.Cleared = new(s.accused[i].seat)
 		s.accused = slices.Delete(s.accused, i, i+1)

@@ -66,6 +66,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 		}
 	}
 	doubt(records, agreed, outcome.IsLaterInDoubt)
+	s.noteEvidence(records, agreed)
 	next.Suspensions = slices.DeleteFunc(slices.Clone(s.last.GetSuspensions()), outcome.Lifted)
 	for seat, record := range records {
 		s.settle(next, peers[seat], record)
@@ -179,5 +180,13 @@ func Explain(s *pb.Suspension) string {
 
 // IsSuspect reports whether there is more against a key than an honest one often has: one alarm, or a brief doubt.
 func IsSuspect(record *pb.Guard_Record) bool {
-	return record.Alarms > 1 || record.Doubted > memorySteps
+	return record.Alarms > 1 || record.Doubted > memorySteps || record.Evidence >= tellingEvidence
+}
+
+// Suspicion says what a suspect is suspected of, and the first step that it may have harmed.
+func Suspicion(record *pb.Guard_Record) (offence pb.Offence, sinceStep uint64) {
+	if record.Alarms <= 1 && record.Evidence >= tellingEvidence {
+		return pb.Offence_OFFENCE_DIRECTION, record.EvidenceStep
+	}
+	return record.Offence, record.SinceStep
 }

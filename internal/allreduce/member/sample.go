@@ -15,7 +15,8 @@ import (
 // its own chunks and tells nobody which, so a liar cannot be right in just those.
 
 const (
-	// One chunk in so many is measured, but about so many of each owner's at least.
+	// One chunk in so many is measured, but about so many of each owner's at least, and at most.
+	mostSample                         = 32
 	sampledOneIn                       = 32
 	leastOwnedSample, leastOtherSample = 16, 4
 )
@@ -33,7 +34,7 @@ type sample struct {
 
 // has draws from a number of chunks.
 func (s *sample) has(chunk, of, least int) bool {
-	return rand.NewPCG(s.secret, uint64(chunk)).Uint64()%uint64(max(1, of)) < uint64(max(least, of/sampledOneIn))
+	return rand.NewPCG(s.secret, uint64(chunk)).Uint64()%uint64(max(1, of)) < uint64(max(least, min(of/sampledOneIn, mostSample)))
 }
 
 func (s *step) buffer(which, chunk int) []float32 {

@@ -2,9 +2,9 @@ package sim
 
 import "testing"
 
-func TestFalseMeansDoNotCommitInStepsWithFewMembers(t *testing.T) {
+func TestSeedsWithALyingOwnerThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{47, 310, 348} {
+	for _, seed := range []uint64{47, 310, 348, 1150} {
 		if v := Run(seed, nil, Rogues).Violation; v != nil {
 			t.Errorf("seed %d: %v", seed, v)
 		}
