@@ -127,9 +127,10 @@ func (s *Step) suspects(peers []Peer, result Result) (all []accusation, isRefute
 	}
 	if spoilt := s.last.GetSpoiltSumsStep(); spoilt == 0 || s.number > spoilt+mutedSteps {
 		// Of more members, any could have every step aborted, and not be found.
-		isFew := len(slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() })) <= 2
+		members := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() })
+		isSure := len(members) <= 2 && !slices.ContainsFunc(members, func(p Peer) bool { return p.Measures.GetResiduals() == nil })
 		for _, seat := range worstOwners {
-			all, isRefuted = append(all, accusation{seat: seat, isGrave: isFew}), true
+			all, isRefuted = append(all, accusation{seat: seat, isGrave: isSure}), true
 		}
 	}
 	var once []accusation

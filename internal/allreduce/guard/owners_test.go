@@ -33,6 +33,27 @@ func TestALiarThatKeepsItsResidualsToItselfIsCaughtByOneWitness(t *testing.T) {
 	}
 }
 
+func TestASilentMemberBluntsTheSumsOnlyByItsPart(t *testing.T) {
+	for _, samples := range [][]float64{{4, 4, 4, 4, 4, 4, 4, 1}, {1, 1, 1, 1, 1, 1, 1, 16}} {
+		for _, signal := range []float64{0, 0.15, 5} {
+			s := newStage(t, samples...)
+			for _, v := range s.volunteers[2:] {
+				v.owns = false
+			}
+			s.signal, s.volunteers[7].measures = signal, (*pb.Measures).Reset
+			s.run(20, func() {
+				if s.attempts > 1 {
+					t.Fatalf("of %v, with a signal of %g, a true result is computed again", samples, signal)
+				}
+			})
+			s.volunteers[0].mean = times(0.3) // which no reach objects to
+			if s.round(); samples[7] == 1 && !s.isTrue {
+				t.Errorf("with a signal of %g, a false result commits", signal)
+			}
+		}
+	}
+}
+
 func TestFalseMeansThatNobodyCanComputeAgainAbortTheStep(t *testing.T) {
 	for _, isLate := range []bool{false, true} {
 		s := newStage(t, 4, 4, 4)

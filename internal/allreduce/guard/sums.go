@@ -10,7 +10,7 @@ import (
 
 // A result's digest draws some chunks. Every member sketches how far its own part is from the result there, and the conductor
 // averages the sketches. For a true mean they cancel but for the result's coding, whatever the gradients are like and however few
-// the members. But the sums need every member's word, and any one can spoil them, so they are never held against a key.
+// the members. Each member that has not spoken leaves room for its part. Any one can spoil the sums, so they are never held against a key.
 
 const (
 	drawnChunks, sketchValues = 16, 16
@@ -62,24 +62,30 @@ const (
 func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int) {
 	// One true chunk in 10^10 has over five times the error that is expected. A negated one has an error of three times its squares, or more.
 	const chance, telling = 4, 1.5
-	errors, counts := make([]float64, len(peers)), make([]float64, len(peers))
+	type tally struct{ errors, largest, chunks float64 }
+	tallies := make([]tally, len(peers))
 	proofs = make([]proof, len(peers))
 	drawn, worst := Draw(result.Digest, result.Chunks), 0.0
-	chunkErrors := relativeErrors(peers, len(drawn), result.Noise)
+	chunkErrors, isComplete := relativeErrors(peers, len(drawn), result.Noise)
 	for i, relative := range chunkErrors {
 		for _, seat := range result.ownersOf(drawn[i]) {
-			errors[seat], counts[seat] = errors[seat]+relative, counts[seat]+1
+			t := tallies[seat]
+			tallies[seat] = tally{t.errors + relative, max(t.largest, relative), t.chunks + 1}
 		}
 	}
 	for i, relative := range chunkErrors {
 		owners := result.ownersOf(drawn[i])
 		for _, seat := range owners {
-			switch most := 1 + chance/math.Sqrt(counts[seat]); {
-			case errors[seat] > most*counts[seat]:
+			t := tallies[seat]
+			if !isComplete { // one chunk may be all a silent member's, as an embedding's row is
+				t.errors -= t.largest
+			}
+			switch most := 1 + chance/math.Sqrt(t.chunks); {
+			case t.errors > most*t.chunks:
 				if proofs[seat] = refuted; relative > worst {
 					worst, worstOwners = relative, owners
 				}
-			case most*result.Noise < telling:
+			case isComplete && most*result.Noise < telling:
 				proofs[seat] = addsUp
 			}
 		}
@@ -87,19 +93,25 @@ func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int) {
 	return proofs, worstOwners
 }
 
-// relativeErrors has each drawn chunk's squared error, over what a true mean is expected to have. It is nil unless all members have spoken.
-func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64) {
+// relativeErrors has each drawn chunk's squared error, over what a true mean is expected to have. It is complete if all members have spoken.
+func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64, isComplete bool) {
 	const rounding = 1e-10
 	var members []Peer
-	total, groups := 0.0, 0
+	var total, heard, unheard float64
+	whole, _ := resultNorm(peers)
+	groups, isComplete := 0, true
 	for _, p := range peers {
 		if !p.contributes() {
 			continue
 		}
-		if len(p.Measures.GetResiduals()) != chunks*(1+sketchValues) {
-			return nil
+		if total += p.counted(); len(p.Measures.GetResiduals()) == chunks*(1+sketchValues) {
+			members, groups, heard = append(members, p), max(groups, p.Group+1), heard+p.counted()*p.Norm*p.Norm
+		} else {
+			isComplete, unheard = false, unheard+p.counted()*p.counted()*(p.Norm*p.Norm+whole*whole)
 		}
-		members, total, groups = append(members, p), total+p.counted(), max(groups, p.Group+1)
+	}
+	if !isComplete && heard == 0 {
+		return nil, false
 	}
 	parts, sums := make([]float64, groups), make([]float64, groups)
 	for _, p := range members {
@@ -125,7 +137,11 @@ func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64) 
 			off += mean * mean
 		}
 		norm := lowerMedian(norms)
-		errors = append(errors, off/(noise*(norm*norm+ofGroups)+rounding*(norm*norm+ofMembers)+leastNorm*leastNorm))
+		expected := noise*(norm*norm+ofGroups) + rounding*(norm*norm+ofMembers) + leastNorm*leastNorm
+		if !isComplete { // the chunk has as much of the silent members' squares as of the others'
+			expected += unheard / total / heard * (norm*norm + ofMembers)
+		}
+		errors = append(errors, off/expected)
 	}
-	return errors
+	return errors, isComplete
 }

@@ -165,20 +165,31 @@ func (r *rogue) hasBoasted(m *pb.Receipt_Member, in *pb.Receipt) bool {
 	return r != nil && r.vice == boasts && r.badSteps[in.Step] && r.machine.name == m.Name
 }
 
-// isFooled ends a story in which a false mean is committed. That is excused only if the honest members that had weight all lack the result.
+// isFooled ends a story in which a false mean is committed. That is a violation if a member could have told.
 func (j *judge) isFooled(r *pb.Receipt) bool {
 	w := j.w
 	if w.rogue == nil || w.rogue.vice != negates || !w.rogue.badSteps[r.Step] {
 		return false
 	}
-	honest := slices.DeleteFunc(slices.Clone(r.Members), func(m *pb.Receipt_Member) bool { return m.Name == w.rogue.machine.name || m.Weight == 0 })
-	if len(honest) == 0 || slices.ContainsFunc(honest, func(m *pb.Receipt_Member) bool { return !m.Unconfirmed }) {
+	if j.canExpose(r) {
 		j.violate(rogueKept, "step %d is committed with the false means of %s", r.Step, w.rogue.machine.name)
 	}
 	w.say("world", "no member could see the false means")
 	w.tally.Fooled++
 	j.satisfied = true
 	return true
+}
+
+// canExpose is true if all members with weight have the result, or if an honest one has whose part went to the liar.
+func (j *judge) canExpose(r *pb.Receipt) bool {
+	liar, all, some := j.w.rogue.machine.id, true, false
+	for _, m := range r.Members {
+		wentToLiar := slices.ContainsFunc(slices.Concat(r.Slices, r.FirstSlices), func(s *pb.Slice) bool { return s.Owner == liar && s.Group == m.Group })
+		if m.Weight > 0 {
+			all, some = all && !m.Unconfirmed, some || (!m.Unconfirmed && m.Id != liar && wentToLiar)
+		}
+	}
+	return all || some || !slices.ContainsFunc(r.Slices, func(s *pb.Slice) bool { return s.Owner == liar })
 }
 
 // checkGuard holds a stored receipt against the suspensions so far, and those against the rogue's deeds.

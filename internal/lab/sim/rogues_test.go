@@ -4,8 +4,8 @@ import "testing"
 
 func TestSeedsWithALyingOwnerThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{47, 310, 348, 1150} {
-		if v := Run(seed, nil, Rogues).Violation; v != nil {
+	for seed, story := range map[uint64]Story{47: Rogues, 310: Rogues, 348: Rogues, 1150: Rogues, 789: Rogues.WithTarget()} {
+		if v := Run(seed, nil, story).Violation; v != nil {
 			t.Errorf("seed %d: %v", seed, v)
 		}
 	}
