@@ -145,8 +145,9 @@ func (a *Archive) review(line []*Stage, budgetBytes uint64, disk Disk) uint64 {
 		for _, item := range s.Shelf.Results() {
 			a.spare[item] = !covers(ways, item.Step-1, item.Step)
 		}
+		newest := lastWhole(a.models([]*Stage{s}), math.MaxUint64, true) // the other stages' files of it may yet be mended
 		for _, item := range s.Shelf.States() {
-			a.spare[item] = item.Step > 0
+			a.spare[item] = item.Step > 0 && (item.Step != newest || !item.Named.GetSettled())
 		}
 		pins = append(pins, ways...)
 		// The organiser may want to go back to the last that it has computed, or audited, or that came before its objection.

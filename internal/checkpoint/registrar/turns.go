@@ -11,8 +11,10 @@ import (
 // Few disks are needed for a promise, and each wears out. So the duties that write go round.
 
 const (
-	// A duty passes on once it has cost a disk this much, if another's has had less. A new custodian fetches a tenth of that at the real job's size.
+	// A duty passes on once it has cost a disk this much, if another's has had less.
 	turnBytes = 64e9
+	// A new custodian fetches two states, and about as much again as one in results.
+	handoverStates = 3
 	// So much is forgiven each day. With the turn, that bounds a disk's day, if the stage has enough of them.
 	dailyBytes = 200e9
 )
@@ -80,12 +82,16 @@ func (s *stage) appointCustodians() {
 	rank(fit, func(p *Peer) []int {
 		return []int{unless(p.Archive), unless(!s.faults[p.id()].lapsed), unless(p.Holder.Address != ""), s.burden(p, serves(p)), unless(hasServed(p)), unless(serves(p))}
 	})
-	s.custodians = fit[:min(len(fit), max(Copies, len(those(fit, func(p *Peer) bool { return p.Archive }))))]
+	fit = fit[:min(len(fit), max(Copies, len(those(fit, func(p *Peer) bool { return p.Archive }))))]
+	for _, p := range those(fit, func(p *Peer) bool { return !serves(p) && !s.view.Incomplete }) {
+		s.wear[p.id()] += handoverStates * float64(s.stateBytes())
+	}
+	s.custodians = fit
 }
 
 // burden weighs a worn disk against a slow link.
 func (s *stage) burden(p *Peer, isInOffice bool) int {
-	return s.slowness(p) + 2*s.Turns(p.id(), isInOffice)
+	return s.slowness(p) + 4*s.Turns(p.id(), isInOffice)
 }
 
 // slowness is 0 for any link that moves the state well within an interval.

@@ -72,10 +72,10 @@ func (j *judge) loads(p *peer, was model, s *pb.Snapshot, f *file) model {
 
 // isBorrowed reports whether the archive has never come to a file's state from step 0 by itself.
 func (j *judge) isBorrowed(s *pb.Snapshot, data []byte) bool {
-	id := j.w.archive.id
-	return s.Step > 0 && !slices.ContainsFunc(j.computationsOf(id, s.Stage, s.Step), func(c computation) bool { return !c.isBorrowed && bytes.Equal(c.data, data) }) &&
+	isArchive := func(id uint64) bool { return j.w.byID[id] == j.w.archive } // under any of its keys
+	return s.Step > 0 && !slices.ContainsFunc(j.computations, func(c computation) bool { return isArchive(c.by) && !c.isBorrowed && bytes.Equal(c.data, data) }) &&
 		!slices.ContainsFunc(j.comparisons, func(c comparison) bool {
-			return c.by == id && bytes.Equal(c.digest, s.Digest) && c.own.agrees(c.theirs) && !c.own.isBorrowed
+			return isArchive(c.by) && bytes.Equal(c.digest, s.Digest) && c.own.agrees(c.theirs) && !c.own.isBorrowed
 		})
 }
 
