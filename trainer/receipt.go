@@ -10,6 +10,8 @@ type Receipt struct {
 	Values  uint64 `json:"values"`
 	// ResultBits is the result's bits a value in a run with a target, and 0 in any other.
 	ResultBits int `json:"result_bits,omitempty"`
+	// ResultRate is the exact figure in a run with a bound on its noise, where ResultBits is rounded up.
+	ResultRate float64 `json:"result_rate,omitempty"`
 	// Count is how many members the average has, and Weight their total.
 	Count  int     `json:"count"`
 	Weight float64 `json:"weight"`
@@ -74,6 +76,8 @@ func (m Member) Claim() float64 { return max(m.Weight, m.ClaimedWeight) }
 type Range struct {
 	FromTurn uint32 `json:"from_turn"`
 	Bits     int    `json:"bits"`
+	// Rate is to Bits as a receipt's ResultRate is to its ResultBits.
+	Rate float64 `json:"rate,omitempty"`
 }
 
 // A Slice is the values [From, To) that one owner reduced for one group.

@@ -98,17 +98,15 @@ func (c Coding) FirstChange(other Coding) float64 {
 
 // String is like "3 bits, 2 from 0.25".
 func (c Coding) String() string {
-	text := fmt.Sprintf("%d bits", c.At(0))
+	text := fmt.Sprintf("%g bits", c.At(0).Nominal())
 	for _, r := range c[min(1, len(c)):] {
-		text += fmt.Sprintf(", %d from %.2f", r.Bits, r.From())
+		text += fmt.Sprintf(", %g from %.2f", r.Bits.Nominal(), r.From())
 	}
 	return text
 }
 
 // MeanBits does not count the scales.
-func (c Coding) MeanBits() float64 {
-	return c.Sum(0, func(b quantize.Bits) float64 { return float64(b) })
-}
+func (c Coding) MeanBits() float64 { return c.Sum(0, quantize.Bits.Nominal) }
 
 // Noise is the expected squared error of a coded vector, over its squared norm.
 func (c Coding) Noise() float64 { return c.Sum(0, quantize.Bits.Noise) }
@@ -144,6 +142,9 @@ func (s *Schedule) MeanCoder(group int) quantize.Coding {
 		return ResultCoder(s)
 	}
 	rotation := quantize.NewRotation(s.Step, uint64(s.Stage), ofMean, uint64(group))
+	if s.Layout.Bits.IsRate() {
+		return quantize.Coding{Bits: quantize.MaxRate, Rotation: rotation}
+	}
 	return quantize.Coding{Bits: max(quantize.MaxBits, s.Layout.Bits), Rotation: rotation}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // A Precision is how finely a stage averages in its open step, in a run with a target.
@@ -13,7 +14,7 @@ type Precision struct {
 	// LeastBits and MostBits are the members', and are means over their vectors.
 	LeastBits  float32 `json:"least_bits"`
 	MostBits   float32 `json:"most_bits"`
-	ResultBits uint32  `json:"result_bits"`
+	ResultBits float64 `json:"result_bits"`
 	// Noise is what the codings add, as a share of the noise that independent gradients leave in their average.
 	// LongerNoise is the least that twice the target would leave.
 	Noise       float32 `json:"noise"`
@@ -25,7 +26,7 @@ func (r *Record) targetS() float64 { return inSeconds(r.settings.TargetMs) }
 
 // precision is nil without a target, and for a stage in which nobody sends.
 func (r *Record) precision(glance *pb.Glance_Precision, l links) *Precision {
-	p := &Precision{LeastBits: math.MaxFloat32, ResultBits: glance.GetResultBits(), Noise: glance.GetNoise(), LongerNoise: glance.GetLongerNoise()}
+	p := &Precision{LeastBits: math.MaxFloat32, ResultBits: quantize.Bits(glance.GetResultBits()).Nominal(), Noise: glance.GetNoise(), LongerNoise: glance.GetLongerNoise()}
 	for _, seat := range l.seats {
 		if seat.Contributes {
 			p.LeastBits, p.MostBits = min(p.LeastBits, seat.Bits), max(p.MostBits, seat.Bits)
@@ -36,10 +37,10 @@ func (r *Record) precision(glance *pb.Glance_Precision, l links) *Precision {
 	}
 	if r.settings.Noise > 0 {
 		p.LongerNoise = p.Noise
-		p.Text = fmt.Sprintf("For the shortest rounds, peers send %s to %s bits a value, and the result has %d. The noise is %s%%, and may be %s%%.",
+		p.Text = fmt.Sprintf("For the shortest rounds, peers send %s to %s bits a value, and the result has %.3g. The noise is %s%%, and may be %s%%.",
 			Figure(p.LeastBits), Figure(p.MostBits), p.ResultBits, Figure(100*p.Noise), Figure(100*r.settings.Noise))
 	} else if p.Text = fmt.Sprintf("Within the target of %s, nothing is lost.", Duration(r.targetS())); p.Noise > 0 {
-		p.Text = fmt.Sprintf("For the target of %s, peers send %s to %s bits a value, and the result has %d. That adds %s%% to the gradients' noise; a target of %s could make it %s%%.",
+		p.Text = fmt.Sprintf("For the target of %s, peers send %s to %s bits a value, and the result has %.3g. That adds %s%% to the gradients' noise; a target of %s could make it %s%%.",
 			Duration(r.targetS()), Figure(p.LeastBits), Figure(p.MostBits), p.ResultBits, Figure(100*p.Noise), Duration(2*r.targetS()), Figure(100*p.LongerNoise))
 	}
 	return p

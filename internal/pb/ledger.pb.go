@@ -309,7 +309,7 @@ func (x *Settings) GetNoise() float64 {
 }
 
 // A Range is the chunks whose turns are from its own to the next range's, and the bits a value in which a member
-// sends them: 1 to 8, or 32 for no loss. A turn is in 2^32ths of the round.
+// sends them: 1 to 8, 32 for no loss, or 64 plus the sixteenths of a rate. A turn is in 2^32ths of the round.
 type Range struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromTurn      uint32                 `protobuf:"varint,1,opt,name=from_turn,json=fromTurn,proto3" json:"from_turn,omitempty"`

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/trainer"
@@ -33,7 +34,7 @@ func (p *Peer) status() *trainer.Status {
 	status.Paused, status.Stopped = s.RunState == pb.Controls_STATE_PAUSED, s.RunState == pb.Controls_STATE_STOPPED
 	status.Alignment = s.Layout.Alignment()
 	mine, _ := s.Seat(p.credentials.ID)
-	status.Bits, status.ResultBits = s.Codings[mine].MeanBits(), int(s.ResultBits)
+	status.Bits, status.ResultBits = s.Codings[mine].MeanBits(), view.WholeBits(s.ResultBits)
 	if p.member.IsPast(s.Step) {
 		status.Step++
 	} else {

@@ -4,6 +4,7 @@ package vector
 
 import (
 	"runtime"
+	"sort"
 
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
@@ -28,7 +29,9 @@ func LayoutOfBytes(sizeBytes int64, chunkValues int, bits quantize.Bits) Layout 
 	layout := Layout{Values: int((sizeBytes + ValueBytes - 1) / ValueBytes), ChunkValues: chunkValues}
 	if bits != 0 {
 		layout = layout.Quantized(bits)
-		layout.Values = int(sizeBytes * quantize.BlockValues / bits.Bytes(quantize.BlockValues))
+		chunkBytes := bits.Bytes(layout.ChunkValues)
+		last := sort.Search(layout.ChunkValues, func(values int) bool { return bits.Bytes(values+1) > sizeBytes%chunkBytes })
+		layout.Values = int(sizeBytes/chunkBytes)*layout.ChunkValues + last
 	}
 	return layout
 }
@@ -51,7 +54,7 @@ func (l Layout) IsPlain() bool { return l.Bits == 0 || l.Bits == quantize.Lossle
 
 func (l Layout) bytes(values int) int64 {
 	if l.Bits != 0 {
-		return l.Bits.Bytes(values)
+		return int64(values/l.ChunkValues)*l.Bits.Bytes(l.ChunkValues) + l.Bits.Bytes(values%l.ChunkValues)
 	}
 	return int64(values) * ValueBytes
 }

@@ -87,7 +87,8 @@ func (r *Round) withoutCopies() (drops []Drop) {
 	if r.retrying || r.count(able) >= r.copies() {
 		return nil
 	}
-	if r.resultBits > allreduce.LeastResultBits && r.count(func(p *peer) bool { return p.presence != Gone }) >= r.copies() {
+	mayCoarsen := r.resultBits > allreduce.LeastResultBits && !r.resultBits.IsRate() // a rate is what the bound on the noise demands
+	if mayCoarsen && r.count(func(p *peer) bool { return p.presence != Gone }) >= r.copies() {
 		r.resultBits = allreduce.LeastResultBits // a drop would cost a new result too, and they may be able to keep this one
 		r.retry()
 		return nil

@@ -23,6 +23,9 @@ func (c Choice) Exceeds(bound float64, pulls []float64, sends func(int) bool) bo
 // unless the bound demands it, or a link has fallen so far that the round would end much sooner.
 func (s Situation) ReviseWithin(bound float64, p Progress) Choice {
 	problem := s.problem(bound)
+	if p.Elapsed > 0 { // every weight is known
+		problem.Noise *= 0.99 * toleratedNoise / plannedNoise
+	}
 	held := 1.0
 	for i := range s.Peers {
 		if s.isDownloading(i) {

@@ -92,7 +92,7 @@ func least(low, high float64, passes func(float64) bool) float64 {
 }
 
 // ladder has the precisions to choose from, the coarsest first.
-var ladder = quantize.Precisions[:quantize.MaxBits]
+var ladder = quantize.Rates
 
 // A transfer is a member's parts, or the result.
 type transfer struct {

@@ -73,7 +73,7 @@ func (s *stage) noteResultBits(was quantize.Bits) {
 		seat.drafted = 0
 	}
 	if s.changed = true; s.started() {
-		s.log.Info("recoded the result", "stage", s.index, "step", s.step, "from_bits", was, "to_bits", s.round.ResultBits())
+		s.log.Info("recoded the result", "stage", s.index, "step", s.step, "from_bits", was.Nominal(), "to_bits", s.round.ResultBits().Nominal())
 	}
 }
 

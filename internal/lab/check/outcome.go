@@ -61,7 +61,8 @@ func among[T any](all, shown []T, isOwn func(T) bool) (kept []T) {
 func sameReceipt(a, b *trainer.Receipt) bool {
 	return a == b || a.Plan == b.Plan && a.Attempt == b.Attempt && a.Epoch == b.Epoch && a.Values == b.Values && a.Count == b.Count && a.Weight == b.Weight &&
 		a.Digest == b.Digest && a.Aborted == b.Aborted && a.ElapsedS == b.ElapsedS &&
-		a.ResultBits == b.ResultBits && reflect.DeepEqual(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) && slices.Equal(a.Suspended, b.Suspended) &&
+		a.ResultBits == b.ResultBits && a.ResultRate == b.ResultRate &&
+		reflect.DeepEqual(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) && slices.Equal(a.Suspended, b.Suspended) &&
 		slices.Equal(a.Slices, b.Slices) && slices.Equal(a.FirstSlices, b.FirstSlices)
 }
 

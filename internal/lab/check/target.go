@@ -23,23 +23,30 @@ import (
 type Precision struct {
 	// Bits is by member: the mean for each value that it sent, without the scales.
 	Bits       map[string]Figure `json:"bits"`
-	ResultBits int               `json:"result_bits"`
+	ResultBits float64           `json:"result_bits"`
 	// Error is the squared distance of the committed average from the exact one, over the exact one's squared norm.
 	Error float64 `json:"error"`
 	// RunError is the mean of that figure for each run of values by itself, weighted by the run's length.
 	RunError float64 `json:"run_error"`
 }
 
+func precisionOf(bits int, rate float64) int {
+	if rate > 0 {
+		return reference.RateBase + int(16*rate)
+	}
+	return bits
+}
+
 func codingsOf(receipt *trainer.Receipt, values uint64) *reference.Receipt {
 	codings := &reference.Receipt{
-		Step: receipt.Step, Stage: uint64(receipt.Stage), ResultBits: receipt.ResultBits,
+		Step: receipt.Step, Stage: uint64(receipt.Stage), ResultBits: precisionOf(receipt.ResultBits, receipt.ResultRate),
 		Values: int(values), ChunkValues: reference.ChunkValues,
 	}
 	for _, m := range receipt.Members {
 		id, _ := strconv.ParseUint(m.ID, 16, 64) // a trainer has this ID, or the member is false
 		member := reference.Member{ID: id, Group: m.Group, Weight: m.Weight}
 		for _, r := range m.Coding {
-			member.Coding = append(member.Coding, reference.Range(r))
+			member.Coding = append(member.Coding, reference.Range{FromTurn: r.FromTurn, Bits: precisionOf(r.Bits, r.Rate)})
 		}
 		codings.Members = append(codings.Members, member)
 	}
@@ -49,7 +56,6 @@ func codingsOf(receipt *trainer.Receipt, values uint64) *reference.Receipt {
 // codedAverage is average for a run with a target. The inputs are those of the receipt's members, in order.
 func (r *round) codedAverage(inputs []input) (digest, hash string, _ error) {
 	codings := codingsOf(r.receipt, r.Work.Values())
-	codings.BoundsNoise = r.Work.TargetS == 0
 	if err := codings.Validate(); err != nil {
 		return "", "", err
 	}
@@ -84,7 +90,7 @@ func (r *round) codedAverage(inputs []input) (digest, hash string, _ error) {
 		whole.chunkHashes, hashes = append(whole.chunkHashes, block.chunkHashes...), append(hashes, block.hash)
 		whole.squares, whole.error = whole.squares+block.squares, whole.error+block.error
 	}
-	r.precision = &Precision{Bits: map[string]Figure{}, ResultBits: codings.ResultBits, Error: whole.error / whole.squares, RunError: runs.mean()}
+	r.precision = &Precision{Bits: map[string]Figure{}, ResultBits: reference.Nominal(codings.ResultBits), Error: whole.error / whole.squares, RunError: runs.mean()}
 	for i, m := range codings.Members {
 		if m.Weight > 0 {
 			r.precision.Bits[r.receipt.Members[i].Name] = Figure(codings.MeanBits(m))
@@ -131,7 +137,7 @@ func (r *round) resultMB() float64 {
 	case !r.Work.IsLossy():
 		return r.Work.VectorMB
 	case r.committed():
-		return r.Work.VectorMB * float64(r.receipt.ResultBits) / reference.Lossless
+		return r.Work.VectorMB * cmp.Or(r.receipt.ResultRate, float64(r.receipt.ResultBits)) / reference.Lossless
 	}
 	return r.Work.VectorMB * leastResultBits / reference.Lossless
 }
@@ -144,5 +150,5 @@ func (p *Precision) summary() string {
 	for _, b := range p.Bits {
 		bits = append(bits, b)
 	}
-	return fmt.Sprintf("  sent %s to %s bits, result %d, error %.4f (%.4f by runs)", slices.Min(bits), slices.Max(bits), p.ResultBits, p.Error, p.RunError)
+	return fmt.Sprintf("  sent %s to %s bits, result %.3g, error %.4f (%.4f by runs)", slices.Min(bits), slices.Max(bits), p.ResultBits, p.Error, p.RunError)
 }

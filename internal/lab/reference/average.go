@@ -19,7 +19,6 @@ type Receipt struct {
 	Values, ChunkValues int
 	ResultBits          int
 	Members             []Member
-	BoundsNoise         bool
 }
 
 // A Member is one contribution.
@@ -36,11 +35,14 @@ type Range struct {
 	Bits     int
 }
 
-// Validate demands at least 1 bit for every value of every member, and 4 for the result.
+// Validate demands at least 1 bit for every value of every member, and 4 for the result, unless all are rates.
 func (r *Receipt) Validate() error {
 	const mostRanges = 8
 	within := func(bits, least int) bool { return least <= bits && bits <= 8 || bits == Lossless }
-	if !within(r.ResultBits, 4) && !(r.BoundsNoise && within(r.ResultBits, 1)) {
+	if r.ResultBits > RateBase {
+		within = func(bits, _ int) bool { return leastRate <= bits && bits <= mostRate }
+	}
+	if !within(r.ResultBits, 4) {
 		return fmt.Errorf("its result has %d bits", r.ResultBits)
 	}
 	for _, m := range r.Members {
@@ -70,13 +72,21 @@ func (r *Receipt) bitsAt(m Member, first int) (bits int) {
 	return bits
 }
 
+// linkBits is the precision in which groups exchange their means.
+func (r *Receipt) linkBits() int {
+	if r.ResultBits > RateBase {
+		return mostRate
+	}
+	return max(8, r.ResultBits)
+}
+
 // MeanBits is what a member sent for each value, without the scales.
 func (r *Receipt) MeanBits(m Member) float64 {
-	total := 0
+	total := 0.0
 	for first := 0; first < r.Values; first += r.ChunkValues {
-		total += r.bitsAt(m, first) * min(r.ChunkValues, r.Values-first)
+		total += Nominal(r.bitsAt(m, first)) * float64(min(r.ChunkValues, r.Values-first))
 	}
-	return float64(total) / float64(r.Values)
+	return total / float64(r.Values)
 }
 
 // A Piece is some whole chunks of a result.
@@ -116,7 +126,9 @@ func (r *Receipt) Result(first, length int, inputOf func(member int) []byte) (pi
 			stage = own
 		} else if own.total > 0 {
 			own.store(values)
-			Coding{max(8, r.ResultBits), Rotation(r.Step, r.Stage, 1, uint64(group))}.Apply(values, first, nil)
+			for at := 0; at < length; at += r.ChunkValues {
+				Coding{r.linkBits(), Rotation(r.Step, r.Stage, 1, uint64(group))}.Apply(values[at:min(length, at+r.ChunkValues)], first+at, nil)
+			}
 			stage.add(values, own.total)
 		}
 	}

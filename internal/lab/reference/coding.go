@@ -38,12 +38,16 @@ func Rotation(names ...uint64) (r uint64) {
 }
 
 // Apply replaces values by what is left of them after coding and decoding. They are those of a vector from first on,
-// which begins a block. Unless coded is nil, the bytes that travel are appended to it.
+// which begins a block, and at a rate are one chunk. Unless coded is nil, the bytes that travel are appended to it.
 func (c Coding) Apply(values []float32, first int, coded *[]byte) {
 	if c.Bits == Lossless {
 		if coded != nil {
 			*coded = appendFloats(*coded, values)
 		}
+		return
+	}
+	if c.Bits > RateBase {
+		c.applyRate(values, first, coded)
 		return
 	}
 	var b block

@@ -45,16 +45,38 @@ func TestTheProductAgreesOnValuesOfEverySize(t *testing.T) {
 				values[i] = float32(math.Ldexp(random.NormFloat64(), exponent-random.IntN(spread)))
 			}
 		}
-		coding := reference.Coding{Bits: 1 + random.IntN(8), Rotation: random.Uint64()}
-		product := quantize.Coding{Bits: quantize.Bits(coding.Bits), Rotation: quantize.Rotation(coding.Rotation)}
-		first := reference.BlockValues * random.IntN(1<<24)
+		compare(t, random, 1+random.IntN(8), values)
+	}
+}
 
-		want, wantCoded := slices.Clone(values), []byte(nil)
-		coding.Apply(want, first, &wantCoded)
-		coded, got := product.Encode(nil, values, first), make([]float32, len(values))
-		if product.Decode(got, coded, first); !bytes.Equal(coded, wantCoded) || !bytes.Equal(bytesOf(got), bytesOf(want)) {
-			t.Fatalf("%+v from %d on: the product codes or decodes these otherwise: %v", coding, first, values)
+func TestTheProductAgreesAtEveryRate(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for trial := range 2000 {
+		var values []float32
+		length, exponent, spread := 1+random.IntN(1<<(trial%15)), random.IntN(250)-152, 1+random.IntN(40)
+		for len(values) < length {
+			scale, density := exponent-random.IntN(spread), math.Pow(2*random.Float64(), 4)
+			for range 1 + random.IntN(1<<(trial%11)) {
+				if values = append(values, 0); random.Float64() < density {
+					values[len(values)-1] = float32(math.Ldexp(random.NormFloat64()/random.Float64(), scale))
+				}
+			}
 		}
+		compare(t, random, int(quantize.Rates[trial%len(quantize.Rates)]), values[:length])
+	}
+}
+
+func compare(t *testing.T, random *rand.Rand, bits int, values []float32) {
+	t.Helper()
+	coding := reference.Coding{Bits: bits, Rotation: random.Uint64()}
+	product := quantize.Coding{Bits: quantize.Bits(coding.Bits), Rotation: quantize.Rotation(coding.Rotation)}
+	first := reference.BlockValues * random.IntN(1<<24)
+
+	want, wantCoded := slices.Clone(values), []byte(nil)
+	coding.Apply(want, first, &wantCoded)
+	coded, got := product.Encode(nil, values, first), make([]float32, len(values))
+	if product.Decode(got, coded, first); !bytes.Equal(coded, wantCoded) || !bytes.Equal(bytesOf(got), bytesOf(want)) {
+		t.Fatalf("%+v from %d on: the product codes or decodes these otherwise: %v", coding, first, values)
 	}
 }
 
@@ -63,8 +85,12 @@ func BenchmarkApply(b *testing.B) {
 	for i := range values {
 		values[i] = float32(random.NormFloat64())
 	}
-	b.SetBytes(int64(4 * len(values)))
-	for b.Loop() {
-		reference.Coding{Bits: 4}.Apply(slices.Clone(values), 0, nil)
+	for name, bits := range map[string]int{"whole": 4, "rate": reference.RateBase + 48} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(4 * len(values)))
+			for b.Loop() {
+				reference.Coding{Bits: bits}.Apply(slices.Clone(values), 0, nil)
+			}
+		})
 	}
 }

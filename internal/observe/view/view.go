@@ -20,7 +20,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 	totals := r.Totals()
 	receipt := &trainer.Receipt{
 		Stage: int(r.Stage), Step: r.Step, Plan: r.Plan, Attempt: int(r.Attempt), Epoch: r.Epoch, Values: r.Values,
-		ResultBits: int(r.ResultBits), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
+		ResultBits: WholeBits(r.ResultBits), ResultRate: rateOf(r.ResultBits), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000, ForecastS: float64(r.ForecastMs) / 1000,
 		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1),
 		Count: int(totals.Members), Weight: totals.Weight, Loss: totals.Loss, Excerpt: r.Whole != nil,
@@ -61,7 +61,7 @@ func Reason(reason pb.Drop_Reason) string {
 
 func rangesOf(stored []*pb.Range) (ranges []trainer.Range) {
 	for _, r := range stored {
-		ranges = append(ranges, trainer.Range{FromTurn: r.GetFromTurn(), Bits: int(r.GetBits())})
+		ranges = append(ranges, trainer.Range{FromTurn: r.GetFromTurn(), Bits: WholeBits(r.GetBits()), Rate: rateOf(r.GetBits())})
 	}
 	return ranges
 }

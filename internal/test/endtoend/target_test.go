@@ -24,7 +24,7 @@ func TestAQuantizedResultFollowsFromItsReceiptAndOutlivesARestart(t *testing.T) 
 	for _, m := range receipt.Members {
 		member := reference.Member{ID: testkit.Must(strconv.ParseUint(m.ID, 16, 64)), Group: m.Group, Weight: m.Weight}
 		for _, r := range m.Coding {
-			member.Coding = append(member.Coding, reference.Range(r))
+			member.Coding = append(member.Coding, reference.Range{FromTurn: r.FromTurn, Bits: r.Bits})
 		}
 		codings.Members, inputs, groups[m.Group] = append(codings.Members, member), append(inputs, encode(groups[m.Group][0].gradient)), groups[m.Group][1:]
 	}

@@ -23,13 +23,19 @@ func (b Bits) CorrectionShare(distance float64) float64 {
 		return 1
 	}
 	// This is the entropy of a normal change that is rounded to steps whose noise is the precision's.
-	const waste = 1.2 // for coding each plane by itself
+	waste := 1.2 // for coding each plane by itself
+	if b.IsRate() {
+		waste = 0.95 // and less, as the rounding is the same both times
+	}
 	entropy := math.Log2(1 + math.Sqrt(2*math.Pi*math.E*distance/(12*b.Noise())))
-	return min(1, (waste*entropy+b.PerValue()-float64(b))/b.PerValue())
+	return min(1, (waste*entropy+b.PerValue()-b.Nominal())/b.PerValue())
 }
 
-// AppendCorrection appends what turns some coded blocks into as many others. The precision must be a lossy one.
+// AppendCorrection appends what turns one coded chunk into another. The precision must be a lossy one.
 func (b Bits) AppendCorrection(buffer, from, to []byte) []byte {
+	if b.IsRate() {
+		return b.appendSheetCorrection(buffer, from, to)
+	}
 	differing := make([]byte, len(from))
 	subtle.XORBytes(differing, from, to)
 	for plane := int(b) - 1; plane > 1; plane-- {
@@ -56,6 +62,9 @@ func (b Bits) AppendCorrection(buffer, from, to []byte) []byte {
 
 // Correct changes coded blocks in place. It reports false, and leaves them alone, if the correction does not suit them.
 func (b Bits) Correct(coded, correction []byte) bool {
+	if b.IsRate() {
+		return b.correctSheet(coded, correction)
+	}
 	differing, r := make([]byte, len(coded)), bitReader{bytes: correction}
 	for field := range 1 + int(b) {
 		start, size := fieldOf(field)

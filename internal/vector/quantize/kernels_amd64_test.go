@@ -48,3 +48,18 @@ func TestVectorInstructionsGiveTheSameBits(t *testing.T) {
 }
 
 func BenchmarkPortable(b *testing.B) { portably(func() { BenchmarkCoding(b) }) }
+
+func TestVectorInstructionsGiveTheSameSheets(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for trial := range 1000 {
+		coding := Coding{Rates[trial%len(Rates)], Rotation(random.Uint64())}
+		values := append(heavyTailed(random, random.IntN(3000)), codable(random, 1+random.IntN(500))...)
+		hostile := damaged(random, coding, values)
+		fast := outcome(coding, values, hostile)
+		portably(func() {
+			if !bytes.Equal(fast, outcome(coding, values, hostile)) {
+				t.Fatalf("trial %d, at %v bits, differs", trial, coding.Bits.Nominal())
+			}
+		})
+	}
+}

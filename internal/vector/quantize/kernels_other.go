@@ -15,4 +15,11 @@ var (
 	packAVX2        func(planes *byte, bits int, v *integers, toCell float32, nearest *[cells]choice) int64
 	unpackAVX2      func(v *integers, planes *byte, bits int, levels *levelTable)
 	addWeightedAVX2 func(sums *float64, values *float32, count int, weight float64)
+
+	sumGroupsAVX2    func(sums, values *float32, groups int)
+	roundSmallAVX2   func(tokens *byte, values *float32, count int, inverse float32, seed uint32, large byte)
+	restoreSmallAVX2 func(tokens *byte, values *float32, count int, step float32, seed uint32)
+	addSquaresAVX2   func(sums *[16]float64, values *float32, count int)
+	encodeTokensBMI2 func(states *[lanes]uint64, words *[mostWords]uint32, tokens *byte, count int, table *[tokenKinds]encoding) int
+	decodeTokensBMI2 func(states *[lanes]uint64, words *[mostWords]uint32, tokens *byte, count int, table *[slots]decoding)
 )

@@ -1,8 +1,8 @@
-// Package quantize codes vectors in 1 to 8 bits a value, without bias and without state. It follows EDEN (Vargaftik
-// et al. 2022): a random rotation makes any block of values look normal, each is replaced by the nearest of a few
-// levels, and a scale for the block takes out the bias. docs/coding.md fixes every byte.
+// Package quantize codes vectors in a few bits a value, without bias and without state. docs/coding.md fixes every byte.
 //
-// Blocks are independent, so any run of them can be coded at any precision, at any time, with the same outcome.
+// Whole bits follow EDEN (Vargaftik et al. 2022): a random rotation makes any block of values look normal, each is replaced
+// by the nearest of a few levels, and a scale for the block takes out the bias. Blocks are independent, so any run of them
+// can be coded at any time, with the same outcome. For rates, see rate.go: there that holds for whole chunks.
 package quantize
 
 import (
@@ -17,42 +17,66 @@ const BlockValues = 128
 // MaxValue bounds the magnitudes that a member may hand in, so that no mean of means of them overflows.
 const MaxValue = 0x1p90
 
-// Bits is a precision: the bits spent on each value, not counting the scales.
+// Bits is a precision: the whole bits spent on each value, not counting the scales, or else a Rate.
 type Bits uint8
 
-// The precisions are MinBits to MaxBits, and Lossless.
+// The whole ones are MinBits to MaxBits, and Lossless.
 const (
 	MinBits  = 1
 	MaxBits  = 8
 	Lossless = 32 // plain float32 values
 )
 
-// Precisions lists them all, the coarsest first.
+// Precisions lists those, the coarsest first.
 var Precisions = []Bits{1, 2, 3, 4, 5, 6, 7, 8, Lossless}
 
 // Valid reports whether b is a precision. Every other function of this package needs a valid one.
-func (b Bits) Valid() bool { return b >= MinBits && b <= MaxBits || b == Lossless }
+func (b Bits) Valid() bool { return b >= MinBits && b <= MaxBits || b == Lossless || b.IsRate() }
 
 // Bytes is the size of so many values. A lossy coding pads the last block.
 func (b Bits) Bytes(values int) int64 {
 	if b == Lossless {
 		return 4 * int64(values)
 	}
-	return int64((values+BlockValues-1)/BlockValues) * int64(b.blockBytes())
+	size := int64((values+BlockValues-1)/BlockValues) * int64(b.blockBytes())
+	if b.IsRate() {
+		size += int64((values+sheetValues-1)/sheetValues) * sheetBytes
+	}
+	return size
 }
 
 // PerValue is the bits that travel for each value, scales included.
-func (b Bits) PerValue() float64 { return float64(8*b.Bytes(BlockValues)) / BlockValues }
+func (b Bits) PerValue() float64 { return float64(8*b.Bytes(sheetValues)) / sheetValues }
 
 // Noise is the expected squared error of a coded vector over its squared norm. It hardly depends on the values.
 func (b Bits) Noise() float64 {
 	if b == Lossless {
 		return 0
 	}
+	if b.IsRate() {
+		return rateNoises[b]
+	}
 	return [...]float64{1: 0.567, 0.131, 0.0348, 0.00927, 0.00243, 0.000627, 0.000164, 0.0000462}[b]
 }
 
-func (b Bits) blockBytes() int { return scaleBytes + int(b)*planeBytes }
+func (b Bits) blockBytes() int {
+	if b.IsRate() {
+		return int(b - rateBase)
+	}
+	return scaleBytes + int(b)*planeBytes
+}
+
+// eachSheet yields the bytes of each, with room to work on it, and the index of its first value.
+func (b Bits) eachSheet(coded []byte, do func(s *sheet, coded []byte, at int)) {
+	s, at := newSheet(b), 0
+	defer sheets.Put(s)
+	for some := range slices.Chunk(coded, int(b.Bytes(sheetValues))) {
+		do(s, some, at)
+		at += sheetValues
+	}
+}
+
+func sheetAt[T any](values []T, at int) []T { return values[at:min(len(values), at+sheetValues)] }
 
 // A Coding says how a run of values is coded. In its methods, first is the index in the whole vector of the run's
 // first value, and must be a multiple of BlockValues.
@@ -71,6 +95,12 @@ func (c Coding) Encode(b []byte, values []float32, first int) []byte {
 	coded := b[start:]
 	if c.Bits == Lossless {
 		putFloats(coded, values)
+		return b
+	}
+	if c.Bits.IsRate() {
+		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) {
+			s.encode(coded, sheetAt(values, at), c.Bits, c.Rotation.key(first+at))
+		})
 		return b
 	}
 	var flips flips
@@ -95,6 +125,10 @@ func (c Coding) Decode(values []float32, coded []byte, first int) bool {
 		getFloats(values, coded)
 		return true
 	}
+	if c.Bits.IsRate() {
+		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) { s.decode(sheetAt(values, at), coded) })
+		return true
+	}
 	var flips flips
 	for at := 0; at < len(values); at, coded = at+BlockValues, coded[c.Bits.blockBytes():] {
 		c.Rotation.draw(&flips, first+at)
@@ -114,6 +148,14 @@ func (c Coding) AddTo(sums []float64, coded []byte, first int, weight float64) b
 	if !c.Bits.holds(coded, len(sums)) {
 		return false
 	}
+	if c.Bits.IsRate() {
+		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) {
+			some := sheetAt(sums, at)
+			s.decode(s.values[:len(some)], coded)
+			addWeighted(some, s.values[:len(some)], weight)
+		})
+		return true
+	}
 	var buffer [8 * BlockValues]float32
 	for some := range slices.Chunk(sums, len(buffer)) {
 		values, size := buffer[:len(some)], c.Bits.Bytes(len(some))
@@ -127,6 +169,13 @@ func (c Coding) AddTo(sums []float64, coded []byte, first int, weight float64) b
 // Squares sums the squares of the values that coded stands for, padding included, without undoing the rotation.
 // Expect 1 + Noise times the sum before the coding. It is finite only if every value is, with room to average them.
 func (b Bits) Squares(coded []byte) (sum float64) {
+	if b.IsRate() {
+		b.eachSheet(coded, func(s *sheet, coded []byte, _ int) {
+			s.decode(s.values[:], coded)
+			sum += SumSquares(s.values[:])
+		})
+		return sum
+	}
 	if !b.Valid() || b != Lossless && len(coded)%b.blockBytes() != 0 {
 		return math.NaN()
 	}
@@ -153,6 +202,11 @@ func (c Coding) IsFinite(coded []byte) bool {
 			carried |= binary.LittleEndian.Uint32(coded)&exponent + 1<<23
 		}
 		return carried>>31 == 0
+	}
+	if c.Bits.IsRate() {
+		sound := true
+		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, _ int) { sound = sound && s.read(coded) })
+		return sound
 	}
 	for at := 0; at+scaleBytes <= len(coded); at += c.Bits.blockBytes() {
 		if !(scaleOf(coded[at:]) <= maxScale) {

@@ -145,7 +145,7 @@ func TestWhatIsNotFiniteStaysSo(t *testing.T) {
 	for _, bad := range []float64{math.NaN(), math.Inf(1), math.Inf(-1)} {
 		values := make([]float32, 300)
 		values[299] = float32(bad)
-		for _, bits := range Precisions {
+		for _, bits := range slices.Concat(Precisions, Rates) {
 			coding := Coding{bits, 1}
 			if isFinite(bits.Squares(coding.Encode(nil, values, 0))) || isFinite(float64(roundTrip(coding, values)[299])) {
 				t.Errorf("%d bits hide a value of %v", bits, bad)
@@ -157,7 +157,7 @@ func TestWhatIsNotFiniteStaysSo(t *testing.T) {
 func isFinite(x float64) bool { return x-x == 0 }
 
 func TestTheLargestValuesSurviveEveryMean(t *testing.T) {
-	for _, bits := range lossy {
+	for _, bits := range slices.Concat(lossy, Rates) {
 		values := slices.Repeat([]float32{math.Nextafter32(MaxValue, 0)}, 64*BlockValues)
 		for rotation := range Rotation(3) { // a member's, its group's and its stage's
 			coding := Coding{bits, rotation}
@@ -200,12 +200,13 @@ func TestAMeanIsThatOfTheDecodedValues(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(uint8(1), bytes.Repeat([]byte{0xff}, 18), uint16(128))
 	f.Add(uint8(8), append([]byte{0x80, 0x76}, bytes.Repeat([]byte{0xff}, 128)...), uint16(100))
+	f.Add(uint8(Rate(3)), Coding{Rate(3), 1}.Encode(nil, []float32{1, 2, 300}, 0), uint16(3))
 	f.Add(uint8(0), []byte{1, 2}, uint16(1))
 	f.Add(uint8(Lossless), []byte{1, 2, 3, 4, 5}, uint16(1))
 	f.Fuzz(func(t *testing.T, bits uint8, coded []byte, count uint16) {
 		coding, values := Coding{Bits(bits), 1}, make([]float32, count)
 		sound := isFinite(coding.Bits.Squares(coded))
-		if !coding.Decode(values, coded, 0) || !sound || bits == Lossless {
+		if !coding.Decode(values, coded, 0) || !sound || bits == Lossless || (coding.Bits.IsRate() && isFinite(SumSquares(values))) {
 			return
 		}
 		if i := slices.IndexFunc(values, func(x float32) bool { return !(math.Abs(float64(x)) < tooLarge) }); i >= 0 {
@@ -218,11 +219,11 @@ func FuzzDecode(f *testing.F) {
 func BenchmarkCoding(b *testing.B) {
 	values := heavyTailed(rand.New(rand.NewPCG(6, 6)), 16384)
 	decoded, sums := make([]float32, len(values)), make([]float64, len(values))
-	for _, bits := range []Bits{1, 2, 4, 8, Lossless} {
+	for _, bits := range []Bits{1, 2, 4, 8, Lossless, Rate(1.5), Rate(3.25)} {
 		coding := Coding{bits, 1}
 		coded := coding.Encode(nil, values, 0)
 		run := func(name string, do func()) {
-			b.Run(fmt.Sprintf("%s/%d", name, bits), func(b *testing.B) {
+			b.Run(fmt.Sprintf("%s/%v", name, bits.Nominal()), func(b *testing.B) {
 				b.SetBytes(4 * int64(len(values)))
 				for b.Loop() {
 					do()

@@ -1,0 +1,144 @@
+package quantize
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+func normal(random *rand.Rand, count int, scale float64) []float32 {
+	values := make([]float32, count)
+	for i := range values {
+		values[i] = float32(scale * random.NormFloat64())
+	}
+	return values
+}
+
+// codable is awkward, but within what a member may hand in.
+func codable(random *rand.Rand, count int) []float32 {
+	values := awkward(random, count)
+	for i, value := range values {
+		if !(abs(value) < MaxValue) {
+			values[i] = 0
+		}
+	}
+	return values
+}
+
+func TestEveryRateHasTheNoiseThatItPromises(t *testing.T) {
+	values := normal(rand.New(rand.NewPCG(1, 1)), 6*sheetValues, 3)
+	for _, rate := range Rates {
+		coding := Coding{rate, 5}
+		decoded := roundTrip(coding, values)
+		if got := relativeError(decoded, values); math.Abs(got/rate.Noise()-1) > 0.05 || got > 1.025*rate.Noise() {
+			t.Errorf("%v bits have a noise of %.4g, and promise %.4g", rate.Nominal(), got, rate.Noise())
+		}
+		if got := rate.Squares(coding.Encode(nil, values, 0)); math.Abs(got/SumSquares(decoded)-1) > 1e-12 {
+			t.Errorf("at %v bits the squares are %v, not %v", rate.Nominal(), got, SumSquares(decoded))
+		}
+	}
+}
+
+func TestAtARateSmallValuesKeepTheirPrecisionWhereverTheyBegin(t *testing.T) {
+	random, rate := rand.New(rand.NewPCG(2, 2)), Rate(3)
+	for _, ratio := range []float64{10, 1e3, 1e12} {
+		mean := 0.0
+		for from := 1000; from < 1064; from++ {
+			values := normal(random, 4000, ratio)
+			small := values[from:][:100+from%7]
+			copy(small, normal(random, len(small), 1))
+			mean += relativeError(roundTrip(Coding{rate, Rotation(from)}, values)[from:], small) / 64
+		}
+		if mean > 1.5*rate.Noise() {
+			t.Errorf("among values %g times as large, their error is %.3g", ratio, mean)
+		}
+	}
+}
+
+func TestAtARateZerosStayExactAndSpikesCostTheirNeighboursLittle(t *testing.T) {
+	values, rate := normal(rand.New(rand.NewPCG(3, 3)), 8000, 1), Rate(3)
+	clear(values[1003:1117])
+	for i := 2000; i < len(values); i += 576 {
+		values[i] = 1000
+	}
+	decoded := roundTrip(Coding{rate, 1}, values)
+	if got := relativeError(decoded[2001:], values[2001:2576]); got > 1.3*rate.Noise() || largest(decoded[1003:1117]) != 0 {
+		t.Errorf("the error between spikes is %.3g, and the zeros are up to %v", got, largest(decoded[1003:1117]))
+	}
+}
+
+func TestEveryRateIsUnbiased(t *testing.T) {
+	truth := heavyTailed(rand.New(rand.NewPCG(7, 7)), biasValues)
+	for _, bits := range []float64{0.75, 1.5, 3, 7} {
+		t.Run(fmt.Sprint(bits), func(t *testing.T) {
+			if isBiased(truth, func(step uint64) []float32 { return roundTrip(Coding{Rate(bits), NewRotation(step)}, truth) }) {
+				t.Error("it is biased")
+			}
+		})
+	}
+	checkUnbiased(t, truth, func(step uint64) []float32 { return roundTrip(Coding{Rate(2), NewRotation(step)}, truth) })
+}
+
+func TestAnyValuesFitTheirRateAndAreWithinHalfAStep(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for trial := range 2000 {
+		coding, values := Coding{Rates[trial%len(Rates)], Rotation(trial)}, codable(random, 1+random.IntN(1<<(trial%15)))
+		coded, s := coding.Encode(nil, values, 0), newSheet(coding.Bits)
+		if !coding.IsFinite(coded) || !s.read(coded) {
+			t.Fatalf("trial %d is not sound", trial)
+		}
+		decoded := roundTrip(coding, values)
+		for _, g := range s.segments {
+			for i := g.from; i < g.to; i++ {
+				if !(abs(decoded[i]-values[i]) <= 0.501*g.step+abs(values[i])*0x1p-21) {
+					t.Fatalf("trial %d: %v became %v, with a step of %v", trial, values[i], decoded[i], g.step)
+				}
+			}
+		}
+	}
+}
+
+func TestACorrectionAtARateGivesTheSameBytesAndIsAsSmallAsForecast(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 5))
+	for _, bits := range []float64{2, 3, 4.5, 7} {
+		for _, distance := range []float64{0.003, 0.03, 0.1} {
+			coding, first, second := Coding{Rate(bits), 1}, heavyTailed(random, sheetValues), normal(random, sheetValues, math.Sqrt(2*distance))
+			for i, value := range first {
+				second[i] += value
+			}
+			from, to := coding.Encode(nil, first, 0), coding.Encode(nil, second, 0)
+			correction := coding.Bits.AppendCorrection(nil, from, to)
+			if !coding.Bits.Correct(from, correction) || !bytes.Equal(from, to) {
+				t.Errorf("%v bits, %v apart: the bytes differ", bits, distance)
+			}
+			if share, forecast := float64(len(correction))/float64(len(to)), coding.Bits.CorrectionShare(distance); math.Abs(share-forecast) > 0.07 {
+				t.Errorf("%v bits, %v apart: %.2f, and %.2f by the forecast", bits, distance, share, forecast)
+			}
+		}
+	}
+}
+
+// damaged is a sheet with a few bytes changed, mostly in its head.
+func damaged(random *rand.Rand, coding Coding, values []float32) []byte {
+	coded := coding.Encode(nil, values, 0)
+	for range 3 {
+		coded[random.IntN(1+random.IntN(len(coded)))] = byte(random.Uint32())
+	}
+	return coded
+}
+
+func TestADamagedSheetIsFiniteOrSaysThatItIsNot(t *testing.T) {
+	random := rand.New(rand.NewPCG(6, 6))
+	for trial := range 3000 {
+		coding, values := Coding{Rates[trial%len(Rates)], 1}, codable(random, 1+random.IntN(1500))
+		old, coded := coding.Encode(nil, values, 0), damaged(random, coding, values)
+		if coding.Decode(values, coded, 0); coding.IsFinite(coded) != isFinite(SumSquares(values)) {
+			t.Fatalf("trial %d decodes to squares of %v", trial, SumSquares(values))
+		}
+		if next := bytes.Clone(old); !coding.Bits.Correct(next, coded) && !bytes.Equal(next, old) {
+			t.Fatalf("trial %d: a correction that was refused has changed the sheet", trial)
+		}
+	}
+}
