@@ -24,6 +24,8 @@ type Client struct {
 	Sketch []SketchPart
 	// Loss, if set, goes with a hand-in, unless it is not finite.
 	Loss *float32
+	// Output, if set, is as in a Request. After a call that got no reply, the peer may still write to it, so take a new file.
+	Output string
 }
 
 // Status asks the peer about itself.

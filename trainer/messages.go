@@ -37,6 +37,8 @@ type Request struct {
 	Idle bool `json:"idle,omitempty"`
 	// Input is the absolute path of a file of little-endian float32 values, which must not change until the reply.
 	Input string `json:"input,omitempty"`
+	// Output is the absolute path of a file of the vector's size, into which a coded result is decoded. It may be the Input.
+	Output string `json:"output,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
 	State *State `json:"state,omitempty"`
 	// Stage, with a hand-in that has no State, is the only one in which it may count. It is optional.

@@ -2,6 +2,8 @@ package peer
 
 import (
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,6 +31,13 @@ type decodedResult struct {
 func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member.Reading) (string, error) {
 	defer quick.Hurry()()
 	layout := allreduce.LayoutOf(receipt, vector.ChunkValues)
+	if output := c.openOutput(layout); output != nil {
+		defer output.Close()
+		if passed, err := c.decodeInto(output, receipt, result, reading); !passed {
+			return "", err
+		}
+		return c.Output, nil
+	}
 	var ready *member.Decoding
 	err := c.await(func(now time.Time) (bool, error) {
 		if result.AwaitsCheck(now) {
@@ -51,13 +60,29 @@ func (c *call) decode(receipt *pb.Receipt, result *member.Result, reading member
 	if err != nil {
 		return "", c.cannotDecode(receipt, err)
 	}
-	output := &summer{WriterAt: file}
-	damaged, err := reading.Decode(layout, allreduce.ResultCoder(receipt), output)
-	if c.sum = output.sum.Load(); !c.passes(result, damaged) || err != nil {
+	if passed, err := c.decodeInto(file, receipt, result, reading); !passed {
 		file.Remove()
-		return "", c.cannotDecode(receipt, err)
+		return "", err
 	}
 	return c.keepDecoded(file, receipt.Step, layout), nil
+}
+
+func (c *call) decodeInto(file io.WriterAt, receipt *pb.Receipt, result *member.Result, reading member.Reading) (passed bool, _ error) {
+	output := &summer{WriterAt: file}
+	damaged, err := reading.Decode(allreduce.LayoutOf(receipt, vector.ChunkValues), allreduce.ResultCoder(receipt), output)
+	c.sum = output.sum.Load()
+	return c.passes(result, damaged) && err == nil, c.cannotDecode(receipt, err)
+}
+
+// openOutput is nil if the trainer has named no file that will do, as when it has been moved to a stage of another size.
+func (c *call) openOutput(layout vector.Layout) (output *os.File) {
+	if info, err := os.Stat(c.Output); err == nil && filepath.IsAbs(c.Output) && info.Mode().IsRegular() && info.Size() == layout.Plain().Bytes() {
+		output, _ = os.OpenFile(c.Output, os.O_WRONLY, 0)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.member.DecodeLate(output != nil)
+	return output
 }
 
 // A summer takes the vector.Sum of what is written through it.

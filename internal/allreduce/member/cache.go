@@ -40,6 +40,7 @@ type cache struct {
 	keepAfter     uint64 // the results of later steps stay, however old
 	unsyncedAfter uint64 // but only if they are synced, or later than this too
 	keepsRestored bool
+	decodesLate   bool
 	budgetBytes   int64    // for the results that are kept for others
 	followed      []uint64 // the last few steps that the member was in
 	lent          *Result  // the last that a trainer was given, while it may have yet to open it
@@ -191,6 +192,9 @@ func (m *Member) KeepUnsyncedAfter(step uint64) { m.cache.unsyncedAfter = step }
 
 // KeepRestored says whether the results of an earlier life all stay, as it is not known yet whether a state depends on them.
 func (m *Member) KeepRestored(all bool) { m.cache.keepsRestored = all }
+
+// DecodeLate says whether the trainer has its results decoded into a file of its own, so that no Decoding is of use.
+func (m *Member) DecodeLate(late bool) { m.cache.decodesLate = late }
 
 // KeepWithin has the member keep fewer old results for others, if they would take more than this.
 func (m *Member) KeepWithin(budgetBytes int64) {

@@ -156,7 +156,7 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 			s.dropDrafts(anyDraft) // they may be in its way
 			return false
 		}
-		if s.result, result.membership = result, tag; s.isQuantized() && !s.Layout.IsPlain() && s.IsMember(s.me) {
+		if s.result, result.membership = result, tag; s.isQuantized() && !s.Layout.IsPlain() && s.IsMember(s.me) && !s.member.cache.decodesLate {
 			result.beginDecoding(s.member.storage, allreduce.ResultCoder(s))
 		}
 	}

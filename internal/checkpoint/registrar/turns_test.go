@@ -43,10 +43,10 @@ func wearOut(s *swarm, steps uint64) (mean, most float64) {
 		inOffice = s.Custodians(0)
 	}
 	sum := float64(steps * s.resultBytes)
-	for _, p := range s.peers {
+	for _, p := range s.peers[:80] {
 		sum, most = sum+float64(p.writtenBytes), max(most, float64(p.writtenBytes))
 	}
-	return sum / float64(len(s.peers)), most
+	return sum / 80, most
 }
 
 func TestTheDutiesThatWriteGoRound(t *testing.T) {
@@ -58,10 +58,18 @@ func TestTheDutiesThatWriteGoRound(t *testing.T) {
 }
 
 func BenchmarkADayOfTheRealJobsDisks(b *testing.B) {
-	for b.Loop() {
-		mean, most := wearOut(realStage(b), 7200)
-		b.ReportMetric(mean/1e9, "mean-GB")
-		b.ReportMetric(most/1e9, "most-GB")
+	for name, archives := range map[string]int{"no archive": 0, "a computing archive": 1} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				s := realStage(b)
+				for range archives {
+					s.archive(true).Up = 1e9
+				}
+				mean, most := wearOut(s, 7200)
+				b.ReportMetric(mean/1e9, "mean-GB")
+				b.ReportMetric(most/1e9, "most-GB")
+			}
+		})
 	}
 }
 

@@ -70,6 +70,10 @@ func (r *Replica) review() {
 	for _, n := range advice.Checkpoints {
 		if own := r.shelf.Saved(d.stage, n.GetSource().GetSnapshot().GetStep()); own != nil {
 			d.isUnlike = !checkpoint.Same(own.Snapshot, n.Source.Snapshot)
+			if d.isUnlike && own.Named != nil && isSound(n) && own.Step > d.judgedUpTo { // its own has given way, perhaps for a fault that no sketch shows
+				d.judgedUpTo = own.Step
+				r.owe(drifted, own.Step, math.MaxUint64)
+			}
 		}
 		if at := n.GetSource().GetSnapshot().GetStep(); isSound(n) && at > d.judgedUpTo && l.sketches[at] != nil && drift.Check(n.Sketch) == nil {
 			d.judgedUpTo = at

@@ -177,16 +177,16 @@ var plantedTrainingBugs = []plantedBug{
 	{"a refused replica does not replay", []edit{
 		{"../checkpoint/replica/replay.go", "if receipt.GetStep() > l.excusedUpTo && refuses(", "if false && refuses("},
 		{"../checkpoint/replica/replay.go", "case gap.Diverged():", "case false:"},
-		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None():", "case false:"},
+		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None() && !isShared:", "case false:"},
 	}},
 }
 
 var plantedLongBugs = []plantedBug{
 	{"results go before any snapshot contains them", []edit{
-		{"member/cache.go", " || step > a.keepAfter", ""},
+		{"member/cache.go", "step > a.keepAfter || ", ""},
 	}},
 	{"a replica that rounds differently never replays", []edit{
-		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None():", "case false:"},
+		{"../checkpoint/replica/replay.go", "case gap.Drifted(), l.isExact && !gap.None() && !isShared:", "case false:"},
 	}},
 }
 

@@ -1,6 +1,8 @@
 package endtoend_test
 
 import (
+	"os"
+	"path/filepath"
 	"strconv"
 	"testing"
 
@@ -32,6 +34,16 @@ func TestAQuantizedResultFollowsFromItsReceiptAndOutlivesARestart(t *testing.T) 
 	want := codings.Result(0, values, func(member int) []byte { return inputs[member] }).Plain
 	for _, h := range handIns {
 		s.wantResult(h.reply, receipt, want)
+	}
+
+	for sizeBytes, fits := range map[int]bool{len(want): true, len(want) + 4: false} {
+		client := all[0].Client
+		client.Output = filepath.Join(t.TempDir(), "output")
+		testkit.Check(t, os.WriteFile(client.Output, make([]byte, sizeBytes), 0o600))
+		reply := testkit.Must(client.Result(s.ctx, 1))
+		if s.wantResult(reply, receipt, want); (reply.Result == client.Output) != fits {
+			t.Errorf("given a file of %d bytes, the result is in %s", sizeBytes, reply.Result)
+		}
 	}
 
 	for _, v := range all {
