@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -13,11 +14,14 @@ import (
 	"github.com/willabides/kongplete"
 
 	"github.com/commonweal/swarmweave/internal/peer/settings"
+	"github.com/commonweal/swarmweave/internal/release"
+	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
 type commands struct {
 	logFlags
-	Config string `placeholder:"FILE" help:"A YAML file of settings, such as 'port: 7400'. A flag beats a variable, and a variable beats the file."`
+	Version kong.VersionFlag `env:"-" help:"Print the release and the protocol that it speaks."`
+	Config  string           `placeholder:"FILE" help:"A YAML file of settings, such as 'port: 7400'. A flag beats a variable, and a variable beats the file."`
 	// Off by default, as a service has no standard input and would stop at once. Turn it on when another program starts this
 	// one, so that no orphan holds a round for a whole deadline. The gain was not measured (journal/20-the-python-client.md).
 	Tethered bool `help:"Stop, as on SIGTERM, when standard input ends: for a program that starts this one and may be killed."`
@@ -60,6 +64,7 @@ func main() {
 		kong.Name("swarmweave"),
 		kong.Description("Averages gradients among volunteers, near the network's limit and never wrong."),
 		kong.DefaultEnvars(settings.Prefix), settings.Option(),
+		kong.Vars{"version": fmt.Sprintf("swarmweave %s (protocol %d)", release.Version, wire.Spoken.Newest)},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	kongplete.Complete(parser)

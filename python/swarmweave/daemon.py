@@ -25,7 +25,7 @@ def binary() -> str:
     """Finds the binary that was installed with this package, or else one on PATH."""
     with contextlib.suppress(importlib.metadata.PackageNotFoundError):
         for file in importlib.metadata.files("swarmweave") or []:
-            if file.name == "swarmweave":
+            if file.name in ("swarmweave", "swarmweave.exe"):
                 return str(file.locate())
     if found := shutil.which("swarmweave"):
         return found
