@@ -130,6 +130,7 @@ The bugs have [a list of their own](bugs.md).
 - [The fifth audit: takeovers, guests and whole pipelines](72-the-fifth-audit.md)
 - [The sixth audit: targets, large stages, and no last resort](83-the-sixth-audit.md)
 - [The seventh audit: followers, drafts, and a mend that was worse](97-the-seventh-audit.md)
+- [Sparing the disks](147-sparing-the-disks.md)
 - [What an archive's state rests on](146-what-an-archive-rests-on.md)
 - [Checking checkpoints from outside](140-checking-checkpoints.md)
 - [Judging the hard end, and many deaths in a round](45-judging-the-hard-end.md)

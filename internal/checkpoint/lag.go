@@ -14,6 +14,9 @@ const benefitOfDoubt = 1.25
 // A peer that is back from a cut has been able for this long by the time that its connections are.
 const noticeTakes = 3 * time.Second
 
+// A step waits this long for a peer that was moved to its stage.
+const briefWait = 5 * time.Second
+
 // One wait in vain may be the last of some trouble that is over.
 const missesToRuleOut = 2
 
@@ -44,6 +47,8 @@ type Lag struct {
 	Period time.Duration
 	// Dispensable means that others do its share of the work meanwhile, so a wait for it would only cost time.
 	Dispensable bool
+	// Moved means that a plan has brought it here, and it has sat one step out for that.
+	Moved bool
 	// Sourceless means that nobody gives what it needs next. Then no link is fast enough.
 	Sourceless bool
 	// RolledBack means that the stage's last step took the state from all its trainers at once, so none has had a head start.
@@ -95,6 +100,9 @@ func (l Lag) Expected(deadline time.Duration) bool {
 	}
 	if l.Bytes <= l.ResultBytes {
 		return true // as is any member that has just been given the last result
+	}
+	if l.Moved && float64(l.Bytes)/l.pace() < min(briefWait, deadline/2).Seconds() {
+		return true // the plan counts on it
 	}
 	if l.Dispensable || l.gainsAlone() {
 		return false

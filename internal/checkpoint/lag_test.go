@@ -87,3 +87,16 @@ func TestANewcomerCanGainInItsFirstStep(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepThatCanDoWithoutAJoinerWaitsOnlyForAQuickMove(t *testing.T) {
+	lag := checkpoint.Lag{Bytes: 2e9, StateBytes: 2e9, ResultBytes: 1e6, Up: 5e7, Down: 5e7, HeadStart: time.Hour}
+	if !lag.Expected(time.Minute) {
+		t.Error("a step that needs it does not wait")
+	}
+	if lag.Dispensable, lag.Moved = true, true; lag.Expected(time.Minute) {
+		t.Error("the step waits for a whole state")
+	}
+	if lag.Bytes = 1e8; !lag.Expected(time.Minute) {
+		t.Error("a moved peer sits out a second step for two seconds' bytes")
+	}
+}

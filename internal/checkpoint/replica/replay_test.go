@@ -69,14 +69,15 @@ func TestAForcedReplayDoesNotBeginWithTheReplicasOwnUnsettledCheckpoint(t *testi
 
 func TestACheckpointsSketchHasAReplicaReloadOnce(t *testing.T) {
 	for name, c := range map[string]struct {
-		slip       uint64
-		wasExact   bool
-		atOnce, or string
+		slip               uint64
+		wasExact, isShared bool
+		atOnce, or         string
 	}{
-		"diverged":            {slip: 1e9, atOnce: "load 32"},
-		"drifted":             {slip: 2e6, or: "load 32"},
-		"rounded":             {slip: 100},
-		"no longer the equal": {slip: 100, wasExact: true, or: "load 32"},
+		"diverged":                    {slip: 1e9, atOnce: "load 32"},
+		"drifted":                     {slip: 2e6, or: "load 32"},
+		"rounded":                     {slip: 100},
+		"no longer the equal":         {slip: 100, wasExact: true, or: "load 32"},
+		"the author rounds otherwise": {slip: 100, wasExact: true, isShared: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, false)
@@ -84,7 +85,10 @@ func TestACheckpointsSketchHasAReplicaReloadOnce(t *testing.T) {
 				r.name(16)
 			}
 			r.slip = c.slip
-			r.train(33)
+			if r.train(33); c.isShared {
+				r.ledger[33].Sketch = sketchOf(trueWeights(32) + c.slip)
+				r.ledger[33].Members = []*pb.Receipt_Member{{Id: me}, {Id: giver}, {Id: 3}}
+			}
 			r.name(32)
 			r.want(c.atOnce)
 			r.wait(time.Second)

@@ -26,7 +26,8 @@ type pursuit struct {
 	// reached is its trainer's step and its fetch's bytes when the last step ended, and expectedAt when the last began that expected it.
 	reached    [2]uint64
 	expectedAt time.Time
-	chances    int // see earnsChance
+	movedIn    uint64 // the first step of its stage since it was last moved, or 0
+	chances    int    // see earnsChance
 }
 
 // pursue keeps the time from which a volunteer has been catching up, and tells it as soon as it must.
@@ -37,6 +38,9 @@ func (c *Conductor) pursue(now time.Time, v *volunteer) {
 		lag := c.lag(v, p.goal)
 		if p.life != was.life || was.goal == nil || was.goal.Stage != p.goal.Stage {
 			p.attempts = checkpoint.SetOut(lag)
+		}
+		if was.goal != nil && was.goal.Stage != p.goal.Stage {
+			p.movedIn = p.goal.Step + 1
 		}
 		p.behind = lag.Bytes > lag.ResultBytes
 		p.attempts.Observe(lag.Bytes, now.Sub(c.stages[p.goal.Stage].openedAt))
@@ -107,6 +111,7 @@ func (s *stage) isCatchingUp(seat *seat) bool {
 	}
 	lag, p := s.lag(seat.volunteer, s.position()), seat.pursuit
 	if p.life == seat.last.Life && p.goal != nil && int(p.goal.Stage) == s.index {
+		lag.Moved = p.movedIn > 0 && s.step == p.movedIn+1
 		lag.HeadStart = s.openedAt.Sub(p.since) - time.Duration(s.last.ElapsedMs)*time.Millisecond
 	}
 	return !lag.Expected(s.deadline)
