@@ -63,6 +63,6 @@ func (f *File) leaveMemory() bool {
 	}
 	f.store.heldBytes.Add(-f.heldBytes)
 	f.heldBytes = 0
-	go f.File.File.Close()
+	go f.Close()
 	return true
 }
