@@ -56,7 +56,7 @@ Another model that wrote none of the code read these at `63b932f2`, with some th
 | The simulator ends a story as "fooled" if a liar's false mean commits after slices have moved, or in any storm | Chunks that changed hands are only held to a norm, which a negated mean keeps. The lab's judge has no such excuse, and [failed a run](127-the-lab-for-the-real-job.md) whose liar was a late guest. |
 | `a_follower_disputes_a_faulty_member`, for `..._stops_...` | Weaker than the release: 136 steps commit on wrong weights beside a sound follower. [The promise changed](140-checking-checkpoints.md#what-changed-in-the-audit). The excuse is narrow: one named member, alone, with no other hand-in. |
 | Simulated trainers always say `last` once rounding has nearly parted them | The story was changed after `ties` 1280062 failed. Two trainers that end without `last`, and disagree, leave the last step with no checkpoint. |
-| `checkNeeded` lets a volunteer remove a result after a failed read, if it was no member of that step | Its reason is a round that left the peer out. But it also covers a result that was fetched, and asks for no other copy. `TestAFailedReadCostsAReplayNoResult` is what is left. |
+| `checkNeeded` lets a volunteer remove a result after a failed read, if it was no member of that step | Its reason is a round that left the peer out. But it also covers a result that was fetched, and asks for no other copy. The excuse has since been removed. |
 
 **Looser, with no fault known behind it**
 

@@ -18,7 +18,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lone member waits for a slow archive past the deadline](bug-lone-member-waits-past-the-deadline.md)
 - [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](bug-repairs-run-past-the-deadline.md)
-- [Old results fill a small disk in a run without a state](bug-results-fill-a-small-disk-without-a-state.md)
 - [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
 - [While one of three coordinators is away, a second that restarts waits](bug-two-of-three-wait-after-a-restart.md)
@@ -378,6 +377,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: hangs
 
+- [Old results fill a small disk in a run without a state](bug-results-fill-a-small-disk-without-a-state.md)
 - [An archive's own mishap can pause the run](bug-an-archives-mishap-pauses-the-run.md)
 - [Three seeds with states fail](bug-three-seeds-with-states-fail.md)
 - [A joiner beside a lone member replays all its unsettled steps](bug-a-joiner-replays-a-lone-members-steps.md)

@@ -32,6 +32,7 @@ type cache struct {
 	outcomes map[uint64]*Outcome
 	wanted   map[uint64][]*request // by the peer that asked
 	owed     map[uint64]uint64     // by such a member: its last step
+	passed   map[uint64]uint64     // by any trainer of the last receipts: a step whose result it is known to have had
 
 	sharing       sharing
 	copies        []*Copy
@@ -101,6 +102,7 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 	outcome := &Outcome{Receipt: receipt}
 	a.outcomes[receipt.Step] = outcome
 	a.noteOwed(receipt)
+	a.notePassed(receipt)
 	for _, r := range a.results {
 		if r.step == receipt.Step && (r.matches(receipt) || (outcome.result == nil && !r.whole() && r.tag == receipt.Tag)) {
 			outcome.result = r
@@ -122,6 +124,38 @@ func (a *cache) noteOwed(receipt *pb.Receipt) {
 			delete(a.owed, id)
 		}
 	}
+}
+
+func (a *cache) notePassed(receipt *pb.Receipt) {
+	if a.passed == nil {
+		a.passed = map[uint64]uint64{}
+	}
+	oldest := receipt.Step - min(receipt.Step, keptSteps)
+	maps.DeleteFunc(a.passed, func(_, step uint64) bool { return step < oldest })
+	for _, drop := range receipt.Dropped {
+		a.passed[drop.GetId()] = max(a.passed[drop.GetId()], oldest)
+	}
+	for _, member := range receipt.Members {
+		step := receipt.Step
+		if member.GetUnconfirmed() {
+			step--
+		}
+		a.passed[member.GetId()] = max(a.passed[member.GetId()], step)
+	}
+	if int(receipt.Totals().Members) > len(receipt.Members) {
+		a.passed[0] = oldest // for those that an excerpt leaves out
+	}
+}
+
+// spareUpTo is the last step whose result a full disk may give up. Without a state, only a trainer that has yet to come could miss it.
+func (a *cache) spareUpTo() uint64 {
+	if a.keepAfter != math.MaxUint64 {
+		return a.keepAfter
+	}
+	if len(a.passed) == 0 || slices.ContainsFunc(a.results, func(r *Result) bool { return r.restored }) { // an earlier life may have known others
+		return 0
+	}
+	return slices.Min(slices.Collect(maps.Values(a.passed)))
 }
 
 // ForgetOwed gives up the results that are kept only for members that are away, as the disk is short of room.
@@ -243,15 +277,15 @@ func (a *cache) isRecent(step uint64, steps int64) bool {
 
 func (a *cache) isPinned(r *Result) bool { return r == a.lent || (r.restored && a.keepsRestored) }
 
-// MakeRoom gives up the oldest two results that a safe state contains, if the disk is short of room. They only spare others
-// the fetch of that state. In a run without a state nothing could replace them, so they stay.
+// MakeRoom gives up the oldest two results that a safe state contains, or that every trainer has had, if the disk is short of room.
 func (m *Member) MakeRoom(freeBytes uint64) {
 	const roomVectors, roomStates = 16, 2 // for a round, and for the next saves
 	a := &m.cache
-	if m.step == nil || a.keepAfter == math.MaxUint64 {
+	if m.step == nil {
 		return
 	}
-	spare := slices.DeleteFunc(slices.Clone(a.results), func(r *Result) bool { return a.isPinned(r) || a.keeps(r.step, recentSteps) })
+	upTo := a.spareUpTo()
+	spare := slices.DeleteFunc(slices.Clone(a.results), func(r *Result) bool { return a.isPinned(r) || r.step > upTo || a.isRecent(r.step, recentSteps) })
 	var spareBytes int64
 	for _, r := range spare {
 		spareBytes += r.layout.Bytes()

@@ -148,7 +148,6 @@ func TestOldResultsLeaveRoomForTheNextState(t *testing.T) {
 }
 
 func TestOldResultsDoNotFillASmallDiskInARunWithoutAState(t *testing.T) {
-	testkit.KnownBug(t, "results-fill-a-small-disk-without-a-state", "no room for the next")
 	var keeper *member.Member
 	isKeptUntil(t, 60, 1<<30, func(m *member.Member) {
 		keeper = m
@@ -156,5 +155,17 @@ func TestOldResultsDoNotFillASmallDiskInARunWithoutAState(t *testing.T) {
 	})
 	if keeper.MakeRoom(0); keeper.Outcome(1).Result() != nil {
 		t.Error("a full disk keeps a result that is 59 steps old, and has no room for the next")
+	}
+}
+
+func TestAFullDiskKeepsWhatADroppedTrainerWithoutAStateNeeds(t *testing.T) {
+	var keeper *member.Member
+	isKeptUntil(t, 60, 1<<30, func(m *member.Member) {
+		keeper = m
+		m.Decide(&pb.Receipt{Step: 2, Members: []*pb.Receipt_Member{{Id: 4}}, Dropped: []*pb.Drop{{Id: 5}}})
+		m.Decide(&pb.Receipt{Step: 3, Members: []*pb.Receipt_Member{{Id: 4}}})
+	})
+	if keeper.MakeRoom(0); keeper.Outcome(1).Result() == nil {
+		t.Error("it is gone")
 	}
 }

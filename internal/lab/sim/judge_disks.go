@@ -116,11 +116,7 @@ func (j *judge) pieces(stage uint32, floor uint64) (needed []piece) {
 // names a file, only for those who have been advised since.
 func (j *judge) checkNeeded(removed *file) {
 	const noticeTakes = 10 * time.Second
-	w, id := j.w, removed.machine.id
-	isMember := slices.ContainsFunc(w.ledger.receipt(w.ledger.stageOf(id, removed.step, 0), removed.step).GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id })
-	if removed.snapshot == nil && removed.archived == nil && removed.failedRead.Load() && !isMember {
-		return // it cannot tell that what it had of a round that left it out is the result
-	}
+	w := j.w
 	for stage := range w.settings.Stages {
 		floor := j.floor(stage)
 		if removed.machine.peer.knownRollbacks < w.tally.Rollbacks {
