@@ -18,7 +18,9 @@ type labSimCommand struct {
 	Story    []sim.Story `enum:"averaging,training,long,rough,dips,archive,disks,lies,states,beginning,ties,ring,idling,overlap,hangs,exodus,lagging,hitches,rogues,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, the same for a hundred steps, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, the same with a key that lies about states, all that can befall checkpoints, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, 40% that leave in mid-step, a stage that falls far behind, pauses and hung disks, a volunteer that turns bad, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
 	// Off by default, as a run's target is. Turn it on after a change to codings, which no other story uses. Its gain was not
 	// measured (journal/77-judging-targets.md).
-	Target bool `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
+	Target bool `xor:"coding" help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
+	// Off by default, as a run's bound is. Turn it on after a change to rates. Its gain was not measured (journal/154-the-shortest-round.md).
+	Noise bool `xor:"coding" help:"Give each run a bound on its noise, and check that every commit keeps it."`
 	// Off by default, as real stages of five are not large. Turn it on after a change to excerpts or levels, to reach them with
 	// few peers. Its gain was not measured (journal/80-large-stages.md).
 	Large bool `help:"Treat stages of five peers as large ones, whose peers get excerpts of schedules and receipts, and work out their own rates."`
@@ -37,6 +39,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	for i := range c.Story {
 		if c.Target {
 			c.Story[i] = c.Story[i].WithTarget()
+		}
+		if c.Noise {
+			c.Story[i] = c.Story[i].WithNoise()
 		}
 		if c.Large {
 			c.Story[i] = c.Story[i].AsLarge()

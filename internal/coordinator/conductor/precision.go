@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -156,18 +157,30 @@ func (s *stage) period() time.Duration {
 	return time.Duration(s.last.GetElapsedMs())*time.Millisecond + s.lastIdle
 }
 
-// pulls goes by each peer's last hand-in. One that has had none is taken to be like the others.
+// pulls goes by each peer's last hand-in. One that has had none is taken to be like the others, but for its uplink,
+// which in a pipeline sets how many microbatches it does.
 func (s *stage) pulls() []float64 {
 	pulls, sum, known := make([]float64, len(s.peers)), 0.0, 0.0
-	for _, seat := range s.seats {
-		if seat.pull > 0 {
-			sum, known = sum+seat.pull, known+1
+	for i, seat := range s.seats {
+		if pulls[i] = 1; s.boundsNoise() && s.isPipelined() {
+			pulls[i] = math.Sqrt(min(s.up(seat).Likely, boundless))
+		}
+		if seat.lastPull() > 0 {
+			sum, known = sum+seat.lastPull(), known+pulls[i]
 		}
 	}
 	for i, seat := range s.seats {
-		pulls[i] = cmp.Or(seat.pull, sum/max(1, known), 1)
+		pulls[i] = cmp.Or(seat.lastPull(), pulls[i]*sum/max(1, known), pulls[i])
 	}
 	return pulls
+}
+
+// lastPull heeds the guard, which may have lowered the weight of this step's hand-in. A vector of zeros has next to none.
+func (s *seat) lastPull() float64 {
+	if s.Known() && s.Weight() > 0 && s.norm <= math.MaxFloat32 && s.stage.boundsNoise() {
+		return s.Weight() * float64(max(s.norm, math.SmallestNonzeroFloat32))
+	}
+	return s.pull
 }
 
 func (s *stage) choice() precision.Choice {

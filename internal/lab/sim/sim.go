@@ -68,7 +68,8 @@ type world struct {
 	rogue      *rogue  // likewise
 
 	story     Story
-	hasTarget bool
+	hasTarget bool // or a bound on the noise
+	hasNoise  bool
 	isLarge   bool
 	isHeavy   bool
 	isFickle  bool
@@ -138,6 +139,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	plain, isHeavy := strings.CutSuffix(string(name), asHeavy)
 	plain, isLarge := strings.CutSuffix(plain, asLarge)
 	plain, hasTarget := strings.CutSuffix(plain, withTarget)
+	plain, hasNoise := strings.CutSuffix(plain, withNoise)
 	story, isFickle := Story(plain), Story(plain) == Fickle
 	if isFickle {
 		story = Attrition
@@ -156,7 +158,8 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	}
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134, Rogues: 210}
 	w := &world{
-		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
+		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasNoise: hasNoise,
+		hasTarget: hasTarget || hasNoise || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
 		liar: liar, transcript: transcript, isHeavy: isHeavy, isLong: isLong, byID: map[uint64]*machine{},
 	}
 	defer func() {
@@ -225,7 +228,10 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 func (w *world) populate(seed uint64) {
 	peers := w.chooseRun(seed)
 	s := w.settings
-	if w.hasTarget {
+	if w.hasNoise {
+		s.Noise = pick(w.dice, 0.01, 0.05, 0.05, 0.2, 1)
+		w.say("world", "the noise may be %g", s.Noise)
+	} else if w.hasTarget {
 		s.TargetMs = uint32(w.chooseTarget().Milliseconds())
 		w.say("world", "the target is %d ms", s.TargetMs)
 	}

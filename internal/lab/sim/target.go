@@ -156,7 +156,9 @@ func (j *judge) codedAverage(r *pb.Receipt) reference.Piece {
 	if err := codings.Validate(); err != nil {
 		j.violate(rightAverage, "the receipt of step %d fixes no result: %v", r.Step, err)
 	}
-	j.countCodings(r, codings.Members)
+	if j.countCodings(r, codings.Members); j.w.hasNoise {
+		j.checkNoise(r)
+	}
 	return codings.Result(0, layout.Values, func(i int) []byte { return j.handInOf(r, r.Members[i]).data })
 }
 
