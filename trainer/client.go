@@ -24,6 +24,8 @@ type Client struct {
 	Sketch []SketchPart
 	// Loss, if set, goes with a hand-in, unless it is not finite.
 	Loss *float32
+	// Repeats says that every Pass heeds a task's Repeat. Only then are a dead peer's microbatches dealt again.
+	Repeats bool
 	// Output, if set, is as in a Request. After a call that got no reply, the peer may still write to it, so take a new file.
 	Output string
 }
@@ -90,8 +92,9 @@ func (c Client) Trial(ctx context.Context, pass Pass) error {
 
 // Pipeline calls pass for each task of a step, and returns when the step's microbatches are over. A trainer that
 // takes none gives a nil pass. After an error, whatever the passes have summed must be thrown away.
+// With overlap, call it for two steps side by side, each with the State that it is to be computed on.
 func (c Client) Pipeline(ctx context.Context, step uint64, pass Pass) (Tally, error) {
-	reply, err := c.call(ctx, Request{Op: OpPipeline, Step: step, Idle: pass == nil}, pass)
+	reply, err := c.call(ctx, Request{Op: OpPipeline, Step: step, Idle: pass == nil, Repeats: c.Repeats}, pass)
 	if err != nil || reply.Tally == nil {
 		return Tally{}, err
 	}

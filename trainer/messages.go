@@ -35,6 +35,8 @@ type Request struct {
 	Loss *float32 `json:"loss,omitempty"`
 	// Idle says that the trainer takes no microbatches, and only waits for their end.
 	Idle bool `json:"idle,omitempty"`
+	// Repeats, with a request for microbatches, says that the trainer heeds a task's Repeat.
+	Repeats bool `json:"repeats,omitempty"`
 	// Input is the absolute path of a file of little-endian float32 values, which must not change until the reply.
 	Input string `json:"input,omitempty"`
 	// Output is the absolute path of a file of the vector's size, into which a coded result is decoded. It may be the Input.
@@ -226,6 +228,8 @@ type Recipe struct {
 	Settings map[string]string `json:"settings,omitempty"`
 	// Ring, in the first stage of a pipeline, says that it has the model's end too, and so computes the loss.
 	Ring bool `json:"ring,omitempty"`
+	// Overlap, in every stage of a pipeline, says that its trainers compute a step while the one before is open.
+	Overlap bool `json:"overlap,omitempty"`
 }
 
 // A Tensor is one of a stage's parameters.
@@ -255,6 +259,8 @@ type Run struct {
 	ExtraValues []uint64 `json:"extra_values,omitempty"`
 	// NamesDigests has for each stage the SHA-256 of its tensors' names, sorted and joined by newlines, in hexadecimal.
 	NamesDigests []string `json:"names_digests,omitempty"`
+	// Overlap says that a step is computed on the state of two steps before.
+	Overlap bool `json:"overlap,omitempty"`
 }
 
 // A SketchPart is a few random projections of one kind of tensor in a state, which all trainers of a stage make alike.
@@ -268,6 +274,7 @@ type SketchPart struct {
 // A Task is one pass of one microbatch. Its line is followed by Bytes of input.
 type Task struct {
 	Plan   uint64 `json:"plan"`
+	Step   uint64 `json:"step"`
 	Stage  int    `json:"stage"`
 	Stages int    `json:"stages"`
 	// Ring says that the first stage computes the loss, and not the last.
@@ -281,6 +288,8 @@ type Task struct {
 	MostSize float32 `json:"most_size,omitempty"`
 	// Measured is for a Pass to tell that size, whether or not it takes the input. It is nil in a peer.
 	Measured func(size float64) `json:"-"`
+	// Repeat says that the stage has counted this microbatch already. Answer as usual, but add nothing to the sum.
+	Repeat bool `json:"repeat,omitempty"`
 	// Code is for a Pass to mark the tensors in its output. It is nil in a peer.
 	Code func(...Coded) `json:"-"`
 	// Forget lists earlier microbatches whose backward pass will never come. Drop them first.

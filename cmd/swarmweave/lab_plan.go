@@ -31,9 +31,6 @@ func (c *planCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if s.Work.Runnable() != nil {
-		fmt.Fprintln(os.Stderr, "This plan is for what the system can run: no work.noise and no work.overlap.")
-	}
 	problem, err := planning.NewProblem(s, c.Without)
 	if err != nil {
 		return err

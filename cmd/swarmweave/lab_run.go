@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"os"
 
@@ -76,7 +75,7 @@ func override[T any](value, flag *T) {
 }
 
 func runLab(ctx context.Context, run lab.Run) error {
-	if err := cmp.Or(run.Scenario.Validate(), run.Scenario.Work.Runnable()); err != nil {
+	if err := run.Scenario.Validate(); err != nil {
 		return err
 	}
 	if err := wan.Enter(); err != nil {

@@ -25,6 +25,8 @@ type labSimCommand struct {
 	// Off by default, as the stories' states are small. Turn it on after a change to what is kept or deleted, to take the real
 	// job's path. Its gain was not measured (journal/bug-large-state-needs-two-disks.md).
 	Heavy bool `help:"Treat every state as one of 128 MiB or more, of which peers keep fewer, with fewer results."`
+	// Off by default, as overlap is. Turn it on after a change to the pipeline. Its gain was not measured (journal/159-overlap.md).
+	Ahead bool `help:"Give each training story a pipeline that deals a dead peer's microbatches again, and in three seeds of four has overlap."`
 	// Off by default, as seeds then run one at a time. Turn it on to read a seed that fails. There is no gain to measure
 	// (journal/07-the-simulator.md).
 	Verbose bool `short:"v" help:"Print what happens, one seed after another."`
@@ -43,6 +45,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		}
 		if c.Heavy {
 			c.Story[i] = c.Story[i].AsHeavy()
+		}
+		if c.Ahead {
+			c.Story[i] = c.Story[i].LookingAhead()
 		}
 	}
 	var s sim.Summary
@@ -67,6 +72,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	fmt.Printf("%d objections of an archive, %d peers revoked, %d rewinds, %d runs that ended with their last step\n", s.Objections, s.Revoked, s.Rewinds, s.Endings)
 	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d for another stage's sake, %d rollbacks\n",
 		s.Absurd, s.Shortfalls, s.Vetoed, s.Rollbacks)
+	if c.Ahead {
+		fmt.Printf("%d microbatches computed ahead, %d passes repeated for another stage's sake\n", s.Ahead, s.Repeats)
+	}
 	if s.RogueTally != (sim.RogueTally{}) {
 		fmt.Printf("%d hand-ins weighed down, %d suspensions, %d false means that too few members could see\n", s.WeighedDown, s.Suspended, s.Fooled)
 	}

@@ -45,7 +45,7 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, packed *pb.Recipe) (*pb.R
 		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
 	}
 	run := c.ledger.Settings()
-	reply := &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values, StageValues: run.StageValues}
+	reply := &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values, StageValues: run.StageValues, Overlap: run.Pipeline.GetOverlap()}
 	for stage := range run.Stages {
 		reply.ExtraValues = append(reply.ExtraValues, recipe.Of(kept, stage).GetExtraValues())
 		reply.NamesDigests = append(reply.NamesDigests, recipe.NamesDigest(recipe.Of(kept, stage)))

@@ -1215,7 +1215,9 @@ type Order struct {
 	Receipt   *Receipt  `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Schedule  *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	Course    *Course   `protobuf:"bytes,30,opt,name=course,proto3" json:"course,omitempty"`
-	Pace      *Pace     `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
+	// With overlap, that of the step after the open one.
+	NextCourse *Course `protobuf:"bytes,450,opt,name=next_course,json=nextCourse,proto3" json:"next_course,omitempty"`
+	Pace       *Pace   `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
 	// All the stages in which the peer is a guest.
 	Duties []*Duty `protobuf:"bytes,11,rep,name=duties,proto3" json:"duties,omitempty"`
 	// How to reach those that the peer seeks.
@@ -1328,6 +1330,13 @@ func (x *Order) GetSchedule() *Schedule {
 func (x *Order) GetCourse() *Course {
 	if x != nil {
 		return x.Course
+	}
+	return nil
+}
+
+func (x *Order) GetNextCourse() *Course {
+	if x != nil {
+		return x.NextCourse
 	}
 	return nil
 }
@@ -2028,9 +2037,11 @@ type Report struct {
 	// Peers outside its schedule from which it wants to fetch.
 	Sought []uint64 `protobuf:"fixed64,18,rep,packed,name=sought,proto3" json:"sought,omitempty"`
 	// It is asking for a result or a state.
-	Fetches bool     `protobuf:"varint,47,opt,name=fetches,proto3" json:"fetches,omitempty"`
-	Shift   *Shift   `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
-	Traffic *Traffic `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Fetches bool   `protobuf:"varint,47,opt,name=fetches,proto3" json:"fetches,omitempty"`
+	Shift   *Shift `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
+	// With overlap, that of a provisional course.
+	NextShift *Shift   `protobuf:"bytes,450,opt,name=next_shift,json=nextShift,proto3" json:"next_shift,omitempty"`
+	Traffic   *Traffic `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// A trainer has handed something in during this life.
 	HasTrainer bool `protobuf:"varint,10,opt,name=has_trainer,json=hasTrainer,proto3" json:"has_trainer,omitempty"`
 	Leaving    bool `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
@@ -2219,6 +2230,13 @@ func (x *Report) GetFetches() bool {
 func (x *Report) GetShift() *Shift {
 	if x != nil {
 		return x.Shift
+	}
+	return nil
+}
+
+func (x *Report) GetNextShift() *Shift {
+	if x != nil {
+		return x.NextShift
 	}
 	return nil
 }
@@ -3147,7 +3165,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"7\n" +
 	"\x04Ring\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x17\n" +
-	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\"\xb5\b\n" +
+	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\"\xee\b\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
@@ -3155,7 +3173,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\tsuspended\x18\xd2\x01 \x01(\tR\tsuspended\x120\n" +
 	"\areceipt\x18\x03 \x01(\v2\x16.swarmweave.v1.ReceiptR\areceipt\x123\n" +
 	"\bschedule\x18\x04 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12-\n" +
-	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x12'\n" +
+	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x127\n" +
+	"\vnext_course\x18\xc2\x03 \x01(\v2\x15.swarmweave.v1.CourseR\n" +
+	"nextCourse\x12'\n" +
 	"\x04pace\x18\x05 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\x12+\n" +
 	"\x06duties\x18\v \x03(\v2\x13.swarmweave.v1.DutyR\x06duties\x120\n" +
 	"\x04ways\x18\f \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x04ways\x122\n" +
@@ -3257,7 +3277,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xf4\t\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xaa\n" +
+	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -3278,7 +3299,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06duties\x18\x11 \x03(\v2\x15.swarmweave.v1.ReportR\x06duties\x12\x16\n" +
 	"\x06sought\x18\x12 \x03(\x06R\x06sought\x12\x18\n" +
 	"\afetches\x18/ \x01(\bR\afetches\x12*\n" +
-	"\x05shift\x18\x1e \x01(\v2\x14.swarmweave.v1.ShiftR\x05shift\x120\n" +
+	"\x05shift\x18\x1e \x01(\v2\x14.swarmweave.v1.ShiftR\x05shift\x124\n" +
+	"\n" +
+	"next_shift\x18\xc2\x03 \x01(\v2\x14.swarmweave.v1.ShiftR\tnextShift\x120\n" +
 	"\atraffic\x18\t \x01(\v2\x16.swarmweave.v1.TrafficR\atraffic\x12\x1f\n" +
 	"\vhas_trainer\x18\n" +
 	" \x01(\bR\n" +
@@ -3405,64 +3428,66 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	38, // 16: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
 	8,  // 17: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
 	39, // 18: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	10, // 19: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	11, // 20: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	40, // 21: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	40, // 22: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	41, // 23: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	42, // 24: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	43, // 25: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	12, // 26: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	32, // 27: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	9,  // 28: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	8,  // 29: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	27, // 30: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	16, // 31: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	44, // 32: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	28, // 33: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	29, // 34: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	45, // 35: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	14, // 36: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	18, // 37: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	19, // 38: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	15, // 39: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	20, // 40: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	46, // 41: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	17, // 42: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	47, // 43: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	48, // 44: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	31, // 45: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	32, // 46: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	30, // 47: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	23, // 48: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	22, // 49: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 50: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 51: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	49, // 52: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	50, // 53: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	51, // 54: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	52, // 55: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	20, // 56: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 57: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	53, // 58: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 59: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 60: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 61: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 62: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	54, // 63: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	55, // 64: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	56, // 65: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	57, // 66: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	13, // 67: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	38, // 68: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	58, // 69: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	59, // 70: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 71: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	61, // [61:72] is the sub-list for method output_type
-	50, // [50:61] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	39, // 19: swarmweave.v1.Order.next_course:type_name -> swarmweave.v1.Course
+	10, // 20: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	11, // 21: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	40, // 22: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	40, // 23: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	41, // 24: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	42, // 25: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	43, // 26: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	12, // 27: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	32, // 28: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	9,  // 29: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	8,  // 30: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	27, // 31: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	16, // 32: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	44, // 33: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	28, // 34: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	29, // 35: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	45, // 36: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	14, // 37: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	18, // 38: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	19, // 39: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	15, // 40: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	20, // 41: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	46, // 42: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	46, // 43: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
+	17, // 44: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	47, // 45: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	48, // 46: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	31, // 47: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	32, // 48: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	30, // 49: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	23, // 50: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	22, // 51: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 52: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 53: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	49, // 54: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	50, // 55: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	51, // 56: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	52, // 57: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	20, // 58: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 59: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	53, // 60: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 61: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 62: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 63: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 64: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	54, // 65: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	55, // 66: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	56, // 67: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	57, // 68: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	13, // 69: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	38, // 70: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	58, // 71: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	59, // 72: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 73: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	63, // [63:74] is the sub-list for method output_type
+	52, // [52:63] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -34,7 +34,9 @@ type Pipeline struct {
 	EqualMicrobatches bool `protobuf:"varint,3,opt,name=equal_microbatches,json=equalMicrobatches,proto3" json:"equal_microbatches,omitempty"`
 	RandomPlacement   bool `protobuf:"varint,4,opt,name=random_placement,json=randomPlacement,proto3" json:"random_placement,omitempty"`
 	// The last stage hands each microbatch on to the first, which computes the loss. The recipe decides this.
-	Ring          bool `protobuf:"varint,5,opt,name=ring,proto3" json:"ring,omitempty"`
+	Ring bool `protobuf:"varint,5,opt,name=ring,proto3" json:"ring,omitempty"`
+	// A step's microbatches may run while the step before is open. The recipe decides this too, unless the organiser has.
+	Overlap       bool `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +106,13 @@ func (x *Pipeline) GetRing() bool {
 	return false
 }
 
+func (x *Pipeline) GetOverlap() bool {
+	if x != nil {
+		return x.Overlap
+	}
+	return false
+}
+
 // A Course tells one peer its part in a step's pipeline.
 type Course struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -137,8 +146,18 @@ type Course struct {
 	// For the rest of the step no activation is taken from another life of theirs.
 	Lives map[uint64]uint64 `protobuf:"bytes,200,rep,name=lives,proto3" json:"lives,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// An activation or a gradient of a larger size is wild, and is refused. With 0, none is.
-	MostForward   float32 `protobuf:"fixed32,210,opt,name=most_forward,json=mostForward,proto3" json:"most_forward,omitempty"`
-	MostBackward  float32 `protobuf:"fixed32,211,opt,name=most_backward,json=mostBackward,proto3" json:"most_backward,omitempty"`
+	MostForward  float32 `protobuf:"fixed32,210,opt,name=most_forward,json=mostForward,proto3" json:"most_forward,omitempty"`
+	MostBackward float32 `protobuf:"fixed32,211,opt,name=most_backward,json=mostBackward,proto3" json:"most_backward,omitempty"`
+	// The step is computed ahead: on the state of two steps before. With the plan and the step, this names the work.
+	Ahead bool `protobuf:"varint,450,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// The step before is undecided. If that aborts, this work is void.
+	Provisional bool `protobuf:"varint,451,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// Peers whose gradient the ledger will not count in this step. Nobody deals with them any more.
+	Barred []uint64 `protobuf:"fixed64,452,rep,packed,name=barred,proto3" json:"barred,omitempty"`
+	// Unless it is 0, shifts are to answer this census.
+	Census uint64 `protobuf:"fixed64,453,opt,name=census,proto3" json:"census,omitempty"`
+	// Like deals.
+	Repeats       []*Course_Repeat `protobuf:"bytes,454,rep,name=repeats,proto3" json:"repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +332,41 @@ func (x *Course) GetMostBackward() float32 {
 	return 0
 }
 
+func (x *Course) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
+	}
+	return false
+}
+
+func (x *Course) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *Course) GetBarred() []uint64 {
+	if x != nil {
+		return x.Barred
+	}
+	return nil
+}
+
+func (x *Course) GetCensus() uint64 {
+	if x != nil {
+		return x.Census
+	}
+	return 0
+}
+
+func (x *Course) GetRepeats() []*Course_Repeat {
+	if x != nil {
+		return x.Repeats
+	}
+	return nil
+}
+
 // A Shift is a peer's account of its part in a step's pipeline.
 type Shift struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -352,13 +406,22 @@ type Shift struct {
 	BroughtBelow uint64 `protobuf:"varint,19,opt,name=brought_below,json=broughtBelow,proto3" json:"brought_below,omitempty"`
 	// This life of the peer had a course for an earlier step, so no other can have had microbatches of this one.
 	Remembers bool `protobuf:"varint,20,opt,name=remembers,proto3" json:"remembers,omitempty"`
-	// The XOR of the lives that its course names. So no other life can add to brought_below.
+	// The XOR of the lives and the barred that its course names. So no other life can add to brought_below.
 	Heeds     uint64      `protobuf:"fixed64,200,opt,name=heeds,proto3" json:"heeds,omitempty"`
 	Sightings []*Sighting `protobuf:"bytes,210,rep,name=sightings,proto3" json:"sightings,omitempty"`
 	// Its trainer has measured an input that it was to refuse.
 	Refused bool `protobuf:"varint,211,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The X25519 public key of this life, for sealing what crosses a relay.
-	SealKey       []byte `protobuf:"bytes,230,opt,name=seal_key,json=sealKey,proto3" json:"seal_key,omitempty"`
+	SealKey []byte `protobuf:"bytes,230,opt,name=seal_key,json=sealKey,proto3" json:"seal_key,omitempty"`
+	// That of its course.
+	Ahead bool `protobuf:"varint,450,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Its trainer has asked, but no longer has the state on which the step is computed.
+	Declines bool `protobuf:"varint,451,opt,name=declines,proto3" json:"declines,omitempty"`
+	// Its trainer has sat down without saying that it can repeat a microbatch and not count it.
+	NeverRepeats bool `protobuf:"varint,452,opt,name=never_repeats,json=neverRepeats,proto3" json:"never_repeats,omitempty"`
+	// The serial of the last repeat that has arrived.
+	Repeated      uint32  `protobuf:"varint,453,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Census        *Census `protobuf:"bytes,454,opt,name=census,proto3" json:"census,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +624,112 @@ func (x *Shift) GetSealKey() []byte {
 	return nil
 }
 
+func (x *Shift) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
+	}
+	return false
+}
+
+func (x *Shift) GetDeclines() bool {
+	if x != nil {
+		return x.Declines
+	}
+	return false
+}
+
+func (x *Shift) GetNeverRepeats() bool {
+	if x != nil {
+		return x.NeverRepeats
+	}
+	return false
+}
+
+func (x *Shift) GetRepeated() uint32 {
+	if x != nil {
+		return x.Repeated
+	}
+	return 0
+}
+
+func (x *Shift) GetCensus() *Census {
+	if x != nil {
+		return x.Census
+	}
+	return nil
+}
+
+// A Census says which of a step's microbatches a peer has. The bytes are sets of their numbers.
+type Census struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	// These are here, or were given up at a neighbour that may still pass them on.
+	Moving  []byte `protobuf:"bytes,2,opt,name=moving,proto3" json:"moving,omitempty"`
+	Counted []byte `protobuf:"bytes,3,opt,name=counted,proto3" json:"counted,omitempty"`
+	// In the first stage of a ring.
+	Losses        []byte `protobuf:"bytes,4,opt,name=losses,proto3" json:"losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Census) Reset() {
+	*x = Census{}
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Census) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Census) ProtoMessage() {}
+
+func (x *Census) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Census.ProtoReflect.Descriptor instead.
+func (*Census) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Census) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Census) GetMoving() []byte {
+	if x != nil {
+		return x.Moving
+	}
+	return nil
+}
+
+func (x *Census) GetCounted() []byte {
+	if x != nil {
+		return x.Counted
+	}
+	return nil
+}
+
+func (x *Census) GetLosses() []byte {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 // A Load is what a sender needs to know to choose among peers.
 type Load struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -584,7 +753,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +765,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +778,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Load) GetOpen() bool {
@@ -697,7 +866,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +878,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +891,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Note) GetLife() uint64 {
@@ -833,7 +1002,7 @@ type Course_Neighbour struct {
 
 func (x *Course_Neighbour) Reset() {
 	*x = Course_Neighbour{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1014,7 @@ func (x *Course_Neighbour) String() string {
 func (*Course_Neighbour) ProtoMessage() {}
 
 func (x *Course_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1076,7 @@ type Course_Deal struct {
 
 func (x *Course_Deal) Reset() {
 	*x = Course_Deal{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1088,7 @@ func (x *Course_Deal) String() string {
 func (*Course_Deal) ProtoMessage() {}
 
 func (x *Course_Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,6 +1118,69 @@ func (x *Course_Deal) GetTo() uint64 {
 	return 0
 }
 
+// A microbatch that is dealt again.
+type Course_Repeat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts one life's repeats in the step, from 1.
+	Serial     uint32 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Microbatch uint64 `protobuf:"varint,2,opt,name=microbatch,proto3" json:"microbatch,omitempty"`
+	// One bit for each stage that has counted it. A ring's loss comes after the last.
+	CountedIn     uint64 `protobuf:"varint,3,opt,name=counted_in,json=countedIn,proto3" json:"counted_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Course_Repeat) Reset() {
+	*x = Course_Repeat{}
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Course_Repeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Course_Repeat) ProtoMessage() {}
+
+func (x *Course_Repeat) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Course_Repeat.ProtoReflect.Descriptor instead.
+func (*Course_Repeat) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{1, 2}
+}
+
+func (x *Course_Repeat) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Course_Repeat) GetMicrobatch() uint64 {
+	if x != nil {
+		return x.Microbatch
+	}
+	return 0
+}
+
+func (x *Course_Repeat) GetCountedIn() uint64 {
+	if x != nil {
+		return x.CountedIn
+	}
+	return 0
+}
+
 type Shift_Sender struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -959,7 +1191,7 @@ type Shift_Sender struct {
 
 func (x *Shift_Sender) Reset() {
 	*x = Shift_Sender{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1203,7 @@ func (x *Shift_Sender) String() string {
 func (*Shift_Sender) ProtoMessage() {}
 
 func (x *Shift_Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,13 +1237,14 @@ var File_swarmweave_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/sketch.proto\"\xc7\x01\n" +
+	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/sketch.proto\"\xe2\x01\n" +
 	"\bPipeline\x12\"\n" +
 	"\fmicrobatches\x18\x01 \x01(\rR\fmicrobatches\x12)\n" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
-	"\x04ring\x18\x05 \x01(\bR\x04ring\"\x86\a\n" +
+	"\x04ring\x18\x05 \x01(\bR\x04ring\x12\x19\n" +
+	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\"\x8c\t\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1033,7 +1266,12 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\bsketched\x18\x11 \x01(\bR\bsketched\x127\n" +
 	"\x05lives\x18\xc8\x01 \x03(\v2 .swarmweave.v1.Course.LivesEntryR\x05lives\x12\"\n" +
 	"\fmost_forward\x18\xd2\x01 \x01(\x02R\vmostForward\x12$\n" +
-	"\rmost_backward\x18\xd3\x01 \x01(\x02R\fmostBackward\x1a\x8d\x01\n" +
+	"\rmost_backward\x18\xd3\x01 \x01(\x02R\fmostBackward\x12\x15\n" +
+	"\x05ahead\x18\xc2\x03 \x01(\bR\x05ahead\x12!\n" +
+	"\vprovisional\x18\xc3\x03 \x01(\bR\vprovisional\x12\x17\n" +
+	"\x06barred\x18\xc4\x03 \x03(\x06R\x06barred\x12\x17\n" +
+	"\x06census\x18\xc5\x03 \x01(\x06R\x06census\x127\n" +
+	"\arepeats\x18\xc6\x03 \x03(\v2\x1c.swarmweave.v1.Course.RepeatR\arepeats\x1a\x8d\x01\n" +
 	"\tNeighbour\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03hop\x18\x02 \x01(\x06R\x03hop\x12\x1f\n" +
@@ -1043,11 +1281,18 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\bseal_key\x18\xe6\x01 \x01(\fR\asealKey\x1a*\n" +
 	"\x04Deal\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\x1a8\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x1a_\n" +
+	"\x06Repeat\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\rR\x06serial\x12\x1e\n" +
+	"\n" +
+	"microbatch\x18\x02 \x01(\x04R\n" +
+	"microbatch\x12\x1d\n" +
+	"\n" +
+	"counted_in\x18\x03 \x01(\x04R\tcountedIn\x1a8\n" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x91\x06\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb8\a\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1073,10 +1318,20 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x05heeds\x18\xc8\x01 \x01(\x06R\x05heeds\x126\n" +
 	"\tsightings\x18\xd2\x01 \x03(\v2\x17.swarmweave.v1.SightingR\tsightings\x12\x19\n" +
 	"\arefused\x18\xd3\x01 \x01(\bR\arefused\x12\x1a\n" +
-	"\bseal_key\x18\xe6\x01 \x01(\fR\asealKey\x1a<\n" +
+	"\bseal_key\x18\xe6\x01 \x01(\fR\asealKey\x12\x15\n" +
+	"\x05ahead\x18\xc2\x03 \x01(\bR\x05ahead\x12\x1b\n" +
+	"\bdeclines\x18\xc3\x03 \x01(\bR\bdeclines\x12$\n" +
+	"\rnever_repeats\x18\xc4\x03 \x01(\bR\fneverRepeats\x12\x1b\n" +
+	"\brepeated\x18\xc5\x03 \x01(\rR\brepeated\x12.\n" +
+	"\x06census\x18\xc6\x03 \x01(\v2\x15.swarmweave.v1.CensusR\x06census\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
-	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"\xbb\x01\n" +
+	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"j\n" +
+	"\x06Census\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x16\n" +
+	"\x06moving\x18\x02 \x01(\fR\x06moving\x12\x18\n" +
+	"\acounted\x18\x03 \x01(\fR\acounted\x12\x16\n" +
+	"\x06losses\x18\x04 \x01(\fR\x06losses\"\xbb\x01\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x1b\n" +
@@ -1115,36 +1370,40 @@ func file_swarmweave_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_pipeline_proto_rawDescData
 }
 
-var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	(*Pipeline)(nil),         // 0: swarmweave.v1.Pipeline
 	(*Course)(nil),           // 1: swarmweave.v1.Course
 	(*Shift)(nil),            // 2: swarmweave.v1.Shift
-	(*Load)(nil),             // 3: swarmweave.v1.Load
-	(*Note)(nil),             // 4: swarmweave.v1.Note
-	(*Course_Neighbour)(nil), // 5: swarmweave.v1.Course.Neighbour
-	(*Course_Deal)(nil),      // 6: swarmweave.v1.Course.Deal
-	nil,                      // 7: swarmweave.v1.Course.LivesEntry
-	(*Shift_Sender)(nil),     // 8: swarmweave.v1.Shift.Sender
-	(*Sketch)(nil),           // 9: swarmweave.v1.Sketch
-	(*Sighting)(nil),         // 10: swarmweave.v1.Sighting
+	(*Census)(nil),           // 3: swarmweave.v1.Census
+	(*Load)(nil),             // 4: swarmweave.v1.Load
+	(*Note)(nil),             // 5: swarmweave.v1.Note
+	(*Course_Neighbour)(nil), // 6: swarmweave.v1.Course.Neighbour
+	(*Course_Deal)(nil),      // 7: swarmweave.v1.Course.Deal
+	(*Course_Repeat)(nil),    // 8: swarmweave.v1.Course.Repeat
+	nil,                      // 9: swarmweave.v1.Course.LivesEntry
+	(*Shift_Sender)(nil),     // 10: swarmweave.v1.Shift.Sender
+	(*Sketch)(nil),           // 11: swarmweave.v1.Sketch
+	(*Sighting)(nil),         // 12: swarmweave.v1.Sighting
 }
 var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
 	0,  // 0: swarmweave.v1.Course.pipeline:type_name -> swarmweave.v1.Pipeline
-	5,  // 1: swarmweave.v1.Course.before:type_name -> swarmweave.v1.Course.Neighbour
-	5,  // 2: swarmweave.v1.Course.after:type_name -> swarmweave.v1.Course.Neighbour
-	6,  // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
-	7,  // 4: swarmweave.v1.Course.lives:type_name -> swarmweave.v1.Course.LivesEntry
-	3,  // 5: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
-	8,  // 6: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
-	9,  // 7: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
-	10, // 8: swarmweave.v1.Shift.sightings:type_name -> swarmweave.v1.Sighting
-	3,  // 9: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 1: swarmweave.v1.Course.before:type_name -> swarmweave.v1.Course.Neighbour
+	6,  // 2: swarmweave.v1.Course.after:type_name -> swarmweave.v1.Course.Neighbour
+	7,  // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
+	9,  // 4: swarmweave.v1.Course.lives:type_name -> swarmweave.v1.Course.LivesEntry
+	8,  // 5: swarmweave.v1.Course.repeats:type_name -> swarmweave.v1.Course.Repeat
+	4,  // 6: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
+	10, // 7: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
+	11, // 8: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
+	12, // 9: swarmweave.v1.Shift.sightings:type_name -> swarmweave.v1.Sighting
+	3,  // 10: swarmweave.v1.Shift.census:type_name -> swarmweave.v1.Census
+	4,  // 11: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_pipeline_proto_init() }
@@ -1160,7 +1419,7 @@ func file_swarmweave_v1_pipeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_pipeline_proto_rawDesc), len(file_swarmweave_v1_pipeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -246,6 +246,7 @@ type RecipeReply struct {
 	ExtraValues []uint64 `protobuf:"varint,200,rep,packed,name=extra_values,json=extraValues,proto3" json:"extra_values,omitempty"`
 	// Likewise: see recipe.NamesDigest.
 	NamesDigests  []string `protobuf:"bytes,201,rep,name=names_digests,json=namesDigests,proto3" json:"names_digests,omitempty"`
+	Overlap       bool     `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +321,13 @@ func (x *RecipeReply) GetNamesDigests() []string {
 		return x.NamesDigests
 	}
 	return nil
+}
+
+func (x *RecipeReply) GetOverlap() bool {
+	if x != nil {
+		return x.Overlap
+	}
+	return false
 }
 
 // FirstWeights name a stage's state of step 0.
@@ -756,6 +764,8 @@ type Recipe_Stage struct {
 	Backers []uint64 `protobuf:"fixed64,6,rep,packed,name=backers,proto3" json:"backers,omitempty"`
 	// Only in the first stage of a pipeline: it has the model's end too, so the stages make a ring.
 	Ring bool `protobuf:"varint,90,opt,name=ring,proto3" json:"ring,omitempty"`
+	// In every stage of a pipeline, or in none: see Pipeline.
+	Overlap bool `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
 	// Names the settings that are as they would be if they did not exist. The run's recipe may lack those.
 	Implied []string `protobuf:"bytes,200,rep,name=implied,proto3" json:"implied,omitempty"`
 	// A TensorList in one frame of zstd. It stands for the tensors between machines and in the ledger.
@@ -843,6 +853,13 @@ func (x *Recipe_Stage) GetRing() bool {
 	return false
 }
 
+func (x *Recipe_Stage) GetOverlap() bool {
+	if x != nil {
+		return x.Overlap
+	}
+	return false
+}
+
 func (x *Recipe_Stage) GetImplied() []string {
 	if x != nil {
 		return x.Implied
@@ -861,10 +878,10 @@ var File_swarmweave_v1_recipe_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xe2\x03\n" +
+	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xfd\x03\n" +
 	"\x06Recipe\x123\n" +
 	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x12\"\n" +
-	"\freplacements\x18\x02 \x01(\x04R\freplacements\x1a\xfe\x02\n" +
+	"\freplacements\x18\x02 \x01(\x04R\freplacements\x1a\x99\x03\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12!\n" +
@@ -873,6 +890,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x18\n" +
 	"\abackers\x18\x06 \x03(\x06R\abackers\x12\x12\n" +
 	"\x04ring\x18Z \x01(\bR\x04ring\x12\x19\n" +
+	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\x12\x19\n" +
 	"\aimplied\x18\xc8\x01 \x03(\tR\aimplied\x12&\n" +
 	"\x0epacked_tensors\x18\xe6\x01 \x01(\fR\rpackedTensors\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
@@ -892,14 +910,15 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"tied_names\x18\a \x03(\tR\ttiedNames\x12\x18\n" +
 	"\adigests\x18\b \x01(\fR\adigests\x12 \n" +
 	"\ftype_in_file\x18\t \x01(\tR\n" +
-	"typeInFile\"\xc4\x01\n" +
+	"typeInFile\"\xdf\x01\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
 	"\x06values\x18\x03 \x01(\x04R\x06values\x12!\n" +
 	"\fstage_values\x18Z \x03(\x04R\vstageValues\x12\"\n" +
 	"\fextra_values\x18\xc8\x01 \x03(\x04R\vextraValues\x12$\n" +
-	"\rnames_digests\x18\xc9\x01 \x03(\tR\fnamesDigests\"\xa8\x01\n" +
+	"\rnames_digests\x18\xc9\x01 \x03(\tR\fnamesDigests\x12\x19\n" +
+	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\"\xa8\x01\n" +
 	"\fFirstWeights\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x16\n" +
 	"\x06author\x18\x02 \x01(\tR\x06author\x12\x14\n" +

@@ -176,8 +176,8 @@ type Membership struct {
 	SketchedSeats []byte `protobuf:"bytes,4,opt,name=sketched_seats,json=sketchedSeats,proto3" json:"sketched_seats,omitempty"`
 	// The step's votes so far, under whatever plan. Until the round's clock runs, the schedule names only its plan, stage and step.
 	Camps []*Camp `protobuf:"bytes,5,rep,name=camps,proto3" json:"camps,omitempty"`
-	// The states on which its microbatches were done under that plan, each with the first replica to show it.
-	Workings      []*Camp `protobuf:"bytes,6,rep,name=workings,proto3" json:"workings,omitempty"`
+	// In a pipeline: those of the open step and, with overlap, of the next.
+	Passages      []*Passage `protobuf:"bytes,450,rep,name=passages,proto3" json:"passages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,9 +240,88 @@ func (x *Membership) GetCamps() []*Camp {
 	return nil
 }
 
-func (x *Membership) GetWorkings() []*Camp {
+func (x *Membership) GetPassages() []*Passage {
+	if x != nil {
+		return x.Passages
+	}
+	return nil
+}
+
+// A Passage is what must outlive a leader of one step's microbatches in one stage.
+type Passage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Plan  uint64                 `protobuf:"varint,1,opt,name=plan,proto3" json:"plan,omitempty"`
+	Step  uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Ahead bool                   `protobuf:"varint,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// The states on which they were done, each with the first replica to show it.
+	Workings []*Camp `protobuf:"bytes,4,rep,name=workings,proto3" json:"workings,omitempty"`
+	// See Course.
+	Barred        []uint64 `protobuf:"fixed64,5,rep,packed,name=barred,proto3" json:"barred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Passage) Reset() {
+	*x = Passage{}
+	mi := &file_swarmweave_v1_record_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Passage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Passage) ProtoMessage() {}
+
+func (x *Passage) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_record_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Passage.ProtoReflect.Descriptor instead.
+func (*Passage) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_record_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Passage) GetPlan() uint64 {
+	if x != nil {
+		return x.Plan
+	}
+	return 0
+}
+
+func (x *Passage) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Passage) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
+	}
+	return false
+}
+
+func (x *Passage) GetWorkings() []*Camp {
 	if x != nil {
 		return x.Workings
+	}
+	return nil
+}
+
+func (x *Passage) GetBarred() []uint64 {
+	if x != nil {
+		return x.Barred
 	}
 	return nil
 }
@@ -258,7 +337,7 @@ type Camp struct {
 
 func (x *Camp) Reset() {
 	*x = Camp{}
-	mi := &file_swarmweave_v1_record_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +349,7 @@ func (x *Camp) String() string {
 func (*Camp) ProtoMessage() {}
 
 func (x *Camp) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_record_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +362,7 @@ func (x *Camp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Camp.ProtoReflect.Descriptor instead.
 func (*Camp) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Camp) GetSketch() *Sketch {
@@ -316,14 +395,20 @@ const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\rR\telapsedMs\x12\x1d\n" +
 	"\n" +
-	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\xe8\x01\n" +
+	"granted_ms\x18\x05 \x03(\rR\tgrantedMs\"\xf2\x01\n" +
 	"\n" +
 	"Membership\x123\n" +
 	"\bschedule\x18\x01 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12%\n" +
 	"\x0esketched_seats\x18\x04 \x01(\fR\rsketchedSeats\x12)\n" +
-	"\x05camps\x18\x05 \x03(\v2\x13.swarmweave.v1.CampR\x05camps\x12/\n" +
-	"\bworkings\x18\x06 \x03(\v2\x13.swarmweave.v1.CampR\bworkingsJ\x04\b\x03\x10\x04J\x04\b\x14\x10\x15\"m\n" +
+	"\x05camps\x18\x05 \x03(\v2\x13.swarmweave.v1.CampR\x05camps\x123\n" +
+	"\bpassages\x18\xc2\x03 \x03(\v2\x16.swarmweave.v1.PassageR\bpassagesJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\x14\x10\x15\"\x90\x01\n" +
+	"\aPassage\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
+	"\x05ahead\x18\x03 \x01(\bR\x05ahead\x12/\n" +
+	"\bworkings\x18\x04 \x03(\v2\x13.swarmweave.v1.CampR\bworkings\x12\x16\n" +
+	"\x06barred\x18\x05 \x03(\x06R\x06barred\"m\n" +
 	"\x04Camp\x12-\n" +
 	"\x06sketch\x18\x01 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x120\n" +
 	"\x06voters\x18\x02 \x03(\v2\x18.swarmweave.v1.VolunteerR\x06votersJ\x04\b\x03\x10\x04B.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -340,29 +425,31 @@ func file_swarmweave_v1_record_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_record_proto_rawDescData
 }
 
-var file_swarmweave_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_swarmweave_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_swarmweave_v1_record_proto_goTypes = []any{
 	(*RoundRecord)(nil), // 0: swarmweave.v1.RoundRecord
 	(*Clock)(nil),       // 1: swarmweave.v1.Clock
 	(*Membership)(nil),  // 2: swarmweave.v1.Membership
-	(*Camp)(nil),        // 3: swarmweave.v1.Camp
-	(*Schedule)(nil),    // 4: swarmweave.v1.Schedule
-	(*Sketch)(nil),      // 5: swarmweave.v1.Sketch
-	(*Volunteer)(nil),   // 6: swarmweave.v1.Volunteer
+	(*Passage)(nil),     // 3: swarmweave.v1.Passage
+	(*Camp)(nil),        // 4: swarmweave.v1.Camp
+	(*Schedule)(nil),    // 5: swarmweave.v1.Schedule
+	(*Sketch)(nil),      // 6: swarmweave.v1.Sketch
+	(*Volunteer)(nil),   // 7: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_record_proto_depIdxs = []int32{
 	1, // 0: swarmweave.v1.RoundRecord.clocks:type_name -> swarmweave.v1.Clock
 	2, // 1: swarmweave.v1.RoundRecord.memberships:type_name -> swarmweave.v1.Membership
-	4, // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
-	3, // 3: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
-	3, // 4: swarmweave.v1.Membership.workings:type_name -> swarmweave.v1.Camp
-	5, // 5: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
-	6, // 6: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 2: swarmweave.v1.Membership.schedule:type_name -> swarmweave.v1.Schedule
+	4, // 3: swarmweave.v1.Membership.camps:type_name -> swarmweave.v1.Camp
+	3, // 4: swarmweave.v1.Membership.passages:type_name -> swarmweave.v1.Passage
+	4, // 5: swarmweave.v1.Passage.workings:type_name -> swarmweave.v1.Camp
+	6, // 6: swarmweave.v1.Camp.sketch:type_name -> swarmweave.v1.Sketch
+	7, // 7: swarmweave.v1.Camp.voters:type_name -> swarmweave.v1.Volunteer
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_record_proto_init() }
@@ -380,7 +467,7 @@ func file_swarmweave_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_record_proto_rawDesc), len(file_swarmweave_v1_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

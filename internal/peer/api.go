@@ -114,7 +114,8 @@ func checkRequest(r trainer.Request) error {
 			return errors.New("a save must say which state it is")
 		}
 	case trainer.OpAverage, trainer.OpPipeline, trainer.OpResult:
-		if r.Op != trainer.OpResult && r.State != nil && r.State.Step+1 != r.Step {
+		isAhead := r.Op == trainer.OpPipeline && r.State != nil && r.State.Step+2 == r.Step
+		if r.Op != trainer.OpResult && r.State != nil && r.State.Step+1 != r.Step && !isAhead {
 			return fmt.Errorf("step %d cannot be computed on the state after step %d: catch up first", r.Step, r.State.Step)
 		}
 		if r.Step == 0 {

@@ -13,12 +13,13 @@ import (
 // piping is the peer's part in a pipeline. In a run that only averages, nothing of it ever stirs.
 type piping struct {
 	station *station.Station
-	// taskBell wakes the trainer's call, and clockBell the station's clock.
-	taskBell, clockBell chan struct{}
+	// taskBells wake the trainer's calls, by the parity of their steps, and clockBell the station's clock.
+	taskBells [2]chan struct{}
+	clockBell chan struct{}
 }
 
 func newPiping(id, life uint64) piping {
-	return piping{station: station.New(id, life), taskBell: make(chan struct{}, 1), clockBell: make(chan struct{}, 1)}
+	return piping{station: station.New(id, life), taskBells: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}, clockBell: make(chan struct{}, 1)}
 }
 
 // tickStation is the station's clock, which stops between steps.
@@ -45,7 +46,8 @@ func (p *Peer) settleStation() {
 		p.mesh.Post(letter.Hop, letter.Frame)
 	}
 	if p.station.HasTask() {
-		ring(p.taskBell)
+		ring(p.taskBells[0])
+		ring(p.taskBells[1])
 	}
 	if p.station.HasParcel() {
 		ring(p.pumpBell)
@@ -55,8 +57,8 @@ func (p *Peer) settleStation() {
 
 // steer gives the station its part of an order, after the member has had its own.
 func (p *Peer) steer(now time.Time, order *pb.Order) {
-	was, wasBusy := p.station.Course(), p.station.IsBusy()
-	p.station.Steer(now, order.Course, p.member)
+	was, outline := p.station.Course(), p.station.Outline()
+	p.station.Steer(now, order, p.member)
 	p.station.Measure(p.pace.GetEstimate())
 	course := p.station.Course()
 	if course == nil {
@@ -70,7 +72,7 @@ func (p *Peer) steer(now time.Time, order *pb.Order) {
 	if course.Leads && !was.GetLeads() {
 		p.log.Info("its uplink is slow, so it stops computing before the others in each step, and uploads its gradient meanwhile")
 	}
-	if course.GetPlan() != was.GetPlan() || course.GetStep() != was.GetStep() || wasBusy != p.station.IsBusy() {
+	if outline != p.station.Outline() {
 		p.tend(now)
 		p.announce()
 	}

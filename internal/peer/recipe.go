@@ -48,7 +48,7 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	}
 	return trainer.Reply{Run: &trainer.Run{
 		Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues,
-		ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests,
+		ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests, Overlap: reply.Overlap,
 	}}, nil
 }
 
@@ -65,7 +65,7 @@ func (c *call) checkAccepted() error {
 func recipeMessage(stages []trainer.Recipe) *pb.Recipe {
 	message := &pb.Recipe{}
 	for _, given := range stages {
-		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings, Ring: given.Ring, Implied: given.Implied}
+		stage := &pb.Recipe_Stage{Stage: given.Stage, ExtraValues: given.ExtraValues, Settings: given.Settings, Ring: given.Ring, Overlap: given.Overlap, Implied: given.Implied}
 		for _, t := range given.Tensors {
 			stage.Tensors = append(stage.Tensors, &pb.Tensor{
 				Name: t.Name, Shape: t.Shape, Type: t.Type, Frozen: t.Frozen, BaseName: t.BaseName, Buffer: t.Buffer, TiedNames: t.TiedNames,

@@ -77,7 +77,7 @@ func (p *Peer) report(ctx context.Context) {
 			p.tick(now)
 			report.Traffic = p.traffic(now, report)
 		}
-		report.Shift = p.station.Report(now)
+		report.Shift, report.NextShift = p.station.Report(now)
 		timer.Reset(p.readAt.Add(every).Sub(now))
 		p.mu.Unlock()
 		p.lines.Send(report)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -17,6 +18,7 @@ type workbench struct {
 	*call
 	conn    net.Conn
 	answers chan answer
+	shift   *station.Shift // once the trainer has sat down
 	// inputBytes and outputBytes count parcels, as they cross the links.
 	inputBytes, outputBytes uint64
 }
@@ -115,7 +117,7 @@ func (w *workbench) pipeline() (station.Tally, error) {
 	err := w.doTasks()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	tally := w.station.Rise()
+	tally := w.shift.Rise()
 	w.settleStation()
 	return tally, err
 }
@@ -123,20 +125,30 @@ func (w *workbench) pipeline() (station.Tally, error) {
 // sit waits for the step's course and puts the trainer at the station, unless the microbatches are over by then.
 func (w *workbench) sit() (seated bool, err error) {
 	err = w.await(func(now time.Time) (bool, error) {
-		course := w.station.Course()
-		if course.GetStep() != w.Step || w.isPiped() {
+		shift := w.station.At(w.Step)
+		if shift == nil || w.member.IsPast(w.Step) {
 			return w.isPiped(), w.checkPipelined()
 		}
-		if w.State != nil && w.State.Stage != int(course.Stage) {
+		course := shift.Course()
+		switch admission := shift.Admit(now, position(w.State)); {
+		case admission == station.Behind:
+			return false, failure(trainer.CodeStale, "step %d is computed on the state after step %d: catch up, and ask again", w.Step, w.Step-1)
+		case admission == station.TooLate || w.isPiped():
+			w.settleStation()
+			return true, nil
+		case admission == station.Moved:
 			return false, failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", course.Stage)
+		case admission == station.NotYet:
+			return false, nil
 		}
 		if course.Sketched && sketchOf(w.Sketch) == nil {
 			return false, failure(trainer.CodeBadRequest, "this stage's trainers send sketches of their weights: send yours with `pipeline` too, as with `average`")
 		}
-		if seated = w.station.Sit(now, w.State != nil); !seated {
+		if seated = shift.Sit(now, station.Sitter{HasState: w.State != nil, Repeats: w.Repeats}); !seated {
 			return false, failure(trainer.CodeUnavailable, "another trainer works on this peer's microbatches: stop it, or give this one a peer of its own")
 		}
-		w.station.Show(sketchOf(w.Sketch))
+		w.shift = shift
+		shift.Show(sketchOf(w.Sketch))
 		ring(w.reportBell)
 		w.settleStation()
 		return true, nil
@@ -153,16 +165,19 @@ func (w *workbench) showLate() error {
 	}
 	var shownIn *pb.Course
 	return w.await(func(time.Time) (bool, error) {
-		course := w.station.Course()
-		if w.member.IsPast(w.Step) || course.GetStep() > w.Step {
+		shift := w.station.At(w.Step)
+		if w.member.IsPast(w.Step) || w.station.Open().Course().GetStep() > w.Step {
 			return true, nil
 		}
-		if course.GetStep() == w.Step && shownIn == nil {
-			shownIn = course
-			w.station.Show(sketch)
+		if shift == nil {
+			return false, nil
+		}
+		if shownIn == nil {
+			shownIn = shift.Course()
+			shift.Show(sketch)
 			ring(w.reportBell)
 		}
-		return shownIn != nil && (w.station.IsCleared() || course.Plan != shownIn.Plan), nil
+		return shift.IsCleared() || pipeline.KeyOf(shift.Course()) != pipeline.KeyOf(shownIn), nil
 	})
 }
 
@@ -170,11 +185,11 @@ func (w *workbench) doTasks() error {
 	for {
 		var task *station.Task
 		var mostBytes int
-		err := w.awaitOr(w.taskBell, func(now time.Time) (bool, error) {
-			if w.station.IsVoid() {
-				return false, failure(trainer.CodeStale, "a new plan has taken over step %d: throw its gradient away, catch up, and ask again", w.Step)
+		err := w.awaitOr(w.taskBells[w.Step%2], func(now time.Time) (bool, error) {
+			if w.shift.IsVoid() {
+				return false, w.void()
 			}
-			task, mostBytes = w.station.Task(now), int(w.station.Course().GetPipeline().GetActivationBytes())
+			task, mostBytes = w.shift.Task(now), int(w.station.Course().GetPipeline().GetActivationBytes())
 			return task != nil || w.isPiped(), nil
 		})
 		if err != nil || task == nil {
@@ -183,19 +198,24 @@ func (w *workbench) doTasks() error {
 		event := [...]string{station.Forward: trainer.EventForward, station.Backward: trainer.EventBackward, station.Loss: trainer.EventLoss}[task.Pass]
 		a := w.ask(event, trainer.Task{
 			Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget, MostBytes: mostBytes,
-			MostSize: task.MostSize,
+			MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat,
 		}, task.Input)
 		if a.err != nil {
 			return a.err
 		}
 		w.mu.Lock()
-		w.station.Measured(a.size)
-		if w.station.Done(a.at, a.output); task.Stage == 0 && w.station.IsEmpty() {
+		w.shift.Measured(a.size)
+		if w.shift.Done(a.at, a.output); task.Stage == 0 && w.shift.IsEmpty() {
 			ring(w.reportBell) // the step may be waiting for just this
 		}
 		w.settleStation()
 		w.mu.Unlock()
 	}
+}
+
+func (c *call) void() error {
+	return failure(trainer.CodeStale, "the microbatches of step %d are done anew, after a new plan, an abort, or this peer's silence: "+
+		"throw its gradient away, catch up, and ask again", c.Step)
 }
 
 // isPiped reports whether the microbatches of the call's step are over.
@@ -205,13 +225,19 @@ func (c *call) checkPipelined() error {
 	if !c.member.Schedule().Pipelined {
 		return failure(trainer.CodeBadRequest, "this run has no microbatches: only average, or create a run with --microbatches")
 	}
+	if course := c.station.Course(); course != nil && !course.Pipeline.Overlap && c.State != nil && c.State.Step+1 != c.Step {
+		return failure(trainer.CodeBadRequest, "without overlap, step %d cannot be computed on the state after step %d: catch up first", c.Step, c.State.Step)
+	}
 	return nil
 }
 
 // awaitPipeline waits for the end of the step's microbatches. A hand-in must: unless the peer was released, it would start the round's deadline.
 func (c *call) awaitPipeline() error {
 	return c.await(func(now time.Time) (bool, error) {
-		if !c.member.Schedule().Pipelined || c.isPiped() {
+		if c.Weight > 0 && !c.member.IsPast(c.Step) && c.member.HandedIn(c.Step) == 0 && c.station.Disowns(c.Step) {
+			return false, c.void()
+		}
+		if !c.member.Schedule().Pipelined || c.station.MayHandIn(c.Step, c.member) {
 			return true, nil
 		}
 		c.station.Await(now, c.Step)

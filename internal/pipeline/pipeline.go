@@ -9,8 +9,10 @@
 // microbatch goes on from the last stage to any peer of the first, which computes the loss and sends the gradient back.
 //
 // A microbatch is in one place at a time. Its sender gives it to somebody else only if the first receiver cannot
-// have all of it, or has handed it back. So no stage counts one twice, and the price is that a microbatch whose
-// fate is unknown is lost.
+// have all of it, or has handed it back. So no stage counts one twice. One whose fate is unknown is lost, unless
+// the dealer's census shows which stages lack it. It is then dealt again, and counts only in those.
+//
+// With overlap two steps are open, each with a dealer of its own and a shift in every station.
 package pipeline
 
 import (
@@ -92,10 +94,41 @@ func Capacity(settings *pb.Pipeline, stage, stages int, computeS, link float64) 
 	return 1 / max(computeS, linkS, leastS), max(computeS+linkS, leastS)
 }
 
-// JoinLives is what a peer that heeds a course's lives answers with.
-func JoinLives(lives map[uint64]uint64) (joined uint64) {
+// Heeding is what a peer answers with that heeds a course's lives and its barred.
+func Heeding(lives map[uint64]uint64, barred []uint64) (joined uint64) {
 	for _, life := range lives {
 		joined ^= life
 	}
+	for _, id := range barred {
+		joined ^= id
+	}
 	return joined
+}
+
+// A Key names one step's microbatches. Work under two keys is never mixed.
+type Key struct {
+	Plan, Step uint64
+	// Ahead says that they are computed on the state of two steps before.
+	Ahead bool
+}
+
+// KeyOf takes a course, a shift or a passage, which may be nil.
+func KeyOf(m interface {
+	GetPlan() uint64
+	GetStep() uint64
+	GetAhead() bool
+},
+) Key {
+	return Key{m.GetPlan(), m.GetStep(), m.GetAhead()}
+}
+
+// In returns the shift of this key in a report, or nil.
+func (k Key) In(report *pb.Report) *pb.Shift {
+	switch k {
+	case KeyOf(report.GetShift()):
+		return report.GetShift()
+	case KeyOf(report.GetNextShift()):
+		return report.GetNextShift()
+	}
+	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 )
@@ -86,7 +87,7 @@ func TestADeathCostsOnlyWhatThePeerHad(t *testing.T) {
 	for stage := range 3 {
 		s := uneven(t)
 		victim, had := s.stages[stage][1], 0
-		s.after(5*time.Second, func() { victim.dead, had = true, int(victim.station.Report(s.now).Load.Taken) })
+		s.after(5*time.Second, func() { victim.dead, had = true, int(s.describe(victim).Shift.Load.Taken) })
 		tookS := s.run()
 		const onTheirWay = 8
 		if lost := microbatches - slices.Min(s.finished()); lost > had+onTheirWay || tookS > 25 {
@@ -135,8 +136,8 @@ func TestAProbeThatLiedIsForgotten(t *testing.T) {
 		other.station.Measure(&pb.Estimate{Up: 1e6, Down: 4e6})
 	}
 	var believed float32
-	s.after(3*time.Second, func() { p.up, believed = 5e5, p.station.Report(s.now).Load.Rate })
-	if s.run(); p.station.Report(s.now).Load.Rate >= believed {
+	s.after(3*time.Second, func() { p.up, believed = 5e5, s.describe(p).Shift.Load.Rate })
+	if s.run(); s.describe(p).Shift.Load.Rate >= believed {
 		t.Errorf("it still counts on %v microbatches a second", believed)
 	}
 }
@@ -269,7 +270,7 @@ func TestANewDealerNeedsNoLaterStageIfTheFirstHasForgottenNothing(t *testing.T) 
 	clear(s.counted)
 	s.step, s.stages[1][0].dead = 2, true
 	for _, p := range s.peers {
-		p.station.Rise()
+		p.shift.Rise()
 		p.seated, p.trainerAt = false, s.now.Add(time.Second)
 	}
 	s.replaceDealer(7)
@@ -338,7 +339,7 @@ func story(t *testing.T, seed uint64) *swarm {
 	faults := []func(p *peer){
 		func(p *peer) { p.dead = true },
 		s.start,
-		func(p *peer) { p.station.Rise(); p.seated, p.sitting = false, p.sitting+1 }, // only its trainer restarts
+		func(p *peer) { p.shift.Rise(); p.seated, p.sitting = false, p.sitting+1 }, // only its trainer restarts
 		func(p *peer) { p.pausedUntil = s.now.Add(upTo(8)) },
 		func(p *peer) { p.computeS *= 5 },
 		func(p *peer) {
@@ -554,8 +555,9 @@ func TestAPeerOfUnknownSpeedIsNotDealtTheWholeStep(t *testing.T) {
 		"it has had no task for many steps": func(p *peer) {
 			for earlier := uint64(1); earlier < step; earlier++ {
 				p.station.Follow(time.Time{}, &pb.Course{Step: earlier, Stages: 3, Pipeline: &pb.Pipeline{Microbatches: 1}})
-				p.station.Sit(time.Time{}, true)
-				p.station.Rise()
+				p.shift = p.station.Open()
+				p.shift.Sit(time.Time{}, station.Sitter{HasState: true})
+				p.shift.Rise()
 			}
 		},
 	} {
@@ -572,7 +574,7 @@ func TestAPeerThatIsExcusedInMidStepTakesNoMore(t *testing.T) {
 	s := uneven(t)
 	p, had := s.stages[1][0], uint32(0)
 	s.after(2*time.Second, func() { p.excused = true })
-	s.after(4*time.Second, func() { had = p.station.Report(s.now).Load.Taken })
+	s.after(4*time.Second, func() { had = s.describe(p).Shift.Load.Taken })
 	if s.wantAll(45); p.finished > int(had) {
 		t.Errorf("it had %d microbatches, and finished %d", had, p.finished)
 	}
@@ -583,10 +585,10 @@ func TestAPeerThatIsExcusedBetweenStepsIsNobodysNeighbour(t *testing.T) {
 	for id := range uint64(24) {
 		stages[id%3] = append(stages[id%3], dealer.Peer{ID: id + 1, Life: 1, Address: "open", Link: 1e7, Present: true, Shift: &pb.Shift{ComputeS: 1}})
 	}
-	first := dealer.New(dealer.Config{Pipeline: &pb.Pipeline{Microbatches: 100}, Plan: 1, Step: 1, Deadline: deadline})
+	first := dealer.New(dealer.Config{Pipeline: &pb.Pipeline{Microbatches: 100}, Key: pipeline.Key{Plan: 1, Step: 1}, Deadline: deadline})
 	first.Tick(now, stages, true)
 	stages[1][0].Excused = true
-	second := dealer.New(dealer.Config{Pipeline: first.Pipeline, Plan: 1, Step: 2, Deadline: deadline, Previous: first})
+	second := dealer.New(dealer.Config{Pipeline: first.Pipeline, Key: pipeline.Key{Plan: 1, Step: 2}, Deadline: deadline, Previous: first})
 	second.Tick(now, stages, true)
 	for _, p := range stages[0] {
 		if slices.ContainsFunc(second.Course(p.ID).After, func(n *pb.Course_Neighbour) bool { return n.Id == stages[1][0].ID }) {
@@ -637,7 +639,7 @@ func TestATrainerWhosePauseLeavesTheStagesWithDifferentMicrobatchesIsReported(t 
 	s.after(2*time.Second, func() { s.stages[0][0].computeS = 0.1 })
 	s.run()
 	for _, p := range slices.Concat(s.stages...) {
-		if stoodS := float64(p.station.Report(s.now).StoodStillS); (stoodS > deadline.Seconds()/2) != (p == s.stages[0][0]) {
+		if stoodS := float64(s.describe(p).Shift.StoodStillS); (stoodS > deadline.Seconds()/2) != (p == s.stages[0][0]) {
 			t.Errorf("the stages finished %v, and peer %d stood still for %v s", s.finished(), p.id, stoodS)
 		}
 	}
@@ -660,7 +662,7 @@ func TestAPeerThatIsBackWithinTheStepLeavesAllStagesWithTheSameMicrobatches(t *t
 			s.after(5*time.Second, func() { strike(s, s.stages[1][0]) })
 			s.run()
 			aborts := slices.ContainsFunc(slices.Concat(s.stages...), func(p *peer) bool {
-				shift := p.station.Report(s.now)
+				shift := s.describe(p).Shift
 				return float64(shift.StoodStillS) > deadline.Seconds()/2 || shift.LostAt == s.stages[1][0].id
 			})
 			if !aborts && slices.Min(s.finished()) != slices.Max(s.finished()) {
@@ -676,7 +678,7 @@ func TestATrainerThatIsTooSlowForItsLastBackwardPassesIsReported(t *testing.T) {
 	slow := s.stages[0][0]
 	s.after(time.Second, func() { slow.computeS = deadline.Seconds() / 2 })
 	s.run()
-	if counts, at := s.finished(), slow.station.Report(s.now).LostAt; counts[0] == counts[1] || at != slow.id {
+	if counts, at := s.finished(), s.describe(slow).Shift.LostAt; counts[0] == counts[1] || at != slow.id {
 		t.Errorf("the stages finished %v, and it reports a loss at %d", counts, at)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
@@ -39,6 +40,9 @@ type swarm struct {
 	// counted says who ran each backward pass, by plan, stage and microbatch.
 	counted map[[3]uint64]uint64
 	relayed int
+	// With repeats, a dead peer's microbatches are dealt again. The barred are as the ledger has them.
+	repeats bool
+	barred  []uint64
 }
 
 type peer struct {
@@ -54,6 +58,7 @@ type peer struct {
 	meddle             func(wire.Frame) []wire.Frame // what it makes of a frame that it relays
 
 	station     *station.Station
+	shift       *station.Shift // at which its trainer sits
 	dead        bool
 	pausedUntil time.Time
 	wakeAt      time.Time
@@ -142,7 +147,7 @@ func (s *swarm) start(p *peer) {
 	p.station = station.New(p.id, p.life)
 	p.station.Measure(&pb.Estimate{Up: float32(p.up), Down: float32(p.down)})
 	p.station.Trial(seconds(p.computeS))
-	p.seated, p.finished = false, 0
+	p.shift, p.seated, p.finished = nil, false, 0
 	s.every(p, station.TickEvery, func() { p.station.Tick(s.now) })
 	s.every(p, reportEvery+time.Duration(p.id)*10*time.Microsecond, func() {
 		seen, epoch := s.describe(p), p.epoch
@@ -151,13 +156,17 @@ func (s *swarm) start(p *peer) {
 }
 
 func (s *swarm) seatTrainer(p *peer) {
-	p.station.Rise()
-	p.seated = p.station.Sit(s.now, true)
+	if p.shift != nil {
+		p.shift.Rise()
+	}
+	p.shift = p.station.Open()
+	p.seated = p.shift.Sit(s.now, station.Sitter{HasState: true, Repeats: s.repeats})
 	p.sitting, p.finished, p.kept = p.sitting+1, 0, map[uint64]bool{}
 }
 
 func (s *swarm) describe(p *peer) dealer.Peer {
-	seen := dealer.Peer{ID: p.id, Life: p.life, Site: p.site, Link: (1 + p.overratedBy) * min(p.up, p.down), Shift: p.station.Report(s.now)}
+	seen := dealer.Peer{ID: p.id, Life: p.life, Site: p.site, Link: (1 + p.overratedBy) * min(p.up, p.down)}
+	seen.Shift, _ = p.station.Report(s.now)
 	seen.LeadS, seen.Excused = p.leadS, p.excused
 	if p.lie != nil && seen.Shift.GetLoad() != nil {
 		p.lie(seen.Shift)
@@ -170,7 +179,7 @@ func (s *swarm) describe(p *peer) dealer.Peer {
 
 // replaceDealer starts a dealer that knows nothing of the last. That one deals on to those who still listen.
 func (s *swarm) replaceDealer(epoch uint64) {
-	d := dealer.New(dealer.Config{Pipeline: s.settings, Plan: s.plan, Step: s.step, Deadline: deadline, Inherited: epoch != 0})
+	d := dealer.New(dealer.Config{Pipeline: s.settings, Key: pipeline.Key{Plan: s.plan, Step: s.step}, Deadline: deadline, Inherited: epoch != 0})
 	s.dealer = d
 	ticks, replacedFor := 0, 0
 	var tick func()
@@ -179,10 +188,13 @@ func (s *swarm) replaceDealer(epoch uint64) {
 		var everyone []uint64
 		for _, p := range slices.Concat(s.stages...) {
 			p.seen.Present, p.seen.Quiet = s.now.Sub(p.seenAt) < goneAfter, s.now.Sub(p.seenAt) > time.Second
-			p.seen.Follows = p.seenEpoch == epoch
+			p.seen.Follows, p.seen.Barred = p.seenEpoch == epoch, slices.Contains(s.barred, p.id)
 			view[p.stage], everyone = append(view[p.stage], p.seen), append(everyone, p.id)
 		}
 		news := d.Tick(s.now, view, true)
+		if s.dealer == d {
+			s.barred = slices.Compact(slices.Sorted(slices.Values(append(s.barred, d.Gone()...))))
+		}
 		if ticks++; ticks%10 == 0 {
 			news = everyone
 		}
@@ -232,10 +244,13 @@ func (s *swarm) settle(p *peer) {
 			break
 		}
 	}
-	if p.station.Course() != nil && !s.now.Before(p.trainerAt) && (!p.seated || p.station.IsVoid()) {
+	if p.station.Course() != nil && !s.now.Before(p.trainerAt) && (!p.seated || p.shift.IsVoid()) {
 		s.seatTrainer(p)
 	}
-	if task := p.station.Task(s.now); task != nil {
+	if p.shift == nil {
+		return
+	}
+	if task := p.shift.Task(s.now); task != nil {
 		s.train(p, *task)
 	}
 }
@@ -292,15 +307,15 @@ func (s *swarm) train(p *peer, task station.Task) {
 		if p.sitting != sitting {
 			return
 		}
-		if key := [3]uint64{task.Plan, uint64(stage), task.Microbatch}; task.Pass != station.Forward {
-			if other := s.counted[key]; other != 0 {
+		if key := [3]uint64{task.Plan, uint64(stage), task.Microbatch}; task.Pass != station.Forward && !task.Repeat && !slices.Contains(s.barred, p.id) {
+			if other := s.counted[key]; other != 0 && !slices.Contains(s.barred, other) {
 				s.t.Fatalf("peers %d and %d both counted microbatch %d", other, p.id, task.Microbatch)
 			}
 			if s.counted[key] = p.id; backward {
 				p.finished++
 			}
 		}
-		p.station.Done(s.now, s.payload(task, out, task.Pass != station.Forward))
+		p.shift.Done(s.now, s.payload(task, out, task.Pass != station.Forward))
 	})
 }
 
@@ -327,7 +342,7 @@ func (s *swarm) run() float64 {
 func (s *swarm) finished() []int {
 	counts := make([]int, len(s.stages))
 	for _, p := range slices.Concat(s.stages...) {
-		if !p.dead {
+		if !p.dead && !slices.Contains(s.barred, p.id) {
 			counts[p.stage] += p.finished
 		}
 	}

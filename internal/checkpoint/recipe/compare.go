@@ -24,6 +24,9 @@ func compare(theirs, first *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	if theirs.Ring != first.Ring {
 		differences = append(differences, "it computes the loss in another stage")
 	}
+	if theirs.Overlap != first.Overlap {
+		differences = append(differences, fmt.Sprintf("overlap is %v, not %v", theirs.Overlap, first.Overlap))
+	}
 	if len(differences) == 0 && !isAlike {
 		differences = append(compareLayouts(theirs, first), compareSources(theirs, first, file)...)
 	}

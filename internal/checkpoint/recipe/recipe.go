@@ -47,7 +47,7 @@ func Merge(run *pb.Settings, kept, theirs *pb.Recipe) (*pb.Recipe, error) {
 		if first := Of(merged, stage.Stage); first != nil {
 			err = compare(stage, first, run.Weights)
 		} else {
-			err = cmp.Or(fit(stage, run), fitBeside(stage, merged, run))
+			err = cmp.Or(fit(stage, run), fitOverlap(stage, merged, run), fitBeside(stage, merged, run))
 			merged.Stages = append(merged.Stages, stage)
 			err = cmp.Or(err, checkSize(merged, runShares))
 		}
@@ -81,7 +81,7 @@ func Complete(run *pb.Settings, recipe *pb.Recipe) *pb.Settings {
 	}
 	// Without microbatches a trainer may hand in before it knows its next stage, so all are padded to one length.
 	if run.Values = slices.Max(lengths); run.Pipeline.GetMicrobatches() > 0 {
-		run.StageValues, run.Pipeline.Ring = lengths, Of(recipe, 0).Ring
+		run.StageValues, run.Pipeline.Ring, run.Pipeline.Overlap = lengths, Of(recipe, 0).Ring, Of(recipe, 0).Overlap
 	}
 	return run
 }
@@ -103,6 +103,23 @@ func fit(stage *pb.Recipe_Stage, run *pb.Settings) error {
 			stage.Author, values, run.Values)
 	case run.Weights != nil:
 		return fitWeights(stage, run.Weights)
+	}
+	return nil
+}
+
+// fitOverlap refuses a stage whose trainers would compute on other weights than the run's.
+func fitOverlap(stage *pb.Recipe_Stage, others *pb.Recipe, run *pb.Settings) error {
+	overlaps := run.Pipeline.GetOverlap()
+	if len(others.Stages) > 0 {
+		overlaps = others.Stages[0].Overlap
+	} else if run.Values == 0 && run.Pipeline.GetMicrobatches() > 0 {
+		overlaps = overlaps || stage.Overlap
+	}
+	switch {
+	case overlaps && !stage.Overlap:
+		return fmt.Errorf("%s trains without overlap, and the run has it: turn it on in the trainer", stage.Author)
+	case stage.Overlap && !overlaps:
+		return fmt.Errorf("%s trains with overlap, and the run has none: turn it off, or create a run with --microbatches and --overlap", stage.Author)
 	}
 	return nil
 }

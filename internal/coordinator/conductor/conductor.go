@@ -181,7 +181,8 @@ func (c *Conductor) Drain() Output {
 
 func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
-	order.Course, order.Duties, order.Suspended = c.courseOf(v), v.duties(now), v.suspended
+	order.Course, order.NextCourse = c.coursesOf(v)
+	order.Duties, order.Suspended = v.duties(now), v.suspended
 	order.Advice, order.Stay = c.advise(now, v)
 	order.Unarchived = v.last.GetStanding() != nil && !c.isArchived(now)
 	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.ways, v.calls
@@ -212,7 +213,7 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 		v := c.volunteer(now, a.ID)
 		v.name = a.Name
 		v.testify(a.Report)
-		v.noteWorking(a.Report.Life, a.Report.Shift)
+		c.noteWorkings(a.ID, a.Report)
 		wentBack := a.Report.Step < v.last.GetStep() // it has restarted
 		if v.hello == nil && v.seat != nil && a.Report.Hello != nil {
 			c.introducedAt = now

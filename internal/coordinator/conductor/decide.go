@@ -88,7 +88,7 @@ func (s *stage) withdraw(now time.Time) {
 
 // assess checks the hand-ins, and reports whether their average may be committed. It aborts a step that is hopeless.
 func (s *stage) assess(now time.Time) bool {
-	if s.screen(now) || (s.awaitsVerdict(now) && (!s.started() || now.Before(s.round.HardEnd()))) || s.refuseDiverged(now) {
+	if s.screen(now) || (s.awaitsVerdict(now) && (!s.started() || now.Before(s.round.HardEnd()))) || s.refuseDiverged(now) || s.refuseBarred(now) {
 		return false
 	}
 	if why := cmp.Or(s.whyTied(now), s.whyHopeless(now)); why != "" {

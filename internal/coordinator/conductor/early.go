@@ -10,19 +10,18 @@ func (s *seat) lead() time.Duration { return seconds(s.stage.leadsS[s.id]) }
 
 // wasReleased reports whether the peer finished the open step's microbatches before its stage did.
 func (s *seat) wasReleased() bool {
-	shift := s.last.GetShift()
-	return shift.GetEarly() && shift.Plan == s.stage.plan.GetVersion() && shift.Step == s.stage.step
+	return s.shift().GetEarly()
 }
 
 // isEarly reports whether the others still compute, as the dealer knows or for all that such a peer knows.
 func (s *seat) isEarly() bool {
-	return s.stage.awaitsDealer() || (s.wasReleased() && !s.last.Shift.Closed)
+	return s.stage.awaitsDealer() || (s.wasReleased() && !s.shift().Closed)
 }
 
 // awaitsDealer reports whether no dealer can have ended the stage's microbatches, whatever a peer says.
 func (s *stage) awaitsDealer() bool {
-	d := s.dealer
-	return s.isPipelined() && s.step != s.inheritedStep && (d == nil || d.Step != s.step || !d.IsClosed(s.index))
+	d := s.dealer()
+	return s.isPipelined() && s.step > s.inheritedStep && (d == nil || !d.IsClosed(s.index))
 }
 
 // isEarly reports whether only such peers have handed in.

@@ -27,12 +27,12 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 			glance.Waiting = append(glance.Waiting, c.glanceAtPeer(now, v))
 		}
 	}
-	if c.dealer != nil && c.dealer.IsRunning() {
-		took, dealt, underWay := c.dealer.Account(now)
+	if d := c.dealer(); d != nil && d.IsRunning() {
+		took, dealt, underWay := d.Account(now)
 		glance.MicrobatchesDone = uint32(max(0, dealt-underWay))
 		for i, stage := range glance.Stages {
-			if stage.Step == c.dealer.Step {
-				stage.PipingMs, stage.HoldsUp = new(uint32(took.Milliseconds())), c.dealer.IsHeldUpBy(i)
+			if stage.Step == d.Step {
+				stage.PipingMs, stage.HoldsUp = new(uint32(took.Milliseconds())), d.IsHeldUpBy(i)
 			}
 		}
 	}

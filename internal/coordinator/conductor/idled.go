@@ -29,7 +29,7 @@ type sittingOut struct {
 // may compute for any time, so there the foremost must also have gone far ahead.
 func (c *Conductor) watchTrainers(now time.Time) {
 	elapsed, foremost := min(now.Sub(c.watchedAt), commit.QuietAfter), uint64(0)
-	if c.watchedAt = now; c.isPipelined() && (c.dealer == nil || !c.dealer.HasBegun()) {
+	if c.watchedAt = now; c.isPipelined() && (c.dealer() == nil || !c.dealer().HasBegun()) {
 		return
 	}
 	for _, s := range c.stages {
@@ -80,8 +80,7 @@ func (s *seat) mayHaveTheOnlyWeights() bool {
 }
 
 func (s *seat) hasTrainerAtWork() bool {
-	shift := s.last.GetShift()
-	return s.Known() || (shift.GetAsked() && shift.Step == s.stage.step) || s.last.GetFetches() || s.last.GetStanding().GetStuck()
+	return s.Known() || s.shift().GetAsked() || s.last.GetFetches() || s.last.GetStanding().GetStuck()
 }
 
 // isAway reports whether the seat's trainer is gone or hung, for all that a step can tell. It may come back at any time.
@@ -101,13 +100,12 @@ func (s *seat) isIdled() bool {
 }
 
 // idle marks a stage's idled peers for the dealer. They work after all if nobody else is left who could.
-func (s *stage) idle(peers []dealer.Peer) {
-	for i, seat := range s.seats {
-		if !seat.isIdled() && peers[i].Present && peers[i].TakesMicrobatches() {
-			for i, seat := range s.seats {
-				peers[i].Idled = seat.isIdled()
-			}
-			return
+func (s *stage) idle(plan *pb.Plan, peers []dealer.Peer) {
+	if slices.ContainsFunc(peers, func(p dealer.Peer) bool {
+		return !slices.Contains(plan.Idled, p.ID) && p.Present && p.TakesMicrobatches()
+	}) {
+		for i := range peers {
+			peers[i].Idled = slices.Contains(plan.Idled, peers[i].ID)
 		}
 	}
 }

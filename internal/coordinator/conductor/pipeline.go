@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -15,10 +16,12 @@ import (
 
 // piping is the conductor's part in a run with microbatches.
 type piping struct {
-	dealer *dealer.Dealer // of the open step
-	// inheritedStep is the one step whose microbatches an earlier conductor may have dealt, or 0. It knew no plan after inheritedPlan.
+	passages   []*passage     // of the open step and, with overlap, the next
+	lastDealer *dealer.Dealer // whose wiring is warm
+	// inheritedStep is the last step whose microbatches an earlier conductor may have dealt, or 0. It knew no plan after inheritedPlan.
 	inheritedStep  uint64
 	inheritedPlan  uint64
+	isForsaken     bool // see noteForsaken
 	watchedAt      time.Time
 	workersChanged bool // since the last survey, a peer has gone off work or is back
 	// These are of the latest survey.
@@ -28,54 +31,111 @@ type piping struct {
 
 func (c *Conductor) isPipelined() bool { return c.settings.Pipeline.GetMicrobatches() > 0 }
 
-// pipelineStep is the open step of every stage, since a pipeline's receipts are stored together.
-func (c *Conductor) pipelineStep() uint64 { return c.stages[0].step }
-
 func (c *Conductor) inheritPipeline() {
-	if len(c.plans) > 0 {
-		c.inheritedStep, c.inheritedPlan = c.pipelineStep(), c.newestPlan().Version
+	if len(c.passages) > 0 {
+		c.inheritedStep, c.inheritedPlan = c.passages[len(c.passages)-1].Step, c.newestPlan().Version
 	}
 }
 
-// runPipeline shows the dealer the swarm, and sends the courses that have changed.
+// runPipeline shows the dealers the swarm, and sends the courses that have changed.
 func (c *Conductor) runPipeline(now time.Time) {
-	step := c.pipelineStep()
-	plan := c.stages[0].planFor(step)
-	if !c.isPipelined() || plan == nil || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.recovering }) {
+	if len(c.passages) == 0 || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.recovering }) {
 		return
 	}
 	c.endStepForRollback(now)
-	if c.dealer == nil || c.dealer.Plan != plan.Version || c.dealer.Step != step {
-		config := dealer.Config{Pipeline: c.settings.Pipeline, Plan: plan.Version, Step: step, Deadline: controls.Deadline(c.settings, plan), Previous: c.dealer, Matched: c.matched}
-		config.Inherited = step == c.inheritedStep && plan.Version <= c.inheritedPlan
-		c.dealer = dealer.New(config)
+	c.noteForsaken()
+	var news []uint64
+	var before *dealer.Dealer
+	for _, p := range c.passages {
+		news = append(news, c.runPassage(now, p, before)...)
+		before = p.dealer
 	}
-	wasRunning := c.dealer.IsRunning()
-	stages := make([][]dealer.Peer, len(c.stages))
-	for i, s := range c.stages {
-		if s.round.IsTimed() || s.decided {
-			c.dealer.Close(i)
-		}
-		for _, seat := range s.seats {
-			peer := c.describe(now, seat.volunteer)
-			peer.Away, seat.stint.wasAway = seat.isAway(), seat.stint.wasAway || (wasRunning && !peer.Present)
-			stages[i] = append(stages[i], peer)
-		}
-		s.excuseStrays(stages[i])
-		s.idle(stages[i])
-	}
-	for _, id := range c.dealer.Tick(now, stages, !controls.Halts(plan) && (c.proposal == nil || c.proposal.FirstStep > step)) {
+	slices.Sort(news)
+	for _, id := range slices.Compact(news) {
 		if v := c.volunteers[id]; v != nil && v.hello != nil {
 			c.order(v, now, &pb.Order{})
 		}
 	}
-	for _, s := range c.stages {
-		s.clearShowings(now)
+}
+
+// noteForsaken finds a step that was begun ahead, and that no trainer has come back for. They may all have done their last,
+// so it stays open as one would that had not begun.
+func (c *Conductor) noteForsaken() {
+	isAwaited := func(s *stage) bool { return s.started() || s.decided }
+	c.isForsaken = c.passages[0].Ahead && !slices.ContainsFunc(c.stages, isAwaited)
+}
+
+// runPassage takes the dealer of the step before, if that is open. It returns the peers whose courses have changed.
+func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer) (news []uint64) {
+	step := p.Step
+	plan := c.stages[0].planFor(step)
+	if p.dealer == nil {
+		config := dealer.Config{Key: p.Key, Pipeline: c.settings.Pipeline, Deadline: controls.Deadline(c.settings, plan), Previous: c.lastDealer, Matched: c.matched}
+		config.Inherited = step <= c.inheritedStep && plan.Version <= c.inheritedPlan
+		p.dealer = dealer.New(config)
 	}
-	if wasRunning && !c.dealer.IsRunning() {
-		took, dealt, lost := c.dealer.Account(now)
-		c.log.Info("microbatches are over", "step", step, "plan", plan.Version, "took", took, "dealt", dealt, "lost", lost)
+	d := p.dealer
+	wasRunning := d.IsRunning()
+	d.Before, c.lastDealer = before, d
+	stages := make([][]dealer.Peer, len(c.stages))
+	for i, s := range c.stages {
+		if before == nil && (s.round.IsTimed() || s.decided) {
+			d.Close(i)
+		}
+		stages[i] = s.describeCrew(now, p, plan)
 	}
+	news = d.Tick(now, stages, !controls.Halts(plan) && (c.proposal == nil || c.proposal.FirstStep > step))
+	for _, crew := range p.crews {
+		news = append(news, crew.clearShowings()...)
+		c.bar(p, crew)
+	}
+	if wasRunning && !d.IsRunning() {
+		took, dealt, lost := d.Account(now)
+		c.log.Info("microbatches are over", "step", step, "plan", plan.Version, "took", took, "dealt", dealt, "again", d.Repeated(), "lost", lost)
+	}
+	return news
+}
+
+func (s *stage) describeCrew(now time.Time, p *passage, plan *pb.Plan) (peers []dealer.Peer) {
+	crew := p.crews[s.index]
+	for _, id := range crew.ids {
+		v, stint := s.volunteer(now, id), crew.stints[id]
+		peer, shift := s.describe(now, v), p.In(v.last)
+		peer.Shift, peer.Away, peer.Declines = cmp.Or(shift, peer.Shift), v.sitsOut.lasted > s.deadline/2, shift.GetDeclines()
+		peer.Barred, peer.HasHandedIn = slices.Contains(crew.stored.GetBarred(), id), p == s.passage && s.seatOf[id].Known()
+		stint.wasAway = stint.wasAway || (p.dealer.IsRunning() && !peer.Present)
+		peers = append(peers, peer)
+	}
+	s.excuseStrays(crew, peers)
+	s.idle(plan, peers)
+	return peers
+}
+
+// bar has the ledger say which peers' microbatches are dealt again, so that no leader counts those peers too.
+func (c *Conductor) bar(p *passage, crew *crew) {
+	for _, id := range p.dealer.Gone() {
+		if crew.stints[id] != nil && !slices.Contains(crew.recorded.Barred, id) {
+			crew.recorded.Barred = append(crew.recorded.Barred, id)
+			c.log.Info("its microbatches are dealt again", "peer", c.volunteers[id].name, "step", p.Step)
+		}
+	}
+}
+
+func (s *seat) isBarred() bool {
+	return s.stage.passage != nil && slices.Contains(s.stage.passage.crews[s.stage.index].recorded.Barred, s.id)
+}
+
+// refuseBarred drops the barred that hand in a gradient all the same, and reports whether there were any.
+// It must come before each attempt to commit.
+func (s *stage) refuseBarred(now time.Time) (wait bool) {
+	for _, seat := range s.seats {
+		if seat.isMember() && seat.Weight() > 0 && seat.isBarred() {
+			seat.rejected = seat.dropped(pb.Drop_REASON_SILENT, "it was silent or restarted amid the microbatches, so its own were dealt again")
+			s.refuse(now, seat, seat.rejected)
+			wait = true
+		}
+	}
+	return wait
 }
 
 // endStepForRollback keeps a rollback from waiting for the other stages' rounds. Its holders might return meanwhile.
@@ -100,24 +160,20 @@ func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
 
 // excuseStrays keeps microbatches from the replicas that are on probation, unless nobody else could do them.
 // Those with the least of it left then work.
-func (s *stage) excuseStrays(peers []dealer.Peer) {
-	defer func() {
-		for i, seat := range s.seats {
-			if seat.probation > 0 && peers[i].Excused {
-				seat.excusedIn = s.step
-			} else {
-				seat.engagedIn = s.step
-			}
-		}
-	}()
+func (s *stage) excuseStrays(crew *crew, peers []dealer.Peer) {
 	least := math.MaxInt
-	for i, seat := range s.seats {
-		if seat.isMember() && peers[i].Present && peers[i].TakesMicrobatches() {
+	for _, peer := range peers {
+		if seat := s.seatOf[peer.ID]; seat != nil && seat.isMember() && peer.Present && peer.TakesMicrobatches() {
 			least = min(least, seat.probation)
 		}
 	}
-	for i, seat := range s.seats {
-		peers[i].Excused = peers[i].Excused || seat.probation > least
+	for i, peer := range peers {
+		probation, stint := s.volunteers[peer.ID].probation, crew.stints[peer.ID]
+		if peers[i].Excused = peer.Excused || probation > least; probation > 0 && peers[i].Excused {
+			stint.excused = true
+		} else {
+			stint.engaged = true
+		}
 	}
 }
 
@@ -125,27 +181,38 @@ func (c *Conductor) hasMemory(v *volunteer) bool {
 	return placement.Peer{Contributes: true, MemoryBytes: float64(v.hello.GetStageMemoryBytes())}.Serves(c.work())
 }
 
-// courseOf is nil in a run that only averages.
-func (c *Conductor) courseOf(v *volunteer) *pb.Course {
-	if c.dealer == nil {
-		return nil
+// coursesOf returns a volunteer's for the open step and for the next. Either may be nil.
+func (c *Conductor) coursesOf(v *volunteer) (open, next *pb.Course) {
+	var courses [2]*pb.Course
+	for i, p := range c.passages {
+		if p.dealer == nil {
+			continue
+		}
+		if course := p.dealer.Course(v.id); course != nil {
+			s := c.stages[course.Stage]
+			course.Cleared, course.Sketched = p.crews[s.index].stints[v.id].cleared, s.last.GetSketched()
+			course.MostForward, course.MostBackward = guard.MostSizes(guard.Of(s.receivers(true).last), guard.Of(s.receivers(false).last))
+			courses[i] = course
+		}
 	}
-	course := c.dealer.Course(v.id)
-	if course != nil && v.seat != nil && v.seat.stage.isAt(course.Plan, course.Step) {
-		course.Cleared, course.Sketched = v.seat.cleared, v.seat.stage.last.GetSketched()
-		course.MostForward, course.MostBackward = guard.MostSizes(guard.Of(v.seat.stage.receivers(true).last), guard.Of(v.seat.stage.receivers(false).last))
-	}
-	return course
+	return courses[0], courses[1]
 }
 
-// isPiping reports whether the step's microbatches have begun, or may have under an earlier conductor.
-func (s *stage) isPiping() bool {
-	if s.dealer != nil && s.dealer.Step == s.step && s.dealer.HasBegun() {
-		return true
+// isPiping reports whether the open step's microbatches have begun, or may have under an earlier conductor.
+func (s *stage) isPiping() bool { return s.firstUnpiped() > s.step }
+
+// firstUnpiped is the step after the last of which that is so, or 0.
+func (s *stage) firstUnpiped() (step uint64) {
+	for _, p := range s.passages {
+		mayHaveAsked := func(id uint64) bool {
+			v := s.volunteers[id]
+			return v == nil || v.hello == nil || p.In(v.last).GetAsked()
+		}
+		if (p.dealer != nil && p.dealer.HasBegun()) || (p.Step <= s.inheritedStep && slices.ContainsFunc(p.crews[s.index].ids, mayHaveAsked)) {
+			step = p.Step + 1
+		}
 	}
-	return s.isPipelined() && s.step == s.inheritedStep && slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		return seat.hello == nil || (seat.last.Shift.GetAsked() && seat.last.Shift.Step == s.step)
-	})
+	return step
 }
 
 // resultNorm is the norm of the result that a pipeline's stage commits: the median of what its holders have measured.

@@ -76,7 +76,7 @@ func (c *Conductor) waitingFor(v *volunteer) *pb.Position {
 // hasBegun reports whether the run has seen a hand-in.
 func (c *Conductor) hasBegun() bool {
 	return slices.ContainsFunc(c.stages, func(s *stage) bool { return s.last != nil || s.started() }) ||
-		(c.dealer != nil && c.dealer.HasBegun())
+		(c.dealer() != nil && c.dealer().HasBegun())
 }
 
 // Control gives the organiser's controls, which may be nil or old. New ones call for a plan.
@@ -122,10 +122,10 @@ func (s *stage) firstUnbegun() uint64 {
 	if controls.Halts(s.plan) && !s.decided {
 		return s.step // nothing has begun, though trainers have asked
 	}
-	if s.started() || s.decided || s.isPiping() {
-		return s.step + 1
+	if s.started() || s.decided {
+		return max(s.step+1, s.firstUnpiped())
 	}
-	return s.step
+	return max(s.step, s.firstUnpiped())
 }
 
 // PlanStored says that the ledger holds the proposed plan. Only now is it announced.
@@ -144,6 +144,7 @@ func (c *Conductor) PlanStored(now time.Time) {
 			s.endRehearsal()
 			s.open(now)
 		}
+		s.turnPassages()
 	}
 	if first := c.inForce(oldest); first > 0 {
 		c.plans = c.plans[first:]

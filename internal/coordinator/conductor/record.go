@@ -25,11 +25,10 @@ type recorder struct {
 
 // recorded is what has been sent to the ledger of a round's membership.
 type recorded struct {
-	fixedIn  uint64 // the serial of the schedule, if the membership is fixed
-	gone     int    // how many members cannot say again what they handed in
-	camps    int
-	workings int
-	votes    int // up to recordedVotes
+	fixedIn uint64 // the serial of the schedule, if the membership is fixed
+	gone    int    // how many members cannot say again what they handed in
+	camps   int
+	votes   int // up to recordedVotes
 }
 
 // The first votes of a step are news each. Later ones are when they form a camp, or else go with other news.
@@ -40,8 +39,7 @@ const recordedCamps = 16
 
 func (c *Conductor) recordRounds(now time.Time) {
 	hasNewCamp := func(s *stage) bool {
-		news := s.toRecord()
-		return news.camps > s.recorded.camps || news.workings > s.recorded.workings
+		return s.toRecord().camps > s.recorded.camps || s.awaitsRecord()
 	}
 	if c.recording || (now.Sub(c.recordedAt) < commit.RecordEvery && !slices.ContainsFunc(c.stages, hasNewCamp)) {
 		return
@@ -52,7 +50,7 @@ func (c *Conductor) recordRounds(now time.Time) {
 		if s.round.IsTimed() {
 			record.Clocks = append(record.Clocks, s.clock(now))
 		}
-		if news := s.toRecord(); news != s.recorded && len(record.Memberships) < mostMemberships {
+		if news := s.toRecord(); (news != s.recorded || s.awaitsRecord()) && len(record.Memberships) < mostMemberships {
 			s.recorded, record.Memberships = news, append(record.Memberships, s.membership())
 		}
 	}
@@ -66,9 +64,7 @@ func (c *Conductor) Recorded(now time.Time, record *pb.RoundRecord) {
 	c.recording = false
 	for _, m := range record.Memberships {
 		s := c.stages[m.Schedule.Stage]
-		if s.isAt(m.Schedule.Plan, m.Schedule.Step) {
-			s.workings.stored = len(m.Workings)
-		}
+		s.noteStored(m.Passages)
 		if m.Closed && s.isOwn(m.Schedule) && !s.round.IsClosed() {
 			if s.round.Recorded(m.Schedule.Attempt); s.round.IsClosed() {
 				s.log.Debug("closed", "stage", s.index, "step", s.step, "after", s.elapsed(now))
@@ -105,7 +101,6 @@ func (s *stage) toRecord() (news recorded) {
 		return s.recorded
 	}
 	s.countVotes()
-	news.workings = len(s.workings.distinct)
 	if news.camps, news.votes = len(s.tally.Camps), min(len(s.tally.Voters()), recordedVotes); !s.round.IsTimed() {
 		return news
 	}
@@ -120,10 +115,10 @@ func (s *stage) membership() *pb.Membership {
 	camps := s.tally.Camps[:min(len(s.tally.Camps), recordedCamps)] // one sketch for each, so that a record does not grow by one for each vote
 	if !s.round.IsTimed() {
 		schedule := &pb.Schedule{Plan: s.plan.GetVersion(), Stage: uint32(s.index), Step: s.step}
-		return &pb.Membership{Schedule: schedule, Camps: camps, Workings: s.workings.distinct}
+		return &pb.Membership{Schedule: schedule, Camps: camps, Passages: s.passagesToRecord()}
 	}
 	schedule := s.schedule
-	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: camps, Workings: s.workings.distinct, Schedule: &pb.Schedule{
+	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: camps, Passages: s.passagesToRecord(), Schedule: &pb.Schedule{
 		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
 		Values: schedule.Values, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors,
 	}}

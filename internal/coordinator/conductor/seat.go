@@ -69,9 +69,6 @@ type seat struct {
 	cuts         int       // from how many peers it is cut
 	cutAt        time.Time // since when it has been cut from others
 
-	showing, cleared uint64 // see taint.go
-	stint            stint
-
 	pace     *pb.Pace
 	sent     uint64 // the serial of the last schedule sent
 	sentAt   time.Time
@@ -124,14 +121,13 @@ func (s *seat) didMicrobatches() bool {
 	if s.wasExcused() {
 		return false
 	}
-	if life, sat := s.stage.workings.lives[s]; sat && life != s.last.GetLife() {
+	if stint := s.stint(); len(stint.sketches) > 0 && stint.satIn != s.last.GetLife() {
 		return true // its count went with that life
 	}
-	shift := s.last.GetShift()
-	return s.Weight() > 0 || (shift.GetStep() == s.stage.step && shift.GetLoad().GetTaken() > 0)
+	return s.Weight() > 0 || s.shift().GetLoad().GetTaken() > 0
 }
 
-func (s *seat) wasExcused() bool { return s.excusedIn == s.stage.step && s.engagedIn != s.stage.step }
+func (s *seat) wasExcused() bool { return s.stint().wasExcused() }
 
 // handIn is the peer's offer, unless the step is paused.
 func (s *seat) handIn() *pb.HandIn {

@@ -5,29 +5,11 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // No stage can take a microbatch out of its sum. So if one has lost some that another has counted, the step aborts,
 // unless a peer that had any has died or is left out: in a large swarm, nearly every step has such a one.
 // Whoever may be the cause is put on probation, so that no key can have every step aborted.
-
-// A stint is what this conductor has seen of a seat during the microbatches.
-type stint struct {
-	life     uint64 // in which it first had one, or 0
-	unshown  bool   // it had one without showing a sketch
-	wasAway  bool
-	hasSplit string // why the stages' counts differ, if this seat may be the cause
-}
-
-// shift is the peer's account of the open step, or nil.
-func (s *seat) shift() *pb.Shift {
-	if shift := s.last.GetShift(); s.stage.isAt(shift.GetPlan(), shift.GetStep()) {
-		return shift
-	}
-	return nil
-}
 
 // refuseSplit looks at a step's verdicts once all are in, before the last leaves for the barrier.
 // It takes back those of the stages that are to abort instead.
@@ -50,7 +32,7 @@ func (c *Conductor) refuseSplit(now time.Time) {
 	suspects, cause := c.whoSplit()
 	for _, seat := range suspects {
 		s := seat.stage
-		seat.stint.hasSplit = fmt.Sprintf("the stages have counted different microbatches, of weight %g and %g, as %s", least, most, cause)
+		seat.stint().hasSplit = fmt.Sprintf("the stages have counted different microbatches, of weight %g and %g, as %s", least, most, cause)
 		if s.decided {
 			s.withdraw(now)
 		}
@@ -59,10 +41,10 @@ func (c *Conductor) refuseSplit(now time.Time) {
 
 // tookWorkAway reports whether microbatches have gone with a peer that has died or is left out, or that has refused them as wild.
 func (s *seat) tookWorkAway() bool {
-	if (s.stint.life != 0 && s.stint.life != s.last.GetLife()) || s.shift().GetRefused() {
+	if (s.stint().life != 0 && s.stint().life != s.last.GetLife()) || s.shift().GetRefused() || s.isBarred() {
 		return true
 	}
-	return !s.isMember() && (s.stint.life != 0 || s.didMicrobatches())
+	return !s.isMember() && (s.stint().life != 0 || s.didMicrobatches())
 }
 
 // whoSplit finds those who own up to a loss, or were seen to be away. Or else it takes both ends of the last path
@@ -78,10 +60,10 @@ func (c *Conductor) whoSplit() (suspects []*seat, cause string) {
 			case !worked(own):
 			case shift.GetLostAt() == own.id || (shift.GetSettled() > 0 && own.Weight() == 0):
 				suspects, cause = append(suspects, own), "the trainer of "+own.name+" began the step anew, or fell far behind: if that recurs, find out what disturbs it"
-			case own.stint.wasAway && shift.GetLost() > 0:
+			case own.stint().wasAway && shift.GetLost() > 0:
 				suspects, cause = append(suspects, own), own.describeAbsence()
 			case !worked(next):
-			case next.stint.wasAway:
+			case next.stint().wasAway:
 				suspects, cause = append(suspects, next), next.describeAbsence()
 			default:
 				ends = []*seat{own, next}

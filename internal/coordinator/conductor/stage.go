@@ -57,7 +57,7 @@ type attempt struct {
 	ballot   alarm.Ballot
 	tally    alarm.Tally // as last counted
 	auditor  uint64      // the archive whose sketch that went by, or 0
-	workings workings
+	passage  *passage    // nil without a pipeline
 	guard    *guard.Step
 	legacy   legacy
 	recorded recorded
@@ -140,7 +140,7 @@ func (s *stage) open(now time.Time) {
 	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown}
 	s.deadline, s.guard = controls.Deadline(s.settings, s.plan), guard.New(step, guard.Of(s.last))
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
-	if s.plan == nil || s.index >= len(s.plan.Stages) {
+	if s.turnPassages(); s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
 	}
 	groups, keepers := s.plan.Stages[s.index].Groups, s.lastKeepers()
@@ -297,7 +297,7 @@ func (s *stage) startForOutsiders(now time.Time) {
 // since the other stages wait for this one. One that does starts the clock as usual, so that it has all its time to upload.
 // The others wait without a clock only while nobody has a way to this stage's state.
 func (s *stage) startForDealer(now time.Time) {
-	if s.round.IsTimed() || s.dealer == nil || s.dealer.Step != s.step || s.dealer.Plan != s.plan.Version || !s.dealer.HasEnded(s.index) {
+	if s.round.IsTimed() || s.dealer() == nil || !s.dealer().HasEnded(s.index) || s.isForsaken {
 		return
 	}
 	hasWay := func(seat *seat) bool {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -14,85 +13,76 @@ import (
 // it passed on. It may never hand in, so it shows its sketch when it sits down to the microbatches. That is no vote.
 // It begins only once the ledger has that state, or one like it.
 
-// workings are the states on which a step's microbatches were done, under one plan.
-type workings struct {
-	bySeat map[*seat][]*pb.Sketch // the first, and one that differs
-	lives  map[*seat]uint64       // in which each first sat down, or 0 if only an earlier conductor heard that
-	// distinct has each state once, with the first to show it. It is what the next conductor is left.
-	distinct []*pb.Camp
-	stored   int // of those
-}
-
-// noteWorking takes the sketch of any report as it arrives, as one of a later life may overtake it.
-func (v *volunteer) noteWorking(life uint64, shift *pb.Shift) {
-	seat := v.seat
-	if seat == nil || shift == nil || !seat.stage.isAt(shift.Plan, shift.Step) {
-		return
-	}
-	shows := shift.Sketch != nil && drift.Check(shift.Sketch) == nil
-	if shows {
-		seat.stage.workings.note(seat, life, shift.Sketch)
-		seat.showing = shift.Showing
-	}
-	if shift.Load.GetTaken() > 0 && !seat.wasExcused() {
-		seat.stint.life, seat.stint.unshown = cmp.Or(seat.stint.life, life), seat.stint.unshown || !shows
-	}
-}
-
-func (w *workings) note(from *seat, life uint64, sketch *pb.Sketch) {
-	isAlike := func(other *pb.Sketch) bool { return !drift.Between(sketch, other).Diverged() }
-	isNew := !slices.ContainsFunc(w.bySeat[from], isAlike)
-	if isNew && len(w.bySeat[from]) == 2 {
-		return
-	}
-	if w.bySeat == nil {
-		w.bySeat, w.lives = map[*seat][]*pb.Sketch{}, map[*seat]uint64{}
-	}
-	if len(w.bySeat[from]) == 0 {
-		w.lives[from] = life
-	}
-	if isNew {
-		w.bySeat[from] = append(w.bySeat[from], sketch)
-	}
-	isKnown := slices.ContainsFunc(w.distinct, func(camp *pb.Camp) bool { return isAlike(camp.Sketch) })
-	if !isKnown && len(w.distinct) < recordedCamps && !from.wasExcused() {
-		w.distinct = append(w.distinct, &pb.Camp{Sketch: sketch, Voters: []*pb.Volunteer{{Id: from.id}}})
-	}
-}
-
-func (s *stage) isAt(plan, step uint64) bool { return plan == s.plan.GetVersion() && step == s.step }
-
-// clearShowings tells the peers that may begin.
-func (s *stage) clearShowings(now time.Time) {
-	for _, seat := range s.seats {
-		if seat.cleared != seat.showing && s.workings.stored >= len(s.workings.distinct) && seat.hello != nil {
-			seat.cleared = seat.showing
-			s.order(seat.volunteer, now, &pb.Order{})
+// noteWorkings takes the sketches of any report as it arrives, as one of a later life may overtake it.
+func (c *Conductor) noteWorkings(id uint64, report *pb.Report) {
+	for _, p := range c.passages {
+		shift, crew := p.In(report), p.crewOf(id)
+		if shift == nil || crew == nil {
+			continue
+		}
+		stint, shows := crew.stints[id], shift.Sketch != nil && drift.Check(shift.Sketch) == nil
+		if shows {
+			crew.noteWorking(id, report.Life, shift.Sketch)
+			stint.showing = shift.Showing
+		}
+		if shift.Load.GetTaken() > 0 && !stint.wasExcused() {
+			stint.life, stint.unshown = cmp.Or(stint.life, report.Life), stint.unshown || !shows
 		}
 	}
 }
 
-func (s *stage) inheritWorkings(camps []*pb.Camp) {
+// noteWorking has each state recorded once, with the first to show it.
+func (c *crew) noteWorking(id, life uint64, sketch *pb.Sketch) {
+	stint, recorded := c.stints[id], c.recorded
+	isAlike := func(other *pb.Sketch) bool { return !drift.Between(sketch, other).Diverged() }
+	isNew := !slices.ContainsFunc(stint.sketches, isAlike)
+	if isNew && len(stint.sketches) == 2 {
+		return
+	}
+	if len(stint.sketches) == 0 {
+		stint.satIn = life
+	}
+	if isNew {
+		stint.sketches = append(stint.sketches, sketch)
+	}
+	isKnown := slices.ContainsFunc(recorded.Workings, func(camp *pb.Camp) bool { return isAlike(camp.Sketch) })
+	if !isKnown && len(recorded.Workings) < recordedCamps && !stint.wasExcused() {
+		recorded.Workings = append(recorded.Workings, &pb.Camp{Sketch: sketch, Voters: []*pb.Volunteer{{Id: id}}})
+	}
+}
+
+// clearShowings returns the peers that may now begin.
+func (c *crew) clearShowings() (news []uint64) {
+	for _, id := range c.ids {
+		if stint := c.stints[id]; stint.cleared != stint.showing && c.isStored() {
+			stint.cleared, news = stint.showing, append(news, id)
+		}
+	}
+	return news
+}
+
+func (c *crew) inheritWorkings(camps []*pb.Camp) {
 	for _, camp := range camps {
 		for _, was := range camp.Voters {
-			if seat := s.seatOf[was.Id]; seat != nil {
-				seat.engagedIn = s.step
-				s.workings.note(seat, 0, camp.Sketch)
+			if stint := c.stints[was.Id]; stint != nil {
+				stint.engaged = true
+				c.noteWorking(was.Id, 0, camp.Sketch)
 			}
 		}
 	}
-	s.workings.stored = len(s.workings.distinct)
 }
 
 // workedAstray reports whether a seat sat down to the microbatches with a state that is not the stage's, and no hand-in has shown or may yet show that.
 func (s *stage) workedAstray(seat *seat) bool {
-	winner := s.tally.Winner
-	if winner == nil || (seat.isActive() && !seat.Known()) || seat.wasExcused() {
+	right, own := s.tally.Winner.GetSketch(), seat.sketch()
+	if s.passage != nil && s.passage.Ahead {
+		right, own = s.last.Sketch, nil // the last step's hand-ins have shown that state
+	} else if seat.isActive() && !seat.Known() {
 		return false
 	}
-	return slices.ContainsFunc(s.workings.bySeat[seat], func(sketch *pb.Sketch) bool {
+	return right != nil && !seat.wasExcused() && slices.ContainsFunc(seat.stint().sketches, func(sketch *pb.Sketch) bool {
 		isAlike := func(other *pb.Sketch) bool { return other != nil && !drift.Between(sketch, other).Diverged() }
-		return !isAlike(seat.sketch()) && !isAlike(winner.Sketch)
+		return !isAlike(own) && !isAlike(right)
 	})
 }
 
@@ -116,8 +106,8 @@ func (s *stage) whyTainted() string {
 // workedUnchecked reports whether a seat is out, and has shown no sketch of the state on which it did microbatches, where
 // others have. Once two replicas have agreed on one, its peer gives such a trainer no tasks.
 func (s *stage) workedUnchecked(seat *seat) bool {
-	isOut := (!seat.isMember() && seat.sketch() == nil) || seat.stint.life != seat.last.GetLife()
-	return seat.stint.unshown && isOut && s.tally.Winner != nil && len(s.workings.bySeat[seat]) == 0 && !seat.wasExcused()
+	isOut := (!seat.isMember() && seat.sketch() == nil) || seat.stint().life != seat.last.GetLife()
+	return seat.stint().unshown && isOut && s.tally.Winner != nil && len(seat.stint().sketches) == 0 && !seat.wasExcused()
 }
 
 func (s *stage) hasSpoilt(seat *seat) bool {
@@ -134,10 +124,10 @@ func (s *seat) stoodStill() bool {
 func (s *stage) whyUneven() string {
 	if i := slices.IndexFunc(s.seats, (*seat).stoodStill); i >= 0 {
 		return fmt.Sprintf("the trainer of %s stood still for %.0f s, so the stages have counted different microbatches: "+
-			"if that recurs, find out what holds it up, or set a longer deadline", s.seats[i].name, s.seats[i].last.Shift.StoodStillS)
+			"if that recurs, find out what holds it up, or set a longer deadline", s.seats[i].name, s.seats[i].shift().StoodStillS)
 	}
-	if i := slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.stint.hasSplit != "" }); i >= 0 {
-		return s.seats[i].stint.hasSplit
+	if i := slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.stint().hasSplit != "" }); i >= 0 {
+		return s.seats[i].stint().hasSplit
 	}
 	return ""
 }

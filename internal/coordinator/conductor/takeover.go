@@ -43,9 +43,10 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 			s.legacy.membership = m
 		}
 		if int(m.Schedule.GetStage()) == s.index && m.Schedule.GetStep() == s.step {
-			if s.inheritVotes(m); s.isAt(m.Schedule.Plan, m.Schedule.Step) {
-				s.inheritWorkings(m.Workings)
-			}
+			s.inheritVotes(m)
+		}
+		if int(m.Schedule.GetStage()) == s.index {
+			s.inheritPassages(m.Passages)
 		}
 	}
 }

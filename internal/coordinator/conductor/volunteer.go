@@ -71,8 +71,6 @@ type volunteer struct {
 	disputed      int           // how often it has disputed results, since a step last committed without that
 	slowToSync    bool          // its disk has held a round up, and has kept no result since
 	onNoticeUntil uint64        // a step: see blameLastKeeper
-	excusedIn     uint64        // the last step in which its probation kept microbatches from it
-	engagedIn     uint64        // the last in which it could have had some
 	suspended     string        // why, while it is
 	revoked       bool
 	quarantined   bool // its link cannot meet the deadline

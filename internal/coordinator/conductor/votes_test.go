@@ -119,7 +119,8 @@ func TestAReplicaIsClearedForItsMicrobatchesOnceTheLedgerHasItsState(t *testing.
 		s.play(5*time.Second, waiting) // until the other stage is given up
 		s.ledgerIsDown, s.peers[2].shift = ledgerIsDown, &pb.Shift{Plan: 1, Step: 1, Sketch: sketchOf(2), Showing: 8}
 		s.play(3*paceEvery, waiting)
-		if first, last := s.courseOf(s.volunteers[1]), s.courseOf(s.volunteers[3]); first.Cleared != 7 || (last.Cleared == 8) == ledgerIsDown {
+		first, _ := s.coursesOf(s.volunteers[1])
+		if last, _ := s.coursesOf(s.volunteers[3]); first.Cleared != 7 || (last.Cleared == 8) == ledgerIsDown {
 			t.Errorf("the ledger is down: %v, and the courses are %v and %v", ledgerIsDown, first, last)
 		}
 	}
@@ -141,7 +142,7 @@ func TestAReplicaThatWasOutvotedGetsNoMicrobatchesAtFirst(t *testing.T) {
 		s.Hear(s.now, Arrival{ID: 1000, Report: next.report(s.now, nil)})
 		return waiting(seat)
 	})
-	if sound, outvoted := s.dealer.Course(1), s.dealer.Course(3); len(sound.Deals) == 0 || len(outvoted.Deals) > 0 {
+	if sound, outvoted := s.dealer().Course(1), s.dealer().Course(3); len(sound.Deals) == 0 || len(outvoted.Deals) > 0 {
 		t.Errorf("a sound replica is dealt %v, and the other %v", sound.Deals, outvoted.Deals)
 	}
 }

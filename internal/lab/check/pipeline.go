@@ -68,6 +68,9 @@ func (r *round) checkMicrobatches() {
 			r.violate(MixedPlans, "%s is counted under plan %d, with microbatches of plans %v and stages %v",
 				m.Name, r.receipt.Plan, work.Passes.Plans, work.Passes.Stages)
 		}
+		if base := work.Passes.Base; base != nil && *base != r.base() {
+			r.violate(WrongMicrobatch, "%s is counted with a gradient of the state after step %d, not %d", m.Name, *base, r.base())
+		}
 		for _, microbatch := range work.Passes.Backward {
 			if other, twice := countedBy[microbatch]; twice {
 				r.violate(CountedTwice, "%s and %s both count microbatch %d", other, m.Name, microbatch)
@@ -78,6 +81,14 @@ func (r *round) checkMicrobatches() {
 			}
 		}
 	}
+}
+
+// base is the step after whose state all of the round's gradients must be computed. With overlap it is one step old.
+func (r *round) base() uint64 {
+	if r.Work.Overlap && r.step > 1 && r.round(r.step-1, r.stage).committed() {
+		return r.step - 2
+	}
+	return r.step - 1
 }
 
 func (r *round) checkAllOrNone() {

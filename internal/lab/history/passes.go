@@ -9,6 +9,8 @@ import (
 
 // Passes is a trainer's own account of its microbatches in one step.
 type Passes struct {
+	// Base is the step after whose state they were made, if the trainer has one.
+	Base *uint64 `json:"base,omitempty"`
 	// Plans and Stages are those that its tasks named, each once.
 	Plans  []uint64 `json:"plans,omitempty"`
 	Stages []int    `json:"stages,omitempty"`

@@ -48,7 +48,7 @@ func (r *Rig) initArguments() []string {
 		flag("coordinators", len(r.Scenario.CoordinatorSites)), flag("stages", work.Stages),
 		flag("values", work.Values()), flag("deadline", scenario.Seconds(work.DeadlineS)),
 		flag("group-min", work.GroupSize[0]), flag("group-max", work.GroupSize[1]),
-		flag("microbatches", work.Microbatches), flag("activation-bytes", work.ActivationBytes()),
+		flag("microbatches", work.Microbatches), flag("overlap", work.Overlap), flag("activation-bytes", work.ActivationBytes()),
 	}
 	if work.TargetS > 0 {
 		arguments = append(arguments, flag("target", scenario.Seconds(work.TargetS)))

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"context"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
@@ -52,7 +53,7 @@ func (t *trainee) compute(round round, handIn *history.Event) (time.Time, string
 		return round.opened, ""
 	}
 	for {
-		worked := t.work(round.step)
+		worked := t.awaitWork(round.step)
 		handIn.Microbatches, handIn.Weight, handIn.Early = worked.Microbatches, float64(worked.Microbatches), worked.Early
 		if worked.Code == "" || (worked.Code == trainer.CodeStale && t.hasModel()) || !t.awake() || round.isOver() {
 			return time.Now(), worked.Code
@@ -61,18 +62,65 @@ func (t *trainee) compute(round round, handIn *history.Event) (time.Time, string
 	}
 }
 
-// work makes one pipeline request, and records it.
-func (t *trainee) work(step uint64) history.Event {
+// A shift is one pipeline request.
+type shift struct {
+	cancel context.CancelFunc
+	worked chan history.Event
+}
+
+// awaitWork takes up the step's request if that was made ahead, and has the next step's run beside it.
+func (t *trainee) awaitWork(step uint64) history.Event {
+	t.beginWork(step)
+	t.workAhead(step + 1)
+	defer delete(t.shifts, step)
+	return <-t.shifts[step].worked
+}
+
+// workAhead asks for a step on the state of two steps before, if the run has overlap.
+func (t *trainee) workAhead(step uint64) {
+	work := t.rig.Scenario.Work
+	if work.Overlap && step <= uint64(work.Rounds) && (t.model.at == nil || t.model.at.Step+2 == step) {
+		t.beginWork(step)
+	}
+}
+
+// beginWork makes a step's request, unless that is open, and records it when it ends.
+func (t *trainee) beginWork(step uint64) {
+	if t.shifts[step] != nil {
+		return
+	}
+	t.dropWork(func(other uint64) bool { return other+1 < step })
+	ctx, cancel := context.WithCancel(t.ctx)
+	s := &shift{cancel: cancel, worked: make(chan history.Event, 1)}
+	t.shifts[step] = s
 	stage := &stageModel{trainee: t, step: step, kept: map[uint64]bool{}, lost: map[uint64]bool{}}
 	client := t.client
-	client.State, client.Sketch = t.model.at, t.sketch()
-	tally, err := client.Pipeline(t.ctx, step, t.unlessIdle(stage.pass))
-	stage.Lost, stage.InputBytes, stage.OutputBytes = tally.Lost, tally.InputBytes, tally.OutputBytes
-	event := history.Event{
-		Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &stage.Passes,
-		Microbatches: max(0, tally.Finished-stage.givenUp), Early: tally.Early,
+	if client.State, client.Sketch, client.Repeats = t.model.at, t.sketch(), true; client.State != nil {
+		stage.Base = &client.State.Step
 	}
-	event.Code, event.Message = codeOf(err)
-	t.rig.tell(event)
-	return event
+	t.errands.Go(func() {
+		defer cancel()
+		tally, err := client.Pipeline(ctx, step, t.unlessIdle(stage.pass))
+		stage.Lost, stage.InputBytes, stage.OutputBytes = tally.Lost, tally.InputBytes, tally.OutputBytes
+		event := history.Event{
+			Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &stage.Passes,
+			Microbatches: max(0, tally.Finished-stage.givenUp), Early: tally.Early,
+		}
+		event.Code, event.Message = codeOf(err)
+		t.rig.tell(event)
+		s.worked <- event
+	})
 }
+
+// dropWork gives some steps' requests up, with their gradients.
+func (t *trainee) dropWork(isVoid func(step uint64) bool) {
+	for step, s := range t.shifts {
+		if isVoid(step) {
+			s.cancel()
+			<-s.worked
+			delete(t.shifts, step)
+		}
+	}
+}
+
+func anyStep(uint64) bool { return true }

@@ -38,9 +38,11 @@ func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte 
 	}
 	m.output = slices.Grow(m.output[:0], m.sizeBytes(out))[:m.sizeBytes(out)]
 	if m.lost[task.Microbatch] = backward && m.lost[task.Microbatch] || m.refuses(task, input); m.lost[task.Microbatch] {
-		m.giveUp(backward)
+		m.giveUp(backward && !task.Repeat)
 	} else {
-		m.take(in, input)
+		if m.take(in, input); backward && !task.Repeat {
+			m.Backward = append(m.Backward, task.Microbatch)
+		}
 		m.make(out)
 		m.mark(task, out)
 		m.labour(began, share)
@@ -81,11 +83,11 @@ func (m *stageModel) refuses(task trainer.Task, input []byte) bool {
 	return task.MostSize > 0 && size > float64(task.MostSize)
 }
 
-func (m *stageModel) giveUp(backward bool) {
+func (m *stageModel) giveUp(wouldCount bool) {
 	if len(m.output) > 0 {
 		m.output = append(m.output[:0], lostMark...)
 	}
-	if backward {
+	if wouldCount {
 		m.givenUp++
 	}
 }
@@ -104,9 +106,6 @@ func (m *stageModel) take(in history.Crossing, input []byte) {
 	}
 	if !isRight {
 		m.Wrong = append(m.Wrong, in.Microbatch)
-	}
-	if in.Backward {
-		m.Backward = append(m.Backward, in.Microbatch)
 	}
 }
 

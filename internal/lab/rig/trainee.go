@@ -38,6 +38,7 @@ type trainee struct {
 	errands  sync.WaitGroup
 	done     chan struct{}
 	model    model
+	shifts   map[uint64]*shift // by step
 
 	mu       sync.Mutex
 	prepared map[uint64]*input // by step; nil once the trainee has ended
@@ -45,7 +46,7 @@ type trainee struct {
 
 func (r *Rig) newTrainee(p, previous *process) *trainee {
 	t := &trainee{
-		rig: r, host: p.host, peer: r.Cast[p.host], done: make(chan struct{}), prepared: map[uint64]*input{},
+		rig: r, host: p.host, peer: r.Cast[p.host], done: make(chan struct{}), prepared: map[uint64]*input{}, shifts: map[uint64]*shift{},
 		client: trainer.Client{Socket: filepath.Join(r.folder(p.host), trainer.SocketName)},
 	}
 	t.ctx, t.cancel = context.WithCancel(p.ctx)
@@ -61,6 +62,7 @@ func (t *trainee) run() {
 	defer t.errands.Wait()
 	defer t.model.saving.Wait()
 	defer t.dropPrepared()
+	defer t.dropWork(anyStep)
 	for t.look(t.ctx) == nil {
 		if !wait.For(t.ctx, wait.PollInterval) {
 			return
@@ -127,6 +129,9 @@ func (t *trainee) train(round round) string {
 			break
 		}
 		round.sleep(t.ctx, retryInterval)
+	}
+	if code == "" {
+		t.workAhead(round.step + 2)
 	}
 
 	if in != nil && undecided(code) {

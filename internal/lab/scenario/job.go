@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"math"
 )
 
@@ -40,13 +39,6 @@ func (w Work) ActivationBytes() int {
 // PlainActivationBytes is what a trainer gives and gets for that.
 func (w Work) PlainActivationBytes() int {
 	return int(math.Round(w.ActivationMB*1e6)) + 4*w.ActivationValues
-}
-
-// Runnable names each key that asks for what the system does not have, and the flag that does without.
-func (w Work) Runnable() error {
-	var v validator
-	v.require(!w.Overlap, "work.overlap", "the system cannot run microbatches while the last step is averaged. Give --overlap=false")
-	return errors.Join(v.problems...)
 }
 
 func (v *validator) job() {

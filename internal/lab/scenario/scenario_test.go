@@ -72,24 +72,6 @@ func TestDefaultsPathsAndSaving(t *testing.T) {
 	}
 }
 
-func TestWhatTheSystemLacksIsRefusedByItsKey(t *testing.T) {
-	for keys, refused := range map[string]string{
-		"noise: 0.05":               "",
-		"overlap: true":             "work.overlap",
-		"activation_values: 256":    "",
-		"noise: 0.05, target_s: 10": "",
-		"activation_values: 256, activation_codec: float32": "",
-	} {
-		s, err := parse(t, strings.Replace(example, "rounds: 5", "rounds: 5, microbatches: 9, microbatch_tokens: 8, "+keys, 1))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := s.Work.Runnable(); (err == nil) != (refused == "") || err != nil && !strings.HasPrefix(err.Error(), refused) {
-			t.Errorf("with %s: got %v", keys, err)
-		}
-	}
-}
-
 func TestErrorsNameTheKey(t *testing.T) {
 	for _, c := range []struct{ old, new, key string }{
 		{"seed: 1", "sead: 1", "sead: unknown key"},

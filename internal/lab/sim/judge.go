@@ -247,7 +247,8 @@ func (j *judge) sent(p *peer, to uint64, f wire.Frame) {
 			followed = s // a guest is bound by the plan of the stage that it serves
 		}
 	}
-	if (f.Kind <= wire.Result || (f.Kind.IsPipeline() && f.From == p.id)) && f.Plan != followed.Plan {
+	isAhead := f.Kind.IsPipeline() && j.w.settings.Pipeline.GetOverlap() && f.Step == followed.Step+1 && f.Plan > followed.Plan
+	if (f.Kind <= wire.Result || (f.Kind.IsPipeline() && f.From == p.id)) && f.Plan != followed.Plan && !isAhead {
 		j.violate(plansInOrder, "%s acts under plan %d, having acknowledged %d", p.name, f.Plan, followed.Plan)
 	}
 	if j.w.climate != elections || f.Kind != wire.Part {

@@ -31,7 +31,7 @@ func (w *world) cargo(at pass, boundary int, backward bool) []byte {
 }
 
 // tasked checks a task as the trainer gets it, and returns its output.
-func (j *judge) tasked(p *peer, at pass, task station.Task) []byte {
+func (j *judge) tasked(p *peer, sitting *sitting, at pass, task station.Task) []byte {
 	backward := task.Pass == station.Backward
 	in, out := at.stage, at.stage+1
 	if backward {
@@ -39,19 +39,23 @@ func (j *judge) tasked(p *peer, at pass, task station.Task) []byte {
 	} else if task.Pass == station.Loss {
 		out = in
 	}
-	if s := p.member.Schedule(); at.plan != s.Plan || at.stage%int(j.w.settings.Stages) != int(s.Stage) {
+	if s := p.member.Schedule(); at.ahead && at.step == s.Step+1 {
+		if at.plan < s.Plan {
+			j.violate(plansInOrder, "%s computes ahead under plan %d, having acknowledged plan %d", p.name, at.plan, s.Plan)
+		}
+	} else if at.plan != s.Plan || at.stage%int(j.w.settings.Stages) != int(s.Stage) {
 		j.violate(plansInOrder, "%s computes for stage %d of plan %d, having acknowledged stage %d of plan %d", p.name, at.stage, at.plan, s.Stage, s.Plan)
 	}
 	if !bytes.Equal(task.Input, j.w.cargo(at, in, backward)) {
 		j.violate(plansInOrder, "%s is given bytes that are not those of microbatch %d in step %d under plan %d", p.name, at.microbatch, at.step, at.plan)
 	}
-	if task.Pass != station.Loss && p.trainer.call.kept[at.microbatch] != backward {
+	if task.Pass != station.Loss && sitting.kept[at.microbatch] != backward {
 		j.violate(countedOnce, "%s is given microbatch %d out of turn", p.name, at.microbatch)
 	}
 	if at.microbatch >= uint64(j.w.settings.Pipeline.Microbatches) {
 		j.violate(countedOnce, "%s is given microbatch %d, which is not one of step %d", p.name, at.microbatch, at.step)
 	}
-	if first := j.firstTasks[p]; first.plan != at.plan || first.step != at.step {
+	if first := j.firstTasks[p]; first.step < at.step || (first.step == at.step && first.plan != at.plan) {
 		j.firstTasks[p] = firstTask{at.plan, at.step, j.w.now}
 	}
 	return j.w.cargo(at, out, task.Pass != station.Forward)
@@ -96,7 +100,7 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 		if m.Weight == 0 {
 			continue
 		}
-		if w.hasState() {
+		if j.checkBase(name, c.sitting, r); w.hasState() {
 			j.checkCounted(m.Id, c.model, r)
 		}
 		if w.isPipelined() && m.Claim()*float64(visits) != float64(len(c.finished)) && !w.rogue.hasBoasted(m, r) {

@@ -146,7 +146,8 @@ func (p *peer) report(traffic *pb.Traffic) {
 		report.Leaving, report.Refusal = true, "it has another recipe"
 	}
 	p.member.Report(p.clock(), report)
-	report.Standing, report.Shift = p.trainer.replica.Standing(p.clock()), p.station.Report(p.clock())
+	report.Standing = p.trainer.replica.Standing(p.clock())
+	report.Shift, report.NextShift = p.station.Report(p.clock())
 	if p.archivist != nil {
 		report.Archive = p.archivist.summary()
 	}
@@ -216,7 +217,7 @@ func (p *peer) obey(from *term, order *pb.Order, basis hearsay) {
 	if paced || len(order.Duties) > 0 {
 		p.followPaces()
 	}
-	p.station.Steer(p.clock(), order.Course, p.member)
+	p.station.Steer(p.clock(), order, p.member)
 	p.station.Measure(p.pace.GetEstimate())
 	p.tend()
 	p.trainer.poll()

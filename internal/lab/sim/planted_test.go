@@ -133,22 +133,22 @@ var plantedTrainingBugs = []plantedBug{
 		{"../pipeline/barrier/barrier.go", "; failed >= 0 {", "; failed > 0 {"},
 	}},
 	{"a station takes frames of another plan or step", []edit{
-		{"../pipeline/station/station.go", " || f.Plan != s.course.Plan || f.Step != s.course.Step {", " {"},
+		{"../pipeline/station/station.go", "pipeline.KeyOf(shift.course) == key })", "key.Step > 0 })"},
 	}},
 	{"a station follows a plan that its peer has not acknowledged", []edit{
-		{"../pipeline/station/station.go", " && s.offered.Plan == schedule.Plan && s.offered.Step == schedule.Step {", " {"},
+		{"../pipeline/station/station.go", " && fits(course, schedule) {", " {"},
 	}},
 	{"a plan takes over a step whose microbatches have begun", []edit{
-		{"../coordinator/conductor/plans.go", " || s.decided || s.isPiping() {", " || s.decided {"},
+		{"../coordinator/conductor/plans.go", "max(s.step, s.firstUnpiped())", "s.step"},
 	}},
 	{"a new conductor gives a plan the step that the old one had dealt", []edit{
-		{"../coordinator/conductor/pipeline.go", "return s.isPipelined() && s.step == s.inheritedStep &&", "return false &&"},
+		{"../coordinator/conductor/pipeline.go", "(p.Step <= s.inheritedStep &&", "(false &&"},
 	}},
 	{"microbatches are dealt while a plan for their step is being stored", []edit{
 		{"../coordinator/conductor/pipeline.go", "c.proposal == nil || c.proposal.FirstStep > step", "true"},
 	}},
 	{"a new conductor deals the old one's numbers again", []edit{
-		{"../coordinator/conductor/pipeline.go", "config.Inherited = step ==", "config.Inherited = false && step =="},
+		{"../coordinator/conductor/pipeline.go", "config.Inherited = step <=", "config.Inherited = false && step <="},
 	}},
 	{"a microbatch that a silent peer may have is sent to another", []edit{
 		{"../pipeline/station/microbatch.go", "case !m.parcel.exposed:", "case !m.parcel.exposed || (gone && m.data != nil):"},

@@ -142,7 +142,7 @@ func (m *machine) forged(key member.Key, data []byte) []byte {
 }
 
 // measure has a trainer tell the size of a task's input. The cargo is no numbers, so the world keeps count of which is wild.
-func (p *peer) measure(at pass, task station.Task) {
+func (p *peer) measure(shift *station.Shift, at pass, task station.Task) {
 	r := p.w.rogue
 	if r == nil {
 		return
@@ -155,7 +155,7 @@ func (p *peer) measure(at pass, task station.Task) {
 		size *= 10
 	}
 	r.wildPasses[at] = p.indulges(overflows, at.step)
-	p.station.Measured(size)
+	shift.Measured(size)
 }
 
 // isExcused reports whether a drop is of the rogue, for a suspension or for the time that it needs to come back from one.

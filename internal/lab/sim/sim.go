@@ -67,14 +67,15 @@ type world struct {
 	forger     *forger // likewise
 	rogue      *rogue  // likewise
 
-	story     Story
-	hasTarget bool
-	isLarge   bool
-	isHeavy   bool
-	isFickle  bool
-	isExodus  bool
-	isMixed   bool // the story of states
-	lag       *lag // mostly nil
+	story      Story
+	hasTarget  bool
+	isLarge    bool
+	isHeavy    bool
+	isFickle   bool
+	looksAhead bool
+	isExodus   bool
+	isMixed    bool // the story of states
+	lag        *lag // mostly nil
 	// These make an archive story the one of disks.
 	hasBadDisks, isBehindNAT bool
 
@@ -135,7 +136,8 @@ type liar interface {
 }
 
 func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result Result) {
-	plain, isHeavy := strings.CutSuffix(string(name), asHeavy)
+	plain, looksAhead := strings.CutSuffix(string(name), lookingAhead)
+	plain, isHeavy := strings.CutSuffix(plain, asHeavy)
 	plain, isLarge := strings.CutSuffix(plain, asLarge)
 	plain, hasTarget := strings.CutSuffix(plain, withTarget)
 	story, isFickle := Story(plain), Story(plain) == Fickle
@@ -172,7 +174,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
 	w.hasBadDisks, w.isBehindNAT = hasBadDisks, hasBadDisks && seed%4 < 2
-	w.isExodus, w.isMixed = isExodus, isMixed
+	w.isExodus, w.isMixed, w.looksAhead = isExodus, isMixed, looksAhead
 	w.recordsFirst, w.isOpaque = story == Beginning || (isMixed && seed%3 > 0), isMixed && seed%7 == 0
 	if isLagging {
 		w.lag = &lag{}

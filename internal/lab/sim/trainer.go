@@ -40,11 +40,12 @@ type habits struct {
 type trainer struct {
 	peer     *peer
 	call     *call
-	recall   uint64 // a past step whose result it will ask for next
-	backIn   uint64 // the round in which it first handed in after the faults
-	onTimeIn uint64 // the same, but for hand-ins that the faults made late
-	busy     bool   // computing
-	life     int    // counts its restarts
+	ahead    *sitting // for the step after its last call's
+	recall   uint64   // a past step whose result it will ask for next
+	backIn   uint64   // the round in which it first handed in after the faults
+	onTimeIn uint64   // the same, but for hand-ins that the faults made late
+	busy     bool     // computing
+	life     int      // counts its restarts
 	model    model
 	savedAt  time.Duration // when its last save is done
 	// isLast says that it has done its last step, and isDone that it has since been told that it is current.
@@ -56,6 +57,9 @@ type trainer struct {
 
 // restart begins a life with no state.
 func (t *trainer) restart() {
+	if t.ahead.rise(); t.call != nil {
+		t.call.rise()
+	}
 	*t = trainer{peer: t.peer, life: t.life + 1, shelf: t.shelf, replica: t.replica}
 }
 
@@ -72,7 +76,8 @@ type call struct {
 	beganAt time.Duration
 	cleared bool // to compute on that model
 	idle    bool // it takes no microbatches
-	sitting
+	*sitting
+	hasAskedAhead bool
 }
 
 // resume asks, after a restart, for the result of the step that the trainer was in.
@@ -89,9 +94,13 @@ func (t *trainer) poll() {
 		p.archivist.poll()
 		return
 	}
+	defer t.workAhead()
 	s := p.member.Schedule()
 	if t.busy || t.isDone || p.w.now < p.habits.hungUntil || (t.call != nil && (t.call.step > s.Step+1 || !t.advance())) {
 		return
+	}
+	if t.call != nil {
+		t.call.rise()
 	}
 	if t.call = nil; t.busy || !t.catchUp() {
 		return
@@ -129,6 +138,7 @@ func (t *trainer) begin(step uint64) {
 		return
 	default:
 		t.call, p.lastStep = &call{step: step, averaging: true, model: t.model, beganAt: w.now, idle: w.now < p.habits.weightlessUntil}, step
+		t.call.sitting = t.sittingFor(step, t.call.idle)
 	}
 	t.recall = 0
 	thinking := 10*time.Millisecond + w.upTo(150*time.Millisecond)

@@ -68,6 +68,8 @@ type TrainingTally struct {
 	Doubted int
 	// Early counts the trainers that were done before their stages.
 	Early int
+	// Ahead counts the microbatches that were computed on the state of two steps before, and Repeats the passes that added nothing.
+	Ahead, Repeats int
 	// Endings are of runs that went on until all their volunteers had left.
 	Endings int
 }
@@ -98,6 +100,8 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.SetAside += other.SetAside
 	t.Doubted += other.Doubted
 	t.Early += other.Early
+	t.Ahead += other.Ahead
+	t.Repeats += other.Repeats
 	t.Endings += other.Endings
 	t.Reloads += other.Reloads
 	t.Unopposed += other.Unopposed
@@ -114,7 +118,7 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 	if w.story == Ties {
 		w.settings.Stages = 1
 	}
-	alwaysPiped := w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs
+	alwaysPiped := w.looksAhead || w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs
 	if alwaysPiped || w.lag != nil {
 		w.settings.Stages = max(2, w.settings.Stages)
 	}
@@ -122,7 +126,9 @@ func (w *world) chooseTraining(peers int, seed uint64) {
 		// With the largest chunks, an activation takes two frames.
 		w.settings.Pipeline = &pb.Pipeline{Microbatches: pick[uint32](w.dice, 3, 8, 20), ActivationBytes: uint32(20 * w.bulkValues())}
 	}
-	if w.story == Overlap {
+	if w.looksAhead && w.isPipelined() {
+		w.chooseAhead(seed)
+	} else if w.story == Overlap {
 		w.settings.Pipeline.Microbatches *= 3
 	}
 	if w.story == Ring || (w.story == Overlap && seed%4 == 0) {
@@ -181,7 +187,6 @@ func (w *world) hasState() bool { return w.stateBytes > 0 }
 func restartTrainer(_ *world, m *machine, _ time.Duration) {
 	if p := m.peer; p != nil {
 		p.soon(0, func() {
-			p.station.Rise()
 			if p.trainer.restart(); p.archivist != nil {
 				for _, script := range p.archivist.scripts {
 					script.restart()

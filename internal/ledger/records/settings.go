@@ -30,6 +30,8 @@ func CheckSettings(s *pb.Settings) error {
 		return errors.New("--noise and --target both choose the precision: give one of them")
 	case !(s.Bounds.GetWeight() >= 0 && s.Bounds.GetNorm() >= 0):
 		return errors.New("--max-weight and --max-norm must be positive, or 0 for no bound")
+	case s.Pipeline.GetOverlap() && s.Pipeline.GetMicrobatches() == 0:
+		return errors.New("--overlap is for a pipeline: give --microbatches too")
 	case s.Pipeline.GetMicrobatches() > 1e6 || s.Pipeline.GetActivationBytes() > 1e9:
 		return errors.New("--microbatches may be a million at most, and --activation-bytes a billion")
 	}

@@ -174,8 +174,7 @@ func (t *Term) Commit(ctx context.Context, receipts ...*pb.Receipt) error {
 			clientv3.OpPut(receiptKey(receipt.Stage, step), encoded),
 			clientv3.OpPut(sizeKey(receipt.Stage, step), sizeOf(receipt, encoded)),
 			clientv3.OpPut(earliestKey(receipt.Stage), number(step+1)),
-			clientv3.OpPut(latestKey(receipt.Stage), number(step+1)),
-			clientv3.OpDelete(membershipKey(receipt.Stage)))
+			clientv3.OpPut(latestKey(receipt.Stage), number(step+1)))
 	}
 	result, err := t.Book.store.Try(ctx, conditions, writes,
 		[]clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(receiptKey(stage, step)), clientv3.OpGet(earliestKey(stage))})

@@ -26,28 +26,54 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 	}
 	candidates, underWay := d.takeStock(first)
 	course := d.course()
-	for room := window * openRate * throughS; d.hasMore() && float64(underWay) < room; underWay++ {
+	for room := window * openRate * throughS; d.hasMore() && float64(underWay+d.Before.stillMoving()) < room; underWay++ {
 		best := d.choose(now, first, candidates, course, max(leastAhead, int(room/2)))
 		if best < 0 {
 			break
 		}
-		d.hands[first[best].ID].add(d.next)
+		d.give(first[best])
 		candidates[best].Unseen++
 		d.debts.owed[first[best].ID]++
-		d.next, d.movedAt, d.underWay, news = d.next+1, now, underWay+1, append(news, first[best].ID)
+		d.movedAt, d.underWay, news = now, underWay+1, append(news, first[best].ID)
 	}
-	if underWay <= d.underWay/2 && d.underWay > 0 {
+	if d.moving = underWay; underWay <= d.underWay/2 && d.underWay > 0 {
 		d.movedAt, d.underWay = now, underWay
 	}
 	d.blame(now, nodes)
-	if d.isOverdue(now, nodes) || (!d.hasMore() && underWay == 0 && !d.awaitsAccounts(now)) {
+	if d.isOverdue(now, nodes) || (!d.hasMore() && underWay == 0 && !d.awaitsAccounts(now) && d.census.number == 0) {
 		d.Close(0)
 	}
 	return news
 }
 
 func (d *Dealer) hasMore() bool {
-	return !d.unsure && d.next < uint64(d.Pipeline.Microbatches) && d.open == d.stages && (d.staying > 0 || len(d.released) == 0)
+	isLeft := d.next < uint64(d.Pipeline.Microbatches) || len(d.census.due) > 0
+	return !d.unsure && isLeft && d.open == d.stages && (d.staying > 0 || len(d.released) == 0)
+}
+
+func (d *Dealer) hasDealtAll() bool {
+	return d.HasBegun() && (d.open < d.stages || (!d.unsure && !d.hasMore()))
+}
+
+// stillMoving counts the microbatches that are under way. A nil dealer has none.
+func (d *Dealer) stillMoving() int {
+	if d == nil || !d.IsRunning() {
+		return 0
+	}
+	return d.moving
+}
+
+// give deals a peer one microbatch, and first those that are to be repeated.
+func (d *Dealer) give(p Peer) {
+	h, due := d.hands[p.ID], d.census.due
+	if h.dealt++; len(due) == 0 {
+		h.add(d.next)
+		d.next++
+		return
+	}
+	h.serial = max(h.serial, d.shift(p).GetRepeated()) + 1
+	due[0].Serial = h.serial
+	h.repeats, d.census.due = append(h.repeats, due[0]), due[1:]
 }
 
 // takeStock brings the counts up to date with what the first stage reports. It returns a candidate for each of its peers.
@@ -61,7 +87,7 @@ func (d *Dealer) takeStock(first []Peer) (candidates []pipeline.Candidate, under
 			took = min(took, d.hands[p.ID].dealt)
 		}
 		held := min(load.GetHeld(), took)
-		if p.Present {
+		if p.Present && !p.Barred {
 			underWay += int(held) + candidates[i].Unseen
 			d.finished += int(took) - int(held) - int(d.shift(p).GetLost())
 		}
@@ -73,7 +99,9 @@ func (d *Dealer) takeStock(first []Peer) (candidates []pipeline.Candidate, under
 // That one's word keeps no other idle, unless the step would have to wait for that other, and even then not for long.
 // Nobody owes more than mostOwed while another, which may only be late, owes less.
 func (d *Dealer) choose(now time.Time, first []Peer, candidates []pipeline.Candidate, course *pb.Course, mostOwed int) int {
-	takes := func(p Peer) bool { return p.Present && !p.Quiet && !p.Excused && !p.Idled && !d.released[p.ID] }
+	takes := func(p Peer) bool {
+		return p.Present && !p.Quiet && !p.Barred && !p.Excused && !p.Idled && !d.released[p.ID]
+	}
 	limited := slices.ContainsFunc(first, func(p Peer) bool { return takes(p) && p.TakesMicrobatches() && d.debts.owed[p.ID] < mostOwed })
 	best, spare, isFull := -1, -1, false
 	var least, spareCost float64
@@ -101,9 +129,11 @@ func (d *Dealer) choose(now time.Time, first []Peer, candidates []pipeline.Candi
 
 // A hand is what one life of a peer in the first stage was dealt, and has not confirmed.
 type hand struct {
-	life  uint64
-	dealt uint32 // confirmed or not
-	deals []*pb.Course_Deal
+	life    uint64
+	dealt   uint32 // confirmed or not
+	deals   []*pb.Course_Deal
+	repeats []*pb.Course_Repeat
+	serial  uint32 // of the last of those
 }
 
 // unconfirmed counts the microbatches that a peer was dealt and has not reported. Those of an earlier life are lost.
@@ -118,7 +148,8 @@ func (d *Dealer) unconfirmed(p Peer) (count int) {
 	for _, deal := range h.deals {
 		count += int(deal.To - max(deal.From, next))
 	}
-	return count
+	h.repeats = slices.DeleteFunc(h.repeats, func(repeat *pb.Course_Repeat) bool { return repeat.Serial <= d.shift(p).GetRepeated() })
+	return count + len(h.repeats)
 }
 
 func (h *hand) add(number uint64) {
@@ -126,5 +157,5 @@ func (h *hand) add(number uint64) {
 	if last := len(h.deals) - 1; last >= 0 && h.deals[last].To == number {
 		deal.From, h.deals = h.deals[last].From, h.deals[:last]
 	}
-	h.deals, h.dealt = append(h.deals, deal), h.dealt+1
+	h.deals = append(h.deals, deal)
 }

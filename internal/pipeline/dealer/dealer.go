@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 )
 
 // A Peer is what the coordinator knows of one peer of a stage.
@@ -28,6 +29,10 @@ type Peer struct {
 	Idled bool
 	// Away is true for one whose trainer has long failed to ask for microbatches.
 	Away bool
+	// Declines is true for one whose trainer no longer has the state on which the step is computed.
+	Declines bool
+	// Barred is true once the ledger says that its gradient will not count. One that HasHandedIn is never barred.
+	Barred, HasHandedIn bool
 	// LeadS is how long before its stage it should be done, so as to upload while the others compute.
 	LeadS float64
 	Shift *pb.Shift
@@ -35,14 +40,14 @@ type Peer struct {
 
 // TakesMicrobatches reports whether the peer may have any, if it is there.
 func (p Peer) TakesMicrobatches() bool {
-	return !p.Excused && !p.Idled && !p.Away && !p.Shift.GetIdle()
+	return !p.Excused && !p.Idled && !p.Away && !p.Declines && !p.Barred && !p.Shift.GetIdle()
 }
 
 // Config is what a dealer is for: one step under one plan.
 type Config struct {
-	Pipeline   *pb.Pipeline
-	Plan, Step uint64
-	Deadline   time.Duration
+	pipeline.Key
+	Pipeline *pb.Pipeline
+	Deadline time.Duration
 	// Inherited is true if another dealer can have had this step under this plan.
 	Inherited bool
 	// Previous, if there is one, is the dealer whose wiring is warm.
@@ -54,6 +59,10 @@ type Config struct {
 // A Dealer is not safe for concurrent use.
 type Dealer struct {
 	Config
+	// Before is the dealer of the step before, while that is undecided. This one begins when that has dealt all,
+	// shares its window, and gives nothing up meanwhile.
+	Before *Dealer
+
 	wiring   *wiring
 	stageOf  map[uint64]int
 	stages   int
@@ -64,10 +73,12 @@ type Dealer struct {
 	backlogs map[uint64]backlog
 	debts    debts
 	senders  map[int]map[uint64]uint64 // by receiving stage: see pb.Course.Lives
+	census   census
 
 	next     uint64 // counts from 0
 	unsure   bool   // another dealer may have dealt that
 	finished int    // by the peers of the first stage that are present
+	moving   int    // under way, at the last tick
 	underWay int    // at movedAt
 	begunAt  time.Time
 	unableAt time.Time // when the step began, or last had a stage in which nobody would take a microbatch
@@ -90,10 +101,10 @@ func New(config Config) *Dealer {
 	d := &Dealer{
 		Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, backlogs: map[uint64]backlog{},
 		debts: debts{map[uint64]int{}, map[[2]uint64]word{}}, open: math.MaxInt, heldUpBy: -1, unsure: config.Inherited,
-		senders: map[int]map[uint64]uint64{},
+		senders: map[int]map[uint64]uint64{}, census: census{lives: map[uint64]uint64{}},
 	}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
-		d.wiring = config.Previous.wiring
+		d.wiring = config.Previous.wiring.clone()
 	}
 	d.Previous = nil
 	return d
@@ -108,7 +119,7 @@ func (d *Dealer) IsRunning() bool { return d.begun && d.open > 0 }
 // Account says how long the step has run, how many microbatches were dealt, and how many of those have not come
 // back to a peer of the first stage that is still there.
 func (d *Dealer) Account(now time.Time) (took time.Duration, dealt, lost int) {
-	return now.Sub(d.begunAt), int(d.next), int(d.next) - d.finished
+	return now.Sub(d.begunAt), int(d.next), max(0, int(d.next)-d.finished)
 }
 
 // Close ends the step's microbatches in a stage and all later ones. The earlier ones finish what they can.
@@ -122,7 +133,7 @@ func (d *Dealer) HasEnded(stage int) bool { return d.asked && d.IsClosed(stage) 
 
 // shift returns the peer's account of this step, or nil.
 func (d *Dealer) shift(p Peer) *pb.Shift {
-	if p.Shift.GetPlan() != d.Plan || p.Shift.GetStep() != d.Step {
+	if pipeline.KeyOf(p.Shift) != d.Key {
 		return nil
 	}
 	return p.Shift
@@ -134,14 +145,14 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	if d.stages > 0 && d.announced == 0 {
 		return nil // every stage knows that it is over
 	}
-	if now.Sub(d.tickedAt) > time.Second {
-		d.movedAt = now // the dealer's own pause is nobody's fault
+	if now.Sub(d.tickedAt) > time.Second || d.Before != nil {
+		d.movedAt, d.unableAt = now, now // the dealer's own pause is nobody's fault, nor is the wait for the step before
 	}
-	d.tickedAt = now
+	d.tickedAt, mayBegin = now, mayBegin && (d.Before == nil || d.Before.hasDealtAll())
 	tellAll := d.stages == 0
 	asked := d.hear(stages)
 	d.asked = d.asked || (asked && mayBegin)
-	news = d.inherit(stages)
+	news = append(d.bar(stages), d.inherit(stages)...)
 	nodes := d.nodes(stages)
 	if d.wiring == nil || (!d.begun && d.wiring.isStale(nodes)) {
 		d.wiring, tellAll = newWiring(nodes, d.Matched, d.Pipeline.Ring), true
@@ -152,9 +163,13 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	}
 	if d.IsRunning() {
 		d.hearWitnesses(stages)
+		news = append(news, d.takeCensus(now, stages)...)
 		news = append(news, d.deal(now, stages[0], nodes)...)
 		news = append(news, d.release(nodes)...)
 		d.closeSettled(stages)
+		if slices.ContainsFunc(stages, isDeclined) {
+			d.Close(0)
+		}
 	} else if d.open < d.stages {
 		d.Close(0)
 	}
@@ -186,15 +201,18 @@ func (d *Dealer) announce(stages [][]Peer, all bool) (news []uint64) {
 		stages = stages[d.open:d.announced]
 	}
 	d.announced = d.open
-	for _, p := range slices.Concat(stages...) {
-		news = append(news, p.ID)
-	}
-	return news
+	return idsOf(stages)
+}
+
+// isDeclined reports whether all of a stage's trainers are too late for the step, so that nothing can come of waiting.
+func isDeclined(peers []Peer) bool {
+	return slices.ContainsFunc(peers, func(p Peer) bool { return p.Declines }) &&
+		!slices.ContainsFunc(peers, func(p Peer) bool { return p.Present && p.TakesMicrobatches() })
 }
 
 // closeSettled lets the stages that have passed back every microbatch average, while the earlier ones drain.
 func (d *Dealer) closeSettled(stages [][]Peer) {
-	if d.Inherited || d.wiring.needsLaterStages {
+	if d.Inherited || len(d.census.barred) > 0 || d.wiring.needsLaterStages {
 		return // nobody knows how many there are, or a stage that is done may have to relay
 	}
 	// One peer's count may be false, so nobody else may have a microbatch that is in the stage, or on its way there.
@@ -216,7 +234,8 @@ func (d *Dealer) closeSettled(stages [][]Peer) {
 func (d *Dealer) course() *pb.Course {
 	const leastRate = 1e-3
 	return &pb.Course{
-		Plan: d.Plan, Step: d.Step, Stages: uint32(d.stages), Pipeline: d.Pipeline, Rate: float32(max(d.rate, leastRate)),
+		Plan: d.Plan, Step: d.Step, Ahead: d.Ahead, Provisional: d.Before != nil,
+		Stages: uint32(d.stages), Pipeline: d.Pipeline, Rate: float32(max(d.rate, leastRate)),
 	}
 }
 
@@ -232,8 +251,9 @@ func (d *Dealer) Course(id uint64) *pb.Course {
 	course.Idled, course.Released = d.wiring.known[id].Idled, d.released[id]
 	course.Excused, course.Lives = d.wiring.known[id].Excused, d.senders[stage]
 	course.Leads = d.wiring.known[id].LeadS > 0
+	course.Barred, course.Census = d.census.barred, d.census.number
 	if h := d.hands[id]; h != nil {
-		course.Life, course.Deals = h.life, slices.Clone(h.deals)
+		course.Life, course.Deals, course.Repeats = h.life, slices.Clone(h.deals), slices.Clone(h.repeats)
 	}
 	return course
 }

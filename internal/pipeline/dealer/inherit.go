@@ -17,6 +17,7 @@ const awaitAccountsFor = 5 * time.Second
 // inherit takes what the peers say of another dealer's microbatches. What a restarted peer has forgotten may count in
 // later stages, so it needs every peer's word, up to the first stage in which nobody can have forgotten any.
 // A dead life's activation may still be on its way, so a peer's word is final only once it refuses those.
+// A barred peer need not tell, as nothing counts of it but what the next stage has taken.
 // It returns the peers that have yet to be told which lives to heed.
 func (d *Dealer) inherit(stages [][]Peer) (news []uint64) {
 	if !d.Inherited {
@@ -25,8 +26,12 @@ func (d *Dealer) inherit(stages [][]Peer) (news []uint64) {
 	news = d.nameLives(stages)
 	all, sure, needed := uint64(d.Pipeline.Microbatches), true, true
 	for stage, peers := range stages {
-		forgets, lives := false, pipeline.JoinLives(d.senders[stage])
+		forgets, lives := false, pipeline.Heeding(d.senders[stage], d.census.barred)
 		for _, p := range peers {
+			if p.Barred {
+				forgets = true
+				continue
+			}
 			shift := d.shift(p)
 			tells := p.Follows && shift != nil && shift.Heeds == lives
 			d.next, sure = min(all, max(d.next, shift.GetNext(), shift.GetBroughtBelow())), sure && (tells || !needed)

@@ -3,6 +3,7 @@ package dealer
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -66,6 +67,27 @@ func newWiring(nodes [][]node, matched [][2]uint64, ring bool) *wiring {
 		}
 	}
 	return w
+}
+
+// clone lets two dealers each mend their own. That of nil is nil.
+func (w *wiring) clone() *wiring {
+	if w == nil {
+		return nil
+	}
+	twins := map[*edge]*edge{}
+	copied := func(edges map[uint64][]*edge) map[uint64][]*edge {
+		copies := make(map[uint64][]*edge, len(edges))
+		for id, list := range edges {
+			for _, e := range list {
+				twins[e] = cmp.Or(twins[e], new(*e))
+				copies[id] = append(copies[id], twins[e])
+			}
+		}
+		return copies
+	}
+	twin := *w
+	twin.before, twin.after, twin.relayed = copied(w.before), copied(w.after), maps.Clone(w.relayed)
+	return &twin
 }
 
 // scatter is a fixed, random-looking order of IDs for each salt.

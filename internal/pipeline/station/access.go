@@ -39,7 +39,7 @@ type access struct {
 // Measure gives the station the conductor's belief about its link, if there is one.
 func (s *Station) Measure(e *pb.Estimate) {
 	// A low figure may only mean that the stage averages little, and without probes it would never be found out.
-	canProbe := chunks(int(s.course.GetPipeline().GetActivationBytes())) >= leastTimedChunks
+	canProbe := chunks(int(s.Course().GetPipeline().GetActivationBytes())) >= leastTimedChunks
 	believe := func(rate float32, filled bool) float64 {
 		if filled && canProbe {
 			return float64(rate)

@@ -31,7 +31,7 @@ func (a *assembly) add(chunk int, payload []byte) (whole bool) {
 }
 
 // assemble takes a chunk of a parcel, and the parcel once it is whole.
-func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
+func (s *Shift) assemble(now time.Time, n *neighbour, f wire.Frame) {
 	ticket, size, chunk := f.Attempt, int(f.Group), int(f.Chunk)
 	awaiting := slices.IndexFunc(s.held, func(m *microbatch) bool { return m.to == n && m.toTicket == ticket })
 	wanted := awaiting >= 0 || (s.takesFrom(n) && n.fates[ticket] == 0 && !n.isVoid(ticket))
@@ -60,7 +60,9 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 		m.phase, m.data, m.sighting, m.to, n.urgent = backward, data, sighting, nil, true
 		n.owed--
 	} else {
-		s.take(&microbatch{number: f.Microbatch, data: data, sighting: sighting, from: n, ticket: ticket, again: s.closesRing(), urgent: f.Weight > 0})
+		s.take(&microbatch{
+			number: f.Microbatch, countedIn: f.Coding, data: data, sighting: sighting, from: n, ticket: ticket, again: s.closesRing(), urgent: f.Weight > 0,
+		})
 		n.answer(ticket, arrived)
 		n.brought++
 		s.broughtBelow = max(s.broughtBelow, f.Microbatch+1)
@@ -68,12 +70,12 @@ func (s *Station) assemble(now time.Time, n *neighbour, f wire.Frame) {
 }
 
 // takesFrom reports whether a neighbour may bring microbatches. Those of a dead life may have been dealt again.
-func (s *Station) takesFrom(n *neighbour) bool {
+func (s *Shift) takesFrom(n *neighbour) bool {
 	life, named := s.lives[n.id]
 	return !n.after && (!named || life == n.life)
 }
 
-func (s *Station) sightingOf(n *neighbour) *pb.Sighting {
+func (s *Shift) sightingOf(n *neighbour) *pb.Sighting {
 	if i := slices.IndexFunc(s.sightings, func(of *pb.Sighting) bool { return of.Id == n.id && of.Backward == n.after }); i >= 0 {
 		return s.sightings[i]
 	}
@@ -82,7 +84,7 @@ func (s *Station) sightingOf(n *neighbour) *pb.Sighting {
 }
 
 // isSwampedBy also counts the microbatches that their sender has disowned, and the gradients that it does not take.
-func (s *Station) isSwampedBy(n *neighbour) bool {
+func (s *Shift) isSwampedBy(n *neighbour) bool {
 	const fewest, dealers = 8, 4
 	waiting, untaken := len(n.arriving), 0
 	for _, m := range s.held {
@@ -101,21 +103,23 @@ func (s *Station) isSwampedBy(n *neighbour) bool {
 const freeActivations = 17
 
 // countWaiting charges the activations and gradients that are here or arriving, and returns how many they are.
-func (s *Station) countWaiting() (count int) {
-	for _, n := range s.neighbours {
-		count += len(n.arriving)
-	}
-	for _, m := range s.held {
-		if m.data != nil {
-			count++
+func (s *Shift) countWaiting() (count int) {
+	for _, shift := range s.shifts {
+		for _, n := range shift.neighbours {
+			count += len(n.arriving)
+		}
+		for _, m := range shift.held {
+			if m.data != nil {
+				count++
+			}
 		}
 	}
-	s.waiting.Set(int64(max(0, count-freeActivations)) * int64(s.course.Pipeline.ActivationBytes))
+	s.waiting.Set(int64(max(0, count-freeActivations)) * int64(s.course.GetPipeline().GetActivationBytes()))
 	return count
 }
 
 // hasRoomBeside reports whether a neighbour that has some activations waiting may send one more. It must leave as many to the others.
-func (s *Station) hasRoomBeside(waiting int) bool {
+func (s *Shift) hasRoomBeside(waiting int) bool {
 	free, size := max(0, freeActivations-s.countWaiting()), int64(s.course.Pipeline.ActivationBytes)
 	return s.waiting.Admits(int64(waiting-free)*size, size)
 }

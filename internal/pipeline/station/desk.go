@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // A Pass is a kind of task.
@@ -27,6 +28,8 @@ type Task struct {
 	Stage, Stages int
 	Ring          bool
 	Microbatch    uint64
+	// Repeat says that the stage has counted the microbatch already, so that this pass must add nothing.
+	Repeat bool
 	// Input is the activation, or the gradient of this stage's output. The first and last stages make their own.
 	Input []byte
 	// MostSize is the size above which the input is wild, or 0.
@@ -45,159 +48,135 @@ type Tally struct {
 	Early bool
 }
 
-// A desk is the station's dealings with its trainer, which does one task at a time.
-type desk struct {
-	step uint64 // the latest that a trainer has asked for
-	idle bool   // the trainer takes no microbatches
-	sitting
-
-	passS   [passes]float64 // as timed
-	steadyS float64         // all, over a longer time: a plan should not follow every stumble
-	timed   bool            // in this step
-	known   bool            // passS is as the trainer has shown it, and no guess
+// A Sitter is what a trainer says of itself as it sits down.
+type Sitter struct {
+	// HasState says that it has its stage's weights. One without learns its stage from its tasks, so until the first
+	// a new plan may still move it.
+	HasState bool
+	// Repeats says that it heeds a task's Repeat.
+	Repeats bool
 }
 
 // A sitting is one trainer's work on one step. Its gradient goes with it.
 type sitting struct {
-	seated    bool
-	stage     uint32
-	hasState  bool // it has that stage's weights, and can serve no other
-	worked    bool // it has had a task
-	void      bool // another plan has taken over its step
-	current   *microbatch
-	pass      Pass
-	begunAt   time.Time
-	stoodS    float64 // the longest of its tasks that took far longer than usual
+	Sitter
+	satAt     *pb.Course // nil while nobody is seated
+	worked    bool       // it has had a task
+	void      bool       // its gradient must not count
+	stoodS    float64    // the longest of its tasks that took far longer than usual
 	forgotten []uint64
 	tally     Tally
 }
 
-func (d *desk) serves(course *pb.Course) bool {
-	return d.seated && d.step == course.Step && !d.void
-}
+func (d *sitting) serves() bool { return d.satAt != nil && !d.void }
 
-func (d *desk) forget(number uint64) {
-	if d.seated {
+func (d *sitting) forget(number uint64) {
+	if d.satAt != nil {
 		d.forgotten = append(d.forgotten, number)
 	}
 }
 
-func (d *desk) lose(number uint64) {
-	if d.seated && d.worked {
+func (d *sitting) lose(number uint64) {
+	if d.worked {
 		d.tally.Lost = append(d.tally.Lost, number)
 	}
 }
 
-// turn is the change to another step or plan.
-func (d *desk) turn(course *pb.Course) {
-	d.void = d.void || (d.seated && d.step == course.Step && (d.worked || (d.hasState && d.stage != course.Stage)))
-	if !d.timed && !course.Idled && d.step > 0 && d.step < course.Step {
-		// A peer that is too slow to be given anything would never show that it has recovered.
-		for pass := range passes {
-			d.passS[pass] /= 2
-		}
-		d.known = false
-	}
-	d.timed = false
-}
-
-// timedS is the time for one microbatch, by the tasks that have ended.
-func (d *desk) timedS() float64 { return d.passS[Forward] + d.passS[Backward] + d.passS[Loss] }
-
-// computeS is the same, but a task that is overdue shows a slowdown before it ends.
-func (d *desk) computeS(now time.Time) float64 {
-	const grace = 100 * time.Millisecond
-	total := d.timedS()
-	if usualS := d.passS[d.pass]; d.current != nil && usualS > 0 {
-		total *= max(1, (now.Sub(d.begunAt)-grace).Seconds()/usualS)
-	}
-	return total
+// turn is the change to another key.
+func (d *sitting) turn(course *pb.Course) {
+	needsOtherWeights := d.HasState && (d.satAt.Stage != course.Stage || d.satAt.Ahead != course.Ahead)
+	d.void = d.void || d.worked || needsOtherWeights
 }
 
 // noteStandstill is for a task that ends, or is given up.
-func (d *desk) noteStandstill(now time.Time) {
+func (s *Shift) noteStandstill(now time.Time) {
 	const unusual = 4
-	if tookS := now.Sub(d.begunAt).Seconds(); d.current != nil && tookS > unusual*d.passS[d.pass] {
-		d.stoodS = max(d.stoodS, tookS)
+	t := &s.trainer
+	if tookS := now.Sub(t.busyAt).Seconds(); len(t.tasks) > 0 && tookS > unusual*t.passS[t.tasks[0].pass] {
+		s.desk.stoodS = max(s.desk.stoodS, tookS)
 	}
 }
 
-// finish times and counts the current task, and returns its microbatch.
-func (d *desk) finish(now time.Time) *microbatch {
-	const memory, longMemory = 0.5, 0.95
-	d.noteStandstill(now)
-	m, tookS := d.current, now.Sub(d.begunAt).Seconds()
-	if !d.known {
-		d.passS = guessPasses(d.pass, tookS)
+// An Admission is the answer to a trainer that asks for a step's microbatches.
+type Admission int
+
+// The admissions.
+const (
+	// NotYet has it ask again.
+	NotYet Admission = iota
+	// Admitted lets it sit down.
+	Admitted
+	// TooLate leaves it none of this step: it has applied the step before already, or the peer is barred.
+	TooLate
+	// Moved and Behind say that it must catch up: with another stage, or with an abort.
+	Moved
+	Behind
+)
+
+// Admit takes the state that a trainer has, or nil if it names none.
+func (s *Shift) Admit(now time.Time, state *pb.Position) Admission {
+	base := s.course.Step - 1
+	if s.course.Ahead {
+		base--
 	}
-	d.passS[d.pass] = memory*cmp.Or(d.passS[d.pass], tookS) + (1-memory)*tookS
-	d.timed, d.known, d.current = true, true, nil
-	if d.pass == Backward {
-		d.steadyS = longMemory*cmp.Or(d.steadyS, d.computeS(now)) + (1-longMemory)*d.computeS(now)
-		d.tally.Finished++
-		d.tally.Lost = slices.DeleteFunc(d.tally.Lost, func(number uint64) bool { return number == m.number })
+	state = cmp.Or(state, &pb.Position{Stage: s.course.Stage, Step: base})
+	s.trainer.step = max(s.trainer.step, s.course.Step)
+	switch {
+	case state.Stage != s.course.Stage && s.course.Provisional:
+		return NotYet // it has the open step to finish first
+	case state.Stage != s.course.Stage:
+		return Moved
+	case state.Step < base:
+		return Behind
+	case state.Step == base && !s.isBarred(s.id):
+		return Admitted
 	}
-	return m
+	s.declines = !s.desk.serves()
+	s.ask(now)
+	return TooLate
 }
 
-// guessPasses takes the time of one pass for all: a backward one takes twice as long as the others.
-func guessPasses(pass Pass, tookS float64) (passS [passes]float64) {
-	if pass == Backward {
-		tookS /= 2
-	}
-	passS[Forward], passS[Backward] = tookS, 2*tookS
-	return passS
+func (s *Shift) ask(now time.Time) {
+	s.trainer.step, s.trainer.idle, s.asked = max(s.trainer.step, s.course.Step), false, true
+	s.Tick(now)
 }
 
-// Trial tells the station how long its trainer took for one microbatch of made-up data. A trainer that
-// takes no microbatches took no time.
-func (s *Station) Trial(took time.Duration) {
-	s.desk.passS, s.desk.idle = [passes]float64{took.Seconds() / 3, took.Seconds() * 2 / 3}, took == 0
-	s.desk.steadyS, s.desk.known = took.Seconds(), took > 0
-}
-
-// Await says that a trainer waits for the end of the step's microbatches, and takes no more itself.
-func (s *Station) Await(now time.Time, step uint64) {
-	if step > s.desk.step && !s.desk.seated {
-		s.desk.step, s.desk.idle = step, true
-		s.Tick(now)
-	}
-}
-
-// Sit gives the station a trainer for the step and stage of its course. It reports false if there is one already.
-// A trainer without a state learns its stage from its tasks, so until the first a new plan may still move it.
-func (s *Station) Sit(now time.Time, hasState bool) bool {
-	if s.desk.seated {
+// Sit gives the shift a trainer. It reports false if there is one already.
+func (s *Shift) Sit(now time.Time, sitter Sitter) bool {
+	if s.desk.satAt != nil || (s.trainer.sittings > 0 && !s.course.Pipeline.Overlap) {
 		return false
 	}
-	s.desk.step, s.desk.idle, s.desk.sitting = s.course.Step, false, sitting{seated: true, stage: s.course.Stage, hasState: hasState}
-	s.Tick(now)
+	s.trainer.sittings++
+	s.desk, s.declines = sitting{Sitter: sitter, satAt: s.course}, false
+	s.ask(now)
 	return true
 }
 
 // Show has the shift's reports carry the sketch of the state with which the trainer has sat down. It may be nil.
 // Its tasks wait until the conductor has that, or no step could tell that they were done on wrong weights.
-func (s *Station) Show(sketch *pb.Sketch) {
-	s.sketch, s.showings, s.cleared = sketch, s.showings+1, false
+func (s *Shift) Show(sketch *pb.Sketch) {
+	s.showings++
+	s.sketch, s.showing, s.cleared = sketch, s.life+s.showings, false
 }
 
 // IsCleared reports whether the conductor has the sketch that was last shown, if any.
-func (s *Station) IsCleared() bool { return s.sketch == nil || s.cleared }
+func (s *Shift) IsCleared() bool { return s.sketch == nil || s.cleared }
 
-func (s *Station) showing() uint64 { return s.life + s.showings }
-
-// IsVoid reports whether another plan has taken over the trainer's step, so that its gradient must not count.
-func (s *Station) IsVoid() bool { return s.desk.void }
+// IsVoid reports whether the trainer's gradient must not count: the step has begun anew, or the peer is barred.
+func (s *Shift) IsVoid() bool { return s.desk.void }
 
 // HasTask reports whether Task may have anything, or the trainer may rise early.
-func (s *Station) HasTask() bool {
-	return s.desk.current == nil && (s.early || slices.ContainsFunc(s.held, (*microbatch).needsTrainer))
+func (s *Shift) HasTask() bool {
+	return s != nil && len(s.trainer.tasks) < s.MostTasks && ((s.early && s.desk.satAt != nil) || slices.ContainsFunc(s.held, (*microbatch).needsTrainer))
 }
 
+// HasTask reports whether any shift has one.
+func (s *Station) HasTask() bool { return s.find((*Shift).HasTask) != nil }
+
 // Rise ends the trainer's sitting. What it had begun is gone with it.
-func (s *Station) Rise() Tally {
-	if s.desk.worked && s.desk.serves(s.course) && !s.IsOver(s.desk.step) {
-		s.lostAt = s.id
+func (s *Shift) Rise() Tally {
+	if s.desk.worked && s.desk.serves() && !s.isOver() {
+		s.lostAt, s.counted = s.id, [passes]vector.Set{}
 	}
 	for _, m := range slices.Clone(s.held) {
 		switch {
@@ -210,64 +189,103 @@ func (s *Station) Rise() Tally {
 	}
 	tally := s.desk.tally
 	tally.Early = s.early && !s.closed
-	s.desk.sitting = sitting{}
+	for s.oldestTask() != nil {
+		s.takeBack(s.oldestTask())
+	}
+	if s.desk.satAt != nil {
+		s.trainer.sittings--
+	}
+	s.desk = sitting{}
 	return tally
 }
 
-// Task returns the trainer's next task, or nil if it is busy or there is none.
-func (s *Station) Task(now time.Time) *Task {
-	d := &s.desk
-	if s.course == nil || !d.serves(s.course) || d.current != nil || s.early || !s.IsCleared() {
+// Task returns the trainer's next task, or nil if it is busy, there is none, or an older step has one.
+func (s *Shift) Task(now time.Time) *Task {
+	t := &s.trainer
+	if len(t.tasks) >= s.MostTasks || s.find(func(shift *Shift) bool { return shift.due() != nil }) != s {
 		return nil
 	}
-	for _, m := range s.held {
-		if m.needsTrainer() && (d.current == nil || s.rank(m) < s.rank(d.current)) {
-			d.current = m
-		}
-	}
-	m := d.current
-	if m == nil {
-		return nil
-	}
+	m := s.due()
 	task := &Task{
 		Pass: m.pass(), Plan: s.course.Plan, Stage: int(s.course.Stage), Stages: int(s.course.Stages),
-		Ring: s.course.Pipeline.Ring, Microbatch: m.number, Input: m.data, Forget: d.forgotten,
+		Ring: s.course.Pipeline.Ring, Microbatch: m.number, Repeat: s.isRepeat(m), Input: m.data, Forget: s.desk.forgotten,
 	}
 	task.MostSize = s.mostSize(task.Pass)
-	d.worked, d.pass, d.begunAt, d.forgotten = true, task.Pass, now, nil
+	if len(t.tasks) == 0 {
+		t.busyAt = now
+	}
+	t.tasks = append(t.tasks, &given{shift: s, microbatch: m, pass: task.Pass})
+	m.withTrainer, s.desk.worked, s.desk.forgotten = true, true, nil
 	return task
 }
 
+// due returns the microbatch that the shift's trainer should take next, or nil.
+func (s *Shift) due() (first *microbatch) {
+	if !s.desk.serves() || s.early || !s.IsCleared() {
+		return nil
+	}
+	for _, m := range s.held {
+		if m.needsTrainer() && s.canCompute(m) && (first == nil || s.rank(m) < s.rank(first)) {
+			first = m
+		}
+	}
+	return first
+}
+
+// oldestTask is the one that the shift's trainer will answer next, or nil.
+func (s *Shift) oldestTask() *given {
+	if i := slices.IndexFunc(s.trainer.tasks, func(task *given) bool { return task.shift == s }); i >= 0 {
+		return s.trainer.tasks[i]
+	}
+	return nil
+}
+
+func (s *Shift) takeBack(task *given) {
+	task.microbatch.withTrainer = false
+	s.trainer.tasks = slices.DeleteFunc(s.trainer.tasks, func(other *given) bool { return other == task })
+}
+
 // rank puts first what turns a microbatch round.
-func (s *Station) rank(m *microbatch) int {
+func (s *Shift) rank(m *microbatch) int {
 	if m.again || (s.isLast() && m.phase == backward) {
 		return -1
 	}
 	return m.priority()
 }
 
-// Measured takes the size that the trainer has found the task's input to have, or 0. It comes before Done.
-func (s *Station) Measured(size float64) {
-	if m := s.desk.current; m != nil && m.sighting != nil && len(m.data) > 0 {
+// Measured takes the size that the trainer has found its oldest task's input to have, or 0. It comes before Done.
+func (s *Shift) Measured(size float64) {
+	task := s.oldestTask()
+	if m := task.microbatch; m.sighting != nil && len(m.data) > 0 {
 		guard.Sight(m.sighting, size)
-		most := float64(s.mostSize(s.desk.pass))
+		most := float64(s.mostSize(task.pass))
 		s.refused = s.refused || (most > 0 && size > most)
 	}
 }
 
-func (s *Station) mostSize(pass Pass) float32 {
+// Took may come before Done too, and says how long the trainer was at that task.
+func (s *Shift) Took(took time.Duration) { s.oldestTask().took = took }
+
+func (s *Shift) mostSize(pass Pass) float32 {
 	if pass == Backward {
 		return s.course.MostBackward
 	}
 	return s.course.MostForward
 }
 
-// Done takes the output of the task, and keeps it.
-func (s *Station) Done(now time.Time, output []byte) {
-	m := s.desk.finish(now)
+// Done takes the output of the oldest task, and keeps it.
+func (s *Shift) Done(now time.Time, output []byte) {
+	task := s.oldestTask()
+	m := task.microbatch
+	s.noteStandstill(now)
+	s.takeBack(task)
+	s.trainer.time(now, task)
+	if task.pass != Forward && !s.isRepeat(m) {
+		s.count(task)
+	}
 	switch {
 	case !slices.Contains(s.held, m):
-	case s.desk.pass != Forward:
+	case task.pass != Forward:
 		m.phase, m.data, m.parcel = returning, output, parcel{}
 		if m.from == nil {
 			s.release(m)
@@ -276,5 +294,17 @@ func (s *Station) Done(now time.Time, output []byte) {
 		m.phase, m.data = backward, nil
 	default:
 		m.phase, m.data = unrouted, output
+	}
+}
+
+func (s *Shift) count(task *given) {
+	number, tally := task.microbatch.number, &s.desk.tally
+	if task.pass == Backward {
+		tally.Finished++
+		tally.Lost = slices.DeleteFunc(tally.Lost, func(lost uint64) bool { return lost == number })
+	}
+	if !s.desk.void {
+		s.hasCounted = true
+		s.enter(&s.counted[task.pass], number)
 	}
 }

@@ -13,12 +13,12 @@ func TestAMoveBeforeTheFirstTaskVoidsOnlyATrainerWithAState(t *testing.T) {
 	for _, hasState := range []bool{false, true} {
 		now, s, pipeline := time.Unix(1e9, 0), station.New(1, 1), &pb.Pipeline{Microbatches: 1, ActivationBytes: 100}
 		s.Follow(now, &pb.Course{Plan: 3, Step: 1, Stage: 1, Stages: 2, Pipeline: pipeline})
-		s.Sit(now, hasState)
+		s.At(1).Sit(now, station.Sitter{HasState: hasState})
 		s.Follow(now, &pb.Course{Plan: 4, Step: 1, Stage: 0, Stages: 1, Pipeline: pipeline, Life: 1, Deals: []*pb.Course_Deal{{To: 1}}})
-		if task := s.Task(now); s.IsVoid() != hasState || (task == nil) != hasState {
-			t.Errorf("with a state: %v, void: %v, task: %+v", hasState, s.IsVoid(), task)
+		if task := s.At(1).Task(now); s.At(1).IsVoid() != hasState || (task == nil) != hasState {
+			t.Errorf("with a state: %v, void: %v, task: %+v", hasState, s.At(1).IsVoid(), task)
 		}
-		if s.Follow(now, &pb.Course{Plan: 5, Step: 1, Stage: 0, Stages: 1, Pipeline: pipeline}); !s.IsVoid() {
+		if s.Follow(now, &pb.Course{Plan: 5, Step: 1, Stage: 0, Stages: 1, Pipeline: pipeline}); !s.At(1).IsVoid() {
 			t.Error("work that was done under another plan would count")
 		}
 	}

@@ -24,6 +24,7 @@ type garbledLine struct {
 	now      time.Time
 	step     uint64
 	stations []*station.Station
+	shifts   [3]*station.Shift // at which their trainers sit
 }
 
 func newGarbledLine(dice *garble.Dice) *garbledLine {
@@ -52,9 +53,12 @@ func (l *garbledLine) nextStep() {
 			l.dice.Message(course)
 		}
 		course.Pipeline = &pb.Pipeline{Microbatches: lineMicrobatches, ActivationBytes: lineActivationBytes} // they size buffers
-		s.Rise()
-		if s.Follow(l.now, course); s.Course() != nil {
-			s.Sit(l.now, true)
+		if l.shifts[stage] != nil {
+			l.shifts[stage].Rise()
+		}
+		if s.Follow(l.now, course); s.At(course.Step) != nil {
+			l.shifts[stage] = s.At(course.Step)
+			l.shifts[stage].Sit(l.now, station.Sitter{HasState: true})
 		}
 	}
 }
@@ -64,8 +68,8 @@ func (l *garbledLine) tick() {
 	l.now = l.now.Add(station.TickEvery)
 	for i, s := range l.stations {
 		s.Tick(l.now)
-		if s.Task(l.now) != nil {
-			s.Done(l.now.Add(time.Millisecond), make([]byte, lineActivationBytes))
+		if shift := l.shifts[i]; shift != nil && shift.Task(l.now) != nil {
+			shift.Done(l.now.Add(time.Millisecond), make([]byte, lineActivationBytes))
 		}
 		write, _ := s.Next(l.now, func(uint64) bool { return true })
 		for _, f := range write.Frames {
@@ -108,7 +112,7 @@ func FuzzStation(f *testing.F) {
 		for range 10 * time.Second / station.TickEvery {
 			l.tick()
 		}
-		for stage, s := range l.stations {
+		for stage, s := range l.shifts {
 			if tally := s.Rise(); tally.Finished != lineMicrobatches {
 				t.Errorf("stage %d has %+v", stage, tally)
 			}

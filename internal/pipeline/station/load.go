@@ -1,6 +1,7 @@
 package station
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,26 +9,42 @@ import (
 	"github.com/commonweal/swarmweave/internal/pipeline"
 )
 
-// Report is the station's account for the dealer. It is nil in a run that only averages.
-func (s *Station) Report(now time.Time) *pb.Shift {
-	if s.course == nil && s.desk.computeS(now) == 0 && !s.desk.idle {
-		return nil
+// Report is the station's account for the dealers: of the open step, and of a provisional one if it has any.
+// Both are nil in a run that only averages.
+func (s *Station) Report(now time.Time) (open, next *pb.Shift) {
+	if len(s.shifts) == 0 && s.trainer.computeS(now) == 0 && !s.trainer.idle {
+		return nil, nil
 	}
-	shift := &pb.Shift{Idle: s.desk.idle, ComputeS: float32(s.desk.steadyS), SealKey: s.sealKey.PublicKey().Bytes()}
-	if s.course != nil {
-		shift.Plan, shift.Step, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, !s.begunAt.IsZero(), s.closed
-		shift.Early, shift.Link, shift.Sketch = s.early, float32(s.access.link()), s.sketch
-		shift.StoodStillS, shift.LostAt, shift.Refused = float32(s.stoodStillS), s.lostAt, s.refused
-		shift.BroughtBelow, shift.Remembers = s.broughtBelow, s.firstStep < s.course.Step
-		shift.Heeds = pipeline.JoinLives(s.course.Lives)
-		if s.sketch != nil {
-			shift.Showing = s.showing()
+	open = s.describe()
+	for _, shift := range s.shifts {
+		if shift.course.Provisional {
+			open, next = cmp.Or(next, open), shift.report(now)
+		} else {
+			open = shift.report(now)
 		}
-		if s.desk.known {
-			shift.RecentComputeS = float32(s.desk.timedS())
-		}
-		shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now, false)
 	}
+	return open, next
+}
+
+func (s *Station) describe() *pb.Shift {
+	return &pb.Shift{Idle: s.trainer.idle, ComputeS: float32(s.trainer.steadyS), SealKey: s.sealKey.PublicKey().Bytes()}
+}
+
+func (s *Shift) report(now time.Time) *pb.Shift {
+	shift := s.describe()
+	shift.Plan, shift.Step, shift.Ahead, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, s.course.Ahead, !s.begunAt.IsZero(), s.closed
+	shift.Early, shift.Link, shift.Sketch = s.early, float32(s.access.link()), s.sketch
+	shift.StoodStillS, shift.LostAt, shift.Refused = float32(s.stoodStillS), s.lostAt, s.refused
+	shift.BroughtBelow, shift.Remembers = s.broughtBelow, s.remembers()
+	shift.Heeds, shift.Census, shift.Repeated = pipeline.Heeding(s.course.Lives, s.course.Barred), s.census(), s.repeated
+	shift.Declines, shift.NeverRepeats = s.declines, s.desk.satAt != nil && !s.desk.Repeats
+	if s.sketch != nil {
+		shift.Showing = s.showing
+	}
+	if s.trainer.known {
+		shift.RecentComputeS = float32(s.trainer.timedS())
+	}
+	shift.Lost, shift.Settled, shift.Next, shift.Load = uint32(s.lost), uint32(s.settled), s.next, s.load(now, false)
 	for _, sighting := range s.sightings {
 		shift.Sightings = append(shift.Sightings, pb.ShallowCopy(sighting))
 	}
@@ -39,10 +56,18 @@ func (s *Station) Report(now time.Time) *pb.Shift {
 	return shift
 }
 
+// remembers reports whether no earlier life can have had this step. With overlap, one may have had two.
+func (s *Shift) remembers() bool {
+	if s.course.Ahead {
+		return s.firstStep+1 < s.course.Step
+	}
+	return s.firstStep < s.course.Step
+}
+
 // load is that of the microbatches that have come round a ring again, or else that of the others.
-func (s *Station) load(now time.Time, again bool) *pb.Load {
+func (s *Shift) load(now time.Time, again bool) *pb.Load {
 	rate, serviceS := s.capacity(now)
-	load := &pb.Load{Rate: float32(rate), ServiceS: float32(serviceS), Down: float32(s.access.down()), Taken: uint32(s.taken), Guessed: !s.desk.known}
+	load := &pb.Load{Rate: float32(rate), ServiceS: float32(serviceS), Down: float32(s.access.down()), Taken: uint32(s.taken), Guessed: !s.trainer.known}
 	if again {
 		load.Taken = uint32(s.takenAgain)
 	}
@@ -62,19 +87,19 @@ func (s *Station) load(now time.Time, again bool) *pb.Load {
 }
 
 // canWork reports whether the station has a trainer, and somewhere to send.
-func (s *Station) canWork(now time.Time, again bool) bool {
+func (s *Shift) canWork(now time.Time, again bool) bool {
 	// At first the next stage is taken on trust: asking it, and it the next, would take a round trip a stage.
 	onward := again || s.isLast() || now.Sub(s.begunAt) < quietAfter ||
 		slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return n.isOpen(now) })
-	return s.IsBusy() && !s.early && s.desk.serves(s.course) && onward
+	return s.isBusy() && !s.early && s.desk.serves() && onward
 }
 
-func (s *Station) capacity(now time.Time) (rate, serviceS float64) {
-	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.desk.computeS(now), s.access.link())
+func (s *Shift) capacity(now time.Time) (rate, serviceS float64) {
+	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.trainer.computeS(now), s.access.link())
 }
 
 // isLinkBound reports whether the link, as believed, takes about as long for a microbatch as the trainer, or longer.
-func (s *Station) isLinkBound(now time.Time) bool {
+func (s *Shift) isLinkBound(now time.Time) bool {
 	_, serviceS := s.capacity(now)
-	return serviceS > 1.7*s.desk.computeS(now)
+	return serviceS > 1.7*s.trainer.computeS(now)
 }

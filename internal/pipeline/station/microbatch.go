@@ -33,6 +33,9 @@ type microbatch struct {
 	phase  phase
 	// again is set if it has come round a ring. Its one task, the loss, takes it from forward to returning.
 	again bool
+	// countedIn has a bit for each stage that counted it before it was dealt again.
+	countedIn   uint64
+	withTrainer bool
 	// urgent is set if it has passed a peer that is to hand in early. It then goes first, there and back.
 	urgent bool
 	// kept is set once the next stage has said that it will not hand it back. No copy is left here then.
@@ -48,8 +51,10 @@ type microbatch struct {
 	parcel   parcel
 }
 
-// needsTrainer reports whether the microbatch waits for the trainer, or is with it.
-func (m *microbatch) needsTrainer() bool { return m.phase == forward || m.phase == backward }
+// needsTrainer reports whether the microbatch waits for the trainer.
+func (m *microbatch) needsTrainer() bool {
+	return (m.phase == forward || m.phase == backward) && !m.withTrainer
+}
 
 // priority is least for the urgent. Then come activations: the later stages wait for them, while gradients can wait for the end.
 func (m *microbatch) priority() int {
@@ -70,7 +75,7 @@ func (m *microbatch) pass() Pass {
 	return Forward
 }
 
-func (s *Station) take(m *microbatch) {
+func (s *Shift) take(m *microbatch) {
 	m.urgent = m.urgent || s.course.Leads
 	m.takenAt, _ = s.capacity(s.tickedAt)
 	if s.held = append(s.held, m); m.again {
@@ -80,7 +85,7 @@ func (s *Station) take(m *microbatch) {
 	}
 }
 
-func (s *Station) release(m *microbatch) {
+func (s *Shift) release(m *microbatch) {
 	s.held = slices.DeleteFunc(s.held, func(other *microbatch) bool { return other == m })
 	if m.phase > forward && m.phase < returning {
 		s.desk.forget(m.number)
@@ -91,10 +96,15 @@ func (s *Station) release(m *microbatch) {
 }
 
 // lose gives a microbatch up for good. The earlier stages will not count it, but later ones may have.
-func (s *Station) lose(m *microbatch) {
+func (s *Shift) lose(m *microbatch) {
 	if m.phase != returning && !m.again { // the peer that it was dealt to accounts for it
 		s.lost++
-		s.desk.lose(m.number)
+		if !s.isRepeat(m) {
+			s.desk.lose(m.number)
+		}
+	}
+	if m.to != nil {
+		s.doubts = append(s.doubts, doubt{m.number, m.to.id})
 	}
 	m.from.answer(m.ticket, lost)
 	s.release(m)
@@ -104,7 +114,7 @@ func (s *Station) lose(m *microbatch) {
 func (m *microbatch) canGoBack() bool { return m.from != nil && m.from.fates[m.ticket] == arrived }
 
 // handBack is for a microbatch that no later stage can have.
-func (s *Station) handBack(m *microbatch) {
+func (s *Shift) handBack(m *microbatch) {
 	if !m.canGoBack() {
 		s.lose(m)
 		return
@@ -121,7 +131,7 @@ func (m *microbatch) reroute() {
 }
 
 // withdraw takes back what a quiet neighbour cannot have yet. If it is gone, the rest is lost.
-func (s *Station) withdraw(n *neighbour, gone bool) {
+func (s *Shift) withdraw(n *neighbour, gone bool) {
 	for _, m := range slices.Clone(s.held) {
 		switch {
 		case m.to != n:
@@ -135,21 +145,23 @@ func (s *Station) withdraw(n *neighbour, gone bool) {
 }
 
 // noteLossAt is for a microbatch that the station gives up by itself, and not on its neighbour's word.
-func (s *Station) noteLossAt(m *microbatch) {
+func (s *Shift) noteLossAt(m *microbatch) {
 	if s.lostAt == 0 && m.to != nil && m.parcel.exposed {
 		s.lostAt = m.to.id
 	}
 }
 
 // shed hands back the microbatches that would do better elsewhere.
-func (s *Station) shed(now time.Time, load *pb.Load) {
+func (s *Shift) shed(now time.Time, load *pb.Load) {
 	stranded, patience := s.early || now.Sub(s.openAt) > quietAfter, silentAfter
 	if slices.ContainsFunc(s.neighbours, (*neighbour).isRelayed) {
 		patience = cutOffAfter // notes may be long in crossing a full relay
 	}
 	for _, m := range slices.Clone(s.held) {
 		switch {
-		case m.phase > unrouted || m == s.desk.current:
+		case m.phase > unrouted || m.withTrainer:
+		case !s.canCompute(m):
+			s.lose(m)
 		case !m.canGoBack():
 			if now.Sub(s.openAt) > patience {
 				s.lose(m)
@@ -162,7 +174,7 @@ func (s *Station) shed(now time.Time, load *pb.Load) {
 
 // route chooses a neighbour for a microbatch, and reports whether there was one. It is called as late as can be,
 // when the uplink is free.
-func (s *Station) route(now time.Time, m *microbatch) bool {
+func (s *Shift) route(now time.Time, m *microbatch) bool {
 	var best *neighbour
 	var bestUnseen int
 	var least float64

@@ -97,14 +97,14 @@ func (n *neighbour) keep(ticket uint32) {
 }
 
 // isGone reports whether a neighbour in the next stage is given up.
-func (s *Station) isGone(now time.Time, n *neighbour) bool {
+func (s *Shift) isGone(now time.Time, n *neighbour) bool {
 	if slices.ContainsFunc(s.course.After, func(listed *pb.Course_Neighbour) bool { return listed.Id == n.id }) {
 		return now.Sub(n.heardAt) > cutOffAfter
 	}
 	return now.Sub(n.heardAt) > silentAfter
 }
 
-func (s *Station) neighbour(id uint64, after bool) *neighbour {
+func (s *Shift) neighbour(id uint64, after bool) *neighbour {
 	if i := slices.IndexFunc(s.neighbours, func(n *neighbour) bool { return n.id == id && n.after == after }); i >= 0 {
 		return s.neighbours[i]
 	}
@@ -112,8 +112,11 @@ func (s *Station) neighbour(id uint64, after bool) *neighbour {
 }
 
 // addNeighbours has no opposite within a step, since gradients must go back the way they came.
-func (s *Station) addNeighbours(now time.Time, neighbours []*pb.Course_Neighbour, after bool) {
+func (s *Shift) addNeighbours(now time.Time, neighbours []*pb.Course_Neighbour, after bool) {
 	for _, given := range neighbours {
+		if s.isBarred(given.Id) {
+			continue
+		}
 		known := s.neighbour(given.Id, after)
 		n := cmp.Or(known, &neighbour{id: given.Id, after: after, heardAt: now, urgent: true})
 		if given.Hop != given.Id && !n.seal.agree(s.sealKey, given.SealKey) {
@@ -126,6 +129,13 @@ func (s *Station) addNeighbours(now time.Time, neighbours []*pb.Course_Neighbour
 	}
 }
 
-func (s *Station) frame(kind wire.Kind, n *neighbour) wire.Frame {
-	return wire.Frame{Kind: kind, Plan: s.course.Plan, Step: s.course.Step, Name: s.life ^ n.life, Routing: wire.Routing{From: s.id, To: n.id}}
+// aheadMark is the Stage of a frame whose key is ahead.
+const aheadMark = 1
+
+func (s *Shift) frame(kind wire.Kind, n *neighbour) wire.Frame {
+	f := wire.Frame{Kind: kind, Plan: s.course.Plan, Step: s.course.Step, Name: s.life ^ n.life, Routing: wire.Routing{From: s.id, To: n.id}}
+	if s.course.Ahead {
+		f.Stage = aheadMark
+	}
+	return f
 }

@@ -23,22 +23,28 @@ const (
 
 // A victim is a station in one of two stages, whose only neighbour says what a test has it say.
 type victim struct {
-	*station.Station
+	*station.Shift
 	now   time.Time
 	notes uint32
 }
 
 func newVictim(stage uint32) *victim {
-	v := &victim{Station: station.New(victimID, victimLife), now: time.Unix(1e9, 0)}
+	s, v := station.New(victimID, victimLife), &victim{now: time.Unix(1e9, 0)}
 	course := &pb.Course{Plan: 1, Step: 1, Stage: stage, Stages: 2, Rate: 1, Life: victimLife, Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: victimBytes}}
 	if liar := []*pb.Course_Neighbour{{Id: liarID, Hop: liarID}}; stage == 0 {
 		course.After, course.Deals = liar, []*pb.Course_Deal{{From: 5, To: 6}}
 	} else {
 		course.Before = liar
 	}
-	v.Follow(v.now, course)
-	v.Sit(v.now, false)
+	s.Follow(v.now, course)
+	v.Shift = s.Open()
+	v.Sit(v.now, station.Sitter{})
 	return v
+}
+
+func (v *victim) report() *pb.Shift {
+	shift, _ := v.Report(v.now)
+	return shift
 }
 
 func (v *victim) receive(f wire.Frame) {
@@ -73,7 +79,7 @@ func TestNoFalseTimingEndsAStationsWork(t *testing.T) {
 		v := newVictim(0)
 		v.send()
 		v.read(&pb.Note{TimedMicrobatch: 5, TimedRate: float32(rate)})
-		if load := v.Report(v.now).Load; !pipeline.IsOpen(load) || load.Rate < 1 {
+		if load := v.report().Load; !pipeline.IsOpen(load) || load.Rate < 1 {
 			t.Errorf("after a timing of %v its load is %v", rate, load)
 		}
 	}
@@ -98,7 +104,7 @@ func TestANeighbourCannotPileUpGradientsThatItNeverTakes(t *testing.T) {
 			v.Done(v.now, nil)
 		}
 	}
-	if held := v.Report(v.now).Load.Held; held == 0 || held > 100 {
+	if held := v.report().Load.Held; held == 0 || held > 100 {
 		t.Errorf("it holds %d microbatches in a step of 8", held)
 	}
 }
@@ -126,16 +132,17 @@ func TestNoTaskIsDoneOnAStateThatNoConductorHasHeardOf(t *testing.T) {
 	now, s := time.Now(), station.New(9, 9)
 	course := &pb.Course{Plan: 1, Step: 1, Stages: 1, Life: 9, Pipeline: &pb.Pipeline{Microbatches: 2}, Deals: []*pb.Course_Deal{{To: 2}}}
 	s.Follow(now, course)
-	s.Sit(now, true)
-	s.Show(&pb.Sketch{})
-	course.Cleared = s.Report(now).Showing - 1 // an earlier trainer's
-	if s.Follow(now, course); s.Task(now) != nil {
+	s.Open().Sit(now, station.Sitter{HasState: true})
+	s.Open().Show(&pb.Sketch{})
+	shift, _ := s.Report(now)
+	course.Cleared = shift.Showing - 1 // an earlier trainer's
+	if s.Follow(now, course); s.Open().Task(now) != nil {
 		t.Fatal("it has a task")
 	}
 	course.Cleared++
 	s.Follow(now, course)
 	course.Cleared = 0 // as from a new conductor
-	if s.Follow(now, course); s.Task(now) == nil {
+	if s.Follow(now, course); s.Open().Task(now) == nil {
 		t.Error("it has none")
 	}
 }

@@ -24,7 +24,7 @@ const (
 )
 
 // writeNote sends the neighbour a note, if one is due.
-func (s *Station) writeNote(now time.Time, n *neighbour, load *pb.Load) {
+func (s *Shift) writeNote(now time.Time, n *neighbour, load *pb.Load) {
 	if backlog := s.backlog(n); backlog > 1 {
 		// A gradient must go back the way its microbatch came, so a slow way should bring fewer.
 		load = proto.CloneOf(load)
@@ -48,14 +48,14 @@ func (s *Station) writeNote(now time.Time, n *neighbour, load *pb.Load) {
 	s.letters = append(s.letters, Letter{n.hop, n.wrap(f)})
 }
 
-func (s *Station) isNoteDue(now time.Time, n *neighbour, load *pb.Load) bool {
+func (s *Shift) isNoteDue(now time.Time, n *neighbour, load *pb.Load) bool {
 	since := now.Sub(n.writtenAt)
 	changed := load.Open != n.told.GetOpen() || load.Held != n.told.GetHeld() || load.Queued != n.told.GetQueued()
-	return n.urgent || (changed && !n.after && since >= loadEvery) || (s.IsBusy() && since >= heartbeatEvery)
+	return n.urgent || (changed && !n.after && since >= loadEvery) || (s.isBusy() && since >= heartbeatEvery)
 }
 
 // noteFor says all that stands between the station and a neighbour, so that a lost note does no harm.
-func (s *Station) noteFor(n *neighbour) *pb.Note {
+func (s *Shift) noteFor(n *neighbour) *pb.Note {
 	note := &pb.Note{
 		Life: s.life, YourLife: n.life, Number: n.written, Echo: n.read, Load: n.told, Issued: s.tickets,
 		TimedMicrobatch: n.timed.microbatch, TimedRate: n.timed.rate,
@@ -74,7 +74,7 @@ func (s *Station) noteFor(n *neighbour) *pb.Note {
 }
 
 // backlog counts the gradients that have yet to leave for a neighbour.
-func (s *Station) backlog(n *neighbour) (count uint32) {
+func (s *Shift) backlog(n *neighbour) (count uint32) {
 	for _, m := range s.held {
 		if m.phase == returning && m.from == n && m.isUnsent() {
 			count++
@@ -84,7 +84,7 @@ func (s *Station) backlog(n *neighbour) (count uint32) {
 }
 
 // readNote takes a neighbour's note.
-func (s *Station) readNote(now time.Time, n *neighbour, payload []byte) {
+func (s *Shift) readNote(now time.Time, n *neighbour, payload []byte) {
 	note := &pb.Note{}
 	if proto.Unmarshal(payload, note) != nil || note.Life == 0 || slices.Contains(n.pastLives, note.Life) {
 		return
@@ -131,7 +131,7 @@ func credible(load *pb.Load) *pb.Load {
 }
 
 // meet begins a session with a life of the neighbour. Whatever an earlier life had is gone.
-func (s *Station) meet(n *neighbour, life uint64) {
+func (s *Shift) meet(n *neighbour, life uint64) {
 	s.withdraw(n, true)
 	s.readAwaited(n, &pb.Note{Issued: math.MaxUint32}) // which makes every ticket void
 	const livesKept = 16
@@ -140,13 +140,14 @@ func (s *Station) meet(n *neighbour, life uint64) {
 }
 
 // readFates takes what a neighbour after says of the microbatches that were sent to it.
-func (s *Station) readFates(n *neighbour, note *pb.Note) {
+func (s *Shift) readFates(n *neighbour, note *pb.Note) {
 	for _, m := range slices.Clone(s.held) {
 		switch {
 		case m.to != n:
 		case slices.Contains(note.Returned, m.toTicket) && !m.kept:
 			m.reroute()
 		case slices.Contains(note.Returned, m.toTicket) || slices.Contains(note.Lost, m.toTicket):
+			m.to = nil // which answers for it from here on
 			s.lose(m)
 		case slices.Contains(note.Kept, m.toTicket):
 			m.phase, m.data, m.kept, m.parcel.exposed = ahead, nil, true, true
@@ -159,7 +160,7 @@ func (s *Station) readFates(n *neighbour, note *pb.Note) {
 }
 
 // readAwaited takes which of its microbatches a neighbour before still waits for, and forgets the others.
-func (s *Station) readAwaited(n *neighbour, note *pb.Note) {
+func (s *Shift) readAwaited(n *neighbour, note *pb.Note) {
 	n.awaited, n.issued = note.Awaited, note.Issued
 	maps.DeleteFunc(n.fates, func(ticket uint32, _ fate) bool { return n.isVoid(ticket) })
 	maps.DeleteFunc(n.arriving, func(ticket uint32, _ *assembly) bool { return n.isVoid(ticket) })

@@ -42,7 +42,7 @@ func (m *microbatch) destination() *neighbour {
 
 // HasParcel reports whether Next may have anything.
 func (s *Station) HasParcel() bool {
-	return len(s.uplink.queues) > 0 || slices.ContainsFunc(s.held, (*microbatch).isUnsent)
+	return len(s.uplink.queues) > 0 || s.find(func(shift *Shift) bool { return slices.ContainsFunc(shift.held, (*microbatch).isUnsent) }) != nil
 }
 
 func (m *microbatch) isUnsent() bool {
@@ -64,6 +64,16 @@ func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, w
 		s.uplink.readyAt = w.charge(now, s.uplink.readyAt, s.access.pace())
 		return w, wake
 	}
+	for _, shift := range s.shifts {
+		if w = shift.nextWrite(now, hasRoom, &wake); w.bytes > 0 {
+			break
+		}
+	}
+	return w, wake
+}
+
+// nextWrite returns the shift's, or brings wake forward to when there may be one.
+func (s *Shift) nextWrite(now time.Time, hasRoom func(hop uint64) bool, wake *time.Time) Write {
 	for _, m := range s.inSendingOrder() {
 		if m.phase == unrouted && !s.route(now, m) {
 			continue
@@ -71,16 +81,16 @@ func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, w
 		switch n := m.destination(); {
 		case !hasRoom(n.hop) || n.isWindowFull() || now.Sub(n.heardAt) > quietAfter:
 		case !n.readyAt.After(now):
-			return s.send(now, m, n), wake
-		case wake.IsZero() || n.readyAt.Before(wake):
-			wake = n.readyAt
+			return s.send(now, m, n)
+		case wake.IsZero() || n.readyAt.Before(*wake):
+			*wake = n.readyAt
 		}
 	}
-	return w, wake
+	return Write{}
 }
 
 // send returns the next write of a microbatch's parcel, and charges it to the uplink.
-func (s *Station) send(now time.Time, m *microbatch, n *neighbour) Write {
+func (s *Shift) send(now time.Time, m *microbatch, n *neighbour) Write {
 	if m.parcel.sent == 0 {
 		m.parcel.probe = s.access.wantsProbe(m, s.isLinkBound(now))
 	}
@@ -98,7 +108,7 @@ func (s *Station) send(now time.Time, m *microbatch, n *neighbour) Write {
 }
 
 // inSendingOrder lists the microbatches with something to send: those under way, and then by priority.
-func (s *Station) inSendingOrder() (order []*microbatch) {
+func (s *Shift) inSendingOrder() (order []*microbatch) {
 	for _, m := range s.held {
 		if m.isUnsent() {
 			order = append(order, m)
@@ -119,7 +129,7 @@ func (s *Station) inSendingOrder() (order []*microbatch) {
 }
 
 // pack fills a write with a parcel's next chunks, and charges it to the neighbour's downlink.
-func (s *Station) pack(now time.Time, m *microbatch, n *neighbour, rate float64) Write {
+func (s *Shift) pack(now time.Time, m *microbatch, n *neighbour, rate float64) Write {
 	w, p := Write{Hop: n.hop}, &m.parcel
 	if down := downlinkShare * float64(n.load.GetDown()); down > firstGuess/100 && !p.probe {
 		rate = min(rate, down)
@@ -127,7 +137,7 @@ func (s *Station) pack(now time.Time, m *microbatch, n *neighbour, rate float64)
 	f := s.frame(wire.Gradient, n)
 	f.Attempt, f.Group, f.Microbatch = m.ticket, uint32(len(m.data)), m.number
 	if m.phase == leaving {
-		f.Kind, f.Attempt = wire.Activation, m.toTicket
+		f.Kind, f.Attempt, f.Coding = wire.Activation, m.toTicket, m.countedIn
 		if m.urgent {
 			f.Weight = 1
 		}

@@ -12,15 +12,14 @@ import (
 func TestANeighbourCannotBeginParcelsWithoutEnd(t *testing.T) {
 	const activationBytes = 4 << 20
 	now, s := time.Now(), New(2, 2)
-	s.Rise()
 	s.Follow(now, &pb.Course{
 		Plan: 1, Step: 1, Stage: 1, Stages: 2, Life: 2, Before: []*pb.Course_Neighbour{{Id: 1, Hop: 1}},
 		Pipeline: &pb.Pipeline{Microbatches: 8, ActivationBytes: activationBytes},
 	})
-	n := s.neighbour(1, false)
-	s.meet(n, 1)
+	n := s.Open().neighbour(1, false)
+	s.Open().meet(n, 1)
 	for ticket := range uint32(200) {
-		s.assemble(now, n, wire.Frame{Attempt: ticket + 1, Group: activationBytes, Payload: make([]byte, chunkBytes)})
+		s.Open().assemble(now, n, wire.Frame{Attempt: ticket + 1, Group: activationBytes, Payload: make([]byte, chunkBytes)})
 	}
 	if held := len(n.arriving) * activationBytes; held != mostWaitingBytes {
 		t.Errorf("3 MB of frames made it set %d bytes aside", held)
@@ -37,16 +36,16 @@ func TestNeighboursShareThePeersBudgetAndEachGetsSome(t *testing.T) {
 	}
 	s.Follow(now, course)
 	total := 0
-	for _, n := range s.neighbours {
-		s.meet(n, 1)
+	for _, n := range s.Open().neighbours {
+		s.Open().meet(n, 1)
 		for ticket := range uint32(200) {
-			s.assemble(now, n, wire.Frame{Attempt: ticket + 1, Group: activationBytes, Payload: make([]byte, chunkBytes)})
+			s.Open().assemble(now, n, wire.Frame{Attempt: ticket + 1, Group: activationBytes, Payload: make([]byte, chunkBytes)})
 		}
 		if total += len(n.arriving); len(n.arriving) == 0 || (total-freeActivations)*activationBytes > budgetBytes {
 			t.Errorf("neighbour %d has begun %d parcels of %d", n.id, len(n.arriving), total)
 		}
 	}
-	if s.Close(); memory.SpareBytes() != budgetBytes {
+	if s.Open().close(); memory.SpareBytes() != budgetBytes {
 		t.Errorf("after the step, %d bytes are spare", memory.SpareBytes())
 	}
 }

@@ -5,13 +5,13 @@ package station
 import (
 	"cmp"
 	"crypto/ecdh"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -26,48 +26,27 @@ type Letter struct {
 
 // A Station is one peer through all its steps. It is not safe for concurrent use.
 type Station struct {
+	// MostTasks is how many the trainer may have at once, over all steps.
+	MostTasks int
+
 	id, life  uint64
 	sealKey   *ecdh.PrivateKey
 	showings  uint64
 	firstStep uint64 // of this life's first course
 	access    access
-	desk      desk
+	trainer   trainer
 	uplink    uplink
 	waiting   budget.Account // the activations of others, beyond the few that any station needs
 	letters   []Letter
 	tickedAt  time.Time
-	offered   *pb.Course // the latest, which may have come ahead of its schedule
-
-	shift
-}
-
-// A shift is the station's part in one step under one plan.
-type shift struct {
-	sketch     *pb.Sketch // of the state on which its tasks are done
-	cleared    bool       // the conductor has that
-	course     *pb.Course // nil until the first
-	neighbours []*neighbour
-	lives      map[uint64]uint64 // all that its courses have named
-	held       []*microbatch     // in the order in which they came
-	sightings  []*pb.Sighting    // they outlast the neighbours, as the round is judged by them
-	closed     bool
-	early      bool      // it was released, and has finished. It still relays, and answers its neighbours.
-	begunAt    time.Time // when a trainer first asked for the step
-	openAt     time.Time // when it last had a trainer and somewhere to send
-
-	tickets              uint32
-	next                 uint64 // dealt microbatches below this have arrived
-	broughtBelow         uint64 // see pb.Shift
-	taken, lost, settled int
-	takenAgain           int  // for their loss, in the first stage of a ring
-	refused              bool // see pb.Shift
-	stoodStillS          float64
-	lostAt               uint64 // see pb.Shift
+	offered   [2]*pb.Course // those of the latest order, which may have come ahead of their schedule
+	// shifts has that of the open step and, with overlap, that of the next. The older goes first in everything.
+	shifts []*Shift
 }
 
 // New returns a station that has heard nothing yet. Life tells this start of the peer from any other.
 func New(id, life uint64) *Station {
-	s := &Station{id: id, life: life, sealKey: newSealKey(), uplink: uplink{queueOf: map[[2]uint64]*queue{}, heldFor: map[uint64]int{}}}
+	s := &Station{MostTasks: 1, id: id, life: life, sealKey: newSealKey(), uplink: uplink{queueOf: map[[2]uint64]*queue{}, heldFor: map[uint64]int{}}}
 	s.HoldWithin(budget.New(budget.DefaultBytes))
 	s.Measure(&pb.Estimate{Up: firstGuess, Down: firstGuess})
 	s.Limit(0, 0)
@@ -77,15 +56,53 @@ func New(id, life uint64) *Station {
 // HoldWithin gives a new station the budget for what it holds or relays for others.
 func (s *Station) HoldWithin(b *budget.Budget) { s.waiting, s.uplink.held = b.Open(), b.Open() }
 
-// Course is the one that the station follows, or nil.
-func (s *Station) Course() *pb.Course { return s.course }
+// At returns the shift of a step, or nil if it has no course.
+func (s *Station) At(step uint64) *Shift {
+	return s.find(func(shift *Shift) bool { return shift.course.GetStep() == step })
+}
+
+// Open returns the shift of the latest step that is known to have opened, or nil.
+func (s *Station) Open() *Shift {
+	return s.find(func(shift *Shift) bool { return !shift.course.GetProvisional() })
+}
+
+func (s *Station) find(is func(*Shift) bool) *Shift {
+	if i := slices.IndexFunc(s.shifts, is); i >= 0 {
+		return s.shifts[i]
+	}
+	return nil
+}
+
+// Course is that of the oldest shift, or nil.
+func (s *Station) Course() *pb.Course { return s.find(func(*Shift) bool { return true }).Course() }
+
+// An Outline changes whenever a course has brought something that a trainer's call may wait for.
+type Outline [2]struct {
+	key                       pipeline.Key
+	provisional, closed, void bool
+}
+
+// Outline is that of the two latest shifts.
+func (s *Station) Outline() (outline Outline) {
+	for _, shift := range s.shifts {
+		o := &outline[shift.course.Step%2]
+		o.key, o.provisional, o.closed, o.void = pipeline.KeyOf(shift.course), shift.course.Provisional, shift.closed, shift.desk.void
+	}
+	return outline
+}
 
 // IsBusy reports whether microbatches may be moving.
-func (s *Station) IsBusy() bool { return !s.closed && !s.begunAt.IsZero() }
+func (s *Station) IsBusy() bool { return s.find((*Shift).isBusy) != nil }
+
+// IsEmpty reports whether the station holds no microbatch.
+func (s *Station) IsEmpty() bool {
+	return s.find(func(shift *Shift) bool { return !shift.IsEmpty() }) == nil
+}
 
 // IsOver reports whether the step's microbatches are known to be over.
 func (s *Station) IsOver(step uint64) bool {
-	return step < s.course.GetStep() || (step == s.course.GetStep() && (s.closed || s.early))
+	shift := s.At(step)
+	return step < s.Open().Course().GetStep() || (shift != nil && shift.isOver())
 }
 
 // A Member is the averaging's side of the peer, which knows the plan that it has acknowledged.
@@ -96,150 +113,104 @@ type Member interface {
 
 // IsPiped is IsOver, unless a newer plan has the step run again.
 func (s *Station) IsPiped(step uint64, m Member) bool {
-	return m.IsPast(step) || (s.IsOver(step) && s.course.Plan == m.Schedule().Plan)
+	return m.IsPast(step) || (s.IsOver(step) && cmp.Or(s.At(step), s.Open()).course.Plan >= m.Schedule().Plan)
 }
 
-// Steer follows the conductor's latest course, if any, but only under the plan that the peer has acknowledged.
-func (s *Station) Steer(now time.Time, course *pb.Course, m Member) {
-	s.offered = cmp.Or(course, s.offered)
+// MayHandIn is IsPiped, once no abort of the step before can have them run again.
+func (s *Station) MayHandIn(step uint64, m Member) bool {
+	return s.IsPiped(step, m) && (m.IsPast(step) || !s.At(step).Course().GetProvisional())
+}
+
+// Disowns reports whether any gradient for a step must be of void work: the peer is barred, or the step has begun anew
+// after an abort, and nothing has been counted here since.
+func (s *Station) Disowns(step uint64) bool {
+	shift := s.At(step)
+	if shift == nil {
+		return false
+	}
+	return shift.isBarred(s.id) || (shift.course.Pipeline.Overlap && !shift.course.Ahead && !shift.hasCounted)
+}
+
+// Steer follows the courses of the conductor's latest order, if any, once they fit the peer's schedule.
+func (s *Station) Steer(now time.Time, order *pb.Order, m Member) {
+	if order.Course != nil || order.NextCourse != nil {
+		s.offered = [...]*pb.Course{order.Course, order.NextCourse}
+	}
 	schedule := m.Schedule()
 	if schedule == nil {
 		return
 	}
-	if s.offered != nil && s.offered.Plan == schedule.Plan && s.offered.Step == schedule.Step {
-		s.Follow(now, s.offered)
-		s.offered = nil
+	for i, course := range s.offered {
+		if course != nil && fits(course, schedule) {
+			s.Follow(now, course)
+			s.offered[i] = nil
+		}
 	}
-	if s.course != nil && (s.course.Plan < schedule.Plan || m.IsPast(s.course.Step)) {
-		s.Close()
+	for _, shift := range s.shifts {
+		if shift.course.Plan < schedule.Plan || m.IsPast(shift.course.Step) {
+			shift.close()
+		}
 	}
 }
 
-// Follow adopts a course. It refuses one of an older plan or step.
+// fits reports whether a course is under the plan that the peer has acknowledged. The next step's may be under a later one.
+func fits(course *pb.Course, schedule *allreduce.Schedule) bool {
+	if course.Ahead && course.Step == schedule.Step+1 {
+		return course.Plan >= schedule.Plan
+	}
+	return course.Plan == schedule.Plan && course.Step == schedule.Step
+}
+
+// Follow adopts a course, unless it is of an older plan or step. That ends the shifts of the steps which must be decided by then.
 func (s *Station) Follow(now time.Time, course *pb.Course) {
-	old := s.course
-	if course.Plan < old.GetPlan() || course.Step < old.GetStep() || course.Pipeline.GetMicrobatches() == 0 || course.Stage >= course.Stages {
+	open := s.Open().Course()
+	if course.Plan < open.GetPlan() || course.Step < open.GetStep() || course.Pipeline.GetMicrobatches() == 0 || course.Stage >= course.Stages {
 		return
 	}
-	if course.Plan != old.GetPlan() || course.Step != old.GetStep() {
-		s.Close()
-		s.desk.turn(course)
-		s.uplink.drop(func(*queue) bool { return true })
-		if !s.desk.serves(course) {
-			s.sketch = nil
-		}
-		s.shift, s.access.wait, s.access.backoff = shift{sketch: s.sketch, lives: map[uint64]uint64{}}, 0, 0
+	oldest := course.Step
+	if course.Provisional {
+		oldest = max(oldest, 1) - 1
+	}
+	for len(s.shifts) > 0 && s.shifts[0].course.Step < oldest {
+		s.shifts[0].close()
+		s.shifts = s.shifts[1:]
+	}
+	shift := s.At(course.Step)
+	if pipeline.KeyOf(course) != pipeline.KeyOf(shift.Course()) {
+		s.trainer.turn(course)
+		s.uplink.drop(func(*queue) bool { return !course.Provisional })
+		s.access.wait, s.access.backoff = 0, 0
+	}
+	if shift == nil {
+		shift = &Shift{Station: s, asked: s.trainer.step == course.Step}
+		at, _ := slices.BinarySearchFunc(s.shifts, course.Step, func(other *Shift, step uint64) int { return cmp.Compare(other.course.Step, step) })
+		s.shifts = slices.Insert(s.shifts, at, shift)
 	}
 	s.firstStep = cmp.Or(s.firstStep, course.Step)
-	s.course, s.cleared = course, s.cleared || course.Cleared == s.showing()
-	maps.Copy(s.lives, course.Lives)
-	if course.Closed {
-		s.Close()
-	}
-	if s.closed {
-		return
-	}
-	s.addNeighbours(now, course.Before, false)
-	s.addNeighbours(now, course.After, true)
-	s.Tick(now)
-	if course.Life == s.life {
-		s.takeDeals()
-	}
-}
-
-// takeDeals takes the microbatches of the course that have not been taken before.
-func (s *Station) takeDeals() {
-	for _, deal := range s.course.Deals {
-		for number := max(deal.From, s.next); number < deal.To && s.taken < int(s.course.Pipeline.Microbatches); number++ {
-			s.take(&microbatch{number: number})
-			s.next = number + 1
-		}
-	}
-}
-
-// Close ends the step's microbatches here. Those that are unfinished are lost.
-func (s *Station) Close() {
-	if slices.ContainsFunc(s.held, func(m *microbatch) bool { return m.phase == backward }) {
-		s.desk.noteStandstill(s.tickedAt)
-		s.stoodStillS = s.desk.stoodS
-	}
-	// Later stages have counted these. The one that is with the trainer will still count here.
-	if slices.ContainsFunc(s.held, func(m *microbatch) bool { return m.phase == backward && m != s.desk.current && !s.isLast() }) {
-		s.lostAt = cmp.Or(s.lostAt, s.id)
-	}
-	for _, m := range slices.Clone(s.held) {
-		s.noteLossAt(m)
-		s.lose(m)
-	}
-	s.closed, s.neighbours = true, nil
-	s.waiting.Set(0)
+	shift.follow(now, course)
 }
 
 // Receive takes a frame from a connection to the peer hop. It does not keep the payload.
 // It reports whether there may be anything new to do.
 func (s *Station) Receive(now time.Time, hop uint64, f wire.Frame) (news bool) {
-	// Whatever is of another plan or step is refused. If it was only early, it will be sent again.
-	if s.closed || s.course == nil || f.Plan != s.course.Plan || f.Step != s.course.Step {
-		return false
-	}
-	if f.To != s.id {
-		if f.From == hop {
-			s.uplink.relay(now, f)
-		}
-		return true
-	}
-	switch n := s.neighbour(f.From, f.Kind == wire.Gradient || (f.Kind == wire.Note && f.Chunk != goesForward)); {
-	case n == nil || !n.unwrap(hop, &f):
-	case f.Kind == wire.Note:
-		s.readNote(now, n, f.Payload)
-	case n.life != 0 && f.Name == s.life^n.life:
-		n.heardAt, n.owesEcho = now, hop != n.id
-		s.assemble(now, n, f)
-		return n.arriving[f.Attempt] == nil
-	}
-	return true
+	// Whatever is of another key is refused. If it was only early, it will be sent again.
+	key := pipeline.Key{Plan: f.Plan, Step: f.Step, Ahead: f.Stage == aheadMark}
+	shift := s.find(func(shift *Shift) bool { return !shift.closed && pipeline.KeyOf(shift.course) == key })
+	return shift != nil && shift.receive(now, hop, f)
 }
 
 // Tick lets time pass.
 func (s *Station) Tick(now time.Time) {
-	if now.Sub(s.tickedAt) > quietAfter {
-		s.excuse(now)
-	}
+	wasPaused := now.Sub(s.tickedAt) > quietAfter
 	s.tickedAt = now
 	s.uplink.forget(now)
-	if s.closed || s.course == nil {
-		return
-	}
-	s.countWaiting()
-	if s.begunAt.IsZero() && s.desk.step == s.course.Step {
-		s.begunAt = now
-		s.excuse(now)
-	}
-	for _, n := range s.neighbours {
-		// Notes may be long in crossing a full relay, and to begin a parcel anew would only fill it more.
-		if gone := s.isGone(now, n); n.after && now.Sub(n.heardAt) > quietAfter && (gone || !n.isRelayed()) {
-			s.withdraw(n, gone)
+	for _, shift := range s.shifts {
+		if wasPaused {
+			shift.excuse(now)
 		}
-	}
-	if s.canWork(now, false) {
-		s.openAt = now
-	}
-	load := s.load(now, false)
-	s.shed(now, load)
-	s.early = s.early || (s.course.Released && s.desk.serves(s.course) && s.isDrained())
-	if s.closesRing() {
-		load = s.load(now, true) // only the stage before reads it
-	}
-	for _, n := range s.neighbours {
-		s.writeNote(now, n, load)
-	}
-}
-
-// excuse makes sure that the station's own pause, or its wait for the step, is not held against its neighbours.
-func (s *Station) excuse(now time.Time) {
-	s.openAt = now
-	for _, n := range s.neighbours {
-		n.heardAt = now
+		if !shift.closed {
+			shift.tick(now)
+		}
 	}
 }
 
@@ -252,28 +223,12 @@ func (s *Station) Letters() []Letter {
 
 // Hops visits the peers to which the station needs a connection. The address is empty if they have to dial.
 func (s *Station) Hops(visit func(id uint64, address string)) {
-	for _, n := range s.neighbours {
-		visit(n.hop, n.hopAddress)
+	for _, shift := range s.shifts {
+		for _, n := range shift.neighbours {
+			visit(n.hop, n.hopAddress)
+		}
+		for _, n := range slices.Concat(shift.course.Before, shift.course.After) {
+			visit(n.Hop, n.HopAddress) // kept warm for the next step
+		}
 	}
-	for _, n := range slices.Concat(s.course.GetBefore(), s.course.GetAfter()) {
-		visit(n.Hop, n.HopAddress) // kept warm for the next step
-	}
 }
-
-// IsEmpty reports whether the station holds no microbatch.
-func (s *Station) IsEmpty() bool { return len(s.held) == 0 }
-
-// isDrained reports whether it holds no microbatch, and none has been dealt or has begun to arrive.
-func (s *Station) isDrained() bool {
-	dealt := s.course.Life == s.life && slices.ContainsFunc(s.course.Deals, func(deal *pb.Course_Deal) bool { return deal.To > s.next })
-	arriving := slices.ContainsFunc(s.neighbours, func(n *neighbour) bool { return len(n.arriving) > 0 })
-	return s.IsEmpty() && s.desk.current == nil && !dealt && !arriving
-}
-
-// isLast reports whether microbatches go no further than this stage.
-func (s *Station) isLast() bool {
-	return s.course.Stage+1 == s.course.Stages && !s.course.Pipeline.Ring
-}
-
-// closesRing reports whether the microbatches that come from the stage before are here for their loss.
-func (s *Station) closesRing() bool { return s.course.Stage == 0 && s.course.Pipeline.Ring }

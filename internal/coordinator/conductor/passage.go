@@ -1,0 +1,155 @@
+package conductor
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
+	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
+)
+
+// With overlap, a step is computed ahead: on the state of two steps before, so that its microbatches can run while the step
+// before is open. The first step is not, nor one that follows an abort. So the ledger alone says on which state a step is
+// computed, and an abort, for whatever cause, voids all that was done for the next.
+
+// A passage is one step's microbatches under one key.
+type passage struct {
+	pipeline.Key
+	dealer *dealer.Dealer // nil until its first tick
+	crews  []*crew        // by stage
+}
+
+// A crew is one stage's part in a passage.
+type crew struct {
+	ids    []uint64 // in the plan's order
+	stints map[uint64]*stint
+	// recorded is what the next conductor is to be left, and stored how much of that the ledger has.
+	recorded *pb.Passage
+	stored   *pb.Passage
+}
+
+// A stint is what this conductor has seen of a peer during a passage.
+type stint struct {
+	life     uint64 // in which it first had a microbatch, or 0
+	unshown  bool   // it had one without showing a sketch
+	wasAway  bool
+	hasSplit string // why the stages' counts differ, if this peer may be the cause
+	// At some time its probation has kept microbatches from it, and at some time it could have had some.
+	excused, engaged bool
+
+	// See taint.go.
+	showing, cleared uint64
+	sketches         []*pb.Sketch // the first that it sat down with, and one that differs
+	satIn            uint64       // the life in which it first did, or 0 if only an earlier conductor heard that
+}
+
+func (s *stint) wasExcused() bool { return s.excused && !s.engaged }
+
+// turnPassages has the passages follow a stage that opens a step. All of a pipeline's stages open the same.
+func (s *stage) turnPassages() {
+	if !s.isPipelined() || s.plan == nil {
+		return
+	}
+	overlaps := s.settings.Pipeline.Overlap
+	keys := []pipeline.Key{{Plan: s.plan.Version, Step: s.step, Ahead: overlaps && s.last != nil && s.last.Aborted == ""}}
+	if overlaps {
+		keys = append(keys, pipeline.Key{Plan: s.planFor(s.step + 1).Version, Step: s.step + 1, Ahead: true})
+	}
+	passages := make([]*passage, len(keys))
+	for i, key := range keys {
+		if passages[i] = s.passageOf(key); passages[i] == nil {
+			passages[i] = s.newPassage(key)
+		}
+	}
+	s.passages, s.passage = passages, passages[0]
+	if d := s.passage.dealer; d != nil {
+		d.Before = nil
+	}
+}
+
+func (c *Conductor) passageOf(key pipeline.Key) *passage {
+	if i := slices.IndexFunc(c.passages, func(p *passage) bool { return p.Key == key }); i >= 0 {
+		return c.passages[i]
+	}
+	return nil
+}
+
+func (c *Conductor) newPassage(key pipeline.Key) *passage {
+	p := &passage{Key: key}
+	for _, s := range c.stages {
+		crew := &crew{ids: s.peersIn(s.planFor(key.Step)), stints: map[uint64]*stint{}, recorded: &pb.Passage{Plan: key.Plan, Step: key.Step, Ahead: key.Ahead}}
+		for _, id := range crew.ids {
+			crew.stints[id] = &stint{}
+		}
+		p.crews = append(p.crews, crew)
+	}
+	return p
+}
+
+// crewOf is nil for a peer that the passage's plan does not have.
+func (p *passage) crewOf(id uint64) *crew {
+	if i := slices.IndexFunc(p.crews, func(crew *crew) bool { return crew.stints[id] != nil }); i >= 0 {
+		return p.crews[i]
+	}
+	return nil
+}
+
+// dealer is that of the open step, or nil.
+func (c *Conductor) dealer() *dealer.Dealer {
+	if len(c.passages) == 0 {
+		return nil
+	}
+	return c.passages[0].dealer
+}
+
+// stint is that of the open step. Without a pipeline it is blank.
+func (s *seat) stint() *stint {
+	if p := s.stage.passage; p != nil && !s.guest {
+		return p.crews[s.stage.index].stints[s.id]
+	}
+	return &stint{}
+}
+
+// shift is the peer's account of the open step, or nil.
+func (s *seat) shift() *pb.Shift {
+	if s.stage.passage == nil {
+		return nil
+	}
+	return s.stage.passage.In(s.last)
+}
+
+// passagesToRecord returns the stage's part in each.
+func (s *stage) passagesToRecord() (passages []*pb.Passage) {
+	for _, p := range s.passages {
+		passages = append(passages, pb.ShallowCopy(p.crews[s.index].recorded))
+	}
+	return passages
+}
+
+// awaitsRecord reports whether microbatches wait for a record of the stage, and one can be made.
+func (s *stage) awaitsRecord() bool {
+	return !s.isStale() && slices.ContainsFunc(s.passages, func(p *passage) bool { return !p.crews[s.index].isStored() })
+}
+
+func (c *crew) isStored() bool {
+	return len(c.stored.GetWorkings()) >= len(c.recorded.Workings) && len(c.stored.GetBarred()) >= len(c.recorded.Barred)
+}
+
+func (s *stage) noteStored(passages []*pb.Passage) {
+	for _, stored := range passages {
+		if p := s.passageOf(pipeline.KeyOf(stored)); p != nil {
+			p.crews[s.index].stored = stored
+		}
+	}
+}
+
+// inheritPassages takes a record of any step, as that of the last has the open one's passage too.
+func (s *stage) inheritPassages(passages []*pb.Passage) {
+	for _, stored := range passages {
+		if p := s.passageOf(pipeline.KeyOf(stored)); p != nil {
+			crew := p.crews[s.index]
+			crew.inheritWorkings(stored.Workings)
+			crew.recorded.Barred, crew.stored = slices.Clone(stored.Barred), stored
+		}
+	}
+}

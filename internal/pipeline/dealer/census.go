@@ -1,0 +1,173 @@
+package dealer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
+)
+
+// A peer that dies takes with it all that it has counted, and strands the microbatches that were passing through it.
+// While the step is dealing, they are dealt again, each to count only in the stages that lack it:
+//
+//  1. The ledger bars the peer. Should it be alive, no leader will count its gradient, and no station deals with it.
+//  2. All others say which microbatches they have counted, and which are moving.
+//  3. They say so again. A sender holds a microbatch until every later stage is done with it, or else calls it moving for
+//     good. So one that nobody called moving the first time was at rest when the second began, whose counts are exact.
+//
+// A peer that does not answer costs only the repeats.
+
+// A step that has dealt all else waits this long after a death for its first two censuses.
+const censusWithin = 2 * time.Second
+
+// A repeat has one bit for each stage, and one for a ring's loss.
+const mostStages = 63
+
+type census struct {
+	lives  map[uint64]uint64 // of those who may have had microbatches, as first seen
+	gone   []uint64          // the peers that are to be barred
+	barred []uint64
+	goneAt time.Time // when the last of them was found
+	taken  int       // since the last was barred
+
+	number  uint64     // of the one that is under way, or 0
+	undealt vector.Set // or unconfirmed, when that began
+	resting vector.Set // by the one before
+
+	repeated vector.Set // none is repeated twice
+	due      []*pb.Course_Repeat
+}
+
+// Gone lists the peers that the ledger should bar from the step.
+func (d *Dealer) Gone() []uint64 { return d.census.gone }
+
+// Repeated counts the microbatches that some stage was found to lack.
+func (d *Dealer) Repeated() int { return d.census.repeated.CountWithout() }
+
+// bar takes the ledger's word, and returns all peers if that is new.
+func (d *Dealer) bar(stages [][]Peer) (news []uint64) {
+	c := &d.census
+	for _, peers := range stages {
+		for _, p := range peers {
+			if p.Barred && !slices.Contains(c.barred, p.ID) {
+				c.barred = append(slices.Clip(c.barred), p.ID) // a new one, as the last may be on its way in an order
+				c.number, c.resting, c.taken, news = 0, nil, 0, idsOf(stages)
+			}
+			if (p.Present && !p.Idled && !p.Excused) || (d.Inherited && !p.Present) || d.shift(p).GetLoad().GetTaken() > 0 {
+				c.lives[p.ID] = cmp.Or(c.lives[p.ID], p.Life)
+			}
+		}
+	}
+	return news
+}
+
+func idsOf(stages [][]Peer) (ids []uint64) {
+	for _, p := range slices.Concat(stages...) {
+		ids = append(ids, p.ID)
+	}
+	return ids
+}
+
+// takeCensus returns the peers that are asked anew.
+func (d *Dealer) takeCensus(now time.Time, stages [][]Peer) (news []uint64) {
+	c, isDealing := &d.census, d.hasMore() || (d.unsure && d.open == d.stages)
+	if isDealing {
+		d.findGone(now, stages)
+	}
+	if len(c.barred) == 0 || d.unsure || (!isDealing && (c.taken >= 2 || now.Sub(c.goneAt) > censusWithin)) {
+		c.number = 0
+		return nil
+	}
+	if c.number != 0 && !d.count(stages) {
+		return nil
+	}
+	c.number, c.undealt = uint64(now.UnixNano()), nil // so no answer to another dealer's passes for one to this
+	c.undealt.AddRange(int(d.next), int(d.Pipeline.Microbatches))
+	for id, h := range d.hands {
+		for _, deal := range h.deals {
+			if !slices.Contains(c.barred, id) {
+				c.undealt.AddRange(int(deal.From), int(deal.To))
+			}
+		}
+	}
+	return slices.DeleteFunc(idsOf(stages), func(id uint64) bool { return c.lives[id] == 0 })
+}
+
+// findGone notes the peers that are silent or have restarted, if others can do their work.
+func (d *Dealer) findGone(now time.Time, stages [][]Peer) {
+	c := &d.census
+	neverRepeats := func(p Peer) bool { return d.shift(p).GetNeverRepeats() }
+	isGone := func(p Peer) bool {
+		life, mayHaveWorked := c.lives[p.ID]
+		return mayHaveWorked && (!p.Present || (life != 0 && life != p.Life))
+	}
+	standsIn := func(p Peer) bool { return p.Present && !isGone(p) && p.TakesMicrobatches() && d.shift(p).GetAsked() }
+	for _, peers := range stages {
+		for _, p := range peers {
+			if !isGone(p) || p.HasHandedIn || slices.Contains(c.gone, p.ID) || !slices.ContainsFunc(peers, standsIn) {
+				continue
+			}
+			if len(stages) > mostStages || slices.ContainsFunc(slices.Concat(stages...), neverRepeats) {
+				return
+			}
+			c.gone, c.goneAt = append(c.gone, p.ID), now
+		}
+	}
+}
+
+// count reports whether all have answered the census. If so, it finds the microbatches that some stage lacks.
+func (d *Dealer) count(stages [][]Peer) bool {
+	c := &d.census
+	moving, counted, ok := d.answers(stages)
+	if !ok {
+		return false
+	}
+	for number := range c.resting.All() {
+		repeat := &pb.Course_Repeat{Microbatch: uint64(number)}
+		for position, set := range counted {
+			if set.Has(number) {
+				repeat.CountedIn |= 1 << position
+			}
+		}
+		if repeat.CountedIn != 1<<len(counted)-1 && !c.repeated.Has(number) {
+			c.repeated.Add(number)
+			c.due = append(c.due, repeat)
+		}
+	}
+	c.resting, c.taken = nil, c.taken+1
+	c.resting.AddRange(0, int(d.Pipeline.Microbatches))
+	c.resting.RemoveAll(moving)
+	c.resting.RemoveAll(c.undealt)
+	return true
+}
+
+// answers joins those of each stage, and then those for a ring's loss.
+func (d *Dealer) answers(stages [][]Peer) (moving vector.Set, counted []vector.Set, ok bool) {
+	add := func(set *vector.Set, encoded []byte) bool {
+		more, _, ok := vector.ParseSet(encoded)
+		set.AddAll(more)
+		return ok
+	}
+	counted = make([]vector.Set, len(stages)+1)
+	for stage, peers := range stages {
+		for _, p := range peers {
+			life, mayHaveWorked := d.census.lives[p.ID]
+			if p.Barred || (!mayHaveWorked && !d.Inherited) {
+				continue
+			}
+			answer, remembers := d.shift(p).GetCensus(), d.shift(p).GetRemembers() || (life == p.Life && !d.Inherited)
+			if answer.GetNumber() != d.census.number || !remembers {
+				return nil, nil, false
+			}
+			if !add(&moving, answer.Moving) || !add(&counted[stage], answer.Counted) || !add(&counted[len(stages)], answer.Losses) {
+				return nil, nil, false
+			}
+		}
+	}
+	if !d.Pipeline.Ring {
+		counted = counted[:len(stages)]
+	}
+	return moving, counted, true
+}
