@@ -34,10 +34,11 @@ func (s *stage) isTooNoisy() bool {
 
 // isWithinNoise reports whether a result may be committed. If not, it has seen to a finer one.
 func (s *stage) isWithinNoise(now time.Time) bool {
-	if s.boundsNoise() && s.isTooNoisy() {
-		s.reviseWithinNoise(now)
+	if !s.boundsNoise() || !s.isTooNoisy() {
+		return true
 	}
-	return !s.round.IsRetrying()
+	s.reviseWithinNoise(now)
+	return false
 }
 
 func (s *stage) refine(now time.Time, next precision.Choice) {
