@@ -22,7 +22,10 @@ func (c Choice) Exceeds(bound float64, pulls []float64, sends func(int) bool) bo
 // ReviseWithin returns the precisions from here on. Whatever changes is sent again from its start, so nothing does
 // unless the bound demands it, or a link has fallen so far that the round would end much sooner.
 func (s Situation) ReviseWithin(bound float64, p Progress) Choice {
-	problem := s.problem(bound)
+	problem, tooNoisy := s.problem(bound), p.Exceeds(bound, s.Pulls, s.sends)
+	if !tooNoisy && p.Elapsed == 0 {
+		return p.Choice // the next hand-in might call for these very bits again
+	}
 	if p.Elapsed > 0 { // every weight is known
 		problem.Noise *= 0.99 * toleratedNoise / plannedNoise
 	}
@@ -34,16 +37,16 @@ func (s Situation) ReviseWithin(bound float64, p Progress) Choice {
 	}
 	// A change also voids what is on its way, and one of the result takes a new attempt.
 	const underWay = 0.1
-	problem.Result = Begun{p.Result, min(1, held+underWay)}
+	problem.Result = Begun{Bits: p.Result, Share: min(1, held+underWay)}
 	for i, upload := range p.Uploads {
 		party := &problem.Parties[i]
-		party.Sent = Begun{p.Codings[i].At(0), min(1, upload.arrived()+underWay)}
+		party.Sent = Begun{Bits: p.Codings[i].At(0), Share: min(1, upload.arrived()+underWay), AtLeast: tooNoisy}
 		if s.Peers[i].Gone { // to change its bits is to drop it
 			party.Up, party.Sent.Share = 1, 1
 		}
 	}
 	next := problem.Shortest()
-	if p.Exceeds(bound, s.Pulls, s.sends) || next.Seconds+patience < muchSooner*problem.Rest() {
+	if tooNoisy || next.Seconds+patience < muchSooner*problem.Rest() {
 		return next.choice()
 	}
 	return p.Choice

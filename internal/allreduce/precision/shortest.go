@@ -31,6 +31,8 @@ type Party struct {
 type Begun struct {
 	Bits  quantize.Bits
 	Share float64
+	// AtLeast forbids fewer bits.
+	AtLeast bool
 }
 
 // A Problem is one round.
@@ -101,6 +103,7 @@ type transfer struct {
 	rate   float64 // of the slowest such link
 	counts bool    // false for a peer that does not send
 	begun  int     // a rung, or -1
+	lowest int     // the coarsest rung that is allowed
 	done   float64 // the share that has arrived on that rung
 
 	finest   int  // the rung that can be sent whole in the time being tried, or -1
@@ -127,10 +130,10 @@ func newSolver(p Problem) *solver {
 	for _, party := range p.Parties {
 		pulls = append(pulls, party.Pull)
 	}
-	s.result = transfer{share: 1, rate: math.Inf(1), counts: true, begun: rungOf(p.Result.Bits), done: p.Result.Share}
+	s.result = transfer{share: 1, rate: math.Inf(1), counts: true}.from(p.Result)
 	for i, share := range Shares(pulls, func(i int) bool { return p.Parties[i].Sends }) {
 		party := p.Parties[i]
-		s.parts = append(s.parts, transfer{share: share, copies: 1, rate: party.Up, counts: party.Sends, begun: rungOf(party.Sent.Bits), done: party.Sent.Share})
+		s.parts = append(s.parts, transfer{share: share, copies: 1, rate: party.Up, counts: party.Sends}.from(party.Sent))
 		if party.Receives {
 			s.result.copies, s.result.rate = s.result.copies+1, min(s.result.rate, party.Down)
 		}
@@ -138,7 +141,12 @@ func newSolver(p Problem) *solver {
 	return s
 }
 
-func rungOf(bits quantize.Bits) int { return slices.Index(ladder, bits) }
+func (t transfer) from(b Begun) transfer {
+	if t.begun, t.done = slices.Index(ladder, b.Bits), b.Share; b.AtLeast {
+		t.lowest = max(0, t.begun)
+	}
+	return t
+}
 
 func (s *solver) each(do func(*transfer)) {
 	for i := range s.parts {
@@ -162,7 +170,7 @@ func (s *solver) choose(seconds float64) bool {
 	s.each(func(t *transfer) {
 		t.finest = sort.SearchFloat64s(s.bytes, seconds*t.rate) - 1
 		t.finishes = t.begun >= 0 && s.left(t, t.begun) <= seconds*t.rate
-		inTime = inTime && (t.finest >= 0 || t.finishes || !t.counts)
+		inTime = inTime && (t.finest >= t.lowest || t.finishes || !t.counts)
 	})
 	suffices := func(price float64) bool { return s.noiseAt(price) <= plannedNoise*s.Noise }
 	dearest := 1e6 * s.prices[len(s.prices)-1]
@@ -173,8 +181,8 @@ func (s *solver) choose(seconds float64) bool {
 func (s *solver) noiseAt(price float64) float64 {
 	s.each(func(t *transfer) {
 		cost := func(rung int) float64 { return t.copies*s.left(t, rung) + price*t.share*s.noises[rung] }
-		t.rung = max(0, min(t.finest, sort.SearchFloat64s(s.prices, price*t.share/max(1, t.copies))))
-		if t.finishes && (t.finest < 0 || cost(t.begun) <= cost(t.rung)) {
+		t.rung = max(t.lowest, min(t.finest, sort.SearchFloat64s(s.prices, price*t.share/max(1, t.copies))))
+		if t.finishes && (t.finest < t.lowest || cost(t.begun) <= cost(t.rung)) {
 			t.rung = t.begun
 		}
 	})

@@ -68,7 +68,8 @@ type world struct {
 	rogue      *rogue  // likewise
 
 	story      Story
-	hasTarget  bool
+	hasTarget  bool // or a bound on the noise
+	hasNoise   bool
 	isLarge    bool
 	isHeavy    bool
 	isFickle   bool
