@@ -1,11 +1,13 @@
 # A moved peer sits out more steps than it did
 
-**Open.** Lost time, since checkpoints
+**Fixed.** Lost time, since checkpoints
 
 **Found by** the audit's swarm `target-pipeline`, on each of three builds.
 
 **How it shows.** A peer that is moved to another stage is `catching_up` for two or three steps, where the audit's rule excuses one. The averages are right.
 
-**Likely cause.** It used to copy a member's save of the last step. It now loads the last checkpoint, and replays the results since.
+**Cause.** It used to copy a member's save of the last step. It now loads the last checkpoint, and replays the results since. No step waited for a peer that gains on the steps by itself.
 
-**Test.** `scripts/audit/run target-pipeline` fails. The suite has no test that is marked for it yet.
+**Fix.** Its second step expects it, if it can catch up within 5 s. A state that takes longer still costs the peer as many steps as its fetch lasts, and no step waits for that.
+
+**Test.** `TestAStepThatCanDoWithoutAJoinerWaitsOnlyForAQuickMove`. In one run of `scripts/audit/run target-pipeline`, the rule held that had failed twice just before. That run failed otherwise: no kill hit a guest that had slices, so one trial showed nothing.

@@ -9,7 +9,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](bug-a-wiped-stage-waits-for-the-organiser.md)
-- [A moved peer sits out more steps than it did](bug-a-moved-peer-sits-out-more-steps.md)
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
 - [A stage has no owner once the run's only one has been moved far ahead](bug-an-only-owner-moves-on-early.md)
 - [A member of three that fakes its progress aborts one step in 65](bug-faked-progress-aborts-a-step-of-three.md)
@@ -377,6 +376,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: hangs
 
+- [A moved peer sits out more steps than it did](bug-a-moved-peer-sits-out-more-steps.md)
 - [Old results fill a small disk in a run without a state](bug-results-fill-a-small-disk-without-a-state.md)
 - [An archive's own mishap can pause the run](bug-an-archives-mishap-pauses-the-run.md)
 - [Three seeds with states fail](bug-three-seeds-with-states-fail.md)

@@ -14,11 +14,11 @@ peers:
   - {name: flat,  count: 6, site: frankfurt, up_mbit: 30,  down_mbit: 30,  access_ms: 8}
   - {name: fibre, count: 6, site: frankfurt, up_mbit: 120, down_mbit: 120, access_ms: 3}
   - {name: uni,   count: 2, site: virginia,  up_mbit: 300, down_mbit: 300}
-  - {name: first,  count: 1, site: virginia,  up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 6}
-  - {name: second, count: 1, site: frankfurt, up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 14}
-  - {name: third,  count: 1, site: virginia,  up_mbit: 300, down_mbit: 300, joins_at_round: 21}
-  - {name: fourth, count: 1, site: frankfurt, up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 26}
-  - {name: fifth,  count: 1, site: virginia,  up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 33}
+  - {name: first,  count: 1, site: virginia,  up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 18}
+  - {name: second, count: 1, site: frankfurt, up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 23}
+  - {name: third,  count: 1, site: virginia,  up_mbit: 300, down_mbit: 300, joins_at_round: 27}
+  - {name: fourth, count: 1, site: frankfurt, up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 31}
+  - {name: fifth,  count: 1, site: virginia,  up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 36}
 work:
-  {stages: 2, vector_mb: 65, state_mb: 195, values: gradients, noise: 0.05, deadline_s: 20, rounds: 42,
+  {stages: 2, vector_mb: 65, state_mb: 195, values: gradients, noise: 0.05, deadline_s: 20, rounds: 44,
    microbatches: 120, microbatch_tokens: 2048, activation_values: 104832, compute_s: 0.017}

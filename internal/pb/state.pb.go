@@ -1195,7 +1195,9 @@ type Advice struct {
 	// The conductor has heard that the trainer is finishing, and no checkpoint wants anything more of it.
 	Released bool `protobuf:"varint,308,opt,name=released,proto3" json:"released,omitempty"`
 	// The state is large, so the disk is to have only what somebody counts on.
-	Large         bool `protobuf:"varint,410,opt,name=large,proto3" json:"large,omitempty"`
+	Large bool `protobuf:"varint,410,opt,name=large,proto3" json:"large,omitempty"`
+	// In bytes a second: how fast it may fetch states that its trainer does not need, beside its rounds. 0 is no limit.
+	StockRate     float64 `protobuf:"fixed64,411,opt,name=stock_rate,json=stockRate,proto3" json:"stock_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1335,13 @@ func (x *Advice) GetLarge() bool {
 		return x.Large
 	}
 	return false
+}
+
+func (x *Advice) GetStockRate() float64 {
+	if x != nil {
+		return x.StockRate
+	}
+	return 0
 }
 
 type Source_Holder struct {
@@ -1495,7 +1504,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\x80\x05\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xa0\x05\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -1513,7 +1522,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"custodians\x18\xb3\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\n" +
 	"custodians\x12\x1b\n" +
 	"\breleased\x18\xb4\x02 \x01(\bR\breleased\x12\x15\n" +
-	"\x05large\x18\x9a\x03 \x01(\bR\x05largeB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x05large\x18\x9a\x03 \x01(\bR\x05large\x12\x1e\n" +
+	"\n" +
+	"stock_rate\x18\x9b\x03 \x01(\x01R\tstockRateB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once

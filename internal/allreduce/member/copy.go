@@ -17,8 +17,10 @@ type Copy struct {
 	IsReplayed bool
 	// IsPrivate keeps it from being served.
 	IsPrivate bool
-	inflow    inflow
-	index     *Copy // or nil
+	// MostRate bounds its fetch, in bytes a second, unless it is 0.
+	MostRate float64
+	inflow   inflow
+	index    *Copy // or nil
 }
 
 // AddCopy takes the file for the vector with this step and digest. It has the given chunks already.
@@ -96,6 +98,7 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 	if c.inflow.copy == nil {
 		c.inflow = m.cache.inflow // each is timed on its own, as several may be under way, but begins as the last one went
 	}
+	f.ration(now, c.MostRate/float64(c.result.layout.Size(0)))
 	f.batch = c.inflow.batch(now, c, f.senders())
 	m.cache.inflow.chunksPerS = c.inflow.chunksPerS
 	m.cache.ask(now, &c.Outcome)

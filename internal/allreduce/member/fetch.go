@@ -3,6 +3,7 @@ package member
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -41,7 +42,10 @@ type fetch struct {
 	wantedUntil  time.Time
 	wantedInStep uint64
 	gainedAt     time.Time
-	spent        time.Duration // on the chunks that came before it was wary, without the stalls
+	// A fetch that is rationed may ask for so many more chunks.
+	credit     float64
+	rationedAt time.Time
+	spent      time.Duration // on the chunks that came before it was wary, without the stalls
 }
 
 // A holder is a peer that a fetch may ask.
@@ -115,9 +119,19 @@ func (m *Member) asked(f *fetch) (holders []uint64) {
 }
 
 func (m *Member) newFetch(now time.Time, receipt *pb.Receipt) *fetch {
-	f := &fetch{name: vector.Digest(receipt.Digest).Short(), batch: batchChunks, gainedAt: now}
+	f := &fetch{name: vector.Digest(receipt.Digest).Short(), batch: batchChunks, gainedAt: now, credit: math.Inf(1)}
 	f.add(m.Holders(receipt))
 	return f
+}
+
+// ration takes the most chunks that may be asked for in a second, or 0 for no limit.
+func (f *fetch) ration(now time.Time, rate float64) {
+	const burstS = 0.5
+	if rate == 0 {
+		f.credit = math.Inf(1)
+		return
+	}
+	f.credit, f.rationedAt = min(f.credit+rate*now.Sub(f.rationedAt).Seconds(), rate*burstS), now
 }
 
 // add puts those at the back of the line that are not in it.
@@ -252,7 +266,7 @@ func (a *cache) deal(now time.Time, o *Outcome, busy []*holder) bool {
 		for _, h := range busy {
 			pending := h.asked.CountWithout(o.result.have)
 			isUntried := a.trickle.isClogged() && f.batch == 1 && h.given < batches // it is asked for one more at a time with each that it gives
-			if pending+a.trickle.leftovers[h.id].chunks+helped/len(busy) > batches*f.batch || isUntried || now.Before(h.restUntil) {
+			if pending+a.trickle.leftovers[h.id].chunks+helped/len(busy) > batches*f.batch || isUntried || f.credit <= 0 || now.Before(h.restUntil) {
 				continue
 			}
 			for first < chunks && taken.Has(first) {
@@ -265,6 +279,7 @@ func (a *cache) deal(now time.Time, o *Outcome, busy []*holder) bool {
 				h.heardAt = now
 			}
 			batch := h.assign(first, min(first+f.batch, chunks), taken)
+			f.credit -= float64(batch.CountWithout())
 			a.member.want(h.id, wire.Frame{Kind: wire.Want, Step: o.Receipt.Step, Chunk: uint32(first), Name: f.name, Coding: f.manner(first, batch), Payload: batch.Append(nil)})
 			first += f.batch
 			f.dealt = max(f.dealt, min(first, chunks))

@@ -40,7 +40,7 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 		advice.Custodians = append(advice.Custodians, s.strays()...)
 	}
 	if advice.Custodian || s.isDrawn(id) {
-		advice.Take = s.take
+		advice.Take, advice.StockRate = s.take, s.stockRate(id)
 	}
 	if a := advice.Appointment; s.isDrawn(id) && s.file == nil {
 		a.Needed, a.Twice = s.saveOf(&Peer{Standing: standing}, s.step) == nil, s.author == s.checker

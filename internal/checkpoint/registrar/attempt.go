@@ -12,6 +12,8 @@ import (
 const (
 	// A run rests if it has had no commit for this long, and for three steps' time.
 	restsAfter = 2 * time.Second
+	// A large state is not worth moving for a hitch, or for first steps whose pace is not known yet.
+	largeRestsAfter = 30 * time.Second
 	// Two of so many replicas agree, though one lies or has had a mishap.
 	enoughToAgree = 3
 	// The interval of a large state is within these.
@@ -45,12 +47,14 @@ func (l *line) interval() uint64 {
 	for _, s := range l.members {
 		stateBytes, resultBytes = stateBytes+s.stateBytes(), resultBytes+s.resultBytes()
 	}
-	byBytes := uint64(1) << (bits.Len64(min(max(stateBytes/max(1, resultBytes), shortestInterval), longestInterval)) - 1)
+	within := func(bytes uint64) uint64 {
+		return 1 << (bits.Len64(min(max(bytes/resultBytes, shortestInterval), longestInterval)) - 1)
+	}
 	switch {
 	case slices.ContainsFunc(l.members, (*stage).isLarge):
-		return byBytes
+		return within(stateBytes - stateBytes/8) // a joiner also fetches those that come while a checkpoint is made
 	case stateBytes > 0 && resultBytes >= heavyResultBytes:
-		return min(byBytes, l.config.Interval)
+		return min(within(stateBytes), l.config.Interval)
 	}
 	return l.config.Interval
 }
@@ -83,7 +87,11 @@ func (l *line) stepTakes() time.Duration {
 
 // rests reports whether no step is to be counted on soon.
 func (l *line) rests(now time.Time) bool {
-	return l.isEnding() || now.Sub(l.changedTime) > max(restsAfter, 3*l.stepTakes()) ||
+	least := restsAfter
+	if slices.ContainsFunc(l.members, (*stage).isLarge) {
+		least = largeRestsAfter
+	}
+	return l.isEnding() || now.Sub(l.changedTime) > max(least, 3*l.stepTakes()) ||
 		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() || s.isDeserted() })
 }
 

@@ -96,12 +96,21 @@ func snapshotOf(step uint64, file *pb.Checkpoint_File) *pb.Snapshot {
 	return &pb.Snapshot{Stage: file.Stage, Step: step, History: file.History, Digest: file.Digest, SizeBytes: file.SizeBytes}
 }
 
-// stateBytes goes by the ledger, so no peer can make it up.
+// stateBytes goes by the ledger, so no peer can make it up. Until that names a file, it is what two keys have saved at least.
 func (s *stage) stateBytes() uint64 {
 	if newest := s.newest(); newest != nil {
 		return s.fileIn(newest).SizeBytes
 	}
-	return s.first.GetSizeBytes()
+	return cmp.Or(s.first.GetSizeBytes(), s.savedBytes)
+}
+
+func (s *stage) weighSaves() {
+	sizes := []uint64{s.savedBytes, s.savedBytes}
+	for _, p := range those(s.peers, func(p *Peer) bool { return len(p.Saves) > 0 }) {
+		sizes = append(sizes, p.Saves[0].Snapshot.GetSizeBytes())
+	}
+	slices.Sort(sizes)
+	s.savedBytes = sizes[len(sizes)-2]
 }
 
 func (l *line) write() {

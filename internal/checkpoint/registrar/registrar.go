@@ -97,10 +97,11 @@ type line struct {
 
 type stage struct {
 	*line
-	index    uint32
-	last     *pb.Receipt
-	receipts map[uint64]*pb.Receipt // see wanted
-	first    *pb.Snapshot
+	index      uint32
+	last       *pb.Receipt
+	receipts   map[uint64]*pb.Receipt // see wanted
+	first      *pb.Snapshot
+	savedBytes uint64
 	// isBare says that it has trained a state though the ledger names no first weights, so every trainer makes those.
 	isBare bool
 	// peers are advised of it. The stock has them too, and any others with a file of it, the best connected first.
@@ -217,6 +218,7 @@ func (s *stage) hear(now time.Time, p *Peer) {
 func (r *Registrar) review() {
 	r.floors = make([]uint64, len(r.stages)) // earlier advice shares the old ones
 	for _, s := range r.stages {
+		s.weighSaves()
 		s.appointCustodians()
 		s.appointSavers()
 		s.listCheckpoints()

@@ -117,3 +117,11 @@ func (s *stage) isSpared(id uint64) bool {
 	}
 	return !s.isDrawn(id) && !slices.Contains(s.asked, id)
 }
+
+// stockRate leaves a volunteer half of its downlink for the rounds, while there are any.
+func (s *stage) stockRate(id uint64) float64 {
+	if p := find(s.peers, id); p != nil && !p.Archive && s.isLarge() && !s.rests(s.viewedAt) {
+		return max(slowestLink, p.Down) / 2
+	}
+	return 0
+}

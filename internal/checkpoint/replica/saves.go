@@ -88,7 +88,7 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 	if r.shelf.Saved(d.stage, step) != nil || !isAudited && !r.mayEndWith(receipt) {
 		return false, false
 	}
-	mayWait = !isAudited && (!advice.SavesEachStep || r.stateBytes() >= checkpoint.LargeBytes)
+	mayWait = !isAudited && (!advice.SavesEachStep || advice.Large || r.stateBytes() >= checkpoint.LargeBytes)
 	if mayWait {
 		d.lastAsked, d.lastAskedAt = step, time.Time{} // it is not under way
 	} else {

@@ -147,3 +147,18 @@ func TestAStoppedPeerGivesAnArchiveAMomentToBeHeard(t *testing.T) {
 		}
 	}
 }
+
+func TestACustodianFetchesNoFasterThanItIsAdvisedUnlessItsTrainerWaits(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.Custodian, r.advice.StockRate = true, stateBytes/8
+	r.commit(32)
+	r.name(16)
+	file := r.name(32).Source.Snapshot
+	if r.wait(4 * time.Second); r.standing().FetchedBytes < stateBytes/3 || r.standing().FetchedBytes > stateBytes*3/4 {
+		t.Fatalf("in half the time it has %d of %d bytes", r.standing().FetchedBytes, stateBytes)
+	}
+	began := r.now
+	if r.catchUp(); r.disk.State(file) == nil || r.now.Sub(began) > time.Second {
+		t.Errorf("its trainer has waited %v", r.now.Sub(began))
+	}
+}

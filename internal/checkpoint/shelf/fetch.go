@@ -54,6 +54,11 @@ func (s *Shelf) FailedAt(from, to uint64, hasState bool) (last time.Time) {
 
 // FetchState returns a state once it is here and synced. The fetch goes on only while it is called.
 func (s *Shelf) FetchState(now time.Time, source *pb.Source) (*Item, error) {
+	s.hurriedAt = now
+	return s.fetchState(now, source)
+}
+
+func (s *Shelf) fetchState(now time.Time, source *pb.Source) (*Item, error) {
 	wanted := source.Snapshot
 	item, it := s.find(wanted), obstacle{place: placeOf(wanted)}
 	if item == nil {
@@ -70,6 +75,9 @@ func (s *Shelf) FetchState(now time.Time, source *pb.Source) (*Item, error) {
 	}
 	if item.sealed {
 		return nil, nil // it has failed a read, and the next tick lets it go
+	}
+	if item.copy.MostRate = 0; now.Sub(s.hurriedAt) > idleAfter {
+		item.copy.MostRate = s.advice.StockRate
 	}
 	return nil, s.fetch(now, it, item, s.route(now, slices.Concat(source.Holders, s.advice.Custodians)))
 }

@@ -116,7 +116,7 @@ func (s *Shelf) label() {
 // stock fetches what this disk is to have whether or not a trainer needs it. Whatever fails is tried at the next tick.
 func (s *Shelf) stock(now time.Time) {
 	for _, source := range s.sources(s.advice.Custodian) {
-		if item, err := s.FetchState(now, source); item == nil && err == nil {
+		if item, err := s.fetchState(now, source); item == nil && err == nil {
 			break // one at a time, unless it is not to be had
 		}
 	}

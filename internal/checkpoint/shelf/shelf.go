@@ -90,6 +90,7 @@ type Shelf struct {
 	pinnedAfter uint64
 	pinned      []*Item
 	reading     bool
+	hurriedAt   time.Time // when a trainer last waited for a state
 	fullUntil   time.Time
 	readsAt     time.Time // no other Read is due before
 	chores      Chores
