@@ -45,3 +45,22 @@ At 12 it named no honest member in 41,000 member-steps, and at 8 it did. It only
 ## Dealt samples
 
 They are still no evidence for a weight, for [the same reasons](117-weighing-gradients.md#weight).
+
+## Results
+
+By the trials of `scripts/bad_volunteers.py`, one run of each, on 5 shared cores. The peers turn a third of the way through. Each cell has the final held-out loss over that of a run
+whose same peers leave; the steps until `status` named them, the first bad one included; and the steps until they were suspended.
+
+| | Steps, and loss without them | Times -10 | Noise | Weight | Times -1 |
+| --- | --- | --- | --- | --- | --- |
+| 1 of 4 | 300, 2.455 | 0.0%; 2; 5 | +0.4%; 2; 5 | 0.0%; 2; 3 | +0.3%; 3; 63 |
+| 3 of 16 | 180, 2.491 | 0.0%; 2; 7 | +0.4%; 2; 7 | 0.0%; 2; 3 | +0.7%; 9 to 11; 73 to 81 |
+| 1 of 8, in 2 stages | 210, 2.500 | 0.0%; **8**; 15 | +0.2%; **6**; 13 | 0.0%; 2; 3 | +0.5%; 17; not in 140 |
+| 3 of 16, in 4 stages | 210, 2.500 | +0.9%; 2 to 3; 5 to 56 | +0.3%; 2 to 3; 6 to 24 | -0.1%; 2 to 3; 3 to 16 | +0.5%; 7 to 11; 75, 92 and not in 140 |
+
+**Two cells miss the aim of naming within 5 steps.** Each peer was named in the second step in which it had a microbatch. Suspensions in the small pipelines are slower than [before](117-weighing-gradients.md#results), when they took 3 to 14 steps.
+In `bad-volunteers-48`, lossless with a tenth of its vectors and for 38 steps, scale, weight, owner and activations were each out in their third step, and nobody else was cut. That was too short for the wrong sign.
+
+No honest peer was suspended in 103,000 member-steps. Of those, 67,500 were in runs with nobody bad: 15,800 plain, 16,700 with a spike, 22,500 at 1 bit, 3,200 with DiLoCo and 9,400 in a pipeline with a spike.
+Most of those runs were stopped before their end, and their receipts read. Only 23,300 ran on the last build. The others had the same rules for size, weight and doubt, but not yet the sums with silent members.
+With the guard on and off, 250 steps gave the same loss, 2.3938. Of 4,300 honest steps 11 were retried. Seven honest gradients were cut, all in pipelines; the five that were looked at were in the wild spell of steps 21 to 24.

@@ -79,6 +79,12 @@ func TestSuspectsAreNamed(t *testing.T) {
 	wantHealth(t, r, observe.Healthy, "")
 	train(r, 1, falling, with(alarms(2)))
 	wantHealth(t, r, observe.Strained, "peer-0-1 is a suspect since step 1, as its gradients are far larger")
+	framed := alarms(4)
+	framed.Records[0].Charges, framed.Records[0].Causes = 4, []*pb.Guard_Cause{{Id: 3, Charges: 3}}
+	train(r, 1, falling, with(framed))
+	wantHealth(t, r, observe.Strained, "It is not suspended while what peer-0-2 sends it may be the cause")
+	train(r, 1, falling, with(&pb.Guard{Records: []*pb.Guard_Record{{Id: 2, Evidence: 15, EvidenceStep: 2}}}))
+	wantHealth(t, r, observe.Strained, "peer-0-1 is a suspect since step 2, as its gradients keep pointing against")
 
 	out := &pb.Guard{Suspensions: []*pb.Suspension{{Id: 2, Name: "peer-0-1", Step: 3, Offence: pb.Offence_OFFENCE_SIZE}}}
 	r.Glance.Stages[0].Seats = slices.Delete(r.Glance.Stages[0].Seats, 1, 2)
