@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
+- [A joiner on a very slow line trails a lone member for minutes](bug-a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)
 - [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)

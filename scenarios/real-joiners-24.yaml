@@ -15,10 +15,10 @@ peers:
   - {name: fibre, count: 6, site: frankfurt, up_mbit: 120, down_mbit: 120, access_ms: 3}
   - {name: uni,   count: 2, site: virginia,  up_mbit: 300, down_mbit: 300}
   - {name: first,  count: 1, site: virginia,  up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 18}
-  - {name: second, count: 1, site: frankfurt, up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 23}
-  - {name: third,  count: 1, site: virginia,  up_mbit: 300, down_mbit: 300, joins_at_round: 27}
-  - {name: fourth, count: 1, site: frankfurt, up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 31}
-  - {name: fifth,  count: 1, site: virginia,  up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 36}
+  - {name: second, count: 1, site: frankfurt, up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 35}
+  - {name: third,  count: 1, site: virginia,  up_mbit: 300, down_mbit: 300, joins_at_round: 38}
+  - {name: fourth, count: 1, site: frankfurt, up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 42}
+  - {name: fifth,  count: 1, site: virginia,  up_mbit: 120, down_mbit: 120, access_ms: 3, joins_at_round: 48}
 work:
-  {stages: 2, vector_mb: 65, state_mb: 195, values: gradients, noise: 0.05, deadline_s: 20, rounds: 44,
+  {stages: 2, vector_mb: 65, state_mb: 195, values: gradients, noise: 0.05, deadline_s: 20, rounds: 57,
    microbatches: 120, microbatch_tokens: 2048, activation_values: 104832, compute_s: 0.017}

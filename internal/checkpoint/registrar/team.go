@@ -138,7 +138,7 @@ func (s *stage) alone(p *Peer, step uint64) team {
 func (s *stage) pair(members []*Peer, step uint64) team {
 	faults := func(p *Peer) int { return s.faults[p.id()].weight() }
 	rank(members, func(p *Peer) []int {
-		return []int{faults(p), unless(s.saveOf(p, step) != nil), unless(!p.Full), s.slowness(p), s.lot(s.id, p)}
+		return []int{faults(p), unless(s.saveOf(p, step) != nil), unless(!p.Full), unless(!s.isSpared(p.id())), int(s.slowness(p)), s.lot(s.id, p)}
 	})
 	weighs := weighty(s.receipts[step])
 	author := slices.MinFunc(members, func(a, b *Peer) int { return cmp.Or(faults(a)-faults(b), first(weighs[a.id()], weighs[b.id()])) })

@@ -89,14 +89,15 @@ func (s *stage) appointCustodians() {
 	s.custodians = fit
 }
 
-// burden weighs a worn disk against a slow link.
+// burden weighs a worn disk against a slow link. The noise in a link's estimate is no reason to hand an office on.
 func (s *stage) burden(p *Peer, isInOffice bool) int {
-	return s.slowness(p) + 4*s.Turns(p.id(), isInOffice)
+	const doubt = 0.3
+	return int(s.slowness(p)-doubt*float64(unless(!isInOffice))) + 4*s.Turns(p.id(), isInOffice)
 }
 
-// slowness is 0 for any link that moves the state well within an interval.
-func (s *stage) slowness(p *Peer) int {
-	return int(2 * moving(s.stateBytes(), p.Up, p.Down) / s.patience())
+// slowness is under 1 for any link that moves the state well within an interval.
+func (s *stage) slowness(p *Peer) float64 {
+	return 2 * moving(s.stateBytes(), p.Up, p.Down).Seconds() / s.patience().Seconds()
 }
 
 // appointSavers draws the replicas that save each step, anew after each checkpoint. Of a large state, two of them are asked for the announced step.

@@ -162,3 +162,16 @@ func TestACustodianFetchesNoFasterThanItIsAdvisedUnlessItsTrainerWaits(t *testin
 		t.Errorf("its trainer has waited %v", r.now.Sub(began))
 	}
 }
+
+func TestACustodianThatIsSlowerThanTheCheckpointsStillFinishesSome(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.Custodian, r.advice.StockRate = true, stateBytes/8
+	for _, step := range []uint64{16, 32} {
+		r.commit(step)
+		r.name(step)
+		r.wait(6 * time.Second)
+	}
+	if saved := r.standing().Saved; len(saved) != 1 {
+		t.Errorf("it has %v", saved)
+	}
+}

@@ -115,7 +115,12 @@ func (s *Shelf) label() {
 
 // stock fetches what this disk is to have whether or not a trainer needs it. Whatever fails is tried at the next tick.
 func (s *Shelf) stock(now time.Time) {
-	for _, source := range s.sources(s.advice.Custodian) {
+	sources := s.sources(s.advice.Custodian)
+	// A link that is slower than the checkpoints come would never finish one, if each newer one went first.
+	if i := slices.IndexFunc(sources, s.isHalfFetched); i >= 0 {
+		sources = slices.Insert(sources, 0, sources[i])
+	}
+	for _, source := range sources {
 		if item, err := s.fetchState(now, source); item == nil && err == nil {
 			break // one at a time, unless it is not to be had
 		}
@@ -128,6 +133,11 @@ func (s *Shelf) stock(now time.Time) {
 	if s.advice.Custodian {
 		s.stockResults(now)
 	}
+}
+
+func (s *Shelf) isHalfFetched(source *pb.Source) bool {
+	item := s.find(source.Snapshot)
+	return item != nil && item.Result() == nil && 2*uint64(item.HeldBytes()) >= item.SizeBytes
 }
 
 // stockResults begins with those since the newest checkpoint, which are all that there is of their steps.

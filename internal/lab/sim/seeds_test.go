@@ -2,6 +2,8 @@ package sim
 
 import (
 	"testing"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
@@ -9,16 +11,18 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		story Story
 		seed  uint64
 	}{
-		"a stage empties while another's trainers finish":  {Lies, 1420000},
-		"a checker is moved as it objects":                 {States.AsHeavy(), 1470118},
-		"a custodian has removed the file that it checked": {Ties, 1461055},
-		"an archive lacks only an old file":                {States, 1450164},
-		"all volunteers die after slow steps":              {Disks, 1430121},
-		"a replay overtakes a save of the wrong state":     {Disks, 1430132},
-		"a lone member keeps its state from the archive":   {States, 1450492},
-		"all who save each step are moved after the last":  {Archiving, 7100428},
-		"an archive has audited an unsettled checkpoint":   {States.AsHeavy(), 7100505},
-		"the first weights' only holder garbles them":      {States.WithTarget(), 7100668},
+		"a stage empties while another's trainers finish":       {Lies, 1420000},
+		"a checker is moved as it objects":                      {States.AsHeavy(), 1470118},
+		"a custodian has removed the file that it checked":      {Ties, 1461055},
+		"an archive lacks only an old file":                     {States, 1450164},
+		"all volunteers die after slow steps":                   {Disks, 1430121},
+		"a replay overtakes a save of the wrong state":          {Disks, 1430132},
+		"a lone member keeps its state from the archive":        {States, 1450492},
+		"all who save each step are moved after the last":       {Archiving, 7100428},
+		"an archive has audited an unsettled checkpoint":        {States.AsHeavy(), 7100505},
+		"the first weights' only holder garbles them":           {States.WithTarget(), 7100668},
+		"a lone member's checkpoint gives way to the archive's": {Disks, 8001096},
+		"another stage's newest files rot in the archive":       {States.AsHeavy(), 9000084},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -37,6 +41,13 @@ func TestARoundThatWaitsForAnotherStageIsOfferedToAnArchiveThatHasComeMeanwhile(
 
 func TestAnArchivesOwnMishapPausesNoRun(t *testing.T) {
 	if v := Run(7000140, nil, Disks).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestASlowJoinerBesideALoneMemberGetsIn(t *testing.T) {
+	testkit.KnownBug(t, "a-slow-joiner-trails-a-lone-member", "no 2 rounds in a row have answered every peer")
+	if v := Run(8003167, nil, Ties.WithTarget()).Violation; v != nil {
 		t.Error(v)
 	}
 }
