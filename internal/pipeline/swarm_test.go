@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/heap"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -159,6 +160,9 @@ func (s *swarm) seatTrainer(p *peer) {
 	if p.shift != nil {
 		p.shift.Rise()
 	}
+	if s.repeats { // its sum is gone, so others may count those
+		maps.DeleteFunc(s.counted, func(_ [3]uint64, by uint64) bool { return by == p.id })
+	}
 	p.shift = p.station.Open()
 	p.seated = p.shift.Sit(s.now, station.Sitter{HasState: true, Repeats: s.repeats})
 	p.sitting, p.finished, p.kept = p.sitting+1, 0, map[uint64]bool{}
@@ -244,7 +248,7 @@ func (s *swarm) settle(p *peer) {
 			break
 		}
 	}
-	if p.station.Course() != nil && !s.now.Before(p.trainerAt) && (!p.seated || p.shift.IsVoid()) {
+	if p.station.Course() != nil && !s.now.Before(p.trainerAt) && !p.station.Disowns(s.step) && (!p.seated || p.shift.IsVoid()) {
 		s.seatTrainer(p)
 	}
 	if p.shift == nil {

@@ -12,10 +12,12 @@ const lookingAhead = "+ahead"
 // They throw nothing away unless their peer says so, which is the least that the local API allows.
 func (s Story) LookingAhead() Story { return s + lookingAhead }
 
-// chooseAhead gives a step enough microbatches to be dealing still when a death is noticed.
+// chooseAhead gives every other seed's steps enough microbatches to be dealing still when a death is noticed.
 func (w *world) chooseAhead(seed uint64) {
-	w.settings.Pipeline.Overlap = seed%4 != 1
-	w.settings.Pipeline.Microbatches *= pick[uint32](w.dice, 1, 4, 8)
+	w.settings.Pipeline.Overlap, w.dealsLong = seed%4 != 1, seed%2 == 1
+	if w.dealsLong {
+		w.settings.Pipeline.Microbatches = 80
+	}
 }
 
 // sittingFor takes the one that was begun ahead, if it is of that step.

@@ -76,6 +76,9 @@ func (w *world) newMachine() *machine {
 	}
 	if w.isPipelined() {
 		m.computeTakes = pick[time.Duration](w.dice, 10, 40, 40, 150) * time.Millisecond
+		if w.dealsLong {
+			m.computeTakes = 200 * time.Millisecond
+		}
 	}
 	w.machines = append(w.machines, m)
 	if up := &w.machines[0].up; w.hasTarget && (w.story == Guests || w.isBehindNAT) {

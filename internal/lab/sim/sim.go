@@ -73,6 +73,7 @@ type world struct {
 	isHeavy    bool
 	isFickle   bool
 	looksAhead bool
+	dealsLong  bool
 	isExodus   bool
 	isMixed    bool // the story of states
 	lag        *lag // mostly nil
@@ -308,7 +309,7 @@ func (w *world) chooseRun(seed uint64) int {
 			peers = max(min(peers, 9), 7)
 		} else if w.story == Ring || w.story == Idling || w.story == Hangs {
 			peers = max(peers, 2)
-		} else if w.story == Overlap {
+		} else if w.story == Overlap || (w.looksAhead && seed%2 == 1) {
 			peers = max(peers, 6)
 		}
 		if w.chooseTraining(peers, seed); w.isMixed {

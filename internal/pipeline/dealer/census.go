@@ -20,13 +20,17 @@ import (
 // A peer that does not answer costs only the repeats.
 
 // A step that has dealt all else waits this long after a death for its first two censuses.
-const censusWithin = 2 * time.Second
+const censusWithin = 3 * time.Second
+
+// A step that has dealt all goes without what a death takes, unless that is more than this share of a stage.
+const crippling = 0.15
 
 // A repeat has one bit for each stage, and one for a ring's loss.
 const mostStages = 63
 
 type census struct {
 	lives  map[uint64]uint64 // of those who may have had microbatches, as first seen
+	took   map[uint64]uint32 // the most that each has had in one life
 	gone   []uint64          // the peers that are to be barred
 	barred []uint64
 	goneAt time.Time // when the last of them was found
@@ -57,6 +61,7 @@ func (d *Dealer) bar(stages [][]Peer) (news []uint64) {
 			}
 			if (p.Present && !p.Idled && !p.Excused) || (d.Inherited && !p.Present) || d.shift(p).GetLoad().GetTaken() > 0 {
 				c.lives[p.ID] = cmp.Or(c.lives[p.ID], p.Life)
+				c.took[p.ID] = max(c.took[p.ID], d.shift(p).GetLoad().GetTaken())
 			}
 		}
 	}
@@ -73,10 +78,8 @@ func idsOf(stages [][]Peer) (ids []uint64) {
 // takeCensus returns the peers that are asked anew.
 func (d *Dealer) takeCensus(now time.Time, stages [][]Peer) (news []uint64) {
 	c, isDealing := &d.census, d.hasMore() || (d.unsure && d.open == d.stages)
-	if isDealing {
-		d.findGone(now, stages)
-	}
-	if len(c.barred) == 0 || d.unsure || (!isDealing && (c.taken >= 2 || now.Sub(c.goneAt) > censusWithin)) {
+	d.findGone(now, stages, isDealing)
+	if len(c.barred) == 0 || d.unsure || (!isDealing && !c.isAwaited(now)) {
 		c.number = 0
 		return nil
 	}
@@ -95,8 +98,12 @@ func (d *Dealer) takeCensus(now time.Time, stages [][]Peer) (news []uint64) {
 	return slices.DeleteFunc(idsOf(stages), func(id uint64) bool { return c.lives[id] == 0 })
 }
 
+func (c *census) isAwaited(now time.Time) bool {
+	return c.taken < 2 && now.Sub(c.goneAt) < censusWithin
+}
+
 // findGone notes the peers that are silent or have restarted, if others can do their work.
-func (d *Dealer) findGone(now time.Time, stages [][]Peer) {
+func (d *Dealer) findGone(now time.Time, stages [][]Peer, isDealing bool) {
 	c := &d.census
 	neverRepeats := func(p Peer) bool { return d.shift(p).GetNeverRepeats() }
 	isGone := func(p Peer) bool {
@@ -109,12 +116,26 @@ func (d *Dealer) findGone(now time.Time, stages [][]Peer) {
 			if !isGone(p) || p.HasHandedIn || slices.Contains(c.gone, p.ID) || !slices.ContainsFunc(peers, standsIn) {
 				continue
 			}
+			if !isDealing && !d.isCrippled(peers, isGone) {
+				continue
+			}
 			if len(stages) > mostStages || slices.ContainsFunc(slices.Concat(stages...), neverRepeats) {
 				return
 			}
-			c.gone, c.goneAt = append(c.gone, p.ID), now
+			c.gone, c.goneAt, c.taken = append(c.gone, p.ID), now, 0
 		}
 	}
+}
+
+// isCrippled reports whether so much of a stage's work is gone that the step should deal once more, and it still can.
+func (d *Dealer) isCrippled(peers []Peer, isGone func(Peer) bool) bool {
+	lost := 0.0
+	for _, p := range peers {
+		if isGone(p) && !p.HasHandedIn && !p.Barred {
+			lost += float64(d.census.took[p.ID])
+		}
+	}
+	return d.open == d.stages && lost > crippling*float64(d.Pipeline.Microbatches)
 }
 
 // count reports whether all have answered the census. If so, it finds the microbatches that some stage lacks.

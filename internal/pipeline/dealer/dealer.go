@@ -101,7 +101,7 @@ func New(config Config) *Dealer {
 	d := &Dealer{
 		Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, backlogs: map[uint64]backlog{},
 		debts: debts{map[uint64]int{}, map[[2]uint64]word{}}, open: math.MaxInt, heldUpBy: -1, unsure: config.Inherited,
-		senders: map[int]map[uint64]uint64{}, census: census{lives: map[uint64]uint64{}},
+		senders: map[int]map[uint64]uint64{}, census: census{lives: map[uint64]uint64{}, took: map[uint64]uint32{}},
 	}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring.clone()
@@ -212,7 +212,7 @@ func isDeclined(peers []Peer) bool {
 
 // closeSettled lets the stages that have passed back every microbatch average, while the earlier ones drain.
 func (d *Dealer) closeSettled(stages [][]Peer) {
-	if d.Inherited || len(d.census.barred) > 0 || d.wiring.needsLaterStages {
+	if d.Inherited || len(d.census.gone)+len(d.census.barred) > 0 || d.wiring.needsLaterStages {
 		return // nobody knows how many there are, or a stage that is done may have to relay
 	}
 	// One peer's count may be false, so nobody else may have a microbatch that is in the stage, or on its way there.
