@@ -33,6 +33,8 @@ type Receipt struct {
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	ElapsedS  float64    `json:"elapsed_s"`
 	ForecastS float64    `json:"forecast_s"`
+	// LostMicrobatches, in a pipeline, counts those of the step that the stage's average lacks.
+	LostMicrobatches int `json:"lost_microbatches,omitempty"`
 	// Norm is that of all stages' results together, by which a pipeline clips its gradient. Other runs have none.
 	Norm float64 `json:"norm,omitempty"`
 	// LearningRateFactor is the organiser's. Multiply the learning rate by it for this one update.

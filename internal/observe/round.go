@@ -17,6 +17,7 @@ type Round struct {
 	PipingS   float64 `json:"piping_s,omitempty"` // the microbatches, which come before the wait
 	// MicrobatchesPerS is the most that the stage's peers said they could carry.
 	MicrobatchesPerS float64 `json:"microbatches_per_s,omitempty"`
+	LostMicrobatches int     `json:"lost_microbatches,omitempty"`
 	Attempts         int     `json:"attempts"`
 	Members          int     `json:"members"`
 	Dropped          int     `json:"dropped"`
@@ -37,7 +38,7 @@ func newRound(receipt *pb.Receipt) *Round {
 		Stage: int(receipt.Stage), Step: receipt.Step, Plan: receipt.Plan, WaitS: inSeconds(receipt.ElapsedMs), Attempts: int(receipt.Attempt),
 		Members: len(receipt.Members), Dropped: len(receipt.Dropped), Aborted: printableAbort(receipt.Aborted), Diverged: divergedIn(receipt),
 		rollsBack: receipt.Rollback() != nil,
-		Measures:  measuresIn(receipt),
+		Measures:  measuresIn(receipt), LostMicrobatches: int(receipt.LostMicrobatches),
 	}
 }
 

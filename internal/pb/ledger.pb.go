@@ -965,6 +965,8 @@ type Receipt struct {
 	ElapsedMs uint32 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// What that was forecast to be: at the first hand-in, or when the last death was noticed.
 	ForecastMs uint32 `protobuf:"varint,16,opt,name=forecast_ms,json=forecastMs,proto3" json:"forecast_ms,omitempty"`
+	// In a pipeline: how many of the step's microbatches are in no member's gradient, by their peers' counts.
+	LostMicrobatches uint32 `protobuf:"varint,450,opt,name=lost_microbatches,json=lostMicrobatches,proto3" json:"lost_microbatches,omitempty"`
 	// Names the stage's results up to this one: see package history.
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	// Never stored. It makes the step a Testimony.
@@ -1174,6 +1176,13 @@ func (x *Receipt) GetElapsedMs() uint32 {
 func (x *Receipt) GetForecastMs() uint32 {
 	if x != nil {
 		return x.ForecastMs
+	}
+	return 0
+}
+
+func (x *Receipt) GetLostMicrobatches() uint32 {
+	if x != nil {
+		return x.LostMicrobatches
 	}
 	return 0
 }
@@ -2279,7 +2288,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xad\x0e\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xdb\x0e\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2306,7 +2315,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x1f\n" +
 	"\vforecast_ms\x18\x10 \x01(\rR\n" +
-	"forecastMs\x12\x18\n" +
+	"forecastMs\x12,\n" +
+	"\x11lost_microbatches\x18\xc2\x03 \x01(\rR\x10lostMicrobatches\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12\x13\n" +
 	"\x04seal\x18\x82\x01 \x01(\fR\x04seal\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x126\n" +

@@ -420,8 +420,10 @@ type Shift struct {
 	// Its trainer has sat down without saying that it can repeat a microbatch and not count it.
 	NeverRepeats bool `protobuf:"varint,452,opt,name=never_repeats,json=neverRepeats,proto3" json:"never_repeats,omitempty"`
 	// The serial of the last repeat that has arrived.
-	Repeated      uint32  `protobuf:"varint,453,opt,name=repeated,proto3" json:"repeated,omitempty"`
-	Census        *Census `protobuf:"bytes,454,opt,name=census,proto3" json:"census,omitempty"`
+	Repeated uint32  `protobuf:"varint,453,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Census   *Census `protobuf:"bytes,454,opt,name=census,proto3" json:"census,omitempty"`
+	// The microbatches in the sum of the last trainer that sat down.
+	Finished      uint32 `protobuf:"varint,455,opt,name=finished,proto3" json:"finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +659,13 @@ func (x *Shift) GetCensus() *Census {
 		return x.Census
 	}
 	return nil
+}
+
+func (x *Shift) GetFinished() uint32 {
+	if x != nil {
+		return x.Finished
+	}
+	return 0
 }
 
 // A Census says which of a step's microbatches a peer has. The bytes are sets of their numbers.
@@ -1292,7 +1301,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb8\a\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd5\a\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1323,7 +1332,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\bdeclines\x18\xc3\x03 \x01(\bR\bdeclines\x12$\n" +
 	"\rnever_repeats\x18\xc4\x03 \x01(\bR\fneverRepeats\x12\x1b\n" +
 	"\brepeated\x18\xc5\x03 \x01(\rR\brepeated\x12.\n" +
-	"\x06census\x18\xc6\x03 \x01(\v2\x15.swarmweave.v1.CensusR\x06census\x1a<\n" +
+	"\x06census\x18\xc6\x03 \x01(\v2\x15.swarmweave.v1.CensusR\x06census\x12\x1b\n" +
+	"\bfinished\x18\xc7\x03 \x01(\rR\bfinished\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"j\n" +

@@ -60,6 +60,7 @@ func (p *Peer) send(now time.Time) (sent bool, wake time.Time) {
 		return true, time.Time{}
 	}
 	p.sender.Sent(now, flow, batch.Bytes())
+	p.station.Yield(now, batch.Bytes(), flow.Fetch)
 	p.mesh.Send(flow.To, batch)
 	return true, time.Time{}
 }

@@ -131,6 +131,8 @@ func (w *workbench) sit() (seated bool, err error) {
 		}
 		course := shift.Course()
 		switch admission := shift.Admit(now, position(w.State)); {
+		case admission == station.NotYet:
+			return false, nil
 		case admission == station.Behind:
 			return false, failure(trainer.CodeStale, "step %d is computed on the state after step %d: catch up, and ask again", w.Step, w.Step-1)
 		case admission == station.TooLate || w.isPiped():
@@ -138,8 +140,6 @@ func (w *workbench) sit() (seated bool, err error) {
 			return true, nil
 		case admission == station.Moved:
 			return false, failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and ask again", course.Stage)
-		case admission == station.NotYet:
-			return false, nil
 		}
 		if course.Sketched && sketchOf(w.Sketch) == nil {
 			return false, failure(trainer.CodeBadRequest, "this stage's trainers send sketches of their weights: send yours with `pipeline` too, as with `average`")

@@ -28,7 +28,7 @@ func (s *stage) decide(now time.Time) {
 	case decision.Tag != 0 && s.isWithinBounds(now) && s.passesGuard(now, decision):
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
-		receipt.Norm = s.resultNorm()
+		receipt.Norm, receipt.LostMicrobatches = s.resultNorm(), s.lostMicrobatches()
 		if s.stands(now, receipt) && !s.awaitsArchive(now, receipt) {
 			s.store(now, receipt)
 		}

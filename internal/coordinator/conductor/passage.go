@@ -33,6 +33,7 @@ type stint struct {
 	life     uint64 // in which it first had a microbatch, or 0
 	unshown  bool   // it had one without showing a sketch
 	wasAway  bool
+	finished uint32 // see pb.Shift. A hand-in may outlast the life that counted them.
 	hasSplit string // why the stages' counts differ, if this peer may be the cause
 	// At some time its probation has kept microbatches from it, and at some time it could have had some.
 	excused, engaged bool

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -78,4 +79,16 @@ func (c *Conductor) whoSplit() (suspects []*seat, cause string) {
 
 func (s *seat) describeAbsence() string {
 	return s.name + " was silent for a while: if that recurs, check its line, and whether its machine sleeps"
+}
+
+// lostMicrobatches counts those that the stage's average lacks.
+func (s *stage) lostMicrobatches() uint32 {
+	lost := s.settings.Pipeline.GetMicrobatches()
+	for _, seat := range s.seats {
+		if seat.isMember() && seat.Weight() > 0 {
+			// A member that died before this conductor's time has only its weight to go by.
+			lost -= min(lost, cmp.Or(seat.stint().finished, uint32(min(seat.Weight(), float64(lost)))))
+		}
+	}
+	return lost
 }

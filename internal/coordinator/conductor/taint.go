@@ -21,7 +21,7 @@ func (c *Conductor) noteWorkings(id uint64, report *pb.Report) {
 			continue
 		}
 		stint, shows := crew.stints[id], shift.Sketch != nil && drift.Check(shift.Sketch) == nil
-		if shows {
+		if stint.finished = cmp.Or(shift.Finished, stint.finished); shows {
 			crew.noteWorking(id, report.Life, shift.Sketch)
 			stint.showing = shift.Showing
 		}

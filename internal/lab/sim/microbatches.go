@@ -76,7 +76,7 @@ func (t *trainer) sit(s *sitting) (void bool) {
 		return false
 	}
 	admission := shift.Admit(p.clock(), s.base.at)
-	if s.over = s.over || admission == station.TooLate; s.over || admission != station.Admitted {
+	if s.over = (s.over && admission != station.NotYet) || admission == station.TooLate; s.over || admission != station.Admitted {
 		return admission == station.Behind || (admission == station.Moved && !s.over)
 	}
 	if !shift.Sit(p.clock(), station.Sitter{HasState: s.base.at != nil, Repeats: p.w.looksAhead}) {

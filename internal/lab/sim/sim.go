@@ -313,7 +313,7 @@ func (w *world) chooseRun(seed uint64) int {
 			peers = max(min(peers, 7), 3)
 		} else if w.isExodus {
 			peers = max(min(peers, 9), 7)
-		} else if w.story == Ring || w.story == Idling || w.story == Hangs {
+		} else if w.story == Ring || w.story == Idling || w.story == Hangs || w.looksAhead {
 			peers = max(peers, 2)
 		} else if w.story == Overlap || (w.looksAhead && seed%2 == 1) {
 			peers = max(peers, 6)

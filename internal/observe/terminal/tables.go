@@ -79,6 +79,8 @@ func stages(to io.Writer, all []observe.Stage) error {
 		}
 		if last := stage.Last; last != nil && last.Aborted != "" {
 			wait = "aborted"
+		} else if last != nil && last.LostMicrobatches > 0 {
+			wait = fmt.Sprintf("%s, lost %d of its microbatches", observe.Duration(last.WaitS), last.LostMicrobatches)
 		} else if last != nil {
 			wait = observe.Duration(last.WaitS)
 		}

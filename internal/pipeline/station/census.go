@@ -12,6 +12,7 @@ type accounts struct {
 	counted  [passes]vector.Set // by the pass that counts them
 	doubts   []doubt
 	barred   []uint64 // all that its courses have named
+	finished uint32   // see pb.Shift
 	repeated uint32   // see pb.Shift
 }
 

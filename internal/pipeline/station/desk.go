@@ -122,8 +122,8 @@ func (s *Shift) Admit(now time.Time, state *pb.Position) Admission {
 	state = cmp.Or(state, &pb.Position{Stage: s.course.Stage, Step: base})
 	s.trainer.step = max(s.trainer.step, s.course.Step)
 	switch {
-	case state.Stage != s.course.Stage && s.course.Provisional:
-		return NotYet // it has the open step to finish first
+	case s.course.Provisional && (state.Stage != s.course.Stage || state.Step > base):
+		return NotYet // it has the open step to finish first, or that may have aborted
 	case state.Stage != s.course.Stage:
 		return Moved
 	case state.Step < base:
@@ -304,7 +304,7 @@ func (s *Shift) count(task *given) {
 		tally.Lost = slices.DeleteFunc(tally.Lost, func(lost uint64) bool { return lost == number })
 	}
 	if !s.desk.void {
-		s.hasCounted = true
+		s.hasCounted, s.finished = true, uint32(tally.Finished)
 		s.enter(&s.counted[task.pass], number)
 	}
 }

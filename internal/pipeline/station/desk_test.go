@@ -23,3 +23,17 @@ func TestAMoveBeforeTheFirstTaskVoidsOnlyATrainerWithAState(t *testing.T) {
 		}
 	}
 }
+
+func TestATrainerThatHearsOfAnAbortBeforeItsStationStillWorksOnTheNextStep(t *testing.T) {
+	now, s, pipeline := time.Unix(1e9, 0), station.New(1, 1), &pb.Pipeline{Microbatches: 1, Overlap: true}
+	s.Follow(now, &pb.Course{Plan: 1, Step: 3, Stages: 1, Pipeline: pipeline, Ahead: true, Provisional: true})
+	if got := s.At(3).Admit(now, &pb.Position{Step: 2}); got != station.NotYet {
+		t.Errorf("before the abort is known: %v", got)
+	}
+	s.Follow(now, &pb.Course{Plan: 1, Step: 3, Stages: 1, Pipeline: pipeline})
+	for state, want := range map[uint64]station.Admission{1: station.Behind, 2: station.Admitted} {
+		if got := s.At(3).Admit(now, &pb.Position{Step: state}); got != want {
+			t.Errorf("on the state after step %d: %v, want %v", state, got, want)
+		}
+	}
+}

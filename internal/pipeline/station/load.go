@@ -37,7 +37,7 @@ func (s *Shift) report(now time.Time) *pb.Shift {
 	shift.StoodStillS, shift.LostAt, shift.Refused = float32(s.stoodStillS), s.lostAt, s.refused
 	shift.BroughtBelow, shift.Remembers = s.broughtBelow, s.remembers()
 	shift.Heeds, shift.Census, shift.Repeated = pipeline.Heeding(s.course.Lives, s.course.Barred), s.census(), s.repeated
-	shift.Declines, shift.NeverRepeats = s.declines, s.desk.satAt != nil && !s.desk.Repeats
+	shift.Finished, shift.Declines, shift.NeverRepeats = s.finished, s.declines, s.desk.satAt != nil && !s.desk.Repeats
 	if s.sketch != nil {
 		shift.Showing = s.showing
 	}

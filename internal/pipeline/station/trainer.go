@@ -88,7 +88,13 @@ func (s *Station) Await(now time.Time, step uint64) {
 	if step > s.trainer.step && s.trainer.sittings == 0 {
 		s.trainer.step, s.trainer.idle = step, true
 	}
-	if shift := s.At(step); shift != nil && !shift.asked && step <= s.trainer.step {
+	shift := s.At(step)
+	if shift == nil || step > s.trainer.step {
+		return
+	}
+	// Its tally may be of work that an abort has voided. It will not sit down again, so nobody should wait for that.
+	shift.declines = shift.declines || (shift.course.Pipeline.Overlap && !s.trainer.idle && !shift.desk.serves() && !shift.isOver())
+	if !shift.asked {
 		shift.asked = true
 		s.Tick(now)
 	}
