@@ -41,12 +41,3 @@ func (r Rollbacks) Results(from, to uint64) uint64 {
 	}
 	return results
 }
-
-// Span returns how far a snapshot leads on a disk, given which steps it has the results of, or knows to have aborted.
-func (r Rollbacks) Span(from *pb.Snapshot, passes func(step uint64) bool) *pb.Span {
-	span := &pb.Span{Stage: from.Stage, FromStep: from.Step, ToStep: from.Step}
-	for next := r.Next(span.ToStep); next > span.ToStep+1 || passes(next); next = r.Next(next) {
-		span.ToStep = next
-	}
-	return span
-}

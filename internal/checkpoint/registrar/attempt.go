@@ -92,8 +92,11 @@ func (l *line) rests(now time.Time) bool {
 		least = largeRestsAfter
 	}
 	return l.isEnding() || now.Sub(l.changedTime) > max(least, 3*l.stepTakes()) ||
-		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() || s.isDeserted() })
+		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() || s.isDeserted() || s.isTied() })
 }
+
+// isTied reports whether the replicas still differ after a replay, which only a nearer checkpoint may end.
+func (s *stage) isTied() bool { return len(s.last.GetTie()) > 0 && s.last.Aborts() > 1 }
 
 // isDeserted reports whether no volunteer of the stage answers, though all have had the time to.
 func (s *stage) isDeserted() bool {

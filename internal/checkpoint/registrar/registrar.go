@@ -232,6 +232,9 @@ func (r *Registrar) Decided(now time.Time, receipts ...*pb.Receipt) {
 		s := r.stages[receipt.Stage]
 		s.last, s.receipts[receipt.Step] = receipt, receipt
 		s.charge(s.resultBytes(), keepersOf(receipt))
+		if len(receipt.Tie) > 0 && s.file == nil { // all replay and drop their saves, so the team's time begins anew
+			s.since = now
+		}
 	}
 	for _, receipt := range receipts {
 		if s := r.stages[receipt.Stage]; s == s.members[0] {

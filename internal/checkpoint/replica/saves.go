@@ -20,6 +20,8 @@ type duty struct {
 	lastAsked   uint64
 	lastAskedAt time.Time
 	savings     []saving
+	// Until then it may yet bring a save twice, which must not pass for a second computation.
+	repeatsUntil time.Time
 	// second is its second computation of the appointed step, which is on no shelf.
 	second    *shelf.Item
 	comparing *Comparison
@@ -118,7 +120,9 @@ func (r *Replica) wantsSaveAsItIs(now time.Time, step uint64) bool {
 		if d.lastAsked == step && now.Sub(d.lastAskedAt) < r.patience() {
 			return false // it is under way
 		}
-		d.asked, d.askedAt = request{step: step}, now
+		if d.asked, d.askedAt = (request{step: step}), now; d.lastAsked == step { // one that may wait is perhaps under way
+			d.repeatsUntil = now.Add(r.patience() / 8)
+		}
 	case !r.shelf.Advice().SavesEachStep, d.lastAsked == step, r.shelf.Saved(d.stage, step) != nil, r.isUnchanged(step):
 		return false
 	}

@@ -23,6 +23,8 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"the first weights' only holder garbles them":           {States.WithTarget(), 7100668},
 		"a lone member's checkpoint gives way to the archive's": {Disks, 8001096},
 		"another stage's newest files rot in the archive":       {States.AsHeavy(), 9000084},
+		"two replicas tie for good after a long replay":         {Ties.AsHeavy(), 8101935},
+		"ties keep a team from saving":                          {Ties.WithTarget().AsHeavy(), 8104403},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
