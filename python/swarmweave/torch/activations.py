@@ -1,26 +1,32 @@
 """What crosses from one stage to the next, and comes back: named tensors, as a safetensors file."""
 
+import io
 import json
 import math
+import operator
 from collections.abc import Mapping
+from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
-import safetensors.torch
 import torch
 
 from ..errors import Error
 from ..messages import Json
+from .checkpoint import DTYPES, raw_bytes, write_header
 
 Tensors = dict[str, torch.Tensor]
 # What a stage's module takes and returns.
 Activation = torch.Tensor | Mapping[str, torch.Tensor]
 Codec = Literal["bfloat16", "int8", "compact"] | None
+CODECS = (None, "bfloat16", "int8", "compact")
 
 ALONE = ""  # the name of a tensor that is in no dict
 LOSS = "/loss"  # it goes back with the gradients, uncoded
 LOST = "/lost"  # it goes both ways in place of a microbatch that some stage could not use
 SPARE_BYTES = 256  # for the loss
 LEAST_WIDTH = 16  # a narrower row's step would cost much of what the coding saves
+MOST_HEADER_BYTES, MOST_DIMENSIONS = 1 << 20, 64
+TYPES = {name: dtype for dtype, name in DTYPES.items()}
 
 
 class Precision(NamedTuple):
@@ -34,10 +40,24 @@ class Precision(NamedTuple):
 PRECISIONS: dict[Codec, Precision] = {"int8": Precision(5e-5, 5e-5, 7.75), "compact": Precision(1e-3, 12e-3, 4.5)}
 
 
+@dataclass(frozen=True)
+class Parcel:
+    """A file that is laid out, but whose tensors are not yet copied. The default is no file at all."""
+
+    header: bytes = b""
+    entries: list[tuple[torch.Tensor, torch.dtype]] = field(default_factory=list)  # each with its type in the file
+    coded: list[Json] = field(default_factory=list)  # which values the peer is to code
+    coded_bytes: int = 0  # about what is left then
+
+    def copy_out(self) -> list[memoryview]:
+        """Gives the file in pieces. Those of a CUDA device are there once its stream has caught up."""
+        typed = [tensor.to(dtype).contiguous() for tensor, dtype in self.entries if tensor.numel()]
+        return [memoryview(self.header), *(raw_bytes(t.to("cpu", non_blocking=t.is_cuda)) for t in typed)]
+
+
 def activation_bytes(activation: Activation, codec: Codec = None) -> int:
     """What `swarmweave init --activation-bytes` must allow, for stages that pass on nothing larger than this."""
-    data = encode(named(activation), codec)
-    return _coded_bytes(data, marks(data, codec, True, math.inf), codec) + SPARE_BYTES
+    return pack(named(activation), codec).coded_bytes + SPARE_BYTES
 
 
 def named(activation: Activation) -> Tensors:
@@ -48,34 +68,24 @@ def unnamed(tensors: Tensors) -> Activation:
     return tensors.get(ALONE, tensors)
 
 
-def encode(tensors: Tensors, codec: Codec) -> bytes:
+def pack(tensors: Tensors, codec: Codec = None, *, is_forth: bool = True) -> Parcel:
     """The codec is for the floating-point tensors. Token ids and masks of integers stay as they are."""
-    entries: Tensors = {}
+    entries, coded = {name: (tensor.detach(), tensor.dtype) for name, tensor in tensors.items()}, set()
     for name, tensor in tensors.items():
-        entries[name] = tensor.detach()
         if codec and tensor.is_floating_point() and name != LOSS:
-            entries[name] = entries[name].to(torch.float32 if _is_coded(tensor.shape, codec) else torch.bfloat16)
-            entries[f"{name}/like"] = tensor.new_empty(0)
-    # Copies, because the library refuses tensors that share memory.
-    return safetensors.torch.save(
-        {name: entry.to("cpu", copy=True, memory_format=torch.contiguous_format) for name, entry in entries.items()}
-    )
-
-
-def marks(data: bytes, codec: Codec, is_forth: bool, most_bytes: float) -> list[Json]:
-    """Says which values of a file the peer is to code."""
-    begin, coded = 8 + int.from_bytes(data[:8], "little"), []
-    for name, entry in (header := json.loads(data[8:begin])).items():
-        if f"{name}/like" in header and _is_coded(shape := torch.Size(entry["shape"]), codec):
-            at, error = begin + entry["data_offsets"][0], PRECISIONS[codec][0 if is_forth else 1]
-            coded.append({"at": at, "rows": shape.numel() // _width(shape), "width": _width(shape), "error": error})
-    if (size := _coded_bytes(data, coded, codec)) > most_bytes:
-        raise Error(f"an activation has {size} bytes, but the run's --activation-bytes allows {most_bytes}")
-    return sorted(coded, key=lambda mark: mark["at"])
-
-
-def _coded_bytes(data: bytes, coded: list[Json], codec: Codec) -> int:
-    return len(data) - sum(int(mark["rows"] * mark["width"] * (4 - PRECISIONS[codec].bits / 8)) for mark in coded)
+            if codec in PRECISIONS and tensor.numel() and _width(tensor.shape) >= LEAST_WIDTH:
+                coded.add(name)
+            entries[name] = tensor.detach(), torch.float32 if name in coded else torch.bfloat16
+            entries[f"{name}/like"] = torch.empty(0, device="cpu"), tensor.dtype
+    shapes = {name: torch.empty(tensor.shape, dtype=dtype, device="meta") for name, (tensor, dtype) in entries.items()}
+    places = write_header(header := io.BytesIO(), shapes, {})
+    marks, size = [], header.tell() + sum(shape.nbytes for name, shape in shapes.items() if name not in coded)
+    for name in sorted(coded, key=places.__getitem__):
+        values, width, precision = shapes[name].numel(), _width(shapes[name].shape), PRECISIONS[codec]
+        error = precision.forth if is_forth else precision.back
+        marks.append({"at": places[name], "rows": values // width, "width": width, "error": error})
+        size += int(values * precision.bits / 8)
+    return Parcel(header.getvalue(), [entries[name] for name in places], marks, size)
 
 
 def _width(shape: torch.Size) -> int:
@@ -83,21 +93,34 @@ def _width(shape: torch.Size) -> int:
     return shape[min(2, max(0, len(shape) - 1)) :].numel()
 
 
-def _is_coded(shape: torch.Size, codec: Codec) -> bool:
-    return codec in PRECISIONS and shape.numel() > 0 and _width(shape) >= LEAST_WIDTH
+def unpack(data: torch.Tensor, device: torch.device) -> Tensors:
+    """Reads a file's bytes. On a CPU the tensors stay in their memory, and the loss always does.
 
-
-def decode(data: bytes | bytearray, device: torch.device) -> Tensors:
-    """Another volunteer chose these bytes, so no shape is believed unless they hold as many values."""
+    The library's reader would copy them twice, and keep every other thread waiting meanwhile.
+    """
     try:
-        entries = safetensors.torch.load(bytes(data))
+        entries = _views(data)
     except Exception as error:
         raise Error(f"it is no safetensors file ({error!r:.200})") from error
-    if any(math.prod(filter(None, entry.shape)) > 2 * len(data) for entry in entries.values()):
-        raise Error("an empty tensor in it has a vast shape")
-    for key in [key for key in entries if key.endswith("/like")]:
-        name, like = key.removesuffix("/like"), entries.pop(key)
-        if name not in entries or not (like.is_floating_point() and entries[name].is_floating_point()):
+    likes = {key.removesuffix("/like"): entries.pop(key) for key in list(entries) if key.endswith("/like")}
+    tensors = {n: x if n == LOSS else x.to(device, non_blocking=device.type == "cuda") for n, x in entries.items()}
+    for name, like in likes.items():
+        if name not in tensors or not (like.is_floating_point() and tensors[name].is_floating_point()):
             raise Error(f"{name!r:.80} is not coded as a stage codes it")
-        entries[name] = entries[name].to(device).to(like.dtype)
-    return {name: tensor.to(device) for name, tensor in entries.items()}
+        tensors[name] = tensors[name].to(like.dtype)
+    return tensors
+
+
+def _views(data: torch.Tensor) -> Tensors:
+    """Another volunteer chose these bytes, so no shape is believed unless they hold as many values, and only once."""
+    raw, tensors = raw_bytes(data), {}
+    at = 8 + int.from_bytes(raw[:8], "little")
+    header = json.loads(bytes(raw[8 : min(at, MOST_HEADER_BYTES)]))
+    header.pop("__metadata__", None)
+    for name, entry in sorted(header.items(), key=lambda item: item[1]["data_offsets"]):
+        dtype, shape = TYPES[entry["dtype"]], [operator.index(length) for length in entry["shape"]]
+        if len(shape) > MOST_DIMENSIONS or min(shape, default=0) < 0 or math.prod(filter(None, shape)) > 2 * len(raw):
+            raise Error("a tensor in it has a vast shape")
+        piece = data[at : (at := at + math.prod(shape) * dtype.itemsize)]
+        tensors[name] = piece.view(dtype).view(shape).data  # with a version of its own, as a module may work in place
+    return tensors

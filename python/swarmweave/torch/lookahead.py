@@ -1,11 +1,50 @@
 """A guess at the weights that a round will bring, on which a peer computes while that round is under way."""
 
+import collections
+
 import torch
 
-from . import arithmetic, factor
+from . import arithmetic, checkpoint, factor, twice
 from .part import Part
-from .rehearsal import twin, unread_rates
+from .passes import seeded
+from .rehearsal import twin, twin_on, unread_rates
 from .seal import fingerprint
+
+# A pipeline looks so many updates ahead. One would only make up for the delay: journal/170-the-look-ahead.md.
+REACH = 2
+
+Copies = dict[torch.Tensor, torch.Tensor]
+
+
+@torch.no_grad()
+def coast(part: Part, copies: Copies) -> None:
+    """Moves copies of the weights on, the way that the optimizer's momentum would take them with no gradient at all.
+
+    That follows from the state alone. So every replica finds the same, and no state needs a tensor more.
+    """
+    optimizer, weights = part.optimizer, checkpoint.parameters_of(part.optimizer)
+    with seeded(part.updates, weights[0].device), arithmetic.updating(weights):
+        for bucket in twice.buckets(part) if twice.is_per_tensor(optimizer) else [weights]:
+            moved = {weight: copies[weight] for weight in bucket if weight in copies and optimizer.state.get(weight)}
+            if moved:
+                _coast(optimizer, set(bucket), moved, copies)
+            for weight, copy in moved.items():
+                copy.sub_(weight).nan_to_num_(0, 0, 0).mul_(REACH * part.learning_rate_factor).add_(weight)
+
+
+def _coast(
+    optimizer: torch.optim.Optimizer, bucket: set[torch.Tensor], moved: Copies, copies: Copies
+) -> None:
+    groups = [group | {"params": [w for w in group["params"] if w in bucket]} for group in optimizer.param_groups]
+    state = {key: value for key, value in optimizer.state.items() if key in bucket or not torch.is_tensor(key)}
+    stand_ins = {id(weight): copies.get(weight, weight) for weight in bucket}
+    coaster = twin_on(optimizer, stand_ins, param_groups=groups, state=collections.defaultdict(dict, state))
+    for copy in moved.values():
+        copy.grad = torch.zeros_like(copy)
+    with arithmetic.common_betas(coaster):
+        coaster.step()
+    for copy in moved.values():
+        copy.grad = None
 
 
 class Lookahead:

@@ -5,7 +5,7 @@ import logging
 import math
 import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,8 +13,8 @@ import torch
 
 from ..errors import Error
 from ..messages import Json, Receipt
-from . import activations, arithmetic, norms, sketch
-from .activations import LOSS, LOST, Activation, Codec, Tensors
+from . import activations, arithmetic, memory, norms, sketch
+from .activations import LOSS, LOST, Activation, Codec, Parcel, Tensors
 from .part import ends_of
 
 log = logging.getLogger("swarmweave")
@@ -23,6 +23,8 @@ log = logging.getLogger("swarmweave")
 FINE, COARSE = 1e-3, 2e-2
 # It stands for a size that is not finite, which JSON cannot carry.
 LARGEST = torch.finfo(torch.float32).max
+# So many graphs are kept however little memory is free.
+FEW_GRAPHS = 8
 
 Buffers = list[tuple[torch.nn.Module, str, torch.Tensor]]
 
@@ -63,7 +65,7 @@ class Job:
     loss: Callable[[Any, torch.Tensor], torch.Tensor | tuple[torch.Tensor, float]]
     held_out: Callable[[int, int], bool] | None
     codec: Codec
-    most_graphs: int
+    most_graphs: int | None
     unrepeatable: set[int] = field(default_factory=set)  # stages that have shown that they must keep all graphs
 
 
@@ -104,9 +106,11 @@ class Passes:
     ) -> None:
         """`trained` may have weights that are not the module's, such as a criterion's."""
         self._weights = list(dict.fromkeys([*module.parameters(), *trained]))
-        self._job, self._module, self._work, self._estimates = job, module, work, estimates
+        self._job, self._module, self.work, self._estimates = job, module, work, estimates
         self._ends = ends_of(module)
-        self._device = next(module.parameters()).device
+        self.device = next(module.parameters()).device
+        # The sums of two steps, and an update's copies, may be yet to come.
+        self._reserve_bytes = 4 * sum(weight.nbytes for weight in self._weights if weight.requires_grad)
         self._kept: dict[int, _Pass] = {}
         self._coarse = [p for p in self._weights if p.requires_grad and p.element_size() < 4]
         self._sums: dict[torch.Tensor, torch.Tensor] = {}  # theirs, in float32: 16 bits would lose the later addends
@@ -114,21 +118,21 @@ class Passes:
         self.fitted = False  # whether the module has taken anything from a neighbour
         self.failure: BaseException | None = None  # why the first microbatch that was given up here was
 
-    def do(self, event: str, task: Json, data: bytearray) -> bytes:
+    def do(self, event: str, task: Json, given: Tensors | Exception) -> Parcel:
+        """Takes what `receive` has made of the task's input."""
         for lost in task.get("forget", []):
             self._kept.pop(lost, None)
         microbatch, last = task["microbatch"], task["stage"] == task["stages"] - 1
-        held_out = self._job.held_out and self._job.held_out(self._work.step, microbatch)
+        held_out = self._job.held_out and self._job.held_out(self.work.step, microbatch)
         try:
-            with _trusting_nothing():
-                given = activations.decode(data, self._device) if data else {}
+            if isinstance(given, Exception):
+                raise _Unfit from given
             if LOST in given:
                 raise _Unfit
-            with _trusting_nothing():
-                _screen(given, task)
             with (
                 evaluating(self._module) if held_out else torch.enable_grad(),
                 norms.lent(self._estimates if held_out else ()),
+                self._uncounted() if task.get("repeat") else contextlib.nullcontext(),
             ):
                 if event == "forward":
                     answer = self._forward(microbatch, given, _has_loss(task))
@@ -136,39 +140,58 @@ class Passes:
                     answer = self._backward(microbatch, given, last)
                 else:
                     answer = self._end(microbatch, given)
-            with _trusting_nothing() if data else contextlib.nullcontext():
-                output = self._encode(event, answer, task)
+            with _trusting_nothing() if given else contextlib.nullcontext():
+                output = self._pack(event, answer, task.get("most_bytes", math.inf))
         except _Unfit as unfit:
             self._give_up(microbatch, event, unfit.__cause__)
             return self.lose(event, task)
-        self.fitted |= bool(data)
+        self.fitted |= bool(given)
         return output
 
-    def lose(self, event: str, task: Json) -> bytes:
+    def lose(self, event: str, task: Json) -> Parcel:
         """The answer that has the other stages leave a task's microbatch out."""
-        ends_here = _has_loss(task) if event == "forward" else event == "backward" and self._work.stage == 0
-        return b"" if ends_here else activations.encode({LOST: torch.empty(0, dtype=torch.uint8)}, None)
+        ends_here = _has_loss(task) if event == "forward" else event == "backward" and self.work.stage == 0
+        return Parcel() if ends_here else activations.pack({LOST: torch.empty(0, dtype=torch.uint8, device="cpu")})
+
+    def may_work_ahead(self, task: Json) -> bool:
+        """A stage with the loss keeps the graph of every task that it is given ahead, and those are the largest."""
+        few = (self._job.most_graphs or FEW_GRAPHS) < FEW_GRAPHS
+        return not _has_loss(task) or (not few and memory.is_spare(self.device, self._reserve_bytes))
 
     def leave_mean(self) -> None:
         """Makes the gradients the weighted mean of the microbatches'."""
         for parameter in self._weights:
             if (total := self._sums.pop(parameter, parameter.grad)) is not None:
                 parameter.grad = total.div_(self.weight or 1).to(parameter.dtype)
+        self._weights, self._coarse, self._kept = [], [], {}  # with overlap they are copies, whose memory is needed
 
-    def _add_up(self) -> None:
-        arithmetic.separate_gradients(self._weights)
+    @contextlib.contextmanager
+    def _uncounted(self) -> Iterator[None]:
+        """Surrounds a pass of a microbatch that this stage has counted, and only another has lost."""
+        counted = self.work, self._sums, self.weight
+        self.work, self._sums = Work(self.work.stage, self.work.step), {}
+        try:
+            with gradients_aside(self._weights):
+                yield
+        finally:
+            self.work, self._sums, self.weight = counted
+
+    def _add_up(self, inputs: Tensors) -> None:
+        arithmetic.separate_gradients([*self._weights, *inputs.values()])
         for parameter in self._coarse:
             if parameter.grad is not None:
                 total = self._sums.get(parameter)
                 self._sums[parameter] = parameter.grad.float() if total is None else total.add_(parameter.grad)
                 parameter.grad = None
 
-    def _encode(self, event: str, answer: Tensors, task: Json) -> bytes:
-        if not answer:
-            return b""
-        data = activations.encode(answer, self._job.codec)
-        task["coded"] = activations.marks(data, self._job.codec, event == "forward", task.get("most_bytes", math.inf))
-        return data
+    def _pack(self, event: str, answer: Tensors, most_bytes: float) -> Parcel:
+        """A parcel is read during later passes. A module may use its own buffer again, as a CUDA graph does."""
+        if event == "forward" or self.device.type != "cpu":
+            answer = {name: x if x.is_cpu and x.grad_fn else x.detach().clone() for name, x in answer.items()}
+        parcel = activations.pack(answer, self._job.codec, is_forth=event == "forward") if answer else Parcel()
+        if (size := parcel.coded_bytes) > most_bytes:
+            raise Error(f"an activation has {size} bytes, but the run's --activation-bytes allows {most_bytes}")
+        return parcel
 
     def _give_up(self, microbatch: int, event: str, why: BaseException | None) -> None:
         """Loses one microbatch, as if the neighbour had died with it."""
@@ -179,10 +202,10 @@ class Passes:
             log.warning("microbatch %d is lost, as what a neighbour sent cannot be used: %.300r", microbatch, why)
 
     def _forward(self, microbatch: int, inputs: Tensors, has_loss: bool) -> Tensors:
-        first = self._work.stage == 0
+        first = self.work.stage == 0
         if first:
-            batch = activations.named(self._job.batch(self._work.step, microbatch)[0])
-            inputs = {name: tensor.to(self._device) for name, tensor in batch.items()}
+            batch = activations.named(self._job.batch(self.work.step, microbatch)[0])
+            inputs = {name: tensor.to(self.device, copy=True) for name, tensor in batch.items()}
         labels = self._labels(microbatch) if has_loss else None
         with contextlib.nullcontext() if first else _trusting_nothing():
             kept = self._kept[microbatch] = _Pass(inputs if first else _tracked(inputs))
@@ -194,23 +217,28 @@ class Passes:
             return {}
         if not torch.is_grad_enabled():
             return self._run(kept)
-        graphs = sum(other.outputs is not None for other in self._kept.values())
-        if graphs < self._job.most_graphs or self._work.stage in self._job.unrepeatable:
+        if self._has_room() or self.work.stage in self._job.unrepeatable:
             kept.outputs = self._run(kept)
             return kept.outputs
         kept.seed, kept.statistics = random.getrandbits(63), _copy_statistics(self._module)
         with _without_gradients():
-            outputs = self._run(kept)
+            outputs = self._run(replace(kept, inputs={name: x.clone() for name, x in kept.inputs.items()}))
         kept.sent = _sketches(outputs)
         return outputs
+
+    def _has_room(self) -> bool:
+        graphs = sum(other.outputs is not None for other in self._kept.values())
+        if self._job.most_graphs is not None:
+            return graphs < self._job.most_graphs
+        return graphs < FEW_GRAPHS or memory.is_spare(self.device, self._reserve_bytes)
 
     def _run_again(self, kept: _Pass) -> Tensors:
         """A gradient must go back the way that its output came."""
         with _in_place(kept.statistics):
             outputs = self._run(kept)
-        if not _are_as_sent(outputs, kept.sent, self._device):
-            if self._work.stage not in self._job.unrepeatable:
-                self._job.unrepeatable.add(self._work.stage)
+        if not _are_as_sent(outputs, kept.sent, self.device):
+            if self.work.stage not in self._job.unrepeatable:
+                self._job.unrepeatable.add(self.work.stage)
                 log.warning(
                     "a microbatch is lost, as it gave another output when it was computed again. From now on all keep "
                     "their graphs, which takes more memory: to avoid that, draw random numbers from torch's generator"
@@ -219,11 +247,11 @@ class Passes:
         return outputs
 
     def _run(self, kept: _Pass) -> Tensors:
-        with _seeded(kept.seed, self._device):
+        with seeded(kept.seed, self.device):
             return activations.named(_call(self._module, kept.inputs))
 
     def _backward(self, microbatch: int, gradients: Tensors, last: bool) -> Tensors:
-        kept, work = self._kept.pop(microbatch, None), self._work
+        kept, work = self._kept.pop(microbatch, None), self.work
         if not kept:  # it was given up on its way forward
             raise _Unfit
         outputs = kept.outputs or (self._run_again(kept) if torch.is_grad_enabled() else {})
@@ -242,7 +270,7 @@ class Passes:
         return self._back(inputs, loss, {})
 
     def _labels(self, microbatch: int) -> torch.Tensor:
-        return self._job.batch(self._work.step, microbatch)[1].to(self._device)
+        return self._job.batch(self.work.step, microbatch)[1].to(self.device)
 
     def _loss(self, output: Any, labels: torch.Tensor) -> Tensors:
         loss = self._job.loss(output, labels)
@@ -252,17 +280,29 @@ class Passes:
     def _back(self, inputs: Tensors, outputs: Tensors, gradients: Tensors) -> Tensors:
         """Goes back from the outputs' gradients, or from a loss. Returns the inputs' gradients, and the loss."""
         with _trusting_nothing():
-            loss = (gradients or outputs)[LOSS].detach()
+            loss = (gradients or outputs)[LOSS].detach().cpu()
             _check(loss, gradients, outputs)
         weight = loss[1].item()
         if torch.is_grad_enabled():
-            gradients = gradients or {LOSS: loss.new_tensor([weight, 0.0])}
+            gradients = gradients or {LOSS: outputs[LOSS].new_tensor([weight, 0.0])}
             if names := [name for name in gradients if name in outputs and outputs[name].requires_grad]:
                 torch.autograd.backward([outputs[name] for name in names], [gradients[name] for name in names])
-                self._add_up()
+                self._add_up(inputs)
             # A microbatch visits the first stage of a ring twice, and perhaps not the same peer.
             self.weight += weight / 2 if self._ends is not None else weight
         return {name: x.grad for name, x in inputs.items() if x.grad is not None} | {LOSS: loss}
+
+
+def receive(data: torch.Tensor, task: Json, device: torch.device) -> Tensors | Exception:
+    """Gives the tensors in a neighbour's bytes, or why they cannot be used. Any thread may call it."""
+    try:
+        given = activations.unpack(data, device) if len(data) else {}
+        if len(data) and not given:
+            raise Error("it has no tensors")
+        _screen(given, task)
+    except Exception as error:
+        return error
+    return given
 
 
 def _screen(given: Tensors, task: Json) -> None:
@@ -270,7 +310,7 @@ def _screen(given: Tensors, task: Json) -> None:
     tensors = [x.float() for name, x in given.items() if name != LOSS and x.is_floating_point() and x.numel()]
     if len(tensors) > 1:  # an additive mask, whose largest value is 0, has any size
         tensors = [x for x in tensors if x.max() != 0]
-    size = sum(x.abs().sum().item() for x in tensors) / max(1, sum(x.numel() for x in tensors))
+    size = sum(torch.linalg.vector_norm(torch.atleast_1d(x), 1, -1).sum().item() for x in tensors) / max(1, sum(x.numel() for x in tensors))
     task["input_size"] = size if size <= LARGEST else LARGEST
     if task["input_size"] > (most := task.get("most_size", math.inf)):
         raise Error(f"its values have a size of {size:.3g}, and more than {most:.3g} is wild in this run")
@@ -299,9 +339,34 @@ def _tracked(inputs: Tensors) -> Tensors:
     return inputs
 
 
+class _Writable(torch.autograd.Function):
+    """Gives a leaf's memory as a tensor that a module may change in place."""
+
+    @staticmethod
+    def forward(_: Any, leaf: torch.Tensor) -> torch.Tensor:
+        return leaf.data
+
+    @staticmethod
+    def backward(_: Any, *gradients: torch.Tensor) -> torch.Tensor:
+        return gradients[0]
+
+
 def _call(function: Callable[[Activation], Any], inputs: Tensors) -> Any:
-    """Gives it copies, since a module may work in place."""
-    return function(activations.unnamed({name: tensor.clone() for name, tensor in inputs.items()}))
+    """It may change the inputs' values."""
+    return function(activations.unnamed({n: _Writable.apply(x) if x.requires_grad else x for n, x in inputs.items()}))
+
+
+@contextlib.contextmanager
+def gradients_aside(weights: Iterable[torch.Tensor]) -> Iterator[None]:
+    """Within, the weights begin with no gradients. Afterwards they have those from before."""
+    gradients = {weight: weight.grad for weight in weights}
+    try:
+        for weight in gradients:
+            weight.grad = None
+        yield
+    finally:
+        for weight, gradient in gradients.items():
+            weight.grad = gradient
 
 
 @contextlib.contextmanager
@@ -331,7 +396,7 @@ def _without_gradients() -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def _seeded(seed: int | None, device: torch.device) -> Iterator[None]:
+def seeded(seed: int | None, device: torch.device) -> Iterator[None]:
     """Seeds torch's, Python's and numpy's generators for a while."""
     with contextlib.ExitStack() as afterwards:
         if seed is not None:

@@ -11,15 +11,17 @@ from ..errors import Error, WrongRecipe
 from ..messages import Json
 from ..peer import Peer
 from . import recipe, setups, ties, usage
-from .activations import Activation, Codec
+from .activations import CODECS, Activation, Codec
+from .basis import Basis, check_copyable
+from .desk import Desk, Sitting
 from .part import Part
 from .passes import Job, Passes, Work, mean_loss
-from .replica import MENDABLE, Replica
+from .replica import MENDABLE, Replica, State
 
 # Options of the data-parallel wrappers, and why a pipeline has none of them.
 DECLINED = {
     "global_batch": "its batch is global already: the run's --microbatches go to each stage's peers by their speed",
-    "overlap_until": "a step's microbatches begin once all stages have applied the last: give the run a --target",
+    "overlap_until": "all its replicas must change their ways in the same step: give the run overlap=True, or a --target",
     "local_steps": "a microbatch takes any peer of each stage, so their weights must agree: raise --microbatches",
 }
 # A module that takes no activation at all in so many steps, or runs out of memory in each, is itself at fault.
@@ -36,8 +38,9 @@ class Stage:
     - `held_out(step, microbatch)` says which microbatches are only evaluated, the same on every peer.
     - `max_grad_norm` clips the whole model's gradient.
     - `codec` rounds what crosses between stages.
-    - At most `most_graphs` microbatches keep what their backward pass needs. The others keep only their input, and
-      are computed again.
+    - With `overlap`, the next step's microbatches run while a step is averaged. All trainers of a run must agree on it.
+    - Microbatches keep what their backward pass needs while memory is to spare, or up to `most_graphs` of them. The
+      others keep only their input, and are computed again.
     """
 
     def __init__(
@@ -53,11 +56,15 @@ class Stage:
         # Off by default, as it is in torch: it changes the updates. Set it if you would clip on one machine, against
         # spikes. Its gain was not measured (journal/70-hugging-face-pipelines.md).
         max_grad_norm: float | None = None,
-        # Off by default, as it adds noise to gradients, 2% with int8 in SmolLM2-135M, and no long run has shown what
-        # that does to the loss. It sends a half or about a quarter of the bytes: set it when the links between stages
-        # set the pace. The time that it gains was not measured (journal/112-unbiased-activations.md).
+        # Off by default, as it adds noise to gradients: in SmolLM2-135M, 2% with "int8" and 15% with "compact". They send
+        # a quarter and a seventh of the bytes: set one when the links between stages set the pace
+        # (journal/169-the-activations-coder.md).
         codec: Codec = None,
-        most_graphs: int = 8,
+        # Off by default, as gradients are then one step old, and a trainer holds three more copies of its weights. The
+        # microbatches and the averaging run side by side: set it when each takes a good part of a step
+        # (journal/170-the-look-ahead.md).
+        overlap: bool = False,
+        most_graphs: int | None = None,
         **declined: Never,
     ) -> None:
         for option in declined:
@@ -65,11 +72,15 @@ class Stage:
                 raise Error(f"a pipeline has no {option}, as {DECLINED[option]}")
             raise TypeError(f"Stage has no option {option}")
 
-        run = peer.check_recipe()
+        if codec not in CODECS:
+            raise Error(f"there is no codec {codec!r}: give one of {CODECS}")
+        self._desk, run = Desk(peer.client), peer.check_recipe()
 
         def build_part(stage: int) -> Part:
             part = build(stage)
-            part.max_grad_norm = max_grad_norm
+            part.max_grad_norm, part.overlaps = max_grad_norm, overlap
+            if overlap:
+                check_copyable(part)
             usage.fit_to_run(part, run, stage)
             recipe.forget_if_set_anew(part, peer.status().id)
             return part
@@ -93,7 +104,7 @@ class Stage:
         self._job = Job(batch, watched_loss, held_out, codec, most_graphs)
         if run.missing:  # the first trainer gives the whole recipe, one part at a time
             peer.check_recipe(*map(describe, run.missing, itertools.repeat(ties.Owners())))
-        self._replica = Replica(peer, build_part)
+        self._replica = Replica(peer, build_part, self._desk)
         try:
             self._replica.catch_up()
         except WrongRecipe:
@@ -131,6 +142,9 @@ class Stage:
                 estimate.withdraw()
             try:
                 return self._step()
+            except BaseException:
+                self._desk.close()
+                raise
             finally:
                 self._lend_statistics()
 
@@ -141,17 +155,17 @@ class Stage:
 
     def _step(self) -> Work:
         replica, done = self._replica, self._replica.current().step
+        if self.part.has_moved():
+            self._desk.close()
         replica.verify()
         replica.catch_up()
         state = replica.current()
-        work = Work(state.stage, done + 1)
-        if state.step != done:
-            return work
-        passes = Passes(self._job, self.part.module, work, self.part.parameters().values(), self.part.estimates)
-        self.part.optimizer.zero_grad()
+        if state.step != done or not (sitting := self._sit(state)):
+            replica.current()
+            return Work(state.stage, done + 1)
+        passes, work = sitting.passes, sitting.passes.work
         try:
-            replica.work(passes.do, passes.lose)
-            self._check_fit(passes, state.stage)
+            self._finish(sitting)
         except MENDABLE as error:
             replica.tolerate(error)
             replica.verify()
@@ -167,8 +181,35 @@ class Stage:
             replica.catch_up()
             return work
         passes.leave_mean()
+        sitting.basis.hand_over()
         work.receipt = replica.step(passes.weight, mean_loss(work.losses))
         return work
+
+    def _sit(self, state: State) -> Sitting | None:
+        """Asks for the next step's microbatches, unless they are under way, and with overlap for the step's after."""
+        replica, part = self._replica, self.part
+        # What each step's work presumes of the state that it will be handed in on. An abort or a load belies that.
+        premises = {
+            state.step + 1 + ahead: (id(part), replica.loads, state.history, part.updates + ahead)
+            for ahead in range(1 + part.overlaps)
+        }
+        self._desk.keep(premises)
+        part.optimizer.zero_grad()
+        new = {step: Basis(part, is_ahead=step > state.step + 1) for step in premises if step not in self._desk.sittings}
+        replica.check_weights()  # after the copies and their fingerprints are made
+        if not replica.state:
+            return None
+        for step, basis in new.items():
+            with basis.in_place():
+                passes = Passes(self._job, part.module, Work(state.stage, step), basis.trained, part.estimates)
+            self._desk.open(replica.shown_fields() | {"step": step}, premises[step], basis, passes)
+        return self._desk.sittings[state.step + 1]
+
+    def _finish(self, sitting: Sitting) -> None:
+        try:
+            self._desk.finish(sitting)
+        finally:
+            self._replica.note_work(has_passed_on=sitting.has_worked, has_changed=sitting.has_changed)
 
     def _check_fit(self, passes: Passes, stage: int) -> None:
         self._full_steps = self._full_steps + 1 if _is_out_of_memory(passes.failure) else 0

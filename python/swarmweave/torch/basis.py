@@ -1,0 +1,100 @@
+"""The weights that one step's microbatches are computed on."""
+
+import contextlib
+import copy
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+
+from ..errors import Error
+from . import lookahead
+from .fingerprint import fingerprint
+from .part import Part
+from .passes import gradients_aside
+
+
+def check_copyable(part: Part) -> None:
+    """Only what a module holds can be replaced by a step's copy."""
+    held = set(part.module.parameters())
+    for name, weight in part.parameters().items():
+        if weight not in held:
+            raise Error(f'with overlap, "{name}" must be a parameter of the stage\'s module: register it there')
+
+
+class Basis:
+    """Without overlap they are the part's own. With it they are copies, which outlast the part's next update."""
+
+    def __init__(self, part: Part, *, is_ahead: bool = False) -> None:
+        self._part, self._computing, own = part, threading.Lock(), part.parameters().values()
+        self._copies = {weight: _copy(weight) for weight in own if part.overlaps}
+        if is_ahead:
+            lookahead.coast(part, self._copies)
+        self.trained = [self._copies.get(weight, weight) for weight in own]
+        others = {weight: _alias(weight) for weight in part.weights().values() if part.overlaps} | self._copies
+        tables: list[dict[str, Any]] = [t for owner in part.module.modules() for t in (owner._parameters, owner._buffers)]
+        self._slots = [(table, name) for table in tables for name, weight in table.items() if weight in others]
+        self._aside = [others[table[name]] for table, name in self._slots]
+        with self.in_place():
+            self._fingerprint = fingerprint(self.weights())
+
+    @contextlib.contextmanager
+    def in_place(self) -> Iterator[None]:
+        """Surrounds a pass, in which the module has these weights."""
+        own = [table[name] for table, name in self._slots]
+        with self._computing, gradients_aside(self._copies):
+            try:
+                self._put(self._aside)
+                yield
+                self._aside = [table[name] for table, name in self._slots]
+            finally:
+                self._put(own)
+            if strays := {weight for weight in self._copies if weight.grad is not None}:
+                name = next(name for name, weight in self._part.parameters().items() if weight in strays)
+                raise Error(f'with overlap, take "{name}" from its module in each pass, and keep no reference to it')
+
+    def _put(self, weights: list[torch.Tensor]) -> None:
+        for (table, name), weight in zip(self._slots, weights, strict=True):
+            table[name] = weight
+
+    def weights(self) -> list[torch.Tensor]:
+        """Lists all that a pass computes with and must not change. Call it in place."""
+        others = {*self._part.statistics(), *self._copies}
+        return [weight for weight in self._part.weights().values() if weight not in others]
+
+    def is_intact(self, weights: list[torch.Tensor]) -> bool:
+        """Reads every weight, in any thread. A pass may change one and put it back, so it looks again between passes."""
+        if fingerprint(weights) == self._fingerprint:
+            return True
+        with self._computing:
+            if weights[0].is_cuda:
+                torch.cuda.synchronize(weights[0].device)
+            return fingerprint(weights) == self._fingerprint
+
+    def hand_over(self) -> None:
+        """Gives the part the copies' gradients, and lets go of the copies."""
+        for weight, other in self._copies.items():
+            weight.grad = other.grad
+        self._copies, self.trained, self._slots, self._aside = {}, [], [], []
+
+
+def _copy(weight: torch.Tensor) -> torch.Tensor:
+    other: torch.Tensor = copy.deepcopy(weight)
+    other.grad = None
+    vars(other).update(vars(weight))
+    for hook in (weight._backward_hooks or {}).values():
+        other.register_hook(hook)
+    for hook in (weight._post_accumulate_grad_hooks or {}).values():
+        other.register_post_accumulate_grad_hook(hook)
+    return other
+
+
+def _alias(weight: torch.Tensor) -> torch.Tensor:
+    """Shares its memory, but not its version. A replay loads the same values again, and autograd would object."""
+    if type(weight) not in (torch.Tensor, torch.nn.Parameter):
+        return weight
+    is_parameter = isinstance(weight, torch.nn.Parameter)
+    other = torch.nn.Parameter(weight.data, weight.requires_grad) if is_parameter else weight.data
+    vars(other).update(vars(weight))
+    return other

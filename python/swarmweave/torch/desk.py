@@ -1,0 +1,193 @@
+"""Where a trainer does its microbatches. The script's thread only computes: others receive, check and send."""
+
+import collections
+import functools
+import queue
+import threading
+import time
+import weakref
+from collections.abc import Callable, Mapping
+from concurrent import futures
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+
+from ..client import TICK_S, Client, Line
+from ..messages import Json
+from ..peer import in_background
+from . import lane
+from .activations import Parcel, Tensors
+from .basis import Basis
+from .checkpoint import raw_bytes
+from .passes import Passes, receive
+
+_desks: weakref.WeakSet["Desk"] = weakref.WeakSet()
+
+
+@dataclass
+class _Task:
+    """A task on its way from thread to thread."""
+
+    event: str
+    fields: Json
+    given: Tensors | Exception
+    receiving_s: float
+    parcel: Parcel = field(default_factory=Parcel)
+    weights: list[torch.Tensor] = field(default_factory=list)  # those that the module had after the pass
+    ticket: Any = None
+    took_s: float = 0
+    ended_at: float = 0
+
+
+class Sitting:
+    """One `pipeline` request: a step's tasks."""
+
+    def __init__(self, premise: object, basis: Basis, passes: Passes, bell: threading.Event) -> None:
+        self.premise, self.basis, self.passes, self._bell = premise, basis, passes, bell
+        self.has_worked = self.has_changed = False  # the weights have, amid the microbatches
+        self.waiting: collections.deque[_Task] = collections.deque()
+        self._computed: queue.SimpleQueue[_Task | None] = queue.SimpleQueue()
+        self._lane = lane.to(passes.device)
+        self._failure: Exception | None = None
+
+    def begin(self, client: Client, request: Json) -> None:
+        self._line = Line(client, "pipeline")
+        self._sending = in_background(self._send_all)
+        self.call = in_background(lambda: client.converse(self._line, request | {"repeats": True}, self._receive))
+        self.call.add_done_callback(functools.partial(_ring, self._bell, self._computed))
+
+    def close(self) -> None:
+        self._line.hang_up()
+        futures.wait([self.call, self._sending])
+        self.waiting.clear()
+
+    def conclude(self) -> None:
+        """Raises what has ended the request, if that was no tally."""
+        if self.has_worked and not self.has_changed:
+            with self.basis.in_place():
+                weights = self.basis.weights()
+            self.has_changed = not self.basis.is_intact(weights)
+        if self.has_changed:  # which may have made a backward pass fail
+            return
+        if self._failure:
+            raise self._failure
+        self.call.result()
+
+    def _receive(self, reply: Json) -> None:
+        if fields := reply.get("task"):
+            began, data = time.monotonic(), self._lane.room(fields["bytes"])
+            self._line.read_into(raw_bytes(data))
+            with self._lane.beside():
+                given = receive(data, fields, self.passes.device)
+            self.waiting.append(_Task(reply["event"], fields, given, time.monotonic() - began))
+            self._bell.set()
+
+    def compute(self) -> None:
+        """Does the next task. An error waits until its step is the script's, which may never be."""
+        task, began, self.has_worked = self.waiting.popleft(), time.monotonic(), True
+        try:
+            with (
+                self._lane.computing(task.given if isinstance(task.given, dict) else {}) as task.ticket,
+                self.basis.in_place(),
+            ):
+                if not (self.has_changed or self._failure):
+                    task.parcel = self.passes.do(task.event, task.fields, task.given)
+                    task.weights = self.basis.weights()
+        except Exception as error:
+            self._fail(error)
+            return
+        task.ended_at = time.monotonic()
+        task.took_s = task.ended_at - began
+        self._computed.put(task)
+
+    def _fail(self, error: Exception) -> None:
+        self._failure = self._failure or error
+        self._line.hang_up()
+
+    def _send_all(self) -> None:
+        try:
+            while self._send_some():
+                pass
+        except Exception as error:
+            self._fail(error)
+
+    def _send_some(self) -> bool:
+        """Nothing leaves that changed weights have computed. One reading of them serves all tasks that have ended."""
+        ended = [self._computed.get(), *(self._computed.get() for _ in range(self._computed.qsize()))]
+        if len(tasks := [task for task in ended if task]) < len(ended):
+            return False
+        for task in tasks:
+            task.took_s = max(task.took_s, self._lane.wait(task.ticket))
+        used = {tuple(map(id, task.weights)): task.weights for task in tasks if task.parcel.header}
+        with self._lane.beside():
+            files = [task.parcel.copy_out() for task in tasks]
+            self.has_changed = self.has_changed or not all(map(self.basis.is_intact, used.values()))
+        for task, file in zip(tasks, files, strict=True):
+            self._answer(task, file)
+        return True
+
+    def _answer(self, task: _Task, file: list[memoryview]) -> None:
+        head = {"coded": task.parcel.coded, "input_size": task.fields.get("input_size", 0), "took_s": task.took_s}
+        if self.has_changed:
+            head["coded"], file = [], self.passes.lose(task.event, task.fields).copy_out()
+        if self.passes.may_work_ahead(task.fields):
+            head["beside_s"] = task.receiving_s + time.monotonic() - task.ended_at
+        self._line.send(head | {"bytes": sum(piece.nbytes for piece in file)}, *file)
+
+
+def _ring(bell: threading.Event, computed: queue.SimpleQueue[_Task | None], _: object) -> None:
+    computed.put(None)
+    bell.set()
+
+
+class Desk:
+    """Has a sitting for the next step, and with overlap for the step after."""
+
+    def __init__(self, client: Client) -> None:
+        for earlier in list(_desks):  # a script may make its stage anew
+            if earlier._client is client:
+                earlier.close()
+        self._client, self._bell = client, threading.Event()
+        self.sittings: dict[int, Sitting] = {}
+        _desks.add(self)
+
+    def open(self, request: Json, premise: object, basis: Basis, passes: Passes) -> None:
+        sitting = Sitting(premise, basis, passes, self._bell)
+        sitting.begin(self._client, request)
+        self.sittings[request["step"]] = sitting
+
+    def keep(self, premises: Mapping[int, object]) -> None:
+        """Throws away the work of all other steps, and any that was begun on another premise."""
+        for step, sitting in list(self.sittings.items()):
+            if sitting.premise != premises.get(step):
+                self.sittings.pop(step).close()
+
+    def close(self) -> None:
+        self.keep({})
+
+    def finish(self, sitting: Sitting) -> None:
+        """Does tasks until that sitting has no more."""
+        try:
+            self._work_until(sitting.call)
+        finally:
+            self.sittings.pop(sitting.passes.work.step).close()
+        sitting.conclude()
+
+    def meanwhile(self, call: Callable[[], Json]) -> Json:
+        """Does tasks while a request waits for its reply."""
+        if not self.sittings:
+            return call()
+        reply = in_background(call)
+        reply.add_done_callback(lambda _: self._bell.set())
+        self._work_until(reply)
+        return reply.result()
+
+    def _work_until(self, reply: futures.Future[Json]) -> None:
+        self._bell.clear()
+        while not reply.done():
+            if due := [step for step, sitting in self.sittings.items() if sitting.waiting and not sitting.call.done()]:
+                self.sittings[min(due)].compute()
+            else:
+                self._bell.wait(TICK_S)
+                self._bell.clear()

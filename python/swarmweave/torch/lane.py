@@ -1,0 +1,86 @@
+"""A way for other threads to copy from and to a device while the script's computes on it."""
+
+import contextlib
+import functools
+import threading
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+
+from .. import devices
+from .activations import Tensors
+
+
+class Lane:
+    """On a CPU, threads need nothing to work side by side."""
+
+    def room(self, count: int) -> torch.Tensor:
+        """Gives bytes that are quick to copy to the device."""
+        return torch.empty(count, dtype=torch.uint8, device="cpu")
+
+    def computing(self, given: Tensors) -> contextlib.AbstractContextManager[Any]:
+        """Surrounds a pass, and gives a ticket for `wait`."""
+        return contextlib.nullcontext()
+
+    def wait(self, ticket: Any) -> float:
+        """Returns once the device has done that pass, with the seconds that it took, if the device times it."""
+        return 0
+
+    def beside(self) -> contextlib.AbstractContextManager[Any]:
+        """Surrounds another thread's work, which is done at the end."""
+        return contextlib.nullcontext()
+
+
+class _Turns(Lane):
+    """For a device, such as Apple's, that only one thread may use at a time."""
+
+    def __init__(self) -> None:
+        self._turn = threading.Lock()
+
+    def computing(self, given: Tensors) -> contextlib.AbstractContextManager[Any]:
+        return self._turn
+
+    def beside(self) -> contextlib.AbstractContextManager[Any]:
+        return self._turn
+
+
+class _Streams(Lane):
+    def __init__(self, device: torch.device) -> None:
+        self._device, self._stream = device, torch.cuda.Stream(device)
+
+    def room(self, count: int) -> torch.Tensor:
+        with self._entered():
+            return torch.empty(count, dtype=torch.uint8, device="cpu", pin_memory=True)
+
+    @contextlib.contextmanager
+    def computing(self, given: Tensors) -> Iterator[Any]:
+        stream = torch.cuda.current_stream(self._device)
+        for tensor in given.values():
+            if tensor.is_cuda:
+                tensor.record_stream(stream)  # or its memory might be reused while the pass still reads it
+        began, ended = (torch.cuda.Event(enable_timing=True, blocking=True) for _ in range(2))
+        began.record(stream)
+        yield began, ended
+        ended.record(stream)
+
+    def wait(self, ticket: Any) -> float:
+        with self._entered():
+            began, ended = ticket
+            ended.synchronize()
+            return float(began.elapsed_time(ended)) / 1000
+
+    @contextlib.contextmanager
+    def beside(self) -> Iterator[None]:
+        with self._entered():
+            yield
+            self._stream.synchronize()
+
+    def _entered(self) -> contextlib.AbstractContextManager[Any]:
+        devices.keep_out_of_captures()
+        return torch.cuda.stream(self._stream)
+
+
+@functools.cache
+def to(device: torch.device) -> Lane:
+    return Lane() if device.type == "cpu" else _Streams(device) if device.type == "cuda" else _Turns()

@@ -1,0 +1,40 @@
+"""Says whether a device has memory to spare."""
+
+import contextlib
+import re
+from pathlib import Path
+
+import torch
+
+GROUPS = Path("/sys/fs/cgroup")
+# Where each version of Linux's control groups has its limit and its use.
+COUNTERS = {
+    "": (GROUPS, "memory.max", "memory.current"),
+    "memory": (GROUPS / "memory", "memory.limit_in_bytes", "memory.usage_in_bytes"),
+}
+
+
+def is_spare(device: torch.device, reserve_bytes: int) -> bool:
+    """Beyond the reserve, a quarter of a GPU must be free, or half of the host, which has other work too."""
+    if device.type == "cuda":
+        return free_on(device) - reserve_bytes > torch.cuda.get_device_properties(device).total_memory / 4
+    with contextlib.suppress(OSError):
+        return device.type == "cpu" and all(free - reserve_bytes > total / 2 for free, total in _of_host())
+    return False
+
+
+def free_on(gpu: torch.device) -> int:
+    return torch.cuda.mem_get_info(gpu)[0] + torch.cuda.memory_reserved(gpu) - torch.cuda.memory_allocated(gpu)
+
+
+def _of_host() -> list[tuple[int, int]]:
+    """Gives the free and total bytes of the machine, and of each control group that limits this process."""
+    kilobytes = dict(re.findall(r"(MemAvailable|MemTotal): *(\d+)", Path("/proc/meminfo").read_text()))
+    found = [(1024 * int(kilobytes.get("MemAvailable", 0)), 1024 * int(kilobytes["MemTotal"]))]
+    for version, path in re.findall(r"^\d+:(memory|):/(.*)", Path("/proc/self/cgroup").read_text(), re.MULTILINE):
+        root, *names = COUNTERS[version]
+        for group in Path(path), *Path(path).parents:
+            with contextlib.suppress(OSError, ValueError):  # it has no limit
+                limit, used = (int((root / group / name).read_text()) for name in names)
+                found.append((limit - used, limit))
+    return found
