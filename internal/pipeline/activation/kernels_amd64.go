@@ -15,3 +15,8 @@ func widenAVX2(counts *int32, symbols *byte, n int)
 
 //go:noescape
 func dequantizeAVX2(row, mean *float32, counts *int32, base, dither *float32, n int, step, share float32)
+
+// transposeAVX2 transposes squares of eight by eight bytes, whose lines lie at the given offsets.
+//
+//go:noescape
+func transposeAVX2(dst *byte, to *int, src *byte, from *int, n int)

@@ -114,3 +114,33 @@ loop:
 	NEXT
 	VZEROUPPER
 	RET
+
+// TWO interleaves the bytes of two lines, and PUT stores the two lines that a register has.
+#define TWO(line, x) \
+	MOVQ (8*line)(BX)(AX*8), R8; MOVQ (8*line+8)(BX)(AX*8), R9; \
+	VMOVQ (SI)(R8*1), x; VMOVQ (SI)(R9*1), X8; VPUNPCKLBW X8, x, x
+#define PUT(line, x) \
+	MOVQ (8*line)(DX)(AX*8), R8; MOVQ (8*line+8)(DX)(AX*8), R9; \
+	VMOVQ x, (DI)(R8*1); VMOVHPS x, (DI)(R9*1)
+
+TEXT ·transposeAVX2(SB), NOSPLIT, $0-40
+	MOVQ dst+0(FP), DI
+	MOVQ to+8(FP), DX
+	MOVQ src+16(FP), SI
+	MOVQ from+24(FP), BX
+	MOVQ n+32(FP), CX
+	XORL AX, AX
+
+loop:
+	TWO(0, X0); TWO(2, X1); TWO(4, X2); TWO(6, X3)
+	VPUNPCKLWD X1, X0, X4
+	VPUNPCKHWD X1, X0, X5
+	VPUNPCKLWD X3, X2, X6
+	VPUNPCKHWD X3, X2, X7
+	VPUNPCKLDQ X6, X4, X0
+	VPUNPCKHDQ X6, X4, X1
+	VPUNPCKLDQ X7, X5, X2
+	VPUNPCKHDQ X7, X5, X3
+	PUT(0, X0); PUT(2, X1); PUT(4, X2); PUT(6, X3)
+	NEXT
+	RET

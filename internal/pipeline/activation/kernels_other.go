@@ -8,6 +8,7 @@ const useAVX2 = false
 var (
 	measureAVX2    func(sums *[8]float32, row, mean *float32, n int)
 	quantizeAVX2   func(counts *int32, symbols *byte, row, base, dither *float32, n int, perStep float32)
+	transposeAVX2  func(dst *byte, to *int, src *byte, from *int, n int)
 	widenAVX2      func(counts *int32, symbols *byte, n int)
 	dequantizeAVX2 func(row, mean *float32, counts *int32, base, dither *float32, n int, step, share float32)
 )

@@ -13,7 +13,7 @@ import (
 // Huffman codes of its own. That loses nothing, so it may look at all rows.
 
 const (
-	classCount   = 32
+	classCount   = 17 // two to an octave of a byte
 	sampledRows  = 128
 	blockSymbols = 128 << 10
 	// Fewer rows do not repay the list of classes, and fewer values not the Huffman tables of narrow ones.
@@ -21,22 +21,14 @@ const (
 )
 
 type packer struct {
-	classes []byte // by channel
-	members [classCount][]int32
-	sorted  []byte // the symbols, by class, then row, then channel
+	sorter
 	huffman huff0.Scratch
 }
 
 func (p *packer) pack(code []byte, t *table) []byte {
 	p.classify(t)
 	streams := p.streams(t)
-	for i := range t.rows {
-		for class, channels := range &p.members {
-			if len(channels) > 0 {
-				gather(streams[class][i*len(channels):], t.row(i), channels)
-			}
-		}
-	}
+	p.sort(t, streams)
 	code = binary.AppendUvarint(binary.AppendUvarint(code, uint64(t.seed)), uint64(len(t.escaped)))
 	for _, stream := range append([][]byte{t.escaped, t.heads[:t.rows], t.heads[t.rows:], p.classes}, streams[:]...) {
 		code = p.compress(code, stream)
@@ -56,13 +48,7 @@ func (p *packer) unpack(t *table, r *reader) bool {
 	if !p.expand(r, streams[:]...) {
 		return false
 	}
-	for i := range t.rows {
-		for class, channels := range &p.members {
-			if len(channels) > 0 {
-				scatter(t.row(i), streams[class][i*len(channels):], channels)
-			}
-		}
-	}
+	p.unsort(t, streams)
 	return true
 }
 
@@ -85,36 +71,6 @@ func (p *packer) classify(t *table) {
 	}
 	for channel, sum := range sums {
 		p.classes[channel] = byte(perOctave * math.Log2(1+float64(sum)/float64(rows)))
-	}
-}
-
-// streams lists each class's channels, and returns the room for its symbols.
-func (p *packer) streams(t *table) (streams [classCount][]byte) {
-	for class := range p.members {
-		p.members[class] = p.members[class][:0]
-	}
-	for channel, class := range p.classes {
-		p.members[class] = append(p.members[class], int32(channel))
-	}
-	p.sorted = sized(p.sorted, len(t.symbols))
-	rest := p.sorted
-	for class, channels := range &p.members {
-		streams[class], rest = rest[:t.rows*len(channels)], rest[t.rows*len(channels):]
-	}
-	return streams
-}
-
-func gather(stream, row []byte, channels []int32) {
-	stream = stream[:len(channels)]
-	for i, channel := range channels {
-		stream[i] = row[channel]
-	}
-}
-
-func scatter(row, stream []byte, channels []int32) {
-	stream = stream[:len(channels)]
-	for i, channel := range channels {
-		row[channel] = stream[i]
 	}
 }
 
