@@ -6,6 +6,8 @@ import weakref
 
 import pytest
 import torch
+from by_hand import do
+from safetensors.torch import load, save
 from transformers import AutoConfig, AutoModelForCausalLM
 
 from swarmweave import Error
@@ -59,7 +61,7 @@ def run_by_hand(modules, microbatches, codec=None, most_graphs=8):
     for event, stage in forward + [("backward", stage) for stage in reversed(range(len(stages)))]:
         for microbatch in microbatches:
             task = {"microbatch": microbatch, "stage": stage, "stages": len(stages), "ring": ring}
-            data[microbatch] = stages[stage].do(event, task, data[microbatch])
+            data[microbatch] = do(stages[stage], event, task, data[microbatch])
     gradients = [
         (name, parameter.grad / passes.weight)
         for module, passes in zip(modules, stages, strict=True)
@@ -178,10 +180,10 @@ def test_few_graphs_are_kept_and_the_others_are_computed_again_with_the_same_dro
 
     passes = Passes(Job(lambda *_: (torch.ones(99), None), None, None, None, 2), Drop(), Work(0, 1))
     tasks = [{"microbatch": microbatch, "stage": 0, "stages": 2} for microbatch in range(10)]
-    outputs = [activations.decode(passes.do("forward", task, b""), "cpu")[""] for task in tasks]
+    outputs = [load(do(passes, "forward", task, b""))[""] for task in tasks]
     assert len(graphs) == 2
     for task, y in zip(tasks, outputs, strict=True):  # with the same dropout, y is also its own derivative
-        passes.do("backward", task, activations.encode({"": y, activations.LOSS: torch.ones(2)}, None))
+        do(passes, "backward", task, save({"": y, activations.LOSS: torch.ones(2)}))
     assert weight.grad == sum(y.square().sum() for y in outputs)
 
 

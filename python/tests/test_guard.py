@@ -3,6 +3,7 @@
 import pytest
 import safetensors.torch
 import torch
+from by_hand import do
 from torch import nn
 
 import bad_volunteers
@@ -88,8 +89,8 @@ def test_a_wild_activation_is_refused_and_its_size_told(value, is_taken):
     module.register_forward_pre_hook(lambda _, given: given[0]["hidden"])
     task = {"microbatch": 0, "stage": 1, "stages": 3, "most_size": 5}
     given = {"hidden": torch.full((2, 4), value), "mask": torch.tensor([0, -1e30])}
-    answer = Passes(Job(None, None, None, None, 8), module, Work(1, 1)).do(
-        "forward", task, safetensors.torch.save(given)
+    answer = do(
+        Passes(Job(None, None, None, None, 8), module, Work(1, 1)), "forward", task, safetensors.torch.save(given)
     )
     assert (activations.LOST not in safetensors.torch.load(answer)) == is_taken
     assert (task["input_size"] <= 5) == is_taken and task["input_size"] >= 4

@@ -5,16 +5,17 @@ import threading
 import time
 
 import pytest
-import safetensors.torch
 import torch
+from by_hand import do, unpack
+from safetensors.torch import save
 from torch import nn
 
 import swarmweave
-from swarmweave.torch import Part, Stage, activations
+from swarmweave.client import Client
+from swarmweave.torch import Part, Stage
 from swarmweave.torch.passes import Job, Passes, Work
 from swarmweave.torch.replica import Replica
 
-save = safetensors.torch.save
 BOMBS = {
     "broadcast": {"": torch.ones(4000, 1).char(), "/scales": torch.ones(1, 1000), "/like": torch.empty(0, 1)},
     "empty": {"": torch.empty(0, 10**10)},
@@ -26,7 +27,7 @@ BOMBS = {
 @pytest.mark.parametrize("name", BOMBS)
 def test_shapes_that_the_bytes_do_not_bear_out_are_refused(name):
     with pytest.raises(swarmweave.Error):
-        activations.decode(save(BOMBS[name]), torch.device("cpu"))
+        unpack(save(BOMBS[name]))
 
 
 @pytest.mark.parametrize(
@@ -43,8 +44,8 @@ def test_shapes_that_the_bytes_do_not_bear_out_are_refused(name):
 def test_a_gradient_that_does_not_fit_adds_nothing(gradient):
     passes = Passes(Job(None, None, None, None, 8), module := nn.Linear(4, 4), Work(1, 1))
     task = {"microbatch": 0, "stage": 1, "stages": 3}
-    passes.do("forward", task, save({"": torch.ones(2, 4)}))
-    passes.do("backward", task, gradient)
+    do(passes, "forward", task, save({"": torch.ones(2, 4)}))
+    do(passes, "backward", task, gradient)
     assert (passes.weight, module.weight.grad) == (0, None)
 
 
@@ -99,14 +100,14 @@ def test_a_trainer_that_has_no_memory_left_after_its_first_step_is_told_so(swarm
 
 
 def test_a_stage_shows_its_sketch_before_its_microbatches(swarm_of, together, monkeypatch):
-    shown, call = [], Replica.call
+    shown, converse = [], Client.converse
 
-    def spy(replica, op, *args, **fields):
-        if op == "pipeline":
-            shown.append(fields.get("sketch"))
-        return call(replica, op, *args, **fields)
+    def spy(client, line, request, on_event):
+        if line.op == "pipeline":
+            shown.append(request.get("sketch"))
+        return converse(client, line, request, on_event)
 
-    monkeypatch.setattr(Replica, "call", spy)
+    monkeypatch.setattr(Client, "converse", spy)
     pipeline(swarm_of, together, lambda *_: (torch.zeros(2, 4), torch.ones(2, 4)), 1)
     assert shown
     assert all(shown)
@@ -249,5 +250,5 @@ def test_a_script_gets_an_older_coordinators_numbers_as_they_are():
     job = Job(batch, nn.functional.mse_loss, lambda _, microbatch: judged.append(microbatch), None, 8)
     passes = Passes(job, nn.Linear(4, 4), work := Work(0, 1))
     for event in ("forward", "backward"):
-        passes.do(event, {"microbatch": 1001, "microbatches": 12, "stage": 0, "stages": 1}, b"")
+        do(passes, event, {"microbatch": 1001, "microbatches": 12, "stage": 0, "stages": 1}, b"")
     assert {*asked} == {*judged} == {*work.microbatches} == {1001}

@@ -5,12 +5,12 @@ import random
 import numpy as np
 import pytest
 import torch
+from by_hand import do
+from safetensors.torch import load, save
 from torch import nn
 
-from swarmweave.torch import activations
+from swarmweave.torch import memory
 from swarmweave.torch.passes import Job, Passes, Work, evaluating
-
-CPU = torch.device("cpu")
 
 
 class Scaled(nn.Linear):
@@ -29,10 +29,10 @@ def passes_of(module, job, count=4):
     passes, sent = Passes(job, module, work := Work(1, 1)), []
     tasks = [{"microbatch": number, "stage": 1, "stages": 3} for number in range(count)]
     for task in tasks:
-        output = passes.do("forward", task, activations.encode({"": torch.ones(2, 4)}, None))
-        sent.append(activations.decode(output, CPU)[""].sum())
+        output = do(passes, "forward", task, save({"": torch.ones(2, 4)}))
+        sent.append(load(output)[""].sum())
     for task in tasks:
-        passes.do("backward", task, activations.encode({"": torch.ones(2, 4), "/loss": torch.ones(2)}, None))
+        do(passes, "backward", task, save({"": torch.ones(2, 4), "/loss": torch.ones(2)}))
     return work.microbatches, sum(sent[number] for number in work.microbatches)
 
 
@@ -67,3 +67,38 @@ def test_an_evaluation_ends_by_each_layers_own_train_and_leaves_frozen_ones_froz
         assert model[0].is_merged
     assert [module.training for module in model.modules()] == [True, True, False, False, True]
     assert [layer.is_merged for layer in (model[0], model[1], model[2][0])] == [False, True, False]
+
+
+@pytest.mark.parametrize(("is_spare", "calls"), [(True, 20), (False, 32)])
+def test_nothing_is_computed_twice_while_memory_is_to_spare(monkeypatch, is_spare, calls):
+    monkeypatch.setattr(memory, "is_spare", lambda *_: is_spare)
+    drawn = []
+    counted, _ = passes_of(Scaled(lambda _: drawn.append(0) or 0), Job(None, None, None, None, None), 20)
+    assert (len(counted), len(drawn)) == (20, calls)
+
+
+def test_no_machine_has_a_petabyte_to_spare():
+    assert not memory.is_spare(torch.device("cpu"), 10**15)
+
+
+def test_a_module_may_change_its_input_in_place():
+    class Doubling(Scaled):
+        def forward(self, x):
+            return super().forward(x.mul_(2))
+
+    counted, sent = passes_of(module := Doubling(lambda _: 0), Job(None, None, None, None, 2))
+    assert counted == [0, 1, 2, 3]
+    torch.testing.assert_close((module.weight * module.weight.grad).sum(), sent)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_repeat_is_answered_as_usual_and_adds_nothing(dtype):
+    passes = Passes(Job(None, None, None, None, 8), module := nn.Linear(4, 4, dtype=dtype), work := Work(1, 1))
+    answers, ones = [], torch.ones(2, 4, dtype=dtype)
+    for microbatch, is_repeat in (0, False), (0, True), (1, False):
+        task = {"microbatch": microbatch, "stage": 1, "stages": 3, "repeat": is_repeat}
+        do(passes, "forward", task, save({"": ones * (1 + is_repeat)}))
+        answers.append(do(passes, "backward", task, save({"": ones, "/loss": torch.ones(2)})))
+    passes.leave_mean()
+    assert len(set(answers)) == 1 and (work.microbatches, passes.weight) == ([0, 1], 2)
+    assert (module.weight.grad == 2).all()

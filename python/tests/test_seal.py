@@ -7,6 +7,7 @@ import itertools
 import pytest
 import safetensors.torch
 import torch
+from by_hand import do
 from torch import nn
 
 import swarmweave
@@ -317,7 +318,7 @@ def test_a_held_out_microbatch_is_evaluated_with_them():
     job = Job(lambda *_: (torch.ones(2, 4),) * 2, lambda output, _: output.sum(), lambda _, index: index == 1, None, 8)
     passes = Passes(job, model, Work(0, 1), estimates=[estimate])
     for index in range(3):
-        passes.do("forward", {"microbatch": index, "stage": 0, "stages": 1}, b"")
+        do(passes, "forward", {"microbatch": index, "stage": 0, "stages": 1}, b"")
     assert seen == [False, True, False]
 
 

@@ -33,7 +33,9 @@ class Basis:
             lookahead.coast(part, self._copies)
         self.trained = [self._copies.get(weight, weight) for weight in own]
         others = {weight: _alias(weight) for weight in part.weights().values() if part.overlaps} | self._copies
-        tables: list[dict[str, Any]] = [t for owner in part.module.modules() for t in (owner._parameters, owner._buffers)]
+        tables: list[dict[str, Any]] = [
+            t for owner in part.module.modules() for t in (owner._parameters, owner._buffers)
+        ]
         self._slots = [(table, name) for table in tables for name, weight in table.items() if weight in others]
         self._aside = [others[table[name]] for table, name in self._slots]
         with self.in_place():

@@ -14,6 +14,7 @@ from typing import Any
 import torch
 
 from ..client import TICK_S, Client, Line
+from ..errors import Stale, Unavailable
 from ..messages import Json
 from ..peer import in_background
 from . import lane
@@ -43,24 +44,28 @@ class _Task:
 class Sitting:
     """One `pipeline` request: a step's tasks."""
 
-    def __init__(self, premise: object, basis: Basis, passes: Passes, bell: threading.Event) -> None:
-        self.premise, self.basis, self.passes, self._bell = premise, basis, passes, bell
+    def __init__(self, premise: object, basis: Basis, passes: Passes, way: lane.Lane) -> None:
+        self.premise, self.basis, self.passes, self._lane = premise, basis, passes, way
         self.has_worked = self.has_changed = False  # the weights have, amid the microbatches
         self.waiting: collections.deque[_Task] = collections.deque()
         self._computed: queue.SimpleQueue[_Task | None] = queue.SimpleQueue()
-        self._lane = lane.to(passes.device)
         self._failure: Exception | None = None
 
-    def begin(self, client: Client, request: Json) -> None:
-        self._line = Line(client, "pipeline")
+    def begin(self, client: Client, request: Json, bell: threading.Event) -> None:
+        """The bell rings for each task, and at the end."""
+        self._line, self._bell = Line(client, "pipeline"), bell
         self._sending = in_background(self._send_all)
         self.call = in_background(lambda: client.converse(self._line, request | {"repeats": True}, self._receive))
         self.call.add_done_callback(functools.partial(_ring, self._bell, self._computed))
 
     def close(self) -> None:
         self._line.hang_up()
-        futures.wait([self.call, self._sending])
+        with self._lane.waiting():
+            futures.wait([self.call, self._sending])
         self.waiting.clear()
+
+    def was_refused(self) -> bool:
+        return self.call.done() and isinstance(self.call.exception(), Stale | Unavailable)
 
     def conclude(self) -> None:
         """Raises what has ended the request, if that was no tally."""
@@ -150,17 +155,19 @@ class Desk:
                 earlier.close()
         self._client, self._bell = client, threading.Event()
         self.sittings: dict[int, Sitting] = {}
+        self._lane = lane.Lane()
         _desks.add(self)
 
     def open(self, request: Json, premise: object, basis: Basis, passes: Passes) -> None:
-        sitting = Sitting(premise, basis, passes, self._bell)
-        sitting.begin(self._client, request)
+        self._lane = self._lane if self.sittings else lane.to(passes.device)
+        sitting = Sitting(premise, basis, passes, self._lane)
+        sitting.begin(self._client, request, self._bell)
         self.sittings[request["step"]] = sitting
 
     def keep(self, premises: Mapping[int, object]) -> None:
-        """Throws away the work of all other steps, and any that was begun on another premise."""
+        """Throws away the work of all other steps, any that was begun on another premise, and any to begin anew."""
         for step, sitting in list(self.sittings.items()):
-            if sitting.premise != premises.get(step):
+            if sitting.premise != premises.get(step) or (step > min(premises) and sitting.was_refused()):
                 self.sittings.pop(step).close()
 
     def close(self) -> None:
@@ -189,5 +196,6 @@ class Desk:
             if due := [step for step, sitting in self.sittings.items() if sitting.waiting and not sitting.call.done()]:
                 self.sittings[min(due)].compute()
             else:
-                self._bell.wait(TICK_S)
+                with self._lane.waiting():
+                    self._bell.wait(TICK_S)
                 self._bell.clear()

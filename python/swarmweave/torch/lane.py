@@ -1,7 +1,6 @@
 """A way for other threads to copy from and to a device while the script's computes on it."""
 
 import contextlib
-import functools
 import threading
 from collections.abc import Iterator
 from typing import Any
@@ -31,18 +30,27 @@ class Lane:
         """Surrounds another thread's work, which is done at the end."""
         return contextlib.nullcontext()
 
+    def waiting(self) -> contextlib.AbstractContextManager[Any]:
+        """Surrounds a wait of the script's thread."""
+        return contextlib.nullcontext()
+
 
 class _Turns(Lane):
-    """For a device, such as Apple's, that only one thread may use at a time."""
+    """For a device, such as Apple's, that only one thread may use at a time. The others wait until the script's does."""
 
     def __init__(self) -> None:
-        self._turn = threading.Lock()
-
-    def computing(self, given: Tensors) -> contextlib.AbstractContextManager[Any]:
-        return self._turn
+        self._turn = threading.Semaphore(0)
 
     def beside(self) -> contextlib.AbstractContextManager[Any]:
         return self._turn
+
+    @contextlib.contextmanager
+    def waiting(self) -> Iterator[None]:
+        self._turn.release()
+        try:
+            yield
+        finally:
+            self._turn.acquire()
 
 
 class _Streams(Lane):
@@ -81,6 +89,5 @@ class _Streams(Lane):
         return torch.cuda.stream(self._stream)
 
 
-@functools.cache
 def to(device: torch.device) -> Lane:
     return Lane() if device.type == "cpu" else _Streams(device) if device.type == "cuda" else _Turns()

@@ -32,9 +32,7 @@ def coast(part: Part, copies: Copies) -> None:
                 copy.sub_(weight).nan_to_num_(0, 0, 0).mul_(REACH * part.learning_rate_factor).add_(weight)
 
 
-def _coast(
-    optimizer: torch.optim.Optimizer, bucket: set[torch.Tensor], moved: Copies, copies: Copies
-) -> None:
+def _coast(optimizer: torch.optim.Optimizer, bucket: set[torch.Tensor], moved: Copies, copies: Copies) -> None:
     groups = [group | {"params": [w for w in group["params"] if w in bucket]} for group in optimizer.param_groups]
     state = {key: value for key, value in optimizer.state.items() if key in bucket or not torch.is_tensor(key)}
     stand_ins = {id(weight): copies.get(weight, weight) for weight in bucket}
@@ -54,13 +52,13 @@ class Lookahead:
     """
 
     @torch.no_grad()
-    def __init__(self, part: Part, learning_rate_factor: float) -> None:
+    def __init__(self, part: Part) -> None:
         self._weights = list(part.parameters().values())
         self._others = [weight.clone() for weight in self._weights]
         part.clip()
         guesser = part.guesser or twin(part.optimizer)
         unread = () if part.guesser else unread_rates(part)
-        with factor.applied(guesser, learning_rate_factor, unread), arithmetic.updating(self._weights):
+        with factor.applied(guesser, part.learning_rate_factor, unread), arithmetic.updating(self._weights):
             guesser.step()
         if not all(weight.isfinite().all() for weight in self._weights):  # or every later gradient would be NaN too
             for weight, old in zip(self._weights, self._others, strict=True):

@@ -310,7 +310,9 @@ def _screen(given: Tensors, task: Json) -> None:
     tensors = [x.float() for name, x in given.items() if name != LOSS and x.is_floating_point() and x.numel()]
     if len(tensors) > 1:  # an additive mask, whose largest value is 0, has any size
         tensors = [x for x in tensors if x.max() != 0]
-    size = sum(torch.linalg.vector_norm(torch.atleast_1d(x), 1, -1).sum().item() for x in tensors) / max(1, sum(x.numel() for x in tensors))
+    size = sum(torch.linalg.vector_norm(torch.atleast_1d(x), 1, -1).sum().item() for x in tensors) / max(
+        1, sum(x.numel() for x in tensors)
+    )
     task["input_size"] = size if size <= LARGEST else LARGEST
     if task["input_size"] > (most := task.get("most_size", math.inf)):
         raise Error(f"its values have a size of {size:.3g}, and more than {most:.3g} is wild in this run")

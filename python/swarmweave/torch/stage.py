@@ -195,14 +195,15 @@ class Stage:
         }
         self._desk.keep(premises)
         part.optimizer.zero_grad()
-        new = {step: Basis(part, is_ahead=step > state.step + 1) for step in premises if step not in self._desk.sittings}
-        replica.check_weights()  # after the copies and their fingerprints are made
-        if not replica.state:
+        new = {
+            step: Basis(part, is_ahead=step > state.step + 1) for step in premises if step not in self._desk.sittings
+        }
+        if not (shown := replica.vouch()):  # after the copies and their fingerprints are made
             return None
         for step, basis in new.items():
             with basis.in_place():
                 passes = Passes(self._job, part.module, Work(state.stage, step), basis.trained, part.estimates)
-            self._desk.open(replica.shown_fields() | {"step": step}, premises[step], basis, passes)
+            self._desk.open(shown | {"step": step}, premises[step], basis, passes)
         return self._desk.sittings[state.step + 1]
 
     def _finish(self, sitting: Sitting) -> None:

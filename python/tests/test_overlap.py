@@ -1,0 +1,204 @@
+"""A pipeline with overlap makes the model that one process makes from the same receipts."""
+
+import copy
+import threading
+import time
+
+import pytest
+import torch
+from safetensors.torch import load_file
+from torch import nn
+
+import swarmweave
+from swarmweave.torch import Part, Stage, activation_bytes
+from swarmweave.torch.basis import Basis
+
+MICROBATCHES, MAX_NORM = 6, 0.3
+RUN = {"stages": 2, "microbatches": MICROBATCHES, "activation_bytes": activation_bytes(torch.empty(3, 8))}
+
+
+def make_model():
+    with torch.random.fork_rng():
+        torch.manual_seed(0)
+        model = nn.Sequential(*(nn.Sequential(nn.Linear(8, 8), nn.LayerNorm(8), nn.Linear(8, 8)) for _ in range(2)))
+    model[0][2].weight.requires_grad_(False)
+    return model
+
+
+MODEL = make_model()
+
+
+def batch(step, microbatch):
+    inputs = torch.randn(3, 8, generator=torch.Generator().manual_seed(100 * step + microbatch))
+    return inputs, inputs.flip(1).sin()
+
+
+def adamw(module):
+    return torch.optim.AdamW([p for p in module.parameters() if p.requires_grad], 0.02, eps=1e-4)
+
+
+def build(stage):
+    model = copy.deepcopy(MODEL)
+    return Part(model[stage], adamw(model[stage]), model=model)
+
+
+def stage_of(peer, build=build, batch=batch, overlap=True):
+    return Stage(peer, build, batch, nn.functional.mse_loss, max_grad_norm=MAX_NORM, overlap=overlap)
+
+
+def look_ahead(model, optimizer):
+    ahead, coasting = copy.deepcopy((model, optimizer))
+    for weight in coasting.state:
+        weight.grad = torch.zeros_like(weight)
+    coasting.step()
+    for weight, now in zip(ahead.parameters(), model.parameters(), strict=True):
+        weight.data, weight.grad = 2 * weight.data - now.data, None
+    return ahead
+
+
+def one_process(receipts, last):
+    """A step is computed at the look-ahead of the state two steps before, unless the one between has aborted."""
+    optimizer, ahead = adamw(model := copy.deepcopy(MODEL)), None
+    for step in range(1, last + 1):
+        base, ahead = ahead or copy.deepcopy(model), look_ahead(model, optimizer)
+        if (own := [receipt for receipt in receipts if receipt.step == step])[0].aborted:
+            ahead = None
+            continue
+        assert [receipt.weight for receipt in own] == [MICROBATCHES] * 2, step
+        base.zero_grad()
+        for inputs, labels in (batch(step, microbatch) for microbatch in range(MICROBATCHES)):
+            (nn.functional.mse_loss(base(inputs), labels) / MICROBATCHES).backward()
+        for weight, used in zip(model.parameters(), base.parameters(), strict=True):
+            weight.grad = used.grad
+        nn.utils.clip_grad_norm_(model.parameters(), MAX_NORM)
+        optimizer.step()
+    return model.state_dict()
+
+
+def train_until(stage, last):
+    while stage.next_step <= last:
+        stage.step()
+    assert stage.next_step == last + 1
+    return {name: weight.detach().clone() for name, weight in stage.part.weights().items()}
+
+
+def assert_same(found, want):
+    assert {name for weights in found for name in weights} == want.keys()
+    for weights in found:
+        torch.testing.assert_close(weights, {name: want[name] for name in weights}, rtol=0, atol=2e-5)
+
+
+def test_replicas_and_a_joiner_match_one_process_through_an_abort(swarm_of, together):
+    swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
+    peers, ends = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")], []
+    has_begun = threading.Event()
+
+    def slow_batch(step, microbatch):
+        time.sleep(0.01)
+        inputs, labels = batch(step, microbatch)
+        return inputs, labels * (torch.nan if step == 3 else 1)
+
+    def train(peer):
+        if is_joiner := peer is None:
+            assert has_begun.wait(120)
+            peer = swarm.add_peer("eve", timeout_s=120)
+        peer.wait_for(peers=2)
+        stage = stage_of(peer, batch=slow_batch)
+        while not ends:
+            work = stage.step()
+            if work.step >= 5:
+                has_begun.set()
+            if is_joiner and work.microbatches and work.receipt:
+                ends.append(work.step + 3)
+        return train_until(stage, ends[0])
+
+    found = together(train, [*peers, None])
+    assert 3 in {receipt.step for receipt in swarm.receipts() if receipt.aborted}
+    assert_same(found, one_process(swarm.receipts(), ends[0]))
+
+
+def test_lone_members_replay_and_their_export_is_that_model_too(swarm_of, together, tmp_path):
+    swarm, *peers = swarm_of(None, "ada", "ben", **RUN)
+    last, ahead = 20, []
+
+    def train(peer):
+        def finite_batch(step, microbatch):
+            if step > last:
+                raise IndexError("the data has no such step")
+            ahead.append(step - stage.part.updates)
+            return batch(step, microbatch)
+
+        stage = stage_of(peer, batch=finite_batch)
+        weights = train_until(stage, last)
+        peer.close()
+        return weights
+
+    found = together(train, peers)
+    assert max(ahead) == 2
+    swarmweave.daemon.run("export", *(peer.dir for peer in peers), out=tmp_path / "model.safetensors")
+    want = one_process(swarm.receipts(), last)
+    assert_same(found, want)
+    assert_same([{k: v for k, v in load_file(tmp_path / "model.safetensors").items() if k in want}], want)
+
+
+def test_nothing_that_a_changed_copy_has_computed_counts(swarm_of, together):
+    swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
+    mishap = threading.Lock()
+
+    def train(peer):
+        def spoiling_batch(step, microbatch):
+            time.sleep(0.01)
+            if step == 4 and mishap.acquire(blocking=False):
+                stage.part.module[0].weight.data[0, 0] += 1
+            return batch(step, microbatch)
+
+        peer.wait_for(peers=2)
+        return train_until(stage := stage_of(peer, batch=spoiling_batch), 8)
+
+    found = together(train, peers)
+    assert 4 in {receipt.step for receipt in swarm.receipts() if receipt.aborted}
+    assert_same(found, one_process(swarm.receipts(), 8))
+
+
+def test_a_trainer_without_overlap_is_refused(swarm_of):
+    _, ada, ben = swarm_of(None, "ada", "ben", microbatches=2, activation_bytes=1000)
+    stage_of(ada)
+    with pytest.raises(swarmweave.WrongRecipe, match="overlap"):
+        stage_of(ben, overlap=False)
+
+
+def test_weights_that_cannot_be_replaced_by_a_copy_are_refused(swarm_of):
+    _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
+    module = nn.Linear(8, 8)
+    with pytest.raises(swarmweave.Error, match="must be a parameter of the stage's module"):
+        stage_of(ada, lambda _: Part(module, torch.optim.SGD([*module.parameters(), nn.Parameter(torch.ones(1))])))
+    module.register_forward_hook(lambda _, __, output, bias=module.bias: output + bias)
+    with pytest.raises(swarmweave.Error, match='take "bias" from its module'):
+        stage_of(ada, lambda _: Part(module, adamw(module))).step()
+
+
+@pytest.mark.parametrize("kind", ["AdamW", "NAdam", "Muon", "SGD"])
+def test_the_look_ahead_follows_from_a_saved_state_and_leaves_it_alone(kind, tmp_path):
+    def part():
+        module = nn.Linear(8, 8, bias=False)
+        made = Part(
+            module, getattr(torch.optim, kind)(module.parameters(), **{"momentum": 0.9} if kind == "SGD" else {})
+        )
+        made.overlaps = True
+        return made
+
+    first, second = part(), part()
+    for _ in range(30):
+        before, first.module.weight.grad = first.module.weight.detach().clone(), torch.eye(8)
+        first.update(0.5)
+    first.learning_rate_factor = 0.5
+    with (tmp_path / "before").open("wb") as file, (tmp_path / "after").open("wb") as again:
+        first.save(file)
+        (ahead,) = Basis(first, is_ahead=True).trained
+        first.save(again)
+    assert (tmp_path / "before").read_bytes() == (tmp_path / "after").read_bytes()
+    second.load(tmp_path / "before")
+    assert Basis(second, is_ahead=True).trained[0].equal(ahead)
+    update = first.module.weight - before
+    assert (ahead - first.module.weight - 2 * update).norm() < 0.6 * update.norm()
