@@ -66,7 +66,7 @@ class Basis:
         return [weight for weight in self._part.weights().values() if weight not in others]
 
     def is_intact(self, weights: list[torch.Tensor]) -> bool:
-        """Reads every weight, in any thread. A pass may change one and put it back, so it looks again between passes."""
+        """Reads every weight, in any thread. A pass may change one and put it back, so look again between passes."""
         if fingerprint(weights) == self._fingerprint:
             return True
         with self._computing:

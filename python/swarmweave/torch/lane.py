@@ -36,7 +36,7 @@ class Lane:
 
 
 class _Turns(Lane):
-    """For a device, such as Apple's, that only one thread may use at a time. The others wait until the script's does."""
+    """For a device, such as Apple's, that only one thread may use at a time. Others run while the script's waits."""
 
     def __init__(self) -> None:
         self._turn = threading.Semaphore(0)

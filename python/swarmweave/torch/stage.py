@@ -21,7 +21,7 @@ from .replica import MENDABLE, Replica, State
 # Options of the data-parallel wrappers, and why a pipeline has none of them.
 DECLINED = {
     "global_batch": "its batch is global already: the run's --microbatches go to each stage's peers by their speed",
-    "overlap_until": "all its replicas must change their ways in the same step: give the run overlap=True, or a --target",
+    "overlap_until": "its replicas must all compute on the same weights: give the whole run overlap=True",
     "local_steps": "a microbatch takes any peer of each stage, so their weights must agree: raise --microbatches",
 }
 # A module that takes no activation at all in so many steps, or runs out of memory in each, is itself at fault.
@@ -56,8 +56,8 @@ class Stage:
         # Off by default, as it is in torch: it changes the updates. Set it if you would clip on one machine, against
         # spikes. Its gain was not measured (journal/70-hugging-face-pipelines.md).
         max_grad_norm: float | None = None,
-        # Off by default, as it adds noise to gradients: in SmolLM2-135M, 2% with "int8" and 15% with "compact". They send
-        # a quarter and a seventh of the bytes: set one when the links between stages set the pace
+        # Off by default, as it adds noise to gradients: in SmolLM2-135M, 2% with "int8" and 15% with "compact". They
+        # send a quarter and a seventh of the bytes: set one when the links between stages set the pace
         # (journal/169-the-activations-coder.md).
         codec: Codec = None,
         # Off by default, as gradients are then one step old, and a trainer holds three more copies of its weights. The
