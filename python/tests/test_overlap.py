@@ -1,6 +1,7 @@
 """A pipeline with overlap makes the model that one process makes from the same receipts."""
 
 import copy
+import sys
 import threading
 import time
 
@@ -117,8 +118,10 @@ def test_replicas_and_a_joiner_match_one_process_through_an_abort(swarm_of, toge
     assert_same(found, one_process(swarm.receipts(), ends[0]))
 
 
-def test_lone_members_replay_and_their_export_is_that_model_too(swarm_of, together, tmp_path):
+@pytest.mark.parametrize("computes", [False, True], ids=["lone members replay", "the archive computes"])
+def test_an_export_is_that_model_too(swarm_of, together, tmp_path, computes):
     swarm, *peers = swarm_of(None, "ada", "ben", **RUN)
+    swarm.add_archive(*[sys.executable, __file__] * computes)
     last, ahead = 20, []
 
     def train(peer):
@@ -135,7 +138,7 @@ def test_lone_members_replay_and_their_export_is_that_model_too(swarm_of, togeth
 
     found = together(train, peers)
     assert max(ahead) == 2
-    swarmweave.daemon.run("export", *(peer.dir for peer in peers), out=tmp_path / "model.safetensors")
+    swarm.export(tmp_path, last)
     want = one_process(swarm.receipts(), last)
     assert_same(found, want)
     assert_same([{k: v for k, v in load_file(tmp_path / "model.safetensors").items() if k in want}], want)
@@ -202,3 +205,7 @@ def test_the_look_ahead_follows_from_a_saved_state_and_leaves_it_alone(kind, tmp
     assert Basis(second, is_ahead=True).trained[0].equal(ahead)
     update = first.module.weight - before
     assert (ahead - first.module.weight - 2 * update).norm() < 0.6 * update.norm()
+
+
+if __name__ == "__main__":  # as the archive's script
+    stage_of(swarmweave.Peer.start())

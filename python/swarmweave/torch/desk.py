@@ -61,7 +61,7 @@ class Sitting:
     def close(self) -> None:
         self._line.hang_up()
         with self._lane.waiting():
-            futures.wait([self.call, self._sending])
+            self._sending.result()  # it ends after the call
         self.waiting.clear()
 
     def was_refused(self) -> bool:
@@ -153,7 +153,8 @@ class Desk:
         for earlier in list(_desks):  # a script may make its stage anew
             if earlier._client is client:
                 earlier.close()
-        self._client, self._bell = client, threading.Event()
+        self._client: Client = client
+        self._bell = threading.Event()
         self.sittings: dict[int, Sitting] = {}
         self._lane = lane.Lane()
         _desks.add(self)

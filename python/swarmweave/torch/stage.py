@@ -166,6 +166,7 @@ class Stage:
         passes, work = sitting.passes, sitting.passes.work
         try:
             self._finish(sitting)
+            self._check_fit(passes, state.stage)
         except MENDABLE as error:
             replica.tolerate(error)
             replica.verify()
