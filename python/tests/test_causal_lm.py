@@ -154,10 +154,10 @@ def test_coded_activations_are_smaller_and_close(swarm_of, together, codec, smal
     assert activation_bytes(activation) > smaller * activation_bytes(activation, codec)
     modules = cut_all(model := tied_llama(), 4)
     size = activation_bytes(modules[0](batch(0, 0)[0]), codec)
-    _, *peers = swarm_of(None, *"abcd", stages=4, microbatches=3, activation_bytes=size)
+    swarm, *_ = swarm_of(None, stages=4, microbatches=3, activation_bytes=size)
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
 
     def train(peer):
-        peer.wait_for()
         stage = Stage(peer, lambda at: Part(modules[at], optimizer(modules[at])), batch, causal_lm.loss, codec=codec)
         assert len(stage.step().microbatches) == 3
         return {name: parameter.grad.clone() for name, parameter in stage.part.parameters().items()}

@@ -120,7 +120,8 @@ def test_replicas_and_a_joiner_match_one_process_through_an_abort(swarm_of, toge
 
 @pytest.mark.parametrize("computes", [False, True], ids=["lone members replay", "the archive computes"])
 def test_an_export_is_that_model_too(swarm_of, together, tmp_path, computes):
-    swarm, *peers = swarm_of(None, "ada", "ben", **RUN)
+    swarm, *_ = swarm_of(None, **RUN)
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")]
     swarm.add_archive(*[sys.executable, __file__] * computes)
     last, ahead = 20, []
 
@@ -181,8 +182,8 @@ def test_weights_that_cannot_be_replaced_by_a_copy_are_refused(swarm_of):
         stage_of(ada, lambda _: Part(module, adamw(module))).step()
 
 
-@pytest.mark.parametrize("kind", ["AdamW", "NAdam", "Muon", "SGD"])
-def test_the_look_ahead_follows_from_a_saved_state_and_leaves_it_alone(kind, tmp_path):
+@pytest.mark.parametrize(("kind", "momentum"), [("AdamW", 0.9), ("NAdam", 0.45), ("Muon", 1), ("SGD", 0.9)])
+def test_the_look_ahead_follows_from_a_saved_state_and_leaves_it_alone(kind, momentum, tmp_path):
     def part():
         module = nn.Linear(8, 8, bias=False)
         made = Part(
@@ -204,7 +205,7 @@ def test_the_look_ahead_follows_from_a_saved_state_and_leaves_it_alone(kind, tmp
     second.load(tmp_path / "before")
     assert Basis(second, is_ahead=True).trained[0].equal(ahead)
     update = first.module.weight - before
-    assert (ahead - first.module.weight - 2 * update).norm() < 0.6 * update.norm()
+    assert (ahead - first.module.weight - 2 * momentum * update).norm() < 0.2 * update.norm()
 
 
 if __name__ == "__main__":  # as the archive's script
