@@ -114,7 +114,7 @@ def test_replicas_and_a_joiner_match_one_process_through_an_abort(swarm_of, toge
         return train_until(stage, ends[0])
 
     found = together(train, [*peers, None])
-    assert 3 in {receipt.step for receipt in swarm.receipts() if receipt.aborted}
+    assert {receipt.step for receipt in swarm.receipts() if receipt.aborted} == {3}
     assert_same(found, one_process(swarm.receipts(), ends[0]))
 
 
@@ -138,7 +138,7 @@ def test_an_export_is_that_model_too(swarm_of, together, tmp_path, computes):
         return weights
 
     found = together(train, peers)
-    assert max(ahead) == 2
+    assert max(ahead) == 2 and not any(receipt.aborted for receipt in swarm.receipts())
     swarm.export(tmp_path, last)
     want = one_process(swarm.receipts(), last)
     assert_same(found, want)
@@ -161,7 +161,7 @@ def test_nothing_that_a_changed_copy_has_computed_counts(swarm_of, together):
         return train_until(stage := stage_of(peer, batch=spoiling_batch), 8)
 
     found = together(train, peers)
-    assert 4 in {receipt.step for receipt in swarm.receipts() if receipt.aborted}
+    assert {receipt.step for receipt in swarm.receipts() if receipt.aborted} == {4}
     assert_same(found, one_process(swarm.receipts(), 8))
 
 

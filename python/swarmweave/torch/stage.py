@@ -191,7 +191,7 @@ class Stage:
         replica, part = self._replica, self.part
         # What each step's work presumes of the state that it will be handed in on. An abort or a load belies that.
         premises = {
-            state.step + 1 + ahead: (id(part), replica.loads, state.history, part.updates + ahead)
+            state.step + 1 + ahead: (id(part), replica.loads, part.updates + ahead)
             for ahead in range(1 + part.overlaps)
         }
         self._desk.keep(premises)
