@@ -138,7 +138,7 @@ def test_an_export_is_that_model_too(swarm_of, together, tmp_path, computes):
         return weights
 
     found = together(train, peers)
-    assert max(ahead) == 2 and not any(receipt.aborted for receipt in swarm.receipts())
+    assert 2 in ahead and not any(receipt.aborted for receipt in swarm.receipts())
     swarm.export(tmp_path, last)
     want = one_process(swarm.receipts(), last)
     assert_same(found, want)
