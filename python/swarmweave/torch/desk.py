@@ -1,8 +1,10 @@
 """Where a trainer does its microbatches. The script's thread only computes: others receive, check and send."""
 
 import collections
+import contextlib
 import functools
 import queue
+import socket
 import threading
 import time
 import weakref
@@ -22,6 +24,8 @@ from .activations import Parcel, Tensors
 from .basis import Basis
 from .checkpoint import raw_bytes
 from .passes import Passes, receive
+
+SEND_BUFFER_BYTES = 1 << 20
 
 _desks: weakref.WeakSet["Desk"] = weakref.WeakSet()
 
@@ -54,6 +58,8 @@ class Sitting:
     def begin(self, client: Client, request: Json, bell: threading.Event) -> None:
         """The bell rings for each task, and at the end."""
         self._line, self._bell = Line(client, "pipeline"), bell
+        with contextlib.suppress(OSError):
+            self._line.connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SEND_BUFFER_BYTES)
         self._sending = in_background(self._send_all)
         self.call = in_background(lambda: client.converse(self._line, request | {"repeats": True}, self._receive))
         self.call.add_done_callback(functools.partial(_ring, self._bell, self._computed))

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Iterator
 from typing import Any
 
+import numpy as np
 import torch
 
 from .. import devices
@@ -16,7 +17,7 @@ class Lane:
 
     def room(self, count: int) -> torch.Tensor:
         """Gives bytes that are quick to copy to the device."""
-        return torch.empty(count, dtype=torch.uint8, device="cpu")
+        return torch.from_numpy(np.empty(count or 1, np.uint8))[:count]  # numpy asks for huge pages, which fill sooner
 
     def computing(self, given: Tensors) -> contextlib.AbstractContextManager[Any]:
         """Surrounds a pass, and gives a ticket for `wait`."""
