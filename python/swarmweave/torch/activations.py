@@ -1,11 +1,12 @@
 """What crosses from one stage to the next, and comes back: named tensors, as a safetensors file."""
 
+import functools
 import io
 import json
 import math
 import operator
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
 import torch
@@ -70,22 +71,32 @@ def unnamed(tensors: Tensors) -> Activation:
 
 def pack(tensors: Tensors, codec: Codec = None, *, is_forth: bool = True) -> Parcel:
     """The codec is for the floating-point tensors. Token ids and masks of integers stay as they are."""
-    entries, coded = {name: (tensor.detach(), tensor.dtype) for name, tensor in tensors.items()}, set()
-    for name, tensor in tensors.items():
-        if codec and tensor.is_floating_point() and name != LOSS:
-            if codec in PRECISIONS and tensor.numel() and _width(tensor.shape) >= LEAST_WIDTH:
-                coded.add(name)
-            entries[name] = tensor.detach(), torch.float32 if name in coded else torch.bfloat16
-            entries[f"{name}/like"] = torch.empty(0, device="cpu"), tensor.dtype
-    shapes = {name: torch.empty(tensor.shape, dtype=dtype, device="meta") for name, (tensor, dtype) in entries.items()}
-    places = write_header(header := io.BytesIO(), shapes, {})
-    marks, size = [], header.tell() + sum(shape.nbytes for name, shape in shapes.items() if name not in coded)
+    kinds = tuple((name, tensor.dtype, tensor.shape) for name, tensor in tensors.items())
+    parcel, types = _lay_out(kinds, codec, is_forth)
+    return replace(parcel, entries=[(tensors[name].detach(), dtype) for name, dtype in types if name in tensors])
+
+
+@functools.lru_cache
+def _lay_out(
+    kinds: tuple[tuple[str, torch.dtype, torch.Size], ...], codec: Codec, is_forth: bool
+) -> tuple[Parcel, list[tuple[str, torch.dtype]]]:
+    """Gives a parcel without its entries, and their names and types in the file's order."""
+    entries, coded = {}, []
+    for name, dtype, shape in kinds:
+        entries[name] = torch.empty(shape, dtype=dtype, device="meta")
+        if codec and dtype.is_floating_point and name != LOSS:
+            if codec in PRECISIONS and shape.numel() and _width(shape) >= LEAST_WIDTH:
+                coded.append(name)
+            entries[f"{name}/like"] = entries[name].new_empty(0)
+            entries[name] = entries[name].to(torch.float32 if name in coded else torch.bfloat16)
+    places = write_header(header := io.BytesIO(), entries, {})
+    marks, size = [], header.tell() + sum(entry.nbytes for name, entry in entries.items() if name not in coded)
     for name in sorted(coded, key=places.__getitem__):
-        values, width, precision = shapes[name].numel(), _width(shapes[name].shape), PRECISIONS[codec]
+        values, width, precision = entries[name].numel(), _width(entries[name].shape), PRECISIONS[codec]
         error = precision.forth if is_forth else precision.back
         marks.append({"at": places[name], "rows": values // width, "width": width, "error": error})
         size += int(values * precision.bits / 8)
-    return Parcel(header.getvalue(), [entries[name] for name in places], marks, size)
+    return Parcel(header.getvalue(), [], marks, size), [(name, entries[name].dtype) for name in places]
 
 
 def _width(shape: torch.Size) -> int:

@@ -1,11 +1,14 @@
 """Says whether a device has memory to spare."""
 
 import contextlib
+import functools
 import re
+import time
 from pathlib import Path
 
 import torch
 
+READ_EVERY_S = 0.25  # a reading takes a millisecond, and a CPU fills little memory in this time
 GROUPS = Path("/sys/fs/cgroup")
 # Where each version of Linux's control groups has its limit and its use.
 COUNTERS = {
@@ -19,7 +22,8 @@ def is_spare(device: torch.device, reserve_bytes: int) -> bool:
     if device.type == "cuda":
         return free_on(device) - reserve_bytes > torch.cuda.get_device_properties(device).total_memory / 4
     with contextlib.suppress(OSError):
-        return device.type == "cpu" and all(free - reserve_bytes > total / 2 for free, total in _of_host())
+        pools = _of_host(time.monotonic() // READ_EVERY_S)
+        return device.type == "cpu" and all(free - reserve_bytes > total / 2 for free, total in pools)
     return False
 
 
@@ -27,7 +31,8 @@ def free_on(gpu: torch.device) -> int:
     return torch.cuda.mem_get_info(gpu)[0] + torch.cuda.memory_reserved(gpu) - torch.cuda.memory_allocated(gpu)
 
 
-def _of_host() -> list[tuple[int, int]]:
+@functools.lru_cache(1)
+def _of_host(_when: float) -> list[tuple[int, int]]:
     """Gives the free and total bytes of the machine, and of each control group that limits this process."""
     kilobytes = dict(re.findall(r"(MemAvailable|MemTotal): *(\d+)", Path("/proc/meminfo").read_text()))
     found = [(1024 * int(kilobytes.get("MemAvailable", 0)), 1024 * int(kilobytes["MemTotal"]))]
