@@ -73,6 +73,9 @@ func (s *Step) Review(peers []Peer, result Result) (verdict Verdict) {
 	if !isRepeated {
 		pending = suspects
 	}
+	if len(suspects) > 0 {
+		clear(s.apart) // or the suspect may be the last owner
+	}
 	if i := slices.IndexFunc(s.accused, func(a accusation) bool { return a.digest == result.Digest }); i >= 0 {
 		verdict.Cleared = new(s.accused[i].seat)
 		s.accused = slices.Delete(s.accused, i, i+1)
@@ -124,9 +127,10 @@ func (s *Step) suspects(peers []Peer, result Result) (all []accusation, isRefute
 	}
 	if spoilt := s.last.GetSpoiltSumsStep(); spoilt == 0 || s.number > spoilt+mutedSteps {
 		// Of more members, any could have every step aborted, and not be found.
-		isFew := len(slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() })) <= 2
+		members := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() })
+		isSure := len(members) <= 2 && !slices.ContainsFunc(members, func(p Peer) bool { return p.Measures.GetResiduals() == nil })
 		for _, seat := range worstOwners {
-			all, isRefuted = append(all, accusation{seat: seat, isGrave: isFew}), true
+			all, isRefuted = append(all, accusation{seat: seat, isGrave: isSure}), true
 		}
 	}
 	var once []accusation
