@@ -302,6 +302,10 @@ type Answer struct {
 	// InputSize is that of the task's input, or 0 if it was not measured. A wild one is held against its sender.
 	InputSize float64 `json:"input_size,omitempty"`
 	Coded     []Coded `json:"coded,omitempty"`
+	// TookS is how long the pass took, and BesideS how long its input and output spent in the trainer's other threads.
+	// A trainer that tells both is given tasks before it has answered the last. It answers them in order.
+	TookS   float64 `json:"took_s,omitempty"`
+	BesideS float64 `json:"beside_s,omitempty"`
 }
 
 // A Tally is what came of a trainer's microbatches in one step.

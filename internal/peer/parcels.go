@@ -2,7 +2,9 @@ package peer
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -32,37 +34,60 @@ func (w *workbench) writeTask(event string, task trainer.Task, parcel []byte) (e
 	}
 	task.Bytes = len(kit.plain)
 	w.emit(trainer.Reply{Event: event, Task: &task})
-	_, err = w.conn.Write(kit.plain)
-	return err
+	if _, err = w.conn.Write(kit.plain); err != nil {
+		return fmt.Errorf("give the trainer its task: %w", err)
+	}
+	return nil
 }
 
-// readAnswer returns the trainer's next answer, with its output as a parcel. Its own error means that the trainer has hung up.
-func (w *workbench) readAnswer(lines *bufio.Reader) (answer, error) {
+type answer struct {
+	trainer.Answer
+	parcel []byte
+	at     time.Time
+	err    error
+}
+
+// readAnswer reads the trainer's next answer, and begins to code its output. An error means that the trainer has hung up.
+func (w *workbench) readAnswer(lines *bufio.Reader) (coded func() answer, err error) {
 	line, err := lines.ReadSlice('\n')
 	if err != nil {
-		return answer{}, err
+		return nil, err
 	}
 	w.mu.Lock()
 	usualBytes := int(w.station.Course().GetPipeline().GetActivationBytes())
 	w.mu.Unlock()
 	var head trainer.Answer
 	err = json.Unmarshal(line, &head)
-	a, mostBytes := answer{at: time.Now(), size: head.InputSize}, usualBytes
+	a, mostBytes := answer{Answer: head, at: time.Now()}, usualBytes
 	if len(head.Coded) > 0 {
 		mostBytes = activation.MostPlainBytes(usualBytes)
 	}
 	if err != nil || head.Bytes < 0 || head.Bytes > mostBytes {
 		a.err = failure(trainer.CodeBadInput, "a task's answer is {\"bytes\": N} and then N bytes, at most %d in this run: see docs/local-api.md", mostBytes)
-		return a, nil
+		return func() answer { return a }, nil
 	}
 	kit := coderKits.Get().(*coderKit)
-	defer coderKits.Put(kit)
 	kit.plain = slices.Grow(kit.plain[:0], head.Bytes)[:head.Bytes]
 	if _, err := io.ReadFull(lines, kit.plain); err != nil {
-		return a, err
+		return nil, err
 	}
-	if a.output, err = kit.Encode(kit.plain, head.Coded, rand.Uint64(), activation.MostBytes(usualBytes)); err != nil {
-		a.err = failure(trainer.CodeBadInput, "a task's answer is refused, as %v: see docs/local-api.md", err)
+	coded = sync.OnceValue(func() answer {
+		defer coderKits.Put(kit)
+		if a.parcel, a.err = kit.Encode(kit.plain, head.Coded, rand.Uint64(), activation.MostBytes(usualBytes)); a.err != nil {
+			a.err = failure(trainer.CodeBadInput, "a task's answer is refused, as %v: see docs/local-api.md", a.err)
+		}
+		return a
+	})
+	w.running.Go(func() { coded() })
+	return coded, nil
+}
+
+// nextAnswer waits for as long as it takes: the swarm works around a slow trainer.
+func (w *workbench) nextAnswer(ctx context.Context) answer {
+	select {
+	case coded := <-w.answers:
+		return coded()
+	case <-ctx.Done():
+		return answer{err: ctx.Err()}
 	}
-	return a, nil
 }

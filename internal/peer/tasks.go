@@ -3,7 +3,6 @@ package peer
 import (
 	"bufio"
 	"context"
-	"fmt"
 	"net"
 	"time"
 
@@ -17,22 +16,19 @@ import (
 type workbench struct {
 	*call
 	conn    net.Conn
-	answers chan answer
-	shift   *station.Shift // once the trainer has sat down
+	answers chan func() answer // each waits until its output is coded
+	// Under the peer's lock:
+	unanswered     int
+	refusal        error          // of an answer
+	tookS, besideS float64        // of the last few tasks
+	shift          *station.Shift // once the trainer has sat down
 	// inputBytes and outputBytes count parcels, as they cross the links.
 	inputBytes, outputBytes uint64
 }
 
-type answer struct {
-	output []byte
-	size   float64 // of the input
-	at     time.Time
-	err    error
-}
-
 // work serves a trial or a pipeline request. It cancels the call when the trainer hangs up.
 func (c *call) work(conn net.Conn, hangUp context.CancelFunc) (trainer.Reply, error) {
-	w := &workbench{call: c, conn: conn, answers: make(chan answer)}
+	w := &workbench{call: c, conn: conn, answers: make(chan func() answer, 1)}
 	c.running.Go(func() {
 		defer hangUp()
 		w.listen()
@@ -67,24 +63,13 @@ func (w *workbench) listen() {
 	}
 }
 
-// ask gives the trainer a task, and waits for as long as it takes: the swarm works around a slow one.
-func (w *workbench) ask(event string, task trainer.Task, input []byte) answer {
-	if err := w.writeTask(event, task, input); err != nil {
-		return answer{err: fmt.Errorf("give the trainer its task: %w", err)}
-	}
-	select {
-	case a := <-w.answers:
-		w.inputBytes, w.outputBytes = w.inputBytes+uint64(len(input)), w.outputBytes+uint64(len(a.output))
-		return a
-	case <-w.ctx.Done():
-		return answer{err: w.ctx.Err()}
-	}
-}
-
 func (w *workbench) trial() error {
 	a := answer{at: w.began}
 	if !w.Idle {
-		a = w.ask(trainer.EventTrial, trainer.Task{}, nil)
+		if err := w.writeTask(trainer.EventTrial, trainer.Task{}, nil); err != nil {
+			return err
+		}
+		a = w.nextAnswer(w.ctx)
 	}
 	if a.err == nil {
 		w.mu.Lock()
@@ -179,38 +164,6 @@ func (w *workbench) showLate() error {
 		}
 		return shift.IsCleared() || pipeline.KeyOf(shift.Course()) != pipeline.KeyOf(shownIn), nil
 	})
-}
-
-func (w *workbench) doTasks() error {
-	for {
-		var task *station.Task
-		var mostBytes int
-		err := w.awaitOr(w.taskBells[w.Step%2], func(now time.Time) (bool, error) {
-			if w.shift.IsVoid() {
-				return false, w.void()
-			}
-			task, mostBytes = w.shift.Task(now), int(w.station.Course().GetPipeline().GetActivationBytes())
-			return task != nil || w.isPiped(), nil
-		})
-		if err != nil || task == nil {
-			return err
-		}
-		event := [...]string{station.Forward: trainer.EventForward, station.Backward: trainer.EventBackward, station.Loss: trainer.EventLoss}[task.Pass]
-		a := w.ask(event, trainer.Task{
-			Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget, MostBytes: mostBytes,
-			MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat,
-		}, task.Input)
-		if a.err != nil {
-			return a.err
-		}
-		w.mu.Lock()
-		w.shift.Measured(a.size)
-		if w.shift.Done(a.at, a.output); task.Stage == 0 && w.shift.IsEmpty() {
-			ring(w.reportBell) // the step may be waiting for just this
-		}
-		w.settleStation()
-		w.mu.Unlock()
-	}
 }
 
 func (c *call) void() error {

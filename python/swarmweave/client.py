@@ -25,9 +25,6 @@ ASK_AGAIN_S = 1.0
 LONGEST_ASKING_S = 120.0  # a peer says `unavailable` within 90 s, so a longer gap was a sleep
 LONGEST_ADDRESS_BYTES = 100
 
-# A Pass does one task: it takes the task's event, its fields and its input, and returns its output.
-Pass = Callable[[str, Json, bytearray], bytes]
-
 
 class Client:
     """Talks to the peer that listens on `path`. It may be used from several threads."""
@@ -41,26 +38,21 @@ class Client:
         self.closed = False
         self._notice = ""
 
-    def call(self, op: str, do: Pass | None = None, *, events: list[Json] | None = None, **request: Any) -> Json:
-        """Makes a request, has `do` answer any tasks, and returns the final reply or raises its error.
+    def call(self, op: str, *, events: list[Json] | None = None, **request: Any) -> Json:
+        """Makes a request, and returns the final reply or raises its error. The lines before are added to `events`."""
+        return self.converse(Line(self, op), request, (events if events is not None else []).append)
 
-        The lines before that reply are added to `events`.
-        """
-        with socket.socket(socket.AF_UNIX) as connection:
-            line = _Line(self, op, connection)
+    def converse(self, line: "Line", request: Json, on_event: Callable[[Json], None]) -> Json:
+        """Is `call` on a line that the caller has too, to read tasks' inputs, answer them, or hang up."""
+        with line.connection:
             paths = {str(request["input"])} - vectors.unanswered if "input" in request else set()
             vectors.unanswered.update(paths)
-            line.send(json.dumps({"op": op, **request}, allow_nan=False).encode() + b"\n")
+            line.send({"op": line.op, **request})
             while "event" in (reply := line.read_reply()):
-                if events is not None:
-                    events.append(reply)
                 if reply.get("notice", self._notice) != self._notice:
                     self._notice = reply["notice"]
                     log.warning("%s", self._notice)
-                if do and (task := reply.get("task")):
-                    output = do(reply["event"], task, line.read(task["bytes"]))
-                    head = {"bytes": len(output), "input_size": task.get("input_size", 0), "coded": task.get("coded")}
-                    line.send(json.dumps(head).encode() + b"\n" + output)
+                on_event(reply)
         vectors.unanswered.difference_update(paths)
         if error := reply.get("error"):
             if error["code"] == "stopped":
@@ -123,10 +115,11 @@ def socket_address(path: Path) -> Iterator[str]:
         yield os.path.relpath(path)
 
 
-class _Line:
+class Line:
     """One call's connection."""
 
-    def __init__(self, client: Client, op: str, connection: socket.socket) -> None:
+    def __init__(self, client: Client, op: str) -> None:
+        connection = socket.socket(socket.AF_UNIX)
         self.client, self.op, self.connection = client, op, connection
         self.unread, self.warned = bytearray(), False
         connection.settimeout(FROZEN_AFTER_S)
@@ -135,11 +128,22 @@ class _Line:
             with socket_address(client.path) as address:
                 connection.connect(address)
         except OSError as error:
+            connection.close()
             raise client.gone(f"does not answer ({error})") from None
+        connection.settimeout(TICK_S)
 
-    def send(self, data: bytes) -> None:
+    def hang_up(self) -> None:
+        """Ends the call from any thread."""
+        with contextlib.suppress(OSError):
+            self.connection.shutdown(socket.SHUT_RDWR)
+
+    def send(self, head: Json, *pieces: memoryview) -> None:
+        self._send(json.dumps(head, allow_nan=False).encode() + b"\n")
+        for piece in pieces:
+            self._send(piece)
+
+    def _send(self, data: bytes | memoryview) -> None:
         """Waits for a paused peer as a read does. With only a part sent, each would wait for the other."""
-        self.connection.settimeout(TICK_S)
         unsent, waited_s = memoryview(data), 0.0
         while unsent and not self.client.closed:
             try:
@@ -151,32 +155,32 @@ class _Line:
 
     def read_reply(self) -> Json:
         while (end := self.unread.find(b"\n")) < 0:
-            self._receive()
-        reply: Json = json.loads(self.read(end + 1))
+            room = memoryview(bytearray(1 << 16))
+            self.unread += room[: self._receive(room)]
+        reply: Json = json.loads(self.unread[:end])
+        del self.unread[: end + 1]
         return reply
 
-    def read(self, count: int) -> bytearray:
-        while len(self.unread) < count:
-            self._receive()
-        data = self.unread[:count]
+    def read_into(self, room: memoryview) -> None:
+        count = min(len(self.unread), len(room))
+        room[:count] = self.unread[:count]
         del self.unread[:count]
-        return data
+        while count < len(room):
+            count += self._receive(room[count:])
 
-    def _receive(self) -> None:
-        self.connection.settimeout(TICK_S)
+    def _receive(self, room: memoryview) -> int:
         waited_s = 0.0
         while not self.client.closed:
             try:
-                data = self.connection.recv(1 << 18)
+                count = self.connection.recv_into(room)
             except TimeoutError:
                 waited_s = self._count_wait(waited_s + TICK_S)
                 continue
             except ConnectionError:
-                data = b""
-            if not data:
+                count = 0
+            if not count:
                 raise self.client.gone("has stopped")
-            self.unread += data
-            return
+            return count
         raise PeerGone("this Peer has been closed: start or attach another")
 
     def _count_wait(self, waited_s: float) -> float:

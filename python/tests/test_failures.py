@@ -2,7 +2,6 @@
 
 import contextlib
 import gc
-import json
 import signal
 import socket
 import subprocess
@@ -63,13 +62,13 @@ def test_a_hand_in_that_was_given_up_cannot_read_the_next_ones_values(swarm_of, 
     named = []
 
     def give_up(line, data):
-        if path := json.loads(data).get("input"):
+        if path := data.get("input"):
             named.append(Path(path))
             raise KeyboardInterrupt
         send(line, data)
 
-    send = client._Line.send
-    monkeypatch.setattr(client._Line, "send", give_up)
+    send = client.Line.send
+    monkeypatch.setattr(client.Line, "send", give_up)
     with contextlib.suppress(KeyboardInterrupt):
         ada.average(np.ones(3), weight=100)
     gc.collect()

@@ -162,7 +162,7 @@ def test_local_steps_that_are_taken_again_have_the_same_rates(swarm_of, monkeypa
 )
 def test_counted_says_whether_these_values_are_in_the_average(swarm_of, monkeypatch, target, restarts, again, counted):
     _, ada, ben = swarm_of(128, "ada", "ben", target=target)
-    first, read_reply = swarmweave.Peer.attach(ada.dir) if restarts else ada, client._Line.read_reply
+    first, read_reply = swarmweave.Peer.attach(ada.dir) if restarts else ada, client.Line.read_reply
     accepted = threading.Event()
 
     def interrupted(line):
@@ -175,10 +175,10 @@ def test_counted_says_whether_these_values_are_in_the_average(swarm_of, monkeypa
             accepted.set()
         return reply
 
-    monkeypatch.setattr(client._Line, "read_reply", interrupted)
+    monkeypatch.setattr(client.Line, "read_reply", interrupted)
     with pytest.raises(KeyboardInterrupt):
         first.average(np.full(128, 1.0))
-    monkeypatch.setattr(client._Line, "read_reply", watched)
+    monkeypatch.setattr(client.Line, "read_reply", watched)
     accepted.clear()
     pending = ada.average_async(np.full(128, float(again)))
     assert accepted.wait(60)

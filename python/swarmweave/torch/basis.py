@@ -10,9 +10,9 @@ import torch
 
 from ..errors import Error
 from . import lookahead
-from .fingerprint import fingerprint
 from .part import Part
 from .passes import gradients_aside
+from .seal import fingerprint
 
 
 def check_copyable(part: Part) -> None:

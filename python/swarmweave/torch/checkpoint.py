@@ -78,7 +78,7 @@ def begin_save(
         name: json.dumps(_encode(value, f"settings/{name}", tensors), sort_keys=True)
         for name, value in training.items()
     }
-    places = _write_header(file, tensors, metadata | {AGREEMENT: json.dumps(agreement, sort_keys=True)})
+    places = write_header(file, tensors, metadata | {AGREEMENT: json.dumps(agreement, sort_keys=True)})
     _write(file, places, weights)
     return lambda: _write(file, places, {name: tensor for name, tensor in tensors.items() if name not in weights})
 
@@ -177,7 +177,7 @@ def _beside(parameter: torch.Tensor, tensor: torch.Tensor, *, copy: bool = False
     return placed
 
 
-def _write_header(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str]) -> dict[str, int]:
+def write_header(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str]) -> dict[str, int]:
     """Returns where each tensor goes. The library would hold two copies in memory, and promises no order."""
     # Larger types come first, which aligns every tensor, and within a type the weights, whose names have no slash.
     names = sorted(tensors, key=lambda name: (-tensors[name].element_size(), "/" in name, name))

@@ -4,7 +4,7 @@ import collections
 
 import torch
 
-from . import arithmetic, checkpoint, factor, twice
+from . import arithmetic, checkpoint, factor
 from .part import Part
 from .passes import seeded
 from .rehearsal import twin, twin_on, unread_rates
@@ -12,6 +12,7 @@ from .seal import fingerprint
 
 # A pipeline looks so many updates ahead. One would only make up for the delay: journal/170-the-look-ahead.md.
 REACH = 2
+BUCKETS = 4
 
 Copies = dict[torch.Tensor, torch.Tensor]
 
@@ -23,8 +24,10 @@ def coast(part: Part, copies: Copies) -> None:
     That follows from the state alone. So every replica finds the same, and no state needs a tensor more.
     """
     optimizer, weights = part.optimizer, checkpoint.parameters_of(part.optimizer)
+    # torch's own update each weight by itself, so only a part of their state needs to be copied at a time.
+    count = BUCKETS if type(optimizer).__module__.startswith("torch.optim.") else 1
     with seeded(part.updates, weights[0].device), arithmetic.updating(weights):
-        for bucket in twice.buckets(part) if twice.is_per_tensor(optimizer) else [weights]:
+        for bucket in (weights[first::count] for first in range(count)):
             moved = {weight: copies[weight] for weight in bucket if weight in copies and optimizer.state.get(weight)}
             if moved:
                 _coast(optimizer, set(bucket), moved, copies)

@@ -67,6 +67,8 @@ class Part:
         self.arithmetic: str | None = None
         self.updates = 0  # one for each committed step. It is saved too.
         self.idle_updates = 0  # those that touched no weight. Likewise.
+        self.overlaps = False  # whether it is a stage of a pipeline with overlap
+        self.learning_rate_factor = 1.0  # the last update's. Such a stage saves it, as its look-ahead depends on it.
         self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
         self.estimates = norms.of(self.module)
         self.spare_blocks = 0  # at the end of the vector, in a run that an older release began
@@ -225,6 +227,8 @@ class Part:
         notes: Json = {"arithmetic": self.arithmetic, "updates": self.updates} | (
             {"idle_updates": self.idle_updates} if self.idle_updates else {}
         )
+        if self.overlaps:
+            notes["learning_rate_factor"] = float(self.learning_rate_factor)
         newer = {buffer: value for estimate in self.estimates for buffer, value in estimate.to_save().items()}
         weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
         agreement = self._kinds() | {"moves": last_moves}
@@ -241,6 +245,7 @@ class Part:
     def load(self, path: str) -> None:
         notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
         self.arithmetic, self.idle_updates = notes.get("arithmetic"), notes.get("idle_updates", 0)
+        self.learning_rate_factor = notes.get("learning_rate_factor", 1.0)
         self.updates, self._moves = notes.get("updates", self.updates), {}
         self._places = _places(self.optimizer)
 
@@ -261,7 +266,7 @@ class Part:
                 "from a folder that it has written with save_original_format=False"
             )
         self.load(path)
-        self.updates = 0  # an export has those of its own run
+        self.updates, self.learning_rate_factor = 0, 1.0  # an export has those of its own run
         for name in draws.replaceable(new, surely=False):
             draws.redraw(name, new[name])
         self.beginning().complete(self.optimizer)

@@ -94,6 +94,7 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
     others = part.settings | {"max_grad_norm": part.max_grad_norm or None}
     settings = _first_settings[part.optimizer] | {name: _text(v) for name, v in others.items() if v is not None}
     described = {"stage": stage, "tensors": tensors, "extra_values": usage.extra_values(part), "settings": settings}
+    described |= {"overlap": True} if part.overlaps else {}
     return described | {"ring": ends_of(part.module) is not None, "implied": setups.implied(settings)}
 
 

@@ -31,7 +31,7 @@ _unread: weakref.WeakKeyDictionary[torch.optim.Optimizer, set[int]] = weakref.We
 
 def twin(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer:
     """Copies an optimizer, but not its parameters, nor its hooks, nor the `step` that a scheduler has wrapped."""
-    return _copy(optimizer, {id(parameter): parameter for parameter in checkpoint.parameters_of(optimizer)})
+    return twin_on(optimizer, {id(parameter): parameter for parameter in checkpoint.parameters_of(optimizer)})
 
 
 def check_state(part: Part) -> None:
@@ -136,12 +136,12 @@ def _small_copy(part: Part) -> tuple[checkpoint.Tensors, torch.optim.Optimizer, 
             weights[names[id(parameter)]] = stand_ins[id(parameter)] = torch.nn.Parameter(parameter.detach().clone())
     state = {p: original.state[p] for group in groups for p in group["params"] if p in original.state}
     state |= {key: value for key, value in original.state.items() if not torch.is_tensor(key)}
-    optimizer = _copy(original, stand_ins, param_groups=groups, state=collections.defaultdict(dict, state))
+    optimizer = twin_on(original, stand_ins, param_groups=groups, state=collections.defaultdict(dict, state))
     scheduler = copy.deepcopy(part.scheduler, stand_ins | {id(original): optimizer})
     return weights, optimizer, scheduler
 
 
-def _copy(optimizer: torch.optim.Optimizer, in_place: dict[int, Any], **others: Any) -> torch.optim.Optimizer:
+def twin_on(optimizer: torch.optim.Optimizer, in_place: dict[int, Any], **others: Any) -> torch.optim.Optimizer:
     own = {name: value for name, value in vars(optimizer).items() if name != "step" and not name.endswith("_hooks")}
     copied = object.__new__(type(optimizer))
     copied.__setstate__(copy.deepcopy(own | others, in_place))

@@ -1,6 +1,7 @@
 """Keeps a module's weights equal to its stage's. Both wrappers are built on this."""
 
 import contextlib
+import functools
 import logging
 import math
 import threading
@@ -13,15 +14,16 @@ from typing import Any
 import torch
 
 from .. import vectors
-from ..client import Pass, Patience
+from ..client import Patience
 from ..errors import Aborted, BadInput, Dropped, Error, Gone, Stale, Stopped, Unavailable
 from ..messages import Json, Receipt
 from ..peer import Peer, in_background
 from . import recipe, rehearsal, second, usage
+from .desk import Desk
 from .lookahead import Lookahead
 from .part import Part
 from .saver import Saver
-from .seal import FROZEN, Seal
+from .seal import FROZEN, TRAINED, Seal
 from .sketch import exact
 
 log = logging.getLogger("swarmweave")
@@ -65,7 +67,8 @@ class Replica:
     _reached: State  # the last state that there was
     _updates: int  # its count of committed steps. The part's own count is unsettled during a load.
 
-    def __init__(self, peer: Peer, build: Callable[[int], Part]) -> None:
+    def __init__(self, peer: Peer, build: Callable[[int], Part], desk: Desk | None = None) -> None:
+        self._desk = desk  # a pipeline's, whose microbatches go on while a call waits
         self.peer, self._build, self._saver = peer, build, Saver(peer)
         self._id, self._follows = (status := peer.status()).id, status.archive
         self._departure: Departure | None = None
@@ -79,7 +82,6 @@ class Replica:
         self.doubts = 0
         self.under_way: futures.Future[Json] | None = None  # between `begin` and `finish`
         self.lookahead: Lookahead | None = None  # likewise
-        self._learning_rate_factor = 1.0  # of the last step
         self.answered_at = 0.0  # when the last average arrived, on the monotonic clock
         self._settled: recipe.Dials | None = None  # as the last load or update left them
         self._hooks: list[int] = []  # likewise
@@ -125,28 +127,22 @@ class Replica:
         """The step that the next hand-in is for."""
         return self.current().step + (2 if self.under_way else 1)
 
-    def call(self, op: str, do: Pass | None = None, **request: Any) -> Json:
+    def call(self, op: str, **request: Any) -> Json:
         """Makes a request that names the state and its history, so that the peer can refuse one of a lost step."""
-        return self.peer.client.call(op, do, **request, **(self.state.fields() if self.state else {}))
+        call = functools.partial(self.peer.client.call, op, **request, **(self.state.fields() if self.state else {}))
+        return self._desk.meanwhile(call) if self._desk else call()
 
-    def work(self, do: Pass, lose: Callable[[str, Json], bytes]) -> None:
-        """Does the next step's microbatches. If the weights change meanwhile, it loses the rest and its state."""
-        changed = None
+    def vouch(self) -> Json | None:
+        """Reads all that a pass computes with. If that is intact, it gives the fields that show the state to a step."""
+        self._give_up_if(self._seal.check_output())
+        return self.state.fields() | {"sketch": self._seal.sketch} if self.state else None
 
-        def do_and_check(event: str, task: Json, data: bytearray) -> bytes:
-            nonlocal changed
-            self._has_passed_on = True
-            if not changed:
-                output = do(event, task, data)
-                if not output or not (changed := self._seal.check_output()):  # it may not live to say so later
-                    return output
-            return lose(event, task)
-
-        try:
-            self.call("pipeline", do_and_check, step=self.next_step, sketch=self._seal.sketch)
-        finally:
-            self._may_change_in_passes |= bool(changed)
-            self._give_up_if(changed)
+    def note_work(self, *, has_passed_on: bool, has_changed: bool) -> None:
+        """Follows the next step's microbatches. If the weights changed amid them, it loses its state."""
+        self._has_passed_on |= has_passed_on
+        if has_changed:
+            self._may_change_in_passes = True
+            self._give_up_if(self._seal.check_output() or TRAINED)
 
     def _disown(self) -> None:
         """Has the step abort in every stage, by a sketch that is like no other, however slight the change was."""
@@ -195,6 +191,8 @@ class Replica:
         if self._resting_thread in threads | {None} or not self.state or self.under_way:
             return
         self._is_last = True
+        if self._desk:
+            self._desk.close()
         try:
             if self._is_untouched() and ((reply := self.call("catch_up", last=True)).get("save") or "state" in reply):
                 with second.undone_on_failure(self.part):
@@ -226,7 +224,7 @@ class Replica:
         self.verify()
         if self.state:
             self.under_way = in_background(self._pack(weight, loss))
-            self.lookahead = Lookahead(self.part, self._learning_rate_factor)
+            self.lookahead = Lookahead(self.part)
         else:
             self.catch_up()
 
@@ -313,6 +311,8 @@ class Replica:
         state = State(reply["state"]["stage"], reply["state"]["step"], reply.get("history", ""))
         if not (is_again := bool(reply.get("again") and self.state)):
             self._departure = None
+            if self._desk:
+                self._desk.close()
             self.doubts, self._left_out = self.doubts + bool(self.state and self._left_out), False
         elif self.state and not self._departure:
             self._departure = Departure(self.state, self._seal.sketch, self.loads, second.OwnStatistics(self.part))
@@ -359,7 +359,7 @@ class Replica:
             self._follow_a_move()
             usage.read_average(self.peer, reply, self.part)
             self._saver.before_update()
-            self.state, self._learning_rate_factor = None, receipt.learning_rate_factor
+            self.state, self.part.learning_rate_factor = None, receipt.learning_rate_factor
             with self._seal.updating():
                 self.part.update(receipt.learning_rate_factor, receipt.norm, to_save=reply.get("save", False))
         self._reach(State(receipt.stage, receipt.step, receipt.history))
