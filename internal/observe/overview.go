@@ -67,7 +67,7 @@ func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 	o := Overview{
 		Name: Printable(r.settings.Name), AtMs: now.UnixMilli(), VectorBytes: r.glance.GetVectorBytes(), DeadlineS: r.deadlineS(), TargetS: r.targetS(),
 		LearningRateFactor: cmp.Or(r.lastPlan.GetControls().GetLearningRateFactor(), 1),
-		InTouch:            !r.isBlind(now), Plan: r.glance.GetNewestPlan(), Peers: map[string]int{Member: 0, Out: 0, Waiting: 0, Silent: 0}, Stages: []Stage{},
+		InTouch:            !r.isBlind(now), Plan: r.glance.GetNewestPlan(), Peers: map[string]int{Member: 0, Out: 0, Resting: 0, Waiting: 0, Silent: 0}, Stages: []Stage{},
 		Totals: r.totals, Rounds: slices.Clone(r.rounds), Notes: slices.Clone(r.notes),
 	}
 	o.Totals.Drops = maps.Clone(r.totals.Drops)

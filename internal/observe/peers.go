@@ -15,6 +15,7 @@ import (
 const (
 	Member    = "member"
 	Out       = "out"     // it has a seat, but is not in the open round
+	Resting   = "resting" // steps are faster without it
 	Waiting   = "waiting" // for a seat
 	Silent    = "silent"
 	Suspended = "suspended"
@@ -128,10 +129,10 @@ func (p *Peer) see(now time.Time, seat *pb.Glance_Seat, state string) {
 	case seat.Silent:
 		p.State, p.Remark = Silent, Printable(seat.Drop.GetDetail())
 		return
+	case seat.Idled:
+		p.State, p.Remark = Resting, "steps are faster without its link"
 	case seat.Drop != nil:
 		p.State, p.Remark = Out, Printable(seat.Drop.Detail)
-	case seat.Idled:
-		p.Remark = "it gets no microbatches, as steps are faster without its upload"
 	case !seat.Reachable:
 		p.Remark = "nothing can dial it, so it aggregates nothing"
 	case !seat.Measured:

@@ -150,7 +150,9 @@ func (t *Timeline) noteDrop(lane *Lane, drop *pb.Drop, atS float64) {
 		t.add(Event{t.WaitS, "return", lane.Who, "was let in"})
 	case drop != nil && lane.Drop == "":
 		lane.Drop, lane.DroppedS = Printable(drop.Detail), atS
-		t.add(Event{atS, "drop", lane.Who, "was dropped: " + lane.Drop})
+		if drop.Reason != pb.Drop_REASON_RESTING {
+			t.add(Event{atS, "drop", lane.Who, "was dropped: " + lane.Drop})
+		}
 	}
 }
 

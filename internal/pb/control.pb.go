@@ -1202,6 +1202,61 @@ func (x *Ring) GetToMeet() bool {
 	return false
 }
 
+// A Rest tells a peer that it gets no microbatches and no results.
+type Rest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is to fetch nothing either, and its trainer waits.
+	Sleeps bool `protobuf:"varint,1,opt,name=sleeps,proto3" json:"sleeps,omitempty"`
+	// No step will follow, so its trainer should end.
+	RunIsOver     bool `protobuf:"varint,2,opt,name=run_is_over,json=runIsOver,proto3" json:"run_is_over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rest) Reset() {
+	*x = Rest{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rest) ProtoMessage() {}
+
+func (x *Rest) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rest.ProtoReflect.Descriptor instead.
+func (*Rest) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Rest) GetSleeps() bool {
+	if x != nil {
+		return x.Sleeps
+	}
+	return false
+}
+
+func (x *Rest) GetRunIsOver() bool {
+	if x != nil {
+		return x.RunIsOver
+	}
+	return false
+}
+
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero in the heartbeat of a coordinator that does not conduct.
@@ -1232,6 +1287,7 @@ type Order struct {
 	Unarchived bool `protobuf:"varint,77,opt,name=unarchived,proto3" json:"unarchived,omitempty"`
 	// For a peer that waits for its seat: the stage that it will have, and the last step decided there.
 	Waiting      *Position `protobuf:"bytes,21,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Rest         *Rest     `protobuf:"bytes,470,opt,name=rest,proto3" json:"rest,omitempty"`
 	Coordinators []string  `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	// All who have been revoked. It comes at the start of a line, and whenever it has grown.
 	Revoked []uint64 `protobuf:"fixed64,40,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
@@ -1255,7 +1311,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1323,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1336,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Order) GetEpoch() uint64 {
@@ -1402,6 +1458,13 @@ func (x *Order) GetWaiting() *Position {
 	return nil
 }
 
+func (x *Order) GetRest() *Rest {
+	if x != nil {
+		return x.Rest
+	}
+	return nil
+}
+
 func (x *Order) GetCoordinators() []string {
 	if x != nil {
 		return x.Coordinators
@@ -1492,7 +1555,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1567,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1580,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hello) GetDeclared() float32 {
@@ -1595,7 +1658,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1670,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1683,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetFlows() []*Progress_Flow {
@@ -1714,7 +1777,7 @@ type Norms struct {
 
 func (x *Norms) Reset() {
 	*x = Norms{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1789,7 @@ func (x *Norms) String() string {
 func (*Norms) ProtoMessage() {}
 
 func (x *Norms) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1802,7 @@ func (x *Norms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Norms.ProtoReflect.Descriptor instead.
 func (*Norms) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Norms) GetPartSquares() []float64 {
@@ -1778,7 +1841,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1853,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1866,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Traffic) GetIntervalUs() uint32 {
@@ -1863,7 +1926,7 @@ type HandIn struct {
 
 func (x *HandIn) Reset() {
 	*x = HandIn{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1938,7 @@ func (x *HandIn) String() string {
 func (*HandIn) ProtoMessage() {}
 
 func (x *HandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1951,7 @@ func (x *HandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandIn.ProtoReflect.Descriptor instead.
 func (*HandIn) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HandIn) GetId() uint64 {
@@ -1958,7 +2021,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2033,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2046,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Miss) GetStep() uint64 {
@@ -2055,7 +2118,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2130,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2143,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetLife() uint64 {
@@ -2314,7 +2377,7 @@ type Schedule_Excerpt struct {
 
 func (x *Schedule_Excerpt) Reset() {
 	*x = Schedule_Excerpt{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2389,7 @@ func (x *Schedule_Excerpt) String() string {
 func (*Schedule_Excerpt) ProtoMessage() {}
 
 func (x *Schedule_Excerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2437,7 @@ type Schedule_Span struct {
 
 func (x *Schedule_Span) Reset() {
 	*x = Schedule_Span{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2449,7 @@ func (x *Schedule_Span) String() string {
 func (*Schedule_Span) ProtoMessage() {}
 
 func (x *Schedule_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2496,7 @@ type Schedule_Summary struct {
 
 func (x *Schedule_Summary) Reset() {
 	*x = Schedule_Summary{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2508,7 @@ func (x *Schedule_Summary) String() string {
 func (*Schedule_Summary) ProtoMessage() {}
 
 func (x *Schedule_Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2569,7 @@ type Estimate_Path struct {
 
 func (x *Estimate_Path) Reset() {
 	*x = Estimate_Path{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2581,7 @@ func (x *Estimate_Path) String() string {
 func (*Estimate_Path) ProtoMessage() {}
 
 func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2633,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2645,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2731,7 @@ type Pace_Level struct {
 
 func (x *Pace_Level) Reset() {
 	*x = Pace_Level{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2743,7 @@ func (x *Pace_Level) String() string {
 func (*Pace_Level) ProtoMessage() {}
 
 func (x *Pace_Level) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2800,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2812,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2825,7 @@ func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Flow.ProtoReflect.Descriptor instead.
 func (*Progress_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Progress_Flow) GetSeat() uint32 {
@@ -2843,7 +2906,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2918,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2931,7 @@ func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Neighbour.ProtoReflect.Descriptor instead.
 func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Traffic_Neighbour) GetId() uint64 {
@@ -2955,7 +3018,7 @@ type Traffic_Uplink struct {
 
 func (x *Traffic_Uplink) Reset() {
 	*x = Traffic_Uplink{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3030,7 @@ func (x *Traffic_Uplink) String() string {
 func (*Traffic_Uplink) ProtoMessage() {}
 
 func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3043,7 @@ func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Uplink.ProtoReflect.Descriptor instead.
 func (*Traffic_Uplink) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *Traffic_Uplink) GetBudget() float32 {
@@ -3147,7 +3210,10 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04pace\x18\x03 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\"7\n" +
 	"\x04Ring\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x17\n" +
-	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\"\xb5\b\n" +
+	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\">\n" +
+	"\x04Rest\x12\x16\n" +
+	"\x06sleeps\x18\x01 \x01(\bR\x06sleeps\x12\x1e\n" +
+	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xdf\b\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
@@ -3167,7 +3233,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"unarchived\x18M \x01(\bR\n" +
 	"unarchived\x121\n" +
-	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12\"\n" +
+	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12(\n" +
+	"\x04rest\x18\xd6\x03 \x01(\v2\x13.swarmweave.v1.RestR\x04rest\x12\"\n" +
 	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
 	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +
 	"\aseen_as\x18) \x01(\tR\x06seenAs\x12*\n" +
@@ -3322,7 +3389,7 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Bans)(nil),                // 0: swarmweave.v1.Bans
 	(*EnrolRequest)(nil),        // 1: swarmweave.v1.EnrolRequest
@@ -3337,132 +3404,134 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Pace)(nil),                // 10: swarmweave.v1.Pace
 	(*Duty)(nil),                // 11: swarmweave.v1.Duty
 	(*Ring)(nil),                // 12: swarmweave.v1.Ring
-	(*Order)(nil),               // 13: swarmweave.v1.Order
-	(*Hello)(nil),               // 14: swarmweave.v1.Hello
-	(*Progress)(nil),            // 15: swarmweave.v1.Progress
-	(*Norms)(nil),               // 16: swarmweave.v1.Norms
-	(*Traffic)(nil),             // 17: swarmweave.v1.Traffic
-	(*HandIn)(nil),              // 18: swarmweave.v1.HandIn
-	(*Miss)(nil),                // 19: swarmweave.v1.Miss
-	(*Report)(nil),              // 20: swarmweave.v1.Report
-	(*Schedule_Excerpt)(nil),    // 21: swarmweave.v1.Schedule.Excerpt
-	(*Schedule_Span)(nil),       // 22: swarmweave.v1.Schedule.Span
-	(*Schedule_Summary)(nil),    // 23: swarmweave.v1.Schedule.Summary
-	(*Estimate_Path)(nil),       // 24: swarmweave.v1.Estimate.Path
-	(*Pace_Flow)(nil),           // 25: swarmweave.v1.Pace.Flow
-	(*Pace_Level)(nil),          // 26: swarmweave.v1.Pace.Level
-	(*Progress_Flow)(nil),       // 27: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil),   // 28: swarmweave.v1.Traffic.Neighbour
-	(*Traffic_Uplink)(nil),      // 29: swarmweave.v1.Traffic.Uplink
-	nil,                         // 30: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),                // 31: swarmweave.v1.Mark
-	(*Testimony)(nil),           // 32: swarmweave.v1.Testimony
-	(*Drop)(nil),                // 33: swarmweave.v1.Drop
-	(*Range)(nil),               // 34: swarmweave.v1.Range
-	(*Slice)(nil),               // 35: swarmweave.v1.Slice
-	(Controls_State)(0),         // 36: swarmweave.v1.Controls.State
-	(*Bounds)(nil),              // 37: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 38: swarmweave.v1.Receipt
-	(*Course)(nil),              // 39: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 40: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 41: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 42: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 43: swarmweave.v1.Position
-	(*Measures)(nil),            // 44: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 45: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 46: swarmweave.v1.Shift
-	(*Standing)(nil),            // 47: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 48: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 49: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 50: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 51: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 52: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 53: swarmweave.v1.CheckpointsRequest
-	(*RecipeReply)(nil),         // 54: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 55: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 56: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 57: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 58: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 59: swarmweave.v1.Volunteer
+	(*Rest)(nil),                // 13: swarmweave.v1.Rest
+	(*Order)(nil),               // 14: swarmweave.v1.Order
+	(*Hello)(nil),               // 15: swarmweave.v1.Hello
+	(*Progress)(nil),            // 16: swarmweave.v1.Progress
+	(*Norms)(nil),               // 17: swarmweave.v1.Norms
+	(*Traffic)(nil),             // 18: swarmweave.v1.Traffic
+	(*HandIn)(nil),              // 19: swarmweave.v1.HandIn
+	(*Miss)(nil),                // 20: swarmweave.v1.Miss
+	(*Report)(nil),              // 21: swarmweave.v1.Report
+	(*Schedule_Excerpt)(nil),    // 22: swarmweave.v1.Schedule.Excerpt
+	(*Schedule_Span)(nil),       // 23: swarmweave.v1.Schedule.Span
+	(*Schedule_Summary)(nil),    // 24: swarmweave.v1.Schedule.Summary
+	(*Estimate_Path)(nil),       // 25: swarmweave.v1.Estimate.Path
+	(*Pace_Flow)(nil),           // 26: swarmweave.v1.Pace.Flow
+	(*Pace_Level)(nil),          // 27: swarmweave.v1.Pace.Level
+	(*Progress_Flow)(nil),       // 28: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 29: swarmweave.v1.Traffic.Neighbour
+	(*Traffic_Uplink)(nil),      // 30: swarmweave.v1.Traffic.Uplink
+	nil,                         // 31: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 32: swarmweave.v1.Mark
+	(*Testimony)(nil),           // 33: swarmweave.v1.Testimony
+	(*Drop)(nil),                // 34: swarmweave.v1.Drop
+	(*Range)(nil),               // 35: swarmweave.v1.Range
+	(*Slice)(nil),               // 36: swarmweave.v1.Slice
+	(Controls_State)(0),         // 37: swarmweave.v1.Controls.State
+	(*Bounds)(nil),              // 38: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 39: swarmweave.v1.Receipt
+	(*Course)(nil),              // 40: swarmweave.v1.Course
+	(*Source_Holder)(nil),       // 41: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 42: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 43: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 44: swarmweave.v1.Position
+	(*Measures)(nil),            // 45: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 46: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 47: swarmweave.v1.Shift
+	(*Standing)(nil),            // 48: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 49: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 50: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 51: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 52: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 53: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 54: swarmweave.v1.CheckpointsRequest
+	(*RecipeReply)(nil),         // 55: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 56: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 57: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 58: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 59: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 60: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	31, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	32, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	33, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	34, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
+	32, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	33, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	34, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	35, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
 	7,  // 4: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	35, // 5: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	35, // 6: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	36, // 7: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	37, // 8: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	21, // 9: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
-	24, // 10: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	25, // 11: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	36, // 5: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	36, // 6: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	37, // 7: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	38, // 8: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	22, // 9: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	25, // 10: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	26, // 11: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
 	9,  // 12: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	26, // 13: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	27, // 13: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
 	8,  // 14: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
 	10, // 15: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	38, // 16: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	39, // 16: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
 	8,  // 17: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	39, // 18: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	40, // 18: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
 	10, // 19: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
 	11, // 20: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	40, // 21: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	40, // 22: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	41, // 23: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	42, // 24: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	43, // 25: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	12, // 26: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	32, // 27: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	9,  // 28: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	8,  // 29: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	27, // 30: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	16, // 31: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	44, // 32: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	28, // 33: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	29, // 34: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	45, // 35: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	14, // 36: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	18, // 37: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	19, // 38: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	15, // 39: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	20, // 40: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	46, // 41: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	17, // 42: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	47, // 43: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	48, // 44: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	31, // 45: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	32, // 46: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	30, // 47: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	23, // 48: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	22, // 49: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 50: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 51: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	49, // 52: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	50, // 53: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	51, // 54: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	52, // 55: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	20, // 56: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 57: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	53, // 58: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 59: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 60: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 61: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 62: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	54, // 63: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	55, // 64: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	56, // 65: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	57, // 66: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	13, // 67: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	38, // 68: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	58, // 69: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	59, // 70: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 71: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	61, // [61:72] is the sub-list for method output_type
-	50, // [50:61] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	41, // 21: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	41, // 22: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	42, // 23: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	43, // 24: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	44, // 25: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	13, // 26: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
+	12, // 27: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	33, // 28: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	9,  // 29: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	8,  // 30: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	28, // 31: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	17, // 32: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	45, // 33: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	29, // 34: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	30, // 35: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	46, // 36: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	15, // 37: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	19, // 38: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	20, // 39: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	16, // 40: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	21, // 41: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	47, // 42: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	18, // 43: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	48, // 44: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	49, // 45: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	32, // 46: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	33, // 47: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	31, // 48: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	24, // 49: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	23, // 50: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 51: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 52: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	50, // 53: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	51, // 54: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	52, // 55: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	53, // 56: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	21, // 57: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 58: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	54, // 59: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 60: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 61: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 62: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 63: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	55, // 64: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	56, // 65: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	57, // 66: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	58, // 67: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	14, // 68: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	39, // 69: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	59, // 70: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	60, // 71: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 72: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	62, // [62:73] is the sub-list for method output_type
+	51, // [51:62] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -3479,18 +3548,18 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_control_proto_msgTypes[9].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[13].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[14].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[18].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[28].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[15].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[19].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -89,6 +89,8 @@ const (
 	Drop_REASON_REVOKED      Drop_Reason = 40
 	Drop_REASON_WRONG_RECIPE Drop_Reason = 50
 	Drop_REASON_SUSPENDED    Drop_Reason = 210
+	// Only in a schedule. A receipt leaves it to the plan to name such peers.
+	Drop_REASON_RESTING Drop_Reason = 470
 )
 
 // Enum value maps for Drop_Reason.
@@ -107,6 +109,7 @@ var (
 		40:  "REASON_REVOKED",
 		50:  "REASON_WRONG_RECIPE",
 		210: "REASON_SUSPENDED",
+		470: "REASON_RESTING",
 	}
 	Drop_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":  0,
@@ -122,6 +125,7 @@ var (
 		"REASON_REVOKED":      40,
 		"REASON_WRONG_RECIPE": 50,
 		"REASON_SUSPENDED":    210,
+		"REASON_RESTING":      470,
 	}
 )
 
@@ -609,7 +613,7 @@ type Plan struct {
 	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	FirstStep uint64                 `protobuf:"varint,2,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
 	Stages    []*Plan_Stage          `protobuf:"bytes,3,rep,name=stages,proto3" json:"stages,omitempty"`
-	// These peers get no microbatches, as their uploads would cost a step more than that work brings. In rising order.
+	// These peers rest, as their links would cost a step more than their work brings, unless their stage needs them. In rising order.
 	Idled []uint64 `protobuf:"fixed64,4,rep,packed,name=idled,proto3" json:"idled,omitempty"`
 	// By stage, if its seats begin sooner in any: one that is far behind need not get to first_step for its newcomers.
 	// The controls hold from first_step all the same.
@@ -2242,7 +2246,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\rR\x02to\"\xfb\x03\n" +
+	"\x02to\x18\x04 \x01(\rR\x02to\"\x90\x04\n" +
 	"\x04Drop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
@@ -2250,7 +2254,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12,\n" +
 	"\x12deadline_needed_ms\x18< \x01(\rR\x10deadlineNeededMs\x12\x17\n" +
 	"\aon_disk\x18\x05 \x01(\bR\x06onDisk\x12\x18\n" +
-	"\areserve\x18\x06 \x01(\bR\areserve\"\xa1\x02\n" +
+	"\areserve\x18\x06 \x01(\bR\areserve\"\xb6\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_SILENT\x10\x01\x12\x0f\n" +
@@ -2265,7 +2269,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x10REASON_DISK_FULL\x10\v\x12\x12\n" +
 	"\x0eREASON_REVOKED\x10(\x12\x17\n" +
 	"\x13REASON_WRONG_RECIPE\x102\x12\x15\n" +
-	"\x10REASON_SUSPENDED\x10\xd2\x01\"V\n" +
+	"\x10REASON_SUSPENDED\x10\xd2\x01\x12\x13\n" +
+	"\x0eREASON_RESTING\x10\xd6\x03\"V\n" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +

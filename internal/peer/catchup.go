@@ -98,7 +98,13 @@ func (c *call) awaitLeg() (leg replica.Leg, reading member.Reading, err error) {
 		if c.State == nil && c.isRereading(now) {
 			return false, nil
 		}
+		if err := c.checkRunIsOn(); err != nil {
+			return false, err
+		}
 		leg, err = c.held.Next(now, c.trainer())
+		if c.rest.GetSleeps() && leg.Move == replica.Wait {
+			return c.sleep(now)
+		}
 		if errors.Is(err, replica.ErrNoFirst) && c.askedAt.IsZero() { // A revocation may have undone them since.
 			leg.Move, err = replica.Ask, nil
 		}

@@ -97,14 +97,21 @@ func wishFor(mine, other *pb.Seat) link.Wish {
 	return link.Wish{Address: other.Address, Defer: mine.Address != "" && other.Id < mine.Id}
 }
 
+func rests(seat *pb.Seat) bool {
+	return seat.Drop.GetReason() == pb.Drop_REASON_RESTING && !seat.Attends
+}
+
 func isAway(seat *pb.Seat) bool {
-	return seat.Drop.GetReason() == pb.Drop_REASON_SILENT || seat.Drop.GetReason() == pb.Drop_REASON_LEFT
+	return rests(seat) || seat.Drop.GetReason() == pb.Drop_REASON_SILENT || seat.Drop.GetReason() == pb.Drop_REASON_LEFT
 }
 
 // wishForSeats adds the peer's group and its guests, and the owners that other groups have or may get.
 func (p *Peer) wishForSeats(wishes map[uint64]link.Wish, s *allreduce.Schedule) {
 	me, _ := s.Seat(p.credentials.ID)
 	mine := s.Seats[me]
+	if rests(mine) {
+		return
+	}
 	open := mine.Address != ""
 	// Nobody dials a peer that is away. If it waited for them to, it would report a cut on its return.
 	dialled := open && !isAway(mine)

@@ -27,6 +27,7 @@ func (p *Peer) obey(order *pb.Order) {
 	p.heed(order)
 	p.waiting = order.Waiting
 	p.noteSuspension(order)
+	p.noteRest(now, order)
 	if order.Receipt != nil {
 		p.decide(order.Receipt)
 	}

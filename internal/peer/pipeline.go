@@ -13,6 +13,7 @@ import (
 // piping is the peer's part in a pipeline. In a run that only averages, nothing of it ever stirs.
 type piping struct {
 	station *station.Station
+	rest    *pb.Rest // nil unless the plan idles the peer
 	// taskBell wakes the trainer's call, and clockBell the station's clock.
 	taskBell, clockBell chan struct{}
 }
@@ -62,11 +63,6 @@ func (p *Peer) steer(now time.Time, order *pb.Order) {
 	if course == nil {
 		return
 	}
-	if course.Idled && !was.GetIdled() {
-		p.log.Info("idled: " + whyIdled)
-	} else if was.GetIdled() && !course.Idled {
-		p.log.Info("it gets microbatches again")
-	}
 	if course.Leads && !was.GetLeads() {
 		p.log.Info("its uplink is slow, so it stops computing before the others in each step, and uploads its gradient meanwhile")
 	}
@@ -102,6 +98,3 @@ func (p *Peer) sendMicrobatch(now time.Time, wake *time.Time) (sent bool) {
 	p.mesh.Send(write.Hop, batch)
 	return true
 }
-
-const whyIdled = "this peer gets no microbatches, as uploading its gradient would slow each step by more than its computer speeds it up. " +
-	"It still keeps a copy of its stage and may aggregate for others, and it computes again when its uplink is measured to be fast enough"

@@ -83,6 +83,9 @@ func (c *call) checkStageOf(stage uint32) error {
 // leftOut says why a committed receipt does not count this peer.
 func (c *call) leftOut(receipt *pb.Receipt) error {
 	why := "it joined after the step had begun"
+	if c.rest != nil {
+		why = whyIdled
+	}
 	if i := slices.IndexFunc(receipt.Dropped, func(d *pb.Drop) bool { return d.Id == c.credentials.ID }); i >= 0 {
 		why = receipt.Dropped[i].Detail
 	}

@@ -40,8 +40,8 @@ func (p *Peer) status() *trainer.Status {
 		status.Begun = p.pace.GetBegun() && p.pace.Serial == s.Serial
 		status.HandedIn, status.Progress, status.Dropped = p.member.HandedIn(s.Step) != 0, p.member.Arrived(), s.Seats[mine].Drop.GetDetail()
 	}
-	if p.station.Course().GetIdled() {
-		status.Idled = whyIdled
+	if p.rest != nil {
+		status.Idled, status.Dropped = whyIdled, ""
 	}
 	status.UpMbit, status.DownMbit = inMbit(p.pace.GetEstimate().GetUp()), inMbit(p.pace.GetEstimate().GetDown())
 	for _, slice := range s.Slices {

@@ -84,7 +84,11 @@ func (r *Replica) Next(now time.Time, t Trainer) (Leg, error) {
 		j.lastSince = now
 	}
 	r.NoteTrainer(now, t)
-	if j.isWithheld, j.isFinished = false, false; r.goal() == nil {
+	if j.isWithheld, j.isFinished = false, r.sleeps && t.Last; j.isFinished {
+		return Leg{Move: Train}, nil
+	}
+	if r.goal() == nil || r.sleeps {
+		j.stuckSince = time.Time{}
 		return Leg{}, nil
 	}
 	if r.goalOrigin().FirstWeightsReply == nil {

@@ -32,6 +32,7 @@ type Replica struct {
 	isArchive bool
 	bornAt    time.Time
 	inUse     bool
+	sleeps    bool // the plan has no use for it, so its trainer waits
 
 	trainer    Trainer
 	heardAt    time.Time
@@ -81,7 +82,9 @@ func (r *Replica) Use() {
 // It must come before the member follows the order's schedule. An archive gives each shelf its advice instead.
 func (r *Replica) Heed(order *pb.Order) bool {
 	r.rebind(order.Schedule)
-	r.heed(order)
+	if r.heed(order); order.Epoch != 0 && !order.Introduce {
+		r.sleeps = order.Rest.GetSleeps()
+	}
 	if order.Advice.GetGoal() == nil {
 		return false
 	}
@@ -122,7 +125,7 @@ type Chores struct {
 func (r *Replica) Tick(now time.Time) (chores Chores) {
 	if r.goal() != nil {
 		r.review()
-		if now.Sub(r.heardAt) < pinnedFor {
+		if now.Sub(r.heardAt) < pinnedFor && !r.sleeps {
 			r.fetchAhead(now)
 		}
 		chores.Compare = r.nextComparison(now)

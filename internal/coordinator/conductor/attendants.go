@@ -82,7 +82,7 @@ func (s *stage) callAttendants(now time.Time) {
 // to hear attends until it counts as gone.
 func (s *stage) mayAttend(now time.Time, seat *seat) bool {
 	switch seat.drop.GetReason() {
-	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_DIVERGED:
+	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_DIVERGED, pb.Drop_REASON_RESTING:
 	case pb.Drop_REASON_CATCHING_UP:
 		if !s.wasLeftOut(seat) { // one step waits for it: see awaitsOwner
 			return false

@@ -87,9 +87,9 @@ func (c *Conductor) view(now time.Time) registrar.View {
 		view.ResultBytes = append(view.ResultBytes, s.resultBytes())
 	}
 	for _, v := range c.volunteers {
-		if v.last.GetStanding() != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
+		if standing := v.standing(); standing != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
 			view.Peers = append(view.Peers, &registrar.Peer{
-				Standing: v.last.Standing, Holder: &pb.Source_Holder{Id: v.id, Address: v.address(), Relay: v.relay()}, Name: v.name, Stage: c.advisedStage(v),
+				Standing: standing, Holder: &pb.Source_Holder{Id: v.id, Address: v.address(), Relay: v.relay()}, Name: v.name, Stage: c.advisedStage(v),
 				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely, Unheard: now.Sub(v.ReportedAt),
 			})
 		}
@@ -134,6 +134,8 @@ func (c *Conductor) advise(now time.Time, v *volunteer) (_ *pb.Advice, stay *boo
 		return nil, nil
 	case stage < 0:
 		return nil, new(!standing.Parting)
+	case v.sleeps():
+		return nil, new(!standing.Parting || (v.standing() != nil && c.registrar.Needs(v.id, stage)))
 	}
 	if needs := !standing.Parting || c.registrar.Needs(v.id, stage); needs || len(c.archives) > 0 || now.Sub(c.bornAt) > archiveSilentAfter {
 		stay = &needs

@@ -98,6 +98,7 @@ type Conductor struct {
 	trials       int       // plans made from rehearsals, before the first step
 	settled      bool      // the rehearsed plan is the one to start with
 	begun        bool      // hasBegun, as the stages last saw it
+	isOver       bool      // hasEnded, likewise
 	bornAt       time.Time // put off by its pauses
 	tickedAt     time.Time
 	introducedAt time.Time // when a peer with a seat last said hello
@@ -180,6 +181,9 @@ func (c *Conductor) Drain() Output {
 }
 
 func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
+	if order.Rest = c.restOf(v); c.spares(v, now, order) {
+		return
+	}
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
 	order.Course, order.Duties, order.Suspended = c.courseOf(v), v.duties(now), v.suspended
 	order.Advice, order.Stay = c.advise(now, v)
@@ -281,6 +285,7 @@ func (c *Conductor) Tick(now time.Time) {
 		s.recover(now)
 		s.skipToPlan(now)
 	}
+	c.tendRests(now)
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
 	c.offerDeposits(now)
 	c.recordRounds(now)

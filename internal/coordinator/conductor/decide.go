@@ -242,6 +242,9 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		receipt.ElapsedMs, receipt.ForecastMs = uint32(s.elapsed(now).Milliseconds()), uint32(s.foretold.Milliseconds())
 	}
 	for _, seat := range s.seats {
+		if seat.drop.GetReason() == pb.Drop_REASON_RESTING && seat.finalDrop() == seat.drop {
+			continue
+		}
 		if !seat.isMember() {
 			receipt.Dropped = append(receipt.Dropped, seat.finalDrop())
 			continue

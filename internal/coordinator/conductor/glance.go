@@ -89,7 +89,7 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 			portOf[s.port(seat)] = uint32(len(glance.Ports))
 		}
 		g := s.glanceAtPeer(now, seat.volunteer)
-		g.Idled = seat.isIdled()
+		g.Idled = seat.rests()
 		g.Group, g.Port, g.Contributes, g.Drop = uint32(seat.group), portOf[s.port(seat)], seat.contributes(), seat.drop
 		if g.Guest = seat.guest; s.started() && seat.Known() {
 			g.HandedInMs = new(intoRound(seat.handedInAt))

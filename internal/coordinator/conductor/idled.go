@@ -6,7 +6,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
@@ -42,7 +41,7 @@ func (c *Conductor) watchTrainers(now time.Time) {
 			if !seat.isHome() {
 				continue
 			}
-			if out.lasted += elapsed; seat.hasTrainerAtWork() || (out.stage != s && !out.offWork) {
+			if out.lasted += elapsed; seat.rests() || seat.hasTrainerAtWork() || (out.stage != s && !out.offWork) {
 				out.lasted, out.since, out.step = 0, foremost, s.step
 			}
 			isLeftBehind := len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost) && !seat.mayHaveTheOnlyWeights()
@@ -92,22 +91,4 @@ func (s *seat) isAway() bool { return s.sitsOut.lasted > s.stage.deadline/2 }
 func (s *stage) lacksOnlyATrainer(seat *seat) bool {
 	isLost := func(loss *pb.ArchiveGlance_Loss) bool { return int(loss.At.Stage) == s.index }
 	return seat.isAway() && !slices.ContainsFunc(s.Losses(), isLost)
-}
-
-// isIdled reports whether the plan gives the seat no microbatches, as its upload would cost the step more than they bring.
-func (s *seat) isIdled() bool {
-	_, idled := slices.BinarySearch(s.stage.plan.GetIdled(), s.id)
-	return idled && !s.guest
-}
-
-// idle marks a stage's idled peers for the dealer. They work after all if nobody else is left who could.
-func (s *stage) idle(peers []dealer.Peer) {
-	for i, seat := range s.seats {
-		if !seat.isIdled() && peers[i].Present && peers[i].TakesMicrobatches() {
-			for i, seat := range s.seats {
-				peers[i].Idled = seat.isIdled()
-			}
-			return
-		}
-	}
 }

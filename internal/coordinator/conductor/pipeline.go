@@ -59,10 +59,10 @@ func (c *Conductor) runPipeline(now time.Time) {
 		for _, seat := range s.seats {
 			peer := c.describe(now, seat.volunteer)
 			peer.Away, seat.stint.wasAway = seat.isAway(), seat.stint.wasAway || (wasRunning && !peer.Present)
+			peer.Idled = seat.restsUnder(plan)
 			stages[i] = append(stages[i], peer)
 		}
 		s.excuseStrays(stages[i])
-		s.idle(stages[i])
 	}
 	for _, id := range c.dealer.Tick(now, stages, !controls.Halts(plan) && (c.proposal == nil || c.proposal.FirstStep > step)) {
 		if v := c.volunteers[id]; v != nil && v.hello != nil {

@@ -156,8 +156,6 @@ func (s *stage) usefulRate(links links, seat *seat, way way, shortOfOwners bool)
 	switch {
 	case way == outbound && seat.aggregates() && !up.Limited && (hasTime || shortOfOwners):
 		return boundless
-	case way == outbound && seat.isIdled():
-		return provenMargin / eagerPart * bytes / s.seconds // it could keep up with the round by then
 	case way == outbound || seat.guest:
 		return 0
 	case seat.aggregates() && links.down(seat.index).Limited && (hasTime || shortOfOwners):

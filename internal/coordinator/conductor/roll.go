@@ -47,7 +47,8 @@ func (s *stage) callRoll(now time.Time) {
 			isBack := seat.presumed && seat.ReportedAt.After(seat.presumedAt) // and out for another reason
 			seat.presumed = seat.presumed && !isBack
 			// The receipt should name what its owner can mend, also if a hiccup came first.
-			if (!s.started() || isBack || why.Reason == pb.Drop_REASON_BAD_INPUT || seat.revoked) && why.Reason != seat.drop.Reason {
+			isWoken := seat.drop.Reason == pb.Drop_REASON_RESTING
+			if (!s.started() || isBack || isWoken || why.Reason == pb.Drop_REASON_BAD_INPUT || seat.revoked) && why.Reason != seat.drop.Reason {
 				seat.drop = why
 			}
 		case seat.revoked:
@@ -84,19 +85,25 @@ func (s *stage) wasLeftOut(seat *seat) bool {
 
 // isNewToStage reports whether the last step's receipt has no word of a seat.
 func (s *stage) isNewToStage(seat *seat) bool {
-	wasMember := slices.ContainsFunc(s.last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == seat.id })
-	return s.last.GetDigest() != nil && !wasMember && !s.wasLeftOut(seat)
+	return s.last.GetDigest() != nil && !s.isNamed(seat)
+}
+
+func (s *stage) isNamed(seat *seat) bool {
+	return s.wasLeftOut(seat) || slices.ContainsFunc(s.last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == seat.id })
 }
 
 // isRunning reports whether most peers have trainers. Until then one without is waited for. Later it must show one first.
 func (s *stage) isRunning(now time.Time) bool {
-	present := s.count(func(seat *seat) bool { return seat.silence(now) == nil && !seat.onlyAggregates() })
-	trainers := s.count(func(seat *seat) bool { return seat.silence(now) == nil && seat.last.GetHasTrainer() })
+	present := s.count(func(seat *seat) bool { return seat.silence(now) == nil && !seat.onlyAggregates() && !seat.rests() })
+	trainers := s.count(func(seat *seat) bool { return seat.silence(now) == nil && seat.last.GetHasTrainer() && !seat.rests() })
 	return s.last != nil && 2*trainers > present
 }
 
 // hindrance says why a seat cannot work in this step, or is nil.
 func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
+	if seat.rests() {
+		return seat.resting()
+	}
 	if why := cmp.Or(seat.outOfBounds(), seat.absence(now)); why != nil {
 		seat.presumed = false
 		return why

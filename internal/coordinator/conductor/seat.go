@@ -174,7 +174,10 @@ func (s *seat) order(now time.Time) *pb.Order {
 	order, schedule := &pb.Order{Pace: s.pace}, s.stage.schedule
 	behind := s.report().GetEpoch() != schedule.GetEpoch() || s.report().GetSerial() != schedule.GetSerial()
 	newLife := s.toldLife != s.last.GetLife()
-	if behind && (newLife || s.sent != schedule.GetSerial() || now.Sub(s.sentAt) > 2*heartbeatEvery) {
+	if s.isHome() && s.isDormant() && s.pace != nil { // or it would report as often as a member
+		order.Pace = &pb.Pace{Serial: s.pace.Serial, Ready: s.pace.Ready, Estimate: s.pace.Estimate}
+	}
+	if behind && !s.mayLag() && (newLife || s.sent != schedule.GetSerial() || now.Sub(s.sentAt) > 2*heartbeatEvery) {
 		order.Schedule = s.stage.scheduleFor(s)
 		if s.awaits(s.stage.last) && now.After(s.stage.openedAt) {
 			order.Receipt = s.stage.receiptFor(s, s.stage.last)

@@ -242,7 +242,9 @@ func (s *stage) hear(now time.Time, seat *seat) {
 	}
 	s.noteHandIn(now, seat)
 	s.noteMiss(now, seat)
-	if !follows && s.schedule != nil && (seat.behindAt.IsZero() || seat.last.Serial != seat.followed) {
+	if seat.mayLag() {
+		seat.behindAt = time.Time{}
+	} else if !follows && s.schedule != nil && (seat.behindAt.IsZero() || seat.last.Serial != seat.followed) {
 		seat.behindAt = now // one that trails a changing schedule still hears
 	}
 	seat.followed = seat.last.Serial

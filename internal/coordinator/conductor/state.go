@@ -43,6 +43,9 @@ func (c *Conductor) pursue(now time.Time, v *volunteer) {
 	switch {
 	case p.life != was.life:
 		p.since = v.ReportedAt.Add(-time.Duration(v.last.Standing.AgeMs) * time.Millisecond)
+	case v.sleeps():
+		p.since = now
+		return
 	case p.goal == nil:
 		return
 	case v.silence(now) != nil:
@@ -62,7 +65,7 @@ func (c *Conductor) pursue(now time.Time, v *volunteer) {
 
 // goalOf is nil for a volunteer without a place. One whose plan is not yet in force may prepare.
 func (c *Conductor) goalOf(v *volunteer) *pb.Position {
-	if stage := c.advisedStage(v); stage >= 0 {
+	if stage := c.advisedStage(v); stage >= 0 && !v.sleeps() {
 		return c.stages[stage].position()
 	}
 	return nil

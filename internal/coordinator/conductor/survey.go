@@ -83,6 +83,10 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	c.surveyedAt, c.workersChanged = now, false
 	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, work: c.work()}
 	survey.work.MovesAreFree = trial
+	survey.previous.Idled = slices.DeleteFunc(slices.Clone(survey.previous.Idled), func(id uint64) bool {
+		v := c.volunteers[id]
+		return v != nil && !v.restsUnder(c.newestPlan())
+	})
 	hazard := c.hazard()
 	survey.swarm.Holders, survey.swarm.Ports = c.registrar.Holders(), map[int]placement.Port{}
 	for _, v := range present {

@@ -31,6 +31,7 @@ type volunteer struct {
 
 	commit.Detector
 	conduct
+	repose
 	health    health
 	presentAt time.Time // since when it has been there without a break
 	hiccupAt  time.Time // when it last came back from a silence that might have been a death

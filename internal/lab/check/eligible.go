@@ -58,7 +58,11 @@ func (r *run) follow(peer scenario.Peer) {
 		if !r.runsThrough(peer.Name, round.window(p)) {
 			continue
 		}
-		if r.isEjectedBefore(peer.Name, round.step) || round.isSpared(peer.Name) {
+		if r.isEjectedBefore(peer.Name, round.step) {
+			continue
+		}
+		if r.isSpared(peer.Name, round.step) { // once it is woken, it needs its state like a joiner
+			returns = append(returns, min(round.decidedS, r.endS))
 			continue
 		}
 		if ableS, unable := round.unable(p); unable {

@@ -67,14 +67,20 @@ func (r *run) whySpoilt(step Step, rows []Round) string {
 	return ""
 }
 
-// isSpared reports whether the real job's plan gives a peer neither microbatches nor slices, so that it needs no result.
-func (r *round) isSpared(name string) bool {
-	if !r.Work.IsRealJob() || r.receipt == nil || r.ownsInFirstAttempt(name) {
-		return false
-	}
-	for id, seat := range r.planIn(r.stage, r.step).seats {
-		if seat.idled && r.nameOf[id] == name {
-			return true
+// rests reports whether a peer is idled, and was not woken for the round.
+func (r *round) rests(id string) bool {
+	return r.receipt != nil && r.planIn(r.stage, r.step).seats[id].idled &&
+		!slices.ContainsFunc(r.receipt.Members, func(m trainer.Member) bool { return m.ID == id })
+}
+
+// isSpared reports whether the plan gives a peer no microbatches in a step, and it has done none, so that it needs no result.
+func (r *run) isSpared(name string, step uint64) bool {
+	for id, seat := range r.planInForce(step).seats {
+		if seat.idled && r.nameOf[id] == name && seat.stage < r.Work.Stages {
+			round := r.round(step, seat.stage)
+			p := round.parts[name]
+			hasWorked := p != nil && slices.ContainsFunc(p.handIns, func(h history.Event) bool { return h.Microbatches > 0 })
+			return round.rests(id) && !hasWorked && r.Work.Microbatches+r.Work.MicrobatchTokens > 0
 		}
 	}
 	return false

@@ -9,7 +9,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/lab/floor"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
-	"github.com/commonweal/swarmweave/trainer"
 )
 
 func (r *run) report(only uint64) (*Report, error) {
@@ -68,9 +67,6 @@ func evenFloorS(rounds []*round) (float64, error) {
 		for _, r := range rounds {
 			for _, p := range r.eligible {
 				peer := r.steadyLink(p.Peer, r.window(p), span{r.startS, r.startS + neededS})
-				if r.isIdled(p.Name) {
-					peer.Weight = 0
-				}
 				everyone = append(everyone, peer)
 			}
 		}
@@ -84,13 +80,6 @@ func evenFloorS(rounds []*round) (float64, error) {
 		})
 	}
 	return rounds[0].butterflyS(swarm(neededS).Peers, len(rounds))
-}
-
-// isIdled reports whether the plan idles a member, and the member indeed contributed nothing.
-func (r *round) isIdled(name string) bool {
-	return r.receipt != nil && slices.ContainsFunc(r.receipt.Members, func(m trainer.Member) bool {
-		return m.Name == name && m.Weight == 0 && r.planInForce(r.step).seats[m.ID].idled
-	})
 }
 
 // leastEnoughS finds the least time that is enough for a transfer, where needsS is what the transfer would take at
@@ -195,10 +184,14 @@ func (r *round) row(floorS float64) Round {
 	row.Plan, row.Attempts, row.Aborted = r.receipt.Plan, r.receipt.Attempt, r.receipt.Aborted
 	row.ForecastS = Figure(r.receipt.ForecastS)
 	for _, m := range r.receipt.Members {
-		if row.Members = append(row.Members, m.Name); r.isIdled(m.Name) {
-			row.Idled = append(row.Idled, m.Name)
+		row.Members = append(row.Members, m.Name)
+	}
+	for id, seat := range r.planIn(r.stage, r.step).seats {
+		if seat.stage == r.stage && r.rests(id) {
+			row.Idled = append(row.Idled, cmp.Or(r.nameOf[id], id))
 		}
 	}
+	slices.Sort(row.Idled)
 	for _, p := range r.eligible {
 		if !p.member {
 			row.Omitted = append(row.Omitted, p.Name)

@@ -150,6 +150,9 @@ func (t *trainee) askForResult(step uint64) {
 	if step <= t.asked || t.hasModel() { // which gets it by catching up
 		return
 	}
+	if status := t.look(t.ctx); status != nil && status.Idled != "" {
+		return
+	}
 	t.asked = step
 	t.errands.Go(func() { t.awaitResult(step) })
 }

@@ -334,8 +334,6 @@ func (j *judge) checkMembers(r *pb.Receipt) map[uint64]uint32 {
 		}
 		groups[m.Id] = m.Group
 	}
-	if placed := len(w.ledger.placed(int(r.Stage), r.Step)); len(r.Members)+len(r.Dropped) != placed {
-		j.violate(deadlines, "of %d peers, the receipt counts %d and gives reasons for %d", placed, len(r.Members), len(r.Dropped))
-	}
+	j.checkNamed(r)
 	return groups
 }

@@ -100,7 +100,7 @@ func fellShort(r *pb.Receipt) bool { return strings.Contains(r.Aborted, "of the 
 // checkNothingAbsurd lets an absurd hand-in count only where such hand-ins outnumber the honest members.
 func (j *judge) checkNothingAbsurd(r *pb.Receipt) {
 	honest, absurd, counted := 0, 0, ""
-	for _, id := range j.w.ledger.placed(int(r.Stage), r.Step) {
+	for _, id := range j.w.awake(r.Stage, r.Step) {
 		if slices.ContainsFunc(j.offersOf(id, r), isAbsurd) {
 			absurd++
 		}
@@ -162,7 +162,7 @@ func (j *judge) checkShortfall(r *pb.Receipt) {
 	last := j.w.ledger.receipt(int(r.Stage), r.Step-1)
 	members, missing, firstAt := 0, 0, j.w.now
 	var weight, missingWeight float64 // at least, and at most
-	for _, id := range j.w.ledger.placed(int(r.Stage), r.Step) {
+	for _, id := range j.w.awake(r.Stage, r.Step) {
 		offers := j.offersOf(id, r)
 		if len(offers) > 0 {
 			firstAt = min(firstAt, offers[0].at)

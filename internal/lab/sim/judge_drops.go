@@ -29,7 +29,7 @@ func (j *judge) isStillAbsent(r *pb.Receipt, drop *pb.Drop, t *trainer) bool {
 func (j *judge) checkDrops(r *pb.Receipt) {
 	w := j.w
 	drops := slices.DeleteFunc(slices.Clone(r.Dropped), func(drop *pb.Drop) bool {
-		return j.isMoving(r, drop) || j.isReplaying(r, drop) || w.rogue.isExcused(drop)
+		return drop.Reason == pb.Drop_REASON_RESTING || j.isMoving(r, drop) || j.isReplaying(r, drop) || w.rogue.isExcused(drop)
 	})
 	for _, drop := range drops {
 		p := w.running(drop.Id)
@@ -73,14 +73,16 @@ func (j *judge) isStranded(r *pb.Receipt, drop *pb.Drop) bool {
 // isMoving reports whether a peer is left out to fetch the state of a stage that a plan has just given it.
 // As in a scenario, that is excused for the step in which it could fetch, and the next.
 func (j *judge) isMoving(r *pb.Receipt, drop *pb.Drop) bool {
-	was := func(step uint64) bool { return j.w.ledger.stageOf(drop.Id, max(1, step), -1) == int(r.Stage) }
+	was := func(step uint64) bool {
+		return j.w.ledger.stageOf(drop.Id, max(1, step), -1) == int(r.Stage) && !j.w.rests(drop.Id, r.Stage, max(1, step))
+	}
 	return drop.Reason == pb.Drop_REASON_CATCHING_UP && r.Step > 1 && (!was(r.Step-1) || !was(r.Step-2))
 }
 
 // isTossUp reports whether a peer was dropped for trouble on the one path between the last two members.
 // Nothing tells at which end that is.
 func (j *judge) isTossUp(r *pb.Receipt, drop *pb.Drop) bool {
-	last := slices.DeleteFunc(slices.Clone(j.w.ledger.placed(int(r.Stage), r.Step)), func(id uint64) bool {
+	last := slices.DeleteFunc(j.w.awake(r.Stage, r.Step), func(id uint64) bool {
 		return slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool {
 			byPath := d.Reason == pb.Drop_REASON_CUT_OFF || d.Reason == pb.Drop_REASON_TOO_SLOW
 			return d.Id == id && (!byPath || j.isStillCutOff(r, id, drop.Id))
@@ -105,7 +107,7 @@ func (j *judge) isStillCutOff(r *pb.Receipt, id, from uint64) bool {
 // the disks, and an owner in any stage.
 func (j *judge) couldCommit(r *pb.Receipt) bool {
 	w := j.w
-	placed := w.ledger.placed(int(r.Stage), r.Step)
+	placed := w.awake(r.Stage, r.Step)
 	if len(placed) == 0 && j.wereAllLost(r) && !j.hasPeerToSpare(r.Step) {
 		return false
 	}

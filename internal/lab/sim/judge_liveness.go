@@ -50,7 +50,7 @@ func (j *judge) wants() *want {
 
 // crew lists the honest volunteers that run in a stage.
 func (w *world) crew(stage uint32) (peers []*peer) {
-	for _, id := range w.ledger.placed(int(stage), w.ledger.openStep(int(stage))) {
+	for _, id := range w.awake(stage, w.ledger.openStep(int(stage))) {
 		if p := w.running(id); p != nil && !p.gone && !p.isForger() {
 			peers = append(peers, p)
 		}

@@ -46,6 +46,7 @@ type peer struct {
 	orderedAt time.Duration
 	introduce bool
 	pace      *pb.Pace
+	rest      *pb.Rest
 	startedAt time.Duration
 
 	sender    pacing.Sender
@@ -186,6 +187,9 @@ func (p *peer) obey(from *term, order *pb.Order, basis hearsay) {
 		p.ring()
 	}
 	p.term, p.orderedAt, p.introduce = from, p.w.now, order.Introduce
+	if !order.Introduce {
+		p.rest = order.Rest
+	}
 	if p.archivist != nil {
 		p.archivist.heed(order)
 	}

@@ -304,7 +304,9 @@ func (w *world) chooseRun(seed uint64) int {
 			peers = max(min(peers, 7), 3)
 		} else if w.isExodus {
 			peers = max(min(peers, 9), 7)
-		} else if w.story == Ring || w.story == Idling || w.story == Hangs {
+		} else if w.story == Idling {
+			peers = 9 + peers%4 // a stage keeps three at work
+		} else if w.story == Ring || w.story == Hangs {
 			peers = max(peers, 2)
 		} else if w.story == Overlap {
 			peers = max(peers, 6)

@@ -56,7 +56,9 @@ func TestRingSeeds(t *testing.T) {
 
 func TestIdlingSeeds(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, Idling, *seeds/10)
+	if s := runSeeds(t, Idling, *seeds/10).TrainingTally; min(s.Rests, s.Woken, s.Loads) == 0 {
+		t.Errorf("too few rest or are woken: %+v", s)
+	}
 }
 
 func TestExodusSeeds(t *testing.T) {

@@ -22,7 +22,7 @@ const (
 	Long Story = "long"
 	// Ring is a training story whose pipeline has the loss in its first stage, and whose stages differ in length.
 	Ring Story = "ring"
-	// Idling is a training story whose every plan idles a third of the peers, chosen by chance.
+	// Idling is a training story whose every plan idles half of the peers, chosen by chance.
 	Idling Story = "idling"
 	// Overlap is a training story in which half of the peers, chosen by chance, hand in while the others compute.
 	// In every fourth seed its pipeline is a ring.
@@ -68,6 +68,8 @@ type TrainingTally struct {
 	Doubted int
 	// Early counts the trainers that were done before their stages.
 	Early int
+	// Rests counts the steps that peers sat out as idled, and Woken those in which they worked after all.
+	Rests, Woken int
 	// Endings are of runs that went on until all their volunteers had left.
 	Endings int
 }
@@ -98,6 +100,7 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.SetAside += other.SetAside
 	t.Doubted += other.Doubted
 	t.Early += other.Early
+	t.Rests, t.Woken = t.Rests+other.Rests, t.Woken+other.Woken
 	t.Endings += other.Endings
 	t.Reloads += other.Reloads
 	t.Unopposed += other.Unopposed
@@ -149,12 +152,7 @@ func (w *world) isTraining() bool {
 	return w.story == Training || w.story == Archiving || w.story == Beginning || w.story == Ties || w.story == Ring || w.story == Idling || w.story == Overlap || w.story == Hangs || w.story == Hitches || w.story == Rogues
 }
 
-// idleByChance stands in for placement, which idles nobody where vectors are this small.
-func (w *world) idleByChance(plan *pb.Plan) {
-	plan.Idled = slices.DeleteFunc(slices.Sorted(maps.Keys(plan.StagesByPeer())), func(uint64) bool { return w.IntN(3) > 0 })
-}
-
-// leadsByChance stands in for it likewise.
+// leadsByChance stands in for placement, which gives none where vectors are this small.
 func (w *world) leadsByChance() map[uint64]float64 {
 	leadsS := map[uint64]float64{}
 	for _, id := range slices.Sorted(maps.Keys(w.byID)) {

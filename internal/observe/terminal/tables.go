@@ -52,8 +52,8 @@ func Run(to io.Writer, o observe.Overview) error {
 			fmt.Fprintf(to, "Stage %d: %s\n", index, stage.Precision.Text)
 		}
 	}
-	fmt.Fprintf(to, "\nPeers: %d at work, %d out, %d silent, %d waiting for a seat.\n",
-		o.Peers[observe.Member], o.Peers[observe.Out], o.Peers[observe.Silent], o.Peers[observe.Waiting])
+	fmt.Fprintf(to, "\nPeers: %d at work, %d resting, %d out, %d silent, %d waiting for a seat.\n",
+		o.Peers[observe.Member], o.Peers[observe.Resting], o.Peers[observe.Out], o.Peers[observe.Silent], o.Peers[observe.Waiting])
 	for _, c := range o.Coordinators {
 		fmt.Fprintf(to, "Coordinator %s is %s.\n", c.Address, c.State)
 	}
