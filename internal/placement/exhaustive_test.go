@@ -62,7 +62,7 @@ func gapToBest(peers, stages int, seed uint64) float64 {
 	}
 	plan := must(Place(swarm, work, seed))
 	m := must(newModel(swarm, work)).as(plan)
-	got := search.Price(exact{m}, layoutOf(must(m.groupsOf(plan))))
+	got := search.Price(exact{m}, layoutOf(m.groupsOf(plan)))
 	best := exhaustive(m)
 	if got.Flaws > best.Flaws {
 		return math.Inf(1)

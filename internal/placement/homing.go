@@ -42,7 +42,7 @@ func (m *model) likest(i int, peers []int, may func(int) bool) (likest int, ok b
 	ratio := func(a, b float64) float64 { return max(a, b) / min(a, b) }
 	for _, j := range slices.DeleteFunc(slices.Clone(peers), func(j int) bool { return !may(j) }) {
 		q := &m.peers[j]
-		apart := ratio(p.Up, q.Up) * ratio(p.Compute, q.Compute) * float64(1+count(p.owns != q.owns)+count(p.works() != q.works()))
+		apart := ratio(p.Up, q.Up) * ratio(p.Compute, q.Compute) * float64(1+count(p.owns != q.owns)+count(p.serves != q.serves))
 		if apart < least {
 			likest, least, ok = j, apart, true
 		}

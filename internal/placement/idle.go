@@ -8,44 +8,146 @@ import (
 	"github.com/commonweal/swarmweave/internal/placement/search"
 )
 
-// Whoever computes for a step must upload a whole vector, and the step waits for that. If the slowest uplinks cost more
-// than their computers bring, their peers are idled: they get no microbatches, and so have nothing to upload.
-// The others do that work. An idled peer still gets every result, keeps its stage's state, and may own and relay.
+// Whoever works in a step uploads a gradient and downloads the result, and the step waits for both. If the slowest links cost
+// more than their computers bring, their peers are idled. They rest, so they are left out of the model, and get their seats last.
 
 const (
 	// idleToll is the share of a step charged for idling everybody: a volunteer came to compute.
 	idleToll = 0.1
-	// firstIdleToll is charged as well for beginning to idle anybody.
+	// firstIdleToll is charged as well for idling anybody.
 	firstIdleToll = 0.01
-	// mostIdled is the share of the trainers that may be idled, whatever that gains.
-	mostIdled = 0.5
-	// Uplinks that differ by less than this are of one kind, for all that the measurements can tell.
+	// Links that differ by less than this are of one kind, for all that the measurements can tell.
 	cutoffStep = 1.1
-	// The slowest uplink that works is this many times the usual idled one, or they would be those that read low by chance.
+	// The slowest link that works is this many times the usual idled one, or they would be those that read low by chance.
 	leastGap = 1.25
-	// A second cutoff is worth a search only if it idles less than this share of the peers that the first does.
-	clearlyFewer = 0.85
+	// Another cutoff is worth a search only if it leaves this many times as many at work.
+	clearlyMore = 1.1
+	mostCrews   = 3
 )
 
-// idling returns the model in which just some peers are idled.
-func (m *model) idling(idles func(*peer) bool) *model {
-	next := *m
-	next.peers = slices.Clone(m.peers)
-	for i := range next.peers {
-		p := &next.peers[i]
-		p.idled = p.serves && m.work.Microbatches > 0 && idles(p)
-		p.rate, p.accessS = m.capacity(p)
+// without returns the model in which some of the peers rest.
+func (m *model) without(rests func(*peer) bool) *model {
+	var idled []uint64
+	for i := range m.peers {
+		if p := &m.peers[i]; m.work.Microbatches > 0 && rests(p) {
+			idled = append(idled, p.ID)
+		}
 	}
-	next.pool = next.newPool()
-	return &next
-}
-
-// as returns the model in which a plan's idled peers are.
-func (m *model) as(plan Plan) *model {
-	if len(plan.Idled) == 0 {
+	if idled == nil {
 		return m
 	}
-	return m.idling(func(p *peer) bool { return plan.Idles(p.ID) })
+	crew := prepare(m.swarm.Filter(func(p Peer) bool { return !Plan{Idled: idled}.Idles(p.ID) }), m.work)
+	crew.idled = idled
+	return crew
+}
+
+// as returns the model of those whom a plan has at work.
+func (m *model) as(plan Plan) *model {
+	return m.without(func(p *peer) bool { return plan.Idles(p.ID) })
+}
+
+// crews returns a few choices of who works, for a search to decide among. It tries every cutoff on stages that are all alike.
+// That overrates idling, as a search would put slow links where they do least harm. So the others idle fewer than the best.
+func (m *model) crews(previous Plan) []*model {
+	if m.work.Microbatches == 0 {
+		return []*model{m}
+	}
+	needed, options := m.mainstays(previous), []*model{m}
+	for _, cutoff := range m.cutoffs() {
+		// One slow newcomer would undo the gain, so each waits until its link has been probed.
+		options = append(options, m.without(func(p *peer) bool { return p.Contributes && !needed[p.ID] && (p.link() < cutoff || p.Untried) }))
+	}
+	options = slices.DeleteFunc(options, func(crew *model) bool { return !crew.isEnough() })
+	seconds := map[*model]float64{}
+	for _, crew := range options {
+		seconds[crew] = crew.evenStepS() * (1 + crew.idlingToll())
+	}
+	slices.SortStableFunc(options, func(a, b *model) int { return cmp.Compare(seconds[a], seconds[b]) })
+	crews := options[:1:1]
+	for _, crew := range options {
+		if len(crews) < mostCrews && float64(len(crew.peers)) >= clearlyMore*float64(len(crews[len(crews)-1].peers)) {
+			crews = append(crews, crew)
+		}
+	}
+	if len(crews) == 1 && crews[0] != m {
+		crews = append(crews, m)
+	}
+	return crews
+}
+
+func (m *model) cutoffs() (cutoffs []float64) {
+	links := m.links(func(p *peer) bool { return p.Contributes && !p.Untried })
+	for n := 0; n < len(links); {
+		cutoff := cutoffStep * links[n]
+		if n, _ = slices.BinarySearch(links, cutoff); n < len(links) && links[n] >= leastGap*links[n/2] {
+			cutoffs = append(cutoffs, cutoff)
+		}
+	}
+	return cutoffs
+}
+
+// links lists those of some peers, the slowest first.
+func (m *model) links(of func(*peer) bool) (links []float64) {
+	for i := range m.peers {
+		if p := &m.peers[i]; of(p) {
+			links = append(links, p.link())
+		}
+	}
+	slices.Sort(links)
+	return links
+}
+
+// mainstays are the best connected of those that have each stage's state at hand. They rest only once better ones have it.
+func (m *model) mainstays(previous Plan) map[uint64]bool {
+	needed, found, stageOf := map[uint64]bool{}, map[int]int{}, previous.StageOf()
+	if m.work.MovesAreFree || m.work.StateBytes == 0 {
+		return needed
+	}
+	for _, i := range m.sorted(m.everyone(), func(p *peer) float64 { return -p.link() }) {
+		p := &m.peers[i]
+		isCurrent := p.serves && !p.Silent && !p.Behind && !p.Untried && !previous.Idles(p.ID)
+		if stage, isPlaced := stageOf[p.ID]; isPlaced && isCurrent && found[stage] < fewestPeers {
+			needed[p.ID], found[stage] = true, found[stage]+1
+		}
+	}
+	return needed
+}
+
+// standingCrew is the previous plan's, with all who have turned out to be as well connected as those in it.
+func (m *model) standingCrew(previous Plan) *model {
+	stageOf := previous.StageOf()
+	worked := func(p *peer) bool {
+		_, wasPlaced := stageOf[p.ID]
+		return wasPlaced && !previous.Idles(p.ID)
+	}
+	links := m.links(func(p *peer) bool { return p.serves && worked(p) })
+	if len(previous.Idled) == 0 || len(links) == 0 {
+		return m
+	}
+	return m.without(func(p *peer) bool {
+		return p.Contributes && !worked(p) && (p.Untried || cutoffStep*p.link() < links[len(links)/4])
+	})
+}
+
+// isEnough reports whether nobody rests while a stage could be short of replicas.
+func (m *model) isEnough() bool {
+	return m.idled == nil || (len(m.links(func(p *peer) bool { return p.serves && !p.Silent })) >= fewestPeers*m.work.Stages && m.allOwners > 0)
+}
+
+// evenStepS is the step if the peers could be spread perfectly evenly: as if one stage of them all did every stage's work.
+func (m *model) evenStepS() float64 {
+	pooled := *m
+	pooled.work.Microbatches *= m.work.Stages
+	l := rough{&pooled}.Stage(m.work.Stages/2, m.everyone())
+	return m.step(slices.Repeat([]load{l}, m.work.Stages), make([]float64, m.work.Stages)).seconds
+}
+
+// idlingToll is the share of a step that the idling must gain.
+func (m *model) idlingToll() float64 {
+	if m.idled == nil {
+		return 0
+	}
+	return firstIdleToll + idleToll*float64(len(m.idled))/float64(len(m.idled)+len(m.peers))
 }
 
 // A solution is a layout of a model, with what it costs.
@@ -55,14 +157,14 @@ type solution struct {
 	cost   search.Cost
 }
 
-// cheapestOf solves some models that idle different peers, and returns the best.
-func cheapestOf(models []*model, previous Plan, solve func(*model) (search.Layout, search.Cost)) solution {
-	solutions := make([]solution, len(models))
+// cheapestOf solves some crews, and returns the best. Any but the first must gain a share of the step.
+func cheapestOf(crews []*model, gain float64, solve func(*model) (search.Layout, search.Cost)) solution {
+	solutions := make([]solution, len(crews))
 	var solving sync.WaitGroup
-	for i, m := range models {
+	for i, m := range crews {
 		solving.Go(func() {
 			layout, cost := solve(m)
-			cost.Seconds *= 1 + m.idlingToll(previous)
+			cost.Seconds *= 1 + m.idlingToll() + gain*float64(min(i, 1))
 			solutions[i] = solution{m, layout, cost}
 		})
 	}
@@ -70,68 +172,43 @@ func cheapestOf(models []*model, previous Plan, solve func(*model) (search.Layou
 	return slices.MinFunc(solutions, func(a, b solution) int { return a.cost.Compare(b.cost) })
 }
 
-// idlings tries every cutoff for the uplinks on stages that are all alike. That overrates idling, as a search would put slow
-// uplinks where they do least harm. So beside the best model it returns the best of those that idle clearly fewer, if there is one.
-func (m *model) idlings(previous Plan) []*model {
-	var ups []float64
-	for _, p := range m.peers {
-		if p.serves && m.work.Microbatches > 0 {
-			ups = append(ups, p.Up)
+// seatIdled adds the idled to a plan of those who work. Each keeps the stage that it had, and the rest are spread evenly.
+// But an untried one may be strong, so it goes where that would help most.
+func (m *model) seatIdled(plan, previous Plan) Plan {
+	if plan.Idled == nil {
+		return plan
+	}
+	seats, rates, home := make([]float64, m.work.Stages), make([]float64, m.work.Stages), previous.StageOf()
+	workers, meanRate := plan.StageOf(), 0.0
+	var newcomers []*peer
+	seat := func(p *peer, stage int) {
+		if len(plan.Stages[stage]) == 0 {
+			plan.Stages[stage] = [][]uint64{nil}
 		}
+		groups := plan.Stages[stage]
+		g := p.ID % uint64(len(groups))
+		groups[g], seats[stage] = append(groups[g], p.ID), seats[stage]+1
 	}
-	slices.Sort(ups)
-	type option struct {
-		*model
-		slow    int
-		seconds float64
-	}
-	options := []option{{m, 0, m.evenStepS()}}
-	for n := 0; n < len(ups); {
-		cutoff := cutoffStep * ups[n]
-		if n, _ = slices.BinarySearch(ups, cutoff); float64(n) > mostIdled*float64(len(ups)) {
-			break
-		}
-		if ups[n] >= leastGap*ups[n/2] {
-			// One slow newcomer would undo the gain, so each waits until its uplink has been probed.
-			idling := m.idling(func(p *peer) bool { return p.Up < cutoff || p.Untried })
-			if idling.leavesEnough() {
-				options = append(options, option{idling, n, idling.evenStepS() * (1 + idling.idlingToll(previous))})
-			}
-		}
-	}
-	slices.SortStableFunc(options, func(a, b option) int { return cmp.Compare(a.seconds, b.seconds) })
-	best := options[0]
-	if rival := slices.IndexFunc(options, func(o option) bool { return float64(o.slow) < clearlyFewer*float64(best.slow) }); rival > 0 {
-		return []*model{options[rival].model, best.model}
-	}
-	return []*model{m}
-}
-
-// leavesEnough reports whether most of the peers that serve still work, and at least one for each stage.
-func (m *model) leavesEnough() bool {
-	var idled, working int
-	for _, p := range m.peers {
-		idled, working = idled+count(p.idled), working+count(p.works())
-	}
-	return working >= m.work.Stages && float64(idled) <= mostIdled*float64(idled+working)
-}
-
-// evenStepS is the part of a step that idling changes, if the peers are spread evenly.
-func (m *model) evenStepS() float64 {
-	rate := 0.0
 	for i := range m.peers {
-		rate += m.peers[i].rate[m.work.boundariesAt(m.work.Stages/2)]
-	}
-	return float64(m.work.Microbatches*m.work.Stages)/rate + wireOverhead*m.pool.Outline(grouping{m.everyone()}, 0).Helped
-}
-
-// idlingToll is the share of a step that the idling must gain. It is half as much for those who are idled already.
-func (m *model) idlingToll(previous Plan) float64 {
-	tolls := 0.0
-	for _, p := range m.peers {
-		if p.idled {
-			tolls += 1 / float64(1+count(previous.Idles(p.ID)))
+		p := &m.peers[i]
+		if stage, works := workers[p.ID]; works {
+			rate := m.strength(p, stage) * float64(count(!p.Silent))
+			rates[stage], meanRate = rates[stage]+rate, meanRate+rate/float64(len(workers))
+		} else if stage, wasPlaced := home[p.ID]; wasPlaced {
+			seat(p, stage)
+		} else {
+			newcomers = append(newcomers, p)
 		}
 	}
-	return idleToll*tolls/float64(len(m.peers)) + firstIdleToll*float64(count(tolls > 0 && len(previous.Idled) == 0))
+	for _, p := range newcomers {
+		stage := slices.Index(seats, slices.Min(seats))
+		if held, holds := m.swarm.Holders[p.ID]; holds {
+			stage = held
+		} else if p.Untried {
+			stage = slices.Index(rates, slices.Min(rates))
+			rates[stage] += meanRate
+		}
+		seat(p, stage)
+	}
+	return plan
 }

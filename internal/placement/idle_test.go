@@ -43,13 +43,31 @@ func TestAnIdledPeerWorksAgainWhenItsUplinkIsFast(t *testing.T) {
 	}
 }
 
-func TestMostPeersAreNeverIdled(t *testing.T) {
-	swarm := alike(20, 10, 400)
-	for i := range 8 {
-		swarm.Peers[i].Up = 1000 * mbit
+func TestMostPeersMayRestIfEveryStageKeepsThreeAtWork(t *testing.T) {
+	for fast, want := range map[int]int{8: 12, 6: 14, 5: 0} {
+		swarm := alike(20, 10, 400)
+		for i := range fast {
+			swarm.Peers[i].Up = 1000 * mbit
+		}
+		plan := must(Place(swarm, pipeline(2, 10), 1))
+		working := plan.Except(plan.Idles).Stages
+		if len(plan.Idled) != want || min(len(slices.Concat(working[0]...)), len(slices.Concat(working[1]...))) < 3 {
+			t.Errorf("with %d fast peers the plan is %v", fast, plan)
+		}
 	}
-	if plan := must(Place(swarm, pipeline(2, 10), 1)); plan.Idled != nil {
-		t.Errorf("%v are idled", plan.Idled)
+}
+
+func TestThoseWhoHaveAStagesStateRestOnlyOnceOthersHaveIt(t *testing.T) {
+	swarm, work := alike(6, 10, 400), pipeline(2, 10)
+	plan := must(Place(swarm, work, 1))
+	for id := range uint64(8) {
+		swarm.Peers = append(swarm.Peers, volunteer(6+id, 1000, 1000))
+	}
+	if plan = must(Replan(plan, swarm, work, 1)); plan.Idled != nil {
+		t.Errorf("%v rest before the newcomers have a seat", plan.Idled)
+	}
+	if plan = must(Replan(plan, swarm, work, 1)); len(plan.Idled) != 6 {
+		t.Errorf("the plan is %v once they have caught up", plan)
 	}
 }
 
@@ -64,7 +82,7 @@ func TestNobodyIsIdledForTheNoiseInAMeasurement(t *testing.T) {
 	}
 }
 
-func TestAWaveOfNewcomersDoesNotIdleMostPeers(t *testing.T) {
+func TestAWaveOfNewcomersRestsUntilItIsMeasuredAndIdlesNobodyElse(t *testing.T) {
 	swarm, work := withSlowUplinks(), pipeline(2, 100)
 	plan := must(Place(swarm, work, 1))
 	for id := range uint64(20) {
@@ -72,7 +90,7 @@ func TestAWaveOfNewcomersDoesNotIdleMostPeers(t *testing.T) {
 		newcomer.Untried = true
 		swarm.Peers = append(swarm.Peers, newcomer)
 	}
-	if plan = must(Replan(plan, swarm, work, 1)); 2*len(plan.Idled) > len(swarm.Peers) {
+	if plan = must(Replan(plan, swarm, work, 1)); len(plan.Idled) != 4+20 || plan.Idled[4] != 20 {
 		t.Errorf("%d of %d peers are idled", len(plan.Idled), len(swarm.Peers))
 	}
 }

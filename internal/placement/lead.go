@@ -15,9 +15,9 @@ const (
 	leadGain = 0.03
 )
 
-// overlapped returns the model in which a layout's peers have the leads that make its step shortest.
-func (m *model) overlapped(groups []grouping, linksS []float64) *model {
-	if m.work.Microbatches == 0 || m.work.TargetS > 0 { // a target evens the uploads out already
+// withLeads returns the model in which a layout's peers have the leads that make its step shortest.
+func (m *model) withLeads(groups []grouping, linksS []float64) *model {
+	if m.work.Microbatches == 0 || m.work.isLossy() || m.work.Overlap { // precisions even the uploads out already, and overlap hides them
 		return m
 	}
 	layout, plain := layoutOf(groups), m.step(m.loads(groups), linksS)
@@ -43,7 +43,7 @@ func (m *model) leading(sentS []float64, byS float64) *model {
 	next := *m
 	next.peers = slices.Clone(m.peers)
 	for i := range next.peers {
-		if p := &next.peers[i]; p.works() {
+		if p := &next.peers[i]; p.serves {
 			p.leadS = max(0, sentS[i]-byS)
 		}
 	}

@@ -16,9 +16,9 @@ const (
 
 // A load is what the cost model needs to know of one stage.
 type load struct {
-	flaws          int
-	boundaries     int
-	servers, idled int
+	flaws      int
+	boundaries int
+	servers    int
 
 	rate          float64 // microbatches a second
 	busyS         float64 // for all of a step's microbatches
@@ -28,6 +28,8 @@ type load struct {
 	linkShare     float64 // of its microbatches, on peers whose link is slower than their compute
 	natShare      float64 // of its microbatches, on peers behind NAT
 	reachableRate float64 // bytes a second, of its reachable peers together
+	carryS        float64 // with overlap: see carryS
+	upkeep        float64 // bytes a second, to those who replace the peers that leave
 
 	round
 }
@@ -53,9 +55,10 @@ func (m *model) tally(position int, peers []int) load {
 		} else {
 			l.natShare += rate
 		}
-		l.servers, l.idled, l.accessS = l.servers+count(p.works()), l.idled+count(p.idled), max(l.accessS, p.accessS)
+		l.servers, l.accessS = l.servers+count(p.serves), max(l.accessS, p.accessS)
 		if p.serves {
 			sites.add(p.Site)
+			l.upkeep += p.Hazard * m.work.StateBytes
 		}
 		owners, ownersOffWork = owners+count(p.owns), ownersOffWork+count(p.owns && p.OffWork)
 	}
@@ -68,7 +71,7 @@ func (m *model) tally(position int, peers []int) load {
 	}
 	oneSite := m.severalSites && sites.upToTwo < 2
 	fewOwners := len(peers) > owners*m.work.GroupMax
-	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(l.servers < 2)+count(oneSite)+count(fewOwners))
+	l.flaws = brokenFlaw*count(l.servers == 0) + unsafeFlaw*(count(l.servers < 2)+count(m.idled != nil && l.servers < fewestPeers)+count(oneSite)+count(fewOwners))
 	l.flaws += ownerlessFlaw * count(l.servers > 0 && m.allOwners > 0 && ownersOffWork == m.allOwners)
 	return l
 }

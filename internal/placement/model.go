@@ -17,8 +17,9 @@ const assumedRate = 1.25e6
 type model struct {
 	swarm        Swarm
 	work         Work
-	peers        []peer // by ID
-	severalSites bool   // among the peers that serve
+	peers        []peer   // by ID
+	idled        []uint64 // the swarm's other peers, in order
+	severalSites bool     // among the peers that serve
 	allOwners    int
 	whole        forecast.Round // with every peer, whatever its stage
 	pool         *forecast.Pool
@@ -29,7 +30,8 @@ type peer struct {
 	Peer
 	index        int // in Swarm.Peers
 	serves, owns bool
-	idled        bool       // it serves, but computes nothing and sends nothing
+	partBytes    float64    // of its gradient, as it is coded
+	pathsRate    float64    // what the paths to its neighbours carry together
 	leadS        float64    // it hands in this long before its stage
 	portShare    Port       // its even share of its port, if it has one
 	rate         [3]float64 // microbatches a second, by the number of boundaries that its stage has
@@ -42,6 +44,16 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 	if err := work.validate(); err != nil {
 		return nil, err
 	}
+	m := prepare(swarm, work)
+	for i := 1; i < len(m.peers); i++ {
+		if m.peers[i].ID == m.peers[i-1].ID {
+			return nil, fmt.Errorf("peer %016x is in the swarm twice: list each peer once", m.peers[i].ID)
+		}
+	}
+	return m, nil
+}
+
+func prepare(swarm Swarm, work Work) *model {
 	m := &model{swarm: swarm, work: work, peers: make([]peer, len(swarm.Peers))}
 	behind, sites := map[int]float64{}, siteCount{}
 	for _, p := range swarm.Peers {
@@ -55,15 +67,13 @@ func newModel(swarm Swarm, work Work) (*model, error) {
 	}
 	m.severalSites = sites.upToTwo == 2
 	slices.SortFunc(m.peers, func(a, b peer) int { return cmp.Compare(a.ID, b.ID) })
-	for i := 1; i < len(m.peers); i++ {
-		if m.peers[i].ID == m.peers[i-1].ID {
-			return nil, fmt.Errorf("peer %016x is in the swarm twice: list each peer once", m.peers[i].ID)
-		}
-	}
 	m.survey()
 	m.whole = m.wholeRound()
+	for i := range m.peers {
+		m.peers[i].partBytes = float64(m.whole.Chunks*count(m.peers[i].serves)) * m.whole.PartBytes(i)
+	}
 	m.pool = m.newPool()
-	return m, nil
+	return m
 }
 
 // newPeer fills in one of the swarm's peers. It has an even share of its port, with so many behind that.
@@ -71,17 +81,14 @@ func (m *model) newPeer(index int, behindPort float64) peer {
 	known := m.swarm.Peers[index]
 	p := peer{Peer: known, index: index, serves: known.Serves(m.work), owns: known.mayOwn()}
 	p.Up, p.Down, p.Compute = orElse(p.Up, assumedRate), orElse(p.Down, assumedRate), orElse(p.Compute, 1)
+	p.Hazard = orElse(p.Hazard, usualHazard)
 	if port := m.swarm.Ports[p.Port]; p.Port != 0 && port.Up > 0 && port.Down > 0 {
 		p.portShare = Port{port.Up / behindPort, port.Down / behindPort}
 	} else {
 		p.Port = 0
 	}
-	p.rate, p.accessS = m.capacity(&p)
 	return p
 }
-
-// works reports whether the peer has a gradient of its own in each step.
-func (p *peer) works() bool { return p.serves && !p.idled }
 
 func orElse(figure, assumed float64) float64 {
 	if figure > 0 && !math.IsInf(figure, 1) {
@@ -110,10 +117,28 @@ func (m *model) survey() {
 			relay[h] = slices.MinFunc(reachable, func(a, b int) int { return cmp.Compare(m.directS(hub, a), m.directS(hub, b)) })
 		}
 	}
-	for i := range m.peers {
-		h := hubOf[m.peers[i].Site]
-		m.peers[i].locality, m.peers[i].relay = locality[h], relay[h]
+	paths := make([]float64, len(hubs))
+	for h, hub := range hubs {
+		paths[h] = m.usualPath(hub, hubs)
 	}
+	for i := range m.peers {
+		p, h := &m.peers[i], hubOf[m.peers[i].Site]
+		p.locality, p.relay, p.pathsRate = locality[h], relay[h], usualNeighbours*paths[h]
+		p.rate, p.accessS = m.capacity(p)
+	}
+}
+
+// usualNeighbours is among how many peers one shares out its activations and their gradients.
+const usualNeighbours = 6
+
+// usualPath is the median cap on the paths from one site's hub to the others.
+func (m *model) usualPath(from int, hubs []int) float64 {
+	rates := make([]float64, len(hubs))
+	for h, hub := range hubs {
+		rates[h] = m.pathRate(from, hub)
+	}
+	slices.Sort(rates)
+	return rates[len(rates)/2]
 }
 
 // owningRate is the throughput that the peer brings to aggregation.
@@ -121,8 +146,10 @@ func (p *peer) owningRate() float64 {
 	if !p.owns {
 		return 0
 	}
-	return min(p.Up, p.Down)
+	return p.link()
 }
+
+func (p *peer) link() float64 { return min(p.Up, p.Down) }
 
 func (m *model) rttS(a, b int) float64 {
 	if m.swarm.RTT == nil || a == b {
@@ -169,10 +196,7 @@ func (m *model) strongestFirst(peers []int) []int {
 }
 
 // groupsOf translates a plan, leaving out peers that are gone or listed twice, and groups that they leave empty.
-func (m *model) groupsOf(plan Plan) ([]grouping, error) {
-	if len(plan.Stages) != m.work.Stages {
-		return nil, fmt.Errorf("the plan has %d stages and the work has %d: make a fresh plan", len(plan.Stages), m.work.Stages)
-	}
+func (m *model) groupsOf(plan Plan) []grouping {
 	stages, seen := make([]grouping, len(plan.Stages)), make([]bool, len(m.peers))
 	for s, groups := range plan.Stages {
 		for _, ids := range groups {
@@ -188,12 +212,12 @@ func (m *model) groupsOf(plan Plan) ([]grouping, error) {
 			}
 		}
 	}
-	return stages, nil
+	return stages
 }
 
 // planOf is the reverse of groupsOf.
 func (m *model) planOf(stages []grouping) Plan {
-	plan := Plan{Stages: make([][][]uint64, len(stages))}
+	plan := Plan{Stages: make([][][]uint64, len(stages)), Idled: m.idled}
 	for s, groups := range stages {
 		for _, group := range groups {
 			ids := make([]uint64, len(group))
@@ -201,11 +225,6 @@ func (m *model) planOf(stages []grouping) Plan {
 				ids[i] = m.peers[member].ID
 			}
 			plan.Stages[s] = append(plan.Stages[s], ids)
-		}
-	}
-	for _, p := range m.peers {
-		if p.idled {
-			plan.Idled = append(plan.Idled, p.ID)
 		}
 	}
 	return plan

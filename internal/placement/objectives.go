@@ -9,8 +9,14 @@ func (e exact) Stage(position int, peers []int) load { return e.load(position, p
 
 // load is that of a stage that averages in the given groups.
 func (m *model) load(position int, peers []int, groups grouping) load {
+	return m.loadWithin(position, peers, groups, m.reach(peers))
+}
+
+func (m *model) loadWithin(position int, peers []int, groups grouping, far reach) load {
 	l := m.tally(position, peers)
-	l.round = m.round(groups, m.reach(peers))
+	if l.round = m.round(groups, far); m.work.Overlap && l.rate > 0 {
+		l.carryS = m.carryS(peers, &l)
+	}
 	return l
 }
 
@@ -28,9 +34,7 @@ func (e exact) Total(stages []load, boundaries []float64) search.Cost {
 type rough struct{ *model }
 
 func (r rough) Stage(position int, peers []int) load {
-	l := r.tally(position, peers)
-	l.round = r.round(grouping{peers}, reach{})
-	return l
+	return r.loadWithin(position, peers, grouping{peers}, reach{})
 }
 
 // Boundary leaves the links to the stages' accessS.

@@ -15,16 +15,16 @@ func (w Work) boundariesAt(position int) int {
 // pipelineRate is the throughput that the peer has for activations.
 func (p *peer) pipelineRate() float64 {
 	if p.Port != 0 {
-		return min(p.Up, p.Down, p.portShare.Up, p.portShare.Down)
+		return min(p.link(), p.pathsRate, p.portShare.Up, p.portShare.Down)
 	}
-	return min(p.Up, p.Down)
+	return min(p.link(), p.pathsRate)
 }
 
 // capacity is what a peer can carry when computing and sending overlap, with 0, 1 and 2 boundaries,
 // and how long its own link takes for one activation up and one down.
 func (m *model) capacity(p *peer) (rates [3]float64, accessS float64) {
 	work := m.work
-	if !p.works() || work.Microbatches == 0 {
+	if !p.serves || work.Microbatches == 0 {
 		return rates, 0
 	}
 	for boundaries := range rates {
@@ -61,7 +61,7 @@ func (m *model) match(before, after []int) (pairs []matching.Pair, slowestS floa
 }
 
 func (m *model) working(peers []int) []int {
-	return slices.DeleteFunc(slices.Clone(peers), func(i int) bool { return !m.peers[i].works() })
+	return slices.DeleteFunc(slices.Clone(peers), func(i int) bool { return !m.peers[i].serves })
 }
 
 // relayS is how long the reachable peers of two neighbouring stages are busy if they must also relay.

@@ -25,13 +25,14 @@ func Place(swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	if models := m.idlings(Plan{}); len(models) > 1 {
-		m = cheapestOf(models, Plan{}, func(m *model) (search.Layout, search.Cost) {
+	crew := m
+	if crews := m.crews(Plan{}); len(crews) > 1 {
+		crew = cheapestOf(crews, 0, func(m *model) (search.Layout, search.Cost) {
 			layout := m.fresh(screeningEffort, seed)
 			return layout, search.Price(exact{m}, layout)
 		}).model
 	}
-	return m.freshPlan(m.fresh(1, seed)), nil
+	return m.seatIdled(crew.freshPlan(crew.fresh(1, seed)), Plan{}), nil
 }
 
 // Random deals the peers to the stages by chance, for comparison with Place.

@@ -27,7 +27,7 @@ func TestAveragingAloneGetsEvenStagesAndGroups(t *testing.T) {
 	checkPlan(t, plan, swarm, work)
 	m := must(newModel(swarm, work))
 	var sizes, perRate []float64
-	for _, groups := range must(m.groupsOf(plan)) {
+	for _, groups := range m.groupsOf(plan) {
 		if len(groups) != 2 || !m.sound(groups) {
 			t.Errorf("groups %v", groups)
 		}

@@ -8,7 +8,7 @@ import (
 
 // A Prediction is how one undisturbed step would go under a plan.
 type Prediction struct {
-	// StepS is the sum of the next three.
+	// StepS is the sum of the next three, less what overlap hides, and with what joiners and the archive cost.
 	StepS      float64 `json:"step_s"`
 	BusyS      float64 `json:"busy_s"`      // the busiest stage works through the microbatches
 	FillS      float64 `json:"fill_s"`      // the pipeline fills and drains, and the coordinator is heard from
@@ -45,18 +45,18 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	if err != nil {
 		return Prediction{}, err
 	}
-	m = m.as(plan)
-	groups, err := m.groupsOf(plan)
-	if err != nil {
+	if err := work.fits(plan); err != nil {
 		return Prediction{}, err
 	}
+	m = m.as(plan)
+	groups := m.groupsOf(plan)
 	layout := layoutOf(groups)
 	p := Prediction{Stages: make([]StageLoad, len(layout)), LeadsS: map[uint64]float64{}}
 	neighbours, linksS := make([][][2]uint64, len(layout)), make([]float64, len(layout))
 	for s := range len(layout) - 1 {
 		neighbours[s], linksS[s] = m.neighbours(layout[s], layout[s+1])
 	}
-	m = m.overlapped(groups, linksS)
+	m = m.withLeads(groups, linksS)
 	for _, peer := range m.peers {
 		if peer.leadS > 0 {
 			p.LeadsS[peer.ID] = peer.leadS
@@ -73,7 +73,7 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 		p.BusyS, p.Stages[s].HandsInS = max(p.BusyS, t.busyS), t.doneS
 	}
 	p.StepS, p.CostS = step.seconds, step.cost().Seconds
-	p.FillS, p.AveragingS = step.stages[0].doneS-p.BusyS, step.seconds-step.stages[0].doneS
+	p.FillS, p.AveragingS = step.stages[0].doneS-p.BusyS, step.inTurnS-step.stages[0].doneS
 	p.Bottleneck = m.bottleneck(&p, groups, loads)
 	return p, nil
 }

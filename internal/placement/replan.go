@@ -32,20 +32,23 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if err != nil {
 		return Plan{}, err
 	}
-	groups, err := m.groupsOf(previous)
-	if err != nil {
+	if err := m.work.fits(previous); err != nil {
 		return Plan{}, err
 	}
-	survivors, home := m.survivors(groups)
-	best := cheapestOf(m.idlings(previous), previous, func(m *model) (search.Layout, search.Cost) {
-		layout, home := m.succeed(survivors, home)
+	crews, gain := m.crews(previous), 0.0
+	if standing := m.standingCrew(previous); standing.isEnough() {
+		crews = slices.DeleteFunc(crews, func(crew *model) bool { return slices.Equal(crew.idled, standing.idled) })
+		crews, gain = slices.Insert(crews, 0, standing), replanGain
+	}
+	best := cheapestOf(crews, gain, func(m *model) (search.Layout, search.Cost) {
+		layout, home := m.succeed(m.survivors(m.groupsOf(previous)))
 		layout = m.admit(layout, home)
 		if work.Stages > 1 {
 			layout = m.rebalance(layout, home, seed)
 		}
 		return layout, m.price(layout, home)
 	})
-	return best.regrouped(groups, best.layout), nil
+	return m.seatIdled(best.regrouped(best.groupsOf(previous), best.layout), previous), nil
 }
 
 // price is what a layout costs, with its moves.

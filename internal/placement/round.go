@@ -29,7 +29,7 @@ const (
 func (m *model) wholeRound() forecast.Round {
 	r := forecast.Round{Chunks: 1, ChunkBytes: m.work.VectorBytes, Notice: commit.SilentAfter.Seconds()}
 	for _, p := range m.peers {
-		r.Peers = append(r.Peers, forecast.Peer{Sends: p.serves, Receives: true, Hazard: orElse(p.Hazard, usualHazard)})
+		r.Peers = append(r.Peers, forecast.Peer{Sends: p.serves, Receives: true, Hazard: p.Hazard})
 		r.Rates = append(r.Rates, p.Up, p.Down)
 	}
 	links := map[int]int{0: 0}
@@ -39,7 +39,7 @@ func (m *model) wholeRound() forecast.Round {
 		}
 		r.Shared = append(r.Shared, links[p.Port])
 	}
-	if m.work.TargetS > 0 && len(m.peers) > 0 {
+	if m.work.isLossy() && len(m.peers) > 0 {
 		return m.quantized(r)
 	}
 	return r
@@ -52,14 +52,37 @@ func (m *model) quantized(r forecast.Round) forecast.Round {
 	s := precision.Situation{Vector: plain.Quantized(quantize.MinBits), Target: m.work.TargetS / wireOverhead, Pulls: slices.Repeat([]float64{1}, len(r.Peers))}
 	s.Round, s.Owning = r, slices.Repeat([]planner.Owning{planner.Takes}, len(r.Peers))
 	s.Chunks = s.Vector.Chunks()
+	if m.work.Noise > 0 {
+		return m.shortest(r, s.Vector)
+	}
 	return s.With(s.Wanted()).Round
 }
+
+// shortest gives each peer the precision that it would have in the shortest round within the noise. All the peers together
+// are like any stage that has its share of each kind.
+func (m *model) shortest(r forecast.Round, layout vector.Layout) forecast.Round {
+	problem := precision.Problem{Vector: layout, Noise: m.work.Noise}
+	for i := range m.peers {
+		p := &m.peers[i]
+		problem.Parties = append(problem.Parties, precision.Party{
+			Up: p.Up, Down: p.Down, Pull: math.Sqrt(m.strength(p, m.work.Stages/2)), Sends: p.serves, Receives: true, Owns: p.owns,
+		})
+	}
+	found := problem.Shortest()
+	r.ChunkBytes = problem.WireBytes(found.Result)
+	for i, bits := range found.Bits {
+		r.Peers[i].PartBytes = problem.WireBytes(bits)
+	}
+	return r
+}
+
+func (m *model) resultBytes() float64 { return float64(m.whole.Chunks) * m.whole.ChunkBytes }
 
 func (m *model) newPool() *forecast.Pool {
 	r, owns := m.whole, make([]bool, len(m.peers))
 	r.Peers = slices.Clone(r.Peers)
 	for i := range m.peers {
-		r.Peers[i].Sends, owns[i] = m.peers[i].works(), m.peers[i].owns
+		r.Peers[i].Sends, owns[i] = m.peers[i].serves, m.peers[i].owns
 		if p := &m.peers[i]; p.leadS > 0 {
 			r.Peers[i].PartBytes = max(1, m.work.VectorBytes-p.leadS*p.Up/wireOverhead) // what is left of it
 		}
@@ -81,7 +104,7 @@ func (m *model) round(groups grouping, far reach) round {
 		r.transferS = r.outline.Floor // nobody can own, which is a flaw
 	}
 	r.transferS = max(r.transferS, far.pathS)
-	if r.roundS = wireOverhead*r.transferS + r.outline.Ending + commitS; m.work.TargetS > 0 {
+	if r.roundS = wireOverhead*r.transferS + r.outline.Ending + commitS; m.work.isLossy() {
 		r.roundS += m.work.VectorBytes / codingRate
 	}
 	return r

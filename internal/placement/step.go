@@ -9,7 +9,7 @@ import (
 
 const (
 	// unevenToll keeps stages about the same size. Without microbatches, each wants an equal part of the gradients. With them,
-	// a stage of a few fast computers is at the mercy of each, and of whatever slows them all. It also spreads the idled.
+	// a stage of a few fast computers is at the mercy of each, and of whatever slows them all.
 	unevenToll = 0.25
 	// forwardShare is a forward pass's part of a microbatch's compute.
 	forwardShare = 1.0 / 3
@@ -29,6 +29,7 @@ type step struct {
 	flaws      int
 	stages     []timing
 	seconds    float64
+	inTurnS    float64 // the same without overlap
 	riskS      float64 // the delay to expect from deaths; it is no part of an undisturbed step
 	unevenness float64
 }
@@ -45,12 +46,30 @@ func (m *model) step(stages []load, slowestLinksS []float64) step {
 	if m.work.Microbatches > 0 {
 		m.pipe(s.stages, stages, slowestLinksS)
 	}
-	s.unevenness = unevenness(stages, func(l *load) int { return l.servers }) + unevenness(stages, func(l *load) int { return l.idled })
+	s.unevenness = unevenness(stages)
 	for i := range stages {
 		s.flaws, s.seconds = s.flaws+stages[i].flaws, max(s.seconds, s.stages[i].doneS+stages[i].roundS)
 	}
-	s.riskS = m.riskS(&s, stages)
+	if s.riskS, s.inTurnS = m.riskS(&s, stages), s.seconds; m.work.Overlap && m.work.Microbatches > 0 {
+		s.seconds = overlappedS(stages, s.inTurnS)
+		for _, t := range s.stages {
+			s.seconds = max(s.seconds, t.busyS) // of relays
+		}
+	}
+	s.seconds += m.upkeepS(stages, s.seconds)
 	return s
+}
+
+// upkeepS is what it costs a step that its peers serve states to joiners, and results to the archive.
+// Only links that are busy anyway lose by that.
+func (m *model) upkeepS(stages []load, stepS float64) (most float64) {
+	for i := range stages {
+		if l := &stages[i]; l.reachableRate > 0 && l.rate > 0 {
+			bytes := l.upkeep*stepS + m.resultBytes()*float64(count(m.work.Archived))
+			most = max(most, bytes/l.reachableRate*l.linkShare*max(l.busyS, l.carryS)/stepS)
+		}
+	}
+	return most
 }
 
 // pipe follows the microbatches out and back. A stage begins when the first has reached it, and ends when it has done
@@ -100,14 +119,14 @@ func (m *model) riskS(s *step, stages []load) (riskS float64) {
 	return forecast.Risk(turns)
 }
 
-// unevenness is the variance of some count over the stages, relative to the mean of their trainers.
-func unevenness(stages []load, of func(*load) int) float64 {
-	var trainers, sum, squares int
+// unevenness is the variance of the stages' numbers of workers, relative to their mean.
+func unevenness(stages []load) float64 {
+	var sum, squares int
 	for i := range stages {
-		n := of(&stages[i])
-		trainers, sum, squares = trainers+stages[i].servers+stages[i].idled, sum+n, squares+n*n
+		n := stages[i].servers
+		sum, squares = sum+n, squares+n*n
 	}
-	return float64(len(stages)*squares-sum*sum) / float64(max(1, trainers*trainers))
+	return float64(len(stages)*squares-sum*sum) / float64(max(1, sum*sum))
 }
 
 func (s step) cost() search.Cost {

@@ -76,10 +76,13 @@ type Work struct {
 	GroupMin, GroupMax int
 	VectorBytes        float64 // the gradient that a stage averages, as float32
 	TargetS            float64 // how long a round should take, with precisions to match; 0: no loss
+	Noise              float64 // in place of a target: the error that the shortest round may have
 	StateBytes         float64 // what a peer must fetch, and hold, to serve a stage
 	ActivationBytes    float64 // per microbatch, across one boundary, each way
 	Microbatches       int     // 0: averaging only
 	Ring               bool    // the last stage hands them on to the first
+	Overlap            bool    // the microbatches of a step run while the step before is averaged
+	Archived           bool    // an archive takes every result
 	ComputeS           float64 // one microbatch on one stage, forward and backward, at compute 1
 	// MovesAreFree says that no step has run yet, so that Replan may change any peer's stage.
 	MovesAreFree bool
@@ -89,7 +92,7 @@ type Work struct {
 // A stage without peers has no groups.
 type Plan struct {
 	Stages [][][]uint64
-	// Idled are the peers that get no microbatches, in rising order.
+	// Idled are the peers that rest, in rising order.
 	Idled []uint64
 }
 
@@ -99,10 +102,12 @@ func (p Plan) Idles(id uint64) bool {
 	return idled
 }
 
-// Equal reports whether two plans are the same.
+// Equal reports whether two plans are the same, but for the order within their groups.
 func (p Plan) Equal(other Plan) bool {
 	return slices.Equal(p.Idled, other.Idled) && slices.EqualFunc(p.Stages, other.Stages, func(a, b [][]uint64) bool {
-		return slices.EqualFunc(a, b, slices.Equal)
+		return slices.EqualFunc(a, b, func(a, b []uint64) bool {
+			return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+		})
 	})
 }
 
@@ -119,15 +124,20 @@ func (p Plan) StageOf() map[uint64]int {
 
 // Without returns a copy of the plan that lacks a peer.
 func (p Plan) Without(id uint64) Plan {
-	without := Plan{Stages: make([][][]uint64, len(p.Stages)), Idled: p.Idled}
+	return p.Except(func(other uint64) bool { return other == id })
+}
+
+// Except returns a copy of the plan that lacks some peers.
+func (p Plan) Except(isOut func(id uint64) bool) Plan {
+	rest := Plan{Stages: make([][][]uint64, len(p.Stages)), Idled: slices.DeleteFunc(slices.Clone(p.Idled), isOut)}
 	for s, groups := range p.Stages {
 		for _, group := range groups {
-			if rest := slices.DeleteFunc(slices.Clone(group), func(other uint64) bool { return other == id }); len(rest) > 0 {
-				without.Stages[s] = append(without.Stages[s], rest)
+			if group = slices.DeleteFunc(slices.Clone(group), isOut); len(group) > 0 {
+				rest.Stages[s] = append(rest.Stages[s], group)
 			}
 		}
 	}
-	return without
+	return rest
 }
 
 // With returns a copy of the plan in which a peer is in the first group of a stage, and nowhere else.
@@ -161,6 +171,8 @@ func (p Peer) Serves(work Work) bool {
 
 func (p Peer) mayOwn() bool { return p.Aggregates && p.Reachable }
 
+func (w Work) isLossy() bool { return w.TargetS > 0 || w.Noise > 0 }
+
 // stageBytes is the memory that serving a stage takes.
 func (w Work) stageBytes() float64 { return w.StateBytes + w.VectorBytes }
 
@@ -175,6 +187,13 @@ func (w Work) validate() error {
 		return errors.New("the vector is empty: give its size")
 	case w.Microbatches > 0 && !(w.ComputeS > 0 || w.ActivationBytes > 0 && w.Stages > 1):
 		return errors.New("microbatches cost nothing: give their compute time or their activations' size")
+	}
+	return nil
+}
+
+func (w Work) fits(plan Plan) error {
+	if len(plan.Stages) != w.Stages {
+		return fmt.Errorf("the plan has %d stages and the work has %d: make a fresh plan", len(plan.Stages), w.Stages)
 	}
 	return nil
 }

@@ -82,7 +82,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	}
 	c.surveyedAt, c.workersChanged = now, false
 	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, work: c.work()}
-	survey.work.MovesAreFree = trial
+	survey.work.MovesAreFree, survey.work.Archived = trial, c.isArchived(now)
 	survey.previous.Idled = slices.DeleteFunc(slices.Clone(survey.previous.Idled), func(id uint64) bool {
 		v := c.volunteers[id]
 		return v != nil && !v.restsUnder(c.newestPlan())
@@ -120,7 +120,7 @@ func (c *Conductor) work() placement.Work {
 	return placement.Work{
 		Stages: len(c.stages), GroupMin: int(c.settings.GroupMin), GroupMax: int(c.settings.GroupMax),
 		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: float64(c.settings.TargetMs) / 1000,
-		StateBytes: float64(c.registrar.LargestBytes()),
+		Noise: float64(c.settings.Noise), StateBytes: float64(c.registrar.LargestBytes()),
 	}
 }
 

@@ -124,13 +124,13 @@ func TestALateStageExplainsAnothersWaitOnlySoFar(t *testing.T) {
 	}
 }
 
-// Being named in the plan must not lower a floor, or list a peer as idled, unless the peer really sent nothing.
-func TestOnlyAWeightlessMemberCountsAsIdled(t *testing.T) {
+// Being named in the plan must not lower a floor, or list a peer as idled, unless the peer really sat the round out.
+func TestNoMemberCountsAsIdled(t *testing.T) {
 	r := newRecord(t, nil)
 	for _, c := range r.Coordinators() {
 		r.event(history.LedgerPlan, c.Name, 0).Placement.Idled = []string{idOf("home-0"), idOf("helper-0")}
 	}
-	if got, plain := r.judge(t).Rounds[0], newRecord(t, nil).judge(t).Rounds[0]; !slices.Equal(got.Idled, []string{"helper-0"}) || got.FloorS != plain.FloorS {
+	if got, plain := r.judge(t).Rounds[0], newRecord(t, nil).judge(t).Rounds[0]; len(got.Idled) > 0 || got.FloorS != plain.FloorS {
 		t.Errorf("%v are idled, and the floor is %v instead of %v", got.Idled, got.FloorS, plain.FloorS)
 	}
 }

@@ -60,6 +60,7 @@ func FreshS(s *scenario.Scenario, peers []scenario.Peer) float64 {
 
 func newProblem(s *scenario.Scenario, everyone []scenario.Peer, isPresent func(scenario.Peer) bool) *Problem {
 	p := &Problem{Work: workOf(s.Work), asked: s.Work, Swarm: placement.Swarm{Ports: map[int]placement.Port{}}}
+	p.Work.Archived = s.Archive != nil
 	links := slices.Sorted(maps.Keys(s.Network.SharedLinks))
 	for i, name := range links {
 		link := s.Network.SharedLinks[name]
@@ -96,7 +97,7 @@ func newProblem(s *scenario.Scenario, everyone []scenario.Peer, isPresent func(s
 func workOf(w scenario.Work) placement.Work {
 	return placement.Work{
 		Stages: w.Stages, GroupMin: w.GroupSize[0], GroupMax: w.GroupSize[1],
-		VectorBytes: w.VectorMB * bytesPerMB, TargetS: w.TargetS, StateBytes: w.StateMB * bytesPerMB,
+		VectorBytes: w.VectorMB * bytesPerMB, TargetS: w.TargetS, Noise: w.Noise, Overlap: w.Overlap, StateBytes: w.StateMB * bytesPerMB,
 		Microbatches: w.Microbatches, ActivationBytes: float64(w.ActivationBytes()), ComputeS: w.ComputeS,
 	}
 }

@@ -165,7 +165,7 @@ func (j *judge) checkRecordIsKept(s *pb.Schedule) {
 // mayOwnThoughDropped reports whether a seat attends, and is out only for what its trainer has or has not done.
 func mayOwnThoughDropped(seat *pb.Seat) bool {
 	switch seat.Drop.GetReason() {
-	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_CATCHING_UP, pb.Drop_REASON_DIVERGED:
+	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_CATCHING_UP, pb.Drop_REASON_DIVERGED, pb.Drop_REASON_RESTING:
 		return seat.Attends
 	case pb.Drop_REASON_BAD_INPUT:
 		return seat.Attends && seat.HandIn == 0 // or it was not its own peer that refused it

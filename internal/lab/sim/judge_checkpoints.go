@@ -270,7 +270,7 @@ func (j *judge) couldHold(stage uint32, step uint64) (able int) {
 	w := j.w
 	for _, m := range w.ledger.receipt(int(stage), step).GetMembers() {
 		p := w.running(m.Id)
-		if p != nil && p.open && !p.leaving && !p.wasFull() && w.ledger.stageOf(p.id, w.round+1, -1) == int(stage) {
+		if p != nil && p.open && !p.leaving && !p.wasFull() && w.ledger.stageOf(p.id, w.round+1, -1) == int(stage) && !w.restsAnywhere(p.id, w.round+1) {
 			able++
 		}
 	}

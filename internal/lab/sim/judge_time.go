@@ -131,12 +131,14 @@ func (j *judge) opened() {
 func (j *judge) noteAnswer(step uint64) {
 	j.checkPace(step)
 	j.answered[step]++
-	peers := len(slices.DeleteFunc(slices.Clone(j.w.machines), func(m *machine) bool {
-		return m.gone || m == j.w.archive || m.isForger() || m.habits.hungUntil == never
-	}))
+	peers := func(step uint64) int {
+		return len(slices.DeleteFunc(slices.Clone(j.w.machines), func(m *machine) bool {
+			return m.gone || m == j.w.archive || m.isForger() || m.habits.hungUntil == never || j.w.restsAnywhere(m.id, step)
+		}))
+	}
 	j.satisfied = step >= j.lastStormyRound+healthyRounds && j.w.now > j.w.calmAt
 	for i := range uint64(healthyRounds) {
-		j.satisfied = j.satisfied && j.answered[step-i] >= peers
+		j.satisfied = j.satisfied && j.answered[step-i] >= peers(step-i)
 	}
 }
 

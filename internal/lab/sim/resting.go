@@ -29,6 +29,10 @@ func (w *world) rests(id uint64, stage uint32, step uint64) bool {
 	return p == nil || p.rest != nil
 }
 
+func (w *world) restsAnywhere(id, step uint64) bool {
+	return w.rests(id, uint32(w.ledger.stageOf(id, step, 0)), step)
+}
+
 // awake lists the peers of a stage that do not rest in a step.
 func (w *world) awake(stage uint32, step uint64) []uint64 {
 	return slices.DeleteFunc(w.ledger.placed(int(stage), step), func(id uint64) bool { return w.rests(id, stage, step) })
