@@ -1270,7 +1270,9 @@ type Order struct {
 	Receipt   *Receipt  `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Schedule  *Schedule `protobuf:"bytes,4,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	Course    *Course   `protobuf:"bytes,30,opt,name=course,proto3" json:"course,omitempty"`
-	Pace      *Pace     `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
+	// With overlap, that of the step after the open one.
+	NextCourse *Course `protobuf:"bytes,450,opt,name=next_course,json=nextCourse,proto3" json:"next_course,omitempty"`
+	Pace       *Pace   `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
 	// All the stages in which the peer is a guest.
 	Duties []*Duty `protobuf:"bytes,11,rep,name=duties,proto3" json:"duties,omitempty"`
 	// How to reach those that the peer seeks.
@@ -1384,6 +1386,13 @@ func (x *Order) GetSchedule() *Schedule {
 func (x *Order) GetCourse() *Course {
 	if x != nil {
 		return x.Course
+	}
+	return nil
+}
+
+func (x *Order) GetNextCourse() *Course {
+	if x != nil {
+		return x.NextCourse
 	}
 	return nil
 }
@@ -2091,9 +2100,11 @@ type Report struct {
 	// Peers outside its schedule from which it wants to fetch.
 	Sought []uint64 `protobuf:"fixed64,18,rep,packed,name=sought,proto3" json:"sought,omitempty"`
 	// It is asking for a result or a state.
-	Fetches bool     `protobuf:"varint,47,opt,name=fetches,proto3" json:"fetches,omitempty"`
-	Shift   *Shift   `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
-	Traffic *Traffic `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	Fetches bool   `protobuf:"varint,47,opt,name=fetches,proto3" json:"fetches,omitempty"`
+	Shift   *Shift `protobuf:"bytes,30,opt,name=shift,proto3" json:"shift,omitempty"`
+	// With overlap, that of a provisional course.
+	NextShift *Shift   `protobuf:"bytes,450,opt,name=next_shift,json=nextShift,proto3" json:"next_shift,omitempty"`
+	Traffic   *Traffic `protobuf:"bytes,9,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// A trainer has handed something in during this life.
 	HasTrainer bool `protobuf:"varint,10,opt,name=has_trainer,json=hasTrainer,proto3" json:"has_trainer,omitempty"`
 	Leaving    bool `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
@@ -2282,6 +2293,13 @@ func (x *Report) GetFetches() bool {
 func (x *Report) GetShift() *Shift {
 	if x != nil {
 		return x.Shift
+	}
+	return nil
+}
+
+func (x *Report) GetNextShift() *Shift {
+	if x != nil {
+		return x.NextShift
 	}
 	return nil
 }
@@ -3213,7 +3231,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\">\n" +
 	"\x04Rest\x12\x16\n" +
 	"\x06sleeps\x18\x01 \x01(\bR\x06sleeps\x12\x1e\n" +
-	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xdf\b\n" +
+	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\x98\t\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
@@ -3221,7 +3239,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\tsuspended\x18\xd2\x01 \x01(\tR\tsuspended\x120\n" +
 	"\areceipt\x18\x03 \x01(\v2\x16.swarmweave.v1.ReceiptR\areceipt\x123\n" +
 	"\bschedule\x18\x04 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12-\n" +
-	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x12'\n" +
+	"\x06course\x18\x1e \x01(\v2\x15.swarmweave.v1.CourseR\x06course\x127\n" +
+	"\vnext_course\x18\xc2\x03 \x01(\v2\x15.swarmweave.v1.CourseR\n" +
+	"nextCourse\x12'\n" +
 	"\x04pace\x18\x05 \x01(\v2\x13.swarmweave.v1.PaceR\x04pace\x12+\n" +
 	"\x06duties\x18\v \x03(\v2\x13.swarmweave.v1.DutyR\x06duties\x120\n" +
 	"\x04ways\x18\f \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x04ways\x122\n" +
@@ -3324,7 +3344,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xf4\t\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xaa\n" +
+	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12*\n" +
@@ -3345,7 +3366,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06duties\x18\x11 \x03(\v2\x15.swarmweave.v1.ReportR\x06duties\x12\x16\n" +
 	"\x06sought\x18\x12 \x03(\x06R\x06sought\x12\x18\n" +
 	"\afetches\x18/ \x01(\bR\afetches\x12*\n" +
-	"\x05shift\x18\x1e \x01(\v2\x14.swarmweave.v1.ShiftR\x05shift\x120\n" +
+	"\x05shift\x18\x1e \x01(\v2\x14.swarmweave.v1.ShiftR\x05shift\x124\n" +
+	"\n" +
+	"next_shift\x18\xc2\x03 \x01(\v2\x14.swarmweave.v1.ShiftR\tnextShift\x120\n" +
 	"\atraffic\x18\t \x01(\v2\x16.swarmweave.v1.TrafficR\atraffic\x12\x1f\n" +
 	"\vhas_trainer\x18\n" +
 	" \x01(\bR\n" +
@@ -3473,65 +3496,67 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	39, // 16: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
 	8,  // 17: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
 	40, // 18: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	10, // 19: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	11, // 20: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	41, // 21: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	41, // 22: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	42, // 23: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	43, // 24: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	44, // 25: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	13, // 26: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
-	12, // 27: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	33, // 28: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	9,  // 29: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	8,  // 30: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	28, // 31: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	17, // 32: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	45, // 33: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	29, // 34: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	30, // 35: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	46, // 36: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	15, // 37: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	19, // 38: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	20, // 39: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	16, // 40: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	21, // 41: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	47, // 42: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	18, // 43: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	48, // 44: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	49, // 45: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	32, // 46: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	33, // 47: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	31, // 48: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	24, // 49: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	23, // 50: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 51: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 52: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	50, // 53: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	51, // 54: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	52, // 55: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	53, // 56: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	21, // 57: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 58: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	54, // 59: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 60: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 61: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 62: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 63: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	55, // 64: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	56, // 65: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	57, // 66: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	58, // 67: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	14, // 68: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	39, // 69: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	59, // 70: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	60, // 71: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 72: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	62, // [62:73] is the sub-list for method output_type
-	51, // [51:62] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	40, // 19: swarmweave.v1.Order.next_course:type_name -> swarmweave.v1.Course
+	10, // 20: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	11, // 21: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	41, // 22: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	41, // 23: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	42, // 24: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	43, // 25: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	44, // 26: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	13, // 27: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
+	12, // 28: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	33, // 29: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	9,  // 30: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	8,  // 31: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	28, // 32: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	17, // 33: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	45, // 34: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	29, // 35: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	30, // 36: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	46, // 37: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	15, // 38: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	19, // 39: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	20, // 40: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	16, // 41: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	21, // 42: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	47, // 43: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	47, // 44: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
+	18, // 45: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	48, // 46: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	49, // 47: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	32, // 48: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	33, // 49: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	31, // 50: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	24, // 51: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	23, // 52: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 53: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 54: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	50, // 55: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	51, // 56: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	52, // 57: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	53, // 58: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	21, // 59: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 60: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	54, // 61: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 62: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 63: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 64: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 65: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	55, // 66: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	56, // 67: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	57, // 68: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	58, // 69: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	14, // 70: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	39, // 71: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	59, // 72: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	60, // 73: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 74: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	64, // [64:75] is the sub-list for method output_type
+	53, // [53:64] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

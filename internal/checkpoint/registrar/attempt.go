@@ -12,6 +12,8 @@ import (
 const (
 	// A run rests if it has had no commit for this long, and for three steps' time.
 	restsAfter = 2 * time.Second
+	// A large state is not worth moving for a hitch, or for first steps whose pace is not known yet.
+	largeRestsAfter = 30 * time.Second
 	// Two of so many replicas agree, though one lies or has had a mishap.
 	enoughToAgree = 3
 	// The interval of a large state is within these.
@@ -42,16 +44,17 @@ func (l *line) open(step uint64) {
 // It is a power of two, so stages that are no pipeline still have checkpoints of the same steps.
 func (l *line) interval() uint64 {
 	var stateBytes, resultBytes uint64
-	isLarge := false
 	for _, s := range l.members {
-		stateBytes, resultBytes, isLarge = stateBytes+s.stateBytes(), resultBytes+s.resultBytes(), isLarge || s.stateBytes() >= l.config.LargeBytes
+		stateBytes, resultBytes = stateBytes+s.stateBytes(), resultBytes+s.resultBytes()
 	}
-	byBytes := uint64(1) << (bits.Len64(min(max(stateBytes/max(1, resultBytes), shortestInterval), longestInterval)) - 1)
+	within := func(bytes uint64) uint64 {
+		return 1 << (bits.Len64(min(max(bytes/resultBytes, shortestInterval), longestInterval)) - 1)
+	}
 	switch {
-	case isLarge:
-		return byBytes
+	case slices.ContainsFunc(l.members, (*stage).isLarge):
+		return within(stateBytes - stateBytes/8) // a joiner also fetches those that come while a checkpoint is made
 	case stateBytes > 0 && resultBytes >= heavyResultBytes:
-		return min(byBytes, l.config.Interval)
+		return min(within(stateBytes), l.config.Interval)
 	}
 	return l.config.Interval
 }
@@ -78,11 +81,17 @@ func (l *line) pass(now time.Time, receipt *pb.Receipt) {
 }
 
 // stepTakes is a median, as one gap may be a pause.
-func (l *line) stepTakes() time.Duration { return slices.Sorted(slices.Values(l.gaps[:]))[1] }
+func (l *line) stepTakes() time.Duration {
+	return max(min(l.gaps[0], l.gaps[1]), min(max(l.gaps[0], l.gaps[1]), l.gaps[2]))
+}
 
 // rests reports whether no step is to be counted on soon.
 func (l *line) rests(now time.Time) bool {
-	return l.isEnding() || now.Sub(l.changedTime) > max(restsAfter, 3*l.stepTakes()) ||
+	least := restsAfter
+	if slices.ContainsFunc(l.members, (*stage).isLarge) {
+		least = largeRestsAfter
+	}
+	return l.isEnding() || now.Sub(l.changedTime) > max(least, 3*l.stepTakes()) ||
 		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() || s.isDeserted() })
 }
 

@@ -28,7 +28,7 @@ type sittingOut struct {
 // may compute for any time, so there the foremost must also have gone far ahead.
 func (c *Conductor) watchTrainers(now time.Time) {
 	elapsed, foremost := min(now.Sub(c.watchedAt), commit.QuietAfter), uint64(0)
-	if c.watchedAt = now; c.isPipelined() && (c.dealer == nil || !c.dealer.HasBegun()) {
+	if c.watchedAt = now; c.isPipelined() && (c.dealer() == nil || !c.dealer().HasBegun()) {
 		return
 	}
 	for _, s := range c.stages {
@@ -79,8 +79,7 @@ func (s *seat) mayHaveTheOnlyWeights() bool {
 }
 
 func (s *seat) hasTrainerAtWork() bool {
-	shift := s.last.GetShift()
-	return s.Known() || (shift.GetAsked() && shift.Step == s.stage.step) || s.last.GetFetches() || s.last.GetStanding().GetStuck()
+	return s.Known() || s.shift().GetAsked() || s.last.GetFetches() || s.last.GetStanding().GetStuck()
 }
 
 // isAway reports whether the seat's trainer is gone or hung, for all that a step can tell. It may come back at any time.

@@ -2,6 +2,15 @@ package sim
 
 import "testing"
 
+func TestSeedsWithALyingOwnerThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for seed, story := range map[uint64]Story{47: Rogues, 310: Rogues, 348: Rogues, 1150: Rogues, 789: Rogues.WithTarget()} {
+		if v := Run(seed, nil, story).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}
+
 func TestRogueSeeds(t *testing.T) {
 	t.Parallel()
 	for _, story := range []Story{Rogues, Rogues.WithTarget()} {
