@@ -199,8 +199,9 @@ func TestANewConductorDealsNothingWhileAPeerMayStillTakeTheLastOnesDeals(t *test
 	}
 }
 
-func TestAnIdledPeerIsToldAndWorksOnlyIfNobodyElseIsLeft(t *testing.T) {
+func TestAnIdledPeerIsToldAndWorksOnlyIfItsStageIsShort(t *testing.T) {
 	r := evenTroupe(t)
+	r.computeS[90], r.computeS[91], r.computeS[92] = 1, 1, 1
 	plan := r.join()
 	first := plan.Stages[0].Groups[0].Peers
 	idled := first[0]
@@ -211,17 +212,18 @@ func TestAnIdledPeerIsToldAndWorksOnlyIfNobodyElseIsLeft(t *testing.T) {
 	if course := r.courses[idled]; !course.Idled || len(course.Deals)+len(course.After) > 0 || r.courses[first[1]].Idled {
 		t.Errorf("the idled peer's course is %v, and another's %v", course, r.courses[first[1]])
 	}
-	for _, id := range first[1:] {
+	for _, id := range first[3:] {
 		delete(r.computeS, id)
 	}
 	r.pass(5 * time.Second)
 	if course := r.courses[idled]; course.Idled || len(course.Deals) == 0 {
-		t.Errorf("the last peer of its stage has the course %v", course)
+		t.Errorf("the third peer of its stage has the course %v", course)
 	}
 }
 
 func TestAnIdledPeerWorksWhenTheOtherTrainersOfItsStageHang(t *testing.T) {
 	r := evenTroupe(t)
+	r.computeS[90], r.computeS[91], r.computeS[92] = 1, 1, 1
 	plan := r.join()
 	first := plan.Stages[0].Groups[0].Peers
 	plan.Idled = first[:1]
