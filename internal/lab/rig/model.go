@@ -132,24 +132,24 @@ func (t *trainee) replay(reply trainer.Reply) {
 		event.Code = trainer.CodeAborted
 		t.model.at = &trainer.State{Stage: event.Stage, Step: event.Step}
 	} else {
-		event.ResultHash = t.apply(reply)
-		if event.ResultHash == "" {
+		var err error
+		if event.ResultHash, err = t.apply(reply); err != nil {
 			return
 		}
 	}
 	t.rig.tell(event)
 }
 
-// apply is the optimizer's step. It returns the result's hash, or "" if the result must be asked for again.
-func (t *trainee) apply(reply trainer.Reply) string {
+// apply is the optimizer's step. It returns the result's hash, or an error if the result must be asked for again.
+func (t *trainee) apply(reply trainer.Reply) (string, error) {
 	file, err := os.Open(reply.Result)
 	if err != nil {
-		return ""
+		return "", err
 	}
 	defer file.Close()
 	hash, err := history.HashResult(file)
 	if err != nil {
-		return ""
+		return "", err
 	}
 	t.model.at = &trainer.State{Stage: t.model.at.Stage, Step: t.model.at.Step + 1}
 	if t.model.skipsNext.Swap(false) {
@@ -160,7 +160,7 @@ func (t *trainee) apply(reply trainer.Reply) string {
 	t.model.endWait(false)
 	t.model.stepTook, t.model.appliedAt = max(t.model.stepTook, time.Since(t.model.appliedAt)), time.Now()
 	t.saveIfAsked(reply)
-	return hash
+	return hash, nil
 }
 
 // saveIfAsked saves beside the next step. As in the Python client, a save that may wait is made only if no step follows in three steps' time.

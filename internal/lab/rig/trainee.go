@@ -123,6 +123,9 @@ func (t *trainee) train(round round) string {
 		tried = true
 		code = t.ask(handIn, trainer.OpAverage, func(client trainer.Client) (trainer.Reply, error) {
 			client.State, client.Sketch = t.model.at, t.sketch()
+			if t.hasModel() { // which reads the result before the input is used again
+				client.Output = path
+			}
 			return client.Average(t.ctx, round.step, path, handIn.Weight)
 		})
 		if !undecided(code) {
@@ -204,13 +207,14 @@ func (t *trainee) ask(request history.Event, op string, call func(trainer.Client
 	if op == trainer.OpAverage && (event.Code == "" || event.Code == trainer.CodeAborted) {
 		t.answered = request.Step
 	}
-	if reply.Result == "" {
+	switch {
+	case reply.Result == "":
 		t.rig.tell(event)
-	} else {
+	case t.hasModel():
+		event.ResultHash, err = t.apply(reply)
+		t.tellResult(event, err)
+	default:
 		t.recordResult(event, reply.Result)
-		if t.hasModel() {
-			t.apply(reply)
-		}
 	}
 	return event.Code
 }
@@ -234,11 +238,15 @@ func (t *trainee) recordResult(reply history.Event, path string) {
 			defer file.Close()
 			t.rig.hashers.do(func() { reply.ResultHash, err = history.HashResult(file) })
 		}
-		if err != nil && t.ctx.Err() != nil { // the trainer died before it could read
-			reply.Code, reply.Message = history.CodeNoAnswer, err.Error()
-		} else if err != nil {
-			reply.ResultHash, reply.Message = "unreadable", err.Error()
-		}
-		t.rig.tell(reply)
+		t.tellResult(reply, err)
 	})
+}
+
+func (t *trainee) tellResult(reply history.Event, unread error) {
+	if unread != nil && t.ctx.Err() != nil { // the trainer died before it could read
+		reply.Code, reply.Message = history.CodeNoAnswer, unread.Error()
+	} else if unread != nil {
+		reply.ResultHash, reply.Message = "unreadable", unread.Error()
+	}
+	t.rig.tell(reply)
 }
