@@ -1,6 +1,6 @@
 # A replica that hands in alone is believed
 
-**Open.** WRONG
+**Assumed.** WRONG
 
 **Found by** a reviewer of [an earlier fix](bug-vote-lost-with-leader.md).
 
@@ -59,3 +59,7 @@ A model that wrote neither the code nor the proof has read both, after checkpoin
   It could make each update twice before it hands in, for the room of a second state. That was not built, so this much stays open.
 - *The 96 steps were the stage's, and not the key's.* One that took over from a lone member, or was alone for a moment in a pipeline with another lone stage, had its first checkpoint settled at once.
   Each key now serves its own time (`TestAKeyThatTakesOverFromALoneMemberIsNotBelievedSoonerForThat`). Lone keys that take turns are believed after 384 steps, or their results would fill the disks.
+
+## Each update twice
+
+The PyTorch wrappers now [make each update twice](141-twice.md), which ends a mishap that does not recur (`test_twice.py`). The marked test stays, for a fault that does.

@@ -1,6 +1,6 @@
 # A mishap within the tolerance passes for rounding
 
-**Open.** WRONG
+**Assumed.** WRONG
 
 **Found by** a reviewer of [an earlier fix](bug-skipped-update-looks-like-rounding.md).
 
@@ -32,3 +32,7 @@ and for those 16 steps such a replica only reloads after the next checkpoint (`T
 
 A model that wrote neither the code nor the proof has read both, after checkpoints came. **The proof holds for a fault that recurs**, which is the same, byte for byte, as another machine's rounding. That is now [an assumption](../docs/promises.md#what-all-of-them-assume).
 It claims nothing of a mishap that does not recur, and the second update above would catch that. So this much stays open.
+
+## Each update twice
+
+The PyTorch wrappers now [make each update twice](141-twice.md), which ends a mishap that does not recur (`test_twice.py`). The marked test stays, for a fault that does.

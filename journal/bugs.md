@@ -16,13 +16,10 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
 - [A stage has no owner once the run's only one has been moved far ahead](bug-an-only-owner-moves-on-early.md)
 - [A member of three that fakes its progress aborts one step in 65](bug-faked-progress-aborts-a-step-of-three.md)
-- [The first trainer picks the values of a new head](bug-first-trainer-picks-other-new-tensors.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
 - [A lone member waits for a slow archive past the deadline](bug-lone-member-waits-past-the-deadline.md)
-- [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](bug-repairs-run-past-the-deadline.md)
 - [Old results fill a small disk in a run without a state](bug-results-fill-a-small-disk-without-a-state.md)
-- [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
 - [While one of three coordinators is away, a second that restarts waits](bug-two-of-three-wait-after-a-restart.md)
 
@@ -32,6 +29,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 - [A lone member with bad memory commits a wrong digest](bug-lone-member-wrong-digest.md)
 - [A lone coordinator on an old disk decided committed steps again](bug-lone-old-disk-carries-on.md)
+- [A replica that hands in alone is believed](bug-lone-replica-is-believed.md)
+- [A mishap within the tolerance passes for rounding](bug-small-mishap-passes-for-rounding.md)
 - [A member that is away for long never gets its step's result](bug-missed-commit-is-lost.md)
 - [A step can be committed to one disk](bug-three-disks-can-be-one.md)
 - [Two old disks of three can lose confirmed receipts](bug-two-bad-disks.md)
@@ -323,6 +322,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [One key could abort every step of a pipeline with a false sketch](bug-false-sketch-aborts-every-step.md)
 - [The first key could claim a stage's recipe for good](bug-first-key-claims-recipe.md)
 - [With `init --weights`, all but the weights of the first state rested on one seat's word](bug-first-optimizer-state-is-believed.md)
+- [The first trainer picks the values of a new head](bug-first-trainer-picks-other-new-tensors.md)
 - [The first trainer picked the values of new adapters](bug-first-trainer-picks-the-adapters.md)
 - [With `init --weights`, the first seat could start a run from any weights](bug-first-weights-are-not-the-organisers.md)
 - [Any key could replace a stage's first weights, and fix them for good](bug-first-weights-hijack.md)

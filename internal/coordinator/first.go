@@ -20,6 +20,8 @@ import (
 // the conductor may be new. This also spaces out the writes that one key can make.
 const missingFor = 2 * time.Second
 
+var errArchivesTurn = errors.New("the first weights are the archive's to make, and its script has not made them yet")
+
 // A missing snapshot is one that a peer has called lost, and that nobody reported then.
 type missing struct {
 	snapshot *pb.Snapshot
@@ -39,7 +41,7 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 	if offer := request.Offer; offer != nil && (offer.Stage != request.Stage || offer.Step != 0 || offer.ResultBits != 0) {
 		return nil, status.Error(codes.InvalidArgument, "first weights are the state of their own stage at step 0")
 	}
-	if leader, self := c.ledger.Leader(); request.Lost != nil && leader != "" && !self && !from.relayed {
+	if leader, self := c.ledger.Leader(); (request.Lost != nil || request.Fix != nil) && leader != "" && !self && !from.relayed {
 		conn, err := c.relay.to(leader, c.credentials)
 		if err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
@@ -51,6 +53,9 @@ func (c *Coordinator) AgreeOnFirstWeights(ctx context.Context, request *pb.First
 	reply := &pb.FirstWeightsReply{Unrecorded: !recipe.HasState(recipe.Of(kept, request.Stage)), FromOrganiser: run.Weights != nil, DeadlineMs: run.DeadlineMs}
 	if err == nil && !reply.Unrecorded {
 		reply.First, reply.InUse, err = c.agree(ctx, claims.Key{ID: from.id, Name: from.name}, request)
+	}
+	if errors.Is(err, errArchivesTurn) {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
@@ -75,13 +80,14 @@ func (c *Coordinator) agree(ctx context.Context, key claims.Key, request *pb.Fir
 	if err != nil {
 		return nil, false, err
 	}
-	var undecided bool
+	var undecided, awaitsArchive bool
 	stage := claims.Stage{Begun: begun, Revoked: c.isRevoked, IsLost: func(first *pb.Snapshot) (lost bool) {
 		lost, undecided = c.isLost(first)
 		return lost
 	}}
+	stage.ArchiveComputes = request.Fix != nil && c.mayHaveComputingArchive()
 	kept, err := c.ledger.ChangeFirstWeights(ctx, request.Stage, func(kept *pb.FirstWeights) *pb.FirstWeights {
-		if !seated {
+		if awaitsArchive = stage.AwaitsArchive(kept, request); awaitsArchive || !seated {
 			return kept
 		}
 		return stage.Heed(kept, request, key)
@@ -89,8 +95,25 @@ func (c *Coordinator) agree(ctx context.Context, key claims.Key, request *pb.Fir
 	if err == nil && undecided {
 		err = errors.New("the conductor is still looking for a holder of the first weights")
 	}
+	if err == nil && awaitsArchive && seated {
+		err = errArchivesTurn
+	}
 	told, inUse = stage.Tell(kept, key)
 	return told, inUse, err
+}
+
+// mayHaveComputingArchive is true without a conductor, as only that hears archives.
+func (c *Coordinator) mayHaveComputingArchive() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var connected []uint64
+	for s := range c.sessions {
+		if s.name == identity.ArchiveName {
+			connected = append(connected, s.id)
+		}
+	}
+	t := c.term.Load()
+	return t == nil || t.conductor.MayHaveComputingArchive(c.clock(), connected)
 }
 
 // isLost asks the conductor about first weights that a peer wants to replace.

@@ -36,7 +36,9 @@ type ArchiveReport struct {
 	Deposits        []*Snapshot `protobuf:"bytes,140,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	FailingDeposits []uint32    `protobuf:"varint,141,rep,packed,name=failing_deposits,json=failingDeposits,proto3" json:"failing_deposits,omitempty"`
 	// Grows with every chunk that it writes, and every file that it reads at its start.
-	WorkDone      uint64 `protobuf:"varint,142,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
+	WorkDone uint64 `protobuf:"varint,142,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
+	// It was given the training script, which may yet have to start.
+	HasScript     bool `protobuf:"varint,400,opt,name=has_script,json=hasScript,proto3" json:"has_script,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *ArchiveReport) GetWorkDone() uint64 {
 		return x.WorkDone
 	}
 	return 0
+}
+
+func (x *ArchiveReport) GetHasScript() bool {
+	if x != nil {
+		return x.HasScript
+	}
+	return false
 }
 
 // DiskTrouble is what an archive knows to be wrong with its disk.
@@ -811,7 +820,7 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xd3\x02\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xf3\x02\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
@@ -820,7 +829,9 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\atrouble\x18\x03 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x124\n" +
 	"\bdeposits\x18\x8c\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\bdeposits\x12*\n" +
 	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDeposits\x12\x1c\n" +
-	"\twork_done\x18\x8e\x01 \x01(\x04R\bworkDoneB\x0e\n" +
+	"\twork_done\x18\x8e\x01 \x01(\x04R\bworkDone\x12\x1e\n" +
+	"\n" +
+	"has_script\x18\x90\x03 \x01(\bR\thasScriptB\x0e\n" +
 	"\f_export_step\"\xbe\x01\n" +
 	"\vDiskTrouble\x12\x1f\n" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +

@@ -158,9 +158,10 @@ func (a *archivist) HistoryBytes(heldBytes uint64) uint64 {
 // summary shows nothing until all the files of an earlier life are checked, as a part would understate what is safe.
 func (a *archivist) summary(now time.Time) *pb.ArchiveReport {
 	if !a.restored {
-		return &pb.ArchiveReport{WorkDone: a.workDone}
+		return &pb.ArchiveReport{WorkDone: a.workDone, HasScript: a.config.Script != nil}
 	}
 	report := a.copies.Report(now)
+	report.HasScript = a.config.Script != nil
 	for _, at := range a.copies.Objections() { // before the run hears of them, and somebody exports
 		_ = a.noteWrite(a.store.Objections().Put(at))
 	}

@@ -7,6 +7,9 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
@@ -25,6 +28,9 @@ func (c *call) askAboutFirst(request *pb.FirstWeightsRequest) error {
 	reply, err := askCoordinator(c, pb.CoordinatorClient.AgreeOnFirstWeights, request)
 	if c.expected = nil; err == nil && len(reply.PackedExpected) > 0 {
 		c.expected, err = recipe.UnpackTensors(reply.PackedExpected, recipe.Trusting)
+	}
+	if status.Code(err) == codes.FailedPrecondition {
+		return failure(trainer.CodeUnavailable, "%s; ask again, and if this lasts, have the organiser read the archive's log", status.Convert(err).Message())
 	}
 	if err != nil {
 		return err

@@ -2,6 +2,9 @@
 
 import contextlib
 import copy
+import sys
+from concurrent import futures
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -12,6 +15,8 @@ from torch import nn
 import swarmweave
 from swarmweave import daemon
 from swarmweave.client import Patience
+from swarmweave.local_swarm import OVERVIEW
+from swarmweave.peer import in_background
 from swarmweave.torch import Optimizer, Part, causal_lm, draws, recipe
 from swarmweave.torch.beginning import Spread
 
@@ -435,27 +440,63 @@ def test_a_wrapped_model_takes_an_exports_optimizer_state(swarm_of, tmp_path):
         torch.testing.assert_close(state, {"age": 7, "momentum_buffer": given["optimizer/bias/momentum_buffer"]})
 
 
-UNCHECKED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-first-trainer-picks-other-new-tensors.md"
-)
+def with_adapters(name):
+    weights = (model := Adapted())._parameters
+    weights[name], weights[name.replace("down", "up")] = weights.pop("down"), weights.pop("up")
+    return model
 
 
-@pytest.mark.parametrize("name", ["lora_down", pytest.param("down", marks=UNCHECKED)])
-def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, tmp_path, name):
-    def new_model():
-        weights = (model := Adapted())._parameters
-        weights[name], weights[name.replace("down", "up")] = weights.pop("down"), weights.pop("up")
-        return model
+def with_a_head(_):
+    return nn.Sequential(nn.Linear(32, 32).requires_grad_(False), nn.Linear(32, 4))
 
+
+def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, tmp_path):
     safetensors.torch.save_model(nn.Linear(32, 32), tmp_path / "model.safetensors")
     _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
     chosen = torch.linspace(-0.05, 0.05, 32).expand(4, 32)  # of a draw's size, but of rank 1
-    model = new_model()
+    model = with_adapters("lora_down")
     with contextlib.suppress(swarmweave.Error):
-        with forging(lambda part: part.module.get_parameter(name).detach().copy_(chosen)):
-            wrap(mallory, new_model())
+        with forging(lambda part: part.module.lora_down.detach().copy_(chosen)):
+            wrap(mallory, with_adapters("lora_down"))
         wrap(ada, model)
-    assert not model.get_parameter(name).equal(chosen)
+    assert not model.lora_down.equal(chosen)
+
+
+LATE_SCRIPT = """
+import pathlib, sys, time
+sys.path.insert(0, sys.argv[1])
+from test_first_weights import *
+while not pathlib.Path(sys.argv[2]).exists():
+    time.sleep(0.05)
+torch.manual_seed(7)
+wrap(swarmweave.Peer.start(), globals()[sys.argv[3]](sys.argv[4]))
+"""
+
+
+@pytest.mark.parametrize(
+    ("new_model", "name", "size"), [(with_adapters, "down", 0.05), (with_a_head, "1.weight", 0.15)]
+)
+def test_nor_any_new_tensors_beside_a_computing_archive_whose_script_comes_later(
+    swarm_of, tmp_path, caplog, new_model, name, size
+):
+    frozen = {key: weight for key, weight in new_model(name).named_parameters() if not weight.requires_grad}
+    safetensors.torch.save_file(frozen, tmp_path / "model.safetensors")
+    swarm, mallory = swarm_of(None, "mallory", weights=tmp_path, deadline="3s")
+    go = tmp_path / "go"
+    swarm.add_archive(sys.executable, "-c", LATE_SCRIPT, Path(__file__).parent, go, new_model.__name__, name)
+    chosen = torch.linspace(-size, size, 32).expand(4, 32)
+    with forging(lambda part: part.module.get_parameter(name).detach().copy_(chosen)):
+        hers = wrap(mallory, new_model(name))
+    swarm._find(lambda run: run.get("archive", {}).get("running"), "the archive", OVERVIEW)
+    stepped = in_background(lambda: step(hers))
+    while "the archive's to make" not in caplog.text:
+        assert not futures.wait([stepped], 0.1).done
+    go.touch()
+    assert stepped.result() is None
+    ours = wrap(swarm.add_peer("ada", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), new_model(name))
+    torch.manual_seed(7)
+    archives = new_model(name).get_parameter(name)
+    assert [trainer.part.module.get_parameter(name).equal(archives) for trainer in (hers, ours)] == [True, True]
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16])
@@ -498,21 +539,6 @@ def test_nor_are_trained_ones():
     tensors = {f"{layer}.lora_A.default.weight": torch.randn(8, 256) for layer in "qv"}
     tensors |= {"q.lora_B.default.weight": torch.randn(256, 8), "v.lora_B.default.weight": torch.zeros(256, 8)}
     assert list(draws.replaceable(tensors, surely=False)) == ["v.lora_A.default.weight"]
-
-
-@UNCHECKED
-def test_the_first_trainer_does_not_choose_the_values_of_a_new_head(swarm_of, tmp_path):
-    def new_model():
-        return nn.Sequential(nn.Linear(32, 32).requires_grad_(False), nn.Linear(32, 4))
-
-    safetensors.torch.save_model(new_model()[:1], tmp_path / "model.safetensors")
-    _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
-    chosen, model = torch.linspace(-0.15, 0.15, 32).expand(4, 32), new_model()
-    with contextlib.suppress(swarmweave.Error):
-        with forging(lambda part: part.module[1].weight.detach().copy_(chosen)):
-            wrap(mallory, new_model())
-        wrap(ada, model)
-    assert not model[1].weight.equal(chosen)
 
 
 def test_a_second_run_has_the_settings_that_the_script_has_given_since_the_first(swarm_of, tmp_path):

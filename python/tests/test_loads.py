@@ -55,7 +55,7 @@ def test_with_overlap_a_gradient_on_refused_weights_is_left_out(swarm_of, togeth
 
         def mishap(*_):
             updates.append(True)
-            if peer is peers[2] and len(updates) == 4:
+            if peer is peers[2] and len(updates) in (4, 5):  # both makings of the fourth
                 model.weight.data.mul_(10)
 
         inner.register_step_post_hook(mishap)
@@ -337,7 +337,7 @@ def test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run(swa
 
         def mishap(*_):
             updates.append(True)
-            if peer is peers[2] and len(updates) == 2:
+            if peer is peers[2] and len(updates) in (2, 3):  # both makings of the second
                 model.weight.detach()[0] += off_by
 
         outer.register_step_post_hook(mishap)

@@ -104,7 +104,7 @@ class Volunteers:
     """Trainers that step until the organiser stops the run. One that is `unlucky` has a mishap in its next update."""
 
     def __init__(self, swarm, mode):
-        self.swarm, self.mode, self.unlucky, self.threads, self.failures = swarm, mode, set(), [], []
+        self.swarm, self.mode, self.unlucky, self.threads, self.failures = swarm, mode, [], [], []
 
     def join(self, *names):
         for peer in [self.swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) for name in names]:
@@ -171,7 +171,7 @@ def test_a_joiner_a_mishap_a_dead_archive_and_a_rewind_leave_one_model(tmp_path,
 
         volunteers.join("gil")
         volunteers.until(counts("gil"))
-        volunteers.unlucky.add("ada")
+        volunteers.unlucky += ["ada"] * 2  # in both makings, or she would find it herself
         while not any(drop.reason == "diverged" for receipt in swarm.receipts() for drop in receipt.dropped):
             volunteers.until(counts(*names))
         volunteers.until(counts("ada"))
@@ -249,7 +249,7 @@ import sys, safetensors.torch, torch, swarmweave.torch
 torch.set_num_threads(1)
 torch.manual_seed(0)
 model = torch.nn.Linear(4, 4)
-inner, mishaps = torch.optim.AdamW(model.parameters()), [int(sys.argv[1])]
+inner, mishaps = torch.optim.AdamW(model.parameters()), [int(sys.argv[1])] * 2  # in both makings
 
 def hook(*_):
     if inner.state[model.bias]["step"] in mishaps:

@@ -123,7 +123,7 @@ def test_a_row_that_no_sketch_can_see_is_replaced(swarm_of, together, within_the
     inners = [torch.optim.SGD(model.parameters(), lr=1e-4) for model in models]
     mishap, updates = once(3, zero_a_row), itertools.count(1)
     if within_the_update:
-        inners[0].register_step_post_hook(lambda *_: mishap(next(updates), models[0]))
+        inners[0].register_step_post_hook(lambda *_: next(updates) in (3, 4) and zero_a_row(models[0]))  # both makings
     optimizers = together(Optimizer, peers, models, inners)
     idle = once(0, None)
     states = together(train, optimizers, [steps] * 3, [idle if within_the_update else mishap, idle, idle])

@@ -153,7 +153,7 @@ def test_a_skipped_update_is_refused_though_it_is_smaller_than_rounding(swarm_of
 
         def mishap(*_):
             updates.append(True)
-            if peer is peers[2] and len(updates) == 3:
+            if peer is peers[2] and len(updates) in (3, 4):  # both makings of the third
                 inner.zero_grad()
 
         inner.register_step_pre_hook(mishap)

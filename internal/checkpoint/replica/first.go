@@ -24,9 +24,13 @@ type origin struct {
 	missedSince           time.Time // since when nobody has offered them
 	lost                  bool      // for long enough, and the trainer has found no other way since
 	tried                 bool      // the trainer has made weights in their absence, which were others
+	offered               bool      // the ledger has been offered this trainer's
 }
 
 func (o *origin) found() { o.missedSince, o.lost, o.tried = time.Time{}, false, false }
+
+// mayGiveWay reports whether the ledger would take an archive's first weights in place of those that it names.
+func (o *origin) mayGiveWay() bool { return !o.First.Fixed && !o.InUse && !o.offered }
 
 // StartOf is the history by which a trainer names first weights.
 func StartOf(first *pb.Snapshot) uint64 {
@@ -46,7 +50,7 @@ func (r *Replica) LearnFirst(request *pb.FirstWeightsRequest, reply *pb.FirstWei
 	} else {
 		o.found()
 	}
-	o.FirstWeightsReply = reply
+	o.FirstWeightsReply, o.offered = reply, o.offered || request.Offer != nil
 }
 
 func (r *Replica) originOf(stage uint32) *origin {
@@ -101,7 +105,7 @@ func (r *Replica) begin(now time.Time, w way) (Leg, bool, error) {
 	switch {
 	case o.Unrecorded:
 		return Leg{}, false, nil
-	case o.First == nil:
+	case o.First == nil, r.isArchive && o.mayGiveWay():
 		return initialise, true, nil
 	case w.start != scratch:
 		o.found()

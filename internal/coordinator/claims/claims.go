@@ -99,6 +99,8 @@ type Stage struct {
 	Revoked Revoked
 	// IsLost is asked before first weights are replaced: the word of the peer that offers others is not enough.
 	IsLost func(*pb.Snapshot) bool
+	// ArchiveComputes means that an archive with the training script is there.
+	ArchiveComputes bool
 }
 
 // standing is the first weights without what only revoked keys have done to them.
@@ -110,6 +112,13 @@ func (s Stage) standing(kept *pb.FirstWeights) *pb.FirstWeights {
 		return nil
 	}
 	return &pb.FirstWeights{Snapshot: kept.Snapshot, Author: kept.Author, AuthorId: kept.AuthorId}
+}
+
+// AwaitsArchive reports whether a request would fix a volunteer's first weights while the archive is making its own.
+func (s Stage) AwaitsArchive(kept *pb.FirstWeights, request *pb.FirstWeightsRequest) bool {
+	standing := s.standing(kept)
+	isVolunteers := checkpoint.Same(request.Fix, standing.GetSnapshot()) && standing.Author != identity.ArchiveName
+	return s.ArchiveComputes && isVolunteers && !standing.Fixed
 }
 
 // Heed returns what the request of a seated peer or an archive makes of the first weights. That is kept itself if nothing changes.

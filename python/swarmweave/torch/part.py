@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 from collections.abc import Callable
 from dataclasses import InitVar, dataclass
-from typing import IO, Any
+from typing import IO, Any, Protocol
 
 import torch
 
@@ -27,6 +27,12 @@ class Ends(torch.nn.Module):
 def ends_of(module: torch.nn.Module) -> Ends | None:
     """It may be wrapped, as by `torch.compile`."""
     return next((inner for inner in module.modules() if isinstance(inner, Ends)), None)
+
+
+class Stepper(Protocol):
+    def step_optimizer(self, learning_rate_factor: float, norm: float | None) -> None: ...
+
+    def step_scheduler(self) -> None: ...
 
 
 @dataclass
@@ -67,6 +73,7 @@ class Part:
         self.arithmetic: str | None = None
         self.updates = 0  # one for each committed step. It is saved too.
         self.idle_updates = 0  # those that touched no weight. Likewise.
+        self.needs_hooks_or_draws = False  # whether an update comes out the same again only with those
         self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
         self.estimates = norms.of(self.module)
         self.spare_blocks = 0  # at the end of the vector, in a run that an older release began
@@ -149,13 +156,23 @@ class Part:
                 if parameter.grad is not None:
                     parameter.grad.mul_(share)
 
-    def update(self, learning_rate_factor: float = 1.0, norm: float | None = None, *, to_save: bool = False) -> None:
-        self._moves = {}
+    def update(
+        self,
+        learning_rate_factor: float = 1.0,
+        norm: float | None = None,
+        *,
+        to_save: bool = False,
+        by: Stepper | None = None,
+    ) -> None:
+        self._moves, stepper = {}, by or self
         with moves.measuring(self._updated, self._moves) if to_save else contextlib.nullcontext():
-            self.step_optimizer(learning_rate_factor, norm)
+            stepper.step_optimizer(learning_rate_factor, norm)
+        stepper.step_scheduler()
+        self.updates += 1
+
+    def step_scheduler(self) -> None:
         if self.scheduler:
             self.scheduler.step()
-        self.updates += 1
 
     def _updated(self) -> dict[str, torch.Tensor]:
         """What an update changes, under the names that a saved state has."""

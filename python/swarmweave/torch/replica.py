@@ -23,6 +23,7 @@ from .part import Part
 from .saver import Saver
 from .seal import FROZEN, Seal
 from .sketch import exact
+from .twice import Twice
 
 log = logging.getLogger("swarmweave")
 
@@ -85,6 +86,7 @@ class Replica:
         self._hooks: list[int] = []  # likewise
         self._patience = Patience(peer.client)
         self._reloads = 0
+        self._mishaps: list[int] = []  # the steps whose updates differed, until one as late has agreed
         self._may_change_in_passes = False  # so a hand-in of no microbatches does not show that the changes are over
         self._has_passed_on = False  # other stages have what it computed for the next step
         self._left_out = False  # of the last step. A load for mere rounding follows one that counted.
@@ -248,7 +250,9 @@ class Replica:
             self.verify()
             if self.state:
                 self._reloads, self._left_out = self._reloads if self._may_change_in_passes else 0, False
-                return self._apply(average())
+                receipt = self._apply(average())
+                self.current()
+                return receipt
         except MENDABLE as error:
             self.tolerate(error)
         self._left_out = True
@@ -357,14 +361,29 @@ class Replica:
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
+            usage.read_gradients(self.peer, reply, self.part)
+            twice = Twice(self.part, self._seal.buckets)
             usage.read_average(self.peer, reply, self.part)
             self._saver.before_update()
             self.state, self._learning_rate_factor = None, receipt.learning_rate_factor
             with self._seal.updating():
-                self.part.update(receipt.learning_rate_factor, receipt.norm, to_save=reply.get("save", False))
+                self.part.update(receipt.learning_rate_factor, receipt.norm, to_save=reply.get("save", False), by=twice)
+            if not self._bears_out(receipt.step, twice.agrees_with(self._seal.buckets)):
+                return receipt
         self._reach(State(receipt.stage, receipt.step, receipt.history))
         self._save_if_asked(reply)
         return receipt
+
+    def _bears_out(self, step: int, agrees: bool) -> bool:
+        """Says whether an update stands. One that differs in every replay too is how this machine computes."""
+        if agrees:
+            self._mishaps = [at for at in self._mishaps if at > step]
+        elif len(self._mishaps) < MOST_RELOADS:
+            self._mishaps.append(step)
+            self._has_passed_on = False
+            log.warning("step %d's update came out differently the second time, so the state is loaded again", step)
+            return False
+        return True
 
     def _save_if_asked(self, reply: Json) -> None:
         if reply.get("save"):

@@ -1,22 +1,19 @@
 """Notices any change to a replica's state that no update made. Nothing rounds between updates, so this is exact."""
 
 import contextlib
-import hashlib
 import itertools
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from functools import cached_property
 
 import torch
 
 from ..errors import Error
 from ..messages import Json
-from . import sketch
-from .checkpoint import raw_bytes
+from . import sketch, twice
+from .fingerprint import fingerprint as fingerprint
 from .part import Part
 
 FROZEN, TRAINED = "a frozen weight or a buffer", "a weight or the optimizer's state"
-ROW_BYTES = 4096
-WHOLE = slice(None)
 # Frozen weights may be a hundred times the rest, so a step reads only one of these, which each cross every tensor.
 STRIPES = [slice(first, None, 16) for first in range(16)]
 
@@ -47,6 +44,7 @@ class Seal:
     def _renew(self) -> None:
         self._kinds = sketch.kinds(self._part)
         self._trained, self._buffers = _fingerprints(self._kinds), self._of_buffers()
+        self.buckets = [twice.of_state(self._part, bucket) for bucket in twice.buckets(self._part)]
         self.__dict__.pop("sketch", None)
 
     @cached_property
@@ -114,27 +112,3 @@ def _fingerprints(kinds: sketch.Kinds) -> tuple[bytes, bytes]:
 
 def _of_the_optimizer(kinds: sketch.Kinds) -> list[torch.Tensor]:
     return [tensor for kind, tensors in kinds.items() if kind != "weights" for tensor in tensors]
-
-
-@torch.no_grad()
-def fingerprint(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> bytes:
-    """Hashes the sums of rows and of columns of bytes, taken as integers. That is quick, and alike on every device.
-
-    The rows' hash comes first, and a sketch has only that. The columns show values that change places within a row.
-    """
-    across, down = [], []
-    for joined in sketch.join_small(tensors):
-        data = joined.view(torch.uint8)
-        end = len(data) - len(data) % ROW_BYTES
-        words = (data.clone() if data.storage_offset() % 8 else data)[:end].view(torch.int64)
-        table = words.view(-1, ROW_BYTES // 8)[rows]
-        across += [table.sum(1), data[end:].clone()]
-        down += [table.sum(0), table[:, :1].sum(1)]  # in any sum, an even number of changes to a top bit cancel
-    return _hash(across) + _hash(down)  # only now, so that a GPU is not waited for after each tensor
-
-
-def _hash(pieces: list[torch.Tensor]) -> bytes:
-    digest = hashlib.sha256()
-    for piece in pieces:
-        digest.update(raw_bytes(piece))
-    return digest.digest()

@@ -40,9 +40,9 @@ def kinds(part: Part) -> Kinds:
             for kind, value in part.optimizer.state.get(parameter, {}).items():
                 kept[str(kind)[:32]] += [value] if isinstance(value, torch.Tensor) else tree_leaves(value)
     rates = [float(group.get("lr", 0)) for group in part.optimizer.param_groups]
-    found = {"weights": list(part.parameters().values()), "lr": _as_tensors(rates)}
+    found = {"weights": list(part.parameters().values()), "lr": as_tensors(rates)}
     for kind, values in sorted(kept.items()):
-        if tensors := _as_tensors(values):
+        if tensors := as_tensors(values):
             found.setdefault(kind if len(found) < MOST_KINDS else "the optimizer's other state", []).extend(tensors)
     return found
 
@@ -64,7 +64,7 @@ def exact(name: str, digest: bytes) -> Json:
     return {"name": name, "tolerance": 0, "values": np.frombuffer(digest[:8], "<u2").tolist()}
 
 
-def _as_tensors(values: list[Any]) -> list[torch.Tensor]:
+def as_tensors(values: list[Any]) -> list[torch.Tensor]:
     tensors = [value for value in values if isinstance(value, torch.Tensor)]
     numbers = [value for value in values if isinstance(value, Real)] if len(tensors) < len(values) else []
     return [*tensors, torch.tensor(numbers, dtype=torch.float64)] if numbers else tensors

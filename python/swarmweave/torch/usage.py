@@ -47,16 +47,21 @@ def to_average(part: Part) -> vectors.Named:
 
 def read_average(peer: Peer, reply: Json, part: Part) -> None:
     """Gives the part the gradients that one process would have had on all the members' samples."""
+    for estimate, average in zip(part.estimates, read_gradients(peer, reply, part), strict=True):
+        estimate.follow(average.flatten())
+
+
+def read_gradients(peer: Peer, reply: Json, part: Part) -> list[torch.Tensor]:
+    """Is the part of `read_average` that may be repeated. It returns what the norm layers have sent."""
     extra, parameters = _blocks(sum(_counts(part))), part.parameters().values()
     peer.unpack(reply["result"], part.gradients() | {"": extra}, reply.get("result_sum"))
     own, *of_norms, _ = (extra.double() / UNIT).split(_counts(part))
-    for estimate, average in zip(part.estimates, of_norms, strict=True):
-        estimate.follow(average.flatten())
     marks, figures = own[:, -1].tensor_split([len(parameters)])
     part.figures = figures.view(COPIES, len(part.figures)).mean(0).tolist()
     for parameter, mark in zip(parameters, marks.tolist(), strict=True):
         if mark == 0:
             parameter.grad = None
+    return list(of_norms)
 
 
 def _counts(part: Part) -> list[int]:

@@ -1,0 +1,184 @@
+"""Makes each update twice, so that a mishap in one shows before anything is computed on it.
+
+Every replica does, as none can know whether another that rounds alike will hand in beside it: journal/141-twice.md.
+"""
+
+import contextlib
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import torch
+from torch.utils._pytree import tree_leaves
+
+from . import checkpoint, sketch
+from .fingerprint import fingerprint
+from .part import Part
+from .undo import Undo, note_draws
+
+# A bucket has so many weights, or one tensor. Its copy, with gradients and state, is all the memory that this takes.
+BUCKET_VALUES = 1 << 24
+# These update each tensor by itself. A subclass may not.
+NAMES = "ASGD Adadelta Adafactor Adagrad Adam AdamW Adamax Muon NAdam RAdam RMSprop Rprop SGD"
+PER_TENSOR = {getattr(torch.optim, name, None) for name in NAMES.split()}
+
+Bucket = list[torch.Tensor]
+
+
+def buckets(part: Part) -> list[Bucket]:
+    found: list[Bucket] = [[]]
+    held = 0
+    for weight in checkpoint.parameters_of(part.optimizer):
+        if found[-1] and held + weight.numel() > BUCKET_VALUES:
+            found.append([])
+            held = 0
+        found[-1].append(weight)
+        held += weight.numel()
+    return found
+
+
+def of_state(part: Part, bucket: Bucket) -> bytes:
+    kept = tree_leaves([[v for _, v in sorted(part.optimizer.state.get(w, {}).items(), key=_key)] for w in bucket])
+    return fingerprint([*(weight for weight in bucket if weight.requires_grad), *sketch.as_tensors(kept)])
+
+
+def _key(item: tuple[Any, Any]) -> str:
+    return str(item[0])
+
+
+def _of_gradients(bucket: Bucket) -> bytes:
+    return fingerprint(weight.grad for weight in bucket if weight.grad is not None and weight.requires_grad)
+
+
+class Twice:
+    """One update. The second making must begin from what was sealed, and end where the first did."""
+
+    def __init__(self, part: Part, sealed: list[bytes]) -> None:
+        self._part, self._buckets = part, buckets(part)
+        self._inputs = list(zip(sealed, map(_of_gradients, self._buckets), strict=True))
+        self._found: list[tuple[bytes, bytes]] = []
+        self._outputs: list[bytes] = []
+        self._numbers_agree = True
+
+    def agrees_with(self, sealed: list[bytes]) -> bool:
+        return self._numbers_agree and self._found == self._inputs and self._outputs == sealed
+
+    def step_optimizer(self, learning_rate_factor: float, norm: float | None) -> None:
+        part = self._part
+        if part.max_grad_norm and norm is None:
+            norm = part.norm()
+            self._numbers_agree &= repr(norm) == repr(part.norm())
+
+        def step() -> None:
+            part.step_optimizer(learning_rate_factor, norm)
+
+        if not _is_per_tensor(part.optimizer):
+            self._step_whole(step)
+            return
+        for bucket in self._buckets:
+            with _only(part.optimizer, bucket):
+                undo = self._undo(bucket)
+                step()
+                self._outputs.append(of_state(part, bucket))
+                self._go_back(undo, [bucket])
+                del undo
+                step()
+
+    def _undo(self, bucket: Bucket) -> Callable[[], None]:
+        state = self._part.optimizer.state
+        new = [weight for weight in bucket if weight not in state]
+        undo = Undo([*(weight for weight in bucket if weight.requires_grad), *map(state.get, bucket)])
+
+        def undo_all() -> None:
+            undo()
+            for weight in new:
+                state.pop(weight, None)
+
+        return undo_all
+
+    def _go_back(self, undo: Callable[[], None], of: list[Bucket]) -> None:
+        undo()
+        self._found += [(of_state(self._part, bucket), _of_gradients(bucket)) for bucket in of]
+
+    def _step_whole(self, plain_step: Callable[[], None]) -> None:
+        """Hooks that only watch are called once, since not all that they do elsewhere can be undone."""
+        part, arithmetic = self._part, self._part.arithmetic
+        devices = {weight.device for weight in part.parameters().values()}
+        undo = Undo([part.optimizer, *part.updated_buffers().values()], but=part.frozen())
+        for module in part.module.modules():
+            undo.note_entries(module._buffers)
+
+        def step() -> None:
+            with undo.noting_writes() if part.hooks() else contextlib.nullcontext():
+                plain_step()
+
+        def outcome() -> tuple[list[bytes], object]:
+            rest = fingerprint(part.updated_buffers().values()), _settings(part.optimizer)
+            return [of_state(part, bucket) for bucket in self._buckets], rest
+
+        def again() -> bool:
+            first, self._found, part.arithmetic = outcome(), [], arithmetic
+            self._go_back(undo, self._buckets)
+            step()
+            self._outputs = first[0]
+            return outcome() == first
+
+        if not part.needs_hooks_or_draws:
+            with _without_hooks(part.optimizer):
+                plain_step()
+        undo_draws = note_draws(devices)
+        if part.needs_hooks_or_draws:
+            step()
+        elif again():
+            return
+        undo_draws()
+        agrees = again()
+        self._numbers_agree &= agrees
+        part.needs_hooks_or_draws |= agrees
+
+    def step_scheduler(self) -> None:
+        optimizer, outcomes = self._part.optimizer, []
+        groups = optimizer.param_groups
+        undo = Undo([self._part.scheduler, *groups], but=[optimizer, *(group["params"] for group in groups)])
+        for prepare in (lambda: None), undo:
+            prepare()
+            self._part.step_scheduler()
+            outcomes.append(_settings(optimizer))
+        self._numbers_agree &= outcomes[0] == outcomes[1]
+
+
+def _settings(optimizer: torch.optim.Optimizer) -> bytes:
+    values = [value for group in optimizer.param_groups for key, value in group.items() if key != "params"]
+    return fingerprint(sketch.as_tensors(tree_leaves(values)))
+
+
+def _hooks(optimizer: torch.optim.Optimizer) -> list[dict[int, Any]]:
+    everybodys = sys.modules["torch.optim.optimizer"]
+    own: list[Any] = [optimizer._optimizer_step_pre_hooks, optimizer._optimizer_step_post_hooks]
+    return [*own, everybodys._global_optimizer_pre_hooks, everybodys._global_optimizer_post_hooks]
+
+
+def _is_per_tensor(optimizer: torch.optim.Optimizer) -> bool:
+    step = vars(optimizer).get("step")  # a scheduler wraps it, and so may a script
+    is_own_step = step is None or getattr(step, "__wrapped__", None) is type(optimizer).step
+    return type(optimizer) in PER_TENSOR and is_own_step and not any(_hooks(optimizer))
+
+
+@contextlib.contextmanager
+def _only(optimizer: torch.optim.Optimizer, bucket: Bucket) -> Iterator[None]:
+    chosen = set(map(id, bucket))
+    with contextlib.ExitStack() as afterwards:
+        for group in optimizer.param_groups:
+            afterwards.callback(group.update, params=group["params"])
+            group["params"] = [weight for weight in group["params"] if id(weight) in chosen]
+        yield
+
+
+@contextlib.contextmanager
+def _without_hooks(optimizer: torch.optim.Optimizer) -> Iterator[None]:
+    with contextlib.ExitStack() as afterwards:
+        for hooks in filter(None, _hooks(optimizer)[:2]):
+            afterwards.callback(hooks.update, dict(hooks))
+            afterwards.enter_context(contextlib.suppress(Exception))  # the step may need them
+            hooks.clear()
+        yield

@@ -1,0 +1,131 @@
+"""Takes back what a step did to an optimizer or a scheduler. It does so in place, so every reference stays good."""
+
+import collections
+import contextlib
+import functools
+import random
+from collections.abc import Callable, Iterable
+from typing import Any
+
+import numpy as np
+import torch
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils._pytree import tree_leaves
+
+
+class Undo:
+    """Copies all that can be reached from the roots, through containers, optimizers and schedulers."""
+
+    @torch.no_grad()
+    def __init__(self, roots: Iterable[Any], but: Iterable[Any] = ()) -> None:
+        self._seen = set(map(id, but))
+        self._steps: list[Callable[[], object]] = []
+        self._tensors: list[torch.Tensor] = []
+        self._others: list[tuple[torch.Tensor, torch.Tensor]] = []
+        self._note(roots)
+        homes = _homes(self._tensors)
+        self._copies = [tensor.to(homes[tensor.device], copy=True) for tensor in self._tensors]
+
+    @torch.no_grad()
+    def __call__(self) -> None:
+        for step in self._steps:
+            step()
+        others, self._others = self._others[::-1], []
+        for tensor, copy in [*others, *zip(self._tensors, self._copies, strict=True)]:
+            tensor.data.copy_(copy)
+
+    def note_entries(self, mapping: dict[Any, Any]) -> None:
+        self._steps.append(functools.partial(_refill, mapping, dict(mapping)))
+
+    def noting_writes(self) -> TorchDispatchMode:
+        """Within this, any other tensor is copied before it is written to, as is a moving average of a hook's."""
+        return _Writes(set(map(_storage, _dense(self._tensors))), self._others)
+
+    def _note(self, values: Iterable[Any]) -> None:
+        for value in values:
+            if id(value) not in self._seen:
+                self._seen.add(id(value))
+                self._note(self._keep(value))
+
+    def _keep(self, value: Any) -> Iterable[Any]:
+        """Returns what the value refers to."""
+        match value:
+            case torch.Tensor():
+                self._tensors.append(value)
+                if value.requires_grad and value.is_leaf:
+                    self._steps.append(functools.partial(setattr, value, "grad", value.grad))
+                    version = torch.autograd._unsafe_preserve_version_counter(value)  # it shows a skipped update
+                    self._steps.append(version.__exit__)
+                    return [value.grad]
+            case dict():
+                self.note_entries(value)
+                return value.values()
+            case list() | collections.deque():
+                self._steps += [value.clear, functools.partial(value.extend, list(value))]
+                return value
+            case tuple():
+                return value
+            case Optimizer() | LRScheduler():
+                return [vars(value)]
+            case torch.Generator():
+                self._steps.append(functools.partial(value.set_state, value.get_state()))
+            case np.ndarray() if value.flags.writeable:
+                self._steps.append(functools.partial(np.copyto, value, value.copy()))
+        return ()
+
+
+class _Writes(TorchDispatchMode):
+    def __init__(self, needless: set[int], copies: list[tuple[torch.Tensor, torch.Tensor]]) -> None:
+        super().__init__()
+        self._needless, self._copies = needless, copies
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        schema, kwargs = func._schema, kwargs or {}
+        given = dict(zip((argument.name for argument in schema.arguments), args, strict=False)) | kwargs
+        written = [given.get(a.name) for a in schema.arguments if a.alias_info and a.alias_info.is_write]
+        self._copies += [(t, t.detach().clone()) for t in _dense(written) if _storage(t) not in self._needless]
+        result = func(*args, **kwargs)
+        self._needless |= set(map(_storage, _dense(result))) - set(map(_storage, _dense(given)))  # these are new
+        return result
+
+
+def _dense(values: Any) -> list[torch.Tensor]:
+    return [value for value in tree_leaves(values) if torch.is_tensor(value) and value.layout == torch.strided]
+
+
+def _storage(tensor: torch.Tensor) -> int:
+    return tensor.untyped_storage().data_ptr()
+
+
+def _homes(tensors: list[torch.Tensor]) -> dict[torch.device, torch.device]:
+    """Copies stay on their GPU if they leave the step half of its free memory."""
+    needs: collections.Counter[torch.device] = collections.Counter()
+    for tensor in tensors:
+        needs[tensor.device] += tensor.nbytes
+    return {at: torch.device("cpu") if at.type == "cuda" and 2 * need > _free(at) else at for at, need in needs.items()}
+
+
+def _free(gpu: torch.device) -> int:
+    return torch.cuda.mem_get_info(gpu)[0] + torch.cuda.memory_reserved(gpu) - torch.cuda.memory_allocated(gpu)
+
+
+def _refill(mapping: dict[Any, Any], items: dict[Any, Any]) -> None:
+    """It is never empty meanwhile, as another thread may look."""
+    for key in mapping.keys() - items.keys():
+        del mapping[key]
+    for key, item in items.items():
+        mapping[key] = item
+
+
+def note_draws(devices: set[torch.device]) -> Callable[[], None]:
+    """Returns what puts the process's random generators back."""
+    undo = contextlib.ExitStack()
+    undo.callback(random.setstate, random.getstate())
+    undo.callback(np.random.set_state, np.random.get_state())
+    undo.callback(torch.set_rng_state, torch.get_rng_state())
+    for device in (device for device in devices if device.type not in ("cpu", "meta")):
+        module = torch.get_device_module(device)
+        undo.callback(module.set_rng_state, module.get_rng_state(device), device)
+    return undo.close
