@@ -3,7 +3,6 @@
 import contextlib
 import copy
 import sys
-from concurrent import futures
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -16,7 +15,6 @@ import swarmweave
 from swarmweave import daemon
 from swarmweave.client import Patience
 from swarmweave.local_swarm import OVERVIEW
-from swarmweave.peer import in_background
 from swarmweave.torch import Optimizer, Part, causal_lm, draws, recipe
 from swarmweave.torch.beginning import Spread
 
@@ -488,11 +486,11 @@ def test_nor_any_new_tensors_beside_a_computing_archive_whose_script_comes_later
     with forging(lambda part: part.module.get_parameter(name).detach().copy_(chosen)):
         hers = wrap(mallory, new_model(name))
     swarm._find(lambda run: run.get("archive", {}).get("running"), "the archive", OVERVIEW)
-    stepped = in_background(lambda: step(hers))
-    while "the archive's to make" not in caplog.text:
-        assert not futures.wait([stepped], 0.1).done
+    assert step(hers) is None
+    assert "the archive's to make" in caplog.text
     go.touch()
-    assert stepped.result() is None
+    while hers.part.module.get_parameter(name).equal(chosen):
+        assert step(hers) is None
     ours = wrap(swarm.add_peer("ada", up_limit_mbit=20, down_limit_mbit=20, timeout_s=120), new_model(name))
     torch.manual_seed(7)
     archives = new_model(name).get_parameter(name)

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.autograd.grad_mode import _unsafe_preserve_version_counter
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._python_dispatch import TorchDispatchMode
@@ -56,7 +57,7 @@ class Undo:
                 self._tensors.append(value)
                 if value.requires_grad and value.is_leaf:
                     self._steps.append(functools.partial(setattr, value, "grad", value.grad))
-                    version = torch.autograd._unsafe_preserve_version_counter(value)  # it shows a skipped update
+                    version = _unsafe_preserve_version_counter(value)  # it shows a skipped update
                     self._steps.append(version.__exit__)
                     return [value.grad]
             case dict():
