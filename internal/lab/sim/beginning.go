@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
-	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
+	"github.com/commonweal/swarmweave/internal/coordinator/claims"
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -101,7 +101,8 @@ func (t *trainer) askAboutFirst(request *pb.FirstWeightsRequest, then func()) {
 
 func (w *world) agreeOnFirst(request *pb.FirstWeightsRequest, author string) *pb.FirstWeights {
 	was := w.firsts[request.Stage]
-	first := recipe.FirstWeights(was, request, author)
+	stage := claims.Stage{Revoked: func(uint64) bool { return false }, IsLost: func(*pb.Snapshot) bool { return true }}
+	first := stage.Heed(was, request, claims.Key{Name: author})
 	if first != was {
 		w.say("ledger", "names the first weights of %s for stage %d (fixed: %v)", first.Author, request.Stage, first.Fixed)
 	}
