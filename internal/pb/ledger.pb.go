@@ -173,7 +173,9 @@ type Settings struct {
 	Coordinators uint32  `protobuf:"varint,40,opt,name=coordinators,proto3" json:"coordinators,omitempty"`
 	Bounds       *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	// How long a round should take. Each member's precision then follows from its link. With 0, nothing is lost.
-	TargetMs      uint32 `protobuf:"varint,23,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
+	TargetMs uint32 `protobuf:"varint,23,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
+	// In place of a target: rounds are as short as they can be with this much squared error, over the average's squared norm.
+	Noise         float64 `protobuf:"fixed64,430,opt,name=noise,proto3" json:"noise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,8 +301,15 @@ func (x *Settings) GetTargetMs() uint32 {
 	return 0
 }
 
+func (x *Settings) GetNoise() float64 {
+	if x != nil {
+		return x.Noise
+	}
+	return 0
+}
+
 // A Range is the chunks whose turns are from its own to the next range's, and the bits a value in which a member
-// sends them: 1 to 8, or 32 for no loss. A turn is in 2^32ths of the round.
+// sends them: 1 to 8, 32 for no loss, or 64 plus the sixteenths of a rate. A turn is in 2^32ths of the round.
 type Range struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FromTurn      uint32                 `protobuf:"varint,1,opt,name=from_turn,json=fromTurn,proto3" json:"from_turn,omitempty"`
@@ -956,6 +965,8 @@ type Receipt struct {
 	ElapsedMs uint32 `protobuf:"varint,14,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	// What that was forecast to be: at the first hand-in, or when the last death was noticed.
 	ForecastMs uint32 `protobuf:"varint,16,opt,name=forecast_ms,json=forecastMs,proto3" json:"forecast_ms,omitempty"`
+	// In a pipeline: how many of the step's microbatches are in no member's gradient, by their peers' counts.
+	LostMicrobatches uint32 `protobuf:"varint,450,opt,name=lost_microbatches,json=lostMicrobatches,proto3" json:"lost_microbatches,omitempty"`
 	// Names the stage's results up to this one: see package history.
 	History uint64 `protobuf:"fixed64,15,opt,name=history,proto3" json:"history,omitempty"`
 	// Never stored. It makes the step a Testimony.
@@ -1165,6 +1176,13 @@ func (x *Receipt) GetElapsedMs() uint32 {
 func (x *Receipt) GetForecastMs() uint32 {
 	if x != nil {
 		return x.ForecastMs
+	}
+	return 0
+}
+
+func (x *Receipt) GetLostMicrobatches() uint32 {
+	if x != nil {
+		return x.LostMicrobatches
 	}
 	return 0
 }
@@ -2176,7 +2194,7 @@ var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xca\x03\n" +
+	"\x1aswarmweave/v1/ledger.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1cswarmweave/v1/pipeline.proto\x1a\x1aswarmweave/v1/recipe.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xe1\x03\n" +
 	"\bSettings\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x01(\x04R\x06values\x12!\n" +
@@ -2191,7 +2209,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\fequal_slices\x18\a \x01(\bR\vequalSlices\x12\"\n" +
 	"\fcoordinators\x18( \x01(\rR\fcoordinators\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x1b\n" +
-	"\ttarget_ms\x18\x17 \x01(\rR\btargetMs\"8\n" +
+	"\ttarget_ms\x18\x17 \x01(\rR\btargetMs\x12\x15\n" +
+	"\x05noise\x18\xae\x03 \x01(\x01R\x05noise\"8\n" +
 	"\x05Range\x12\x1b\n" +
 	"\tfrom_turn\x18\x01 \x01(\rR\bfromTurn\x12\x12\n" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\"4\n" +
@@ -2269,7 +2288,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xad\x0e\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xdb\x0e\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2296,7 +2315,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x0e \x01(\rR\telapsedMs\x12\x1f\n" +
 	"\vforecast_ms\x18\x10 \x01(\rR\n" +
-	"forecastMs\x12\x18\n" +
+	"forecastMs\x12,\n" +
+	"\x11lost_microbatches\x18\xc2\x03 \x01(\rR\x10lostMicrobatches\x12\x18\n" +
 	"\ahistory\x18\x0f \x01(\x06R\ahistory\x12\x13\n" +
 	"\x04seal\x18\x82\x01 \x01(\fR\x04seal\x12-\n" +
 	"\x06sketch\x18< \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x126\n" +

@@ -6,6 +6,8 @@ import weakref
 
 import pytest
 import torch
+from by_hand import do
+from safetensors.torch import load, save
 from transformers import AutoConfig, AutoModelForCausalLM
 
 from swarmweave import Error
@@ -59,7 +61,7 @@ def run_by_hand(modules, microbatches, codec=None, most_graphs=8):
     for event, stage in forward + [("backward", stage) for stage in reversed(range(len(stages)))]:
         for microbatch in microbatches:
             task = {"microbatch": microbatch, "stage": stage, "stages": len(stages), "ring": ring}
-            data[microbatch] = stages[stage].do(event, task, data[microbatch])
+            data[microbatch] = do(stages[stage], event, task, data[microbatch])
     gradients = [
         (name, parameter.grad / passes.weight)
         for module, passes in zip(modules, stages, strict=True)
@@ -144,12 +146,25 @@ def test_a_cut_by_hand_that_would_untie_the_head_is_refused():
             Part(module, torch.optim.SGD(module.parameters()), model=model)
 
 
-@pytest.mark.parametrize(("codec", "smaller", "most_gap"), [("bfloat16", 1.95, 0.01), ("int8", 3.7, 0.04)])
-def test_coded_activations_are_smaller_and_close(codec, smaller, most_gap):
+@pytest.mark.parametrize(
+    ("codec", "smaller", "most_gap"), [("bfloat16", 1.95, 0.01), ("int8", 3.7, 0.04), ("compact", 6.7, 0.4)]
+)
+def test_coded_activations_are_smaller_and_close(swarm_of, together, codec, smaller, most_gap):
     activation = {"hidden_states": torch.empty(4, 128, 512), "attention_mask": torch.ones(4, 128, dtype=torch.int64)}
     assert activation_bytes(activation) > smaller * activation_bytes(activation, codec)
-    exact, coded = (run_by_hand(cut_all(tied_llama(), 4), range(3), c)[1] for c in (None, codec))
-    assert 0 < max(gap(coded[name], exact[name]) for name in exact) < most_gap
+    modules = cut_all(model := tied_llama(), 4)
+    size = activation_bytes(modules[0](batch(0, 0)[0]), codec)
+    swarm, *_ = swarm_of(None, stages=4, microbatches=3, activation_bytes=size)
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
+
+    def train(peer):
+        stage = Stage(peer, lambda at: Part(modules[at], optimizer(modules[at])), batch, causal_lm.loss, codec=codec)
+        assert len(stage.step().microbatches) == 3
+        return {name: parameter.grad.clone() for name, parameter in stage.part.parameters().items()}
+
+    coded = {name: gradient for gradients in together(train, peers) for name, gradient in gradients.items()}
+    exact = run_by_hand(cut_all(model, 4), range(3))[1]
+    assert 1e-4 < max(gap(coded[name], exact[name]) for name in exact) < most_gap
 
 
 def test_few_graphs_are_kept_and_the_others_are_computed_again_with_the_same_dropout():
@@ -165,10 +180,10 @@ def test_few_graphs_are_kept_and_the_others_are_computed_again_with_the_same_dro
 
     passes = Passes(Job(lambda *_: (torch.ones(99), None), None, None, None, 2), Drop(), Work(0, 1))
     tasks = [{"microbatch": microbatch, "stage": 0, "stages": 2} for microbatch in range(10)]
-    outputs = [activations.decode(passes.do("forward", task, b""), "cpu")[""] for task in tasks]
+    outputs = [load(do(passes, "forward", task, b""))[""] for task in tasks]
     assert len(graphs) == 2
     for task, y in zip(tasks, outputs, strict=True):  # with the same dropout, y is also its own derivative
-        passes.do("backward", task, activations.encode({"": y, activations.LOSS: torch.ones(2)}, None))
+        do(passes, "backward", task, save({"": y, activations.LOSS: torch.ones(2)}))
     assert weight.grad == sum(y.square().sum() for y in outputs)
 
 

@@ -67,14 +67,17 @@ type world struct {
 	forger     *forger // likewise
 	rogue      *rogue  // likewise
 
-	story     Story
-	hasTarget bool
-	isLarge   bool
-	isHeavy   bool
-	isFickle  bool
-	isExodus  bool
-	isMixed   bool // the story of states
-	lag       *lag // mostly nil
+	story      Story
+	hasTarget  bool // or a bound on the noise
+	hasNoise   bool
+	isLarge    bool
+	isHeavy    bool
+	isFickle   bool
+	looksAhead bool
+	dealsLong  bool
+	isExodus   bool
+	isMixed    bool // the story of states
+	lag        *lag // mostly nil
 	// These make an archive story the one of disks.
 	hasBadDisks, isBehindNAT bool
 
@@ -135,9 +138,11 @@ type liar interface {
 }
 
 func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result Result) {
-	plain, isHeavy := strings.CutSuffix(string(name), asHeavy)
+	plain, looksAhead := strings.CutSuffix(string(name), lookingAhead)
+	plain, isHeavy := strings.CutSuffix(plain, asHeavy)
 	plain, isLarge := strings.CutSuffix(plain, asLarge)
 	plain, hasTarget := strings.CutSuffix(plain, withTarget)
+	plain, hasNoise := strings.CutSuffix(plain, withNoise)
 	story, isFickle := Story(plain), Story(plain) == Fickle
 	if isFickle {
 		story = Attrition
@@ -156,7 +161,8 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	}
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134, Rogues: 210}
 	w := &world{
-		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasTarget: hasTarget || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
+		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasNoise: hasNoise,
+		hasTarget: hasTarget || hasNoise || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
 		liar: liar, transcript: transcript, isHeavy: isHeavy, isLong: isLong, byID: map[uint64]*machine{},
 	}
 	defer func() {
@@ -172,7 +178,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 		w.say("world", "ends after %d events, with the fingerprint %016x", w.count, w.fingerprint)
 	}()
 	w.hasBadDisks, w.isBehindNAT = hasBadDisks, hasBadDisks && seed%4 < 2
-	w.isExodus, w.isMixed = isExodus, isMixed
+	w.isExodus, w.isMixed, w.looksAhead = isExodus, isMixed, looksAhead
 	w.recordsFirst, w.isOpaque = story == Beginning || (isMixed && seed%3 > 0), isMixed && seed%7 == 0
 	if isLagging {
 		w.lag = &lag{}
@@ -225,7 +231,10 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 func (w *world) populate(seed uint64) {
 	peers := w.chooseRun(seed)
 	s := w.settings
-	if w.hasTarget {
+	if w.hasNoise {
+		s.Noise = pick(w.dice, 0.01, 0.05, 0.05, 0.2, 1)
+		w.say("world", "the noise may be %g", s.Noise)
+	} else if w.hasTarget {
 		s.TargetMs = uint32(w.chooseTarget().Milliseconds())
 		w.say("world", "the target is %d ms", s.TargetMs)
 	}
@@ -304,9 +313,9 @@ func (w *world) chooseRun(seed uint64) int {
 			peers = max(min(peers, 7), 3)
 		} else if w.isExodus {
 			peers = max(min(peers, 9), 7)
-		} else if w.story == Ring || w.story == Idling || w.story == Hangs {
+		} else if w.story == Ring || w.story == Idling || w.story == Hangs || w.looksAhead {
 			peers = max(peers, 2)
-		} else if w.story == Overlap {
+		} else if w.story == Overlap || (w.looksAhead && seed%2 == 1) {
 			peers = max(peers, 6)
 		}
 		if w.chooseTraining(peers, seed); w.isMixed {
