@@ -7,6 +7,7 @@ import itertools
 import pytest
 import safetensors.torch
 import torch
+from by_hand import do
 from torch import nn
 
 import swarmweave
@@ -123,7 +124,7 @@ def test_a_row_that_no_sketch_can_see_is_replaced(swarm_of, together, within_the
     inners = [torch.optim.SGD(model.parameters(), lr=1e-4) for model in models]
     mishap, updates = once(3, zero_a_row), itertools.count(1)
     if within_the_update:
-        inners[0].register_step_post_hook(lambda *_: mishap(next(updates), models[0]))
+        inners[0].register_step_post_hook(lambda *_: next(updates) in (3, 4) and zero_a_row(models[0]))  # both makings
     optimizers = together(Optimizer, peers, models, inners)
     idle = once(0, None)
     states = together(train, optimizers, [steps] * 3, [idle if within_the_update else mishap, idle, idle])
@@ -317,7 +318,7 @@ def test_a_held_out_microbatch_is_evaluated_with_them():
     job = Job(lambda *_: (torch.ones(2, 4),) * 2, lambda output, _: output.sum(), lambda _, index: index == 1, None, 8)
     passes = Passes(job, model, Work(0, 1), estimates=[estimate])
     for index in range(3):
-        passes.do("forward", {"microbatch": index, "stage": 0, "stages": 1}, b"")
+        do(passes, "forward", {"microbatch": index, "stage": 0, "stages": 1}, b"")
     assert seen == [False, True, False]
 
 
