@@ -17,9 +17,9 @@ func Floats(buffer []float32, chunk []byte) []float32 {
 
 // A Decoder turns quantized chunks into a trainer's bytes. What it returns is good until its next call.
 type Decoder struct {
-	layout       Layout
-	values       []float32
-	plain, coded []byte
+	layout Layout
+	values []float32
+	coded  []byte
 }
 
 // NewDecoder returns one for the chunks of a vector.
@@ -53,8 +53,7 @@ func (d *Decoder) Decode(chunk int, coded []byte, coder quantize.Coding) []byte 
 	}
 	d.values = slices.Grow(d.values[:0], d.layout.ChunkValues)[:d.layout.Length(chunk)]
 	coder.Decode(d.values, coded, d.layout.Start(chunk))
-	d.plain = quantize.Plain.Encode(d.plain[:0], d.values, 0)
-	return d.plain
+	return quantize.BytesOf(d.values)
 }
 
 // Buffer has room for one coded chunk, which may be given to Decode.

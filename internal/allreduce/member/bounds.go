@@ -3,6 +3,7 @@ package member
 import (
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -30,34 +31,36 @@ func (s *step) boundsNorms() bool { return s.Bounds.GetNorm() > 0 }
 // measuresResult is true in a pipeline too, whose receipts have the norm of the results, and in any training run.
 func (s *step) measuresResult() bool { return s.boundsNorms() || s.Pipelined || s.Guarded }
 
-// measure notes a chunk.
-func (s *step) measure(of *squares, chunk int, data []byte, coder quantize.Coding) {
-	if _, seen := (*of)[chunk]; seen {
-		return
-	}
+// note keeps the first sum that it is given for a chunk.
+func (of *squares) note(chunk int, sum float64) {
 	if *of == nil {
 		*of = squares{}
 	}
-	if coder.Bits == quantize.Lossless || (!s.Pipelined && !s.boundsNorms()) {
-		(*of)[chunk] = codedSquares(data, coder.Bits)
-		return
+	if _, seen := (*of)[chunk]; !seen {
+		(*of)[chunk] = sum
 	}
-	// Squares of the coded values would do for a bound, but a pipeline clips by the norm of just what its trainers get.
-	s.values = slices.Grow(s.values[:0], s.Layout.ChunkValues)[:s.Layout.Length(chunk)]
-	coder.Decode(s.values, data, s.Layout.Start(chunk))
-	sum := 0.0
-	for _, value := range s.values {
-		sum += float64(float64(value) * float64(value))
-	}
-	(*of)[chunk] = sum
 }
 
-// codedSquares decodes nothing.
-func codedSquares(data []byte, bits quantize.Bits) float64 {
-	if bits == quantize.Lossless {
+// measure sums a chunk's squares.
+func (s *step) measure(chunk int, data []byte, coder quantize.Coding) float64 {
+	if coder.Bits == quantize.Lossless {
 		return vector.Squares(data)
 	}
-	return bits.Squares(data)
+	if !s.Pipelined && !s.boundsNorms() { // a pipeline clips by the norm of just what its trainers get
+		return coder.Bits.Squares(data)
+	}
+	s.values = slices.Grow(s.values[:0], s.Layout.ChunkValues)[:s.Layout.Length(chunk)]
+	coder.Decode(s.values, data, s.Layout.Start(chunk))
+	return quantize.SumSquares(s.values)
+}
+
+// measureResult is for a chunk that has just been added, and so has mostly been decoded already.
+func (s *step) measureResult(chunk int, data []byte) {
+	if d := s.result.decoding; d != nil {
+		s.resultSquares.note(chunk, vector.Squares(d.last))
+	} else {
+		s.resultSquares.note(chunk, s.measure(chunk, data, allreduce.ResultCoder(s)))
+	}
 }
 
 // measureParts shows whose part has spoiled a mean, in a run that does not measure them all.
@@ -67,7 +70,7 @@ func (s *step) measureParts(group, chunk int) {
 			continue
 		}
 		if part, ok := s.part(seat, chunk); ok {
-			s.measure(&s.parts[seat].squares, chunk, part, s.PartCoder(seat, chunk))
+			s.parts[seat].squares.note(chunk, s.measure(chunk, part, s.PartCoder(seat, chunk)))
 		}
 	}
 }

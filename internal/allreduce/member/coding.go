@@ -154,8 +154,7 @@ func (s *step) ownPart(chunk int, buffer []byte) ([]byte, bool) {
 	if !ok {
 		s.input.refused = errInputChanged.Error()
 	} else if lossy {
-		s.values = vector.Floats(s.values, part)
-		part = coder.Encode(buffer, s.values, s.Layout.Start(chunk))[len(buffer):]
+		part = coder.Encode(buffer, quantize.FloatsOf(part), s.Layout.Start(chunk))[len(buffer):]
 	}
 	return part, ok
 }

@@ -20,6 +20,7 @@ type Decoding struct {
 	layout    vector.Layout
 	checksums []uint32
 	sums      []uint64
+	last      []byte // the chunk that was decoded last
 
 	checking                  *Check
 	checked                   vector.Set // by a Check, and not written since
@@ -40,7 +41,7 @@ func (r *Result) decode(chunk int, coded []byte) {
 		return
 	}
 	plain := d.decoder.Decode(chunk, coded, d.coder)
-	d.checksums[chunk], d.sums[chunk] = vector.Checksum(plain), vector.Sum(plain, d.layout.Start(chunk))
+	d.last, d.checksums[chunk], d.sums[chunk] = plain, vector.Checksum(plain), vector.Sum(plain, d.layout.Start(chunk))
 	if d.checked.Remove(chunk); d.checking != nil {
 		d.checking.rewritten.Add(chunk)
 	}

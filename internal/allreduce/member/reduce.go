@@ -48,9 +48,9 @@ func (s *step) reduce(group, chunk int) bool {
 			return false
 		}
 		if s.boundsNorms() {
-			s.measure(&s.parts[seat].squares, chunk, part, coder)
+			s.parts[seat].squares.note(chunk, s.mean.LastSquares())
 		}
-		s.measurePart(seat, part, coder.Bits)
+		s.measurePart(seat)
 		total += held.Weight
 	}
 	if !s.boundsNorms() && !s.mean.IsFinite() {
@@ -169,7 +169,7 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 	}
 	delete(s.resultSquares, chunk) // it may have been here before, with other bytes
 	if s.measuresResult() || !allreduce.ResultCoder(s).IsFinite(data) {
-		s.measure(&s.resultSquares, chunk, data, allreduce.ResultCoder(s))
+		s.measureResult(chunk, data)
 	}
 	s.sampleResult(chunk, data)
 	s.conflict = s.conflict || !s.bearsOut(chunk)

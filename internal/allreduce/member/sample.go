@@ -8,7 +8,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
-	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
 // In a training run owners measure the members' parts, and members measure the owners' results. But for the norms, each draws
@@ -42,10 +41,10 @@ func (s *step) buffer(which, chunk int) []float32 {
 	return s.sample.values[which][:s.Layout.Length(chunk)]
 }
 
-// measurePart is for every part that goes into a mean.
-func (s *step) measurePart(seat int, part []byte, bits quantize.Bits) {
+// measurePart is for every part that has just gone into a mean.
+func (s *step) measurePart(seat int) {
 	if s.Guarded {
-		s.sample.AddSquares(seat, codedSquares(part, bits))
+		s.sample.AddSquares(seat, s.mean.LastSquares())
 	}
 }
 

@@ -30,6 +30,24 @@ func getFloats(values []float32, b []byte) {
 	}
 }
 
+// FloatsOf returns the little-endian float32 values of b, to be read only. On most processors they are b's own memory.
+func FloatsOf(b []byte) []float32 {
+	if first := unsafe.Pointer(unsafe.SliceData(b)); !cpu.IsBigEndian && uintptr(first)%4 == 0 && len(b) >= 4 {
+		return unsafe.Slice((*float32)(first), len(b)/4)
+	}
+	values := make([]float32, len(b)/4)
+	getFloats(values, b)
+	return values
+}
+
+// BytesOf undoes FloatsOf, and may likewise share its memory.
+func BytesOf(values []float32) []byte {
+	if cpu.IsBigEndian {
+		return Plain.Encode(nil, values, 0)
+	}
+	return memoryOf(values)
+}
+
 func memoryOf(values []float32) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), 4*len(values))
 }

@@ -16,10 +16,11 @@ func portably(do func()) {
 // outcome is all that the package makes of some values, and of some bytes that may never have been values.
 func outcome(coding Coding, values []float32, hostile []byte) []byte {
 	all := coding.Encode(nil, values, 640)
-	sums := make([]float64, len(values))
+	var mean Mean
+	mean.Reset(640, len(values))
 	for _, coded := range [][]byte{all, hostile} {
-		coding.AddTo(sums, coded, 640, 1/math.Pi)
-		for _, x := range append(sums, coding.Bits.Squares(coded)) {
+		mean.Add(coding, coded, 1/math.Pi)
+		for _, x := range append(mean.sums, coding.Bits.Squares(coded)) {
 			if math.IsNaN(x) {
 				x = math.NaN() // processors differ in a NaN's other bits, and no NaN is ever committed
 			}

@@ -23,12 +23,17 @@ func (m *Mean) Reset(first, values int) {
 
 // Add counts one contribution. It reports false, and counts nothing, if coded has the wrong size.
 func (m *Mean) Add(coding Coding, coded []byte, weight float64) bool {
-	if !coding.AddTo(m.sums, coded, m.first, weight) {
+	m.values = slices.Grow(m.values[:0], len(m.sums))[:len(m.sums)]
+	if !coding.Decode(m.values, coded, m.first) {
 		return false
 	}
+	addWeighted(m.sums, m.values, weight)
 	m.total += weight
 	return true
 }
+
+// LastSquares sums the squares of the contribution that has just been added.
+func (m *Mean) LastSquares() float64 { return SumSquares(m.values) }
 
 // Append adds the coded mean to b. Some weight must have been added.
 func (m *Mean) Append(b []byte, coding Coding) []byte {

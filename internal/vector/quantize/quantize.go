@@ -143,29 +143,6 @@ func (c Coding) Decode(values []float32, coded []byte, first int) bool {
 	return true
 }
 
-// AddTo adds weight times each decoded value to sums, in float64. It reports false as Decode does.
-func (c Coding) AddTo(sums []float64, coded []byte, first int, weight float64) bool {
-	if !c.Bits.holds(coded, len(sums)) {
-		return false
-	}
-	if c.Bits.IsRate() {
-		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) {
-			some := sheetAt(sums, at)
-			s.decode(s.values[:len(some)], coded)
-			addWeighted(some, s.values[:len(some)], weight)
-		})
-		return true
-	}
-	var buffer [8 * BlockValues]float32
-	for some := range slices.Chunk(sums, len(buffer)) {
-		values, size := buffer[:len(some)], c.Bits.Bytes(len(some))
-		c.Decode(values, coded[:size], first)
-		addWeighted(some, values, weight)
-		coded, first = coded[size:], first+len(some)
-	}
-	return true
-}
-
 // Squares sums the squares of the values that coded stands for, padding included, without undoing the rotation.
 // Expect 1 + Noise times the sum before the coding. It is finite only if every value is, with room to average them.
 func (b Bits) Squares(coded []byte) (sum float64) {

@@ -218,7 +218,8 @@ func FuzzDecode(f *testing.F) {
 // BenchmarkCoding counts the bytes of the float32 values, in chunks as they travel.
 func BenchmarkCoding(b *testing.B) {
 	values := heavyTailed(rand.New(rand.NewPCG(6, 6)), 16384)
-	decoded, sums := make([]float32, len(values)), make([]float64, len(values))
+	decoded, mean := make([]float32, len(values)), new(Mean)
+	mean.Reset(0, len(values))
 	for _, bits := range []Bits{1, 2, 4, 8, Lossless, Rate(1.5), Rate(3.25)} {
 		coding := Coding{bits, 1}
 		coded := coding.Encode(nil, values, 0)
@@ -232,7 +233,7 @@ func BenchmarkCoding(b *testing.B) {
 		}
 		run("encode", func() { coding.Encode(coded[:0], values, 0) })
 		run("decode", func() { coding.Decode(decoded, coded, 0) })
-		run("add", func() { coding.AddTo(sums, coded, 0, 3) })
+		run("add", func() { mean.Add(coding, coded, 3) })
 		run("squares", func() { bits.Squares(coded) })
 	}
 }
