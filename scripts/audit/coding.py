@@ -3,9 +3,11 @@
 import re
 
 import numpy as np
+import rates
 from blake3 import blake3
 
 BLOCK, CHUNK, LOSSLESS = 128, 16_384, 32
+RATE = 64  # plus its sixteenths, as the ledger stores it
 GOLDEN = 0x9E3779B97F4A7C15
 HADAMARD = np.array([[(-1.0) ** (i & j).bit_count() for j in range(BLOCK)] for i in range(BLOCK)])
 TABLE = """
@@ -35,13 +37,17 @@ def mix(z):
     return z ^ z >> 31
 
 
+def rotation(names):
+    r = np.zeros(1, np.uint64)
+    for name in names:
+        r = mix(r + np.uint64(GOLDEN) + np.uint64(name))
+    return r
+
+
 def signs(names, first, blocks):
     """Returns A, B and the scale's dither, with a row for each block."""
-    rotation = np.zeros(1, np.uint64)
-    for name in names:
-        rotation = mix(rotation + np.uint64(GOLDEN) + np.uint64(name))
     counts = 4 * (first // BLOCK) + 1 + np.arange(4 * blocks, dtype=np.uint64)
-    words = mix(rotation + counts * np.uint64(GOLDEN)).astype("<u8")
+    words = mix(rotation(names) + counts * np.uint64(GOLDEN)).astype("<u8")
     both = 1.0 - 2 * np.unpackbits(words.view("u1"), bitorder="little").reshape(blocks, 2, BLOCK)
     return both[:, 0], both[:, 1], (mix(words[::4, None]) >> 48).astype("<u4")
 
@@ -57,6 +63,8 @@ def code(values, first, bits, names):
     """Returns a chunk's bytes, and what they decode to. Every block must be finite, and have some value but 0."""
     if bits == LOSSLESS:
         return values.tobytes(), values
+    if bits > RATE:
+        return rates.code(values, bits - RATE, int(mix(rotation(names) + np.uint64((first + 1) * GOLDEN % 2**64))[0]) % 2**32)
     x = np.pad(values, (0, -len(values) % BLOCK)).reshape(-1, BLOCK)
     a, b, dither = signs(names, first, len(x))
     k = np.minimum(127, 146 - (x.view("<u4") >> 23 & 255).max(axis=1, keepdims=True).astype(int))
@@ -81,34 +89,40 @@ def mean(weighted):
     return total, (sums / total).astype("<f4")
 
 
+def precision(record, prefix=""):
+    return RATE + round(16 * record[prefix + "rate"]) if prefix + "rate" in record else record.get(prefix + "bits")
+
+
 def is_sound(receipt):
-    """Every member has 1 bit or more for every value, and the result 4. Some member has weight."""
+    """Every member has 1 bit or more for every value, and the result 4, or all have rates. Some member has weight."""
     if not any(member["weight"] for member in receipt["members"]):
         return False
+    allowed = range(RATE + 12, RATE + 113) if "result_rate" in receipt else (*LEVELS, LOSSLESS)
     for member in receipt["members"]:
         turns = [r["from_turn"] for r in member.get("coding", [])]
         if turns[:1] != [0] or turns != sorted(set(turns)) or len(turns) > 8:
             return False
-        if any(r["bits"] not in (*LEVELS, LOSSLESS) for r in member["coding"]):
+        if any(precision(r) not in allowed for r in member["coding"]):
             return False
-    return receipt.get("result_bits") in (4, 5, 6, 7, 8, LOSSLESS)
+    return precision(receipt, "result_") in set(allowed) - {1, 2, 3}
 
 
 def result(receipt, inputs):
     """Takes the input of each member that has weight, by its ID. Returns the digest, and the values that a trainer gets."""
-    step, bits, hashes, decoded = (receipt["step"], receipt["stage"]), receipt["result_bits"], b"", []
+    step, bits, hashes, decoded = (receipt["step"], receipt["stage"]), precision(receipt, "result_"), b"", []
     starts = range(0, receipt["values"], CHUNK)
     for chunk, first in enumerate(starts):
         its_turn, groups = chunk // max(1, len(starts) // 4096) * 2654435769 % 2**32, {}
         for m in receipt["members"]:
             parts = groups.setdefault(m["group"], [])
             if m["weight"]:
-                own_bits = [r["bits"] for r in m["coding"] if r["from_turn"] <= its_turn][-1]
+                own_bits = [precision(r) for r in m["coding"] if r["from_turn"] <= its_turn][-1]
                 _, part = code(inputs[m["id"]][first : first + CHUNK], first, own_bits, (*step, 0, int(m["id"], 16)))
                 parts.append((m["weight"], part))
         means = {group: mean(parts) for group, parts in sorted(groups.items()) if parts}
         if len(groups) > 1:
-            _, average = mean((total, code(v, first, max(8, bits), (*step, 1, g))[1]) for g, (total, v) in means.items())
+            finest = RATE + 112 if bits > RATE else max(8, bits)
+            _, average = mean((total, code(v, first, finest, (*step, 1, g))[1]) for g, (total, v) in means.items())
         else:
             [(_, average)] = means.values()
         coded, values = code(average, first, bits, (*step, 2, 0))

@@ -43,7 +43,7 @@ class Record:
         self.coded, self.decoded = {}, {}  # the digests that each commit must have
         self.squares = {}  # the sum of each result's squares
         for receipt in self.commits:
-            if self.settings.target_s:
+            if self.settings.target_s or self.settings.noise:
                 self.replay_codings(receipt)
             else:
                 self.replay(receipt)

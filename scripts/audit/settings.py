@@ -18,6 +18,7 @@ class Settings:
     group_max: int = 4
     values: int = VALUES
     target_s: float = 0
+    noise: float = 0
     microbatches: int = 0
     stateful: bool = False
     names_history: bool = False
@@ -38,6 +39,8 @@ class Settings:
         flags |= {"group-min": 2, "group-max": self.group_max, "deadline": f"{DEADLINE_S}s"}
         if self.target_s:
             flags["target"] = f"{self.target_s}s"
+        if self.noise:
+            flags["noise"] = self.noise
         if self.recipe:
             del flags["values"]
         if self.microbatches:

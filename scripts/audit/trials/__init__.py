@@ -107,6 +107,7 @@ SWARMS = {
         [disks.missed_commit, disks.damaged_results, training.late_joiners, archive.every_volunteer_is_wiped, plans.mayhem],
     ),
     "target-deaths": (Settings(target_s=2.5, peers=12, group_max=8, link_share=0.04), [deaths.attrition]),
+    "noise-deaths": (Settings(noise=0.05, peers=12, group_max=8, link_share=0.04), [deaths.attrition]),
     "target-bounds": (Settings(target_s=1.5, link_share=0.06, bounded=True), [door.over_the_bounds]),
     "target-pipeline": (
         Settings(target_s=1, stateful=True, stages=3, peers=12, microbatches=24, link_share=0.25, dialable=(1, 3, 4)),
