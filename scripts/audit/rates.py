@@ -70,13 +70,14 @@ class Tokens:
 
 def code(x: Floats, s: int, key: int) -> tuple[bytes, Floats]:
     """Returns the chunk's bytes, and what they decode to."""
-    size = 64 + s * math.ceil(len(x) / 128)
+    size = 64 + s * min(128, math.ceil(len(x) / 128) + 3)
     edges, levels = segments(x, size // 16 - 3)
     lengths, peaks = np.diff(edges), np.maximum.reduceat(np.abs(x), edges[:-1]).astype(float)
     h = np.uint32(key) + np.arange(len(x), dtype=np.uint32) * np.uint32(0x9E3779B9)
     d = ((((h ^ h >> 16) * np.uint32(0x85EBCA6B)).view(np.int32) >> 8) / 2**24).astype(np.float32)
     t, misses, live = 154 - 4 * s + 6500 // (s * s + 16), 0, np.repeat(peaks > 0, lengths)
-    for attempt in itertools.count(1):
+    fitted: list[int] = []
+    while True:
         factor = (12288 + 128 * (t % 64) + (t % 64) ** 2) / 12288 * 2.0 ** (min(t // 64, 400) - 4)
         halves = np.maximum(peaks / 2**20, np.array(levels) * factor).clip(2.0**-120, 2.0**104).astype("<f4").view("<u4") >> 16
         steps = np.repeat((halves << 16).view("<f4"), lengths)
@@ -84,10 +85,11 @@ def code(x: Floats, s: int, key: int) -> tuple[bytes, Floats]:
         folded = np.where(d < 0, -q, q).astype(np.int64)[live]
         tokens = Tokens(np.where(folded < 0, -2 * folded - 1, 2 * folded), min(7, max(5, (s + 24) // 16)))
         spare = size - 6 - 4 * len(levels) - tokens.most_bytes
-        b = 512 * abs(spare) // max(1, len(folded))
+        b = 512 * abs(spare) // max(2048, len(folded))
         if spare < 0:
-            t, misses = t + (2 + b) * 2 ** (misses // 2), misses + 1
-        elif b >= 2 and attempt <= 3:
+            t, misses = min(t + 64, t + (2 + b) * (1 + misses // 2), *fitted), misses + 1
+        elif b >= 2 and len(folded) >= 2048 and len(fitted) < 3 and t not in fitted:
+            fitted.append(t)
             t -= min(b - 1, 256)
         else:
             break

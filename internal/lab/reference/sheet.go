@@ -43,7 +43,7 @@ func (c Coding) applyRate(x []float32, first int, coded *[]byte) {
 	h := sheets.Get().(*sheet)
 	defer sheets.Put(h)
 	s := c.Bits - RateBase
-	size := 64 + s*((len(x)+127)/128)
+	size := 64 + s*min(128, (len(x)+127)/128+3)
 	h.k, h.key = min(7, max(5, (s+24)/16)), uint32(mix(c.Rotation+uint64(first+1)*golden))
 	h.dithers = slices.Grow(h.dithers[:0], len(x))[:len(x)]
 	for i := range h.dithers {
@@ -115,19 +115,20 @@ func (h *sheet) moveEdges(x []float32) {
 }
 
 func (h *sheet) search(x []float32, s, size int) {
-	t, misses := 154-4*s+6500/(s*s+16), 0
-	for try := 1; ; try++ {
+	t, misses, fitted := 154-4*s+6500/(s*s+16), 0, []int{math.MaxInt}
+	for {
 		h.round(x, t)
-		count := max(1, len(h.numbers))
+		count, last := len(h.numbers), fitted[len(fitted)-1]
 		for len(h.numbers) == 0 || len(h.numbers)%8 != 0 {
 			h.numbers = append(h.numbers, 0)
 		}
 		spare := size - h.bound()
-		if spare < 0 {
-			t, misses = t+(2+512*-spare/count)<<(misses/2), misses+1
-		} else if by := 512 * spare / count; by >= 2 && try < 4 {
-			t -= min(by-1, 256)
-		} else {
+		switch b := 512 * max(spare, -spare) / max(2048, count); {
+		case spare < 0:
+			t, misses = min(last, t+64, t+(2+b)*(1+misses/2)), misses+1
+		case b >= 2 && count >= 2048 && len(fitted) <= 3 && t < last:
+			t, fitted = t-min(b-1, 256), append(fitted, t)
+		default:
 			return
 		}
 	}

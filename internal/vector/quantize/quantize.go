@@ -38,11 +38,12 @@ func (b Bits) Bytes(values int) int64 {
 	if b == Lossless {
 		return 4 * int64(values)
 	}
-	size := int64((values+BlockValues-1)/BlockValues) * int64(b.blockBytes())
-	if b.IsRate() {
-		size += int64((values+sheetValues-1)/sheetValues) * sheetBytes
+	blocks := (values + BlockValues - 1) / BlockValues
+	if !b.IsRate() {
+		return int64(blocks) * int64(b.blockBytes())
 	}
-	return size
+	sheets := (values + sheetValues - 1) / sheetValues
+	return int64(min(blocks+spareBlocks, sheets*sheetValues/BlockValues))*int64(b.blockBytes()) + int64(sheets)*sheetBytes
 }
 
 // PerValue is the bits that travel for each value, scales included.

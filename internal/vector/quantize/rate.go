@@ -16,6 +16,10 @@ const (
 	sheetValues = 16384
 	// sheetBytes are added to each sheet's, so that even the shortest has room for its head.
 	sheetBytes = 64
+	// A short sheet has the bytes of so many more blocks, as its frequencies take as many as a long one's.
+	spareBlocks = 3
+	// With fewer numbers, a step that made use of every byte would depend on their dithers, and so bias them.
+	fewNumbers = 2048
 
 	rateBase = 64
 	// MinRate and MaxRate are 0.75 and 7 bits a value. Each precision between them has a sixteenth more than the last.
@@ -72,19 +76,24 @@ func (s *sheet) encode(coded []byte, values []float32, rate Bits, key uint32) {
 	if s.key = key; !s.cut(values, len(coded)/16-3) {
 		return // a sheet without segments is not sound
 	}
-	// The coarseness is in 64ths of an octave, and one more saves about a 64th of a bit a value.
-	coarseness, misses := firstCoarseness(int(rate-rateBase)), 0
-	for try := 1; ; try++ {
+	s.search(values, rate, len(coded))
+	s.appendTo(coded[:0])
+}
+
+// search rounds the values about as finely as will fit. A coarseness is in 64ths of an octave, and one more saves about a
+// 64th of a bit a value. That is a poor guide where the head counts, so no move is long, or goes back beyond what has fitted.
+func (s *sheet) search(values []float32, rate Bits, sizeBytes int) {
+	coarseness, fitted := firstCoarseness(int(rate-rateBase)), math.MaxInt
+	for misses, fits := 0, 0; ; {
 		s.round(values, coarseness)
-		spare, count := len(coded)-s.headBytes()-s.numbers.measure(), max(1, s.numbers.count)
-		switch by := 512 * spare / count; {
+		spare := sizeBytes - s.headBytes() - s.numbers.measure()
+		switch by := 512 * spare / max(fewNumbers, s.numbers.count); {
 		case spare < 0:
-			coarseness, misses = coarseness+(2-by)<<(misses/2), misses+1
-		case by < 2 || try >= 4:
-			s.appendTo(coded[:0])
+			coarseness, misses = min(fitted, coarseness+min(64, (2-by)*(1+misses/2))), misses+1
+		case by < 2 || fits == 3 || coarseness == fitted || s.numbers.count < fewNumbers:
 			return
 		default:
-			coarseness -= min(by-1, 256)
+			coarseness, fitted, fits = coarseness-min(by-1, 256), coarseness, fits+1
 		}
 	}
 }
@@ -199,7 +208,7 @@ func valueOf(number uint32, step, dither float32) float32 {
 func zigzag(n int32) uint32   { return uint32(n<<1 ^ n>>31) }
 func unzigzag(z uint32) int32 { return int32(z>>1) ^ -int32(z&1) }
 
-// rateNoises is by precision. They were measured on normal values, which are the hardest to code, at every quarter of a bit.
+// rateNoises is by precision. They were measured on normal values, at every quarter of a bit.
 var rateNoises = func() (noises [MaxRate + 1]float64) {
 	measured := [...]float64{
 		1.38, 0.655, 0.375, 0.233, 0.153, 0.102, 0.0700, 0.0485, 0.0339, 0.0236, 0.0166, 0.0117, 0.00830, 0.00585,

@@ -41,6 +41,37 @@ func TestEveryRateHasTheNoiseThatItPromises(t *testing.T) {
 	}
 }
 
+func TestAShortSheetHasNoMoreNoiseThanALongOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(8, 8))
+	for _, rate := range Rates {
+		for _, count := range []int{1, 2, 10, 17, 100, 128, 129, 1000, 2047, 2048, 16000} {
+			draws, mean := min(60, 1+4000/count), 0.0
+			for range draws {
+				values := normal(random, count, 1)
+				noise := relativeError(roundTrip(Coding{rate, Rotation(random.Uint64())}, values), values) / rate.Noise()
+				if mean += noise / float64(draws); noise > 4 {
+					t.Fatalf("%d values at %v bits once had %.3g times the noise", count, rate.Nominal(), noise)
+				}
+			}
+			if mean > 1.15 {
+				t.Errorf("%d values at %v bits have %.3g times the noise", count, rate.Nominal(), mean)
+			}
+		}
+	}
+}
+
+func TestAShortSheetsStepsDoNotDependOnItsDithers(t *testing.T) {
+	values := normal(rand.New(rand.NewPCG(9, 9)), BlockValues, 1)
+	for _, rate := range Rates {
+		segments := func(r Rotation) []byte { return Coding{rate, r}.Encode(nil, values, 0)[4:10] }
+		for rotation := range Rotation(30) {
+			if !bytes.Equal(segments(rotation), segments(99)) {
+				t.Fatalf("at %v bits they do", rate.Nominal())
+			}
+		}
+	}
+}
+
 func TestAtARateSmallValuesKeepTheirPrecisionWhereverTheyBegin(t *testing.T) {
 	random, rate := rand.New(rand.NewPCG(2, 2)), Rate(3)
 	for _, ratio := range []float64{10, 1e3, 1e12} {
