@@ -88,7 +88,7 @@ func (l *line) stepTakes() time.Duration {
 // rests reports whether no step is to be counted on soon.
 func (l *line) rests(now time.Time) bool {
 	least := restsAfter
-	if slices.ContainsFunc(l.members, (*stage).isLarge) {
+	if slices.ContainsFunc(l.members, (*stage).mayBeLarge) {
 		least = largeRestsAfter
 	}
 	return l.isEnding() || now.Sub(l.changedTime) > max(least, 3*l.stepTakes()) ||

@@ -68,6 +68,11 @@ func keepersOf(receipt *pb.Receipt) (ids []uint64) {
 // isLarge reports whether the stage's state is worth sparing the disks. Of a smaller one, every replica saves each announced step.
 func (s *stage) isLarge() bool { return s.stateBytes() >= s.config.LargeBytes }
 
+// mayBeLarge is also true while the first saves, which will show the size, are under way beside replicas that could be spared.
+func (s *stage) mayBeLarge() bool {
+	return s.isLarge() || s.stateBytes() == 0 && len(s.stayers()) > Copies
+}
+
 // appointCustodians keeps those in office for their turn, as a new one has whole states to fetch.
 func (s *stage) appointCustodians() {
 	fit := those(s.peers, func(p *Peer) bool { return p.Archive || (!p.Parting && !p.Full) })

@@ -89,3 +89,12 @@ func TestNobodyReplaysALargeStateForOneWhoWasToSaveItAndHasDied(t *testing.T) {
 	}
 	s.expect("32 TWO_KEYS")
 }
+
+func TestASlowSecondStepHasNobodySaveAStateOfUnknownSize(t *testing.T) {
+	s := newSwarm(t, 8)
+	s.decide(func(*pb.Receipt) {}) // before anybody has been drawn to save it
+	s.pass(12 * time.Second)
+	s.expect()
+	s.pass(30 * time.Second)
+	s.expect("1 TWO_KEYS")
+}
