@@ -339,7 +339,7 @@ func story(t *testing.T, seed uint64) *swarm {
 	faults := []func(p *peer){
 		func(p *peer) { p.dead = true },
 		s.start,
-		func(p *peer) { p.shift.Rise(); p.seated, p.sitting = false, p.sitting+1 }, // only its trainer restarts
+		(*peer).restartTrainer,
 		func(p *peer) { p.pausedUntil = s.now.Add(upTo(8)) },
 		func(p *peer) { p.computeS *= 5 },
 		func(p *peer) {

@@ -24,6 +24,7 @@ var plantedAheadBugs = []plantedBug{
 	}},
 	{"a microbatch that is still moving is dealt again", []edit{
 		{"../pipeline/dealer/census.go", "c.resting.RemoveAll(moving)", "_ = moving"},
+		{"../pipeline/dealer/census.go", " && !moving.Has(number)", ""},
 	}},
 }
 

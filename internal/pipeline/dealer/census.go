@@ -15,7 +15,8 @@ import (
 //  1. The ledger bars the peer. Should it be alive, no leader will count its gradient, and no station deals with it.
 //  2. All others say which microbatches they have counted, and which are moving.
 //  3. They say so again. A sender holds a microbatch until every later stage is done with it, or else calls it moving for
-//     good. So one that nobody called moving the first time was at rest when the second began, whose counts are exact.
+//     good. The first answers are of different moments, so one that is given up between them shows only in the second.
+//     One that nobody called moving either time was at rest when the second began, whose counts are exact.
 //
 // A peer that does not answer costs only the repeats.
 
@@ -152,7 +153,7 @@ func (d *Dealer) count(stages [][]Peer) bool {
 				repeat.CountedIn |= 1 << position
 			}
 		}
-		if repeat.CountedIn != 1<<len(counted)-1 && !c.repeated.Has(number) {
+		if repeat.CountedIn != 1<<len(counted)-1 && !c.repeated.Has(number) && !moving.Has(number) {
 			c.repeated.Add(number)
 			c.due = append(c.due, repeat)
 		}
