@@ -178,7 +178,7 @@ func (s *stage) pulls() []float64 {
 // lastPull heeds the guard, which may have lowered the weight of this step's hand-in. A vector of zeros has next to none.
 func (s *seat) lastPull() float64 {
 	if s.Known() && s.Weight() > 0 && s.norm <= math.MaxFloat32 && s.stage.boundsNoise() {
-		return s.Weight() * float64(max(s.norm, math.SmallestNonzeroFloat32))
+		return cmp.Or(s.Ceiling(), s.Weight()) * float64(max(s.norm, math.SmallestNonzeroFloat32))
 	}
 	return s.pull
 }

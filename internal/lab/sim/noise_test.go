@@ -9,3 +9,12 @@ func TestNoiseSeeds(t *testing.T) {
 	}
 	runSeeds(t, Training.WithNoise(), *seeds/20)
 }
+
+func TestTheNoiseKeepsItsBoundOnceAMemberIsWeighedDown(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1, 11} {
+		if r := Run(seed, nil, Rogues.WithNoise()); r.Violation != nil || r.WeighedDown == 0 {
+			t.Errorf("seed %d weighs %d down: %v", seed, r.WeighedDown, r.Violation)
+		}
+	}
+}
