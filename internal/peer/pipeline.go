@@ -96,7 +96,8 @@ func (p *Peer) sendMicrobatch(now time.Time, wake *time.Time) (sent bool) {
 	for _, f := range write.Frames {
 		batch.Add(f)
 	}
-	p.sender.Charge(now, float64(batch.Bytes()))
+	p.sender.Charge(now, write.Displaces)
+	p.sender.Note(max(0, float64(batch.Bytes())-write.Displaces))
 	p.mesh.Send(write.Hop, batch)
 	return true
 }

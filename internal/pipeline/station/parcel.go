@@ -61,7 +61,7 @@ func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, w
 		return w, s.uplink.readyAt
 	}
 	if w = s.uplink.nextRelayed(now, s.access.pace(), hasRoom); w.bytes > 0 {
-		s.uplink.charge(now, w, s.access.pace())
+		s.uplink.charge(now, &w, s.access.pace())
 		return w, wake
 	}
 	for _, shift := range s.shifts {
@@ -103,7 +103,7 @@ func (s *Shift) send(now time.Time, m *microbatch, n *neighbour) Write {
 		// If the link is no faster than was thought, its queue must drain.
 		s.uplink.readyAt = now.Add(time.Duration((probeSpeed - 1) * float64(len(m.data)) / rate * float64(time.Second)))
 	}
-	s.uplink.charge(now, w, rate)
+	s.uplink.charge(now, &w, rate)
 	return w
 }
 

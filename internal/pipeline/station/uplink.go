@@ -21,40 +21,12 @@ const (
 // An uplink paces all that the station sends.
 type uplink struct {
 	readyAt time.Time
-	// Its last write had the link until wroteUntil, for wroteFor.
-	wroteUntil time.Time
-	wroteFor   time.Duration
+	turns   turns
 	// Each pair for which it relays has a queue, and they take turns. So none keeps another's notes from crossing.
 	queues  []*queue
 	queueOf map[[2]uint64]*queue
 	held    budget.Account
 	heldFor map[uint64]int // by sender
-}
-
-// Whatever else the peer sends, parcels keep this part of the uplink: beside a round, which the next step but one waits
-// for, and beside what others fetch.
-const shareBesideRound, shareBesideFetches = 1.0 / 3, 0.85
-
-// Yield puts the station's next write off for bytes that the peer has sent otherwise.
-func (s *Station) Yield(now time.Time, bytes int, isFetch bool) {
-	u, share := &s.uplink, shareBesideRound
-	if isFetch {
-		share = shareBesideFetches
-	}
-	latest := u.wroteUntil.Add(time.Duration((1/share - 1) * float64(u.wroteFor)))
-	if !u.readyAt.Before(latest) {
-		return
-	}
-	w := Write{bytes: bytes}
-	if u.readyAt = w.charge(now, u.readyAt, s.access.pace()); u.readyAt.After(latest) {
-		u.readyAt = latest
-	}
-}
-
-// charge is for the station's own write.
-func (u *uplink) charge(now time.Time, w Write, rate float64) {
-	u.readyAt = w.charge(now, u.readyAt, rate)
-	u.wroteUntil, u.wroteFor = u.readyAt, w.takes(rate)
 }
 
 // A queue is what waits to be relayed from one peer to another.
@@ -131,7 +103,9 @@ func wireBytes(f wire.Frame) int { return len(f.Payload) + 110 }
 type Write struct {
 	Hop    uint64
 	Frames []wire.Frame
-	bytes  int
+	// Displaces is for how many bytes the peer's other traffic is to wait.
+	Displaces float64
+	bytes     int
 }
 
 func (w *Write) add(f wire.Frame) { w.Frames, w.bytes = append(w.Frames, f), w.bytes+wireBytes(f) }
@@ -147,9 +121,5 @@ func (w *Write) charge(now, readyAt time.Time, rate float64) time.Time {
 	if readyAt.Before(now.Add(-burst)) {
 		readyAt = now.Add(-burst)
 	}
-	return readyAt.Add(w.takes(rate))
-}
-
-func (w *Write) takes(rate float64) time.Duration {
-	return time.Duration(float64(w.bytes) / rate * float64(time.Second))
+	return readyAt.Add(time.Duration(float64(w.bytes) / rate * float64(time.Second)))
 }

@@ -1,0 +1,37 @@
+package station
+
+import "time"
+
+// Parcels share the uplink with a round and with what others fetch, which have a pacer of their own. Each side waits for
+// the other's bytes, but only in proportion to what it has lately sent itself. So either has the whole link when it is
+// alone, and neither starves, however the two pacers' beliefs about the link differ.
+
+const (
+	// The parcels' part of a full uplink. A round has more, as the next step but one waits for it.
+	shareBesideRound, shareBesideFetches = 1.0 / 3, 0.7
+	// No side is made to wait for more than one large write of the other.
+	mostTurnBytes = 256 << 10
+)
+
+// turns has for how many more bytes each side will wait.
+type turns struct{ parcels, others float64 }
+
+// Yield takes bytes that the peer has sent besides.
+func (s *Station) Yield(now time.Time, bytes int, isFetch bool) {
+	u, share := &s.uplink, shareBesideRound
+	if isFetch {
+		share = shareBesideFetches
+	}
+	exchange := share / (1 - share)
+	waits := Write{bytes: min(bytes, int(u.turns.parcels/exchange))}
+	u.turns.parcels -= float64(waits.bytes) * exchange
+	u.turns.others = min(mostTurnBytes, u.turns.others+float64(bytes)*exchange)
+	u.readyAt = waits.charge(now, u.readyAt, s.access.pace())
+}
+
+// charge is for the station's own write.
+func (u *uplink) charge(now time.Time, w *Write, rate float64) {
+	u.readyAt, w.Displaces = w.charge(now, u.readyAt, rate), min(float64(w.bytes), u.turns.others)
+	u.turns.others -= w.Displaces
+	u.turns.parcels = min(mostTurnBytes, u.turns.parcels+float64(w.bytes))
+}
