@@ -21,9 +21,14 @@ type Prediction struct {
 	Stages     []StageLoad `json:"stages"`
 	// LeadsS has, by ID, how long before its stage a peer on a slow uplink hands in.
 	LeadsS map[uint64]float64 `json:"-"`
+	// Burdens is by ID, of those that do not rest.
+	Burdens map[uint64]Burden `json:"-"`
 	// Flaws says which stages cannot work or are unsafe. The times leave out what cannot work.
 	Flaws []string `json:"flaws,omitempty"`
 }
+
+// A Burden is one peer's part in a step: its share of its stage's microbatches, and what crosses its link.
+type Burden struct{ Share, UpBytes, DownBytes float64 }
 
 // A StageLoad is one stage's part in a Prediction.
 type StageLoad struct {
@@ -51,7 +56,7 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	m = m.as(plan)
 	groups := m.groupsOf(plan)
 	layout := layoutOf(groups)
-	p := Prediction{Stages: make([]StageLoad, len(layout)), LeadsS: map[uint64]float64{}}
+	p := Prediction{Stages: make([]StageLoad, len(layout)), LeadsS: map[uint64]float64{}, Burdens: map[uint64]Burden{}}
 	neighbours, linksS := make([][][2]uint64, len(layout)), make([]float64, len(layout))
 	for s := range len(layout) - 1 {
 		neighbours[s], linksS[s] = m.neighbours(layout[s], layout[s+1])
@@ -66,6 +71,7 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	for s, peers := range layout {
 		p.Stages[s], p.RoundS = m.describe(peers, &loads[s]), max(p.RoundS, loads[s].roundS)
 		p.Stages[s].Neighbours, p.Stages[s].SlowestLinkS = neighbours[s], linksS[s]
+		m.burden(p.Burdens, peers, &loads[s])
 		p.Flaws = append(p.Flaws, m.flaws(s, p.Stages[s])...)
 	}
 	step := m.step(loads, linksS)
@@ -94,6 +100,25 @@ func (m *model) describe(peers []int, l *load) StageLoad {
 		}
 	}
 	return StageLoad{Peers: len(peers), Owners: m.owners(peers), Sites: len(sites), BusyS: l.busyS, AveragingS: l.transferS}
+}
+
+// burden takes owners to share the vector by what their own parts leave of their links.
+func (m *model) burden(burdens map[uint64]Burden, peers []int, l *load) {
+	spare := func(p *peer) float64 { return float64(count(p.owns)) * max(1, p.link()*l.transferS-p.partBytes) }
+	parts, allSpare, result := 0.0, 0.0, m.resultBytes()
+	for _, i := range peers {
+		parts, allSpare = parts+m.peers[i].partBytes, allSpare+spare(&m.peers[i])
+	}
+	for _, i := range peers {
+		p, b := &m.peers[i], Burden{}
+		if l.rate > 0 {
+			b.Share = p.rate[l.boundaries] / l.rate
+		}
+		activations, owned := b.Share*float64(m.work.Microbatches*l.boundaries)*m.work.ActivationBytes, spare(p)/max(1, allSpare)
+		b.UpBytes = wireOverhead * (activations + (1-owned)*p.partBytes + owned*float64(len(peers)-1)*result)
+		b.DownBytes = wireOverhead * (activations + (1-owned)*result + owned*(parts-p.partBytes))
+		burdens[p.ID] = b
+	}
 }
 
 func (m *model) neighbours(before, after []int) (neighbours [][2]uint64, slowestS float64) {

@@ -94,6 +94,8 @@ type Conductor struct {
 	proposal     *pb.Plan       // on its way into the ledger
 	controls     *pb.Controls   // the organiser's latest, which the next plan is to have
 	skipsTo      []uint64       // by stage: it aborts its steps before this one
+	plannedAt    time.Time
+	departed     int // of the newest plan's peers, at the last survey
 	surveyedAt   time.Time
 	trials       int       // plans made from rehearsals, before the first step
 	settled      bool      // the rehearsed plan is the one to start with

@@ -92,7 +92,7 @@ func (c *Conductor) Control(latest *pb.Controls) {
 func (c *Conductor) Propose(survey *Survey) *pb.Plan {
 	c.noteSites(survey.swarm.Peers)
 	c.notePrediction(survey)
-	same := survey.placed.Equal(survey.previous)
+	same := survey.changesNothing()
 	if survey.trial {
 		c.trials++
 		same = same || c.trials > mostTrials || c.hasBegun()
@@ -133,6 +133,7 @@ func (c *Conductor) PlanStored(now time.Time) {
 	plan, before := c.proposal, c.stageByID
 	c.plans, c.proposal, c.stageByID = append(c.plans, plan), nil, placementOf(plan).StageOf()
 	c.log.Info("planned", "version", plan.Version, "first_step", plan.FirstStep, "peers", len(c.stageByID), "idled", len(plan.Idled))
+	c.plannedAt, c.departed = now, 0
 	oldest := plan.FirstStep
 	var begun []*stage // while the plan was being stored
 	for _, s := range c.stages {

@@ -33,6 +33,7 @@ type Survey struct {
 	landmarks []uint64
 	samples   []latency.Sample
 	trial     bool
+	tidies    bool // it makes a plan even if that only drops the departed
 	random    bool
 
 	// LeadsS is what Place has found, by ID: how long before its stage a peer is to hand in.
@@ -51,6 +52,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		return nil
 	}
 	var present []*volunteer
+	var turned turnover
 	changed, sighted := controls.Lacks(c.newestPlan(), c.controls), false
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		v := c.volunteers[id]
@@ -60,13 +62,22 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 			stays = now.Sub(latest(v.ReportedAt, v.ExcusedAt)) < forgetAfter && !v.revoked && v.suspended == ""
 		}
 		if stays && v.last.GetLeaving() { // its seat must not keep a newcomer from its stage, but one receipt should say that it left
-			changed = changed || v.returning
+			if v.returning && wasPlaced {
+				turned.departures++
+			}
 			continue
 		}
-		if changed = changed || stays != wasPlaced; stays {
+		if stays && !wasPlaced {
+			turned.arrivals++
+		} else if wasPlaced && !stays {
+			turned.departures, changed = turned.departures+1, changed || v.revoked || v.suspended != ""
+		}
+		if stays {
 			present, sighted = append(present, v), sighted || len(v.landmarks) > v.surveyedLandmarks
 		}
 	}
+	changed = changed || c.callsForPlan(now, turned)
+	c.workersChanged, c.departed = c.workersChanged || turned.departures > c.departed, turned.departures
 	trial := !changed && !c.settled && !c.hasBegun() && !slices.ContainsFunc(c.stages, func(s *stage) bool {
 		return len(s.seats) > 0 && !s.isRehearsed()
 	})
@@ -81,7 +92,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		c.trials, c.settled = 0, false
 	}
 	c.surveyedAt, c.workersChanged = now, false
-	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, work: c.work()}
+	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, tidies: changed, work: c.work()}
 	survey.work.MovesAreFree, survey.work.Archived = trial, c.isArchived(now)
 	survey.previous.Idled = slices.DeleteFunc(slices.Clone(survey.previous.Idled), func(id uint64) bool {
 		v := c.volunteers[id]
@@ -103,6 +114,14 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	}
 	survey.addPipeline(c.settings.Pipeline, present, c.hasBegun())
 	return survey
+}
+
+func (s *Survey) changesNothing() bool {
+	stageOf := s.placed.StageOf()
+	return s.placed.Equal(s.previous.Except(func(id uint64) bool {
+		_, stays := stageOf[id]
+		return !stays && !s.tidies
+	}))
 }
 
 // hasFirstFigures reports whether a pipeline's first round has just shown what the rehearsals could only hint at.

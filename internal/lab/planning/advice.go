@@ -12,7 +12,7 @@ import (
 // It keeps the plan as it is, so a new one may do a little better.
 type Advice struct {
 	TargetS float64 `json:"target_s,omitempty"`
-	// RoundS is the averaging alone, without loss, and StepS has any microbatches too.
+	// RoundS is the averaging alone, and StepS has any microbatches too. With a target, they are without loss.
 	RoundS float64 `json:"round_s"`
 	StepS  float64 `json:"step_s"`
 	// Upgrade is set if the step misses the target.
@@ -33,8 +33,10 @@ type Upgrade struct {
 
 // Advise adds advice to a report. A target of 0 is none, and one that no precision would meet is refused.
 func (p *Problem) Advise(r *Report, targetS float64) error {
-	plan, work := p.planOf(r.Stages, r.Idled), workOf(p.asked)
-	work.TargetS = 0 // first see what the links do without loss
+	plan, work := p.planOf(r.Stages, r.Idled), p.Work
+	if targetS > 0 { // first see what the links do without loss
+		work.TargetS, work.Noise = 0, 0
+	}
 	predicted, err := placement.Predict(plan, p.Swarm, work)
 	if err != nil {
 		return err

@@ -17,14 +17,15 @@ type Report struct {
 	Prediction placement.Prediction `json:"prediction"`
 	// Neighbours has, for each boundary, the matched pairs: a peer of the stage before it and one of the stage after.
 	Neighbours [][][]string `json:"neighbours,omitempty"`
-	// Idled are the peers that get no microbatches, as their uploads would cost more than that work brings.
+	// Idled are the peers that rest, as their links would cost more than their work brings.
 	Idled []string `json:"idled,omitempty"`
 	// Moved are the peers whose stage differs from that in the previous plan.
 	Moved   []string `json:"moved,omitempty"`
 	Slowest *Slowest `json:"slowest,omitempty"`
 	// RandomStepS is the predicted step if the peers were dealt to the stages by chance.
-	RandomStepS float64 `json:"random_step_s"`
-	Advice      *Advice `json:"advice,omitempty"`
+	RandomStepS float64  `json:"random_step_s"`
+	Outlook     *Outlook `json:"outlook,omitempty"`
+	Advice      *Advice  `json:"advice,omitempty"`
 }
 
 // Slowest says what the contributors with the slowest uplinks cost.

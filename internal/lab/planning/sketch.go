@@ -9,10 +9,10 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
 
-var linksPattern = regexp.MustCompile(`^(\d+)x(\d+\.?\d*)(?:/(\d+\.?\d*))?$`)
+var linksPattern = regexp.MustCompile(`^(\d+)x(\d+\.?\d*)(?:/(\d+\.?\d*))?(?:@(\d+\.?\d*))?(:nat)?$`)
 
 // Sketch is the scenario of an organiser who knows only the peers' links, each kind as COUNTxUP or COUNTxUP/DOWN
-// in Mbit/s. It assumes that all can be dialled and are a continent apart. The vector is left to the caller.
+// in Mbit/s, perhaps with @TFLOPS and :nat. It assumes that all are a continent apart. The vector is left to the caller.
 func Sketch(links []string) (*scenario.Scenario, error) {
 	const site, rttMs, deadlineS = "anywhere", 150, 120
 	s := &scenario.Scenario{
@@ -22,13 +22,16 @@ func Sketch(links []string) (*scenario.Scenario, error) {
 	for i, kind := range links {
 		match := linksPattern.FindStringSubmatch(kind)
 		if match == nil {
-			return nil, fmt.Errorf("cannot read the links %q: write 4x10/100 for four peers with 10 Mbit/s up and 100 down, or 4x100 for both ways", kind)
+			return nil, fmt.Errorf("cannot read the links %q: write 4x10/100 for four peers with 10 Mbit/s up and 100 down, or 4x100 for both ways, and then any @TFLOPS and :nat", kind)
 		}
 		// The pattern lets only numbers through, and Validate refuses one that is out of range.
 		count, _ := strconv.Atoi(match[1])
 		upMbit, _ := strconv.ParseFloat(match[2], 64)
 		downMbit, _ := strconv.ParseFloat(cmp.Or(match[3], match[2]), 64)
-		s.Entries = append(s.Entries, scenario.NewEntry(fmt.Sprint("kind", i+1), count, site, upMbit, downMbit))
+		tflops, _ := strconv.ParseFloat(cmp.Or(match[4], strconv.Itoa(UsualTFLOPS)), 64)
+		entry := scenario.NewEntry(fmt.Sprint("kind", i+1), count, site, upMbit, downMbit)
+		entry.Compute, entry.Reachable = tflops/UsualTFLOPS, match[5] == ""
+		s.Entries = append(s.Entries, entry)
 	}
 	return s, nil
 }

@@ -17,12 +17,15 @@ func (r *Report) String() string {
 
 	say("Plan %d: a step should take %.2f s.", r.Version, p.StepS)
 	if p.BusyS > 0 {
-		say("That is %.2f s of microbatches, %.2f s to fill and drain the pipeline, and %.2f s of averaging.",
+		say("It has %.2f s of microbatches, %.2f s to fill and drain the pipeline, and %.2f s of averaging.",
 			p.BusyS, p.FillS, p.AveragingS)
+	}
+	if p.BusyS+p.FillS+p.AveragingS > p.StepS+0.01 {
+		say("Two steps are under way at a time.")
 	}
 	say("Bottleneck: %s.\n\n%s", p.Bottleneck, r.table())
 	if len(r.Idled) > 0 {
-		say("Peers that get no microbatches, as steps are faster without their uploads: %s.", scenario.Some(r.Idled))
+		say("Peers that rest, as steps are faster without their uploads: %s.", scenario.Some(r.Idled))
 	}
 	if len(r.Moved) > 0 {
 		say("Peers that change stage: %s.", scenario.Some(r.Moved))
@@ -33,6 +36,9 @@ func (r *Report) String() string {
 	}
 	if len(r.Stages) > 1 {
 		say("With peers placed at random it would take %.2f s.", r.RandomStepS)
+	}
+	if r.Outlook != nil {
+		text.WriteString(r.Outlook.String())
 	}
 	if r.Advice != nil {
 		text.WriteString(r.Advice.String())
@@ -57,11 +63,11 @@ func (r *Report) table() string {
 	return aligned(rows)
 }
 
-// String gives the times, and says what would meet the target.
+// String says what would meet the target.
 func (a *Advice) String() string {
-	text := fmt.Sprintf("\nWith headers, pacing and the commit, expect a round of %s and a step of %s.\n", roughly(a.RoundS), roughly(a.StepS))
+	text := ""
 	if a.TargetS > 0 {
-		text += fmt.Sprintf("For a step of %s, averaging without loss %s.\n", roughly(a.TargetS), a.Upgrade)
+		text += fmt.Sprintf("\nFor a step of %s, averaging without loss %s.\n", roughly(a.TargetS), a.Upgrade)
 	}
 	for stage, precision := range a.Precisions {
 		text += fmt.Sprintf("\nWith `init --target`, stage %d averages in %s, and %v", stage, roughly(a.TargetS), precision)

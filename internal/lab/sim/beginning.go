@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
-	"github.com/commonweal/swarmweave/internal/coordinator/claims"
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
+	"github.com/commonweal/swarmweave/internal/coordinator/claims"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
