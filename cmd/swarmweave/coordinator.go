@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
-	"runtime/debug"
 	"slices"
 
 	"github.com/alecthomas/kong"
@@ -72,9 +71,6 @@ func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger, cli
 }
 
 func (c coordinatorCommand) work(ctx context.Context, log *slog.Logger) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(300) // a collection scans five stacks a volunteer, and commits wait meanwhile
-	}
 	config := ledger.Config{Dir: c.Dir, Address: c.Address, JoinToken: c.Join, Force: c.Force, MemoryDir: coordinator.MemoryDir, Log: log}
 	config.RelayRate = float64(c.RelayMbit) * 1e6 / 8
 	unlock, err := ledger.LockFolder(config)

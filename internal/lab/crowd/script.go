@@ -13,7 +13,7 @@ type Script struct {
 	Start      time.Time     `required:"" help:"When round 1 opens, as in 2006-01-02T15:04:05Z. Volunteers join before it."`
 	Volunteers int           `default:"10000" help:"In all processes together."`
 	Rounds     uint64        `default:"30" help:"How many rounds to run."`
-	Every      time.Duration `default:"10s" help:"From one round's opening to the next."`
+	Every      time.Duration `default:"12s" help:"From one round's opening to the next."`
 	Transfer   time.Duration `default:"4s" help:"How long a round's bytes take to move. A repair takes a quarter of it."`
 	Churn      float64       `default:"1" help:"The percentage of volunteers that die, and are replaced, each minute."`
 	Seed       uint64        `help:"Chooses who dies when."`

@@ -82,6 +82,8 @@ func newDraft(message proto.Message, dictionary []byte) draft {
 	if err != nil {
 		return draft{err: err}
 	}
+	encoding <- struct{}{}
+	defer func() { <-encoding }()
 	encoder := encoders.Get().(*zstd.Encoder)
 	defer encoders.Put(encoder)
 	if err := encoder.ResetWithOptions(nil, zstd.WithEncoderDictRaw(dictionaryID, dictionary)); err != nil {
@@ -90,7 +92,10 @@ func newDraft(message proto.Message, dictionary []byte) draft {
 	return draft{full: full, short: encoder.EncodeAll(full, nil), hash: xxhash.Sum64(full)}
 }
 
-// An encoder takes a megabyte, and each schedule of a large stage has hundreds of excerpts.
+// All stages commit at once, and would each keep an encoder.
+var encoding = make(chan struct{}, 8)
+
+// An encoder takes megabytes, and each schedule of a large stage has hundreds of excerpts.
 var encoders = sync.Pool{New: func() any {
 	const windowBytes = 1 << 20
 	encoder, _ := zstd.NewWriter(nil, zstd.WithWindowSize(windowBytes), zstd.WithZeroFrames(true), // only other options could fail
