@@ -26,6 +26,8 @@ type Sender struct {
 	Uplink Uplink
 	// Limit is the volunteer's own ceiling, or 0.
 	Limit float64
+	// CanDrip says that the connections will keep to DripRate.
+	CanDrip bool
 
 	planned   []Flow
 	fetchers  []uint64
@@ -101,7 +103,19 @@ func (s *Sender) set(now time.Time) {
 	for _, id := range s.fetchers {
 		flows = append(flows, Flow{To: id, Fetch: true, Rate: fetchShare * budget / float64(len(s.fetchers)), Ceiling: budget})
 	}
+	if s.DripRate() > 0 {
+		budget *= 4 // the drip keeps the pace, and needs frames in hand
+	}
 	s.Set(now, budget, flows)
+}
+
+// DripRate is the budget if that is too low for a frame to be sent at once, or else 0.
+func (s *Sender) DripRate() float64 {
+	const longestFrameS = 0.03
+	if budget := s.Budget(); s.CanDrip && budget*longestFrameS < float64(s.Uplink.FrameBytes) {
+		return budget
+	}
+	return 0
 }
 
 // Fills reports whether a neighbour is to get filler when there is no data for it.
@@ -119,6 +133,8 @@ func (s *Sender) Note(bytes float64) { s.charged += bytes }
 type Seen struct {
 	// AckBytes only acknowledged others.
 	AckBytes uint64
+	// BacklogBytes have been charged, but have yet to drip.
+	BacklogBytes int
 	// Queues has, for each flow, how long its packets waited in the network.
 	Queues []time.Duration
 }
@@ -134,9 +150,11 @@ func (s *Sender) Observe(now time.Time, t *pb.Traffic, seen Seen) {
 	s.Charge(now, sample.Lost*sample.Interval.Seconds()) // TCP sends them again without asking the pacer
 	if slices.Sort(seen.Queues); len(seen.Queues) > 0 {
 		sample.Queue = seen.Queues[min(2, len(seen.Queues)/6)].Seconds()
+		sample.Queue = max(0, sample.Queue-bandwidth.Knob("TQ", 1)*packetBytes/s.Budget()) // a full packet takes that much longer than a ping
 	}
-	sample.Spent = s.charged / s.Budget() / sample.Interval.Seconds()
-	s.charged = 0
+	ahead := float64(seen.BacklogBytes)
+	sample.Spent = (s.charged - ahead) / s.Budget() / sample.Interval.Seconds()
+	s.charged = ahead
 	s.Uplink.Observe(now, sample)
 	s.set(now)
 	t.Uplink = &pb.Traffic_Uplink{Budget: float32(s.Budget()), Full: s.Uplink.IsFull(now), Shared: s.Uplink.IsShared()}

@@ -17,8 +17,9 @@ import (
 // Then it is jitter or a longer route, and is ignored.
 
 const (
-	// The budget is at least so many frames a second, or most samples would have none. Below that, TCP must do.
-	leastFrames = 8
+	// The budget is at least so many frames or packets a second, or most samples would have none. Below that, TCP must do.
+	leastFrames, leastPackets = 8, 40
+	packetBytes               = 1500
 	// The queue to hold, in seconds, on a line whose delay is steady. It is longer than a busy receiver's delays.
 	shortQueue = 0.012
 	// Jitter that keeps packets in order adds a delay that grows with the rate, but seldom by more than this.
@@ -83,7 +84,11 @@ func (u *Uplink) Raise(rate float64) {
 }
 
 // Budget is what may be put on the line now.
-func (u *Uplink) Budget() float64 { return max(float64(leastFrames*u.FrameBytes), u.budget) }
+func (u *Uplink) Budget() float64 { return max(u.leastRate(), u.budget) }
+
+func (u *Uplink) leastRate() float64 {
+	return min(float64(leastFrames*u.FrameBytes), bandwidth.Knob("LP", leastPackets)*packetBytes)
+}
 
 // IsShared reports whether other traffic takes its share of the line.
 func (u *Uplink) IsShared() bool { return !u.household.until.IsZero() }
@@ -143,7 +148,7 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 		return // connections that have been idle are still gathering speed
 	}
 	last := u.window[len(u.window)-2]
-	u.rate = max(u.rate, float64(leastFrames*u.FrameBytes), min(s.Delivered, last.Delivered)/2) // even amid losses
+	u.rate = max(u.rate, u.leastRate(), min(s.Delivered, last.Delivered)/2) // even amid losses
 	u.noteLag(s.Queue, last.Queue)
 	offered, delivered := u.mean(2)
 	losing := u.isLosing(delivered)

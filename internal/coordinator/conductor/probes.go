@@ -21,6 +21,8 @@ const (
 	firstRest, longestRest = 30 * time.Second, 5 * time.Minute
 	// So many links are explored at a time, and each probe goes through so many partners.
 	probesAtOnce, partnersEach = 3, 8
+	// Filler costs its receiver's uplink one byte in so many.
+	bytesPerAck = 20
 )
 
 // A probe is the last on one link.
@@ -160,6 +162,8 @@ func (s *stage) usefulRate(links links, seat *seat, way way, shortOfOwners bool)
 		return provenMargin / eagerPart * bytes / s.seconds // it could keep up with the round by then
 	case way == outbound || seat.guest:
 		return 0
+	case bandwidth.Knob("PC", 1) > 0 && links.down(seat.index).Proven > bytesPerAck*s.spare(links, forecast.Uplink(seat.index)):
+		return 0 // its parts would wait for the acknowledgements
 	case seat.aggregates() && links.down(seat.index).Limited && (hasTime || shortOfOwners):
 		return max(again, up.Proven)
 	}
@@ -189,7 +193,6 @@ func (s *stage) fillers(now time.Time, links links, added *addedFlows) (wants []
 		to.probes[inbound].noteFiller(now, links.down(to.index))
 	}
 	// By the way of the probe: what a partner has room for. To receive costs it acknowledgements.
-	const bytesPerAck = 20
 	room, roomiest := make([][2]float64, len(s.peers)), [2][]*seat{}
 	for i := range s.peers {
 		up, down := s.spare(links, forecast.Uplink(i)), s.spare(links, forecast.Downlink(i))

@@ -49,7 +49,7 @@ func (c *congestion) suitsReno(seen kernelInfo, wish Wish) bool {
 	switch {
 	case seen.roundTrip == 0:
 		return c.reno
-	case seen.roundTrip < shortPath:
+	case seen.roundTrip < shortPath || wish.dripped:
 		return true
 	case !wish.Watch:
 		return false

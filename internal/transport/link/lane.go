@@ -16,8 +16,9 @@ import (
 const (
 	dataFrame = iota
 	pingFrame
-	pongFrame // its header echoes the ping's clock
-	echoFrame // it has nothing but its echo
+	pongFrame    // its header echoes the ping's clock
+	echoFrame    // it has nothing but its echo
+	drippedFrame // data, of which so few come that each is echoed at once
 
 	headerBytes  = 12
 	largestFrame = 2 << 20
@@ -91,6 +92,7 @@ func (l *lane) send(batch *Batch) {
 	now := time.Now()
 	batch.stamp = l.mesh.stamp(now)
 	l.busySince.Store(max(1, int64(now.Sub(l.mesh.born))))
+	l.mesh.drip.expect(batch.Bytes())
 	l.batches <- batch
 }
 
@@ -139,7 +141,7 @@ func (l *lane) write() {
 		case letter := <-l.letters:
 			l.socket.cork()
 			l.put(letter.kind, letter.stamp, &letter.frame)
-			err = l.socket.uncork()
+			err = l.socket.uncork(new(drip))
 		case batch := <-l.batches:
 			err = l.writeBatch(batch)
 		}
@@ -149,11 +151,19 @@ func (l *lane) write() {
 func (l *lane) writeBatch(batch *Batch) error {
 	l.mesh.up.spend(batch.Bytes(), l.closed)
 	l.socket.cork()
-	for i := range batch.frames {
-		l.put(dataFrame, batch.stamp, &batch.frames[i])
+	kind, through := byte(dataFrame), &l.mesh.drip
+	if batch.isPipeline() { // the next stage waits for it, so it goes at once and the rest makes room
+		through.charge(time.Now(), batch.Bytes())
+		through = new(drip)
+	} else if through.isSlow() {
+		kind, batch.stamp = drippedFrame, l.mesh.stamp(through.nextAt(time.Now()))
 	}
+	for i := range batch.frames {
+		l.put(kind, batch.stamp, &batch.frames[i])
+	}
+	l.mesh.drip.expect(-batch.Bytes())
 	batch.Release()
-	err := l.socket.uncork()
+	err := l.socket.uncork(through)
 	if err == nil {
 		l.meter.noteWrite(time.Since(l.mesh.born) - time.Duration(l.busySince.Swap(0)))
 	}
@@ -167,7 +177,7 @@ func (l *lane) writeBatch(batch *Batch) error {
 // once, not after the payload's.
 func (l *lane) put(kind byte, stamp uint32, f *wire.Frame) {
 	l.head = append(l.head[:0], make([]byte, headerBytes)...)
-	if kind == dataFrame {
+	if kind == dataFrame || kind == drippedFrame {
 		l.head = f.AppendHead(l.head)
 	}
 	size := len(l.head) - headerBytes + len(f.Payload)
@@ -191,8 +201,8 @@ func (l *lane) read() {
 		size, stamp := int(binary.LittleEndian.Uint32(header[:])>>8), binary.LittleEndian.Uint32(header[4:])
 		echoUs := binary.LittleEndian.Uint32(header[8:])
 		switch elapsedUs := l.mesh.stamp(now) - stamp; {
-		case header[0] == dataFrame && size <= largestFrame:
-			if l.meter.noteHeader(now, elapsedUs, echoUs) {
+		case (header[0] == dataFrame || header[0] == drippedFrame) && size <= largestFrame:
+			if l.meter.noteHeader(now, elapsedUs, echoUs) || header[0] == drippedFrame {
 				l.enqueue(letter{kind: echoFrame})
 			}
 			if !l.readFrame(size) {
@@ -213,6 +223,10 @@ func (l *lane) read() {
 }
 
 func (l *lane) readFrame(size int) bool {
+	if size > usualPacketBytes && (l.mesh.drip.isSlow() || allAcks) {
+		delayAcks(l.socket.tcp)
+		l.mesh.drip.charge(time.Now(), int(ackShare*float64(size)))
+	}
 	buffer := takeBuffer()
 	defer giveBuffer(buffer)
 	if cap(*buffer) < size {

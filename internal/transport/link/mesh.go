@@ -35,6 +35,8 @@ type Wish struct {
 	// Rate is about the most that will be sent, in bytes a second, or 0 if that is not known.
 	// PlannedRate is what is to be sent now.
 	Rate, PlannedRate float64
+
+	dripped bool
 }
 
 // A Mesh is one peer's connections to all others.
@@ -50,6 +52,7 @@ type Mesh struct {
 	born        time.Time
 	running     sync.WaitGroup
 	up, down    *limit
+	drip        drip
 
 	mu         sync.Mutex
 	neighbours map[uint64]*neighbour
@@ -74,6 +77,7 @@ func (m *Mesh) Tend(now time.Time, wishes map[uint64]Wish) {
 	}
 	for id, n := range m.neighbours {
 		wish, wished := wishes[id]
+		wish.dripped = m.drip.isSlow()
 		n.tend(now, wish)
 		switch {
 		case wished:

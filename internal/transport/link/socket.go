@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ type socket struct {
 
 	received, written atomic.Uint64
 	lastRead          atomic.Int64 // since born
+	packetBytes       atomic.Uint32
 
 	// These are under the mesh's lock.
 	seen       kernelInfo // at the last inspection
@@ -34,7 +36,9 @@ type socket struct {
 
 func newSocket(conn net.Conn, born time.Time) *socket {
 	before, _ := inspect(conn)
-	return &socket{Conn: quick.Conn(conn), tcp: conn, born: born, prefaceBytes: before.sentBytes + uint64(before.unsentBytes), congestion: tune(conn)}
+	s := &socket{Conn: quick.Conn(conn), tcp: conn, born: born, prefaceBytes: before.sentBytes + uint64(before.unsentBytes), congestion: tune(conn)}
+	s.packetBytes.Store(cmp.Or(before.packetBytes, usualPacketBytes))
+	return s
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -93,10 +97,19 @@ func (s *socket) cork() {
 	s.corked = takeBuffer()
 }
 
-func (s *socket) uncork() error {
+// uncork writes what was gathered, as fast as the drip lets it.
+func (s *socket) uncork(d *drip) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := s.write(*s.corked)
+	rest := *s.corked
+	for d.expect(len(rest)); len(rest) > 0 && err == nil; {
+		bytes, at := d.book(time.Now(), len(rest), int(s.packetBytes.Load()))
+		time.Sleep(time.Until(at))
+		_, err = s.write(rest[:bytes])
+		rest = rest[bytes:]
+		d.expect(-bytes)
+	}
+	d.expect(-len(rest))
 	giveBuffer(s.corked)
 	s.corked = nil
 	return err
@@ -109,6 +122,7 @@ func (s *socket) inspect() kernelInfo {
 		info.sentBytes -= min(info.sentBytes, s.prefaceBytes)
 		info.deliveredBytes -= min(info.deliveredBytes, s.prefaceBytes)
 		s.seen = info
+		s.packetBytes.Store(cmp.Or(info.packetBytes, usualPacketBytes))
 	}
 	if s.seen != (kernelInfo{}) {
 		return s.seen // also once it is closed: what it had yet to send has not been delivered
@@ -123,6 +137,7 @@ type kernelInfo struct {
 	sentBytes      uint64 // for the first time
 	lostBytes      uint64 // that were sent again
 	packetsIn      uint32 // with data, even if that had come before
+	packetBytes    uint32 // what a full one holds
 	unsentBytes    int
 	roundTrip      time.Duration // the shortest
 	lately         time.Duration // the round trip as it is now

@@ -19,6 +19,12 @@ func setOptions(conn net.Conn) {
 	})
 }
 
+// delayAcks has every second packet acknowledged, for as long as they follow each other closely. After a pause the kernel
+// would acknowledge each, and the frames of a thin flow all come after one.
+func delayAcks(conn net.Conn) {
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+}
+
 // setLongestTimeout bounds how far the connection backs off.
 func setLongestTimeout(conn net.Conn, timeout time.Duration) {
 	const tcpRTOMaxMs = 44 // the option's number, since Linux 6.15
@@ -41,6 +47,7 @@ func inspect(conn net.Conn) (info kernelInfo, ok bool) {
 				sentBytes:      tcp.Bytes_sent - tcp.Bytes_retrans,
 				lostBytes:      tcp.Bytes_retrans,
 				packetsIn:      tcp.Data_segs_in,
+				packetBytes:    tcp.Snd_mss,
 				unsentBytes:    int(tcp.Notsent_bytes),
 				roundTrip:      time.Duration(tcp.Min_rtt) * time.Microsecond,
 				lately:         time.Duration(tcp.Rtt) * time.Microsecond,

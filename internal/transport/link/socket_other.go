@@ -15,4 +15,6 @@ func setCongestionControl(net.Conn, string) bool { return false }
 
 func inspect(net.Conn) (kernelInfo, bool) { return kernelInfo{}, false }
 
+func delayAcks(net.Conn) {}
+
 func setLongestTimeout(net.Conn, time.Duration) {}
