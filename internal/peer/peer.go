@@ -176,7 +176,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 	p.piping = newPiping(credentials.ID, p.life)
 	p.station.HoldWithin(memory)
 	p.station.Limit(config.UpLimit, config.DownLimit)
-	p.sender.Limit, p.sender.Uplink = float64(config.UpLimit), pacing.Uplink{Yields: config.GiveWay, FrameBytes: len(filler)}
+	p.sender.Limit, p.sender.Uplink = float64(config.UpLimit), pacing.Uplink{Yields: config.GiveWay, FrameBytes: len(filler), CanDrip: true}
 	if config.Authority != nil {
 		p.archivist = p.newArchivist()
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/transport/link"
@@ -18,9 +17,6 @@ var filler = make([]byte, vector.ChunkValues*vector.ValueBytes)
 func (p *Peer) pump(ctx context.Context) {
 	alarm := quick.NewAlarm(func() { ring(p.pumpBell) })
 	defer alarm.Stop()
-	p.mu.Lock()
-	p.sender.CanDrip = bandwidth.Knob("DRIP", 1) > 0
-	p.mu.Unlock()
 	for ctx.Err() == nil {
 		p.mu.Lock()
 		now := time.Now()
@@ -45,6 +41,7 @@ func (p *Peer) pump(ctx context.Context) {
 func (p *Peer) send(now time.Time) (sent bool, wake time.Time) {
 	p.sender.Serve(now, p.member.Fetchers())
 	p.member.Ration(now, p.sender.Budget())
+	p.mesh.Drip(p.sender.DripRate())
 	if _, enough := p.mesh.Backlog(); enough > 0 {
 		return false, now.Add(enough)
 	}

@@ -165,7 +165,6 @@ func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 	}
 	seen.BacklogBytes, _ = p.mesh.Backlog()
 	p.sender.Observe(now, traffic, seen)
-	p.mesh.Drip(p.sender.DripRate())
 	p.log.Debug("steered", "uplink", &p.sender.Uplink)
 	ring(p.pumpBell)
 	return traffic

@@ -17,6 +17,8 @@ const (
 	fillerLease = 1500 * time.Millisecond
 	// Peers that fetch get the uplink that the round leaves, and at least this part.
 	fetchShare = 0.15
+	// A drip keeps the pace itself, and is given frames this much faster until it has enough in hand.
+	dripHaste = 4
 )
 
 // A Sender divides one peer's uplink. It finds the budget by itself. The conductor gives each flow of the round a
@@ -26,8 +28,6 @@ type Sender struct {
 	Uplink Uplink
 	// Limit is the volunteer's own ceiling, or 0.
 	Limit float64
-	// CanDrip says that the connections will keep to DripRate.
-	CanDrip bool
 
 	planned   []Flow
 	fetchers  []uint64
@@ -104,7 +104,7 @@ func (s *Sender) set(now time.Time) {
 		flows = append(flows, Flow{To: id, Fetch: true, Rate: fetchShare * budget / float64(len(s.fetchers)), Ceiling: budget})
 	}
 	if s.DripRate() > 0 {
-		budget *= 4 // the drip keeps the pace, and needs frames in hand
+		budget *= dripHaste
 	}
 	s.Set(now, budget, flows)
 }
@@ -112,7 +112,7 @@ func (s *Sender) set(now time.Time) {
 // DripRate is the budget if that is too low for a frame to be sent at once, or else 0.
 func (s *Sender) DripRate() float64 {
 	const longestFrameS = 0.03
-	if budget := s.Budget(); s.CanDrip && budget*longestFrameS < float64(s.Uplink.FrameBytes) {
+	if budget := s.Budget(); s.Uplink.CanDrip && budget*longestFrameS < float64(s.Uplink.FrameBytes) {
 		return budget
 	}
 	return 0
@@ -150,7 +150,9 @@ func (s *Sender) Observe(now time.Time, t *pb.Traffic, seen Seen) {
 	s.Charge(now, sample.Lost*sample.Interval.Seconds()) // TCP sends them again without asking the pacer
 	if slices.Sort(seen.Queues); len(seen.Queues) > 0 {
 		sample.Queue = seen.Queues[min(2, len(seen.Queues)/6)].Seconds()
-		sample.Queue = max(0, sample.Queue-bandwidth.Knob("TQ", 1)*packetBytes/s.Budget()) // a full packet takes that much longer than a ping
+	}
+	if rate := s.DripRate(); rate > 0 {
+		sample.Queue = max(0, sample.Queue-packetBytes/rate) // a full packet takes that much longer than a ping
 	}
 	ahead := float64(seen.BacklogBytes)
 	sample.Spent = (s.charged - ahead) / s.Budget() / sample.Interval.Seconds()

@@ -51,6 +51,8 @@ type Uplink struct {
 	// Yields makes it give way to other traffic, and not take a fair share.
 	Yields     bool
 	FrameBytes int
+	// CanDrip says that the connections will keep to the sender's DripRate.
+	CanDrip bool
 	// Confirmed says that the conductor, which sees all links, agrees that it is this one that has been full.
 	Confirmed bool
 	// Least is what the deadline needs of it, and Best the most that the conductor has seen it carry.
@@ -87,7 +89,10 @@ func (u *Uplink) Raise(rate float64) {
 func (u *Uplink) Budget() float64 { return max(u.leastRate(), u.budget) }
 
 func (u *Uplink) leastRate() float64 {
-	return min(float64(leastFrames*u.FrameBytes), bandwidth.Knob("LP", leastPackets)*packetBytes)
+	if u.CanDrip {
+		return leastPackets * packetBytes
+	}
+	return float64(leastFrames * u.FrameBytes)
 }
 
 // IsShared reports whether other traffic takes its share of the line.

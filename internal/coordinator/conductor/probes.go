@@ -162,7 +162,7 @@ func (s *stage) usefulRate(links links, seat *seat, way way, shortOfOwners bool)
 		return provenMargin / eagerPart * bytes / s.seconds // it could keep up with the round by then
 	case way == outbound || seat.guest:
 		return 0
-	case bandwidth.Knob("PC", 1) > 0 && links.down(seat.index).Proven > bytesPerAck*s.spare(links, forecast.Uplink(seat.index)):
+	case links.down(seat.index).Proven > bytesPerAck*s.spare(links, forecast.Uplink(seat.index)):
 		return 0 // its parts would wait for the acknowledgements
 	case seat.aggregates() && links.down(seat.index).Limited && (hasTime || shortOfOwners):
 		return max(again, up.Proven)

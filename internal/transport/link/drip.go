@@ -3,8 +3,6 @@ package link
 import (
 	"sync"
 	"time"
-
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
 // A frame takes 130 ms at 1 Mbit/s, and a router with a buffer of 50 drops most of one that comes at once. To spread each
@@ -14,6 +12,8 @@ import (
 const (
 	// A write is at most this much of the uplink's time, or one packet.
 	dripTakes = 15 * time.Millisecond
+	// Frames for this long are kept in hand, so that several lanes have a turn.
+	dripLead = 500 * time.Millisecond
 	// What a packet holds, where the system will not say.
 	usualPacketBytes = 1380
 	// What acknowledging every second packet costs the uplink, for each byte received.
@@ -22,15 +22,11 @@ const (
 	mostDebt = 100 * time.Millisecond
 )
 
-var allAcks = bandwidth.Knob("ACK", 0) > 0
-var dripLead = time.Duration(bandwidth.Knob("LEAD", 300)) * time.Millisecond
-
 // A drip lets the frames of all lanes onto a slow uplink a few packets at a time. The zero value holds nothing back.
 type drip struct {
 	mu      sync.Mutex
 	rate    float64
 	readyAt time.Time
-	waiting int // bytes
 }
 
 // Drip has the lanes share an uplink of so many bytes a second packet by packet. With 0 they write whole frames at once.
@@ -42,30 +38,32 @@ func (m *Mesh) Drip(rate float64) {
 
 // Backlog is the bytes that wait to drip, and for how long they are enough without another frame.
 func (m *Mesh) Backlog() (bytes int, enough time.Duration) {
-	d := &m.drip
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.rate == 0 {
+	m.drip.mu.Lock()
+	rate := m.drip.rate
+	m.drip.mu.Unlock()
+	if rate == 0 {
 		return 0, 0
 	}
-	return d.waiting, d.takes(d.waiting) - dripLead
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, n := range m.neighbours {
+		for _, l := range n.lanes {
+			if !l.socket.writing.Load() { // or a neighbour that does not read would hold all others up
+				bytes += int(l.socket.backlog.Load())
+			}
+		}
+	}
+	return bytes, takes(bytes, rate) - dripLead
 }
 
-func (d *drip) takes(bytes int) time.Duration {
-	return time.Duration(float64(bytes) / d.rate * float64(time.Second))
+func takes(bytes int, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
 }
 
 func (d *drip) isSlow() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.rate > 0
-}
-
-// expect counts bytes into the backlog, or out of it if they are negative.
-func (d *drip) expect(bytes int) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.waiting += bytes
 }
 
 // book says how many of a lane's bytes go into its next write, and when.
@@ -100,6 +98,6 @@ func (d *drip) reserve(now time.Time, bytes int) time.Time {
 	if earliest := now.Add(-dripTakes / 2); at.Before(earliest) { // a lane that woke late may catch up on that much
 		at = earliest
 	}
-	d.readyAt = at.Add(d.takes(bytes))
+	d.readyAt = at.Add(takes(bytes, d.rate))
 	return at
 }

@@ -92,7 +92,7 @@ func (l *lane) send(batch *Batch) {
 	now := time.Now()
 	batch.stamp = l.mesh.stamp(now)
 	l.busySince.Store(max(1, int64(now.Sub(l.mesh.born))))
-	l.mesh.drip.expect(batch.Bytes())
+	l.socket.backlog.Store(int64(batch.Bytes()))
 	l.batches <- batch
 }
 
@@ -161,7 +161,6 @@ func (l *lane) writeBatch(batch *Batch) error {
 	for i := range batch.frames {
 		l.put(kind, batch.stamp, &batch.frames[i])
 	}
-	l.mesh.drip.expect(-batch.Bytes())
 	batch.Release()
 	err := l.socket.uncork(through)
 	if err == nil {
@@ -223,7 +222,7 @@ func (l *lane) read() {
 }
 
 func (l *lane) readFrame(size int) bool {
-	if size > usualPacketBytes && (l.mesh.drip.isSlow() || allAcks) {
+	if size > usualPacketBytes && l.mesh.drip.isSlow() {
 		delayAcks(l.socket.tcp)
 		l.mesh.drip.charge(time.Now(), int(ackShare*float64(size)))
 	}

@@ -36,7 +36,7 @@ type Wish struct {
 	// PlannedRate is what is to be sent now.
 	Rate, PlannedRate float64
 
-	dripped bool
+	dripped bool // BBR would hold its packets to a pace of its own
 }
 
 // A Mesh is one peer's connections to all others.

@@ -22,6 +22,8 @@ type socket struct {
 	received, written atomic.Uint64
 	lastRead          atomic.Int64 // since born
 	packetBytes       atomic.Uint32
+	backlog           atomic.Int64 // the bytes that have yet to drip
+	writing           atomic.Bool
 
 	// These are under the mesh's lock.
 	seen       kernelInfo // at the last inspection
@@ -101,15 +103,16 @@ func (s *socket) cork() {
 func (s *socket) uncork(d *drip) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	rest := *s.corked
-	for d.expect(len(rest)); len(rest) > 0 && err == nil; {
+	for rest := *s.corked; len(rest) > 0 && err == nil; {
+		s.backlog.Store(int64(len(rest)))
 		bytes, at := d.book(time.Now(), len(rest), int(s.packetBytes.Load()))
 		time.Sleep(time.Until(at))
+		s.writing.Store(true)
 		_, err = s.write(rest[:bytes])
+		s.writing.Store(false)
 		rest = rest[bytes:]
-		d.expect(-bytes)
 	}
-	d.expect(-len(rest))
+	s.backlog.Store(0)
 	giveBuffer(s.corked)
 	s.corked = nil
 	return err
