@@ -35,8 +35,12 @@ type Request struct {
 	Loss *float32 `json:"loss,omitempty"`
 	// Idle says that the trainer takes no microbatches, and only waits for their end.
 	Idle bool `json:"idle,omitempty"`
+	// Repeats, with a request for microbatches, says that the trainer heeds a task's Repeat.
+	Repeats bool `json:"repeats,omitempty"`
 	// Input is the absolute path of a file of little-endian float32 values, which must not change until the reply.
 	Input string `json:"input,omitempty"`
+	// Output is the absolute path of a file of the vector's size, into which a coded result is decoded. It may be the Input.
+	Output string `json:"output,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
 	State *State `json:"state,omitempty"`
 	// Stage, with a hand-in that has no State, is the only one in which it may count. It is optional.
@@ -224,6 +228,8 @@ type Recipe struct {
 	Settings map[string]string `json:"settings,omitempty"`
 	// Ring, in the first stage of a pipeline, says that it has the model's end too, and so computes the loss.
 	Ring bool `json:"ring,omitempty"`
+	// Overlap, in every stage of a pipeline, says that its trainers compute a step while the one before is open.
+	Overlap bool `json:"overlap,omitempty"`
 }
 
 // A Tensor is one of a stage's parameters.
@@ -253,6 +259,8 @@ type Run struct {
 	ExtraValues []uint64 `json:"extra_values,omitempty"`
 	// NamesDigests has for each stage the SHA-256 of its tensors' names, sorted and joined by newlines, in hexadecimal.
 	NamesDigests []string `json:"names_digests,omitempty"`
+	// Overlap says that a step is computed on the state of two steps before.
+	Overlap bool `json:"overlap,omitempty"`
 }
 
 // A SketchPart is a few random projections of one kind of tensor in a state, which all trainers of a stage make alike.
@@ -266,6 +274,7 @@ type SketchPart struct {
 // A Task is one pass of one microbatch. Its line is followed by Bytes of input.
 type Task struct {
 	Plan   uint64 `json:"plan"`
+	Step   uint64 `json:"step"`
 	Stage  int    `json:"stage"`
 	Stages int    `json:"stages"`
 	// Ring says that the first stage computes the loss, and not the last.
@@ -273,12 +282,16 @@ type Task struct {
 	// Microbatch, with the step, chooses the samples: the first stage reads their data, and the last their labels.
 	Microbatch uint64 `json:"microbatch"`
 	Bytes      int    `json:"bytes"`
-	// MostBytes bounds the answer. A neighbour's input may lead to a longer one.
+	// MostBytes bounds an answer with nothing Coded. A neighbour's input may lead to a longer one.
 	MostBytes int `json:"most_bytes,omitempty"`
 	// MostSize, unless it is 0, bounds the input's size: the mean magnitude of its values. Give up a microbatch that is larger.
 	MostSize float32 `json:"most_size,omitempty"`
 	// Measured is for a Pass to tell that size, whether or not it takes the input. It is nil in a peer.
 	Measured func(size float64) `json:"-"`
+	// Repeat says that the stage has counted this microbatch already. Answer as usual, but add nothing to the sum.
+	Repeat bool `json:"repeat,omitempty"`
+	// Code is for a Pass to mark the tensors in its output. It is nil in a peer.
+	Code func(...Coded) `json:"-"`
 	// Forget lists earlier microbatches whose backward pass will never come. Drop them first.
 	Forget []uint64 `json:"forget,omitempty"`
 }
@@ -288,10 +301,18 @@ type Answer struct {
 	Bytes int `json:"bytes"`
 	// InputSize is that of the task's input, or 0 if it was not measured. A wild one is held against its sender.
 	InputSize float64 `json:"input_size,omitempty"`
+	Coded     []Coded `json:"coded,omitempty"`
+	// TookS is how long the pass took, and BesideS how long its input and output spent in the trainer's other threads.
+	// A trainer that tells both is given tasks before it has answered the last. It answers them in order.
+	TookS   float64 `json:"took_s,omitempty"`
+	BesideS float64 `json:"beside_s,omitempty"`
 }
 
 // A Tally is what came of a trainer's microbatches in one step.
 type Tally struct {
+	// InputBytes and OutputBytes are those of all its tasks, as they crossed the links.
+	InputBytes  uint64 `json:"input_bytes,omitempty"`
+	OutputBytes uint64 `json:"output_bytes,omitempty"`
 	// Finished counts its backward passes. It is the weight to hand in.
 	Finished int `json:"finished"`
 	// Lost lists those that came to this peer and do not count here, because a peer with them was lost.

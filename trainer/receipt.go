@@ -10,6 +10,8 @@ type Receipt struct {
 	Values  uint64 `json:"values"`
 	// ResultBits is the result's bits a value in a run with a target, and 0 in any other.
 	ResultBits int `json:"result_bits,omitempty"`
+	// ResultRate is the exact figure in a run with a bound on its noise, where ResultBits is rounded up.
+	ResultRate float64 `json:"result_rate,omitempty"`
 	// Count is how many members the average has, and Weight their total.
 	Count  int     `json:"count"`
 	Weight float64 `json:"weight"`
@@ -31,6 +33,8 @@ type Receipt struct {
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	ElapsedS  float64    `json:"elapsed_s"`
 	ForecastS float64    `json:"forecast_s"`
+	// LostMicrobatches, in a pipeline, counts those of the step that the stage's average lacks.
+	LostMicrobatches int `json:"lost_microbatches,omitempty"`
 	// Norm is that of all stages' results together, by which a pipeline clips its gradient. Other runs have none.
 	Norm float64 `json:"norm,omitempty"`
 	// LearningRateFactor is the organiser's. Multiply the learning rate by it for this one update.
@@ -74,6 +78,8 @@ func (m Member) Claim() float64 { return max(m.Weight, m.ClaimedWeight) }
 type Range struct {
 	FromTurn uint32 `json:"from_turn"`
 	Bits     int    `json:"bits"`
+	// Rate is to Bits as a receipt's ResultRate is to its ResultBits.
+	Rate float64 `json:"rate,omitempty"`
 }
 
 // A Slice is the values [From, To) that one owner reduced for one group.

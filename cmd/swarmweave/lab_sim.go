@@ -18,13 +18,17 @@ type labSimCommand struct {
 	Story    []sim.Story `enum:"averaging,training,long,rough,dips,archive,disks,lies,states,beginning,ties,ring,idling,overlap,hangs,exodus,lagging,hitches,rogues,guests,attrition,fickle,gigabytes" default:"averaging,training" help:"Each seed's stories: averaging alone, training with a pipeline and states, the same for a hundred steps, rough lines, uplinks that dip, an archive with volunteers that are wiped, the same with failed reads, restarts and NAT, the same with a key that lies about states, all that can befall checkpoints, a beginning from first weights, ties between two replicas, a ring of stages, idled peers, early hand-ins, trainers that hang, 40% that leave in mid-step, a stage that falls far behind, pauses and hung disks, a volunteer that turns bad, stages that borrow their owners, many deaths in long rounds, the same among newcomers alone, and 5 GB among 64 homes."`
 	// Off by default, as a run's target is. Turn it on after a change to codings, which no other story uses. Its gain was not
 	// measured (journal/77-judging-targets.md).
-	Target bool `help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
+	Target bool `xor:"coding" help:"Give each run a target, so that its members send at several precisions. Links then fall in the attrition story."`
+	// Off by default, as a run's bound is. Turn it on after a change to rates. Its gain was not measured (journal/154-the-shortest-round.md).
+	Noise bool `xor:"coding" help:"Give each run a bound on its noise, and check that every commit keeps it."`
 	// Off by default, as real stages of five are not large. Turn it on after a change to excerpts or levels, to reach them with
 	// few peers. Its gain was not measured (journal/80-large-stages.md).
 	Large bool `help:"Treat stages of five peers as large ones, whose peers get excerpts of schedules and receipts, and work out their own rates."`
 	// Off by default, as the stories' states are small. Turn it on after a change to what is kept or deleted, to take the real
 	// job's path. Its gain was not measured (journal/bug-large-state-needs-two-disks.md).
-	Heavy bool `help:"Treat every state as one of 256 MiB or more, of which peers keep fewer, with fewer results."`
+	Heavy bool `help:"Treat every state as one of 128 MiB or more, of which peers keep fewer, with fewer results."`
+	// Off by default, as overlap is. Turn it on after a change to the pipeline. Its gain was not measured (journal/159-overlap.md).
+	Ahead bool `help:"Give each training story a pipeline that deals a dead peer's microbatches again, and in three seeds of four has overlap."`
 	// Off by default, as seeds then run one at a time. Turn it on to read a seed that fails. There is no gain to measure
 	// (journal/07-the-simulator.md).
 	Verbose bool `short:"v" help:"Print what happens, one seed after another."`
@@ -38,11 +42,17 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		if c.Target {
 			c.Story[i] = c.Story[i].WithTarget()
 		}
+		if c.Noise {
+			c.Story[i] = c.Story[i].WithNoise()
+		}
 		if c.Large {
 			c.Story[i] = c.Story[i].AsLarge()
 		}
 		if c.Heavy {
 			c.Story[i] = c.Story[i].AsHeavy()
+		}
+		if c.Ahead {
+			c.Story[i] = c.Story[i].LookingAhead()
 		}
 	}
 	var s sim.Summary
@@ -67,6 +77,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 	fmt.Printf("%d objections of an archive, %d peers revoked, %d rewinds, %d runs that ended with their last step\n", s.Objections, s.Revoked, s.Rewinds, s.Endings)
 	fmt.Printf("%d absurd hand-ins left out, %d steps aborted with too little of their stage, %d for another stage's sake, %d rollbacks\n",
 		s.Absurd, s.Shortfalls, s.Vetoed, s.Rollbacks)
+	if c.Ahead {
+		fmt.Printf("%d microbatches computed ahead, %d passes repeated for another stage's sake\n", s.Ahead, s.Repeats)
+	}
 	if s.RogueTally != (sim.RogueTally{}) {
 		fmt.Printf("%d hand-ins weighed down, %d suspensions, %d false means that too few members could see\n", s.WeighedDown, s.Suspended, s.Fooled)
 	}

@@ -12,10 +12,22 @@ import (
 )
 
 // LargeBytes is the size of a large state. A smaller one costs too little to be worth sparing.
-const LargeBytes = 256 << 20
+const LargeBytes = 128 << 20
 
 // Same reports whether two snapshots are one. Either may be nil, which is the same as nothing.
 func Same(a, b *pb.Snapshot) bool {
 	return a != nil && b != nil && a.Stage == b.Stage && a.Step == b.Step && a.History == b.History &&
 		a.SizeBytes == b.SizeBytes && bytes.Equal(a.Digest, b.Digest)
+}
+
+// LastIndependent is the step of a stage's newest checkpoint that an archive has computed, and that rests on no volunteer, or 0.
+func LastIndependent(records []*pb.Checkpoint, stage uint32, rollbacks Rollbacks) (step uint64) {
+	for _, record := range records {
+		for _, file := range record.Files {
+			if file.Stage == stage && file.Basis == pb.Checkpoint_BASIS_ARCHIVE && file.UnauditedStep == 0 && !rollbacks.Undid(record.Step) {
+				step = max(step, record.Step)
+			}
+		}
+	}
+	return step
 }

@@ -32,13 +32,16 @@ type cache struct {
 	outcomes map[uint64]*Outcome
 	wanted   map[uint64][]*request // by the peer that asked
 	owed     map[uint64]uint64     // by such a member: its last step
+	passed   map[uint64]uint64     // by any trainer of the last receipts: a step whose result it is known to have had
 
 	sharing       sharing
 	copies        []*Copy
 	inflow        inflow
 	trickle       trickle
 	keepAfter     uint64 // the results of later steps stay, however old
+	unsyncedAfter uint64 // but only if they are synced, or later than this too
 	keepsRestored bool
+	decodesLate   bool
 	budgetBytes   int64    // for the results that are kept for others
 	followed      []uint64 // the last few steps that the member was in
 	lent          *Result  // the last that a trainer was given, while it may have yet to open it
@@ -99,6 +102,7 @@ func (m *Member) Decide(receipt *pb.Receipt) {
 	outcome := &Outcome{Receipt: receipt}
 	a.outcomes[receipt.Step] = outcome
 	a.noteOwed(receipt)
+	a.notePassed(receipt)
 	for _, r := range a.results {
 		if r.step == receipt.Step && (r.matches(receipt) || (outcome.result == nil && !r.whole() && r.tag == receipt.Tag)) {
 			outcome.result = r
@@ -120,6 +124,38 @@ func (a *cache) noteOwed(receipt *pb.Receipt) {
 			delete(a.owed, id)
 		}
 	}
+}
+
+func (a *cache) notePassed(receipt *pb.Receipt) {
+	if a.passed == nil {
+		a.passed = map[uint64]uint64{}
+	}
+	oldest := receipt.Step - min(receipt.Step, keptSteps)
+	maps.DeleteFunc(a.passed, func(_, step uint64) bool { return step < oldest })
+	for _, drop := range receipt.Dropped {
+		a.passed[drop.GetId()] = max(a.passed[drop.GetId()], oldest)
+	}
+	for _, member := range receipt.Members {
+		step := receipt.Step
+		if member.GetUnconfirmed() {
+			step--
+		}
+		a.passed[member.GetId()] = max(a.passed[member.GetId()], step)
+	}
+	if int(receipt.Totals().Members) > len(receipt.Members) {
+		a.passed[0] = oldest // for those that an excerpt leaves out
+	}
+}
+
+// spareUpTo is the last step whose result a full disk may give up. Without a state, only a trainer that has yet to come could miss it.
+func (a *cache) spareUpTo() uint64 {
+	if a.keepAfter != math.MaxUint64 {
+		return a.keepAfter
+	}
+	if len(a.passed) == 0 || slices.ContainsFunc(a.results, func(r *Result) bool { return r.restored }) { // an earlier life may have known others
+		return 0
+	}
+	return slices.Min(slices.Collect(maps.Values(a.passed)))
 }
 
 // ForgetOwed gives up the results that are kept only for members that are away, as the disk is short of room.
@@ -183,10 +219,16 @@ func (a *cache) find(wanted func(*Result) bool) *Result {
 }
 
 // KeepAfter has the member keep the results of all later steps, however old: a stage's state depends on them.
-func (m *Member) KeepAfter(step uint64) { m.cache.keepAfter = step }
+func (m *Member) KeepAfter(step uint64) { m.cache.keepAfter, m.cache.unsyncedAfter = step, 0 }
+
+// KeepUnsyncedAfter narrows the last KeepAfter for the results that were never put on disk, on which nobody counts.
+func (m *Member) KeepUnsyncedAfter(step uint64) { m.cache.unsyncedAfter = step }
 
 // KeepRestored says whether the results of an earlier life all stay, as it is not known yet whether a state depends on them.
 func (m *Member) KeepRestored(all bool) { m.cache.keepsRestored = all }
+
+// DecodeLate says whether the trainer has its results decoded into a file of its own, so that no Decoding is of use.
+func (m *Member) DecodeLate(late bool) { m.cache.decodesLate = late }
 
 // KeepWithin has the member keep fewer old results for others, if they would take more than this.
 func (m *Member) KeepWithin(budgetBytes int64) {
@@ -217,29 +259,33 @@ func (a *cache) prune() {
 		if r.OnDisk || r.wasOnDisk {
 			return !a.keeps(r.step, max(recentSteps, min(asKeeper, a.budgetBytes/r.layout.Bytes())))
 		}
-		return !a.keeps(r.step, recentSteps)
+		return !a.keeps(r.step, recentSteps) || r.step <= a.unsyncedAfter && !r.syncing && !a.isRecent(r.step, recentSteps)
 	})
 	maps.DeleteFunc(a.outcomes, func(step uint64, o *Outcome) bool { return o.result == nil && !a.keeps(step, recentSteps) })
 }
 
 // keeps reports whether a step is among the last so many, or its result must stay however old it is.
 func (a *cache) keeps(step uint64, steps int64) bool {
+	return step > a.keepAfter || a.isRecent(step, steps)
+}
+
+func (a *cache) isRecent(step uint64, steps int64) bool {
 	now, o := a.member.step.Step, a.outcomes[step]
-	return step+uint64(steps) >= now || step > a.keepAfter || slices.Contains(a.followed, step) ||
+	return step+uint64(steps) >= now || slices.Contains(a.followed, step) ||
 		(o != nil && o.fetch != nil && o.fetch.wantedInStep+recentSteps >= now)
 }
 
 func (a *cache) isPinned(r *Result) bool { return r == a.lent || (r.restored && a.keepsRestored) }
 
-// MakeRoom gives up the oldest two results that a safe state contains, if the disk is short of room. They only spare others
-// the fetch of that state. In a run without a state nothing could replace them, so they stay.
+// MakeRoom gives up the oldest two results that a safe state contains, or that every trainer has had, if the disk is short of room.
 func (m *Member) MakeRoom(freeBytes uint64) {
 	const roomVectors, roomStates = 16, 2 // for a round, and for the next saves
 	a := &m.cache
-	if m.step == nil || a.keepAfter == math.MaxUint64 {
+	if m.step == nil {
 		return
 	}
-	spare := slices.DeleteFunc(slices.Clone(a.results), func(r *Result) bool { return a.isPinned(r) || a.keeps(r.step, recentSteps) })
+	upTo := a.spareUpTo()
+	spare := slices.DeleteFunc(slices.Clone(a.results), func(r *Result) bool { return a.isPinned(r) || r.step > upTo || a.isRecent(r.step, recentSteps) })
 	var spareBytes int64
 	for _, r := range spare {
 		spareBytes += r.layout.Bytes()

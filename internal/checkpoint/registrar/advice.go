@@ -16,8 +16,8 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 	s := r.stages[stage]
 	advice := &pb.Advice{
 		Goal: &pb.Position{Stage: s.index, Step: s.decided()}, Rollbacks: s.rollbacks(), ResultBytes: s.resultBytes(),
-		Floors: r.floors, SafeStep: s.safeStep(), Appointment: &pb.Appointment{Attempt: s.id, Step: s.step}, DisagreedIn: s.faults[id].disagreedIn,
-		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil,
+		Floors: r.floors, SafeStep: s.safeStep(), Appointment: &pb.Appointment{Attempt: s.id, Step: s.step, Spared: s.isSpared(id)}, DisagreedIn: s.faults[id].disagreedIn,
+		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil, Large: s.isLarge(),
 	}
 	hasFiles := r.stagesOf(standing, -1)
 	for _, other := range r.stages { // its disk may not know of which stage a result is
@@ -26,7 +26,9 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 		}
 	}
 	for _, l := range s.listed {
-		advice.Checkpoints = append(advice.Checkpoints, &pb.Named{Source: l.sourceFor(id, standing), Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id)})
+		advice.Checkpoints = append(advice.Checkpoints, &pb.Named{
+			Source: l.sourceFor(id, standing), Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id), UnauditedStep: l.UnauditedStep,
+		})
 	}
 	for _, p := range s.custodians {
 		if advice.Custodians = append(advice.Custodians, p.Holder); p.Archive {
@@ -38,7 +40,7 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 		advice.Custodians = append(advice.Custodians, s.strays()...)
 	}
 	if advice.Custodian || s.isDrawn(id) {
-		advice.Take = s.take
+		advice.Take, advice.StockRate = s.take, s.stockRate(id)
 	}
 	if a := advice.Appointment; s.isDrawn(id) && s.file == nil {
 		a.Needed, a.Twice = s.saveOf(&Peer{Standing: standing}, s.step) == nil, s.author == s.checker
@@ -98,7 +100,7 @@ func (s *stage) isOwn(l listing, id uint64) bool {
 func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *pb.ArchiveAdvice {
 	s := r.stages[stage]
 	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), MakesFirst: s.isBare, Pipelined: r.config.Pipelined}
-	advice.Advice.Custodian, advice.Advice.Take = true, s.take // also before a view has it
+	advice.Advice.Custodian, advice.Advice.Take, advice.Advice.Appointment.Spared = true, s.take, false // also before a view has it
 	if s.check != nil {
 		advice.Advice.Take = s.bridged
 	}

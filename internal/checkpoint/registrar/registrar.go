@@ -47,6 +47,8 @@ type Peer struct {
 	// Stage is the one of which it is advised, or -1.
 	Stage   int
 	Archive bool
+	// Moving says that the newest plan has it in another stage.
+	Moving bool
 	// Up and Down are in bytes a second.
 	Up, Down float64
 	// Unheard is the age of its standing.
@@ -73,6 +75,7 @@ type Registrar struct {
 	lines            []*line
 	stages           []*stage
 	floors           []uint64
+	wear             wear
 	// These wait for Drain.
 	toStore, toDelete []*pb.Checkpoint
 }
@@ -94,10 +97,11 @@ type line struct {
 
 type stage struct {
 	*line
-	index    uint32
-	last     *pb.Receipt
-	receipts map[uint64]*pb.Receipt // see wanted
-	first    *pb.Snapshot
+	index      uint32
+	last       *pb.Receipt
+	receipts   map[uint64]*pb.Receipt // see wanted
+	first      *pb.Snapshot
+	savedBytes uint64
 	// isBare says that it has trained a state though the ledger names no first weights, so every trainer makes those.
 	isBare bool
 	// peers are advised of it. The stock has them too, and any others with a file of it, the best connected first.
@@ -117,7 +121,7 @@ type stage struct {
 func New(now time.Time, config Config) *Registrar {
 	config.Interval, config.SettleAfter = cmp.Or(config.Interval, Interval), cmp.Or(config.SettleAfter, SettleAfter)
 	config.LargeBytes = cmp.Or(config.LargeBytes, checkpoint.LargeBytes)
-	r := &Registrar{config: config, bornAt: now, view: View{ResultBytes: make([]uint64, len(config.Last)), Incomplete: true}}
+	r := &Registrar{config: config, bornAt: now, viewedAt: now, wear: wear{}, view: View{ResultBytes: make([]uint64, len(config.Last)), Incomplete: true}}
 	for index, last := range config.Last {
 		if index == 0 || !config.Pipelined {
 			took := time.Duration(last.GetElapsedMs()) * time.Millisecond
@@ -162,6 +166,7 @@ func (r *Registrar) FirstWeights(all []*pb.FirstWeights) {
 
 // Tick takes a new view, and moves the attempts on.
 func (r *Registrar) Tick(now time.Time, view View) {
+	r.wear.heal(now.Sub(r.viewedAt))
 	r.view, r.viewedAt = view, now
 	slices.SortFunc(view.Peers, func(a, b *Peer) int {
 		return cmp.Or(first(a.Holder.Address != "", b.Holder.Address != ""), cmp.Compare(b.Up, a.Up), cmp.Compare(a.id(), b.id()))
@@ -213,6 +218,7 @@ func (s *stage) hear(now time.Time, p *Peer) {
 func (r *Registrar) review() {
 	r.floors = make([]uint64, len(r.stages)) // earlier advice shares the old ones
 	for _, s := range r.stages {
+		s.weighSaves()
 		s.appointCustodians()
 		s.appointSavers()
 		s.listCheckpoints()
@@ -225,6 +231,7 @@ func (r *Registrar) Decided(now time.Time, receipts ...*pb.Receipt) {
 	for _, receipt := range receipts {
 		s := r.stages[receipt.Stage]
 		s.last, s.receipts[receipt.Step] = receipt, receipt
+		s.charge(s.resultBytes(), keepersOf(receipt))
 	}
 	for _, receipt := range receipts {
 		if s := r.stages[receipt.Stage]; s == s.members[0] {
@@ -304,6 +311,21 @@ func first(a, b bool) int {
 	}
 	return 1
 }
+
+// rank sorts peers by their marks, of which the first counts most and the lowest is best.
+func rank(peers []*Peer, marksOf func(*Peer) []int) {
+	marks := make(map[*Peer][]int, len(peers))
+	for _, p := range peers {
+		marks[p] = marksOf(p)
+	}
+	slices.SortStableFunc(peers, func(a, b *Peer) int { return slices.Compare(marks[a], marks[b]) })
+}
+
+// unless is the mark for something that a peer should be.
+func unless(is bool) int { return first(is, true) }
+
+// lot is the mark of chance.
+func (r *Registrar) lot(draw uint64, p *Peer) int { return int(r.chance(draw, p.id()) >> 33) }
 
 func those(peers []*Peer, are func(*Peer) bool) []*Peer {
 	return slices.DeleteFunc(slices.Clone(peers), func(p *Peer) bool { return !are(p) })

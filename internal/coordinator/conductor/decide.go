@@ -28,7 +28,7 @@ func (s *stage) decide(now time.Time) {
 	case decision.Tag != 0 && s.isWithinBounds(now) && s.passesGuard(now, decision):
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
-		receipt.Norm = s.resultNorm()
+		receipt.Norm, receipt.LostMicrobatches = s.resultNorm(), s.lostMicrobatches()
 		if s.stands(now, receipt) && !s.awaitsArchive(now, receipt) {
 			s.store(now, receipt)
 		}
@@ -60,7 +60,7 @@ func (c *Conductor) reconsider(now time.Time) {
 		return
 	}
 	for _, s := range c.stages {
-		if s.decided && s.verdict.Aborted == "" && !s.stands(now, s.verdict) {
+		if s.decided && s.verdict.Aborted == "" && (!s.stands(now, s.verdict) || s.awaitsArchive(now, s.verdict)) {
 			s.withdraw(now)
 		}
 	}
@@ -88,7 +88,7 @@ func (s *stage) withdraw(now time.Time) {
 
 // assess checks the hand-ins, and reports whether their average may be committed. It aborts a step that is hopeless.
 func (s *stage) assess(now time.Time) bool {
-	if s.screen(now) || (s.awaitsVerdict(now) && (!s.started() || now.Before(s.round.HardEnd()))) || s.refuseDiverged(now) {
+	if s.screen(now) || (s.awaitsVerdict(now) && (!s.started() || now.Before(s.round.HardEnd()))) || s.refuseDiverged(now) || s.refuseBarred(now) {
 		return false
 	}
 	if why := cmp.Or(s.whyTied(now), s.whyHopeless(now)); why != "" {

@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,13 +18,16 @@ import (
 // A rehearsal changes the estimates at every tick, and to choose the bits takes several plans.
 const replanBitsEvery = time.Second
 
-func (c *Conductor) hasTarget() bool { return c.settings.TargetMs > 0 }
+// hasTarget reports whether vectors are coded: for a time, or within a bound on the noise.
+func (c *Conductor) hasTarget() bool { return allreduce.IsLossy(c.settings) }
 
 // recode chooses the precisions: afresh before any bytes move, and after that from how far they have come.
 func (s *stage) recode(now time.Time, due bool) {
 	stale := s.isStale()
 	switch since := now.Sub(s.recodedAt); {
 	case !s.hasTarget():
+	case s.boundsNoise():
+		s.recodeWithinNoise(now, due)
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (stale || (due && s.rehearsing() && since >= replanBitsEvery))):
 		var choice precision.Choice
 		choice, s.leastTarget = s.precisions(now).Plan()
@@ -70,17 +74,21 @@ func (s *stage) noteResultBits(was quantize.Bits) {
 		seat.drafted = 0
 	}
 	if s.changed = true; s.started() {
-		s.log.Info("recoded the result", "stage", s.index, "step", s.step, "from_bits", was, "to_bits", s.round.ResultBits())
+		s.log.Info("recoded the result", "stage", s.index, "step", s.step, "from_bits", was.Nominal(), "to_bits", s.round.ResultBits().Nominal())
 	}
 }
 
 func (s *stage) recodeMembers(now time.Time, codings []allreduce.Coding) {
 	for i, seat := range s.seats {
 		if was := seat.Coding(); !slices.Equal(was, codings[i]) && s.round.Recode(i, codings[i]) {
-			if s.changed = true; s.started() {
-				s.log.Info("recoded", "stage", s.index, "step", s.step, "after", s.elapsed(now), "peer", seat.name, "uplink", s.up(seat), "from", was, "to", codings[i])
-			}
+			s.noteCoding(now, seat, was)
 		}
+	}
+}
+
+func (s *stage) noteCoding(now time.Time, seat *seat, was allreduce.Coding) {
+	if s.changed = true; s.started() {
+		s.log.Info("recoded", "stage", s.index, "step", s.step, "after", s.elapsed(now), "peer", seat.name, "uplink", s.up(seat), "from", was, "to", seat.Coding())
 	}
 }
 
@@ -130,7 +138,7 @@ type peak struct {
 func (s *stage) withoutDips(now time.Time) precision.Situation {
 	const share = 1.0 / 16
 	p := s.precisions(now)
-	patience := seconds(share * (p.Target - s.elapsed(now).Seconds()))
+	patience := seconds(share * (cmp.Or(p.Target, p.Deadline) - s.elapsed(now).Seconds()))
 	for link := range 2 * len(s.seats) {
 		high := &s.seats[link/2].peaks[link%2]
 		if p.Guessed[link] {
@@ -149,18 +157,30 @@ func (s *stage) period() time.Duration {
 	return time.Duration(s.last.GetElapsedMs())*time.Millisecond + s.lastIdle
 }
 
-// pulls goes by each peer's last hand-in. One that has had none is taken to be like the others.
+// pulls goes by each peer's last hand-in. One that has had none is taken to be like the others, but for its uplink,
+// which in a pipeline sets how many microbatches it does.
 func (s *stage) pulls() []float64 {
 	pulls, sum, known := make([]float64, len(s.peers)), 0.0, 0.0
-	for _, seat := range s.seats {
-		if seat.pull > 0 {
-			sum, known = sum+seat.pull, known+1
+	for i, seat := range s.seats {
+		if pulls[i] = 1; s.boundsNoise() && s.isPipelined() {
+			pulls[i] = math.Sqrt(min(s.up(seat).Likely, boundless))
+		}
+		if seat.lastPull() > 0 {
+			sum, known = sum+seat.lastPull(), known+pulls[i]
 		}
 	}
 	for i, seat := range s.seats {
-		pulls[i] = cmp.Or(seat.pull, sum/max(1, known), 1)
+		pulls[i] = cmp.Or(seat.lastPull(), pulls[i]*sum/max(1, known), pulls[i])
 	}
 	return pulls
+}
+
+// lastPull heeds the guard, which may have lowered the weight of this step's hand-in. A vector of zeros has next to none.
+func (s *seat) lastPull() float64 {
+	if s.Known() && s.Weight() > 0 && s.norm <= math.MaxFloat32 && s.stage.boundsNoise() {
+		return s.Weight() * float64(max(s.norm, math.SmallestNonzeroFloat32))
+	}
+	return s.pull
 }
 
 func (s *stage) choice() precision.Choice {

@@ -61,7 +61,8 @@ func among[T any](all, shown []T, isOwn func(T) bool) (kept []T) {
 func sameReceipt(a, b *trainer.Receipt) bool {
 	return a == b || a.Plan == b.Plan && a.Attempt == b.Attempt && a.Epoch == b.Epoch && a.Values == b.Values && a.Count == b.Count && a.Weight == b.Weight &&
 		a.Digest == b.Digest && a.Aborted == b.Aborted && a.ElapsedS == b.ElapsedS &&
-		a.ResultBits == b.ResultBits && reflect.DeepEqual(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) && slices.Equal(a.Suspended, b.Suspended) &&
+		a.ResultBits == b.ResultBits && a.ResultRate == b.ResultRate &&
+		reflect.DeepEqual(a.Members, b.Members) && slices.Equal(a.Dropped, b.Dropped) && slices.Equal(a.Suspended, b.Suspended) &&
 		slices.Equal(a.Slices, b.Slices) && slices.Equal(a.FirstSlices, b.FirstSlices)
 }
 
@@ -111,7 +112,7 @@ func (r *round) checkAverage() {
 		return
 	}
 	var digest, hash string
-	if r.Work.TargetS > 0 {
+	if r.Work.IsLossy() {
 		var err error
 		if digest, hash, err = r.codedAverage(inputs); err != nil {
 			r.violate(WrongResult, "the receipt fixes no result: %v", err)
@@ -147,7 +148,7 @@ func (r *round) findInputs() []input {
 
 		candidates := r.candidates(m)
 		i := slices.IndexFunc(candidates, func(e history.Event) bool {
-			if r.Work.TargetS > 0 { // the name is then no hash, and only the digest shows what was counted
+			if r.Work.IsLossy() { // the name is then no hash, and only the digest shows what was counted
 				return r.accepted[naming{e.Seed, m.HandIn}] || e.Weight == 0
 			}
 			return m.HandIn == r.handInOf(input{vector: e.Vector(), weight: e.Weight})

@@ -20,7 +20,7 @@ import (
 const Rogues Story = "rogues"
 
 const (
-	noneWronged Promise = "no honest peer is suspended"
+	noneWronged Promise = "no honest peer is weighed down or suspended"
 	rogueKept   Promise = "a bad volunteer is kept out"
 )
 
@@ -37,7 +37,7 @@ const (
 
 // A RogueTally counts what only that story has.
 type RogueTally struct {
-	// WeighedDown counts hand-ins. Fooled counts the stories that ended because too few members could see a false mean.
+	// WeighedDown counts hand-ins. Fooled counts the stories that ended because no member could see a false mean.
 	WeighedDown, Suspended, Reinstated, Fooled int
 }
 
@@ -142,7 +142,7 @@ func (m *machine) forged(key member.Key, data []byte) []byte {
 }
 
 // measure has a trainer tell the size of a task's input. The cargo is no numbers, so the world keeps count of which is wild.
-func (p *peer) measure(at pass, task station.Task) {
+func (p *peer) measure(shift *station.Shift, at pass, task station.Task) {
 	r := p.w.rogue
 	if r == nil {
 		return
@@ -155,7 +155,7 @@ func (p *peer) measure(at pass, task station.Task) {
 		size *= 10
 	}
 	r.wildPasses[at] = p.indulges(overflows, at.step)
-	p.station.Measured(size)
+	shift.Measured(size)
 }
 
 // isExcused reports whether a drop is of the rogue, for a suspension or for the time that it needs to come back from one.
@@ -165,32 +165,31 @@ func (r *rogue) hasBoasted(m *pb.Receipt_Member, in *pb.Receipt) bool {
 	return r != nil && r.vice == boasts && r.badSteps[in.Step] && r.machine.name == m.Name
 }
 
-// isFooled ends a story in which a false mean is committed, unless the members could have told.
+// isFooled ends a story in which a false mean is committed. That is a violation if a member could have told.
 func (j *judge) isFooled(r *pb.Receipt) bool {
 	w := j.w
 	if w.rogue == nil || w.rogue.vice != negates || !w.rogue.badSteps[r.Step] {
 		return false
 	}
-	if w.climate != stormy && j.canExpose(r) {
+	if j.canExpose(r) {
 		j.violate(rogueKept, "step %d is committed with the false means of %s", r.Step, w.rogue.machine.name)
 	}
-	w.say("world", "too few members could see the false means")
+	w.say("world", "no member could see the false means")
 	w.tally.Fooled++
 	j.satisfied = true
 	return true
 }
 
-// canExpose is true of an undisturbed round in which the liar has less than half of the weight, and another peer could own.
+// canExpose is true if all members with weight have the result, or if an honest one has whose part went to the liar.
 func (j *judge) canExpose(r *pb.Receipt) bool {
-	liar, witnesses, others := j.w.rogue.machine, 0, 0.0
+	liar, all, some := j.w.rogue.machine.id, true, false
 	for _, m := range r.Members {
-		if m.Id != liar.id && !m.Unconfirmed && m.Weight > 0 {
-			witnesses, others = witnesses+1, others+m.Weight
+		wentToLiar := slices.ContainsFunc(slices.Concat(r.Slices, r.FirstSlices), func(s *pb.Slice) bool { return s.Owner == liar && s.Group == m.Group })
+		if m.Weight > 0 {
+			all, some = all && !m.Unconfirmed, some || (!m.Unconfirmed && m.Id != liar && wentToLiar)
 		}
 	}
-	hasOtherOwner := slices.ContainsFunc(r.Slices, func(slice *pb.Slice) bool { return slice.Owner != liar.id })
-	isKept := slices.EqualFunc(r.Slices, r.FirstSlices, func(a, b *pb.Slice) bool { return a.Owner == b.Owner && a.From == b.From })
-	return witnesses >= 3 && 2*others > r.Totals().Weight && hasOtherOwner && isKept
+	return all || some || !slices.ContainsFunc(r.Slices, func(s *pb.Slice) bool { return s.Owner == liar })
 }
 
 // checkGuard holds a stored receipt against the suspensions so far, and those against the rogue's deeds.
@@ -204,7 +203,7 @@ func (j *judge) checkGuard(r *pb.Receipt) {
 			j.violate(rogueKept, "%s counts in step %d, though it is suspended since step %d", m.Name, r.Step, s.Step)
 		}
 		if m.ClaimedWeight > 0 {
-			w.tally.WeighedDown++
+			j.checkCut(r, m)
 		}
 		if m.Id == rogue.machine.id && rogue.badSteps[r.Step] && m.Weight > 0 {
 			j.checkRogue(r, m)
@@ -227,6 +226,15 @@ func (j *judge) checkGuard(r *pb.Receipt) {
 			w.tally.Reinstated++
 		})
 	}
+}
+
+// checkCut allows none but the rogue's, once it has been at a vice that shows in its hand-ins. The story's honest weights are too
+// close for a newcomer's bound.
+func (j *judge) checkCut(r *pb.Receipt, m *pb.Receipt_Member) {
+	if rogue := j.w.rogue; m.Name != rogue.machine.name || len(rogue.badSteps) == 0 || rogue.vice == negates {
+		j.violate(noneWronged, "%s counts with weight %g of %g in step %d", m.Name, m.Weight, m.ClaimedWeight, r.Step)
+	}
+	j.w.tally.WeighedDown++
 }
 
 // checkRogue is for a step that counts the rogue's bad hand-in. Outside storms, any but the first must count for little, and not for long.

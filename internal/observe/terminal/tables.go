@@ -79,6 +79,8 @@ func stages(to io.Writer, all []observe.Stage) error {
 		}
 		if last := stage.Last; last != nil && last.Aborted != "" {
 			wait = "aborted"
+		} else if last != nil && last.LostMicrobatches > 0 {
+			wait = fmt.Sprintf("%s, lost %d of its microbatches", observe.Duration(last.WaitS), last.LostMicrobatches)
 		} else if last != nil {
 			wait = observe.Duration(last.WaitS)
 		}
@@ -170,6 +172,9 @@ func Checkpoints(to io.Writer, all []observe.Checkpoint) error {
 		var remarks []string
 		if !c.Settled {
 			remarks = append(remarks, "not settled")
+		}
+		if c.UnauditedStep > 0 {
+			remarks = append(remarks, fmt.Sprintf("rests on the volunteers' step %d", c.UnauditedStep))
 		}
 		if !c.Held {
 			remarks = append(remarks, "nobody who answers has it")

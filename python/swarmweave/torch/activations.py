@@ -1,36 +1,64 @@
 """What crosses from one stage to the next, and comes back: named tensors, as a safetensors file."""
 
+import functools
+import io
+import json
 import math
+import operator
 from collections.abc import Mapping
-from typing import Literal
+from dataclasses import dataclass, field, replace
+from typing import Literal, NamedTuple
 
-import numpy as np
-import safetensors.torch
 import torch
 
 from ..errors import Error
-from . import coder
+from ..messages import Json
+from .checkpoint import DTYPES, raw_bytes, write_header
 
 Tensors = dict[str, torch.Tensor]
 # What a stage's module takes and returns.
 Activation = torch.Tensor | Mapping[str, torch.Tensor]
-Codec = Literal["bfloat16", "int8"] | None
+Codec = Literal["bfloat16", "int8", "compact"] | None
+CODECS = (None, "bfloat16", "int8", "compact")
 
 ALONE = ""  # the name of a tensor that is in no dict
 LOSS = "/loss"  # it goes back with the gradients, uncoded
 LOST = "/lost"  # it goes both ways in place of a microbatch that some stage could not use
 SPARE_BYTES = 256  # for the loss
-# A run's --activation-bytes is for good, and an older release's coding had less beside its values. Fewer bits then fit.
-BITS = (8, 7, 6)
+LEAST_WIDTH = 16  # a narrower row's step would cost much of what the coding saves
+MOST_HEADER_BYTES, MOST_DIMENSIONS = 1 << 20, 64
+TYPES = {name: dtype for dtype, name in DTYPES.items()}
+
+
+class Precision(NamedTuple):
+    """What the peer's coder is asked for: a token's squared error over its squared size, each way."""
+
+    forth: float
+    back: float
+    bits: float  # what that takes for a normal value, as the mean of the two ways
+
+
+PRECISIONS: dict[Codec, Precision] = {"int8": Precision(5e-5, 5e-5, 7.75), "compact": Precision(1e-3, 12e-3, 4.5)}
+
+
+@dataclass(frozen=True)
+class Parcel:
+    """A file that is laid out, but whose tensors are not yet copied. The default is no file at all."""
+
+    header: bytes = b""
+    entries: list[tuple[torch.Tensor, torch.dtype]] = field(default_factory=list)  # each with its type in the file
+    coded: list[Json] = field(default_factory=list)  # which values the peer is to code
+    coded_bytes: int = 0  # about what is left then
+
+    def copy_out(self) -> list[memoryview]:
+        """Gives the file in pieces. Those of a CUDA device are there once its stream has caught up."""
+        typed = [tensor.to(dtype).contiguous() for tensor, dtype in self.entries if tensor.numel()]
+        return [memoryview(self.header), *(raw_bytes(t.to("cpu", non_blocking=t.is_cuda)) for t in typed)]
 
 
 def activation_bytes(activation: Activation, codec: Codec = None) -> int:
     """What `swarmweave init --activation-bytes` must allow, for stages that pass on nothing larger than this."""
-    tensors = named(activation)
-    for name, tensor in tensors.items():
-        if tensor.is_floating_point():  # or its values might pass for a mask
-            tensors[name] = torch.arange(tensor.numel(), device="cpu").remainder(3).view(tensor.shape).to(tensor.dtype)
-    return len(encode(tensors, codec)) + SPARE_BYTES
+    return pack(named(activation), codec).coded_bytes + SPARE_BYTES
 
 
 def named(activation: Activation) -> Tensors:
@@ -41,73 +69,69 @@ def unnamed(tensors: Tensors) -> Activation:
     return tensors.get(ALONE, tensors)
 
 
-class Encoder:
-    """Serves one way across one boundary. It learns from what it sends, and the receiver needs no state."""
-
-    def __init__(self, codec: Codec, seed: int | None = None) -> None:
-        self._codec, self._random = codec, np.random.default_rng(seed)
-        self._whitenings: dict[str, coder.Whitening | None] = {}
-
-    def encode(self, tensors: Tensors, most_bytes: float = math.inf) -> bytes:
-        """The codec rounds the floating-point tensors. Token ids and masks of integers stay as they are."""
-        for bits in BITS if self._codec == "int8" else BITS[:1]:
-            entries: Tensors = {}
-            for name, tensor in tensors.items():
-                entries |= self._entries(name, tensor.detach(), bits)
-            # Copies, because the library refuses tensors that share memory.
-            on_cpu = {n: t.to("cpu", copy=True, memory_format=torch.contiguous_format) for n, t in entries.items()}
-            if len(data := safetensors.torch.save(on_cpu)) <= most_bytes:
-                coded = [name for name, entry in entries.items() if f"{name}/like" in entries and _is_code(entry)]
-                self._whitenings = {name: coder.learn(tensors[name]) for name in coded}
-                return data
-        raise Error(f"an activation has {len(data)} bytes, but the run's --activation-bytes allows {most_bytes}")
-
-    def _entries(self, name: str, tensor: torch.Tensor, bits: int) -> Tensors:
-        if not self._codec or not tensor.is_floating_point() or name == LOSS:
-            return {name: tensor}
-        like = {f"{name}/like": tensor.new_empty(0, *tensor.shape)}  # no bytes, but the type and the shape
-        if self._codec == "bfloat16" or not coder.can_code(tensor.shape):
-            return like | {name: tensor.bfloat16()}
-        least, most = tensor.aminmax()
-        value, is_set = least if most == 0 else most, tensor != 0
-        if ((tensor == value) | ~is_set).all():  # a rotation would spread a mask over its zeros
-            return {name: is_set, f"{name}/masked": value}
-        return like | {name: coder.encode(tensor, bits, self._whitenings.get(name), self._random)}
+def pack(tensors: Tensors, codec: Codec = None, *, is_forth: bool = True) -> Parcel:
+    """The codec is for the floating-point tensors. Token ids and masks of integers stay as they are."""
+    kinds = tuple((name, tensor.dtype, tensor.shape) for name, tensor in tensors.items())
+    parcel, types = _lay_out(kinds, codec, is_forth)
+    return replace(parcel, entries=[(tensors[name].detach(), dtype) for name, dtype in types if name in tensors])
 
 
-def encode(tensors: Tensors, codec: Codec) -> bytes:
-    return Encoder(codec).encode(tensors)
+@functools.lru_cache
+def _lay_out(
+    kinds: tuple[tuple[str, torch.dtype, torch.Size], ...], codec: Codec, is_forth: bool
+) -> tuple[Parcel, list[tuple[str, torch.dtype]]]:
+    """Gives a parcel without its entries, and their names and types in the file's order."""
+    entries, coded = {}, []
+    for name, dtype, shape in kinds:
+        entries[name] = torch.empty(shape, dtype=dtype, device="meta")
+        if codec and dtype.is_floating_point and name != LOSS:
+            if codec in PRECISIONS and shape.numel() and _width(shape) >= LEAST_WIDTH:
+                coded.append(name)
+            entries[f"{name}/like"] = entries[name].new_empty(0)
+            entries[name] = entries[name].to(torch.float32 if name in coded else torch.bfloat16)
+    places = write_header(header := io.BytesIO(), entries, {})
+    marks, size = [], header.tell() + sum(entry.nbytes for name, entry in entries.items() if name not in coded)
+    for name in sorted(coded, key=places.__getitem__):
+        values, width, precision = entries[name].numel(), _width(entries[name].shape), PRECISIONS[codec]
+        error = precision.forth if is_forth else precision.back
+        marks.append({"at": places[name], "rows": values // width, "width": width, "error": error})
+        size += int(values * precision.bits / 8)
+    return Parcel(header.getvalue(), [], marks, size), [(name, entries[name].dtype) for name in places]
 
 
-def decode(data: bytes | bytearray, device: torch.device) -> Tensors:
-    """Another volunteer chose these bytes, so no shape is believed unless they hold as many values."""
+def _width(shape: torch.Size) -> int:
+    """The first dimension has the samples, and the second of three or more their tokens or their feature maps."""
+    return shape[min(2, max(0, len(shape) - 1)) :].numel()
+
+
+def unpack(data: torch.Tensor, device: torch.device) -> Tensors:
+    """Reads a file's bytes. On a CPU the tensors stay in their memory, and the loss always does.
+
+    The library's reader would copy them twice, and keep every other thread waiting meanwhile.
+    """
     try:
-        entries = safetensors.torch.load(bytes(data))
+        entries = _views(data)
     except Exception as error:
         raise Error(f"it is no safetensors file ({error!r:.200})") from error
-    if any(math.prod(filter(None, entry.shape)) * coder.LEAST_BITS > 8 * len(data) for entry in entries.values()):
-        raise Error("an empty tensor in it has a vast shape")
-    for key in [key for key in entries if key.endswith(("/like", "/masked"))]:
-        name, _, kind = key.rpartition("/")
-        try:
-            entries[name] = (_unrounded if kind == "like" else _unmasked)(entries[name], entries.pop(key), device)
-        except (KeyError, Error) as error:
-            raise Error(f"{name!r:.80} is not coded as a stage codes it ({error!r:.200})") from error
-    return {name: tensor.to(device) for name, tensor in entries.items()}
+    likes = {key.removesuffix("/like"): entries.pop(key) for key in list(entries) if key.endswith("/like")}
+    tensors = {n: x if n == LOSS else x.to(device, non_blocking=device.type == "cuda") for n, x in entries.items()}
+    for name, like in likes.items():
+        if name not in tensors or not (like.is_floating_point() and tensors[name].is_floating_point()):
+            raise Error(f"{name!r:.80} is not coded as a stage codes it")
+        tensors[name] = tensors[name].to(like.dtype)
+    return tensors
 
 
-def _is_code(entry: torch.Tensor) -> bool:
-    return entry.dtype == torch.uint8
-
-
-def _unrounded(entry: torch.Tensor, like: torch.Tensor, device: torch.device) -> torch.Tensor:
-    shape = like.shape[1:]
-    if not like.is_floating_point() or not (_is_code(entry) or (entry.dtype, entry.shape) == (torch.bfloat16, shape)):
-        raise Error("its type or its shape is not the one that it names")
-    return (coder.decode(entry, shape, device) if _is_code(entry) else entry.to(device)).to(like.dtype)
-
-
-def _unmasked(is_set: torch.Tensor, value: torch.Tensor, device: torch.device) -> torch.Tensor:
-    if is_set.dtype != torch.bool or value.dim() or not value.is_floating_point():
-        raise Error("it is no mask")
-    return torch.where(is_set.to(device), value.to(device), 0)
+def _views(data: torch.Tensor) -> Tensors:
+    """Another volunteer chose these bytes, so no shape is believed unless they hold as many values, and only once."""
+    raw, tensors = raw_bytes(data), {}
+    at = 8 + int.from_bytes(raw[:8], "little")
+    header = json.loads(bytes(raw[8 : min(at, MOST_HEADER_BYTES)]))
+    header.pop("__metadata__", None)
+    for name, entry in sorted(header.items(), key=lambda item: item[1]["data_offsets"]):
+        dtype, shape = TYPES[entry["dtype"]], [operator.index(length) for length in entry["shape"]]
+        if len(shape) > MOST_DIMENSIONS or min(shape, default=0) < 0 or math.prod(filter(None, shape)) > 2 * len(raw):
+            raise Error("a tensor in it has a vast shape")
+        piece = data[at : (at := at + math.prod(shape) * dtype.itemsize)]
+        tensors[name] = piece.view(dtype).view(shape).data  # with a version of its own, as a module may work in place
+    return tensors
