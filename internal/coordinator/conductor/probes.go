@@ -158,8 +158,6 @@ func (s *stage) usefulRate(links links, seat *seat, way way, shortOfOwners bool)
 	switch {
 	case way == outbound && seat.aggregates() && !up.Limited && (hasTime || shortOfOwners):
 		return boundless
-	case way == outbound && seat.isIdled():
-		return provenMargin / eagerPart * bytes / s.seconds // it could keep up with the round by then
 	case way == outbound || seat.guest:
 		return 0
 	case links.down(seat.index).Proven > bytesPerAck*s.spare(links, forecast.Uplink(seat.index)):
