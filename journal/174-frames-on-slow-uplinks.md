@@ -44,6 +44,9 @@ These are all the first and second rounds. Two labs of the former ran side by si
 | With 0.3 s, and a least budget of 76 packets a second, not 40 | 1.25 | 1.19 to 1.39 |
 | With 0.3 s, and the old least budget | 1.29 | 1.22 to 1.44 |
 
+The final code ran once beside the old, on a busy machine, while a fifth of the peers, the largest owner and the leader died in turn. Its five rounds took
+1.17, 1.43, 1.33, 1.18 and 1.18, against 1.36, 1.64, 1.37, 1.36 and 1.27.
+
 ## What it costs, and what is left
 
 - A lab took 20% more of the host's processor time, as a mean over the eight. We did not find out how much of that is the drip, and how much the fuller machine.
