@@ -53,3 +53,5 @@ In `hangs` 9410492005 `--target` a peer that is moved to a stage of one missed a
 **No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.
 The step must end without them, or break the hard end. Copies cannot prevent that, as their holders can be the next to go.
 `TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost` is expected to fail.
+
+Seed 5600124 of `attrition` shows this on `d910f5b7`. It has passed since [downlinks are probed less](174-frames-on-slow-uplinks.md), so its test is no longer marked. That is not shown to mend the cause.

@@ -320,7 +320,6 @@ func TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace(t *testing.T) {
 }
 
 func TestMembersWhoseDownloadsACommitLeftBehindCountInTheNextStep(t *testing.T) {
-	testkit.KnownBug(t, "sound-peers-are-dropped", "is sound, but left out of step 2")
 	if v := Run(5600124, nil, Attrition).Violation; v != nil {
 		t.Error(v)
 	}
