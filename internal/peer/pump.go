@@ -41,6 +41,10 @@ func (p *Peer) pump(ctx context.Context) {
 func (p *Peer) send(now time.Time) (sent bool, wake time.Time) {
 	p.sender.Serve(now, p.member.Fetchers())
 	p.member.Ration(now, p.sender.Budget())
+	p.mesh.Drip(p.sender.DripRate())
+	if _, enough := p.mesh.Backlog(); enough > 0 {
+		return false, now.Add(enough)
+	}
 	flow, wake := p.sender.Next(now, func(f *pacing.Flow) bool {
 		return (f.Fetch || p.member.Owes(f.To) || p.sender.Fills(now, f.To)) && p.mesh.CanSend(f.To)
 	})
