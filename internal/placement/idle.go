@@ -97,7 +97,7 @@ func (m *model) links(of func(*peer) bool) (links []float64) {
 	return links
 }
 
-// mainstays are the best connected of those that have each stage's state at hand. They rest only once better ones have it.
+// mainstays are those at work that may not rest, as fewer than three better connected ones have their stage's state at hand.
 func (m *model) mainstays(previous Plan) map[uint64]bool {
 	needed, found, stageOf := map[uint64]bool{}, map[int]int{}, previous.StageOf()
 	if m.work.MovesAreFree || m.work.StateBytes == 0 {
@@ -105,9 +105,9 @@ func (m *model) mainstays(previous Plan) map[uint64]bool {
 	}
 	for _, i := range m.sorted(m.everyone(), func(p *peer) float64 { return -p.link() }) {
 		p := &m.peers[i]
-		isCurrent := p.serves && !p.Silent && !p.Behind && !p.Untried && !previous.Idles(p.ID)
-		if stage, isPlaced := stageOf[p.ID]; isPlaced && isCurrent && found[stage] < fewestPeers {
-			needed[p.ID], found[stage] = true, found[stage]+1
+		stage, isPlaced := stageOf[p.ID]
+		if isPlaced && p.serves && !p.Silent && !previous.Idles(p.ID) && found[stage] < fewestPeers {
+			needed[p.ID], found[stage] = true, found[stage]+count(!p.Behind)
 		}
 	}
 	return needed

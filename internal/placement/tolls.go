@@ -15,6 +15,8 @@ const (
 	steepToll = 1
 	// paybackSteps is the number of steps within which a move must earn back the fetching of its state.
 	paybackSteps = 20
+	// fetchShare is how much of its downlink a newcomer gets the state at, what with the results since and the wait for its seat.
+	fetchShare = 0.45
 	// leastKept is the part of its new strength that a stage must have in holders, if it had so much, while its newcomers fetch the state.
 	leastKept = 0.75
 
@@ -191,7 +193,7 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 	if l.rate > 0 {
 		part = p.rate[l.boundaries] / l.rate
 	}
-	return part * m.work.StateBytes / p.Down
+	return part * m.work.StateBytes / (fetchShare * p.Down)
 }
 
 func (t tolled) Total(stages []tolledLoad, boundaries []float64) search.Cost {

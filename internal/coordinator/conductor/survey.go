@@ -93,7 +93,8 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	}
 	c.surveyedAt, c.workersChanged = now, false
 	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, tidies: changed, work: c.work()}
-	survey.work.MovesAreFree, survey.work.Archived = trial, c.isArchived(now)
+	survey.work.Archived = c.isArchived(now)
+	survey.priceMoves(present, c.trials)
 	survey.previous.Idled = slices.DeleteFunc(slices.Clone(survey.previous.Idled), func(id uint64) bool {
 		v := c.volunteers[id]
 		return v != nil && !v.restsUnder(c.newestPlan())
@@ -114,6 +115,17 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	}
 	survey.addPipeline(c.settings.Pipeline, present, c.hasBegun())
 	return survey
+}
+
+// priceMoves says what one costs. A state's size is known only some steps into the run, and the first weights lack the optimizer's
+// part. Those may have to be fetched too, so then only the first plan from measurements moves peers for free.
+func (s *Survey) priceMoves(present []*volunteer, trials int) {
+	const usualVectors = 3 // the weights, and Adam's two moments
+	s.work.MovesAreFree = s.trial && (trials == 0 || s.work.StateBytes == 0)
+	isUnknown := s.work.StateBytes == 0 || !slices.ContainsFunc(present, func(v *volunteer) bool { return len(v.last.GetStanding().GetSaves()) > 0 && v.last.Step > 2 })
+	if isUnknown && slices.ContainsFunc(present, func(v *volunteer) bool { return v.last.GetStanding() != nil }) {
+		s.work.StateBytes = max(s.work.StateBytes, usualVectors*s.work.VectorBytes)
+	}
 }
 
 func (s *Survey) changesNothing() bool {
@@ -159,13 +171,22 @@ func (v *volunteer) isMoving() bool {
 	return at != nil && v.seat != nil && int(at.Stage) != v.seat.stage.index
 }
 
+// isBoundElsewhere reports whether a coming plan moves a volunteer within a pipeline, so that it has yet to begin its fetch.
+func (v *volunteer) isBoundElsewhere() bool {
+	if v.seat == nil || !v.seat.stage.isPipelined() {
+		return false
+	}
+	stage, isPlaced := v.seat.stage.stageByID[v.id]
+	return isPlaced && stage != v.seat.stage.index
+}
+
 func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator.Estimator, hazard float64) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
 		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless && !v.onlyAggregates() && !v.sitsOut.offWork,
 		OffWork: v.sitsOut.offWork, Paused: v.sitsOut.offWork && (v.last.GetHasTrainer() || v.last.GetStanding() != nil),
 		Finishing: v.last.GetStanding().GetFinishing(),
-		Silent:    v.silence(now) != nil, Behind: v.pursuit.behind, JustMoved: v.isMoving() || v.isReplayingItsWayIn() || checkpoint.HasJustMoved(v.last.GetStanding()),
+		Silent:    v.silence(now) != nil, Behind: v.pursuit.behind || v.isBoundElsewhere(), JustMoved: v.isMoving() || v.isReplayingItsWayIn() || checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
 	if up, down, _ := links.Shared(v.id); up.Limited || down.Limited {
 		port := links.PortOf(v.id) + 1
