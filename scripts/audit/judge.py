@@ -6,7 +6,7 @@ import pathlib
 import sys
 
 from record import Record
-from rules import admission, controls, excerpts, guests, ledger, recipe, rounds, training
+from rules import admission, controls, excerpts, guests, ledger, noise, overlap, recipe, rounds, training
 
 ALWAYS = {"from": 0, "to": float("inf")}
 
@@ -81,7 +81,12 @@ OF_MICROBATCHES = {
     training.true_path: lambda e, call, r: backward(e, call).update(microbatch=10**9),
     training.microbatches_count_once: lambda e, call, r: e["task"].append(backward(e, call)),
     training.calm_loses_no_microbatch: lambda e, call, r: (e.update(calm=[ALWAYS]), r.update(members=[])),
+    overlap.one_base: lambda e, call, r: [c["state"].update(step=r["step"] - 3) for c in e["call"] if c["id"] == call["passes"]],
+    overlap.true_repeats: lambda e, call, r: e["task"][0].update(repeat=True),
+    overlap.true_losses: lambda e, call, r: r.update(lost_microbatches=r.get("lost_microbatches", 0) + 1),
+    overlap.activations_within_their_error: lambda e, call, r: backward(e, call).update(error=1),
 }
+OF_NOISE = {noise.within_the_bound: lambda e, call, r: e["settings"][0].update(noise=1e-6)}
 OF_RECIPES = {
     recipe.one_beginning: lambda e, call, r: call.update(first="00"),
     recipe.refused_costs_nothing: lambda e, call, r: e.update(refused=[ALWAYS | {"names": [call["name"]]}]),
@@ -90,7 +95,7 @@ OF_RECIPES = {
 
 def lies_for(settings):
     lies = LIES | (OF_STATES if settings.stateful else {}) | (OF_MICROBATCHES if settings.microbatches else {})
-    return lies | (OF_RECIPES if settings.recipe else {})
+    return lies | (OF_RECIPES if settings.recipe else {}) | (OF_NOISE if settings.noise else {})
 
 
 def blind_rules(entries):
@@ -126,6 +131,10 @@ def report(name, entries):
         "excerpts": sum("excerpt" in c for c in record.calls),
         "states loaded": sum(state["loaded"] for state in record.entries["state"]),
         "tasks": len(record.entries["task"]),
+        "repeats": sum(t.get("repeat", False) for t in record.entries["task"]),
+        "computed ahead": sum(overlap.base_of(record, r) == r["step"] - 2 for r in record.commits),
+        "parts under a bit": sum(m["coding"][0].get("rate", 1) < 1 for r in record.commits for m in r["members"] if m["weight"] and "coding" in m),
+        "plans with resting peers": sum("idled" in plan for plan in record.plans.values()),
     }
     print(
         f"{name}: {', '.join(f'{n} {what}' for what, n in counts.items() if n or what == 'violations')};"

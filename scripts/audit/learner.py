@@ -1,12 +1,10 @@
-"""Trainers that follow the loops of docs/local-api.md: one with a stage's state, and one with microbatches too."""
+"""Trainers that follow the loop of docs/local-api.md for a stage's state."""
 
-import json
 import pathlib
 import threading
 import time
 
 import arithmetic
-from settings import ACTIVATION_BYTES
 
 from trainer import COMPUTE_S, Trainer
 
@@ -120,33 +118,6 @@ class Learner(Trainer):
             self.note("state", {**state, "name": self.peer.name, "digest": digest, "loaded": bool(path)})
 
 
-class Stage(Learner):
-    """Answers each task with fresh random bytes, so that the judge can follow a microbatch from peer to peer."""
-
-    in_a_task = None  # called once
-    when_released = None  # called once, as it hands in before the rest of its stage
-
-    def work(self, step):
-        call = self.call({"op": "pipeline", "step": step, "state": self.state}, {})
-        if tally := call.get("reply", {}).get("tally"):
-            if tally.get("early"):
-                self.once("when_released")
-            return self.average(step, weight=tally["finished"], passes=call["id"], early=tally.get("early", False))
-        return {}
-
-    def answer(self, call, event, task, lines):
-        received = lines.read(task["bytes"])
-        if len(received) < task["bytes"]:
-            raise ConnectionResetError
-        at_the_end = task["stage"] == (task["stages"] - 1 if event == "forward" else 0)
-        output = b"" if at_the_end else self.random.randbytes(self.random.randint(8, ACTIVATION_BYTES))
-        names = {way: data and arithmetic.digest(data)[:16] or None for way, data in (("in", received), ("out", output))}
-        self.note("task", {"call": call["id"], "step": call["step"], "event": event, **task, **names})
-        self.once("in_a_task")
-        time.sleep(self.settings.task_s)
-        return json.dumps({"bytes": len(output)}).encode() + b"\n" + output
-
-
 class FollowsRecipe(Learner):
     """Gives a recipe for every stage, and makes first weights of its own. A state begins with their seed."""
 
@@ -187,8 +158,3 @@ class FollowsRecipe(Learner):
         self.note("offer", {"stage": state["stage"], "first": first})
         with self.input_file(arithmetic.first_state(state["stage"], first)) as path:
             self.call({"op": "save", "state": state, "input": str(path)}, {})
-
-
-def kind_of_trainer(settings):
-    kind = Stage if settings.microbatches else Learner if settings.stateful else Trainer
-    return type("Kind", (FollowsRecipe, kind), {"stages": settings.stages}) if settings.recipe else kind

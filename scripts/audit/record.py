@@ -42,6 +42,7 @@ class Record:
                 self.decided_at[outcome] = min(self.decided_at.get(outcome, math.inf), listing["answered_at"])
         self.coded, self.decoded = {}, {}  # the digests that each commit must have
         self.squares = {}  # the sum of each result's squares
+        self.noise = {}  # each coded result's squared error, over the exact average's squares
         for receipt in self.commits:
             if self.settings.target_s or self.settings.noise:
                 self.replay_codings(receipt)
@@ -80,8 +81,11 @@ class Record:
             choices.append([c for c in calls if c.get("accepted", m["hand_in"]) == m["hand_in"]])
         for chosen in itertools.product(*choices) if coding.is_sound(receipt) else ():
             inputs = {m["id"]: self.gradient(c) for m, c in zip(receipt["members"], chosen, strict=True)}
-            self.expect(receipt, *coding.result(receipt, inputs))
-            if self.coded[key(receipt)] == receipt["digest"]:
+            digest, values = coding.result(receipt, inputs)
+            self.expect(receipt, digest, values)
+            if digest == receipt["digest"]:
+                _, exact = arithmetic.mean((m["weight"], inputs[m["id"]]) for m in receipt["members"])
+                self.noise[key(receipt)] = float(((values - exact) ** 2).sum() / (exact**2).sum())
                 for m, counted, calls in zip(receipt["members"], chosen, choices, strict=True):
                     for call in calls:
                         if call["seed"] == counted["seed"] or not m["weight"]:

@@ -20,6 +20,10 @@ class Settings:
     target_s: float = 0
     noise: float = 0
     microbatches: int = 0
+    overlap: bool = False
+    repeats: bool = False  # its trainers take microbatches that are dealt again
+    coded_activations: bool = False
+    outputs: bool = False  # results are decoded into the trainers' inputs
     stateful: bool = False
     names_history: bool = False
     bounded: bool = False
@@ -41,6 +45,8 @@ class Settings:
             flags["target"] = f"{self.target_s}s"
         if self.noise:
             flags["noise"] = self.noise
+        if self.overlap:
+            flags["overlap"] = "true"
         if self.recipe:
             del flags["values"]
         if self.microbatches:

@@ -11,9 +11,9 @@ import threading
 import time
 
 from arithmetic import VALUES
-from learner import kind_of_trainer
 from machines import Machine, make_network, sh
 from programs import PATIENCE_S, Reader, Stuck, wait_for
+from stages import kind_of_trainer
 
 from trainer import Trainer
 
@@ -186,21 +186,34 @@ class Swarm:
         leader = self.leader()
         return [leader, *(c for c in self.coordinators if c != leader)]
 
+    def rests(self, trainer):
+        """Only a peer that the ledger's newest plan idles is believed when it says so."""
+        idled = max(self.record["plan"], key=lambda plan: plan["version"], default={}).get("idled", [])
+        status = trainer.status() if idled else {}
+        return bool(status.get("idled")) and status["id"] in idled
+
+    def at_work(self):
+        return [t for t in self.trainers if not self.rests(t)]
+
     def await_commit(self, trainers, patience_s=PATIENCE_S):
-        """Waits until each has been counted in a step that it handed in from now on."""
+        """Waits until somebody, and each of these that does not rest, has counted in a step that it handed in from now on."""
         now = time.time()
+
+        def missing():
+            return [t.peer.name for t in trainers if t.complete_at <= now and not self.rests(t)]
+
         try:
-            wait_for("a commit", lambda: all(t.complete_at > now for t in trainers), patience_s)
+            wait_for("a commit", lambda: any(t.complete_at > now for t in [*trainers, *self.trainers]) and not missing(), patience_s)
         except Stuck as stuck:
-            raise Stuck(f"{stuck} with {[t.peer.name for t in trainers if t.complete_at <= now]}") from None
+            raise Stuck(f"{stuck} with {missing()}") from None
 
     def await_steps(self, steps):
         for _ in range(steps):
             self.await_commit(self.trainers[:1])
 
     def just_after_commit(self, trainer, strike):
-        """Strikes in the instant in which the trainer has a result, and returns that call."""
-        calls = []
+        """Strikes in the instant in which the trainer has a result, or another if it rests, and returns that call."""
+        calls, trainer = [], self.at_work()[0] if self.rests(trainer) else trainer
         trainer.after_reply = lambda call: (strike(call), calls.append(call))
         return wait_for("a commit", lambda: calls)[0]
 

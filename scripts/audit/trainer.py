@@ -54,7 +54,7 @@ class Trainer:
                 time.sleep(self.delay_s)
                 self.habit(self, step)
 
-    def call(self, request, sent, on_accepted=None):
+    def call(self, request, sent, on_accepted=None, on_connected=None):
         """Makes one request. It hangs up if on_accepted returns true."""
         call = {"id": uuid.uuid4().hex, "name": self.peer.name, "step": 0, "sent_at": time.time(), **request, **sent}
         try:
@@ -62,6 +62,8 @@ class Trainer:
                 if request.get("state") and self.has_died():
                     raise ConnectionResetError
                 call["life"] = self.peer.life
+                if on_connected:
+                    on_connected(conn)
                 self.note("call", call)  # first: the hand-in may count even if no reply comes
                 conn.sendall(json.dumps(request).encode() + b"\n")
                 for reply in map(json.loads, lines):
@@ -113,8 +115,9 @@ class Trainer:
         scale, spoil = self.scale, self.once("before_hand_in", step) or spoil
         vector = scale * arithmetic.gradient(seed, self.settings.values)
         with self.input_file(spoil(vector) if spoil else vector.tobytes()) as path:
+            output = {"output": str(path)} if self.settings.outputs and not (spoil or on_accepted) else {}
             return self.call(
-                {"op": "average", "step": step, "weight": weight, "input": str(path), "state": self.state},
+                {"op": "average", "step": step, "weight": weight, "input": str(path), "state": self.state, **output},
                 {"seed": seed, "scale": scale, "valid": not weight or (not spoil and weight <= MAX_WEIGHT), **sent},
                 on_accepted and (lambda: on_accepted(path)),
             )

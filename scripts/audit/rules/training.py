@@ -187,7 +187,7 @@ def microbatches_count_once(record):
         counted = collections.Counter()
         for m in r["members"]:
             for call in record.sent(r, m)[:1] if m["weight"] else []:
-                done = [t for t in tasks[call["passes"]] if t["event"] == "backward"]
+                done = [t for t in tasks[call["passes"]] if t["event"] == "backward" and not t.get("repeat")]
                 counted.update(t["microbatch"] for t in done)
                 if len(done) != claimed(m) or {(t["plan"], t["stage"]) for t in done} != {(r["plan"], r["stage"])}:
                     yield f"{key(r)}: the weight of {m['name']} is not its backward passes in that plan and stage"

@@ -16,8 +16,11 @@ from trials import (
     guests,
     lost,
     network,
+    noise,
+    overlap,
     plans,
     recipe,
+    resting,
     rot,
     takeover,
     ties,
@@ -46,7 +49,31 @@ BAD_DISKS = [
 LOST_GUESTS = [guests.guests_are_killed, guests.guests_are_paused, guests.guests_are_cut_off, guests.guests_are_revoked]
 HASHING = [early.inputs_go_wrong_while_hashed, early.peers_die_while_they_hash, trainers.bad_habits]
 FALSE_DEATHS = [drafts.the_presumed_dead_return, drafts.one_returns_and_another_goes, drafts.the_leader_dies_with_a_receipt_out]
+OVERLAP = {"stateful": True, "stages": 3, "peers": 9, "microbatches": 24, "overlap": True, "repeats": True}
+DEALING = OVERLAP | {"microbatches": 90, "task_s": 0.1}
+NOISE = {"noise": 0.05, "outputs": True}
 SWARMS = {
+    "overlap": (
+        Settings(**OVERLAP, task_s=0.03),
+        [training.a_calm_pipeline, overlap.aborts_void_the_next_step, overlap.deaths_in_two_steps, overlap.wrong_weights_go_ahead],
+    ),
+    "overlap-leaders": (Settings(**OVERLAP, task_s=0.03), [overlap.leaders_lost_in_two_steps, disks.everything_dies]),
+    "overlap-plans": (Settings(**OVERLAP), [overlap.plans_change_in_two_steps, plans.plans_change, plans.mayhem]),
+    "overlap-archive": (
+        Settings(**OVERLAP, names_history=True, archive=True),
+        [checkpoints.the_organiser_rewinds, controls.pause_set_and_stop, archive.wiped_ahead_of_the_archive],
+    ),
+    "overlap-coded": (
+        Settings(**OVERLAP, **NOISE, coded_activations=True, link_share=0.25, build="heavy"),
+        [training.a_calm_pipeline, overlap.deaths_in_two_steps, plans.mayhem],
+    ),
+    "repeats": (Settings(**DEALING | {"overlap": False}), [overlap.the_dead_are_dealt_again]),
+    "repeats-overlap": (Settings(**DEALING), [overlap.the_dead_are_dealt_again, plans.mayhem]),
+    "resting": (
+        Settings(**OVERLAP | {"stages": 2, "peers": 8}, archive=True),
+        [resting.sleepers_hear_of_the_end, resting.only_sleepers_are_left, plans.mayhem],
+    ),
+    "noise": (Settings(**NOISE, link_share=0.04, group_max=8), [noise.the_heavy_die_beside_the_coarse, plans.mayhem]),
     "trainers": (Settings(), [*RESTARTS, trainers.a_peer_is_cloned]),
     "disks": (
         Settings(),
@@ -122,7 +149,7 @@ SWARMS = {
         Settings(large=True, peers=12, target_s=1.5, link_share=0.06, stateful=True),
         [training.late_joiners, disks.everything_dies, plans.mayhem],
     ),
-    "idling": (Settings(stateful=True, stages=2, peers=8, microbatches=24), [plans.slow_uplinks_are_idled, plans.mayhem]),
+    "idling": (Settings(stateful=True, stages=2, peers=8, microbatches=24), [resting.slow_uplinks_rest, plans.mayhem]),
     "unvouched": (Settings(stateful=True, peers=3, coordinators=1), [archive.only_a_wrong_state_is_left]),
     "state": (
         Settings(stateful=True),

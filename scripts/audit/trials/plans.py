@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from programs import Stuck, wait_for
+from programs import wait_for
 from settings import DEADLINE_S
 from trials.trainers import BAD_HABITS
 
@@ -26,25 +26,6 @@ def a_stage_empties(s):
     for trainer in gone:
         trainer.peer.pause()
     time.sleep(2 * DEADLINE_S)
-
-
-def slow_uplinks_are_idled(s):
-    """They hand in no weight and get every result. When the others of its stage die, one of them works after all."""
-    slow = [s.add_peer(up_mbit=1.5) for _ in range(2)]
-    s.await_commit(slow)
-    idled = wait_for("a peer to be idled", lambda: next((t for t in slow if t.status().get("idled")), None), 120)
-    s.await_commit(s.trainers)
-    with s.during("calm"):
-        for _ in range(5):
-            receipt = s.just_after_commit(idled, lambda _: None)["reply"]["receipt"]
-            plan = next(p for p in s.leader().get("/plans") if p["version"] == receipt["plan"])
-            if busy := [m["name"] for m in receipt["members"] if m["weight"] and m["id"] in plan.get("idled", [])]:
-                raise Stuck(f"{busy} are idled, but worked in step {receipt['step']}")
-    for trainer in s.others(*slow):
-        if trainer.state["stage"] == receipt["stage"]:
-            trainer.peer.kill()
-    for _ in range(3):
-        s.await_commit([idled])
 
 
 def mayhem(s):

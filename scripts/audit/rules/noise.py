@@ -1,0 +1,11 @@
+"""What `init --noise` promises. The audit's gradients are independent, as the bound assumes."""
+
+from collections.abc import Iterator
+
+from record import Record
+
+
+def within_the_bound(record: Record) -> Iterator[str]:
+    for outcome, noise in record.noise.items():
+        if not noise <= record.settings.noise:
+            yield f"{outcome} has a noise of {noise:.4f}"

@@ -1,0 +1,73 @@
+"""What docs/overlap.md promises of the weights that a step is computed on, and of microbatches that are dealt again."""
+
+import collections
+from collections.abc import Iterator
+
+import activations
+from record import Record, claimed, key
+from stages import Json
+
+from rules.training import tasks_by_call, true_digests
+
+
+def base_of(record: Record, receipt: Json) -> int:
+    before = record.receipts.get((receipt["stage"], receipt["step"] - 1))
+    is_ahead = record.settings.overlap and before and not before.get("aborted")
+    return receipt["step"] - (2 if is_ahead else 1)
+
+
+def counted_calls(record: Record, receipt: Json) -> list[str]:
+    return [call["passes"] for m in receipt["members"] if m["weight"] for call in record.sent(receipt, m)[:1]]
+
+
+def one_base(record: Record) -> Iterator[str]:
+    """Every pass behind a counted gradient, in any stage, was on the true state that the ledger fixes for its step."""
+    digests, tasks = true_digests(record), tasks_by_call(record)
+    calls = {call["id"]: call for call in record.calls}
+    makers = {task["out"]: task for task in record.entries["task"] if task["out"]}
+
+    def sources(task: Json | None) -> Iterator[str]:
+        while task:
+            yield task["call"]
+            task = makers.get(task["in"])
+
+    for r in record.commits:
+        base, behind = base_of(record, r), set()
+        for own in map(tasks.__getitem__, counted_calls(record, r)):
+            counted = {t["microbatch"] for t in own if t["event"] == "backward"}
+            behind.update(call for t in own if t["microbatch"] in counted for call in sources(t))
+        for call in map(calls.__getitem__, behind):
+            true = r["step"], base, digests.get((call["state"]["stage"], base))
+            if (call["step"], call["state"]["step"], call["weights"]) != true:
+                yield f"{key(r)} rests on passes of {call['name']} on {call['state']}, not on the true state of {base}"
+
+
+def true_repeats(record: Record) -> Iterator[str]:
+    """Only a trainer that takes repeats gets one, of what its stage has counted. Nothing is dealt a third time."""
+    calls = {call["id"]: call for call in record.calls}
+    counted, deals = set(), collections.Counter()
+    for task in record.entries["task"]:
+        call = calls[task["call"]]
+        place = task["stage"], task["step"], call["state"]["step"], task["microbatch"]
+        if task.get("repeat") and not (call["repeats"] and place in counted):
+            yield f"{call['name']} was told to repeat microbatch {place[-1]} of {place[:2]}, which had not counted"
+        if task["event"] == "backward":
+            counted.add(place)
+        elif task["stage"] == 0:
+            deals[place] += 1
+    most = 2 if record.settings.repeats else 1
+    yield from (f"microbatch {at[-1]} of step {at[1]} was dealt {n} times" for at, n in deals.items() if n > most)
+
+
+def true_losses(record: Record) -> Iterator[str]:
+    """A receipt owns up to every microbatch that its stage lacks."""
+    for r in record.commits:
+        total, lost = sum(map(claimed, r["members"])), r.get("lost_microbatches", 0)
+        if total + lost != record.settings.microbatches:
+            yield f"{key(r)} counts {total} microbatches, and says that it has lost {lost}"
+
+
+def activations_within_their_error(record: Record) -> Iterator[str]:
+    for task in record.entries["task"]:
+        if not task.get("error", 0) <= activations.ERROR:
+            yield f"microbatch {task['microbatch']} came to {key(task)} with an error of {task['error']:.5f}"
