@@ -76,6 +76,9 @@ func (w *world) chooseRogues(seed uint64) int {
 	w.stateBytes, w.isLong, w.climate = 4*w.bulkValues(), false, pick(w.dice, stormy, stormy, casualties)
 	if w.rogue.vice == overflows || (w.rogue.vice != flips && w.chance(0.25)) {
 		s.Stages, s.Pipeline, w.climate = 2, &pb.Pipeline{Microbatches: 20, ActivationBytes: uint32(4 * w.bulkValues())}, stormy
+		if w.looksAhead {
+			w.chooseAhead(seed)
+		}
 		return 9
 	}
 	return 5 + w.IntN(4)
