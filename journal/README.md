@@ -42,6 +42,8 @@ The bugs have [a list of their own](bugs.md).
 - [Changing precision in mid-round](75-codings-in-the-protocol.md)
 - [Choosing the bits](76-choosing-the-bits.md)
 - [Judging rounds with a target, and 5 GB among 64 peers](77-judging-targets.md)
+- [The shortest round within a bound on the noise](154-the-shortest-round.md)
+- [A coder without a rotation](155-rates.md)
 - [Corrections: a second result for a third of the bytes](91-corrections.md)
 - [Bits on a guess, and a joiner's last result](92-guesses-and-joiners.md)
 

@@ -1716,7 +1716,9 @@ type Norms struct {
 	PartSquares   []float64 `protobuf:"fixed64,1,rep,packed,name=part_squares,json=partSquares,proto3" json:"part_squares,omitempty"`
 	ResultSquares float64   `protobuf:"fixed64,2,opt,name=result_squares,json=resultSquares,proto3" json:"result_squares,omitempty"`
 	// Of the result.
-	LargestChunk  uint32 `protobuf:"varint,3,opt,name=largest_chunk,json=largestChunk,proto3" json:"largest_chunk,omitempty"`
+	LargestChunk uint32 `protobuf:"varint,3,opt,name=largest_chunk,json=largestChunk,proto3" json:"largest_chunk,omitempty"`
+	// At a rate: the squared error that the result's own coding has added, as its steps show.
+	ResultError   float64 `protobuf:"fixed64,430,opt,name=result_error,json=resultError,proto3" json:"result_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1768,6 +1770,13 @@ func (x *Norms) GetResultSquares() float64 {
 func (x *Norms) GetLargestChunk() uint32 {
 	if x != nil {
 		return x.LargestChunk
+	}
+	return 0
+}
+
+func (x *Norms) GetResultError() float64 {
+	if x != nil {
+		return x.ResultError
 	}
 	return 0
 }
@@ -3233,11 +3242,12 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rmeans_missing\x18\x05 \x01(\rR\fmeansMissing\x12'\n" +
 	"\x0fresults_missing\x18\x06 \x01(\rR\x0eresultsMissing\x12#\n" +
 	"\rcopies_unsent\x18\a \x01(\rR\fcopiesUnsent\x12%\n" +
-	"\x0ecopies_missing\x18\b \x01(\rR\rcopiesMissing\"v\n" +
+	"\x0ecopies_missing\x18\b \x01(\rR\rcopiesMissing\"\x9a\x01\n" +
 	"\x05Norms\x12!\n" +
 	"\fpart_squares\x18\x01 \x03(\x01R\vpartSquares\x12%\n" +
 	"\x0eresult_squares\x18\x02 \x01(\x01R\rresultSquares\x12#\n" +
-	"\rlargest_chunk\x18\x03 \x01(\rR\flargestChunk\"\x8b\x05\n" +
+	"\rlargest_chunk\x18\x03 \x01(\rR\flargestChunk\x12\"\n" +
+	"\fresult_error\x18\xae\x03 \x01(\x01R\vresultError\"\x8b\x05\n" +
 	"\aTraffic\x12\x1f\n" +
 	"\vinterval_us\x18\x01 \x01(\rR\n" +
 	"intervalUs\x12'\n" +

@@ -50,13 +50,17 @@ class Tokens:
         while excess := self.f.sum() - 2048:
             self.f[self.f.argmax()] -= min(1, excess)
         cost = int(counts @ (11266 - np.floor(1024 * np.log2(np.maximum(1, self.f)))))
-        self.most_bytes = 35 + len(self.f) + int((self.f >= 128).sum()) + math.ceil(self.lows.sum() / 8) + 4 * (cost // 32768)
+        self.most_bytes = (
+            35 + len(self.f) + int((self.f >= 128).sum()) + math.ceil(self.lows.sum() / 8) + 4 * (cost // 32768)
+        )
 
     def __bytes__(self) -> bytes:
         f, start, tokens = self.f.tolist(), (self.f.cumsum() - self.f).tolist(), self.tokens.tolist()
         table = b"".join(bytes([each] if each < 128 else [128 + each % 128, each // 128]) for each in f)
         places = np.arange(22)
-        lows = np.packbits((self.numbers[:, None] >> places & 1)[places < self.lows[:, None]], bitorder="little").tobytes()
+        lows = np.packbits(
+            (self.numbers[:, None] >> places & 1)[places < self.lows[:, None]], bitorder="little"
+        ).tobytes()
         states, words = [2**31] * 4, []
         for p in reversed(range(len(tokens) // 2)):
             x, u, v = states[p % 4], tokens[2 * p], tokens[2 * p + 1]
@@ -65,7 +69,11 @@ class Tokens:
                 words.append(word)
             x = 2048 * (x // f[v]) + x % f[v] + start[v]
             states[p % 4] = 2048 * (x // f[u]) + x % f[u] + start[u]
-        return bytes([len(f)]) + table + struct.pack(f"<H{len(lows)}s4Q{len(words)}I", len(lows), lows, *states, *words[::-1])
+        return (
+            bytes([len(f)])
+            + table
+            + struct.pack(f"<H{len(lows)}s4Q{len(words)}I", len(lows), lows, *states, *words[::-1])
+        )
 
 
 def code(x: Floats, s: int, key: int) -> tuple[bytes, Floats]:
@@ -79,7 +87,10 @@ def code(x: Floats, s: int, key: int) -> tuple[bytes, Floats]:
     fitted: list[int] = []
     while True:
         factor = (12288 + 128 * (t % 64) + (t % 64) ** 2) / 12288 * 2.0 ** (min(t // 64, 400) - 4)
-        halves = np.maximum(peaks / 2**20, np.array(levels) * factor).clip(2.0**-120, 2.0**104).astype("<f4").view("<u4") >> 16
+        halves = (
+            np.maximum(peaks / 2**20, np.array(levels) * factor).clip(2.0**-120, 2.0**104).astype("<f4").view("<u4")
+            >> 16
+        )
         steps = np.repeat((halves << 16).view("<f4"), lengths)
         q = np.rint(x * (np.float32(1) / steps) + d)
         folded = np.where(d < 0, -q, q).astype(np.int64)[live]
@@ -93,5 +104,7 @@ def code(x: Floats, s: int, key: int) -> tuple[bytes, Floats]:
             t -= min(b - 1, 256)
         else:
             break
-    head = struct.pack("<IH", key, len(levels)) + np.column_stack([lengths, halves * (peaks > 0)]).astype("<u2").tobytes()
+    head = (
+        struct.pack("<IH", key, len(levels)) + np.column_stack([lengths, halves * (peaks > 0)]).astype("<u2").tobytes()
+    )
     return (head + bytes(tokens)).ljust(size, b"\0"), np.where(live, (q - d) * steps, np.float32(0))

@@ -12,7 +12,12 @@ import torch
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 MODEL, LENGTH = "HuggingFaceTB/SmolLM2-135M", 512
-PARTS = {"first": ("layers.0.", "layers.1."), "middle": ("layers.11.", "layers.15."), "last": ("layers.29.",), "embedding": ("embed",)}
+PARTS = {
+    "first": ("layers.0.", "layers.1."),
+    "middle": ("layers.11.", "layers.15."),
+    "last": ("layers.29.",),
+    "embedding": ("embed",),
+}
 
 
 def main(folder: Path) -> None:

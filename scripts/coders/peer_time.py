@@ -38,7 +38,9 @@ def main(binary: str, *flags: str) -> None:
         folder = stack.enter_context(tempfile.TemporaryDirectory())
         with socket.create_server(("127.0.0.1", 0)) as free:
             address = f"--address=127.0.0.1:{free.getsockname()[1]}"
-        invite = subprocess.check_output([binary, "init", f"--dir={folder}/run", address, f"--values={VALUES}", *flags], text=True)
+        invite = subprocess.check_output(
+            [binary, "init", f"--dir={folder}/run", address, f"--values={VALUES}", *flags], text=True
+        )
         start("coordinator", f"--dir={folder}/run")
         limits = ("--bind=127.0.0.1", "--port=0", "--no-ask-router", "--up-limit-mbit=400", "--down-limit-mbit=400")
         daemons = [start("peer", invite.strip(), f"--dir={folder}/{i}", *limits) for i in range(PEERS)]

@@ -28,8 +28,11 @@ type squares map[int]float64
 
 func (s *step) boundsNorms() bool { return s.Bounds.GetNorm() > 0 }
 
-// measuresResult is true in a pipeline too, whose receipts have the norm of the results, and in any training run.
-func (s *step) measuresResult() bool { return s.boundsNorms() || s.Pipelined || s.Guarded }
+// measuresResult is true in a pipeline too, whose receipts have the norm of the results, in any training run,
+// and in one with a bound on its noise.
+func (s *step) measuresResult() bool {
+	return s.boundsNorms() || s.Pipelined || s.Guarded || s.Layout.Bits.IsRate()
+}
 
 // note keeps the first sum that it is given for a chunk.
 func (of *squares) note(chunk int, sum float64) {
@@ -56,6 +59,10 @@ func (s *step) measure(chunk int, data []byte, coder quantize.Coding) float64 {
 
 // measureResult is for a chunk that has just been added, and so has mostly been decoded already.
 func (s *step) measureResult(chunk int, data []byte) {
+	if s.Layout.Bits.IsRate() {
+		delete(s.result.errors, chunk)
+		s.result.errors.note(chunk, s.Layout.Bits.SquaredError(data))
+	}
 	if d := s.result.decoding; d != nil {
 		s.resultSquares.note(chunk, vector.Squares(d.last))
 	} else {
@@ -92,6 +99,9 @@ func (s *step) norms() *pb.Norms {
 	}
 	largest := 0.0
 	for chunk := range s.Layout.Chunks() {
+		if s.result != nil {
+			t.ResultError += s.result.errors[chunk]
+		}
 		sum := s.resultSquares[chunk]
 		if t.ResultSquares += sum; largest >= 0 && !(sum <= largest) { // the first NaN stands
 			largest, t.LargestChunk = sum, uint32(chunk)

@@ -8,9 +8,22 @@ import (
 
 // This file puts a round of a run with a bound on its noise in the terms of shortest.go.
 
-// PlanWithin chooses for a round that has not begun.
-func (s Situation) PlanWithin(bound float64) Choice {
-	return s.problem(bound).Shortest().choice()
+// PlanWithin chooses for a round that is not known to have begun. Parts may be leaving all the same, so it departs from an
+// earlier choice, if there is one, no further than the bound or a real gain demands.
+func (s Situation) PlanWithin(bound float64, was Choice) Choice {
+	const share, seconds = 0.03, 0.1 // of a real gain
+	problem := s.problem(bound)
+	best := problem.Shortest()
+	if was.Result == 0 {
+		return best.choice()
+	}
+	for i, coding := range was.Codings {
+		problem.Parties[i].Sent = Begun{Bits: coding.At(0), AtLeast: true}
+	}
+	if near := problem.Shortest(); near.Seconds < (1+share)*best.Seconds+seconds {
+		return near.choice()
+	}
+	return best.choice()
 }
 
 // Exceeds reports whether a choice has too much noise for the members and weights as they are now.

@@ -32,6 +32,7 @@ type stage struct {
 	reported       []*pb.Progress_Flow // by seat: scratch for noteProgress
 	silentFor      time.Duration       // since all its peers have counted as gone
 	churn          churn
+	hardness       hardness
 	wantsGuests    bool              // more owners would gain it time, or did in its last step
 	firstBurdens   map[uint64]burden // by ID, as its last round began
 	lastBeforeTerm *pb.Receipt       // all that this conductor knows of a peer that it has yet to hear

@@ -49,6 +49,19 @@ func (b Bits) Nominal() float64 {
 	return float64(b)
 }
 
+// SquaredError is the squared error to expect of values that were coded at a rate. Their steps tell, so it decodes nothing.
+func (b Bits) SquaredError(coded []byte) (sum float64) {
+	b.eachSheet(coded, func(s *sheet, coded []byte, _ int) {
+		if !s.read(coded) {
+			return
+		}
+		for _, g := range s.segments {
+			sum += float64(g.to-g.from) * float64(g.step) * float64(g.step) / 12
+		}
+	})
+	return sum
+}
+
 // A sheet is one chunk between its values and its bytes.
 type sheet struct {
 	key      uint32 // of the dither

@@ -1,0 +1,38 @@
+# The shortest round within a bound on the noise
+
+## The problem
+
+The real job's step took 48 s, and 25 of them were the round. `--target` asks the organiser for a time, and spends all of it. It
+also gives the result at least 4 bits, which every member must download. But an organiser knows how much error training bears, and not how fast the links are.
+
+## The choice
+
+`--noise` is that error. Member *i* adds its share of the squared weights times norms, times its coding's noise, and the result adds its own.
+
+For a given time, each link caps the bits that cross it. Under those caps, one price for noise gives the fewest bytes (reverse water-filling), with
+the result's bytes counted once for each receiver. A second bisection finds the least time in which that is within the bound and the owners have room. It takes 0.2 ms for
+80 members, so placement calls the same function. In a test, none of 9,000 random neighbours of 30 choices is both within the bound and 5% shorter.
+
+The same solver mends a round. A transfer that has begun costs only its rest at its present bits, and its whole at any other.
+
+| Option | Figures | Kept |
+| --- | --- | --- |
+| The result's bits are free to choose | It gets 2.6 to 3.1 bits, where it had 4.125: 25 to 37% fewer bytes on every downlink. | yes |
+| Each member's bits follow its weight and link | In `real-job-160`, 2.2 to 2.9 bits on lines of 100 Mbit/s, and up to 6 on faster ones. | yes |
+| A margin for the death of any one member | By reckoning, the heaviest has up to half of the weight, so 0.5 bits more for all in every round. Not built. | no |
+| Plan for 90% of the bound, and mend at 97% | The heaviest of a stage of 11 killed in mid-round: 5.4 s in place of 3.2, with an error of 0.042 (whole bits). | yes |
+| Credit the gradients' agreement | By reckoning, 0.25 to 0.7 bits on the parts of the lab's gradients. But real ones may agree only in their large values, which would break the bound for the small. Not built. | no |
+| Measure the result's error from its steps | Values that are hard to code [stay within the bound](155-rates.md#what-went-wrong). It costs them a second attempt in their first step. | yes |
+
+Over 56 rounds of `real-job-160` with overlap, the worst error, overall or by runs, was 0.047.
+
+## What went wrong
+
+- Before any hand-in, all members were taken to weigh the same. Two slow lines then used up the bound, and all others got 4.5 to 5.4 bits, for
+  an error of 0.004. In a pipeline, an unknown weight is now guessed from the uplink.
+- As weights came in one by one, a member could be made coarser and then finer again, and sent its parts twice (4 of 300 seeds). A mend now takes no bits away.
+- The shares went by the weight that a member claimed, and not by the one that the guard let it have. The simulator's judge found up to 20 times the bound.
+
+## Open
+
+A mend often makes the result one or two sixteenths finer just after the hand-ins, which counts as a second attempt: 5 of those 56 rounds.
