@@ -47,4 +47,14 @@ Bits over that bound, on normal values. The first two rows are the product's, wi
 
 On a machine with twice as many busy threads as cores, a rate takes about 4 ns a value to encode and 1.9 to decode, and rotated blocks take 2 and 1.1.
 
-@CPU@
+A whole peer was to need 12 s for a vector of 5.4 GB. **That is missed.** `scripts/coders/peer_time.py` runs four peers with 50M values each, and scales
+their time up. Three runs of each, in turn, on an idle AMD EPYC:
+
+| | Seconds for 5.4 GB |
+| --- | --- |
+| `6bd6e28e`, with `--target 700ms` | 23 to 31, and up to 69 in one run's first rounds |
+| `--noise 0.05` | 25 to 34 |
+
+Chunks are no longer copied on their way into and out of the coder, a part's squares come from its one decoding, and sums use vector instructions. That about
+pays for the entropy coding. These gains were not measured one by one. In a profile, the coder has under half of the time. The rest is reading the input twice, checksums, TLS, and
+the wake-ups of paced frames. Left to try: rANS in 32 vector lanes, for about 1% more bytes, and decoding a result once, where it is now decoded for its norm and again for the trainer.

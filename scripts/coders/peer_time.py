@@ -2,7 +2,7 @@
 
     python peer_time.py BINARY --noise=0.05
 
-The flags are those of `swarmweave init`. Every peer sends its vector, owns a slice, and decodes the result for its trainer.
+The flags are those of `swarmweave init`. Every peer sends its vector, owns a slice, and decodes the result.
 """
 
 import contextlib

@@ -12,7 +12,8 @@ Floats = NDArray[np.float64]
 random = np.random.default_rng(1)
 VALUES = random.standard_normal((512, 512))
 
-# Ungerboeck's trellis of 8 states: by state, the two states that lead to it, and the quarter of the levels that each branch takes.
+# Ungerboeck's trellis of 8 states: by state, the two states that lead to it,
+# and the quarter of the levels that each branch takes.
 BEFORE = np.array([[state // 2, state // 2 + 4] for state in range(8)])
 QUARTER = np.array([[0, 2], [2, 0], [1, 3], [3, 1], [2, 0], [0, 2], [3, 1], [1, 3]])
 
