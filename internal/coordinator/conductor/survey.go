@@ -33,6 +33,7 @@ type Survey struct {
 	landmarks []uint64
 	samples   []latency.Sample
 	trial     bool
+	tidies    bool // it makes a plan even if that only drops the departed
 	random    bool
 
 	// LeadsS is what Place has found, by ID: how long before its stage a peer is to hand in.
@@ -51,6 +52,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		return nil
 	}
 	var present []*volunteer
+	var turned turnover
 	changed, sighted := controls.Lacks(c.newestPlan(), c.controls), false
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		v := c.volunteers[id]
@@ -60,13 +62,22 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 			stays = now.Sub(latest(v.ReportedAt, v.ExcusedAt)) < forgetAfter && !v.revoked && v.suspended == ""
 		}
 		if stays && v.last.GetLeaving() { // its seat must not keep a newcomer from its stage, but one receipt should say that it left
-			changed = changed || v.returning
+			if v.returning && wasPlaced {
+				turned.departures++
+			}
 			continue
 		}
-		if changed = changed || stays != wasPlaced; stays {
+		if stays && !wasPlaced {
+			turned.arrivals++
+		} else if wasPlaced && !stays {
+			turned.departures, changed = turned.departures+1, changed || v.revoked || v.suspended != ""
+		}
+		if stays {
 			present, sighted = append(present, v), sighted || len(v.landmarks) > v.surveyedLandmarks
 		}
 	}
+	changed = changed || c.callsForPlan(now, turned)
+	c.workersChanged, c.departed = c.workersChanged || turned.departures > c.departed, turned.departures
 	trial := !changed && !c.settled && !c.hasBegun() && !slices.ContainsFunc(c.stages, func(s *stage) bool {
 		return len(s.seats) > 0 && !s.isRehearsed()
 	})
@@ -81,8 +92,12 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		c.trials, c.settled = 0, false
 	}
 	c.surveyedAt, c.workersChanged = now, false
-	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, work: c.work()}
-	survey.work.MovesAreFree = trial
+	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, tidies: changed, work: c.work()}
+	survey.work.MovesAreFree, survey.work.Archived = trial, c.isArchived(now)
+	survey.previous.Idled = slices.DeleteFunc(slices.Clone(survey.previous.Idled), func(id uint64) bool {
+		v := c.volunteers[id]
+		return v != nil && !v.restsUnder(c.newestPlan())
+	})
 	hazard := c.hazard()
 	survey.swarm.Holders, survey.swarm.Ports = c.registrar.Holders(), map[int]placement.Port{}
 	for _, v := range present {
@@ -101,6 +116,14 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	return survey
 }
 
+func (s *Survey) changesNothing() bool {
+	stageOf := s.placed.StageOf()
+	return s.placed.Equal(s.previous.Except(func(id uint64) bool {
+		_, stays := stageOf[id]
+		return !stays && !s.tidies
+	}))
+}
+
 // hasFirstFigures reports whether a pipeline's first round has just shown what the rehearsals could only hint at.
 // The next step begins with its receipt, so a plan that waited for that would come a step late.
 func (c *Conductor) hasFirstFigures(now time.Time) bool {
@@ -116,7 +139,7 @@ func (c *Conductor) work() placement.Work {
 	return placement.Work{
 		Stages: len(c.stages), GroupMin: int(c.settings.GroupMin), GroupMax: int(c.settings.GroupMax),
 		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: float64(c.settings.TargetMs) / 1000,
-		StateBytes: float64(c.registrar.LargestBytes()),
+		Noise: float64(c.settings.Noise), StateBytes: float64(c.registrar.LargestBytes()),
 	}
 }
 
@@ -208,7 +231,7 @@ func (s *Survey) addPipeline(settings *pb.Pipeline, present []*volunteer, begun 
 		return // later replans see only the averaging, and so leave the stages as chance made them
 	}
 	s.work.Microbatches, s.work.ActivationBytes, s.work.ComputeS = int(settings.GetMicrobatches()), float64(settings.GetActivationBytes()), 1
-	s.work.Ring = settings.GetRing()
+	s.work.Ring, s.work.Overlap = settings.GetRing(), settings.GetOverlap()
 	if timed > 0 {
 		s.work.ComputeS = sumS / timed
 	}
