@@ -70,6 +70,4 @@ def trials() -> Iterator[tuple[str, float, float]]:
 
 if __name__ == "__main__":
     for name, rate, error in sorted(trials()):
-        print(
-            f"{name:24} {rate:.2f} bits  error {error:<8.3g} {rate - np.log2(1 + 1 / error) / 2:.2f} bits over the bound"
-        )
+        print(f"{name:24} {rate:.2f} bits  error {error:<8.3g} {rate - np.log2(1 + 1 / error) / 2:.2f} over the bound")
