@@ -36,3 +36,10 @@ Over 56 rounds of `real-job-160` with overlap, the worst error, overall or by ru
 ## Open
 
 A mend often makes the result one or two sixteenths finer just after the hand-ins, which counts as a second attempt: 5 of those 56 rounds.
+
+Of 492 seeds of the stories `averaging`, `training` and `guests` with `--noise`, none breaks the bound or has a wrong average, but seven fail:
+
+- `guests` 299, 341, 411, 445, 447 and 487 send a chunk twice. In 411, the one that was read, a new leader chooses other bits for a member whose first parts seem to be leaving, and then goes back.
+- `training` 39 aborts a step 0.12 s before the judge's deadline, with late messages and a new leader. Its cause was not found.
+
+The measured hardness counts up to a factor of 4. Short runs that are all zeros at random, or rows with scales of e^(5 N), can be harder than that, and so exceed the bound.

@@ -29,7 +29,7 @@ func (s Situation) PlanWithin(bound float64, was Choice) Choice {
 // Exceeds reports whether a choice has too much noise for the members and weights as they are now.
 func (c Choice) Exceeds(bound float64, pulls []float64, sends func(int) bool) bool {
 	noise, _ := c.noise(pulls, sends)
-	return noise > toleratedNoise*bound
+	return noise > ToleratedNoise*bound
 }
 
 // ReviseWithin returns the precisions from here on. Whatever changes is sent again from its start, so nothing does
@@ -40,7 +40,7 @@ func (s Situation) ReviseWithin(bound float64, p Progress) Choice {
 		return p.Choice // the next hand-in might call for these very bits again
 	}
 	if p.Elapsed > 0 { // every weight is known
-		problem.Noise *= 0.99 * toleratedNoise / plannedNoise
+		problem.Noise *= 0.97 * ToleratedNoise / plannedNoise
 	}
 	held := 1.0
 	for i := range s.Peers {

@@ -13,8 +13,10 @@ import (
 // that cross it. Within those limits, one price for noise decides every precision, so that no byte would do more good elsewhere.
 
 // Bits are chosen for this share of the bound, so that weights may shift a little without a new choice.
-// That is due at the second share. The rest is for chance.
-const plannedNoise, toleratedNoise = 0.9, 0.97
+const plannedNoise = 0.9
+
+// ToleratedNoise is the share of the bound at which a new choice is due. The rest is for chance.
+const ToleratedNoise = 0.97
 
 // A Party is one peer of a round.
 type Party struct {

@@ -65,11 +65,14 @@ type hardness struct {
 	step   uint64 // in which it was last measured
 }
 
-// No values are known that are harder, and so a false report costs one bit a value at most.
+// So a false report costs one bit a value at most. Only made-up values are known to be harder.
 const mostHardness = 4
 
-// noiseBound is the run's, for noise that is reckoned as that of normal values.
-func (s *stage) noiseBound() float64 { return s.settings.Noise / max(1, s.hardness.factor) }
+// noiseBound is the run's, for noise that is reckoned as that of normal values. The first few percent come out of the
+// margin that is left for chance, or ordinary values would cost second attempts.
+func (s *stage) noiseBound() float64 {
+	return s.settings.Noise / max(1, precision.ToleratedNoise*s.hardness.factor)
+}
 
 // measureHardness hears those who hold the result. Within a step it only rises, so that the attempts come to an end.
 func (s *stage) measureHardness() {
