@@ -1,5 +1,6 @@
 """A pipeline with overlap makes the model that one process makes from the same receipts."""
 
+import contextlib
 import copy
 import sys
 import threading
@@ -7,12 +8,14 @@ import time
 
 import pytest
 import torch
-from safetensors.torch import load_file
+from by_hand import do
+from safetensors.torch import load, load_file, save
 from torch import nn
 
 import swarmweave
-from swarmweave.torch import Part, Stage, activation_bytes
+from swarmweave.torch import Part, Stage, Work, activation_bytes, causal_lm
 from swarmweave.torch.basis import Basis
+from swarmweave.torch.passes import Job, Passes
 
 MICROBATCHES, MAX_NORM = 6, 0.3
 RUN = {"stages": 2, "microbatches": MICROBATCHES, "activation_bytes": activation_bytes(torch.empty(3, 8))}
@@ -165,6 +168,34 @@ def test_nothing_that_a_changed_copy_has_computed_counts(swarm_of, together):
     assert_same(found, one_process(swarm.receipts(), 8))
 
 
+def test_microbatches_that_a_death_has_dealt_again_count_once(swarm_of, together):
+    swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal", deadline="15s")
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
+    mishap, works = threading.Lock(), []
+
+    def train(peer):
+        def deadly_batch(step, microbatch):
+            time.sleep(0.05)
+            asked.append(step)
+            if asked.count(4) == 2 and peer.status().stage == 1 and mishap.acquire(blocking=False):
+                peer.daemon.kill()
+                raise SystemExit
+            return batch(step, microbatch)
+
+        peer.wait_for(peers=2)
+        stage, asked = stage_of(peer, batch=deadly_batch), []
+        with contextlib.suppress(SystemExit):
+            while stage.next_step <= 7:
+                works.append(stage.step())
+
+    together(train, peers)
+    assert mishap.locked()
+    for receipt in (receipt for receipt in swarm.receipts() if 4 <= receipt.step <= 7):
+        own = [work for work in works if (work.step, work.stage) == (receipt.step, receipt.stage)]
+        assert sorted(number for work in own for number in work.microbatches) == list(range(MICROBATCHES))
+        assert receipt.weight == MICROBATCHES
+
+
 def test_a_trainer_without_overlap_is_refused(swarm_of):
     _, ada, ben = swarm_of(None, "ada", "ben", microbatches=2, activation_bytes=1000)
     stage_of(ada)
@@ -206,6 +237,33 @@ def test_the_look_ahead_follows_from_a_saved_state_and_leaves_it_alone(kind, mom
     assert Basis(second, is_ahead=True).trained[0].equal(ahead)
     update = first.module.weight - before
     assert (ahead - first.module.weight - 2 * momentum * update).norm() < 0.2 * update.norm()
+
+
+@pytest.mark.parametrize("kind", ["plain", "computed again", "checkpointed", "autocast", "compiled"])
+def test_a_backward_pass_has_the_weights_of_its_forward_pass_though_an_update_comes_between(kind):
+    import transformers
+
+    sizes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 2, "num_attention_heads": 2}
+    model = transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=16, use_cache=False, **sizes)).train()
+    if kind == "checkpointed":
+        model.gradient_checkpointing_enable()
+    module, ids = causal_lm.cut(model, 0, 2), torch.arange(8).view(2, 4)
+    alone = copy.deepcopy(module)
+    part = Part(torch.compile(module, backend="aot_eager") if kind == "compiled" else module, adamw(module))
+    part.overlaps, task = True, {"microbatch": 0, "stage": 0, "stages": 2}
+    job = Job(lambda *_: ({"input_ids": ids}, ids), None, None, None, 0 if kind == "computed again" else 8)
+    with torch.autocast("cpu", enabled=kind == "autocast"):
+        with (basis := Basis(part)).in_place():
+            passes = Passes(job, part.module, Work(0, 1), basis.trained)
+            gradient = load(do(passes, "forward", task, b""))[causal_lm.HIDDEN].sin()
+        for weight in module.parameters():
+            weight.grad = torch.ones_like(weight)
+        part.update()
+        with basis.in_place():
+            do(passes, "backward", task, save({causal_lm.HIDDEN: gradient, "/loss": torch.ones(2)}))
+        basis.hand_over()
+        alone({"input_ids": ids})[causal_lm.HIDDEN].backward(gradient)
+    torch.testing.assert_close([w.grad for w in module.parameters()], [w.grad for w in alone.parameters()])
 
 
 if __name__ == "__main__":  # as the archive's script

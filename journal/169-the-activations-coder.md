@@ -1,0 +1,55 @@
+# The activations' coder moves into the peer
+
+## The problem
+
+Activations are about half of the real job's bytes. [The coder in Python](112-unbiased-activations.md) took 8.4 bits and 55 ns a value in the trainer's own thread,
+and the lab could not run it. The aim was 6 bits forth and 4 back, at squared errors of 0.001 and 0.012, from a run's first microbatch on, in about 1 ns a value.
+
+## The options
+
+| | Bits on the lab's values, forth / back | |
+| --- | --- | --- |
+| Port the old one: whiten, rotate, fixed levels | 6.25 / 4.25, by calculation | Its whitening comes from an earlier microbatch, which the first has not. Its exact rows are chosen by looking at all tokens. Not built. |
+| **One step for all channels of a token, a subtractive dither, Huffman codes** | **4.17 / 2.62** | Its length varies. |
+| The same with vectorised rANS and fixed tables | about 0.1 fewer, by estimate | It would replace a library by more assembly. Not built. |
+
+Whitening spends as many bits on a small channel as on a large one. One step for all gives each the bits that it needs, which is 1.1 fewer here.
+Entropy coding gains the rest. With a dither that the receiver takes out, the error is uniform and independent of the value, so no rotation is needed.
+
+## How no token sees a later one
+
+Only two things decide what a token decodes to: its step, and the mean that is taken out. Both come from the token and the tokens before it.
+The mean is a running one of the decoded rows, so it is never sent, and no state outlives a parcel. The channels' sizes, from the whole microbatch, choose only Huffman tables.
+The one exception is a code of over twice the run's usual size, which is made coarser as a whole. No trial has come near that.
+
+## SmolLM2-135M
+
+The method is that of [the earlier entry](112-unbiased-activations.md), with the Go coder built as a shared library. The last two rows are from there. z is the squared bias over its standard error.
+
+| Errors asked for | A step is at most that of a row of | Bits | Gradient's error | z | Loss, from 1.945 |
+| --- | --- | --- | --- | --- | --- |
+| 0.001 / 0.012 | any size | 4.99 / 3.52 | 23.4% | 1.6 | +0.0259 |
+| **0.001 / 0.012** | **5 times its geometric mean** | 4.99 / 3.52 | 14.5% | 0.7 | +0.0041 |
+| 0.001 / 0.012 | 2 times | 5.07 / 3.52 | 14.7% | 0.7 | +0.0035 |
+| 0.001 / exact | 5 times | 4.99 | 8.8% | 0.5 | +0.0039 |
+| 0.00005 both | any size | 7.18 / 7.47 | 11.2% | 3.4 | +0.0041 |
+| **0.00005 both** | **5 times** | 7.18 / 7.47 | 1.9% | -2.1 | +0.0004 |
+| The old coder | | 8 / 8 and overhead | 2.0% | -0.2 | +0.0003 |
+| The old coder | | 6 / 4 and overhead | 11.0% | -0.2 | +0.0028 |
+
+**The error's limit alone is not enough for a real model.** A sequence's first token has a few vast values, and a step that suits its norm drowns the others. That biases the gradient even at 7 bits.
+Bounding the step by the row's geometric mean mends it, for under 0.01 bit. It is the sum of the floats' bit patterns, so it costs no logarithm.
+
+The real model takes 0.85 bit more than the lab's values, as its channels are more alike. So the lab flatters a real job's activations by a fifth.
+32 sequences cannot exclude a bias of about a tenth of the gradient at 0.001 / 0.012. The way back is linear and has none, and the way forth alone showed 2%.
+
+A Llama of 8 layers and width 128 was trained for 800 steps with all seven boundaries coded at 0.001 / 0.012. Its held-out loss was 1.830 against 1.815, and in a second seed 1.844 against 1.839.
+
+## Size
+
+`--activation-bytes` was the most that a parcel has, and every cost model takes it for each parcel's size. It is now the mean of the two ways, and a coded parcel may have twice that. So no model had to change.
+Small tensors pay for their Huffman tables and for a wider margin on the error: 51 rows of 128 take 4.81 / 3.08 bits.
+
+## Speed
+
+@@SPEED
