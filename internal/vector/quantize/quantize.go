@@ -38,11 +38,12 @@ func (b Bits) Bytes(values int) int64 {
 	if b == Lossless {
 		return 4 * int64(values)
 	}
-	size := int64((values+BlockValues-1)/BlockValues) * int64(b.blockBytes())
-	if b.IsRate() {
-		size += int64((values+sheetValues-1)/sheetValues) * sheetBytes
+	blocks := (values + BlockValues - 1) / BlockValues
+	if !b.IsRate() {
+		return int64(blocks) * int64(b.blockBytes())
 	}
-	return size
+	sheets := (values + sheetValues - 1) / sheetValues
+	return int64(min(blocks+spareBlocks, sheets*sheetValues/BlockValues))*int64(b.blockBytes()) + int64(sheets)*sheetBytes
 }
 
 // PerValue is the bits that travel for each value, scales included.
@@ -139,29 +140,6 @@ func (c Coding) Decode(values []float32, coded []byte, first int) bool {
 			decodeBlock(&padded, coded, c.Bits, &flips)
 			copy(rest, padded[:])
 		}
-	}
-	return true
-}
-
-// AddTo adds weight times each decoded value to sums, in float64. It reports false as Decode does.
-func (c Coding) AddTo(sums []float64, coded []byte, first int, weight float64) bool {
-	if !c.Bits.holds(coded, len(sums)) {
-		return false
-	}
-	if c.Bits.IsRate() {
-		c.Bits.eachSheet(coded, func(s *sheet, coded []byte, at int) {
-			some := sheetAt(sums, at)
-			s.decode(s.values[:len(some)], coded)
-			addWeighted(some, s.values[:len(some)], weight)
-		})
-		return true
-	}
-	var buffer [8 * BlockValues]float32
-	for some := range slices.Chunk(sums, len(buffer)) {
-		values, size := buffer[:len(some)], c.Bits.Bytes(len(some))
-		c.Decode(values, coded[:size], first)
-		addWeighted(some, values, weight)
-		coded, first = coded[size:], first+len(some)
 	}
 	return true
 }
