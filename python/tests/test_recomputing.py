@@ -102,3 +102,14 @@ def test_a_repeat_is_answered_as_usual_and_adds_nothing(dtype):
     passes.leave_mean()
     assert len(set(answers)) == 1 and (work.microbatches, passes.weight) == ([0, 1], 2)
     assert (module.weight.grad == 2).all()
+
+
+def test_a_last_stage_that_is_given_tasks_ahead_holds_one_graph_and_computes_each_once():
+    job = Job(lambda _, number: (None, torch.tensor(number)), lambda output, label: output.sum() * label, None, None, 8)
+    passes = Passes(job, module := Scaled(lambda _: 0.9), work := Work(1, 1))
+    for event, calls in ("forward", 1), ("backward", 3):
+        for number in range(3):
+            given = save({"": torch.ones(1, 4)}) if event == "forward" else b""
+            do(passes, event, {"microbatch": number, "stage": 1, "stages": 2}, given)
+        assert module.calls == calls
+    assert len(work.losses) == 3 and (module.weight.grad == 3).all()

@@ -129,7 +129,7 @@ class Sitting:
         if len(tasks := [task for task in ended if task]) < len(ended):
             return False
         for task in tasks:
-            task.took_s = max(task.took_s, self._lane.wait(task.ticket))
+            task.took_s = self.passes.own_share(task.event, task.fields, max(task.took_s, self._lane.wait(task.ticket)))
         used = {tuple(map(id, task.weights)): task.weights for task in tasks if task.parcel.header}
         with self._lane.beside():
             files = [task.parcel.copy_out() for task in tasks]
@@ -142,8 +142,7 @@ class Sitting:
         head = {"coded": task.parcel.coded, "input_size": task.fields.get("input_size", 0), "took_s": task.took_s}
         if self.has_changed:
             head["coded"], file = [], self.passes.lose(task.event, task.fields).copy_out()
-        if self.passes.may_work_ahead(task.fields):
-            head["beside_s"] = task.receiving_s + time.monotonic() - task.ended_at
+        head["beside_s"] = task.receiving_s + time.monotonic() - task.ended_at
         self._line.send(head | {"bytes": sum(piece.nbytes for piece in file)}, *file)
 
 

@@ -75,6 +75,7 @@ class _Pass:
 
     inputs: Tensors
     outputs: Tensors | None = None
+    labels: torch.Tensor | None = None  # if the stage has the loss
     seed: int | None = None
     statistics: Buffers = field(default_factory=list)  # as its first pass found them
     sent: dict[str, np.ndarray] = field(default_factory=dict)  # a sketch of each output
@@ -114,6 +115,7 @@ class Passes:
         self._kept: dict[int, _Pass] = {}
         self._coarse = [p for p in self._weights if p.requires_grad and p.element_size() < 4]
         self._sums: dict[torch.Tensor, torch.Tensor] = {}  # theirs, in float32: 16 bits would lose the later addends
+        self._forward_s = 0.0
         self.weight = 0.0
         self.fitted = False  # whether the module has taken anything from a neighbour
         self.failure: BaseException | None = None  # why the first microbatch that was given up here was
@@ -136,7 +138,9 @@ class Passes:
             ):
                 if event == "forward":
                     answer = self._forward(microbatch, given, _has_loss(task))
+                    task["is_put_off"] = self._is_put_off(microbatch)
                 elif event == "backward":
+                    task["is_put_off"] = self._is_put_off(microbatch)
                     answer = self._backward(microbatch, given, last)
                 else:
                     answer = self._end(microbatch, given)
@@ -153,10 +157,13 @@ class Passes:
         ends_here = _has_loss(task) if event == "forward" else event == "backward" and self.work.stage == 0
         return Parcel() if ends_here else activations.pack({LOST: torch.empty(0, dtype=torch.uint8, device="cpu")})
 
-    def may_work_ahead(self, task: Json) -> bool:
-        """A stage with the loss keeps the graph of every task that it is given ahead, and those are the largest."""
-        few = (self._job.most_graphs or FEW_GRAPHS) < FEW_GRAPHS
-        return not _has_loss(task) or (not few and memory.is_spare(self.device, self._reserve_bytes))
+    def own_share(self, event: str, task: Json, took_s: float) -> float:
+        """What a task would have taken had no forward pass been put off. The peer judges its trainer's pace by that."""
+        if task.get("is_put_off"):
+            return self._forward_s if event == "forward" else max(took_s - self._forward_s, took_s / 2)
+        if event == "forward":
+            self._forward_s = took_s
+        return took_s
 
     def leave_mean(self) -> None:
         """Makes the gradients the weighted mean of the microbatches'."""
@@ -208,12 +215,14 @@ class Passes:
             inputs = {name: tensor.to(self.device, copy=True) for name, tensor in batch.items()}
         labels = self._labels(microbatch) if has_loss else None
         with contextlib.nullcontext() if first else _trusting_nothing():
-            kept = self._kept[microbatch] = _Pass(inputs if first else _tracked(inputs))
-            return self._compute(kept, labels)
+            kept = self._kept[microbatch] = _Pass(inputs if first else _tracked(inputs), labels=labels)
+            return self._compute(kept)
 
-    def _compute(self, kept: _Pass, labels: torch.Tensor | None) -> Tensors:
-        if labels is not None:  # its backward pass comes next
-            kept.outputs = self._loss(_call(self._module, kept.inputs), labels)
+    def _compute(self, kept: _Pass) -> Tensors:
+        if kept.labels is not None:
+            # A graph with the loss is the largest, so there is one at a time. Nobody waits for this pass's output.
+            if not any(other.outputs for other in self._kept.values()):
+                self._run_to_loss(kept)
             return {}
         if not torch.is_grad_enabled():
             return self._run(kept)
@@ -225,6 +234,14 @@ class Passes:
             outputs = self._run(replace(kept, inputs={name: x.clone() for name, x in kept.inputs.items()}))
         kept.sent = _sketches(outputs)
         return outputs
+
+    def _run_to_loss(self, kept: _Pass) -> None:
+        assert kept.labels is not None
+        kept.outputs = self._loss(_call(self._module, kept.inputs), kept.labels)
+
+    def _is_put_off(self, microbatch: int) -> bool:
+        kept = self._kept.get(microbatch)
+        return kept is not None and kept.labels is not None and not kept.outputs
 
     def _has_room(self) -> bool:
         graphs = sum(other.outputs is not None for other in self._kept.values())
@@ -251,6 +268,9 @@ class Passes:
             return activations.named(_call(self._module, kept.inputs))
 
     def _backward(self, microbatch: int, gradients: Tensors, last: bool) -> Tensors:
+        if self._is_put_off(microbatch):
+            with contextlib.nullcontext() if self.work.stage == 0 else _trusting_nothing():
+                self._run_to_loss(self._kept[microbatch])
         kept, work = self._kept.pop(microbatch, None), self.work
         if not kept:  # it was given up on its way forward
             raise _Unfit
