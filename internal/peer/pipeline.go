@@ -12,6 +12,7 @@ import (
 
 // piping is the peer's part in a pipeline. In a run that only averages, nothing of it ever stirs.
 type piping struct {
+	rest    *pb.Rest // nil unless the plan idles the peer
 	station *station.Station
 	// taskBells wake the trainer's calls, by the parity of their steps, and clockBell the station's clock.
 	taskBells [2]chan struct{}
@@ -64,11 +65,6 @@ func (p *Peer) steer(now time.Time, order *pb.Order) {
 	if course == nil {
 		return
 	}
-	if course.Idled && !was.GetIdled() {
-		p.log.Info("idled: " + whyIdled)
-	} else if was.GetIdled() && !course.Idled {
-		p.log.Info("it gets microbatches again")
-	}
 	if course.Leads && !was.GetLeads() {
 		p.log.Info("its uplink is slow, so it stops computing before the others in each step, and uploads its gradient meanwhile")
 	}
@@ -100,10 +96,8 @@ func (p *Peer) sendMicrobatch(now time.Time, wake *time.Time) (sent bool) {
 	for _, f := range write.Frames {
 		batch.Add(f)
 	}
-	p.sender.Charge(now, float64(batch.Bytes()))
+	p.sender.Charge(now, write.Displaces)
+	p.sender.Note(max(0, float64(batch.Bytes())-write.Displaces))
 	p.mesh.Send(write.Hop, batch)
 	return true
 }
-
-const whyIdled = "this peer gets no microbatches, as uploading its gradient would slow each step by more than its computer speeds it up. " +
-	"It still keeps a copy of its stage and may aggregate for others, and it computes again when its uplink is measured to be fast enough"

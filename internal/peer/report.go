@@ -163,6 +163,7 @@ func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 		}
 		traffic.Neighbours = append(traffic.Neighbours, n)
 	}
+	seen.BacklogBytes, _ = p.mesh.Backlog()
 	p.sender.Observe(now, traffic, seen)
 	p.log.Debug("steered", "uplink", &p.sender.Uplink)
 	ring(p.pumpBell)

@@ -68,6 +68,11 @@ func keepersOf(receipt *pb.Receipt) (ids []uint64) {
 // isLarge reports whether the stage's state is worth sparing the disks. Of a smaller one, every replica saves each announced step.
 func (s *stage) isLarge() bool { return s.stateBytes() >= s.config.LargeBytes }
 
+// mayBeLarge is also true while the first saves, which will show the size, are under way beside replicas that could be spared.
+func (s *stage) mayBeLarge() bool {
+	return s.isLarge() || s.stateBytes() == 0 && len(s.stayers()) > Copies
+}
+
 // appointCustodians keeps those in office for their turn, as a new one has whole states to fetch.
 func (s *stage) appointCustodians() {
 	fit := those(s.peers, func(p *Peer) bool { return p.Archive || (!p.Parting && !p.Full) })
@@ -89,14 +94,15 @@ func (s *stage) appointCustodians() {
 	s.custodians = fit
 }
 
-// burden weighs a worn disk against a slow link.
+// burden weighs a worn disk against a slow link. The noise in a link's estimate is no reason to hand an office on.
 func (s *stage) burden(p *Peer, isInOffice bool) int {
-	return s.slowness(p) + 4*s.Turns(p.id(), isInOffice)
+	const doubt = 0.3
+	return int(s.slowness(p)-doubt*float64(unless(!isInOffice))) + 4*s.Turns(p.id(), isInOffice)
 }
 
-// slowness is 0 for any link that moves the state well within an interval.
-func (s *stage) slowness(p *Peer) int {
-	return int(2 * moving(s.stateBytes(), p.Up, p.Down) / s.patience())
+// slowness is under 1 for any link that moves the state well within an interval.
+func (s *stage) slowness(p *Peer) float64 {
+	return 2 * moving(s.stateBytes(), p.Up, p.Down).Seconds() / s.patience().Seconds()
 }
 
 // appointSavers draws the replicas that save each step, anew after each checkpoint. Of a large state, two of them are asked for the announced step.

@@ -94,10 +94,13 @@ type Conductor struct {
 	proposal     *pb.Plan       // on its way into the ledger
 	controls     *pb.Controls   // the organiser's latest, which the next plan is to have
 	skipsTo      []uint64       // by stage: it aborts its steps before this one
+	plannedAt    time.Time
+	departed     int // of the newest plan's peers, at the last survey
 	surveyedAt   time.Time
 	trials       int       // plans made from rehearsals, before the first step
 	settled      bool      // the rehearsed plan is the one to start with
 	begun        bool      // hasBegun, as the stages last saw it
+	isOver       bool      // hasEnded, likewise
 	bornAt       time.Time // put off by its pauses
 	tickedAt     time.Time
 	introducedAt time.Time // when a peer with a seat last said hello
@@ -180,6 +183,9 @@ func (c *Conductor) Drain() Output {
 }
 
 func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
+	if order.Rest = c.restOf(v); c.spares(v, now, order) {
+		return
+	}
 	order.Epoch, order.Introduce, v.orderedAt = c.epoch, v.hello == nil, now
 	order.Course, order.NextCourse = c.coursesOf(v)
 	order.Duties, order.Suspended = v.duties(now), v.suspended
@@ -282,6 +288,7 @@ func (c *Conductor) Tick(now time.Time) {
 		s.recover(now)
 		s.skipToPlan(now)
 	}
+	c.tendRests(now)
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })
 	c.offerDeposits(now)
 	c.recordRounds(now)

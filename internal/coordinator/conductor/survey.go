@@ -33,6 +33,7 @@ type Survey struct {
 	landmarks []uint64
 	samples   []latency.Sample
 	trial     bool
+	tidies    bool // it makes a plan even if that only drops the departed
 	random    bool
 
 	// LeadsS is what Place has found, by ID: how long before its stage a peer is to hand in.
@@ -51,6 +52,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		return nil
 	}
 	var present []*volunteer
+	var turned turnover
 	changed, sighted := controls.Lacks(c.newestPlan(), c.controls), false
 	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
 		v := c.volunteers[id]
@@ -60,13 +62,22 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 			stays = now.Sub(latest(v.ReportedAt, v.ExcusedAt)) < forgetAfter && !v.revoked && v.suspended == ""
 		}
 		if stays && v.last.GetLeaving() { // its seat must not keep a newcomer from its stage, but one receipt should say that it left
-			changed = changed || v.returning
+			if v.returning && wasPlaced {
+				turned.departures++
+			}
 			continue
 		}
-		if changed = changed || stays != wasPlaced; stays {
+		if stays && !wasPlaced {
+			turned.arrivals++
+		} else if wasPlaced && !stays {
+			turned.departures, changed = turned.departures+1, changed || v.revoked || v.suspended != ""
+		}
+		if stays {
 			present, sighted = append(present, v), sighted || len(v.landmarks) > v.surveyedLandmarks
 		}
 	}
+	changed = changed || c.callsForPlan(now, turned)
+	c.workersChanged, c.departed = c.workersChanged || turned.departures > c.departed, turned.departures
 	trial := !changed && !c.settled && !c.hasBegun() && !slices.ContainsFunc(c.stages, func(s *stage) bool {
 		return len(s.seats) > 0 && !s.isRehearsed()
 	})
@@ -81,8 +92,13 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 		c.trials, c.settled = 0, false
 	}
 	c.surveyedAt, c.workersChanged = now, false
-	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, work: c.work()}
-	survey.work.MovesAreFree = trial
+	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, tidies: changed, work: c.work()}
+	survey.work.Archived = c.isArchived(now)
+	survey.priceMoves(present, c.trials)
+	survey.previous.Idled = slices.DeleteFunc(slices.Clone(survey.previous.Idled), func(id uint64) bool {
+		v := c.volunteers[id]
+		return v != nil && !v.restsUnder(c.newestPlan())
+	})
 	hazard := c.hazard()
 	survey.swarm.Holders, survey.swarm.Ports = c.registrar.Holders(), map[int]placement.Port{}
 	for _, v := range present {
@@ -101,6 +117,25 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	return survey
 }
 
+// priceMoves says what one costs. A state's size is known only some steps into the run, and the first weights lack the optimizer's
+// part. Those may have to be fetched too, so then only the first plan from measurements moves peers for free.
+func (s *Survey) priceMoves(present []*volunteer, trials int) {
+	const usualVectors = 3 // the weights, and Adam's two moments
+	s.work.MovesAreFree = s.trial && (trials == 0 || s.work.StateBytes == 0)
+	isUnknown := s.work.StateBytes == 0 || !slices.ContainsFunc(present, func(v *volunteer) bool { return len(v.last.GetStanding().GetSaves()) > 0 && v.last.Step > 2 })
+	if isUnknown && slices.ContainsFunc(present, func(v *volunteer) bool { return v.last.GetStanding() != nil }) {
+		s.work.StateBytes = max(s.work.StateBytes, usualVectors*s.work.VectorBytes)
+	}
+}
+
+func (s *Survey) changesNothing() bool {
+	stageOf := s.placed.StageOf()
+	return s.placed.Equal(s.previous.Except(func(id uint64) bool {
+		_, stays := stageOf[id]
+		return !stays && !s.tidies
+	}))
+}
+
 // hasFirstFigures reports whether a pipeline's first round has just shown what the rehearsals could only hint at.
 // The next step begins with its receipt, so a plan that waited for that would come a step late.
 func (c *Conductor) hasFirstFigures(now time.Time) bool {
@@ -116,7 +151,7 @@ func (c *Conductor) work() placement.Work {
 	return placement.Work{
 		Stages: len(c.stages), GroupMin: int(c.settings.GroupMin), GroupMax: int(c.settings.GroupMax),
 		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: float64(c.settings.TargetMs) / 1000,
-		StateBytes: float64(c.registrar.LargestBytes()),
+		Noise: float64(c.settings.Noise), StateBytes: float64(c.registrar.LargestBytes()),
 	}
 }
 
@@ -136,13 +171,22 @@ func (v *volunteer) isMoving() bool {
 	return at != nil && v.seat != nil && int(at.Stage) != v.seat.stage.index
 }
 
+// isBoundElsewhere reports whether a coming plan moves a volunteer within a pipeline, so that it has yet to begin its fetch.
+func (v *volunteer) isBoundElsewhere() bool {
+	if v.seat == nil || !v.seat.stage.isPipelined() {
+		return false
+	}
+	stage, isPlaced := v.seat.stage.stageByID[v.id]
+	return isPlaced && stage != v.seat.stage.index
+}
+
 func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator.Estimator, hazard float64) {
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
 		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless && !v.onlyAggregates() && !v.sitsOut.offWork,
 		OffWork: v.sitsOut.offWork, Paused: v.sitsOut.offWork && (v.last.GetHasTrainer() || v.last.GetStanding() != nil),
 		Finishing: v.last.GetStanding().GetFinishing(),
-		Silent:    v.silence(now) != nil, Behind: v.pursuit.behind, JustMoved: v.isMoving() || v.isReplayingItsWayIn() || checkpoint.HasJustMoved(v.last.GetStanding()),
+		Silent:    v.silence(now) != nil, Behind: v.pursuit.behind || v.isBoundElsewhere(), JustMoved: v.isMoving() || v.isReplayingItsWayIn() || checkpoint.HasJustMoved(v.last.GetStanding()),
 	})
 	if up, down, _ := links.Shared(v.id); up.Limited || down.Limited {
 		port := links.PortOf(v.id) + 1
@@ -208,7 +252,7 @@ func (s *Survey) addPipeline(settings *pb.Pipeline, present []*volunteer, begun 
 		return // later replans see only the averaging, and so leave the stages as chance made them
 	}
 	s.work.Microbatches, s.work.ActivationBytes, s.work.ComputeS = int(settings.GetMicrobatches()), float64(settings.GetActivationBytes()), 1
-	s.work.Ring = settings.GetRing()
+	s.work.Ring, s.work.Overlap = settings.GetRing(), settings.GetOverlap()
 	if timed > 0 {
 		s.work.ComputeS = sumS / timed
 	}
