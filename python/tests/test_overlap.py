@@ -196,6 +196,34 @@ def test_microbatches_that_a_death_has_dealt_again_count_once(swarm_of, together
         assert receipt.weight == MICROBATCHES
 
 
+def test_neither_a_hooks_buffer_nor_a_reload_costs_the_work_ahead(swarm_of, together):
+    swarm, *_ = swarm_of(None, **RUN)
+    peers, seen = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")], set()
+
+    def counting(index):
+        part = build(index)
+        part.module.register_buffer(name := f"count{index}", torch.zeros(()))
+        part.optimizer.register_step_post_hook(lambda *_: part.module.get_buffer(name).add_(1))
+        return part
+
+    def train(peer):
+        def slow_batch(step, microbatch):
+            time.sleep(0.02)
+            seen.add((step, next(stage.part.module.buffers()).item()))
+            return batch(step, microbatch)
+
+        train_until(stage := stage_of(peer, counting, slow_batch), 3)
+        (first := stage.part).module[0].weight.data += 1
+        weights = train_until(stage, 6)
+        assert stage.part is not first
+        return {name: weight for name, weight in weights.items() if "count" not in name}
+
+    found = together(train, peers)
+    assert not any(receipt.aborted for receipt in swarm.receipts())
+    assert all(count == max(0, step - 2) for step, count in seen)
+    assert_same(found, one_process(swarm.receipts(), 6))
+
+
 def test_a_trainer_without_overlap_is_refused(swarm_of):
     _, ada, ben = swarm_of(None, "ada", "ben", microbatches=2, activation_bytes=1000)
     stage_of(ada)

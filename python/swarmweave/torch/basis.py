@@ -32,14 +32,26 @@ class Basis:
         if is_ahead:
             lookahead.coast(part, self._copies)
         self.trained = [self._copies.get(weight, weight) for weight in own]
-        others = {weight: _alias(weight) for weight in part.weights().values() if part.overlaps} | self._copies
-        tables: list[dict[str, Any]] = [
-            t for owner in part.module.modules() for t in (owner._parameters, owner._buffers)
-        ]
-        self._slots = [(table, name) for table in tables for name, weight in table.items() if weight in others]
-        self._aside = [others[table[name]] for table, name in self._slots]
+        # A hook of the optimizer may change these buffers in the update that comes amid this step.
+        copies = self._copies | {buffer: buffer.clone() for buffer in part.updated_buffers().values() if part.overlaps}
+        weights = part.weights() if part.overlaps else {}
+        self._stand_ins = {name: copies[w] if w in copies else _alias(w) for name, w in weights.items()}
+        self._slots: list[tuple[dict[str, Any], str]] = []
+        self._aside: list[torch.Tensor] = []
+        self.serve(part)
         with self.in_place():
             self._fingerprint = fingerprint(self.weights())
+
+    def serve(self, part: Part) -> None:
+        """Has the copies stand in for this part's weights too. A load makes a new one, and the loss may read that."""
+        if not part.overlaps:
+            return
+        others = {weight: self._stand_ins[name] for name, weight in part.weights().items()}
+        self._copies |= {weight: others[weight] for weight in part.parameters().values()}
+        tables: list[Any] = [table for owner in part.module.modules() for table in (owner._parameters, owner._buffers)]
+        slots = [(table, name) for table in tables for name, weight in table.items() if weight in others]
+        self._slots += slots
+        self._aside += [others[table[name]] for table, name in slots]
 
     @contextlib.contextmanager
     def in_place(self) -> Iterator[None]:
@@ -78,7 +90,7 @@ class Basis:
         """Gives the part the copies' gradients, and lets go of the copies."""
         for weight, other in self._copies.items():
             weight.grad = other.grad
-        self._copies, self.trained, self._slots, self._aside = {}, [], [], []
+        self._copies, self._stand_ins, self.trained, self._slots, self._aside = {}, {}, [], [], []
 
 
 def _copy(weight: torch.Tensor) -> torch.Tensor:

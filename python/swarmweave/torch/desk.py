@@ -23,6 +23,7 @@ from . import lane
 from .activations import Parcel, Tensors
 from .basis import Basis
 from .checkpoint import raw_bytes
+from .part import Part
 from .passes import Passes, receive
 
 SEND_BUFFER_BYTES = 1 << 20
@@ -178,6 +179,13 @@ class Desk:
 
     def close(self) -> None:
         self.keep({})
+
+    def follow(self, part: Part, stage: int) -> None:
+        """Is told of a part that a load has made. Work on copies of the same stage's weights goes on."""
+        if any(sitting.passes.work.stage != stage for sitting in self.sittings.values()):
+            self.close()
+        for sitting in self.sittings.values():
+            sitting.basis.serve(part)
 
     def finish(self, sitting: Sitting) -> None:
         """Does tasks until that sitting has no more."""

@@ -315,8 +315,6 @@ class Replica:
         state = State(reply["state"]["stage"], reply["state"]["step"], reply.get("history", ""))
         if not (is_again := bool(reply.get("again") and self.state)):
             self._departure = None
-            if self._desk:
-                self._desk.close()
             self.doubts, self._left_out = self.doubts + bool(self.state and self._left_out), False
         elif self.state and not self._departure:
             self._departure = Departure(self.state, self._seal.sketch, self.loads, second.OwnStatistics(self.part))
@@ -327,6 +325,8 @@ class Replica:
             if not (is_again and path):
                 self.part = self._build(state.stage)
                 recipe.check(self.peer, recipe.describe(self.part, state.stage))
+                if self._desk:
+                    self._desk.follow(self.part, state.stage)
             beginning = self.part.beginning()
             if path:  # what a file lacks is as it was at first, and not as this trainer has left it
                 beginning.restore(self.part.optimizer, self.part.scheduler)

@@ -154,15 +154,17 @@ class Stage:
             estimate.lend()
 
     def _step(self) -> Work:
-        replica, done = self._replica, self._replica.current().step
+        replica, before = self._replica, self._replica.current()
         if self.part.has_moved():
             self._desk.close()
         replica.verify()
         replica.catch_up()
         state = replica.current()
-        if state.step != done or not (sitting := self._sit(state)):
+        if state != before:  # in its history, if in nothing else
+            self._desk.close()
+        if state.step != before.step or not (sitting := self._sit(state)):
             replica.current()
-            return Work(state.stage, done + 1)
+            return Work(state.stage, before.step + 1)
         passes, work = sitting.passes, sitting.passes.work
         try:
             self._finish(sitting)
@@ -189,9 +191,9 @@ class Stage:
     def _sit(self, state: State) -> Sitting | None:
         """Asks for the next step's microbatches, unless they are under way, and with overlap for the step's after."""
         replica, part = self._replica, self.part
-        # What each step's work presumes of the state that it will be handed in on. An abort or a load belies that.
+        # What each step's work presumes of the state that it will be handed in on. A load for rounding keeps that.
         premises = {
-            state.step + 1 + ahead: (id(part), replica.loads, part.updates + ahead)
+            state.step + 1 + ahead: (state.stage, replica.doubts, part.updates + ahead)
             for ahead in range(1 + part.overlaps)
         }
         self._desk.keep(premises)
