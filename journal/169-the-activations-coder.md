@@ -52,4 +52,3 @@ Small tensors pay for their Huffman tables and for a wider margin on the error: 
 
 ## Speed
 
-@@SPEED
