@@ -52,3 +52,13 @@ Small tensors pay for their Huffman tables and for a wider margin on the error: 
 
 ## Speed
 
+`go test ./internal/pipeline/activation -bench Coder` gave these on one thread of an AMD EPYC whose 32 threads were all busy. An idle machine was not to be had.
+
+| Rows x width | ns a value to code | To decode |
+| --- | --- | --- |
+| 2,048 x 2,048 | 3.2 to 3.8 | 1.7 to 2.0 |
+| 3,276 x 128 | 3.8 to 4.0 | 1.3 to 1.7 |
+| 51 x 128 | 7.5 to 9.7 | 2.4 to 2.8 |
+
+That is a tenth of the old coder's time, and misses the aim of 1 ns. The Huffman library takes about half. Sorting symbols into classes byte by byte took a quarter of the decoding,
+and squares of eight by eight brought that from 2.6 ns to 1.8. A middle stage at 20 microbatches a second needs nearly a core, so its peer borrows more than its one.
