@@ -43,3 +43,28 @@ For the stage, making the custodians the keepers saves up to 243 MB a step. [The
 
 A moved peer sat out up to three steps, as a peer that gains on the steps by itself was never waited for, and it now has results to replay. Its second step waits for it if that takes under 5 s.
 A state of the real size takes 39 s at 400 Mbit/s, so there it sits out at least four.
+
+## In the lab
+
+`scenarios/real-joiners-24.yaml` is two stages of the real job at three times its pace. Each row is one run, on a machine that was 70 to 80% busy with other work.
+
+| Build | What it showed | Change |
+| --- | --- | --- |
+| The first | Step 1 got a checkpoint, as 2 s passed for a rest and the state's size was unknown. All replicas saved it. One slow custodian's fetch took the next seven steps from 4 s to about 12. | Two keys' saves give the size. A rest takes 30 s. Custodians fetch with half their downlink. |
+| The second | The checkpoint of step 16 was written 75 s late. Two custodians were its team, so the third copy was the archive's. | The replicas that were asked are drawn first. |
+| The third | Checkpoints came within three steps. Steps took 4.75 s in the median, and the two after one checkpoint 8.6 and 7.7. The archive lacked two steps at worst. | |
+
+In the third, joiners had the state after 1.1 to 1.4 times their least time, and were members after 1.5 to 1.9 times. They worked only after 2.2 to 4.8 times, and one not at all in 47 s, as placement idled them first.
+In a run of `real-job-160` before these last changes the archive fetched eight states at once and lacked up to four steps, so results now go first.
+
+## Sweeps
+
+Two sweeps of 5,000 fresh seeds had 5 and 4 failures. Two were faults of a new rule of the judge, and three faults of the product that are fixed. [One is open](bug-a-slow-joiner-trails-a-lone-member.md).
+The other three pass on later builds, though nothing was changed for them. A later sweep added the fourth:
+
+| Seed | What happened |
+| --- | --- |
+| `states --heavy --target` 8004136 | A stranded peer was expected in the very step in which the organiser accepted its way back. |
+| `states --heavy --target` 8104263 | The judge wanted two copies of an old file that the organiser had just accepted. |
+| `disks --target` 8103554 | A lone member's step committed without an archive that was lacking results. Its deposit had probably stalled for 3 s, which was not confirmed. |
+| `states` 8200292 | The faults had destroyed a stage's first weights, and the story's end still waited for that stage. |

@@ -103,6 +103,8 @@ func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *
 	advice.Advice.Custodian, advice.Advice.Take, advice.Advice.Appointment.Spared = true, s.take, false // also before a view has it
 	if s.check != nil {
 		advice.Advice.Take = s.bridged
+	} else if s.file != nil && s.isLarge() && s.copies() >= Copies && !Holds(standing, s.take.Snapshot) {
+		advice.Advice.Take = nil // its link is for the stages that the record waits for
 	}
 	for _, p := range s.stock {
 		if advice.MakesFirst = advice.MakesFirst || p.MakesFirst; !p.Archive && len(advice.Peers) < mostPeers {

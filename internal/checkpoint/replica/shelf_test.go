@@ -175,3 +175,18 @@ func TestACustodianThatIsSlowerThanTheCheckpointsStillFinishesSome(t *testing.T)
 		t.Errorf("it has %v", saved)
 	}
 }
+
+func TestTheLastResultsGoBeforeALargeState(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(20)
+	r.advice.Custodian, r.advice.Large = true, true
+	r.name(16)
+	for r.standing().Fetching == nil && len(r.standing().Saved) == 0 && r.now.Unix() < 1e9+60 {
+		r.tick()
+	}
+	if reached := r.disk.Reach(16, 20); reached < 19 {
+		t.Errorf("it begins the state with the results up to step %d", reached)
+	}
+	r.wait(time.Second)
+	r.wantStates(16)
+}

@@ -120,6 +120,9 @@ func (s *Shelf) stock(now time.Time) {
 	if i := slices.IndexFunc(sources, s.isHalfFetched); i >= 0 {
 		sources = slices.Insert(sources, 0, sources[i])
 	}
+	if s.trails() {
+		sources = nil
+	}
 	for _, source := range sources {
 		if item, err := s.fetchState(now, source); item == nil && err == nil {
 			break // one at a time, unless it is not to be had
@@ -133,6 +136,17 @@ func (s *Shelf) stock(now time.Time) {
 	if s.advice.Custodian {
 		s.stockResults(now)
 	}
+}
+
+// trails reports whether a custodian is a few results behind, which then go before a large state. One that is far behind needs the state.
+func (s *Shelf) trails() bool {
+	const mostSteps = 8
+	from, goal := s.NewestStep(), s.advice.Goal.Step
+	if !s.advice.Large || !s.advice.Custodian {
+		return false
+	}
+	behind := s.Rollbacks().Results(s.Reach(from, goal), goal)
+	return 1 < behind && behind <= mostSteps && s.FailedAt(from, goal, true).IsZero()
 }
 
 func (s *Shelf) isHalfFetched(source *pb.Source) bool {
