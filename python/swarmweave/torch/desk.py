@@ -23,6 +23,7 @@ from . import lane
 from .activations import Parcel, Tensors
 from .basis import Basis
 from .checkpoint import raw_bytes
+from .part import Part
 from .passes import Passes, receive
 
 SEND_BUFFER_BYTES = 1 << 20
@@ -129,7 +130,7 @@ class Sitting:
         if len(tasks := [task for task in ended if task]) < len(ended):
             return False
         for task in tasks:
-            task.took_s = max(task.took_s, self._lane.wait(task.ticket))
+            task.took_s = self.passes.own_share(task.event, task.fields, max(task.took_s, self._lane.wait(task.ticket)))
         used = {tuple(map(id, task.weights)): task.weights for task in tasks if task.parcel.header}
         with self._lane.beside():
             files = [task.parcel.copy_out() for task in tasks]
@@ -142,8 +143,7 @@ class Sitting:
         head = {"coded": task.parcel.coded, "input_size": task.fields.get("input_size", 0), "took_s": task.took_s}
         if self.has_changed:
             head["coded"], file = [], self.passes.lose(task.event, task.fields).copy_out()
-        if self.passes.may_work_ahead(task.fields):
-            head["beside_s"] = task.receiving_s + time.monotonic() - task.ended_at
+        head["beside_s"] = task.receiving_s + time.monotonic() - task.ended_at
         self._line.send(head | {"bytes": sum(piece.nbytes for piece in file)}, *file)
 
 
@@ -179,6 +179,13 @@ class Desk:
 
     def close(self) -> None:
         self.keep({})
+
+    def follow(self, part: Part, stage: int) -> None:
+        """Is told of a part that a load has made. Work on copies of the same stage's weights goes on."""
+        if any(sitting.passes.work.stage != stage for sitting in self.sittings.values()):
+            self.close()
+        for sitting in self.sittings.values():
+            sitting.basis.serve(part)
 
     def finish(self, sitting: Sitting) -> None:
         """Does tasks until that sitting has no more."""
