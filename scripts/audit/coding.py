@@ -1,5 +1,6 @@
 """Rounds with a target, written from docs/coding.md and docs/protocol.md alone. The rotation is a plain matrix product."""
 
+import functools
 import re
 
 import numpy as np
@@ -59,12 +60,17 @@ def turn(v, sign):
     return np.floor((np.hstack([c * low + d * high, c * high - d * low]) + 2**23) / 2**24)
 
 
+@functools.lru_cache(1024)  # the judge replays the first steps for each planted lie
+def at_a_rate(data: bytes, sixteenths: int, key: int) -> tuple[bytes, rates.Floats]:
+    return rates.code(np.frombuffer(data, "<f4"), sixteenths, key)
+
+
 def code(values, first, bits, names):
     """Returns a chunk's bytes, and what they decode to. Every block must be finite, and have some value but 0."""
     if bits == LOSSLESS:
         return values.tobytes(), values
     if bits > RATE:
-        return rates.code(values, bits - RATE, int(mix(rotation(names) + np.uint64((first + 1) * GOLDEN % 2**64))[0]) % 2**32)
+        return at_a_rate(values.tobytes(), bits - RATE, int(mix(rotation(names) + np.uint64((first + 1) * GOLDEN % 2**64))[0]) % 2**32)
     x = np.pad(values, (0, -len(values) % BLOCK)).reshape(-1, BLOCK)
     a, b, dither = signs(names, first, len(x))
     k = np.minimum(127, 146 - (x.view("<u4") >> 23 & 255).max(axis=1, keepdims=True).astype(int))

@@ -132,7 +132,7 @@ def report(name, entries):
         "states loaded": sum(state["loaded"] for state in record.entries["state"]),
         "tasks": len(record.entries["task"]),
         "repeats": sum(t.get("repeat", False) for t in record.entries["task"]),
-        "computed ahead": sum(overlap.base_of(record, r) == r["step"] - 2 for r in record.commits),
+        "computed ahead": sum(record.base_of(r["step"]) == r["step"] - 2 for r in record.commits),
         "parts under a bit": sum(m["coding"][0].get("rate", 1) < 1 for r in record.commits for m in r["members"] if m["weight"] and "coding" in m),
         "plans with resting peers": sum("idled" in plan for plan in record.plans.values()),
     }

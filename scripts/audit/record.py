@@ -105,6 +105,11 @@ class Record:
     def sent_at(self, receipt, member):
         return min((c["sent_at"] for c in self.sent(receipt, member)), default=0)
 
+    def base_of(self, step):
+        """Returns the step on whose state this one is computed."""
+        before = self.receipts.get((0, step - 1))
+        return step - (2 if self.settings.overlap and before and not before.get("aborted") else 1)
+
     def placed(self, version, stage):
         groups = self.plans[version]["stages"][stage] if version in self.plans else []
         return {peer for group in groups or [] for peer in group}

@@ -11,7 +11,6 @@ import activations
 import arithmetic
 from learner import FollowsRecipe, Learner
 from settings import ACTIVATION_BYTES, Settings
-
 from trainer import Trainer
 
 Json = dict[str, Any]
@@ -24,7 +23,7 @@ def code(call: Json) -> str | None:
 class Stage(Learner):
     """Answers each task with fresh random bytes, so that the judge can follow a microbatch from peer to peer."""
 
-    in_a_task = None  # called once
+    in_a_task: Any = None  # called once
     when_released = None  # called once, as it hands in before the rest of its stage
 
     def work(self, step: int) -> Json:

@@ -5,15 +5,8 @@ from collections.abc import Iterator
 
 import activations
 from record import Record, claimed, key
-from stages import Json
-
 from rules.training import tasks_by_call, true_digests
-
-
-def base_of(record: Record, receipt: Json) -> int:
-    before = record.receipts.get((receipt["stage"], receipt["step"] - 1))
-    is_ahead = record.settings.overlap and before and not before.get("aborted")
-    return receipt["step"] - (2 if is_ahead else 1)
+from stages import Json
 
 
 def counted_calls(record: Record, receipt: Json) -> list[str]:
@@ -32,7 +25,7 @@ def one_base(record: Record) -> Iterator[str]:
             task = makers.get(task["in"])
 
     for r in record.commits:
-        base, behind = base_of(record, r), set()
+        base, behind = record.base_of(r["step"]), set[str]()
         for own in map(tasks.__getitem__, counted_calls(record, r)):
             counted = {t["microbatch"] for t in own if t["event"] == "backward"}
             behind.update(call for t in own if t["microbatch"] in counted for call in sources(t))
@@ -45,7 +38,7 @@ def one_base(record: Record) -> Iterator[str]:
 def true_repeats(record: Record) -> Iterator[str]:
     """Only a trainer that takes repeats gets one, of what its stage has counted. Nothing is dealt a third time."""
     calls = {call["id"]: call for call in record.calls}
-    counted, deals = set(), collections.Counter()
+    counted, deals = set(), collections.Counter[tuple[int, ...]]()
     for task in record.entries["task"]:
         call = calls[task["call"]]
         place = task["stage"], task["step"], call["state"]["step"], task["microbatch"]

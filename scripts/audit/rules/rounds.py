@@ -187,6 +187,8 @@ def waits_for_stages(record):
     ends = collections.defaultdict(list)
     for call in record.calls:
         if (tally := call.get("reply", {}).get("tally")) and call["state"] and not tally.get("early"):
+            if call["state"]["step"] > record.base_of(call["step"]):
+                continue  # its state is too new, so it has its tally at once
             ends[call["step"]].append(call["replied_at"] + (DRAIN_S if call["state"]["stage"] else 0))
     for step, ended in ends.items():
         if heard := [at for (_, decided), at in record.decided_at.items() if decided == step]:

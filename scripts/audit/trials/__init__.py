@@ -18,6 +18,7 @@ from trials import (
     network,
     noise,
     overlap,
+    owners,
     plans,
     recipe,
     resting,
@@ -68,11 +69,13 @@ SWARMS = {
         [training.a_calm_pipeline, overlap.deaths_in_two_steps, plans.mayhem],
     ),
     "repeats": (Settings(**DEALING | {"overlap": False}), [overlap.the_dead_are_dealt_again]),
-    "repeats-overlap": (Settings(**DEALING), [overlap.the_dead_are_dealt_again, plans.mayhem]),
+    "repeats-anew": (Settings(**DEALING), [overlap.trainers_begin_anew, plans.mayhem]),
+    "repeats-overlap": (Settings(**DEALING), [overlap.the_dead_are_dealt_again]),
     "resting": (
         Settings(**OVERLAP | {"stages": 2, "peers": 8}, archive=True),
         [resting.sleepers_hear_of_the_end, resting.only_sleepers_are_left, plans.mayhem],
     ),
+    "owners": (Settings(build="spoiler", stateful=True), [owners.an_owner_weighs_wrongly]),
     "noise": (Settings(**NOISE, link_share=0.04, group_max=8), [noise.the_heavy_die_beside_the_coarse, plans.mayhem]),
     "trainers": (Settings(), [*RESTARTS, trainers.a_peer_is_cloned]),
     "disks": (

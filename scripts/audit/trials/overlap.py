@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from programs import Stuck, wait_for
 from stages import Stage
 from swarm import Swarm
-
 from trainer import end_in_nan
+
 from trials import training
 from trials.plans import any_fault
 
@@ -21,7 +21,8 @@ SILENCE_S = 3  # after which a peer is barred
 def two_steps_open(s: Swarm, aborts: bool = False) -> Iterator[None]:
     """One stage holds its hand-ins back until the next step has had a task, and the body has begun."""
     for _ in range(5):
-        stage, steps, go = s.random.choice(s.at_work()).status().get("stage"), [], threading.Event()
+        stage, go = s.random.choice(s.at_work()).status().get("stage"), threading.Event()
+        steps: list[int] = []
 
         def hold_back(step: int, steps: list[int] = steps, go: threading.Event = go) -> object:
             steps.append(step)
@@ -111,7 +112,22 @@ def the_dead_are_dealt_again(s: Swarm) -> None:
                 time.sleep(s.random.uniform(SILENCE_S - 0.5, SILENCE_S + 1.5) if turn else 0)
                 if turn > 3:
                     leader.kill()
-            s.await_steps(1)
+            s.await_commit([])
             s.settle()
     if not any(task.get("repeat") for task in s.record["task"][:]):
         raise Stuck("no microbatch was repeated")
+
+
+def trainers_begin_anew(s: Swarm) -> None:
+    """One hangs up with microbatches counted, while its peer lives. From the second time on, another peer dies too."""
+
+    def hang_up() -> None:
+        raise ConnectionResetError
+
+    for turn in range(3):
+        quitter = has_counted_some(s)
+        quitter.in_a_task = hang_up
+        if turn:
+            s.random.choice(s.others(quitter)).peer.kill()
+        s.await_commit([quitter])
+        s.settle()
