@@ -22,6 +22,8 @@ OWNER_MBIT = 60  # where few can be dialled, one of them must carry the whole ru
 
 
 class Swarm:
+    may_rest = ()  # the trainers whose uplinks a trial has made slow enough for that
+
     def __init__(self, binary, disks, out, seed, settings, liar):
         self.liar = liar  # made by build-liar
         self.binary, self.disks, self.out, self.seed, self.settings = binary, disks, out, seed, settings
@@ -258,7 +260,7 @@ class Swarm:
                 machine.route(others, cut=False)
 
     def settle(self):
-        """Ends all faults. Then every coordinator must vote, and every trainer count, again."""
+        """Ends all faults. Then every coordinator must vote, and every trainer count again, or rest."""
         for trainer in self.trainers:
             trainer.habit, trainer.delay_s, trainer.before_hand_in = Trainer.honest, 0, None
         for machine in self.machines:
@@ -270,7 +272,7 @@ class Swarm:
             if not machine.process:
                 machine.start()
         self.await_voters()
-        self.await_commit(self.trainers)
+        self.await_commit(self.others(*self.may_rest))
         if self.settings.stateful:
             with contextlib.suppress(RuntimeError):  # the lead has just changed
                 self.checkpoints()

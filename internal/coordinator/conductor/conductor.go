@@ -100,7 +100,6 @@ type Conductor struct {
 	trials       int       // plans made from rehearsals, before the first step
 	settled      bool      // the rehearsed plan is the one to start with
 	begun        bool      // hasBegun, as the stages last saw it
-	isOver       bool      // hasEnded, likewise
 	bornAt       time.Time // put off by its pauses
 	tickedAt     time.Time
 	introducedAt time.Time // when a peer with a seat last said hello
@@ -109,6 +108,7 @@ type Conductor struct {
 	shared       shared
 	mortality    mortality // of all stages
 	detours
+	ending
 	recorder
 	turns
 	piping

@@ -23,6 +23,7 @@ const (
 type repose struct {
 	wokenUpTo  uint64 // it works under the plans up to this version, whatever they say
 	finishedAt uint64 // the step that its trainer has called its last, or 0
+	restedIn   uint64 // the last step of its rest
 	nap        time.Duration
 	probedAt   time.Time // when its last probe ended
 	probingAt  time.Time // when the present one began
@@ -44,13 +45,16 @@ func (v *volunteer) isDormant() bool {
 	return v.sleeps() && v.seat.stage.begun && v.probingAt.IsZero() && len(v.visits) == 0 && !v.seat.attends()
 }
 
+// hasOnlyRested reports whether the volunteer has not worked since its last rest.
+func (v *volunteer) hasOnlyRested() bool { return v.restedIn > v.handedInFor }
+
 func (s *seat) resting() *pb.Drop {
 	return s.dropped(pb.Drop_REASON_RESTING, "it rests")
 }
 
 // tendRests comes before the stages' ticks.
 func (c *Conductor) tendRests(now time.Time) {
-	c.isOver = c.hasEnded()
+	c.isOver = c.hasEnded(now)
 	for _, s := range c.stages {
 		if len(s.plan.GetIdled())+len(c.newestPlan().GetIdled()) > 0 && !s.recovering {
 			s.wakeWanted()
@@ -66,6 +70,7 @@ func (s *stage) wakeWanted() {
 		if !seat.rests() {
 			continue
 		}
+		seat.restedIn = s.step
 		stage, isPlaced := s.stageByID[seat.id]
 		shift := seat.last.GetShift()
 		hasWorked := seat.offer().GetWeight() > 0 || (shift.GetPlan() == s.plan.Version && shift.GetLoad().GetTaken() > 0)
@@ -129,33 +134,52 @@ func (s *stage) outdoesWorkers(newcomer *seat) bool {
 	return 2*slower >= s.count((*seat).isMember)
 }
 
-// hasEnded reports whether most trainers have called the last decided step their last. Nobody announces the end of a run.
-func (c *Conductor) hasEnded() bool {
-	if len(c.newestPlan().GetIdled()) == 0 {
+// hasEnded reports whether the run is over, which nobody announces. Most trainers calling one step their last may only be a site's
+// closing time. So resting peers are woken in their place, and it is over once one of those ends there too, or finds no state.
+func (c *Conductor) hasEnded(now time.Time) bool {
+	if !c.isPipelined() {
 		return false
 	}
-	finished, others, step := 0, 0, c.stages[0].last.GetStep()
+	if last := c.stages[0].last; last.GetAborted() == "" && last.GetStep() != c.committed {
+		c.ending = ending{committed: last.GetStep()}
+	}
+	finished, others, isConfirmed := 0, 0, c.isOver
 	for _, v := range c.volunteers {
 		if standing := v.last.GetStanding(); standing.GetFinishing() {
 			v.finishedAt = max(v.finishedAt, standing.Trainer.GetStep())
 		} else if !v.last.GetLeaving() {
 			v.finishedAt = 0
 		}
-		if v.finishedAt == step && step > 0 {
+		switch hasFinished := v.finishedAt >= max(1, c.committed); {
+		case v.hasOnlyRested():
+			isStranded := v.seat != nil && v.silence(now) == nil && !v.seat.stage.mayTrain(now, v.seat)
+			isConfirmed = isConfirmed || hasFinished || isStranded
+		case hasFinished:
 			finished++
-		} else if v.seat != nil && v.seat.isMember() {
+		case v.seat != nil && v.seat.isMember():
 			others++
 		}
 	}
-	return finished > others && finished >= len(c.stages)
+	c.finishers = max(c.finishers, finished)
+	return isConfirmed && c.finishers > others && c.finishers >= len(c.stages)
+}
+
+// An ending is what has been seen of the run's end since its last committed step.
+type ending struct {
+	committed uint64
+	finishers int // those that have left are soon forgotten
+	isOver    bool
 }
 
 // restOf is what a volunteer is told of its rest, or nil.
 func (c *Conductor) restOf(v *volunteer) *pb.Rest {
+	if c.isOver && v.hasOnlyRested() {
+		return &pb.Rest{Sleeps: true, RunIsOver: true}
+	}
 	if v.seat == nil || !v.seat.rests() {
 		return nil
 	}
-	return &pb.Rest{Sleeps: v.sleeps(), RunIsOver: c.isOver || v.seat.stage.plan.Controls.GetState() == pb.Controls_STATE_STOPPED}
+	return &pb.Rest{Sleeps: v.sleeps(), RunIsOver: v.seat.stage.plan.Controls.GetState() == pb.Controls_STATE_STOPPED}
 }
 
 // spares reports whether an order would tell a dormant volunteer nothing that cannot wait for the next heartbeat.

@@ -29,20 +29,20 @@ def a_stage_empties(s):
 
 
 def slow_uplinks_are_idled(s):
-    """They hand in no weight and get every result. When the others of its stage die, one of them works after all."""
-    slow = [s.add_peer(up_mbit=1.5) for _ in range(2)]
-    s.await_commit(slow)
+    """They are in no receipt. When all but one of its stage die, one of them is woken, catches up and works."""
+    fast, slow = list(s.trainers), [s.add_peer(up_mbit=1.5) for _ in range(2)]
+    s.may_rest = slow
     idled = wait_for("a peer to be idled", lambda: next((t for t in slow if t.status().get("idled")), None), 120)
-    s.await_commit(s.trainers)
+    s.await_commit(fast)
+    stage = idled.status()["stage"]
+    crew = [t for t in fast if t.state["stage"] == stage]
     with s.during("calm"):
         for _ in range(5):
-            receipt = s.just_after_commit(idled, lambda _: None)["reply"]["receipt"]
-            plan = next(p for p in s.leader().get("/plans") if p["version"] == receipt["plan"])
-            if busy := [m["name"] for m in receipt["members"] if m["weight"] and m["id"] in plan.get("idled", [])]:
-                raise Stuck(f"{busy} are idled, but worked in step {receipt['step']}")
-    for trainer in s.others(*slow):
-        if trainer.state["stage"] == receipt["stage"]:
-            trainer.peer.kill()
+            receipt = s.just_after_commit(crew[0], lambda _: None)["reply"]["receipt"]
+            if idled.peer.name in [m["name"] for m in receipt["members"]]:
+                raise Stuck(f"{idled.peer.name} is idled, but a member of step {receipt['step']}")
+    for trainer in crew[1:]:
+        trainer.peer.kill()
     for _ in range(3):
         s.await_commit([idled])
 
