@@ -25,6 +25,9 @@ const (
 	mostCrews   = 3
 )
 
+// NearlyAsFast is the share of the slower workers' links at which a resting peer is put to work. A probe reads less than steady use.
+const NearlyAsFast = 0.65
+
 // without returns the model in which some of the peers rest.
 func (m *model) without(rests func(*peer) bool) *model {
 	var idled []uint64
@@ -54,8 +57,7 @@ func (m *model) crews(previous Plan) []*model {
 	}
 	needed, options := m.mainstays(previous), []*model{m}
 	for _, cutoff := range m.cutoffs() {
-		// One slow newcomer would undo the gain, so each waits until its link has been probed.
-		options = append(options, m.without(func(p *peer) bool { return p.Contributes && !needed[p.ID] && (p.link() < cutoff || p.Untried) }))
+		options = append(options, m.without(func(p *peer) bool { return p.Contributes && !needed[p.ID] && p.isSlowerThan(cutoff) }))
 	}
 	options = slices.DeleteFunc(options, func(crew *model) bool { return !crew.isEnough() })
 	seconds := map[*model]float64{}
@@ -74,6 +76,9 @@ func (m *model) crews(previous Plan) []*model {
 	}
 	return crews
 }
+
+// isSlowerThan idles nobody on a guess, except until its link has been probed: one slow newcomer would undo the gain.
+func (p *peer) isSlowerThan(rate float64) bool { return p.Untried || (!p.Unfilled && p.link() < rate) }
 
 func (m *model) cutoffs() (cutoffs []float64) {
 	links := m.links(func(p *peer) bool { return p.Contributes && !p.Untried })
@@ -125,7 +130,7 @@ func (m *model) standingCrew(previous Plan) *model {
 		return m
 	}
 	return m.without(func(p *peer) bool {
-		return p.Contributes && !worked(p) && (p.Untried || cutoffStep*p.link() < links[len(links)/4])
+		return p.Contributes && !worked(p) && p.isSlowerThan(NearlyAsFast*links[len(links)/4])
 	})
 }
 

@@ -71,6 +71,14 @@ func TestThoseWhoHaveAStagesStateRestOnlyOnceOthersHaveIt(t *testing.T) {
 	}
 }
 
+func TestNobodyIsIdledOnALinkThatWasNeverFull(t *testing.T) {
+	swarm := withSlowUplinks()
+	swarm.Peers[4].Up, swarm.Peers[5].Up, swarm.Peers[5].Unfilled = 15*mbit, 15*mbit, true
+	if plan := must(Place(swarm, pipeline(2, 100), 1)); !plan.Idles(0) || plan.Idles(5) {
+		t.Errorf("%v are idled", plan.Idled)
+	}
+}
+
 func TestNobodyIsIdledForTheNoiseInAMeasurement(t *testing.T) {
 	swarm, noise := alike(60, 10, 400), seeded(1)
 	for i := range swarm.Peers {

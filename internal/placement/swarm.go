@@ -30,6 +30,7 @@ type Peer struct {
 	Dispensable bool    // it has no state to pass on, or an archive keeps that too
 	Beyond      []int   // for a joiner: the stages in which it cannot sit before the plan begins, as it has been in later steps
 	Untried     bool    // its link is only a guess
+	Unfilled    bool    // the slower way of its link has never been full, so it may be far faster
 	Site        int     // peers of one site are near each other, and may fail together
 	Port        int     // peers with the same non-zero Port share one link
 }

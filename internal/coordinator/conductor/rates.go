@@ -79,6 +79,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	}
 	s.flushClogged(now, &added)
 	extras := slices.Concat(s.standIns(now, links, seeders, &added), s.copies())
+	s.giveAuditions(p, fillers)
 	if s.isLarge() && !s.rehearsing() {
 		p.give(s.level(now, p, demand), whole, 0)
 		p.give(extras, eager, sliver)

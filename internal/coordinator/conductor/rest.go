@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/placement"
 )
 
 // A peer that a plan idles rests. It keeps its seat, so that it can be measured, relay and be woken without a new plan.
@@ -119,8 +120,8 @@ func (s *stage) audition(now time.Time) {
 			if s.begun && (isDue || (!seat.measured && probing < probesAtOnce)) {
 				seat.probingAt, probing = now, probing+1
 			}
-		case age > longestAudition || (age > probeFor && now.Sub(s.estimator.LearntAt(seat.id)) > probeFor/2):
-			s.workersChanged = s.workersChanged || (!seat.measured && s.outdoesWorkers(seat))
+		case age > longestAudition || (age > probeFor && s.up(seat).Full) || (!seat.measured && s.outdoesWorkers(seat)):
+			s.workersChanged = s.workersChanged || (!seat.measured && (s.outdoesWorkers(seat) || !s.up(seat).Limited))
 			seat.probingAt, seat.probedAt, seat.nap, seat.measured = time.Time{}, now, min(4*max(firstNap, seat.nap), longestNap), true
 		default:
 			seat.probes[outbound].ask(now, s.up(seat), s.up(seat).Pace, probeFor/2)
@@ -128,10 +129,27 @@ func (s *stage) audition(now time.Time) {
 	}
 }
 
-// outdoesWorkers reports whether a seat's uplink is faster than most of those at work in its stage, and so is worth a plan at once.
+// giveAuditions lets resting newcomers' filler go first. A few busy workers have nothing to spare, and any link would seem slow.
+func (s *stage) giveAuditions(p *pacing, fillers []want) {
+	const othersPart = 0.35
+	isNewcomer := func(seat int) bool { return !s.peers[seat].measured && !s.peers[seat].probingAt.IsZero() }
+	if fillers = slices.DeleteFunc(slices.Clone(fillers), func(w want) bool { return !isNewcomer(w.flow.from) }); len(fillers) == 0 {
+		return
+	}
+	p.give(fillers, func(link int) float64 {
+		if link < 2*len(s.peers) && isNewcomer(link/2) {
+			return 1
+		}
+		return othersPart
+	}, 0)
+}
+
+// outdoesWorkers reports whether a seat's uplink has proven nearly as fast as a quarter of those at work in its stage, and so is worth a plan at once.
 func (s *stage) outdoesWorkers(newcomer *seat) bool {
-	slower := s.count(func(seat *seat) bool { return seat.isMember() && s.up(seat).Likely < noticeable*s.up(newcomer).Likely })
-	return 2*slower >= s.count((*seat).isMember)
+	slower := s.count(func(seat *seat) bool {
+		return seat.isMember() && placement.NearlyAsFast*s.up(seat).Likely < s.up(newcomer).Proven
+	})
+	return 4*slower > s.count((*seat).isMember)
 }
 
 // hasEnded reports whether the run is over, which nobody announces. Most trainers calling one step their last may only be a site's

@@ -181,8 +181,12 @@ func (v *volunteer) isBoundElsewhere() bool {
 }
 
 func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator.Estimator, hazard float64) {
+	slower := links.Up(v.id)
+	if down := links.Down(v.id); down.Limited && down.Likely < slower.Likely {
+		slower = down
+	}
 	s.swarm.Peers = append(s.swarm.Peers, placement.Peer{
-		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Hazard: hazard,
+		ID: v.id, Up: form.up, Down: form.down, Compute: form.speed, Untried: !form.measured, Unfilled: !slower.Limited, Hazard: hazard,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Contributes: !v.weightless && !v.onlyAggregates() && !v.sitsOut.offWork,
 		OffWork: v.sitsOut.offWork, Paused: v.sitsOut.offWork && (v.last.GetHasTrainer() || v.last.GetStanding() != nil),
 		Finishing: v.last.GetStanding().GetFinishing(),
