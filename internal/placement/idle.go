@@ -129,9 +129,12 @@ func (m *model) standingCrew(previous Plan) *model {
 	if len(previous.Idled) == 0 || len(links) == 0 {
 		return m
 	}
-	return m.without(func(p *peer) bool {
-		return p.Contributes && !worked(p) && p.isSlowerThan(NearlyAsFast*links[len(links)/4])
-	})
+	least := links[len(links)/4] / cutoffStep
+	if others := m.links(func(p *peer) bool { return p.Contributes && !worked(p) }); len(others) > 0 {
+		// Between kinds that are far apart, a peer belongs to the nearer.
+		least = min(least, max(NearlyAsFast*links[len(links)/4], 2*others[len(others)*2/3]))
+	}
+	return m.without(func(p *peer) bool { return p.Contributes && !worked(p) && p.isSlowerThan(least) })
 }
 
 // isEnough reports whether nobody rests while a stage could be short of replicas.

@@ -133,7 +133,7 @@ func (s *stage) audition(now time.Time) {
 func (s *stage) giveAuditions(p *pacing, fillers []want) {
 	const othersPart = 0.35
 	isNewcomer := func(seat int) bool { return !s.peers[seat].measured && !s.peers[seat].probingAt.IsZero() }
-	if fillers = slices.DeleteFunc(slices.Clone(fillers), func(w want) bool { return !isNewcomer(w.flow.from) }); len(fillers) == 0 {
+	if fillers = slices.DeleteFunc(slices.Clone(fillers), func(w want) bool { return !isNewcomer(w.from) }); len(fillers) == 0 {
 		return
 	}
 	p.give(fillers, func(link int) float64 {
