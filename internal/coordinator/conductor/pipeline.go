@@ -104,10 +104,10 @@ func (s *stage) describeCrew(now time.Time, p *passage, plan *pb.Plan) (peers []
 		peer.Shift, peer.Away, peer.Declines = cmp.Or(shift, peer.Shift), v.sitsOut.lasted > s.deadline/2, shift.GetDeclines()
 		peer.Barred, peer.HasHandedIn = slices.Contains(crew.stored.GetBarred(), id), p == s.passage && s.seatOf[id].Known()
 		stint.wasAway = stint.wasAway || (p.dealer.IsRunning() && !peer.Present)
+		peer.Idled = v.restsUnder(plan)
 		peers = append(peers, peer)
 	}
 	s.excuseStrays(crew, peers)
-	s.idle(plan, peers)
 	return peers
 }
 
