@@ -38,10 +38,9 @@ type access struct {
 
 // Measure gives the station the conductor's belief about its link, if there is one.
 func (s *Station) Measure(e *pb.Estimate) {
-	// A low figure may only mean that the stage averages little, and without probes it would never be found out.
-	canProbe := chunks(int(s.Course().GetPipeline().GetActivationBytes())) >= leastTimedChunks
+	// Unless the link has been full, a low figure may only mean that the stage averages little.
 	believe := func(rate float32, filled bool) float64 {
-		if filled && canProbe {
+		if filled {
 			return float64(rate)
 		}
 		return max(firstGuess, float64(rate))
