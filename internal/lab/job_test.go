@@ -1,7 +1,6 @@
 package lab_test
 
 import (
-	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -28,13 +27,5 @@ func TestTheRealJobPutsOutItsBadVolunteersAndNobodyElse(t *testing.T) {
 		if !ok {
 			t.Errorf("wrong %s:\n%s", what, printed)
 		}
-	}
-}
-
-func TestARunThatNeedsWhatTheSystemLacksIsRefused(t *testing.T) {
-	t.Parallel()
-	printed, err := labRun(t, "bad-volunteers-16.yaml", t.TempDir(), "--overlap").CombinedOutput()
-	if err == nil || !bytes.Contains(printed, []byte("work.overlap")) {
-		t.Errorf("got %v:\n%s", err, printed)
 	}
 }

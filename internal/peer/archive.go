@@ -166,7 +166,9 @@ func (a *archivist) summary(now time.Time) *pb.ArchiveReport {
 		return &pb.ArchiveReport{WorkDone: a.workDone, HasScript: a.config.Script != nil}
 	}
 	report := a.copies.Report(now)
-	report.HasScript = a.config.Script != nil
+	// One with another recipe can make no first weights, so nobody is to wait for them.
+	isRefused := func(h *holdings) bool { return h.refusal != "" }
+	report.HasScript = a.config.Script != nil && !slices.ContainsFunc(a.stages, isRefused)
 	for _, at := range a.copies.Objections() { // before the run hears of them, and somebody exports
 		_ = a.noteWrite(a.store.Objections().Put(at))
 	}
