@@ -19,9 +19,9 @@ from collections.abc import Callable
 from pathlib import Path
 
 import job
-import rivals
 import safetensors.torch
 import torch
+import variants
 
 import swarmweave
 from swarmweave import daemon
@@ -46,11 +46,11 @@ def wait_for(pattern: str, files: int = 1) -> list[Path]:
 def build(flags: argparse.Namespace, stage: int) -> Part:
     module = causal_lm.cut(job.model(flags.seed), stage, job.STAGES)
     if flags.narrow:
-        narrow = rivals.Narrow(module, job.WIDTH, flags.narrow, is_first=stage == 0, is_last=stage == job.STAGES - 1)
+        narrow = variants.Narrow(module, job.WIDTH, flags.narrow, is_first=stage == 0, is_last=stage == job.STAGES - 1)
         module = torch.nn.Sequential(OrderedDict({f"stage{stage}": narrow}))  # names must differ between stages
     if not flags.local_every:
         return Part(module, *job.optimizer(module, flags.rate))
-    local = rivals.LocalSteps(module, flags.local_every, flags.rate, job.WARM_UP_STEPS, job.MICROBATCH_TOKENS)
+    local = variants.LocalSteps(module, flags.local_every, flags.rate, job.WARM_UP_STEPS, job.MICROBATCH_TOKENS)
     outer = torch.optim.SGD(local.parameters(), lr=0.7, momentum=flags.outer_momentum, nesterov=True)
     return Part(local, outer)
 
@@ -62,7 +62,7 @@ def volunteer(flags: argparse.Namespace) -> None:
         options = {"max_grad_norm": None if flags.local_every else 1.0, "most_graphs": flags.microbatches} | flags.stage
         stage = Stage(peer, functools.partial(build, flags), batch, causal_lm.loss, **options)
         while stage.steps < flags.steps:
-            if isinstance(stage.part.module, rivals.LocalSteps):
+            if isinstance(stage.part.module, variants.LocalSteps):
                 stage.part.module.set_out()
             work = stage.step()
             with (OUT / f"{NAME}.steps").open("a") as record:
