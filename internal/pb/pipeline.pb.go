@@ -417,8 +417,8 @@ type Shift struct {
 	Ahead bool `protobuf:"varint,450,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// Its trainer has asked, but no longer has the state on which the step is computed.
 	Declines bool `protobuf:"varint,451,opt,name=declines,proto3" json:"declines,omitempty"`
-	// Its trainer has sat down without saying that it can repeat a microbatch and not count it.
-	NeverRepeats bool `protobuf:"varint,452,opt,name=never_repeats,json=neverRepeats,proto3" json:"never_repeats,omitempty"`
+	// Whether the last trainer that sat down, to any step, can repeat a microbatch without counting it.
+	Repeats *bool `protobuf:"varint,452,opt,name=repeats,proto3,oneof" json:"repeats,omitempty"`
 	// The serial of the last repeat that has arrived.
 	Repeated uint32  `protobuf:"varint,453,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	Census   *Census `protobuf:"bytes,454,opt,name=census,proto3" json:"census,omitempty"`
@@ -640,9 +640,9 @@ func (x *Shift) GetDeclines() bool {
 	return false
 }
 
-func (x *Shift) GetNeverRepeats() bool {
-	if x != nil {
-		return x.NeverRepeats
+func (x *Shift) GetRepeats() bool {
+	if x != nil && x.Repeats != nil {
+		return *x.Repeats
 	}
 	return false
 }
@@ -1301,7 +1301,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xd5\a\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdb\a\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1329,14 +1329,16 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\arefused\x18\xd3\x01 \x01(\bR\arefused\x12\x1a\n" +
 	"\bseal_key\x18\xe6\x01 \x01(\fR\asealKey\x12\x15\n" +
 	"\x05ahead\x18\xc2\x03 \x01(\bR\x05ahead\x12\x1b\n" +
-	"\bdeclines\x18\xc3\x03 \x01(\bR\bdeclines\x12$\n" +
-	"\rnever_repeats\x18\xc4\x03 \x01(\bR\fneverRepeats\x12\x1b\n" +
+	"\bdeclines\x18\xc3\x03 \x01(\bR\bdeclines\x12\x1e\n" +
+	"\arepeats\x18\xc4\x03 \x01(\bH\x00R\arepeats\x88\x01\x01\x12\x1b\n" +
 	"\brepeated\x18\xc5\x03 \x01(\rR\brepeated\x12.\n" +
 	"\x06census\x18\xc6\x03 \x01(\v2\x15.swarmweave.v1.CensusR\x06census\x12\x1b\n" +
 	"\bfinished\x18\xc7\x03 \x01(\rR\bfinished\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
-	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatches\"j\n" +
+	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatchesB\n" +
+	"\n" +
+	"\b_repeats\"j\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x16\n" +
 	"\x06moving\x18\x02 \x01(\fR\x06moving\x12\x18\n" +
@@ -1423,6 +1425,7 @@ func file_swarmweave_v1_pipeline_proto_init() {
 	}
 	file_swarmweave_v1_guard_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
+	file_swarmweave_v1_pipeline_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -124,7 +125,8 @@ func (s *seat) didMicrobatches() bool {
 	if stint := s.stint(); len(stint.sketches) > 0 && stint.satIn != s.last.GetLife() {
 		return true // its count went with that life
 	}
-	return s.Weight() > 0 || s.shift().GetLoad().GetTaken() > 0
+	shift := cmp.Or(s.shift(), s.last.GetShift())
+	return s.Weight() > 0 || (shift.GetStep() == s.stage.step && shift.GetLoad().GetTaken() > 0)
 }
 
 func (s *seat) wasExcused() bool { return s.stint().wasExcused() }

@@ -106,12 +106,14 @@ func (c *census) isAwaited(now time.Time) bool {
 // findGone notes the peers that are silent or have restarted, if others can do their work.
 func (d *Dealer) findGone(now time.Time, stages [][]Peer, isDealing bool) {
 	c := &d.census
-	neverRepeats := func(p Peer) bool { return d.shift(p).GetNeverRepeats() }
+	neverRepeats := func(p Peer) bool { return d.shift(p) != nil && p.Shift.Repeats != nil && !*p.Shift.Repeats }
 	isGone := func(p Peer) bool {
 		life, mayHaveWorked := c.lives[p.ID]
 		return mayHaveWorked && (!p.Present || (life != 0 && life != p.Life))
 	}
-	standsIn := func(p Peer) bool { return p.Present && !isGone(p) && p.TakesMicrobatches() && d.shift(p).GetAsked() }
+	standsIn := func(p Peer) bool {
+		return p.Present && !isGone(p) && p.TakesMicrobatches() && d.shift(p).GetAsked() && p.Shift.GetRepeats()
+	}
 	for _, peers := range stages {
 		for _, p := range peers {
 			if !isGone(p) || p.HasHandedIn || slices.Contains(c.gone, p.ID) || !slices.ContainsFunc(peers, standsIn) {

@@ -146,7 +146,7 @@ func (s *Shift) Sit(now time.Time, sitter Sitter) bool {
 	if s.desk.satAt != nil || (s.trainer.sittings > 0 && !s.course.Pipeline.Overlap) {
 		return false
 	}
-	s.trainer.sittings++
+	s.trainer.sittings, s.trainer.repeats = s.trainer.sittings+1, new(sitter.Repeats)
 	s.desk, s.declines = sitting{Sitter: sitter, satAt: s.course}, false
 	s.ask(now)
 	return true

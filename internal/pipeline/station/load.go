@@ -37,7 +37,7 @@ func (s *Shift) report(now time.Time) *pb.Shift {
 	shift.StoodStillS, shift.LostAt, shift.Refused = float32(s.stoodStillS), s.lostAt, s.refused
 	shift.BroughtBelow, shift.Remembers = s.broughtBelow, s.remembers()
 	shift.Heeds, shift.Census, shift.Repeated = pipeline.Heeding(s.course.Lives, s.course.Barred), s.census(), s.repeated
-	shift.Finished, shift.Declines, shift.NeverRepeats = s.finished, s.declines, s.desk.satAt != nil && !s.desk.Repeats
+	shift.Finished, shift.Declines, shift.Repeats = s.finished, s.declines, s.trainer.repeats
 	if s.sketch != nil {
 		shift.Showing = s.showing
 	}
@@ -95,7 +95,7 @@ func (s *Shift) canWork(now time.Time, again bool) bool {
 }
 
 func (s *Shift) capacity(now time.Time) (rate, serviceS float64) {
-	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.trainer.computeS(now), s.access.link())
+	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.trainer.computeS(now), s.spareLink())
 }
 
 // isLinkBound reports whether the link, as believed, takes about as long for a microbatch as the trainer, or longer.

@@ -173,7 +173,7 @@ func (s *Station) Follow(now time.Time, course *pb.Course) {
 	}
 	for len(s.shifts) > 0 && s.shifts[0].course.Step < oldest {
 		s.shifts[0].close()
-		s.shifts = s.shifts[1:]
+		s.shifts, s.uplink.roundBytes = s.shifts[1:], [...]float64{0, s.uplink.roundBytes[0]}
 	}
 	shift := s.At(course.Step)
 	if pipeline.KeyOf(course) != pipeline.KeyOf(shift.Course()) {

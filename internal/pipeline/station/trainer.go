@@ -11,6 +11,7 @@ import (
 type trainer struct {
 	step     uint64 // the latest that it has asked for
 	idle     bool   // it takes no microbatches
+	repeats  *bool  // see pb.Shift
 	sittings int
 	tasks    []*given  // unanswered, in the order in which it got them
 	busyAt   time.Time // since when it has been at the first of those

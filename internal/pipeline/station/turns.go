@@ -1,6 +1,10 @@
 package station
 
-import "time"
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pipeline"
+)
 
 // Parcels share the uplink with a round and with what others fetch, which have a pacer of their own. Each side waits for
 // the other's bytes, but only in proportion to what it has lately sent itself. So either has the whole link when it is
@@ -21,12 +25,26 @@ func (s *Station) Yield(now time.Time, bytes int, isFetch bool) {
 	u, share := &s.uplink, shareBesideRound
 	if isFetch {
 		share = shareBesideFetches
+	} else {
+		u.roundBytes[0] += float64(bytes)
 	}
 	exchange := share / (1 - share)
 	waits := Write{bytes: min(bytes, int(u.turns.parcels/exchange))}
 	u.turns.parcels -= float64(waits.bytes) * exchange
 	u.turns.others = min(mostTurnBytes, u.turns.others+float64(bytes)*exchange)
 	u.readyAt = waits.charge(now, u.readyAt, s.access.pace())
+}
+
+// spareLink is what its own rounds leave of the link, over the time in which a step's microbatches flow. On a slow line that is
+// little, and more would make it the last of its round. The margin is for that, as the whole run waits for a round.
+func (s *Shift) spareLink() float64 {
+	const margin, least = 1.3, 0.1
+	if !s.course.Pipeline.Overlap || !pipeline.IsPositive(s.course.Rate) {
+		return s.access.link()
+	}
+	roundS := max(s.uplink.roundBytes[0], s.uplink.roundBytes[1]) / s.access.pace()
+	flowS := float64(s.course.Pipeline.Microbatches) / float64(s.course.Rate)
+	return s.access.link() * max(least, 1-margin*roundS/flowS)
 }
 
 // charge is for the station's own write.

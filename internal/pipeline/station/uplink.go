@@ -21,7 +21,9 @@ const (
 // An uplink paces all that the station sends.
 type uplink struct {
 	readyAt time.Time
-	turns   turns
+	// roundBytes is what the peer has sent for the open step's round, and for the last.
+	roundBytes [2]float64
+	turns      turns
 	// Each pair for which it relays has a queue, and they take turns. So none keeps another's notes from crossing.
 	queues  []*queue
 	queueOf map[[2]uint64]*queue
