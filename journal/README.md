@@ -64,6 +64,8 @@ The bugs have [a list of their own](bugs.md).
 - [Inferring round trips and sites](12-inferring-round-trips.md)
 - [Microbatches](13-the-pipeline.md)
 - [Measuring the pipeline](14-measuring-the-pipeline.md)
+- [Overlap](159-overlap.md)
+- [Dealing a dead peer's microbatches again](160-dealing-again.md)
 - [Placing by the forecast](78-placing-by-the-forecast.md)
 - [Idling and replanning](79-idling-and-replanning.md)
 - [Handing in early](93-handing-in-early.md)

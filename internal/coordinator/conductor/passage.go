@@ -154,3 +154,9 @@ func (s *stage) inheritPassages(passages []*pb.Passage) {
 		}
 	}
 }
+
+// isDoneWithout reports whether a step that is computed ahead has others' microbatches, and none of a seat's.
+// To catch up would not give it the state that they need, so the round would wait only for a weight of 0.
+func (s *stage) isDoneWithout(late *seat) bool {
+	return s.passage != nil && s.passage.Ahead && !late.didMicrobatches() && s.count((*seat).didMicrobatches) > 0
+}

@@ -113,6 +113,9 @@ func (s *stage) isCatchingUp(seat *seat) bool {
 		return false
 	}
 	lag, p := s.lag(seat.volunteer, s.position()), seat.pursuit
+	if lag.Bytes > lag.ResultBytes && s.isDoneWithout(seat) {
+		return true
+	}
 	if p.life == seat.last.Life && p.goal != nil && int(p.goal.Stage) == s.index {
 		lag.Moved = p.movedIn > 0 && s.step == p.movedIn+1
 		lag.HeadStart = s.openedAt.Sub(p.since) - time.Duration(s.last.ElapsedMs)*time.Millisecond

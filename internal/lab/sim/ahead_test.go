@@ -1,11 +1,22 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
 
 func TestAheadSeeds(t *testing.T) {
 	t.Parallel()
 	if s := runSeeds(t, Training.LookingAhead(), *seeds/20); s.Ahead < s.Microbatches/4 || s.Aborts == 0 {
 		t.Errorf("hardly any step was computed ahead, or none aborted: %+v", s)
+	}
+}
+
+func TestAStageOfHungTrainersIsMendedInTimeWithOverlap(t *testing.T) {
+	testkit.KnownBug(t, "overlap-mends-hung-stages-slowly", "no 2 rounds in a row")
+	if v := Run(1000, nil, Hangs.LookingAhead()).Violation; v != nil {
+		t.Error(v)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ const microbatchesTake = 30 * time.Second
 type stepClock struct {
 	epoch, plan, step uint64
 	askedAt           time.Duration
+	handedInAt        time.Duration            // in any stage
 	closedAt          map[uint32]time.Duration // by stage
 	// A stage may wait without end while none of its peers can go on from a state.
 	ableAt [mostStages]time.Duration
@@ -49,6 +51,9 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 		c = &stepClock{epoch: t.epoch, plan: plan.Version, step: step, askedAt: w.now, closedAt: map[uint32]time.Duration{}}
 		j.stepClock = c
 	}
+	if report.Step == step && report.HandIn.GetId() != 0 && c.handedInAt == 0 {
+		c.handedInAt = w.now
+	}
 	if report.Step != step || report.Plan != plan.Version || !canGoOn(report) {
 		return
 	}
@@ -65,6 +70,9 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.habits.sluggishUntil > c.askedAt }) {
 			allowed *= sluggishBy
 		}
+	}
+	if report.Shift.GetAhead() && c.closedAt[key.stage] != 0 { // until somebody hands in, nobody waits for a step that was begun ahead
+		from = max(from, cmp.Or(c.handedInAt, w.now))
 	}
 	if w.now-from <= allowed {
 		return

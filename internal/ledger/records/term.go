@@ -175,6 +175,9 @@ func (t *Term) Commit(ctx context.Context, receipts ...*pb.Receipt) error {
 			clientv3.OpPut(sizeKey(receipt.Stage, step), sizeOf(receipt, encoded)),
 			clientv3.OpPut(earliestKey(receipt.Stage), number(step+1)),
 			clientv3.OpPut(latestKey(receipt.Stage), number(step+1)))
+		if !t.Book.Settings().GetPipeline().GetOverlap() { // or else it has the next step's passage
+			writes = append(writes, clientv3.OpDelete(membershipKey(receipt.Stage)))
+		}
 	}
 	result, err := t.Book.store.Try(ctx, conditions, writes,
 		[]clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(receiptKey(stage, step)), clientv3.OpGet(earliestKey(stage))})

@@ -52,13 +52,16 @@ func (d *Dealer) Gone() []uint64 { return d.census.gone }
 func (d *Dealer) Repeated() int { return d.census.repeated.CountWithout() }
 
 // bar takes the ledger's word, and returns all peers if that is new.
-func (d *Dealer) bar(stages [][]Peer) (news []uint64) {
+func (d *Dealer) bar(now time.Time, stages [][]Peer) (news []uint64) {
 	c := &d.census
 	for _, peers := range stages {
 		for _, p := range peers {
 			if p.Barred && !slices.Contains(c.barred, p.ID) {
 				c.barred = append(slices.Clip(c.barred), p.ID) // a new one, as the last may be on its way in an order
 				c.number, c.resting, c.taken, news = 0, nil, 0, idsOf(stages)
+				if !slices.Contains(c.gone, p.ID) { // the dealer that found it may not have lived to deal again
+					c.goneAt = now
+				}
 			}
 			if (p.Present && !p.Idled && !p.Excused) || (d.Inherited && !p.Present) || d.shift(p).GetLoad().GetTaken() > 0 {
 				c.lives[p.ID] = cmp.Or(c.lives[p.ID], p.Life)

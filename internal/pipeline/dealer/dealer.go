@@ -152,7 +152,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	tellAll := d.stages == 0
 	asked := d.hear(stages)
 	d.asked = d.asked || (asked && mayBegin)
-	news = append(d.bar(stages), d.inherit(stages)...)
+	news = append(d.bar(now, stages), d.inherit(stages)...)
 	nodes := d.nodes(stages)
 	if d.wiring == nil || (!d.begun && d.wiring.isStale(nodes)) {
 		d.wiring, tellAll = newWiring(nodes, d.Matched, d.Pipeline.Ring), true
