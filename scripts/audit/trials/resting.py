@@ -29,7 +29,7 @@ def workers_beside(s: Swarm, sleeper: Stage) -> list[Stage]:
 
 
 def slow_uplinks_rest(s: Swarm) -> None:
-    """No receipt names them, and no microbatch is lost. When one worker is left in its stage, one of them wakes."""
+    """No receipt names them, and no microbatch is lost. When one worker is left in a sleeper's stage, it wakes."""
     sleeper = a_sleeper(s)
     s.await_commit(s.trainers)
     with s.during("calm"):
@@ -40,12 +40,10 @@ def slow_uplinks_rest(s: Swarm) -> None:
                 idled, named = set(plan.get("idled", [])), {p["id"] for p in r["members"] + r.get("dropped", [])}
                 if named & idled and len(named - idled) >= 3:
                     raise Stuck(f"{named & idled} are idled and not needed, but named in step {r['step']}")
-    workers, stage = workers_beside(s, sleeper), sleeper.status()["stage"]
-    sleepers = [t for t in s.others(*workers) if t.status().get("stage") == stage]
-    for trainer in workers[1:]:
+    for trainer in workers_beside(s, sleeper)[1:]:
         trainer.peer.kill()
     for _ in range(3):
-        await_any(sleepers)
+        await_any([sleeper])
 
 
 def await_any(sleepers: list[Stage]) -> None:
