@@ -33,6 +33,7 @@ No limit, timing, workload or seed of an old trial changed, but for these.
 | --- | --- | --- |
 | After each trial every peer must count again. | Every peer that does not rest must, and somebody must. A peer rests only if it says so and the ledger's newest plan idles it. | A resting peer is no member. |
 | `slow_uplinks_are_idled`: they get every result, and work when all others of the stage are killed. | `slow_uplinks_rest`: no receipt names them, and a sleeper wakes when one worker is left in its stage. `only_sleepers_are_left` takes all workers away, in a run with an archive. | **This is weaker, as the promise is.** A sleeper has no results, so without an archive it cannot stand in for a whole stage. |
+| A fault may cost only its victims a step, and a peer that has just been moved. | Also one that the plan idles in that step or the one before. | The same |
 | A member's weight is its backward passes. | Those that are no repeats. | 121 |
 | Any tally of the first stage starts the time in which a step must be decided. | Not that of a trainer whose state is too new for the step. | It gets an empty tally at once. Without overlap there is no such trainer. |
 

@@ -110,6 +110,9 @@ class Record:
         before = self.receipts.get((0, step - 1))
         return step - (2 if self.settings.overlap and before and not before.get("aborted") else 1)
 
+    def resting(self, version):
+        return set(self.plans.get(version, {}).get("idled", []))
+
     def placed(self, version, stage):
         groups = self.plans[version]["stages"][stage] if version in self.plans else []
         return {peer for group in groups or [] for peer in group}

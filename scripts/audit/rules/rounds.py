@@ -216,8 +216,9 @@ def fewest_dropped(record):
 
 
 def settled_in(record, stage, step):
-    """Names the peers that a step can count on: not the revoked, the newly moved, or those whose old stage had them."""
-    now, before = (record.placed(record.receipts[stage, at]["plan"], stage) for at in (step, step - 1))
+    """Names the peers that a step can count on: not the revoked, the resting, the newly moved or woken, or those whose old stage had them."""
+    plans = (record.receipts[stage, at]["plan"] for at in (step, step - 1))
+    now, before = (record.placed(plan, stage) - record.resting(plan) for plan in plans)
     since = record.decided_at.get((stage, step - 2), 0)
     behind = [record.receipts.get(k) for k, at in record.decided_at.items() if at > since and k[0] != stage and k[1] < step]
     elsewhere = {peer for r in behind if r for peer in record.placed(r["plan"], r["stage"])}
