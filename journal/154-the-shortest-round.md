@@ -32,6 +32,14 @@ Over 56 rounds of `real-job-160` with overlap, the worst error, overall or by ru
   an error of 0.004. In a pipeline, an unknown weight is now guessed from the uplink.
 - As weights came in one by one, a member could be made coarser and then finer again, and sent its parts twice (4 of 300 seeds). A mend now takes no bits away.
 - The shares went by the weight that a member claimed, and not by the one that the guard let it have. The simulator's judge found up to 20 times the bound.
+- The result's measured error was made up for only up to 4 times the reckoned one, to limit what a false report could cost. But rows with scales of e^(5 N) reach 147 times.
+  The parts were taken to be as hard as the result, which says nothing of vectors that cancel. And an error above the result's own squares was ignored. Each let a round commit over its bound.
+  Now each sender sums its own part's error from the steps, with no decoding, and each coding has its own factor, against the real average's norm and with no cap. The ladder ends in 32 bits, so any factor can be met.
+  A factor for each member takes the cap's place: a false report makes its own speaker send more. Owners could have measured the parts too, but one owner's word would then count against all.
+- The steps give only the expected error. With scales of e^(5 N), a few rows have nearly all of it, and in 5 of 16 steps chance took it over the bound, by up to 26%.
+  Members now add five standard deviations, which the steps give too. That is 0.7% for a million like values. An exact sum would cost each sender a decoding, half as much again as its encoding.
+- A mend after a whole result went from 3.06 to 4.5 bits for values that were only 1.35 times as hard, and so to an error of 0.012. The price that makes a finished
+  transfer start again is far above the one that it then needs. The solver now runs once more, with no credit for what is given up.
 
 ## Open
 
@@ -41,5 +49,3 @@ Of 492 seeds of the stories `averaging`, `training` and `guests` with `--noise`,
 
 - `guests` 299, 341, 411, 445, 447 and 487 send a chunk twice. In 411, the one that was read, a new leader chooses other bits for a member whose first parts seem to be leaving, and then goes back.
 - `training` 39 aborts a step 0.12 s before the judge's deadline, with late messages and a new leader. Its cause was not found.
-
-The measured hardness counts up to a factor of 4. Short runs that are all zeros at random, or rows with scales of e^(5 N), can be harder than that, and so exceed the bound.

@@ -40,7 +40,7 @@ Bits over that bound, on normal values. The first two rows are the product's, wi
 - The search for a step went by the spare bytes for each value. In a last chunk of ten values that overshot by many octaves, and the fourth try was kept however
   coarse it was: an error of up to 3e16. The test asked only for half a step, and so passed. Moves are now bounded, short chunks have room for their head, and the test bounds the error by the values.
 - Normal values were taken to be the hardest. Rows of 32 to 128 values with unlike scales get 1.3 to 2.5 times their error, as the segments take up to a quarter of the bytes. So
-  those who hold a result report its error, which its steps show, and the conductor tightens the bound by that factor before it commits. The parts are taken to be as hard as the result.
+  those who hold a result report its error, which its steps show, and the conductor tightens the bound by that factor before it commits. [The parts are measured too](154-the-shortest-round.md#what-went-wrong).
 - With 32 small numbers at every rate, 7 bits took 39 ns a value to encode. There are now up to 128, and it takes 5.
 
 ## Processor time

@@ -94,10 +94,11 @@ def precision(record, prefix=""):
 
 
 def is_sound(receipt):
-    """Every member has 1 bit or more for every value, and the result 4, or all have rates. Some member has weight."""
+    """Every member has 1 bit or more for every value, and the result 4, or all that lose anything have rates. Some member has weight."""
     if not any(member["weight"] for member in receipt["members"]):
         return False
-    allowed = range(RATE + 12, RATE + 113) if "result_rate" in receipt else (*LEVELS, LOSSLESS)
+    has_rates = "result_rate" in receipt or any("rate" in r for m in receipt["members"] for r in m.get("coding", []))
+    allowed = (*(range(RATE + 12, RATE + 113) if has_rates else LEVELS), LOSSLESS)
     for member in receipt["members"]:
         turns = [r["from_turn"] for r in member.get("coding", [])]
         if turns[:1] != [0] or turns != sorted(set(turns)) or len(turns) > 8:

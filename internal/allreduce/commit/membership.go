@@ -87,7 +87,7 @@ func (r *Round) withoutCopies() (drops []Drop) {
 	if r.retrying || r.count(able) >= r.copies() {
 		return nil
 	}
-	mayCoarsen := r.resultBits > allreduce.LeastResultBits && !r.resultBits.IsRate() // a rate is what the bound on the noise demands
+	mayCoarsen := r.resultBits > allreduce.LeastResultBits && !r.resultBits.IsRate() && !r.refined // a bound on the noise comes first
 	if mayCoarsen && r.count(func(p *peer) bool { return p.presence != Gone }) >= r.copies() {
 		r.resultBits = allreduce.LeastResultBits // a drop would cost a new result too, and they may be able to keep this one
 		r.retry()

@@ -19,7 +19,7 @@ func (r *Round) Refine(result quantize.Bits, codings []allreduce.Coding) {
 			p.state = Uploading
 		}
 	}
-	r.codings = slices.Clone(codings[:r.seats])
+	r.codings, r.refined = slices.Clone(codings[:r.seats]), true
 	for i := range r.peers {
 		r.peers[i].report.Result = Result{} // it has the old codings' tag
 	}

@@ -54,6 +54,7 @@ type Round struct {
 	pieces     []allreduce.Piece  // as last announced
 	codings    []allreduce.Coding // by seat, with a target
 	resultBits quantize.Bits
+	refined    bool // those are what a bound on the noise demands
 
 	deadline        time.Duration
 	startedAt       time.Time

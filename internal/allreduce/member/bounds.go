@@ -31,7 +31,8 @@ func (s *step) boundsNorms() bool { return s.Bounds.GetNorm() > 0 }
 // measuresResult is true in a pipeline too, whose receipts have the norm of the results, in any training run,
 // and in one with a bound on its noise.
 func (s *step) measuresResult() bool {
-	return s.boundsNorms() || s.Pipelined || s.Guarded || s.Layout.Bits.IsRate()
+	isAtRate := func(c allreduce.Coding) bool { return c.At(0).IsRate() }
+	return s.boundsNorms() || s.Pipelined || s.Guarded || s.Layout.Bits.IsRate() || (s.Layout.IsPlain() && slices.ContainsFunc(s.Codings, isAtRate))
 }
 
 // note keeps the first sum that it is given for a chunk.
@@ -42,6 +43,32 @@ func (of *squares) note(chunk int, sum float64) {
 	if _, seen := (*of)[chunk]; !seen {
 		(*of)[chunk] = sum
 	}
+}
+
+// distortions are by chunk, for those of one vector that were coded at a rate.
+type distortions map[int]quantize.Distortion
+
+// note keeps that of a chunk's latest coding.
+func (of *distortions) note(chunk int, bits quantize.Bits, data []byte) {
+	if !bits.IsRate() {
+		return
+	}
+	if *of == nil {
+		*of = distortions{}
+	}
+	(*of)[chunk] = bits.Distortion(data)
+}
+
+// atMost bounds the whole vector's squared error. It is 0 unless all its chunks were seen.
+func (of *distortions) atMost(chunks int) float64 {
+	if len(*of) < chunks {
+		return 0
+	}
+	var sum quantize.Distortion
+	for chunk := range chunks {
+		sum.Add((*of)[chunk])
+	}
+	return sum.AtMost()
 }
 
 // measure sums a chunk's squares.
@@ -59,10 +86,7 @@ func (s *step) measure(chunk int, data []byte, coder quantize.Coding) float64 {
 
 // measureResult is for a chunk that has just been added, and so has mostly been decoded already.
 func (s *step) measureResult(chunk int, data []byte) {
-	if s.Layout.Bits.IsRate() {
-		delete(s.result.errors, chunk)
-		s.result.errors.note(chunk, s.Layout.Bits.SquaredError(data))
-	}
+	s.result.errors.note(chunk, s.Layout.Bits, data)
 	if d := s.result.decoding; d != nil {
 		s.resultSquares.note(chunk, vector.Squares(d.last))
 	} else {
@@ -97,11 +121,11 @@ func (s *step) norms() *pb.Norms {
 			}
 		}
 	}
+	if s.result != nil {
+		t.ResultError, t.OwnError = s.result.errors.atMost(s.Layout.Chunks()), s.ownErrors.atMost(s.Layout.Chunks())
+	}
 	largest := 0.0
 	for chunk := range s.Layout.Chunks() {
-		if s.result != nil {
-			t.ResultError += s.result.errors[chunk]
-		}
 		sum := s.resultSquares[chunk]
 		if t.ResultSquares += sum; largest >= 0 && !(sum <= largest) { // the first NaN stands
 			largest, t.LargestChunk = sum, uint32(chunk)

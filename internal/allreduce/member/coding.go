@@ -62,7 +62,7 @@ func (s *step) recode(old *allreduce.Schedule) {
 		}
 		s.forgetParts(seat, changed)
 		if seat == s.me {
-			s.recodedOwn = changed
+			s.recodedOwn, s.ownErrors = changed, nil
 		}
 		if s.IsMember(seat) && old.Lists(seat) {
 			recoded.AddAll(changed)
@@ -155,6 +155,7 @@ func (s *step) ownPart(chunk int, buffer []byte) ([]byte, bool) {
 		s.input.refused = errInputChanged.Error()
 	} else if lossy {
 		part = coder.Encode(buffer, quantize.FloatsOf(part), s.Layout.Start(chunk))[len(buffer):]
+		s.ownErrors.note(chunk, coder.Bits, part)
 	}
 	return part, ok
 }

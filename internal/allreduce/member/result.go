@@ -15,7 +15,7 @@ import (
 
 // A Result is one average, whole or in the making. All its chunks have the same tag.
 type Result struct {
-	errors squares // of its coding, if that is a rate
+	errors distortions // of its coding, if that is a rate
 
 	File File
 	// OnDisk says that the file was synced when the result was whole.

@@ -32,6 +32,7 @@ type step struct {
 	drafts        []*draft // the newest first
 	conflict      bool
 	resultSquares squares
+	ownErrors     distortions // of this peer's parts that were coded at a rate
 	sample        sample
 	recoded       vector.Set // the chunks whose codings were the last to change
 	recodedOwn    vector.Set // the same, of this peer's own coding

@@ -26,16 +26,27 @@ func (s Situation) PlanWithin(bound float64, was Choice) Choice {
 	return best.choice()
 }
 
+// An Excess is the noise that codings have been measured to add beyond what is reckoned, as a multiple of that.
+type Excess struct {
+	// Parts is by peer.
+	Parts  []float64
+	Result float64
+}
+
 // Exceeds reports whether a choice has too much noise for the members and weights as they are now.
-func (c Choice) Exceeds(bound float64, pulls []float64, sends func(int) bool) bool {
-	noise, _ := c.noise(pulls, sends)
-	return noise > ToleratedNoise*bound
+func (c Choice) Exceeds(bound float64, pulls []float64, excess Excess, sends func(int) bool) bool {
+	_, byPeer := c.noise(pulls, sends)
+	ofParts := 0.0
+	for i, noise := range byPeer {
+		ofParts += (1 + excess.Parts[i]) * noise
+	}
+	return compound(ofParts, (1+excess.Result)*c.Result.Noise()) > ToleratedNoise*bound
 }
 
 // ReviseWithin returns the precisions from here on. Whatever changes is sent again from its start, so nothing does
 // unless the bound demands it, or a link has fallen so far that the round would end much sooner.
 func (s Situation) ReviseWithin(bound float64, p Progress) Choice {
-	problem, tooNoisy := s.problem(bound), p.Exceeds(bound, s.Pulls, s.sends)
+	problem, tooNoisy := s.problem(bound), p.Exceeds(bound, s.Pulls, s.Excess, s.sends)
 	if !tooNoisy && p.Elapsed == 0 {
 		return p.Choice // the next hand-in might call for these very bits again
 	}
@@ -78,10 +89,10 @@ func (u Upload) arrived() float64 {
 
 // problem goes by what the links can carry, and not by what else they are carrying just now.
 func (s *Situation) problem(bound float64) Problem {
-	p := Problem{Vector: s.Vector, Noise: bound}
+	p := Problem{Vector: s.Vector, Noise: bound, Excess: s.Excess.Result}
 	for i, peer := range s.Peers {
 		p.Parties = append(p.Parties, Party{
-			Up: max(1, s.Rates[forecast.Uplink(i)]), Down: max(1, s.Rates[forecast.Downlink(i)]), Pull: s.Pulls[i],
+			Up: max(1, s.Rates[forecast.Uplink(i)]), Down: max(1, s.Rates[forecast.Downlink(i)]), Pull: s.Pulls[i], Excess: s.Excess.Parts[i],
 			Sends: peer.Sends, Receives: s.isDownloading(i), Owns: !peer.Gone && s.Owning[i] != planner.Cannot,
 		})
 	}

@@ -45,6 +45,8 @@ type Situation struct {
 	Target, Deadline float64
 	// Pulls is by peer: its weight times its vector's norm, as far as they are known.
 	Pulls []float64
+	// Excess is for a run with a bound on its noise.
+	Excess Excess
 	// Followers are the peers that are catching up. They must fetch the results faster than they come, which is one in each Period.
 	Followers []int
 	Period    float64

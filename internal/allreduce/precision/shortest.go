@@ -25,6 +25,8 @@ type Party struct {
 	// Pull is its weight times its vector's norm. For a mean of independent microbatches, that goes by the root of their number.
 	Pull                  float64
 	Sends, Receives, Owns bool
+	// Excess is its parts', as in the type of that name.
+	Excess float64
 	// Sent is for a round that is under way.
 	Sent Begun
 }
@@ -45,6 +47,8 @@ type Problem struct {
 	// Noise is the bound.
 	Noise  float64
 	Result Begun
+	// Excess is the result's.
+	Excess float64
 }
 
 // A Solution has Bits by party. One that does not send has those that would suit it.
@@ -62,18 +66,32 @@ func (p Problem) WireBytes(bits quantize.Bits) float64 {
 
 // Shortest returns the precisions of the shortest round within the bound, and of those the ones with the fewest bytes.
 func (p Problem) Shortest() Solution {
-	// The last few percent of time would cost the fast links many bytes, which microbatches could use.
-	const leeway = 1.02
 	s := newSolver(p)
-	seconds := least(1e-4, 1e11, func(seconds float64) bool { return s.choose(seconds) && s.ownersManage(seconds) })
-	if !s.choose(leeway*seconds) || !s.ownersManage(leeway*seconds) {
-		s.choose(seconds)
+	s.solve()
+	// It takes a high price to make a transfer give up what it has sent. Once that is given up, a lower one will do.
+	givenUp := false
+	s.each(func(t *transfer) {
+		if t.done > 0 && t.rung != t.begun {
+			t.done, givenUp = 0, true
+		}
+	})
+	if givenUp {
+		s.solve()
 	}
 	solution := Solution{Result: ladder[s.result.rung], Seconds: s.seconds()}
 	for _, part := range s.parts {
 		solution.Bits = append(solution.Bits, ladder[part.rung])
 	}
 	return solution
+}
+
+func (s *solver) solve() {
+	// The last few percent of time would cost the fast links many bytes, which microbatches could use.
+	const leeway = 1.02
+	seconds := least(1e-4, 1e11, func(seconds float64) bool { return s.choose(seconds) && s.ownersManage(seconds) })
+	if !s.choose(leeway*seconds) || !s.ownersManage(leeway*seconds) {
+		s.choose(seconds)
+	}
 }
 
 // Rest is how long the round needs if it goes on as it has begun.
@@ -95,8 +113,8 @@ func least(low, high float64, passes func(float64) bool) float64 {
 	return high
 }
 
-// ladder has the precisions to choose from, the coarsest first.
-var ladder = quantize.Rates
+// ladder has the precisions to choose from, the coarsest first. The last loses nothing, so any bound can be kept.
+var ladder = append(slices.Clone(quantize.Rates), quantize.Lossless)
 
 // A transfer is a member's parts, or the result.
 type transfer struct {
@@ -128,14 +146,17 @@ func newSolver(p Problem) *solver {
 			s.prices = append(s.prices, (s.bytes[rung]-s.bytes[rung-1])/(s.noises[rung-1]-s.noises[rung]))
 		}
 	}
+	// The searches need both in order, but a very short vector takes fewer bytes without loss than at the finest rates.
+	last := len(s.prices) - 1
+	s.bytes[last+1], s.prices[last] = slices.Max(s.bytes), slices.Max(s.prices)
 	var pulls []float64
 	for _, party := range p.Parties {
 		pulls = append(pulls, party.Pull)
 	}
-	s.result = transfer{share: 1, rate: math.Inf(1), counts: true}.from(p.Result)
+	s.result = transfer{share: 1 + p.Excess, rate: math.Inf(1), counts: true}.from(p.Result)
 	for i, share := range Shares(pulls, func(i int) bool { return p.Parties[i].Sends }) {
 		party := p.Parties[i]
-		s.parts = append(s.parts, transfer{share: share, copies: 1, rate: party.Up, counts: party.Sends}.from(party.Sent))
+		s.parts = append(s.parts, transfer{share: share * (1 + party.Excess), copies: 1, rate: party.Up, counts: party.Sends}.from(party.Sent))
 		if party.Receives {
 			s.result.copies, s.result.rate = s.result.copies+1, min(s.result.rate, party.Down)
 		}
@@ -194,7 +215,7 @@ func (s *solver) noiseAt(price float64) float64 {
 			ofParts += part.share * s.noises[part.rung]
 		}
 	}
-	return compound(ofParts, s.noises[s.result.rung])
+	return compound(ofParts, s.result.share*s.noises[s.result.rung])
 }
 
 // compound adds the noises of two codings in a row. The second codes the first's noise too.

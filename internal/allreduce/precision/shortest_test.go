@@ -93,3 +93,16 @@ func BenchmarkShortestOf80(b *testing.B) {
 		p.Shortest()
 	}
 }
+
+func TestAnyExcessIsMadeUpForAtAnyLength(t *testing.T) {
+	for _, values := range []int{1, 100, 1 << 20} {
+		for _, excess := range []float64{0, 16, 146, 1e9} {
+			party := Party{Up: 1e6, Down: 1e6, Pull: 1, Sends: true, Receives: true, Owns: true, Excess: excess}
+			layout := vector.Layout{Values: values, ChunkValues: vector.ChunkValues}.Quantized(quantize.MaxRate)
+			got := Problem{Vector: layout, Parties: []Party{party, party}, Noise: 0.05, Excess: excess}.Shortest()
+			if noise := (1 + excess) * ((got.Bits[0].Noise()+got.Bits[1].Noise())/2 + got.Result.Noise()); noise > 0.05 {
+				t.Errorf("%d values with an excess of %g get %+v, and a noise of %g", values, excess, got, noise)
+			}
+		}
+	}
+}

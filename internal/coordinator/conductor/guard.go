@@ -111,7 +111,7 @@ func (s *stage) passesGuard(now time.Time, result commit.Decision) bool {
 		return true
 	}
 	verdict := s.guard.Review(s.guarded(), guard.Result{
-		Digest: result.Digest, Chunks: s.layout.Chunks(), Slices: s.slices, Noise: cmp.Or(s.round.ResultBits(), quantize.Lossless).Noise(),
+		Digest: result.Digest, Chunks: s.layout.Chunks(), Slices: s.slices, Noise: cmp.Or(s.round.ResultBits(), quantize.Lossless).Noise() * (1 + s.hardness.excess()),
 		IsLate: !s.hasTimeToMove(now), IsLastOwner: func(i int) bool { return s.isLastOwner(s.peers[i]) },
 	})
 	switch {

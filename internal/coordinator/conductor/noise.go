@@ -16,7 +16,7 @@ func (s *stage) recodeWithinNoise(now time.Time, due bool) {
 	due = due && now.Sub(s.recodedAt) >= replanBitsEvery
 	switch {
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (s.isStale() || (due && s.rehearsing()))):
-		s.refine(now, s.precisions(now).PlanWithin(s.noiseBound(), s.choice()))
+		s.refine(now, s.precisions(now).PlanWithin(s.settings.Noise, s.choice()))
 	case !s.started() || !s.hasReported():
 	case s.isTooNoisy() || (due && len(s.slices) > 0 && !s.round.IsFixed()):
 		s.reviseWithinNoise(now)
@@ -24,12 +24,13 @@ func (s *stage) recodeWithinNoise(now time.Time, due bool) {
 }
 
 func (s *stage) reviseWithinNoise(now time.Time) {
-	s.refine(now, s.withoutDips(now).ReviseWithin(s.noiseBound(), s.uploads(now)))
+	s.refine(now, s.withoutDips(now).ReviseWithin(s.settings.Noise, s.uploads(now)))
 }
 
+func (s *stage) sends(i int) bool { return s.peers[i].isMember() && s.peers[i].contributes() }
+
 func (s *stage) isTooNoisy() bool {
-	sends := func(i int) bool { return s.peers[i].isMember() && s.peers[i].contributes() }
-	return s.choice().Exceeds(s.noiseBound(), s.pulls(), sends)
+	return s.choice().Exceeds(s.settings.Noise, s.pulls(), s.excess(), s.sends)
 }
 
 // isWithinNoise reports whether a result may be committed. If not, it has seen to a finer one.
@@ -56,37 +57,5 @@ func (s *stage) refine(now time.Time, next precision.Choice) {
 			s.noteCoding(now, seat, was.Codings[i])
 			seat.wasHeld = seat.wasHeld || s.started() // so it has time to send again
 		}
-	}
-}
-
-// A hardness is how many times as much error a stage's values get as normal ones would. Narrow rows of unlike sizes get more.
-type hardness struct {
-	factor float64
-	step   uint64 // in which it was last measured
-}
-
-// So a false report costs one bit a value at most. Only made-up values are known to be harder.
-const mostHardness = 4
-
-// noiseBound is the run's, for noise that is reckoned as that of normal values. The first few percent come out of the
-// margin that is left for chance, or ordinary values would cost second attempts.
-func (s *stage) noiseBound() float64 {
-	return s.settings.Noise / max(1, precision.ToleratedNoise*s.hardness.factor)
-}
-
-// measureHardness hears those who hold the result. Within a step it only rises, so that the attempts come to an end.
-func (s *stage) measureHardness() {
-	var noises []float64
-	for _, seat := range s.seats {
-		norms := seat.progress.GetNorms()
-		if holds, _ := seat.Confirms(); holds && norms.GetResultError() > 0 && norms.ResultSquares > norms.ResultError {
-			noises = append(noises, norms.ResultError/(norms.ResultSquares-norms.ResultError))
-		}
-	}
-	if s.hardness.step != s.step {
-		s.hardness = hardness{0.98 * s.hardness.factor, s.step}
-	}
-	if slices.Sort(noises); len(noises) > 0 {
-		s.hardness.factor = max(s.hardness.factor, min(noises[len(noises)/2]/s.round.ResultBits().Noise(), mostHardness))
 	}
 }

@@ -109,6 +109,7 @@ func (s *stage) flushStale(was precision.Choice) {
 func (s *stage) precisions(now time.Time) precision.Situation {
 	p := precision.Situation{
 		Situation: s.situation(now), Vector: s.layout, Target: float64(s.settings.TargetMs) / 1000, Deadline: s.deadline.Seconds(), Pulls: s.pulls(),
+		Excess: s.excess(),
 	}
 	if p.Period = s.period().Seconds(); s.last.GetAttempt() == 1 && s.last.ForecastMs > 0 {
 		p.Overrun = max(0, float64(s.last.ElapsedMs)-float64(s.last.ForecastMs)) / 1000

@@ -66,6 +66,7 @@ type volunteer struct {
 	patient       bool          // it is one of many that the conductor has lost
 	returning     bool          // it was away when the last result was committed
 	pull          float64       // the weight of its last hand-in times its norm
+	hardness      hardness      // of its parts
 	weightless    bool          // its last weight was 0
 	absent        bool          // it let a deadline pass, and has not handed in on time since
 	form          form          // its figures at earlier surveys

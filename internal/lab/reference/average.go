@@ -35,12 +35,13 @@ type Range struct {
 	Bits     int
 }
 
-// Validate demands at least 1 bit for every value of every member, and 4 for the result, unless all are rates.
+// Validate demands at least 1 bit for every value of every member, and 4 for the result, unless all that lose anything are rates.
 func (r *Receipt) Validate() error {
 	const mostRanges = 8
 	within := func(bits, least int) bool { return least <= bits && bits <= 8 || bits == Lossless }
-	if r.ResultBits > RateBase {
-		within = func(bits, _ int) bool { return leastRate <= bits && bits <= mostRate }
+	hasRate := func(m Member) bool { return len(m.Coding) > 0 && m.Coding[0].Bits > RateBase }
+	if r.ResultBits > RateBase || slices.ContainsFunc(r.Members, hasRate) {
+		within = func(bits, _ int) bool { return leastRate <= bits && bits <= mostRate || bits == Lossless }
 	}
 	if !within(r.ResultBits, 4) {
 		return fmt.Errorf("its result has %d bits", r.ResultBits)

@@ -49,14 +49,26 @@ func (b Bits) Nominal() float64 {
 	return float64(b)
 }
 
-// SquaredError is the squared error to expect of values that were coded at a rate. Their steps tell, so it decodes nothing.
-func (b Bits) SquaredError(coded []byte) (sum float64) {
+// A Distortion is the sum of some values' squared errors, as it varies with the dithers.
+type Distortion struct{ mean, variance float64 }
+
+// Add takes in that of other values.
+func (d *Distortion) Add(other Distortion) {
+	d.mean, d.variance = d.mean+other.mean, d.variance+other.variance
+}
+
+// AtMost allows five standard deviations for chance, which matters where few values have most of the error.
+func (d *Distortion) AtMost() float64 { return d.mean + 5*math.Sqrt(d.variance) }
+
+// Distortion is for values that were coded at a rate. Their steps tell, so it decodes nothing.
+func (b Bits) Distortion(coded []byte) (sum Distortion) {
 	b.eachSheet(coded, func(s *sheet, coded []byte, _ int) {
 		if !s.read(coded) {
 			return
 		}
 		for _, g := range s.segments {
-			sum += float64(g.to-g.from) * float64(g.step) * float64(g.step) / 12
+			count, each := float64(g.to-g.from), float64(g.step)*float64(g.step)/12
+			sum.Add(Distortion{count * each, 2 * count * each * each}) // as of normal errors, for several codings' are added up
 		}
 	})
 	return sum
