@@ -42,6 +42,7 @@ class Record:
                 self.decided_at[outcome] = min(self.decided_at.get(outcome, math.inf), listing["answered_at"])
         self.coded, self.decoded = {}, {}  # the digests that each commit must have
         self.squares = {}  # the sum of each result's squares
+        self.noise = {}  # each coded result's squared error, over the exact average's squares
         for receipt in self.commits:
             if self.settings.target_s or self.settings.noise:
                 self.replay_codings(receipt)
@@ -80,8 +81,11 @@ class Record:
             choices.append([c for c in calls if c.get("accepted", m["hand_in"]) == m["hand_in"]])
         for chosen in itertools.product(*choices) if coding.is_sound(receipt) else ():
             inputs = {m["id"]: self.gradient(c) for m, c in zip(receipt["members"], chosen, strict=True)}
-            self.expect(receipt, *coding.result(receipt, inputs))
-            if self.coded[key(receipt)] == receipt["digest"]:
+            digest, values = coding.result(receipt, inputs)
+            self.expect(receipt, digest, values)
+            if digest == receipt["digest"]:
+                _, exact = arithmetic.mean((m["weight"], inputs[m["id"]]) for m in receipt["members"])
+                self.noise[key(receipt)] = float(((values - exact) ** 2).sum() / (exact**2).sum())
                 for m, counted, calls in zip(receipt["members"], chosen, choices, strict=True):
                     for call in calls:
                         if call["seed"] == counted["seed"] or not m["weight"]:
@@ -100,6 +104,11 @@ class Record:
 
     def sent_at(self, receipt, member):
         return min((c["sent_at"] for c in self.sent(receipt, member)), default=0)
+
+    def base_of(self, step):
+        """Returns the step on whose state this one is computed."""
+        before = self.receipts.get((0, step - 1))
+        return step - (2 if self.settings.overlap and before and not before.get("aborted") else 1)
 
     def placed(self, version, stage):
         groups = self.plans[version]["stages"][stage] if version in self.plans else []
