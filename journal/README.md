@@ -73,6 +73,8 @@ The bugs have [a list of their own](bugs.md).
 - [Every stage applies a step, or none does](69-all-stages-or-none.md)
 - [A pipeline from a Hugging Face model](70-hugging-face-pipelines.md)
 - [Activations in eight bits, without a bias](112-unbiased-activations.md)
+- [Resting peers](164-resting-peers.md)
+- [One cost model, and fewer plans](165-one-cost-model.md)
 - [The activations' coder moves into the peer](169-the-activations-coder.md)
 - [A look-ahead that needs no state](170-the-look-ahead.md)
 - [A stage's thread only computes](171-beside-the-computing.md)

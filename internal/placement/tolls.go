@@ -184,7 +184,7 @@ func (t tolled) findDesperate() []bool {
 func IsFarBehind(step, other uint64) bool { return step+paybackSteps < other }
 
 // fetchS is the time that a stage loses while a newcomer fetches its state. Nobody waits for the newcomer, so
-// that is the newcomer's part of the stage's work, for as long as the fetch takes.
+// that is the newcomer's part of the stage's work, for as long as the fetch takes, and the time that the others' links spend on it.
 func (m *model) fetchS(p *peer, l *load, size int) float64 {
 	if !p.serves {
 		return 0
@@ -193,7 +193,7 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 	if l.rate > 0 {
 		part = p.rate[l.boundaries] / l.rate
 	}
-	return part * m.work.StateBytes / (fetchShare * p.Down)
+	return m.work.StateBytes * (part/(fetchShare*p.Down) + 1/max(l.reachableRate, p.Down))
 }
 
 func (t tolled) Total(stages []tolledLoad, boundaries []float64) search.Cost {
