@@ -55,6 +55,7 @@ A state of the real size takes 39 s at 400 Mbit/s, so there it sits out at least
 | The third | Checkpoints came within three steps. Steps took 4.75 s in the median, and the two after one checkpoint 8.6 and 7.7. The archive lacked two steps at worst. | |
 
 In the third, joiners had the state after 1.1 to 1.4 times their least time, and were members after 1.5 to 1.9 times. They worked only after 2.2 to 4.8 times, and one not at all in 47 s, as placement idled them first.
+Once placement measured their links, a fourth run had all five working after 1.8, 2.2, 2.3, 2.7 and 3.2 times. The bar is 2.
 In a run of `real-job-160` before these last changes the archive fetched eight states at once and lacked up to four steps, so results now go first.
 
 ## Sweeps
