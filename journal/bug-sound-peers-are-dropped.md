@@ -45,7 +45,7 @@ With dips of exactly 3 s, aimed at the upload, 2 of 56 still did so, with a dead
 That fits TCP's timeout, which is allowed to grow to 5 s behind a queue of 2 s. To dial anew once a flow is seen to stand still would have come too late in both, and was not built.
 In `attrition` 8159002506 `--target`, an owner's uplink falls to a fifteenth as a second owner dies. Its estimate jumps fivefold for a second, so its bits are chosen three times, and it sends parts again each time. It is dropped with under a second to go,
 as a peer whose own fall was a cause of the repairs gets no time for them. More time for it would shelter every straggler. `TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace` is expected to fail.
-In `attrition` 5600124 a step commits without three slow downloads. Those members fetch it for 11 s of the next round's 20, and their uploads need 10. To wait for their downloads or their uploads would be to wait past a deadline. `TestMembersWhoseDownloadsACommitLeftBehindCountInTheNextStep` is expected to fail.
+In `attrition` 5600124 a step commits without three slow downloads. Those members fetch it for 11 s of the next round's 20, and their uploads need 10. To wait for their downloads or their uploads would be to wait past a deadline. `TestMembersWhoseDownloadsACommitLeftBehindCountInTheNextStep` runs that seed.
 In `guests` 8160074739 a member is dropped for its download, as too few peers can keep the result. That was not traced, and `TestASoundMemberKeepsItsPlaceThoughTooFewPeersCanKeepTheResult` is expected to fail.
 In `beginning` 9410374027 `--target` the two members of a stage have four pauses or hiccups of 2 s in one round, and the step commits without the one that has the last. Nothing was tried, and `TestAMemberKeepsItsPlaceThroughFourHiccupsInOneRound` is expected to fail.
 In `hangs` 9410492005 `--target` a peer that is moved to a stage of one missed a third step as it caught up, as above. That seed passes since [a lone member's link is not taken for measured](113-a-volunteer-alone.md), which need not have ended the cause. `TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost` keeps it.
