@@ -1,23 +1,30 @@
 """Shows whether tensors have the very bits that they had."""
 
 import hashlib
+import itertools
 from collections.abc import Iterable
 
 import torch
 
 from . import sketch
-from .checkpoint import raw_bytes
 
 ROW_BYTES = 4096
 WHOLE = slice(None)
 
+Sums = tuple[list[torch.Tensor], list[torch.Tensor]]
 
-@torch.no_grad()
+
 def fingerprint(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> bytes:
     """Hashes the sums of rows and of columns of bytes, taken as integers. That is quick, and alike on every device.
 
     The rows' hash comes first, and a sketch has only that. The columns show values that change places within a row.
     """
+    return hashed([sums(tensors, rows)])[0]
+
+
+@torch.no_grad()
+def sums(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> Sums:
+    """Is the half of `fingerprint` that waits for no device. The sums take a five-hundredth of the tensors' room."""
     across, down = [], []
     for joined in sketch.join_small(tensors):
         data = joined.view(torch.uint8)
@@ -26,11 +33,19 @@ def fingerprint(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> bytes:
         table = words.view(-1, ROW_BYTES // 8)[rows]
         across += [table.sum(1), data[end:].clone()]
         down += [table.sum(0), table[:, :1].sum(1)]  # in any sum, an even number of changes to a top bit cancel
-    return _hash(across) + _hash(down)  # only now, so that a GPU is not waited for after each tensor
+    return across, down
 
 
-def _hash(pieces: list[torch.Tensor]) -> bytes:
+def hashed(taken: Iterable[Sums]) -> list[bytes]:
+    """Makes fingerprints of sums. It waits for each device once, however many there are."""
+    halves = [half for pair in taken for half in pair]
+    pieces = iter(sketch.on_host([piece for half in halves for piece in half]))
+    hashes = [_hash(itertools.islice(pieces, len(half))) for half in halves]
+    return [across + down for across, down in zip(hashes[::2], hashes[1::2], strict=True)]
+
+
+def _hash(pieces: Iterable[memoryview]) -> bytes:
     digest = hashlib.sha256()
     for piece in pieces:
-        digest.update(raw_bytes(piece))
+        digest.update(piece)
     return digest.digest()

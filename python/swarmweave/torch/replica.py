@@ -302,7 +302,8 @@ class Replica:
         def average() -> Json:
             with holding:
                 try:
-                    reply = self.call("average", step=step, sketch=sketch, **hand_in)
+                    # A coded result is decoded into the input's memory, so no other copy of it is made.
+                    reply = self.call("average", step=step, sketch=sketch, output=hand_in.get("input"), **hand_in)
                 except BadInput as error:
                     self.peer.client.call("result", step=step)  # or the trainer would compute it again
                     raise Dropped(f"this peer's gradient is left out: {error}") from error

@@ -11,6 +11,7 @@ from ..errors import Error
 from ..messages import Json
 from . import sketch, twice
 from .fingerprint import fingerprint as fingerprint
+from .fingerprint import hashed, sums
 from .part import Part
 
 FROZEN, TRAINED = "a frozen weight or a buffer", "a weight or the optimizer's state"
@@ -44,7 +45,7 @@ class Seal:
     def _renew(self) -> None:
         self._kinds = sketch.kinds(self._part)
         self._trained, self._buffers = _fingerprints(self._kinds), self._of_buffers()
-        self.buckets = [twice.of_state(self._part, bucket) for bucket in twice.buckets(self._part)]
+        self.buckets = hashed(twice.of_state(self._part, bucket) for bucket in twice.buckets(self._part))
         self.__dict__.pop("sketch", None)
 
     @cached_property
@@ -86,7 +87,8 @@ class Seal:
             )
 
     def _of_buffers(self) -> dict[str, bytes]:
-        return {name: fingerprint([buffer]) for name, buffer in self._part.updated_buffers().items()}
+        buffers = self._part.updated_buffers()
+        return dict(zip(buffers, hashed(sums([buffer]) for buffer in buffers.values()), strict=True))
 
     def check_save(self) -> str | None:
         """Reads what `check_step` does not, before others can be given it."""

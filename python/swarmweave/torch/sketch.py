@@ -24,6 +24,7 @@ MOST_KINDS = 6
 # Tensors are read in blocks that are small enough for a sum in float32 to add no more error than rounding does.
 COLUMNS = 1024
 BLOCK = 256 * COLUMNS
+BATCH = 64
 # The largest relative distance that rounding can explain: journal/42-drift.md has the measurements.
 TOLERANCES = {torch.float64: 3e-5, torch.float32: 3e-5}
 COARSE_TOLERANCE = 1e-1
@@ -81,13 +82,42 @@ def _tolerance(tensors: list[torch.Tensor], arithmetic: str | None) -> float:
 def project(tensors: Iterable[torch.Tensor]) -> np.ndarray:
     """A linear map that reads each value once: it adds up all rows with random factors, and then the columns."""
     columns = np.zeros(COLUMNS)
-    blocks = (block for joined in join_small(tensors) for block in joined.split(BLOCK))
     with whole_products():
-        sums = [_add_rows(block, index) for index, block in enumerate(blocks)]
-    for block_sum in sums:  # only now, so that a GPU is not waited for after each block
-        columns += np.frombuffer(raw_bytes(block_sum), np.float32)
+        sums = list(_block_sums(tensors))
+    for data in on_host(sums):
+        for block_sum in np.frombuffer(data, np.float32).reshape(-1, COLUMNS):
+            columns += block_sum
     mixing = _random("columns", VALUES * COLUMNS).reshape(VALUES, COLUMNS)
     return np.asarray((mixing * columns).sum(axis=1))
+
+
+def _block_sums(tensors: Iterable[torch.Tensor]) -> Iterator[torch.Tensor]:
+    """A GPU takes many blocks in a launch. A CPU takes one, which its cache holds."""
+    index = 0
+    for joined in join_small(tensors):
+        batched = 0 if joined.is_cpu else len(joined) - len(joined) % BLOCK
+        for start in range(0, batched, BATCH * BLOCK):
+            blocks = joined[start : min(batched, start + BATCH * BLOCK)].view(-1, BLOCK // COLUMNS, COLUMNS)
+            yield _add_rows_of_many(blocks, index)
+            index += len(blocks)
+        for start in range(batched, len(joined), BLOCK):
+            yield _add_rows(joined[start : start + BLOCK], index)
+            index += 1
+
+
+def on_host(pieces: list[torch.Tensor]) -> list[memoryview]:
+    """Gives the bytes of small tensors, with one copy from each device."""
+    by_device: dict[torch.device, list[torch.Tensor]] = collections.defaultdict(list)
+    for piece in pieces:
+        if not piece.is_cpu and piece.numel():
+            by_device[piece.device].append(piece)
+    copied = {}
+    for own in by_device.values():
+        data, end = raw_bytes(torch.cat([piece.reshape(-1).view(torch.uint8) for piece in own]).cpu()), 0
+        for piece in own:
+            start, end = end, end + piece.nbytes
+            copied[id(piece)] = data[start:end]
+    return [copied.get(id(piece)) or raw_bytes(piece) for piece in pieces]
 
 
 def join_small(tensors: Iterable[torch.Tensor]) -> Iterator[torch.Tensor]:
@@ -121,6 +151,17 @@ def _add_rows(block: torch.Tensor, index: int) -> torch.Tensor:
     if rest:
         total[:rest].addcmul_(block[-rest:], factors[-1])
     return total
+
+
+def _add_rows_of_many(blocks: torch.Tensor, first: int) -> torch.Tensor:
+    with torch.autocast(blocks.device.type, enabled=False):
+        return torch.bmm(_factors_of_many(first, len(blocks), blocks.device), blocks.float())
+
+
+@functools.cache
+def _factors_of_many(first: int, count: int, device: torch.device) -> torch.Tensor:
+    factors = [_random(f"block {index}", BLOCK // COLUMNS) for index in range(first, first + count)]
+    return torch.from_numpy(np.stack(factors)[:, None]).to(device)
 
 
 @functools.cache

@@ -12,7 +12,7 @@ import torch
 from torch.utils._pytree import tree_leaves
 
 from . import checkpoint, sketch
-from .fingerprint import fingerprint
+from .fingerprint import Sums, fingerprint, hashed, sums
 from .part import Part
 from .undo import Undo, note_draws
 
@@ -37,17 +37,17 @@ def buckets(part: Part) -> list[Bucket]:
     return found
 
 
-def of_state(part: Part, bucket: Bucket) -> bytes:
+def of_state(part: Part, bucket: Bucket) -> Sums:
     kept = tree_leaves([[v for _, v in sorted(part.optimizer.state.get(w, {}).items(), key=_key)] for w in bucket])
-    return fingerprint([*(weight for weight in bucket if weight.requires_grad), *sketch.as_tensors(kept)])
+    return sums([*(weight for weight in bucket if weight.requires_grad), *sketch.as_tensors(kept)])
 
 
 def _key(item: tuple[Any, Any]) -> str:
     return str(item[0])
 
 
-def _of_gradients(bucket: Bucket) -> bytes:
-    return fingerprint(weight.grad for weight in bucket if weight.grad is not None and weight.requires_grad)
+def _of_gradients(bucket: Bucket) -> Sums:
+    return sums(weight.grad for weight in bucket if weight.grad is not None and weight.requires_grad)
 
 
 class Twice:
@@ -55,13 +55,14 @@ class Twice:
 
     def __init__(self, part: Part, sealed: list[bytes]) -> None:
         self._part, self._buckets = part, buckets(part)
-        self._inputs = list(zip(sealed, map(_of_gradients, self._buckets), strict=True))
-        self._found: list[tuple[bytes, bytes]] = []
-        self._outputs: list[bytes] = []
+        gradients = hashed(map(_of_gradients, self._buckets))
+        self._inputs = [each for pair in zip(sealed, gradients, strict=True) for each in pair]
+        self._found: list[Sums] = []
+        self._outputs: list[Sums] = []
         self._numbers_agree = True
 
     def agrees_with(self, sealed: list[bytes]) -> bool:
-        return self._numbers_agree and self._found == self._inputs and self._outputs == sealed
+        return self._numbers_agree and hashed(self._found) == self._inputs and hashed(self._outputs) == sealed
 
     def step_optimizer(self, learning_rate_factor: float, norm: float | None) -> None:
         part = self._part
@@ -98,7 +99,8 @@ class Twice:
 
     def _go_back(self, undo: Callable[[], None], of: list[Bucket]) -> None:
         undo()
-        self._found += [(of_state(self._part, bucket), _of_gradients(bucket)) for bucket in of]
+        for bucket in of:
+            self._found += [of_state(self._part, bucket), _of_gradients(bucket)]
 
     def _step_whole(self, plain_step: Callable[[], None]) -> None:
         """Hooks that only watch are called once, since not all that they do elsewhere can be undone."""
@@ -112,16 +114,17 @@ class Twice:
             with undo.noting_writes() if part.hooks() else contextlib.nullcontext():
                 plain_step()
 
-        def outcome() -> tuple[list[bytes], object]:
+        def outcome() -> tuple[list[Sums], object]:
             rest = fingerprint(part.updated_buffers().values()), _settings(part.optimizer)
-            return [of_state(part, bucket) for bucket in self._buckets], rest
+            states = [of_state(part, bucket) for bucket in self._buckets]
+            return states, (hashed(states), rest)
 
         def again() -> bool:
             first, self._found, part.arithmetic = outcome(), [], arithmetic
             self._go_back(undo, self._buckets)
             step()
             self._outputs = first[0]
-            return outcome() == first
+            return outcome()[1] == first[1]
 
         if not part.needs_hooks_or_draws:
             with _without_hooks(part.optimizer):
