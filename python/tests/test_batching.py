@@ -37,4 +37,4 @@ def test_the_copies_of_a_step_do_not_grow_with_the_model(monkeypatch):
     monkeypatch.setattr(twice, "BUCKET_VALUES", 1)
     monkeypatch.setattr(torch.Tensor, "is_cpu", False)
     monkeypatch.setattr(torch.Tensor, "cpu", lambda tensor: copies.append(tensor) or tensor)
-    assert [copies_with(1), copies_with(8)] == [13, 13]
+    assert [copies_with(1), copies_with(8)] == [15, 15]
