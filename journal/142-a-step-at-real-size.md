@@ -2,7 +2,7 @@
 
 **The problem.** At 1.35B parameters, sketches and seals made 18,000 blocking copies from the GPU in a step: one for each block of a sketch, and four for each tensor of a fingerprint.
 
-**What was done.** The sums stay on the device, and are joined into one copy for each fingerprint, sketch or set of buckets. That makes 15 in a step of AdamW, at any size (`test_batching.py`). A GPU also takes 64 blocks of a sketch in one product.
+**What was done.** The sums stay on the device, and are joined into one copy for each fingerprint, sketch or set of buckets. That makes 15 in a step of AdamW (`test_batching.py`). Each goes in pinned pieces of 4 MB, so about 80 at 1.35B, by arithmetic. A GPU also takes 64 blocks of a sketch in one product.
 Fingerprints keep their bytes, and so do a CPU's sketches, since stored checkpoints have them. On a CPU this gains nothing. No GPU was to be had, so the count is of a stand-in, and no time was measured.
 
 **What is missed.** Beside the round and the update, `step()` at 369M takes [3.1 s](../docs/pytorch.md), or 70 copies of the vector, where the aim was 4. The gradient and the result still cross in blocking pieces of 4M values, about 1,000 at 1.35B.

@@ -3,6 +3,7 @@
 import numpy as np
 import torch
 
+from swarmweave import devices
 from swarmweave.torch import Part, sketch, twice
 from swarmweave.torch.fingerprint import fingerprint
 from swarmweave.torch.seal import STRIPES, Seal
@@ -18,7 +19,7 @@ def test_a_device_has_the_fingerprints_and_the_sketch_of_a_cpu(monkeypatch):
     assert np.linalg.norm(sketch.project(tensors) - values) < 3e-6 * np.linalg.norm(values)
 
 
-def test_the_copies_of_a_step_do_not_grow_with_the_model(monkeypatch):
+def test_the_copies_of_a_step_do_not_grow_with_the_number_of_tensors(monkeypatch):
     def copies_with(count):
         model = torch.nn.ParameterList(torch.randn(512, 1024) for _ in range(count))
         part = Part(model, torch.optim.AdamW(model.parameters()))
@@ -36,5 +37,5 @@ def test_the_copies_of_a_step_do_not_grow_with_the_model(monkeypatch):
     copies = []
     monkeypatch.setattr(twice, "BUCKET_VALUES", 1)
     monkeypatch.setattr(torch.Tensor, "is_cpu", False)
-    monkeypatch.setattr(torch.Tensor, "cpu", lambda tensor: copies.append(tensor) or tensor)
+    monkeypatch.setattr(devices, "copy", lambda source, to: copies.append(to.copy_(source)))
     assert [copies_with(1), copies_with(8)] == [15, 15]

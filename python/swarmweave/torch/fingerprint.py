@@ -37,7 +37,7 @@ def sums(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> Sums:
 
 
 def hashed(taken: Iterable[Sums]) -> list[bytes]:
-    """Makes fingerprints of sums. It waits for each device once, however many there are."""
+    """Makes fingerprints of sums. They leave their device together."""
     halves = [half for pair in taken for half in pair]
     pieces = iter(sketch.on_host([piece for half in halves for piece in half]))
     hashes = [_hash(itertools.islice(pieces, len(half))) for half in halves]

@@ -106,14 +106,14 @@ def _block_sums(tensors: Iterable[torch.Tensor]) -> Iterator[torch.Tensor]:
 
 
 def on_host(pieces: list[torch.Tensor]) -> list[memoryview]:
-    """Gives the bytes of small tensors, with one copy from each device."""
+    """Gives the bytes of small tensors, which leave each device joined."""
     by_device: dict[torch.device, list[torch.Tensor]] = collections.defaultdict(list)
     for piece in pieces:
         if not piece.is_cpu and piece.numel():
             by_device[piece.device].append(piece)
     copied = {}
     for own in by_device.values():
-        data, end = raw_bytes(torch.cat([piece.reshape(-1).view(torch.uint8) for piece in own]).cpu()), 0
+        data, end = raw_bytes(torch.cat([piece.reshape(-1).view(torch.uint8) for piece in own])), 0
         for piece in own:
             start, end = end, end + piece.nbytes
             copied[id(piece)] = data[start:end]
