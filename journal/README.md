@@ -42,6 +42,8 @@ The bugs have [a list of their own](bugs.md).
 - [Changing precision in mid-round](75-codings-in-the-protocol.md)
 - [Choosing the bits](76-choosing-the-bits.md)
 - [Judging rounds with a target, and 5 GB among 64 peers](77-judging-targets.md)
+- [The shortest round within a bound on the noise](154-the-shortest-round.md)
+- [A coder without a rotation](155-rates.md)
 - [Corrections: a second result for a third of the bytes](91-corrections.md)
 - [Bits on a guess, and a joiner's last result](92-guesses-and-joiners.md)
 
@@ -69,6 +71,9 @@ The bugs have [a list of their own](bugs.md).
 - [Every stage applies a step, or none does](69-all-stages-or-none.md)
 - [A pipeline from a Hugging Face model](70-hugging-face-pipelines.md)
 - [Activations in eight bits, without a bias](112-unbiased-activations.md)
+- [The activations' coder moves into the peer](169-the-activations-coder.md)
+- [A look-ahead that needs no state](170-the-look-ahead.md)
+- [A stage's thread only computes](171-beside-the-computing.md)
 - [A stage's state](16-stage-state.md)
 - [Drift: each hand-in shows its weights](42-drift.md)
 - [Checking all that a state holds](51-all-that-a-state-holds.md)
