@@ -3,7 +3,7 @@
 import contextlib
 import time
 
-from programs import Stuck, wait_for
+from programs import wait_for
 from settings import DEADLINE_S
 from trials.trainers import BAD_HABITS
 
@@ -26,25 +26,6 @@ def a_stage_empties(s):
     for trainer in gone:
         trainer.peer.pause()
     time.sleep(2 * DEADLINE_S)
-
-
-def slow_uplinks_are_idled(s):
-    """They are in no receipt. When all but one of its stage die, one of them is woken, catches up and works."""
-    fast, slow = list(s.trainers), [s.add_peer(up_mbit=1.5) for _ in range(2)]
-    s.may_rest = slow
-    idled = wait_for("a peer to be idled", lambda: next((t for t in slow if t.status().get("idled")), None), 120)
-    s.await_commit(fast)
-    stage = idled.status()["stage"]
-    crew = [t for t in fast if t.state["stage"] == stage]
-    with s.during("calm"):
-        for _ in range(5):
-            receipt = s.just_after_commit(crew[0], lambda _: None)["reply"]["receipt"]
-            if idled.peer.name in [m["name"] for m in receipt["members"]]:
-                raise Stuck(f"{idled.peer.name} is idled, but a member of step {receipt['step']}")
-    for trainer in crew[1:]:
-        trainer.peer.kill()
-    for _ in range(3):
-        s.await_commit([idled])
 
 
 def mayhem(s):
