@@ -87,12 +87,12 @@ def test_the_next_update_waits_until_the_optimizers_state_is_copied(swarm_of, sl
     _, ada = swarm_of(None, "ada")
     optimizer, go, steps = wrap(ada), slow_copy(), []
 
-    def call(op, do=None, call=ada.client.call, **request):
+    def call(op, call=ada.client.call, **request):
         if op == "save":
             steps.append(
                 (request["state"]["step"], safetensors.torch.load_file(request["input"])["optimizer/bias/step"].item())
             )
-        reply = call(op, do, **request)
+        reply = call(op, **request)
         if op == "average" and request["step"] == 2:
             threading.Timer(0.2, go.set).start()
         return reply
@@ -137,10 +137,10 @@ peer, model = swarmweave.Peer.attach(sys.argv[1]), torch.nn.Linear(4, 4)
 optimizer = swarmweave.torch.Optimizer(peer, model, torch.optim.AdamW(model.parameters()))
 call, saved = peer.client.call, open(sys.argv[2], "w", buffering=1)
 
-def as_for_a_large_state(op, do=None, **request):
+def as_for_a_large_state(op, **request):
     if op == "save":
         print(request["state"]["step"], file=saved)
-    return call(op, do, **request) | {"save_may_wait": request.get("step", 0) % 4 != 0}
+    return call(op, **request) | {"save_may_wait": request.get("step", 0) % 4 != 0}
 
 peer.client.call = as_for_a_large_state
 while optimizer.steps < 7:
