@@ -7,6 +7,6 @@ type Coded struct {
 	// A row is one token's values. What it arrives as does not depend on later rows.
 	Rows  int `json:"rows"`
 	Width int `json:"width"`
-	// Error bounds the mean, over rows, of the squared error over the row's squared distance from the channels' means.
+	// Error is the aim for the mean, over rows, of the squared error over the row's squared distance from the channels' means.
 	Error float64 `json:"error"`
 }

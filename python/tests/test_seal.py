@@ -276,11 +276,11 @@ def test_so_has_a_joiner_that_has_replayed_steps(swarm_of):
 def idle_beside_a_worker(swarm_of, together, lie=None):
     """Trains a stage on ada alone. Returns both modules, and the means that ben's had whenever it could compute."""
     _, ada, ben = swarm_of(None, "ada", "ben", microbatches=2, activation_bytes=1000)
-    call, models, at_work = ben.client.call, {peer: wide_normed().train(lie is None) for peer in (ada, ben)}, []
+    converse, models, at_work = ben.client.converse, {peer: wide_normed().train(lie is None) for peer in (ada, ben)}, []
 
-    def idle(op, *args, **request):
-        at_work.extend([models[ben][0].running_mean.clone()] if op == "pipeline" else [])
-        return call(op, *args, **request, idle=op in ("pipeline", "average"))
+    def idle(line, request, on_event):
+        at_work.extend([models[ben][0].running_mean.clone()] if line.op == "pipeline" else [])
+        return converse(line, request | {"idle": line.op in ("pipeline", "average")}, on_event)
 
     def batch(*_):
         return ((torch.randn(512, 256) + CENTRES) * SIZES,) * 2
@@ -294,7 +294,7 @@ def idle_beside_a_worker(swarm_of, together, lie=None):
             stage.step()
         return models[peer]
 
-    ben.client.call = idle
+    ben.client.converse = idle
     return *together(follow, [ada, ben]), at_work
 
 
@@ -318,7 +318,8 @@ def test_a_held_out_microbatch_is_evaluated_with_them():
     job = Job(lambda *_: (torch.ones(2, 4),) * 2, lambda output, _: output.sum(), lambda _, index: index == 1, None, 8)
     passes = Passes(job, model, Work(0, 1), estimates=[estimate])
     for index in range(3):
-        do(passes, "forward", {"microbatch": index, "stage": 0, "stages": 1}, b"")
+        for event in "forward", "backward":
+            do(passes, event, {"microbatch": index, "stage": 0, "stages": 1}, b"")
     assert seen == [False, True, False]
 
 

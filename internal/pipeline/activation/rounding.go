@@ -106,7 +106,7 @@ func (r *rounder) base(h head) []float32 {
 	return r.zeros
 }
 
-// round keeps the mean, over rows, of the squared error over the squared distance from the channels' means within most.
+// round aims to keep the mean, over rows, of the squared error over the squared distance from the channels' means within most.
 func (r *rounder) round(values []float32, width int, most float64) *table {
 	t := &r.table
 	t.reset(len(values)/width, width)
