@@ -108,7 +108,8 @@ def test_an_answer_reaches_a_peer_that_is_paused_while_it_is_sent(tmp_path, monk
 
     with contextlib.chdir(tmp_path), socket.create_server("s", family=socket.AF_UNIX) as listener:
         threading.Thread(target=peer, args=[listener], daemon=True).start()
-        assert client.Client(Path("s"), 60).call("pipeline", lambda *_: bytes(size)) == {"got": size}
+        line = client.Line(client.Client(Path("s"), 60), "pipeline")
+        assert line.client.converse(line, {}, lambda _: line.send({"bytes": size}, bytes(size))) == {"got": size}
 
 
 def test_a_volunteer_who_returns_to_a_stopped_and_empty_run_is_told_so(swarm_of):
