@@ -64,6 +64,8 @@ The bugs have [a list of their own](bugs.md).
 - [Inferring round trips and sites](12-inferring-round-trips.md)
 - [Microbatches](13-the-pipeline.md)
 - [Measuring the pipeline](14-measuring-the-pipeline.md)
+- [Overlap](159-overlap.md)
+- [Dealing a dead peer's microbatches again](160-dealing-again.md)
 - [Placing by the forecast](78-placing-by-the-forecast.md)
 - [Idling and replanning](79-idling-and-replanning.md)
 - [Handing in early](93-handing-in-early.md)
@@ -71,6 +73,8 @@ The bugs have [a list of their own](bugs.md).
 - [Every stage applies a step, or none does](69-all-stages-or-none.md)
 - [A pipeline from a Hugging Face model](70-hugging-face-pipelines.md)
 - [Activations in eight bits, without a bias](112-unbiased-activations.md)
+- [Resting peers](164-resting-peers.md)
+- [One cost model, and fewer plans](165-one-cost-model.md)
 - [The activations' coder moves into the peer](169-the-activations-coder.md)
 - [A look-ahead that needs no state](170-the-look-ahead.md)
 - [A stage's thread only computes](171-beside-the-computing.md)
