@@ -1,6 +1,7 @@
 package conductor_test
 
 import (
+	"cmp"
 	"log/slog"
 	"maps"
 	"slices"
@@ -32,6 +33,9 @@ type troupe struct {
 	// computeS has the peers that report, and courses the latest that each was sent.
 	computeS map[uint64]float32
 	courses  map[uint64]*pb.Course
+	// standings overrule standing, and toldOfEnd says that some peer was told that the run is over.
+	standings map[uint64]*pb.Standing
+	toldOfEnd bool
 }
 
 func newTroupe(t *testing.T, computeS map[uint64]float32) *troupe {
@@ -59,7 +63,7 @@ func (r *troupe) pass(d time.Duration) {
 			if id == r.deaf {
 				epoch--
 			}
-			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: r.addressOf(id), HasTrainer: r.trained, Standing: r.standing, Epoch: epoch, Serial: r.serials[id], Step: r.courses[id].GetStep(), HandIn: r.offers[id], Shift: &pb.Shift{
+			r.Hear(r.now, conductor.Arrival{ID: id, Name: "peer", Report: &pb.Report{Life: 1, Number: r.reports, Hello: &pb.Hello{}, Address: r.addressOf(id), HasTrainer: r.trained, Standing: cmp.Or(r.standings[id], r.standing), Epoch: epoch, Serial: r.serials[id], Step: r.courses[id].GetStep(), HandIn: r.offers[id], Shift: &pb.Shift{
 				Plan: r.courses[id].GetPlan(), Step: r.courses[id].GetStep(), Asked: r.asking && !r.hung[id], ComputeS: r.computeS[id],
 				Load: &pb.Load{Open: r.asking && !r.hung[id], Rate: 1, ServiceS: 1, Down: 1},
 			}}})
@@ -69,6 +73,7 @@ func (r *troupe) pass(d time.Duration) {
 		r.verdicts = append(r.verdicts, out.Receipts...)
 		for _, dispatch := range out.Orders {
 			r.serials[dispatch.To] = max(r.serials[dispatch.To], dispatch.Order.Schedule.GetSerial())
+			r.toldOfEnd = r.toldOfEnd || dispatch.Order.Rest.GetRunIsOver()
 			if dispatch.Order.Course != nil {
 				r.courses[dispatch.To] = dispatch.Order.Course
 			}
