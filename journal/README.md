@@ -146,6 +146,7 @@ The bugs have [a list of their own](bugs.md).
 - [Who could have caused an alarm, and naming a wrong sign](152-framing-and-naming.md)
 - [Frames on slow uplinks](174-frames-on-slow-uplinks.md)
 - [The leader's memory](175-the-leaders-memory.md)
+- [Trying to break overlap, the coders and resting](184-breaking-overlap-and-the-coders.md)
 - [Judging the hard end, and many deaths in a round](45-judging-the-hard-end.md)
 - [What the soaks found](18-what-the-soaks-found.md)
 - [The long runs after the fixes](102-the-long-runs.md)

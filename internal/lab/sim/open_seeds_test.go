@@ -1,0 +1,25 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func TestSeedsWithOverlapOrNoiseThatStillFail(t *testing.T) {
+	for symptom, c := range map[string]struct {
+		story Story
+		seed  uint64
+	}{
+		"a takeover costs no bytes":       {Averaging.WithNoise(), 5110},
+		"rounding that it has let add up": {Ties.LookingAhead(), 5046},
+		"after the run was well again":    {Ties.LookingAhead(), 5033},
+	} {
+		t.Run(symptom, func(t *testing.T) {
+			testkit.KnownBug(t, "seeds-with-overlap-or-noise-fail", symptom)
+			if v := Run(c.seed, nil, c.story).Violation; v != nil {
+				t.Error(v)
+			}
+		})
+	}
+}
