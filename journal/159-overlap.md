@@ -40,6 +40,10 @@ The first whole run, with states and churn, had a median of 18.9 s. Most rounds 
 Those that were examined had a 10 Mbit/s peer: one that took a full share of microbatches beside its own upload, or one that
 the round waited 26 s for, to hand in a weight of 0. So a station now offers only the link that its round leaves, and no round waits for such a peer.
 
+With both, ten steps had a median of 14.5 s, a worst of 16.7 s and 76,000 tokens a second, on a machine that was 91% busy. The two were not timed
+apart, placement had changed too, and no worker died. Stages of fast peers averaged in 2.5 to 5 s. The two that had a 10 Mbit/s worker took 7 to 14 s,
+and 5 to 6 s in the last step, with no microbatches beside them.
+
 ## Routing constants
 
 In made-up time, with eight stages of the real job's faster links, a step's microbatches took 14.2 s, where the links need 8.9.
