@@ -50,6 +50,9 @@ A Llama of 8 layers and width 128 was trained for 800 steps with all seven bound
 `--activation-bytes` was the most that a parcel has, and every cost model takes it for each parcel's size. It is now the mean of the two ways, and a coded parcel may have twice that. So no model had to change.
 Small tensors pay for their Huffman tables and for a wider margin on the error: 51 rows of 128 take 4.81 / 3.08 bits.
 
+The error is an aim, and no bound for any values. With 16 to 63 rows whose sizes are e^N, 10 tensors of 20,000 were over it, the worst by 10%.
+A wider margin in the first rows did not help: 18 were over, and 51 rows took 0.15 bit more. A true bound would need the mean of later rows.
+
 ## Speed
 
 `go test ./internal/pipeline/activation -bench Coder` gave these on one thread of an AMD EPYC whose 32 threads were all busy. An idle machine was not to be had.
