@@ -40,12 +40,10 @@ Over 56 rounds of `real-job-160` with overlap, the worst error, overall or by ru
   Members now add five standard deviations, which the steps give too. That is 0.7% for a million like values. An exact sum would cost each sender a decoding, half as much again as its encoding.
 - A mend after a whole result went from 3.06 to 4.5 bits for values that were only 1.35 times as hard, and so to an error of 0.012. The price that makes a finished
   transfer start again is far above the one that it then needs. The solver now runs once more, with no credit for what is given up.
+- Six of 492 seeds sent a chunk twice (`guests` 299, 341, 411, 445, 447 and 487). The first guess was a new leader that wavered between bits. But a peer that gave up a whole result after a mend
+  told its neighbours that all they had sent was lost, so parts on their way were sent again. It now says that of the means and results alone.
+- `training` 39 aborted 0.12 s early. A new leader dated a hand-in that it knew only from a schedule to its own election, though the old leader had lived on and heard it later. It now takes the time when it first saw that schedule.
 
 ## Open
 
 A mend often makes the result one or two sixteenths finer just after the hand-ins, which counts as a second attempt: 5 of those 56 rounds.
-
-Of 492 seeds of the stories `averaging`, `training` and `guests` with `--noise`, none breaks the bound or has a wrong average, but seven fail:
-
-- `guests` 299, 341, 411, 445, 447 and 487 send a chunk twice. In 411, the one that was read, a new leader chooses other bits for a member whose first parts seem to be leaving, and then goes back.
-- `training` 39 aborts a step 0.12 s before the judge's deadline, with late messages and a new leader. Its cause was not found.

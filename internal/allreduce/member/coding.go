@@ -132,7 +132,7 @@ func (s *step) forgetSums(chunks vector.Set) {
 		s.result, s.resultSquares = nil, nil
 		for seat, stream := range s.streams {
 			if stream != nil {
-				s.tell(seat, wire.Lost)
+				s.tellOf(seat, wire.Lost, wire.OnlySums)
 			}
 		}
 	default:

@@ -18,16 +18,19 @@ const (
 )
 
 // tell posts a Have or a Lost.
-func (s *step) tell(seat int, kind wire.Kind) {
+func (s *step) tell(seat int, kind wire.Kind) { s.tellOf(seat, kind, 0) }
+
+// tellOf is tell with a Group, which may be wire.OnlySums.
+func (s *step) tellOf(seat int, kind wire.Kind, group uint32) {
 	if seat == s.me || !s.Lists(seat) {
 		return
 	}
-	if kind == wire.Lost {
+	if kind == wire.Lost && group != wire.OnlySums {
 		s.toldLost.Add(seat)
 	}
 	held := s.parts[seat]
 	s.member.post(s.Seats[seat].Id, wire.Frame{
-		Kind: kind, Plan: s.Plan, Stage: s.Stage, Step: s.Step, Attempt: s.Attempt, Name: held.HandIn, Coding: s.CodingsTag(),
+		Kind: kind, Plan: s.Plan, Stage: s.Stage, Step: s.Step, Attempt: s.Attempt, Group: group, Name: held.HandIn, Coding: s.CodingsTag(),
 		Payload: s.appendDrafts(s.finished().Append(held.chunks.Append(nil))),
 	})
 }
@@ -44,7 +47,8 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 		parts.RemoveAll(s.recodedOwn)
 		results.RemoveAll(s.recoded)
 	}
-	if f.Kind == wire.Lost {
+	onlySums := f.Group == wire.OnlySums
+	if f.Kind == wire.Lost && !onlySums {
 		stream.firstCopies, stream.otherCopies, stream.copied = nil, nil, nil
 		// A broken connection loses frames both ways, but only one end knows of it if the other has restarted.
 		if !s.toldLost.Has(stream.seat) {
@@ -52,7 +56,9 @@ func (s *step) hear(now time.Time, stream *stream, f wire.Frame) {
 		}
 	}
 	if f.Kind == wire.Lost || (!stream.owesRound() && now.Sub(stream.sentAt) > lostAfter) {
-		stream.parts, stream.previewed, stream.abstained = nil, nil, false
+		if !onlySums {
+			stream.parts, stream.previewed, stream.abstained = nil, nil, false
+		}
 		if f.Attempt == s.Attempt || f.Kind == wire.Lost {
 			stream.results, stream.means, stream.standInFor = nil, nil, nil
 		}

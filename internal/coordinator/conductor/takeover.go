@@ -22,8 +22,10 @@ const (
 type legacy struct {
 	clock      *commit.Clock
 	membership *pb.Membership
-	at         time.Time // when the clock was written
-	reachedAt  time.Time // when this conductor first had a report from the stage
+	at         time.Time    // when the clock was written
+	reachedAt  time.Time    // when this conductor first had a report from the stage
+	shown      *pb.Schedule // the newest that it has seen
+	shownAt    time.Time
 }
 
 // readRecord finds the stage's open round in the ledger's record.
@@ -88,6 +90,9 @@ func (s *stage) recover(now time.Time) {
 			s.legacy.reachedAt = cmp.Or(s.legacy.reachedAt, now)
 		}
 	}
+	if newest != nil && (s.legacy.shown == nil || allreduce.Newer(newest.Schedule, s.legacy.shown)) {
+		s.legacy.shown, s.legacy.shownAt = newest.Schedule, now
+	}
 	if s.legacy.reachedAt.IsZero() && s.legacy.clock != nil {
 		s.round.ResumeClock(now, *s.legacy.clock, now.Sub(s.legacy.at)) // a stage has no leader until one has heard it
 	}
@@ -128,7 +133,7 @@ func (s *stage) recover(now time.Time) {
 func (s *stage) firstHandIn() (first time.Time) {
 	computing := slices.ContainsFunc(s.seats, (*seat).isEarly)
 	for _, seat := range s.seats {
-		at := s.bornAt // it may never say again
+		at := cmp.Or(s.legacy.shownAt, s.bornAt) // it may never say again, and the last conductor may have outlived its term
 		if h := seat.handIn(); h.GetId() != 0 && !seat.wasReleased() {
 			at = seat.ReportedAt.Add(-time.Duration(h.AgeMs) * time.Millisecond)
 		} else if !seat.Known() || computing {

@@ -18,3 +18,19 @@ func TestTheNoiseKeepsItsBoundOnceAMemberIsWeighedDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAResultThatIsGivenUpCostsNoPartsOnTheirWay(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{299, 341, 411, 445, 447, 487} {
+		if v := Run(seed, nil, Guests.WithNoise()).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}
+
+func TestAHandInThatOnlyAReplacedLeaderHeardGetsItsWholeDeadline(t *testing.T) {
+	t.Parallel()
+	if v := Run(39, nil, Training.WithNoise()).Violation; v != nil {
+		t.Error(v)
+	}
+}

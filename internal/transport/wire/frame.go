@@ -46,6 +46,9 @@ func (k Kind) IsFetch() bool { return k >= Want && k <= Lack }
 
 func (k Kind) isKnown() bool { return k >= Part && k <= Alias || k.IsPipeline() }
 
+// OnlySums is the Group of a Lost whose sender has given up its result. The parts that are on their way are still good.
+const OnlySums = 1
+
 // A Frame is one message between peers.
 type Frame struct {
 	Kind    Kind
