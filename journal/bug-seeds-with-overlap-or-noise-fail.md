@@ -1,4 +1,4 @@
-# Three kinds of seed fail with overlap or a bound on the noise
+# Two kinds of seed fail with overlap or a bound on the noise
 
 **Open.** MINOR
 
@@ -6,10 +6,11 @@
 
 | Seeds | How it shows | Cause |
 | --- | --- | --- |
-| `averaging --noise` 5031, 5088, 5110, 5196, of 300 | After a takeover, a member sends a part again. | Not traced. The new conductor may choose other rates. |
 | `ties --ahead` 5046 | A replica that rounds differently is refused, and steps abort. | Another stage's replica gets every update wrong, so no checkpoint is made for some 50 steps, and nothing has the first reload. |
 | `ties --ahead` 5033, `states --ahead --noise --heavy` 6133 | No checkpoint comes within the judge's 90 s. | Steps are so slow that the run has only reached step 8 by then. The judge's limit may be at fault. |
 
-**What failed.** Nothing was built.
+A third kind, in which a member sent a part again (`averaging --noise` 5031, 5088, 5110 and 5196), [is fixed](154-the-shortest-round.md#what-went-wrong).
+
+**What failed.** Nothing was built for these two.
 
 **Test.** `TestSeedsWithOverlapOrNoiseThatStillFail` is expected to fail.

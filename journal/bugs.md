@@ -9,7 +9,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)
 - [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
 - [With overlap, a stage whose trainers hang for good is mended slowly](bug-overlap-mends-hung-stages-slowly.md)
-- [Three kinds of seed fail with overlap or a bound on the noise](bug-seeds-with-overlap-or-noise-fail.md)
+- [Two kinds of seed fail with overlap or a bound on the noise](bug-seeds-with-overlap-or-noise-fail.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](bug-a-wiped-stage-waits-for-the-organiser.md)
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)

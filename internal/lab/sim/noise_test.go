@@ -21,9 +21,11 @@ func TestTheNoiseKeepsItsBoundOnceAMemberIsWeighedDown(t *testing.T) {
 
 func TestAResultThatIsGivenUpCostsNoPartsOnTheirWay(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{299, 341, 411, 445, 447, 487} {
-		if v := Run(seed, nil, Guests.WithNoise()).Violation; v != nil {
-			t.Errorf("seed %d: %v", seed, v)
+	for story, seeds := range map[Story][]uint64{Guests: {299, 341, 411, 445, 447, 487}, Averaging: {5031, 5110}} {
+		for _, seed := range seeds {
+			if v := Run(seed, nil, story.WithNoise()).Violation; v != nil {
+				t.Errorf("%s %d: %v", story, seed, v)
+			}
 		}
 	}
 }

@@ -11,7 +11,6 @@ func TestSeedsWithOverlapOrNoiseThatStillFail(t *testing.T) {
 		story Story
 		seed  uint64
 	}{
-		"a takeover costs no bytes":       {Averaging.WithNoise(), 5110},
 		"rounding that it has let add up": {Ties.LookingAhead(), 5046},
 		"after the run was well again":    {Ties.LookingAhead(), 5033},
 	} {
