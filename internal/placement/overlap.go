@@ -10,13 +10,15 @@ const (
 	ackShare = 0.018
 	// crowding is how far a step is from the best order of its two halves, as a share of it.
 	crowding = 0.3
+	// roundsShare is the speed of a round beside microbatches, as a share of its speed alone.
+	roundsShare = 0.6
 )
 
 // overlappedS is the step, given how long it would be if its halves took turns.
 func overlappedS(stages []load, inTurnS float64) float64 {
 	carryS := 0.0
 	for i := range stages {
-		carryS = max(carryS, stages[i].carryS, stages[i].roundS)
+		carryS = max(carryS, stages[i].carryS, stages[i].roundS/roundsShare)
 	}
 	return min(inTurnS, later(carryS, inTurnS/2, crowding*inTurnS/2))
 }
