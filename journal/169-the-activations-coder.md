@@ -20,7 +20,20 @@ Entropy coding gains the rest. With a dither that the receiver takes out, the er
 
 Only two things decide what a token decodes to: its step, and the mean that is taken out. Both come from the token and the tokens before it.
 The mean is a running one of the decoded rows, so it is never sent, and no state outlives a parcel. The channels' sizes, from the whole microbatch, choose only Huffman tables.
-The one exception is a code of over twice the run's usual size, which is made coarser as a whole. No trial has come near that.
+The one exception is a code of over twice the run's usual size, which is made coarser as a whole. No hidden state has come near that, but many exact rows can.
+Sending it without loss would only make it longer.
+
+## Rows that cross exactly
+
+At first only a row of zeros and one other value was exact, and any other vast or infinite row became NaNs. That was wrong for an ALiBi or T5 bias under a causal mask.
+Under a mask of -10,000 or -1e9 such a row stayed finite and within its error, but the step drowned the bias. Now one kind of row carries any values exactly, and all of these use it.
+Its symbols say zero, the last value again, or a fresh value of 4 bytes, so a plain mask still takes about a bit a value. Only the sign of a zero is not kept.
+
+## No bound relative to each channel
+
+The old coder whitened, and its test held each channel's error under 1.5% of that channel's own deviation at 8 bits. One step for all channels gives that up, for the 1.1 bits above.
+On that test's kind of values, with deviations from 0.1 to 10 and an error of 0.00005, every channel is off by about 0.02: 21% of the smallest deviation, and 0.2% of the largest.
+`TestEveryChannelHasTheSameBoundOnItsError` holds that absolute figure. SmolLM2's gradient is no worse for it (1.9% against 2.0%, below). A model that magnifies its smallest channels would be.
 
 ## SmolLM2-135M
 
@@ -52,6 +65,7 @@ Small tensors pay for their Huffman tables and for a wider margin on the error: 
 
 The error is an aim, and no bound for any values. With 16 to 63 rows whose sizes are e^N, 10 tensors of 20,000 were over it, the worst by 10%.
 A wider margin in the first rows did not help: 18 were over, and 51 rows took 0.15 bit more. A true bound would need the mean of later rows.
+So would sending just those tensors exactly: whether a token is rounded would then depend on later ones.
 
 ## Speed
 

@@ -94,7 +94,7 @@ func TestNoTokenDependsOnALaterOne(t *testing.T) {
 	}
 }
 
-func TestMasksAreExactAndWhatIsNotFiniteSpoilsOnlyItsToken(t *testing.T) {
+func TestMasksAndRowsThatAreNotFiniteAreExact(t *testing.T) {
 	values := hidden(0, 1)
 	clear(values[8*width : 12*width])
 	for i, value := range []float64{1, math.Inf(-1), -math.MaxFloat32} {
@@ -105,11 +105,51 @@ func TestMasksAreExactAndWhatIsNotFiniteSpoilsOnlyItsToken(t *testing.T) {
 	if !slices.Equal(got[8*width:12*width], values[8*width:12*width]) {
 		t.Error("a row of zeros or a mask has changed")
 	}
-	if slices.ContainsFunc(got[20*width:22*width], func(x float32) bool { return !math.IsNaN(float64(x)) }) {
-		t.Error("a NaN or an infinity is hidden")
+	if !slices.EqualFunc(got[20*width:22*width], values[20*width:22*width], sameBits) {
+		t.Error("a row with a NaN or an infinity has changed")
 	}
 	if off := distance(got[22*width:64*width], values[22*width:]); !(off < 0.15) {
 		t.Errorf("the tokens after them are off by %g", off)
+	}
+}
+
+func sameBits(a, b float32) bool { return math.Float32bits(a) == math.Float32bits(b) }
+
+func TestABiasUnderACausalMaskIsExact(t *testing.T) {
+	for _, hide := range []float32{float32(math.Inf(-1)), -math.MaxFloat32, -1e30, -1e9, -65504, -1e4} {
+		for name, bias := range map[string]func(query, key int) float32{
+			"ALiBi":   func(query, key int) float32 { return float32(key-query) / 2 },
+			"T5":      func(query, key int) float32 { return float32(30 * math.Cos(float64(key-query))) },
+			"padding": func(_, key int) float32 { return []float32{hide, 0, 0}[key%3] },
+		} {
+			values := make([]float32, (width-1)*width) // the last query would hide nothing
+			for i := range values {
+				query, key := i/width, i%width
+				if values[i] = bias(query, key); key > query {
+					values[i] += hide
+				}
+			}
+			if !slices.Equal(through(t, values, 0.001, 0), values) {
+				t.Errorf("%s under a mask of %g has changed", name, hide)
+			}
+		}
+	}
+}
+
+func TestEveryChannelHasTheSameBoundOnItsError(t *testing.T) {
+	const usual, allowed = 3.3, 5e-5
+	values := hidden(0, 1)
+	got := through(t, values, allowed, 0)
+	for channel := range width {
+		var sent, arrived []float32
+		for row := range rows {
+			if at := row*width + channel; row%64 != 0 {
+				sent, arrived = append(sent, values[at]), append(arrived, got[at])
+			}
+		}
+		if off := distance(arrived, sent); off > 1.25*usual*math.Sqrt(allowed) {
+			t.Errorf("channel %d is off by %g", channel, off)
+		}
 	}
 }
 

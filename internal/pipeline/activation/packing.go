@@ -38,7 +38,7 @@ func (p *packer) pack(code []byte, t *table) []byte {
 
 // unpack fills a table that has its shape, and reports whether the code was whole.
 func (p *packer) unpack(t *table, r *reader) bool {
-	const mostEscapedBytes = 6 // for a value: a mask that is one value wide
+	const mostEscapedBytes = binary.MaxVarintLen32 // for a value
 	t.seed = uint32(r.count())
 	t.escaped, p.classes = sized(t.escaped, min(r.count(), mostEscapedBytes*len(t.symbols))), sized(p.classes, t.width)
 	if !p.expand(r, t.escaped, t.heads[:t.rows], t.heads[t.rows:], p.classes) || slices.Max(p.classes) >= classCount {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"slices"
 )
 
 // A row is one token's values. It is rounded to even steps, after a dither is added that the receiver takes out again.
@@ -22,6 +23,8 @@ const (
 	mostUneven = 5
 	// Beyond these sizes, a step's inverse or a decoded value might overflow.
 	leastStep, tooLarge = 0x1p-120, 0x1p110
+	// Attention masks hide a token by adding -10,000 or less, which is over so many times any bias beside it.
+	hiding, overBias = -0x1p13, 64
 	// A symbol is a number of steps, with its sign in the lowest bit. This one stands for itself and all above.
 	escape = 255
 )
@@ -30,9 +33,10 @@ const (
 type table struct {
 	rows, width int
 	seed        uint32
+	last        uint32 // the bits of the last fresh value
 	heads       []byte // the high bytes of all rows' heads, and then the low ones
 	symbols     []byte
-	escaped     []byte // as varints, in order: by how much each escape exceeds its symbol, and each mask's value in halves
+	escaped     []byte // in order: as a varint, by how much each escape exceeds its symbol, and the 4 bytes of each fresh value
 }
 
 func (t *table) reset(rows, width int) {
@@ -46,10 +50,16 @@ func (t *table) row(i int) []byte { return t.symbols[i*t.width:][:t.width] }
 type head uint16
 
 const (
-	// A mask has only zeros and one other value, which travels exactly. A row that is not finite is a mask of NaNs.
-	mask      head = 0
+	exact     head = 0 // the row is not rounded, and stays out of the mean
 	centred   head = 1 << 4
 	mostFiner head = centred - 1
+)
+
+// The symbols of an exact row.
+const (
+	zero     = iota
+	repeated // the tensor's last fresh value
+	fresh
 )
 
 func (h head) coarseStep() float32 { return math.Float32frombits(uint32(h>>5) << 20) }
@@ -113,11 +123,10 @@ func (r *rounder) round(values []float32, width int, most float64) *table {
 	t.seed = uint32(r.dice.Uint64() >> 33)
 	r.begin()
 	for i := range t.rows {
-		row, symbols, h := values[i*width:][:width], t.row(i), mask
-		if value, is := maskValue(row); is {
-			t.keepMask(symbols, row, value)
-		} else if h = r.choose(row, most/margin(i, width)); h == mask {
-			t.keepMask(symbols, row, float32(math.NaN()))
+		row, symbols := values[i*width:][:width], t.row(i)
+		h := r.choose(row, most/margin(i, width))
+		if h == exact {
+			t.keep(symbols, row)
 		} else {
 			dither := r.nextDither()
 			quantize(r.counts, symbols, row, r.base(h), dither, 1/h.step())
@@ -138,12 +147,12 @@ func margin(row, width int) float64 {
 	return 1.01 + 1/n + 3.3/math.Sqrt(n*float64(min(width, 256)))
 }
 
-// choose gives a row the longest step that its error allows.
+// choose gives a row the longest step that its error allows. A row that steps would spoil is exact.
 func (r *rounder) choose(row []float32, allowed float64) (h head) {
 	whole, off := measure(row, r.mean)
 	size := math.Sqrt(whole.squares / float64(len(row)))
-	if !(size < tooLarge) {
-		return mask
+	if !(size < tooLarge) || isMask(row, whole) {
+		return exact
 	}
 	if off.squares < whole.squares {
 		h, whole, size = centred, off, max(nearest*size, math.Sqrt(off.squares/float64(len(row))))
@@ -167,11 +176,8 @@ func (r *rounder) restore(values []float32) bool {
 	r.begin()
 	for i := range t.rows {
 		row, symbols, h := values[i*t.width:][:t.width], t.row(i), head(t.heads[i])<<8|head(t.heads[t.rows+i])
-		if h == mask {
-			both := [2]float32{0, math.Float32frombits(uint32(escaped.count()<<16 | escaped.count()))}
-			for at, symbol := range symbols {
-				row[at] = both[symbol&1]
-			}
+		if h == exact {
+			t.recall(row, symbols, &escaped)
 			continue
 		}
 		widen(r.counts, symbols)
@@ -183,26 +189,50 @@ func (r *rounder) restore(values []float32) bool {
 	return !escaped.failed
 }
 
-func maskValue(row []float32) (value float32, isMask bool) {
+// isMask is true of zeros with one other value, and of a row that hides tokens: a step to suit it would drown its biases.
+func isMask(row []float32, whole spread) bool {
+	if whole.squares >= hiding*hiding { // spares most rows the search
+		if least := slices.Min(row); least <= hiding && slices.Max(row) < -least/overBias {
+			return true
+		}
+	}
+	var value float32
 	for _, x := range row {
 		if value == 0 {
 			value = x
 		} else if x != 0 && x != value {
-			return 0, false
+			return false
 		}
 	}
-	return value, true
+	return true
 }
 
-func (t *table) keepMask(symbols []byte, row []float32, value float32) {
-	clear(symbols)
+func (t *table) keep(symbols []byte, row []float32) {
 	for at, x := range row {
-		if x != 0 {
-			symbols[at] = 1
+		switch bits := math.Float32bits(x); bits {
+		case 0, 1 << 31: // masks that are made by multiplying have -0
+			symbols[at] = zero
+		case t.last:
+			symbols[at] = repeated
+		default:
+			symbols[at], t.last, t.escaped = fresh, bits, binary.LittleEndian.AppendUint32(t.escaped, bits)
 		}
 	}
-	bits := uint64(math.Float32bits(value))
-	t.escaped = binary.AppendUvarint(binary.AppendUvarint(t.escaped, bits>>16), bits&0xffff)
+}
+
+// recall undoes keep.
+func (t *table) recall(row []float32, symbols []byte, escaped *reader) {
+	clear(row)
+	for at, symbol := range symbols {
+		if symbol == fresh {
+			var bits [4]byte
+			copy(bits[:], escaped.bytes(4))
+			t.last = binary.LittleEndian.Uint32(bits[:])
+		}
+		if symbol != zero {
+			row[at] = math.Float32frombits(t.last)
+		}
+	}
 }
 
 func escapes(symbols []byte) iter.Seq[int] {
