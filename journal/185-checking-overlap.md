@@ -20,7 +20,7 @@ Somebody who wrote none of them listed what the documents promise of them, and t
 126. It wakes when fewer than three work in its stage, and goes on from the true state, also if only the archive has that.
 127. Its trainer is told when the run stops.
 128. With `--noise`, anybody can recompute a result bit for bit, also from parts of under a bit a value.
-129. For independent vectors the result's error is within that bound, also when heavy members die amid the round.
+129. The result's error is within that bound, also when heavy members die amid the round, or the vectors cancel out.
 130. A result that is decoded into a trainer's `output` has the same bytes as anybody's.
 131. Large states and coded results are on fewer disks, and 37, 58, 67, 68 and 109 hold all the same.
 132. An owner's wrong sums are found before they commit, and the check costs honest owners no step.

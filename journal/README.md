@@ -142,6 +142,7 @@ The bugs have [a list of their own](bugs.md).
 - [Sparing the disks](147-sparing-the-disks.md)
 - [What an archive's state rests on](146-what-an-archive-rests-on.md)
 - [Checking checkpoints from outside](140-checking-checkpoints.md)
+- [Checking overlap, repeats and resting peers from outside](185-checking-overlap.md)
 - [Adding up an owner's means](151-adding-up-an-owners-means.md)
 - [Who could have caused an alarm, and naming a wrong sign](152-framing-and-naming.md)
 - [Frames on slow uplinks](174-frames-on-slow-uplinks.md)

@@ -1,4 +1,4 @@
-"""What `init --noise` promises. The audit's gradients are independent, as the bound assumes."""
+"""What `init --noise` promises."""
 
 from collections.abc import Iterator
 

@@ -76,7 +76,7 @@ SWARMS = {
         [resting.sleepers_hear_of_the_end, resting.only_sleepers_are_left, plans.mayhem],
     ),
     "owners": (Settings(build="spoiler", stateful=True), [owners.an_owner_weighs_wrongly]),
-    "noise": (Settings(**NOISE, link_share=0.04, group_max=8), [noise.the_heavy_die_beside_the_coarse, plans.mayhem]),
+    "noise": (Settings(**NOISE, link_share=0.04, group_max=8), [noise.the_heavy_die_beside_the_coarse, noise.the_gradients_cancel_out, plans.mayhem]),
     "trainers": (Settings(), [*RESTARTS, trainers.a_peer_is_cloned]),
     "disks": (
         Settings(),
