@@ -21,6 +21,21 @@ type deposit struct {
 	offeredAt time.Time
 	told      bool
 	standstill
+	activity
+}
+
+// An activity is how much work the archives have done, for any stage, and when that was last seen to change.
+type activity struct {
+	workDone uint64
+	workedAt time.Time
+}
+
+// goesOn notes the archives' work, and reports whether they have just done some.
+func (a *activity) goesOn(now time.Time, workDone uint64) bool {
+	if workDone != a.workDone {
+		*a = activity{workDone, now}
+	}
+	return now.Sub(a.workedAt) <= commit.SilentAfter
 }
 
 // A standstill is how far the archives had got when a step last waited for them, and since when they have got no further.
@@ -52,7 +67,11 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 	isOffered, heard, able := isResult(s.deposit().GetSnapshot()), false, false
 	mayHaveFailed := isOffered && now.Sub(s.deposit().offeredAt) > commit.QuietAfter // or else it speaks of an earlier result
 	isGiven := s.registrar.HasStart(s.index) || s.makesFirst()
-	var progress, fetchedBytes uint64
+	var workDone, progress, fetchedBytes uint64
+	for _, archive := range s.archivesHeard(now, commit.SilentAfter) {
+		workDone += archive.Archive.WorkDone
+	}
+	mayBeQueued := isAlone && s.deposit().goesOn(now, workDone)
 	var hasCopy bool
 	for _, archive := range s.archivesHeard(now, commit.SilentAfter) {
 		if slices.ContainsFunc(archive.Archive.Deposits, isResult) {
@@ -61,7 +80,7 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 			}
 			return false
 		}
-		if heard = true; s.canDeposit(now, archive, isAlone, isGiven, mayHaveFailed) {
+		if heard = true; s.canDeposit(now, archive, isAlone, isGiven, mayHaveFailed, mayBeQueued) {
 			standing := standingIn(archive, s.index)
 			reach, has := registrar.Reach(standing, uint32(s.index))
 			able, hasCopy = true, hasCopy || has
@@ -75,7 +94,8 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 		return false
 	}
 	if !isOffered {
-		*s.deposit() = deposit{Source: s.sourceOf(commitment), offeredAt: now, standstill: s.deposit().standstill}
+		d := s.deposit()
+		d.Source, d.offeredAt, d.told = s.sourceOf(commitment), now, false
 	}
 	clock := now
 	if s.decided {
@@ -93,7 +113,8 @@ func (s *stage) makesFirst() bool {
 }
 
 // canDeposit reports whether an archive has a copy of the stage, or is given a state to begin one with, and knows of nothing in its way.
-func (s *stage) canDeposit(now time.Time, report *pb.Report, evenIfBehind, isGiven, mayHaveFailed bool) bool {
+// Its fetches share one link, so while any gets on, one that it calls stuck may only be queued behind that.
+func (s *stage) canDeposit(now time.Time, report *pb.Report, evenIfBehind, isGiven, mayHaveFailed, mayBeQueued bool) bool {
 	archive, standing := report.Archive, standingIn(report, s.index)
 	if archive.Trouble.GetWriteError() != "" {
 		return false
@@ -101,7 +122,7 @@ func (s *stage) canDeposit(now time.Time, report *pb.Report, evenIfBehind, isGiv
 	if standing == nil {
 		return evenIfBehind || now.Sub(s.bornAt) < commit.SilentAfter
 	}
-	fails := slices.Contains(archive.FailingDeposits, uint32(s.index))
+	fails := !mayBeQueued && slices.Contains(archive.FailingDeposits, uint32(s.index))
 	reach, hasCopy := registrar.Reach(standing, uint32(s.index))
 	if !hasCopy {
 		return (isGiven || (evenIfBehind && standing.Fetching != nil)) && !fails
@@ -110,7 +131,7 @@ func (s *stage) canDeposit(now time.Time, report *pb.Report, evenIfBehind, isGiv
 	keepsUp := reach+1+s.last.Aborts() >= s.last.GetStep()
 	hasNext := slices.ContainsFunc(archive.Deposits, func(d *pb.Snapshot) bool { return int(d.GetStage()) == s.index && d.GetStep() == reach+1 })
 	isHeldUp := standing.Lacking && reach+s.last.Aborts() < s.last.GetStep() && (!keepsUp || !hasNext) // or else it lacks an older file
-	return !isHeldUp && (!fails || !mayHaveFailed) && (keepsUp || evenIfBehind)
+	return (!isHeldUp || mayBeQueued) && (!fails || !mayHaveFailed) && (keepsUp || evenIfBehind)
 }
 
 func (s *stage) sourceOf(r *pb.Receipt) *pb.Source {

@@ -253,3 +253,28 @@ func TestALoneMemberWaitsAMomentForAnArchiveThatNoReceiptShows(t *testing.T) {
 		}
 	}
 }
+
+// Its link is full of its other fetches, so it takes one that has had no chunk for some seconds for stuck.
+func TestALoneMemberWaitsForAnArchiveWhoseFetchIsQueuedBehindItsOthers(t *testing.T) {
+	for name, stall := range map[string]func(*pb.ArchiveReport){
+		"the deposit":       func(r *pb.ArchiveReport) { r.FailingDeposits = []uint32{0} },
+		"the result before": func(r *pb.ArchiveReport) { r.Stages[0].Lacking, r.Stages[0].Spans[0].ToStep = true, 19 },
+	} {
+		play := func(busyFor, hasAfter time.Duration) (time.Duration, bool) {
+			return playBeside(t, 1, 20, func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
+				if report.WorkDone = 1 + uint64(min(since, busyFor)/time.Second); since < hasAfter {
+					stall(report)
+				} else if offer != nil {
+					report.Deposits = []*pb.Snapshot{offer}
+				}
+				return true
+			})
+		}
+		if took, has := play(scriptedDeadline, scriptedDeadline); !has {
+			t.Errorf("a step commits to one disk after %v, while %s waits its turn", took, name)
+		}
+		if took, _ := play(0, time.Hour); took > 4*time.Second {
+			t.Errorf("it waits %v for %s, though nothing arrives", took, name)
+		}
+	}
+}
