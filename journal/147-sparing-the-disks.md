@@ -61,11 +61,15 @@ In a run of `real-job-160` before these last changes the archive fetched eight s
 ## Sweeps
 
 Two sweeps of 5,000 fresh seeds had 5 and 4 failures. Two were faults of a new rule of the judge, and three faults of the product that are fixed. [One is open](bug-a-slow-joiner-trails-a-lone-member.md).
-The other three pass on later builds, though nothing was changed for them. A later sweep added the fourth:
+Two more, and one of a later sweep, [concern the judge](bug-the-judge-misreads-lost-states.md). The last follows.
 
-| Seed | What happened |
-| --- | --- |
-| `states --heavy --target` 8004136 | A stranded peer was expected in the very step in which the organiser accepted its way back. |
-| `states --heavy --target` 8104263 | The judge wanted two copies of an old file that the organiser had just accepted. |
-| `disks --target` 8103554 | A lone member's step committed without an archive that was lacking results. Its deposit had probably stalled for 3 s, which was not confirmed. |
-| `states` 8200292 | The faults had destroyed a stage's first weights, and the story's end still waited for that stage. |
+## A step on one disk
+
+At `61df8ac6`, seed 8103554 of `disks --target` committed a lone member's step without a sound archive, 5.4 s before the last call. Later builds passed it by chance.
+The archive was fetching other results, so the deposit got no chunk for 3 s and was reported as failing. The conductor believed that at once. It did the same if an earlier result was reported as lacking.
+
+A lone member's step now believes either only once the archives have written no chunk of any file for 3 s. `TestALoneMemberWaitsForAnArchiveWhoseFetchIsQueuedBehindItsOthers` has both cases.
+The cost: if an archive really cannot get one stage's results, and is busy with another's, that stage's lone member waits until the last call in each step.
+The simulated archive had never reported its work, as the real one does. It does now.
+
+With the fix that seed's step waits until the last call, and the judge is content, but [the deposit is still too late](bug-old-files-delay-a-deposit.md).

@@ -53,3 +53,10 @@ func TestASlowJoinerBesideALoneMemberGetsIn(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestAStoryEndsThoughAStageHasLostItsFirstWeights(t *testing.T) {
+	testkit.KnownBug(t, "the-judge-misreads-lost-states", "the run has not ended")
+	if v := Run(8200292, nil, States).Violation; v != nil {
+		t.Error(v)
+	}
+}
