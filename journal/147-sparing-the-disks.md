@@ -70,6 +70,7 @@ The archive was fetching other results, so the deposit got no chunk for 3 s and 
 
 A lone member's step now believes either only once the archives have written no chunk of any file for 3 s. `TestALoneMemberWaitsForAnArchiveWhoseFetchIsQueuedBehindItsOthers` has both cases.
 The cost: if an archive really cannot get one stage's results, and is busy with another's, that stage's lone member waits until the last call in each step.
-The simulated archive had never reported its work, as the real one does. It does now.
+Only the real archive had reported its work. Once the simulated one did, seed 1450492 of `states` showed that a garbled state, fetched over and over, passed for progress.
+Both now report one count, which leaves out fetches that have started over.
 
 With the fix that seed's step waits until the last call, and the judge is content, but [the deposit is still too late](bug-old-files-delay-a-deposit.md).

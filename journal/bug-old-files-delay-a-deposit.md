@@ -10,5 +10,5 @@ In those 9 s the archive wrote about 40 chunks for two stages. The deposit has 1
 **Cause.** The archive's fetches share its link, and a deposit has no precedence. [The assumptions](../docs/promises.md#what-all-of-them-assume) allow one disk if no second takes the step within its round.
 
 **To try.** While any stage's deposit is on its way, ask for no result that a held checkpoint covers. Sweep that for old files that then never get their third copy.
-
+In that story this was not enough when it began only with the offer. The other stage's newer results and deposit may have to yield too.
 **Test**, expected to fail: `TestADepositGoesBeforeResultsThatACheckpointCovers`.

@@ -176,7 +176,7 @@ func (a *archivist) summary(now time.Time) *pb.ArchiveReport {
 		a.disk.exportStep, a.disk.exportedUpTo = report.ExportStep, report.ExportedUpTo
 	}
 	report.ExportStep, report.ExportedUpTo = a.disk.exportStep, a.disk.exportedUpTo
-	report.Trouble, report.WorkDone = a.disk.trouble(), a.workDone
+	report.Trouble, report.WorkDone = a.disk.trouble(), report.WorkDone+a.workDone
 	a.copies.Assess(report.Trouble, a.disk.states, a.disk.results)
 	return report
 }

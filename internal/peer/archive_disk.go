@@ -55,7 +55,6 @@ type archivedFile struct {
 
 func (f archivedFile) WriteAt(chunk []byte, offset int64) (int, error) {
 	n, err := f.File.WriteAt(chunk, offset)
-	f.archivist.workDone++
 	return n, f.archivist.noteWrite(err)
 }
 

@@ -48,6 +48,8 @@ type Member struct {
 	letters   []Letter
 	stirred   bool
 	reading   bool
+
+	fetched uint64
 }
 
 // New returns a member that has heard nothing yet.

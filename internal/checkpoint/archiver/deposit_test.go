@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 func TestADepositGoesBeforeResultsThatACheckpointCovers(t *testing.T) {

@@ -187,7 +187,6 @@ func (a *archivist) summary() *pb.ArchiveReport {
 		return &pb.ArchiveReport{}
 	}
 	report := a.copies.Report(a.clock())
-	report.WorkDone = a.writes
 	a.w.judge.checkArchive(report)
 	return report
 }

@@ -61,7 +61,6 @@ func (f *file) WriteAt(b []byte, offset int64) (int, error) {
 	if f.checksums != nil {
 		f.checksums[offset] = vector.Checksum(b)
 	}
-	f.machine.writes++
 	return copy(f.data[offset:], b), nil
 }
 

@@ -44,8 +44,6 @@ type machine struct {
 	habits          habits
 	computeTakes    time.Duration // for one microbatch
 	lastStep        uint64        // as its trainer noted it down
-
-	writes uint64 // to its disk
 }
 
 // newMachine adds a machine. The first few can always aggregate, so that every stage can have an owner.
