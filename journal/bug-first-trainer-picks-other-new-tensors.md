@@ -24,4 +24,4 @@ Now an archive reports that it has a script before that has started. While the c
 
 **Left.** Weights that were fixed before the archive had reached the leader. A new conductor waits up to 5 s to hear one that has.
 
-**Test.** Python: `test_nor_any_new_tensors_beside_a_computing_archive_whose_script_comes_later`. It replaces two marked cases that had no archive, which the proof above says cannot pass.
+**Test.** Python: `test_nor_any_new_tensors_beside_a_computing_archive_whose_script_comes_later`. Without an archive, `test_the_first_trainer_does_not_choose_the_values_of_a_new_head` and the case `down` of `test_the_first_trainer_does_not_choose_the_values_of_new_adapters` are expected to fail.

@@ -448,16 +448,35 @@ def with_a_head(_):
     return nn.Sequential(nn.Linear(32, 32).requires_grad_(False), nn.Linear(32, 4))
 
 
-def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, tmp_path):
+UNCHECKED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-first-trainer-picks-other-new-tensors.md"
+)
+
+
+@pytest.mark.parametrize("name", ["lora_down", pytest.param("down", marks=UNCHECKED)])
+def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, tmp_path, name):
     safetensors.torch.save_model(nn.Linear(32, 32), tmp_path / "model.safetensors")
     _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
     chosen = torch.linspace(-0.05, 0.05, 32).expand(4, 32)  # of a draw's size, but of rank 1
-    model = with_adapters("lora_down")
+    model = with_adapters(name)
     with contextlib.suppress(swarmweave.Error):
-        with forging(lambda part: part.module.lora_down.detach().copy_(chosen)):
-            wrap(mallory, with_adapters("lora_down"))
+        with forging(lambda part: part.module.get_parameter(name).detach().copy_(chosen)):
+            wrap(mallory, with_adapters(name))
         wrap(ada, model)
-    assert not model.lora_down.equal(chosen)
+    assert not model.get_parameter(name).equal(chosen)
+
+
+@UNCHECKED
+def test_the_first_trainer_does_not_choose_the_values_of_a_new_head(swarm_of, tmp_path):
+    name = "1.weight"
+    safetensors.torch.save_model(with_a_head(name)[:1], tmp_path / "model.safetensors")
+    _, mallory, ada = swarm_of(None, "mallory", "ada", weights=tmp_path)
+    chosen, model = torch.linspace(-0.15, 0.15, 32).expand(4, 32), with_a_head(name)
+    with contextlib.suppress(swarmweave.Error):
+        with forging(lambda part: part.module.get_parameter(name).detach().copy_(chosen)):
+            wrap(mallory, with_a_head(name))
+        wrap(ada, model)
+    assert not model.get_parameter(name).equal(chosen)
 
 
 LATE_SCRIPT = """
