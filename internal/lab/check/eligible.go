@@ -38,6 +38,7 @@ func (r *run) follow(peer scenario.Peer) {
 	if peer.JoinsAtRound > 1 {
 		returns = append(returns, r.firstStartS[peer.Name])
 	}
+	var wakes []float64 // the end of its last rest, after which it needs its state like a joiner, until it has worked
 	var previous *round
 	mayMove := r.Work.StateMB > 0
 	for step := range uint64(r.Work.Rounds) {
@@ -61,9 +62,12 @@ func (r *run) follow(peer scenario.Peer) {
 		if r.isEjectedBefore(peer.Name, round.step) {
 			continue
 		}
-		if r.isSpared(peer.Name, round.step) { // once it is woken, it needs its state like a joiner
-			returns = append(returns, min(round.decidedS, r.endS))
+		if r.rests(peer.Name, round.step) {
+			wakes = []float64{min(round.decidedS, r.endS)}
 			continue
+		}
+		if wakes != nil && r.hasWorked(peer.Name, round.step) {
+			wakes = nil
 		}
 		if ableS, unable := round.unable(p); unable {
 			returns = append(returns, ableS...)
@@ -73,7 +77,7 @@ func (r *run) follow(peer scenario.Peer) {
 			returns = append(returns, round.decidedS)
 			continue
 		}
-		returning := slices.ContainsFunc(slices.Concat(returns, round.restartsOf(p)),
+		returning := slices.ContainsFunc(slices.Concat(returns, wakes, round.restartsOf(p)),
 			func(ableS float64) bool { return round.tooSoonFor(p, ableS) })
 		poisoned := len(p.handIns) > 0 && !slices.ContainsFunc(p.handIns, valid)
 		if !returning && !poisoned {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
-	"github.com/commonweal/swarmweave/trainer"
 )
 
 // The real job is scored by whole steps, from the end of one to the end of the next.
@@ -65,27 +64,4 @@ func (r *run) whySpoilt(step Step, rows []Round) string {
 		return fmt.Sprintf("a gradient on its way back has an error of %.3g", step.BackError)
 	}
 	return ""
-}
-
-// rests reports whether a peer is idled, and was not woken for the round.
-func (r *round) rests(id string) bool {
-	return r.receipt != nil && r.planIn(r.stage, r.step).seats[id].idled &&
-		!slices.ContainsFunc(r.receipt.Members, func(m trainer.Member) bool { return m.ID == id })
-}
-
-// isSpared reports whether the plan gives a peer no microbatches in a step, and it has done none, so that it needs no result.
-func (r *run) isSpared(name string, step uint64) bool {
-	for id, seat := range r.planInForce(step).seats {
-		if seat.idled && r.nameOf[id] == name && seat.stage < r.Work.Stages {
-			round := r.round(step, seat.stage)
-			p := round.parts[name]
-			hasWorked := p != nil && slices.ContainsFunc(p.handIns, func(h history.Event) bool { return h.Microbatches > 0 })
-			return round.rests(id) && !hasWorked && r.Work.Microbatches+r.Work.MicrobatchTokens > 0
-		}
-	}
-	return false
-}
-
-func (r *round) ownsInFirstAttempt(name string) bool {
-	return r.receipt != nil && slices.ContainsFunc(r.receipt.FirstSlices, func(s trainer.Slice) bool { return r.ownerName(s) == name })
 }

@@ -187,8 +187,8 @@ func (r *round) row(floorS float64) Round {
 		row.Members = append(row.Members, m.Name)
 	}
 	for id, seat := range r.planIn(r.stage, r.step).seats {
-		if seat.stage == r.stage && r.rests(id) {
-			row.Idled = append(row.Idled, cmp.Or(r.nameOf[id], id))
+		if name := cmp.Or(r.nameOf[id], id); seat.stage == r.stage && seat.idled && !r.hasWorked(name, r.step) {
+			row.Idled = append(row.Idled, name)
 		}
 	}
 	slices.Sort(row.Idled)
