@@ -66,6 +66,8 @@ type judge struct {
 	origins      map[handInKey]*call
 	finished     map[pass]bool
 	firstTasks   map[*peer]firstTask
+	summoned     map[summons]bool
+	woken        map[stepKey][]uint64
 
 	casebook
 	admissions
@@ -106,6 +108,7 @@ func newJudge(w *world) judge {
 		admissions: admissions{offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
+		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
 		waitedUntil: map[uint64]time.Duration{},
 		casebook:    casebook{updated: map[update]uint64{}, appointments: map[appointment]bool{}, votes: map[stepKey][]vote{}},
@@ -126,6 +129,7 @@ func (j *judge) announced(t *term, s *pb.Schedule) {
 	j.schedules[[2]uint64{s.Epoch, uint64(s.Stage)}] = s
 	j.finestResult[stepKey{s.Stage, s.Step}] = max(s.ResultBits, j.finestResult[stepKey{s.Stage, s.Step}])
 	j.checkRecordIsKept(s)
+	j.summonSeats(s)
 	groups, guests := map[uint64]uint32{}, []uint64(nil)
 	for _, seat := range s.Seats {
 		if (seat.Drop == nil && seat.Guest) || mayOwnThoughDropped(seat) {
@@ -281,6 +285,7 @@ func (j *judge) told(p *peer, step uint64, receipt *pb.Receipt) {
 func (j *judge) decided(r *pb.Receipt) {
 	w := j.w
 	w.say("ledger", "stores %s", w.describeReceipt(r))
+	j.noteWoken(r)
 	verdict := j.verdictBehind(r)
 	j.checkTime(verdict)
 	j.checkDrops(verdict)

@@ -243,6 +243,7 @@ func (t *term) sendOrder(to *peer, order *pb.Order) {
 	if to == nil || t.w.isCut(coordinators, to.index) || t.w.now < t.hiddenUntil[to.index] {
 		return
 	}
+	t.w.judge.ordered(to.id, order)
 	sent, basis := proto.CloneOf(order), hearsay{t.knownRollbacks, t.ledUntil()}
 	t.w.reduce(sent.Schedule, sent.Receipt)
 	t.w.travel(to.held()+to.delay+t.w.extraDelay(&to.down), func() { to.soon(0, func() { to.obey(t, sent, basis) }) })
