@@ -55,3 +55,15 @@ Those that only follow a new name or signature are left out.
 | The registrar's rig admits a fetch of the state's own size. | As strict: the old tests' states have 300 bytes, so their limit is still 1 GiB. |
 | Python tests of seals, sketches, saves and a paused peer hook other calls, and one adds backward passes. A malformed mask is gone with its format. | As strict. Their assertions are unchanged. |
 | The commit core has a field for a bound on the noise, which the exhaustive search leaves out. | As strict for what it covered. **No search covers a refinement.** |
+
+## Made strict again
+
+| What was looser | Now |
+| --- | --- |
+| The lab spared idled peers that owned slices. | It spares none that owns in any stage or attempt, or has finished a microbatch. An earlier rest no longer excuses those either. [Three differences](../docs/lab.md) from the format's score remain. |
+| The simulator read from the receipt who rests. | It goes by schedules, orders and hand-ins. `TestPlantedRestingBugs` has a receipt omit a woken peer. |
+| A first trainer's new tensors had no test without an archive. | Both marked cases are back. |
+| `attrition` 5600124 no longer shows its bug. | That bug keeps four marked tests, but none for this cause. The 193 seeds that were run from 5600000 on all pass. |
+
+The simulator's first new rule took any order that ends a rest for a part in the open step, and failed 10 of 23 seeds. But a peer that is woken in mid-round may only be preparing for the next plan.
+In `idling` 20 and 164 a new conductor puts a woken member of weight 0 back to rest in mid-round. That may cost an attempt and loses no work, so the judge goes by the last order.
