@@ -1,6 +1,6 @@
 # An archive's old files can keep a lone member's step on one disk
 
-**Open.** LOSS, if that disk goes before the archive has caught up
+**Fixed.** LOSS, if that disk goes before the archive has caught up
 
 **Found by** the simulator, at `61df8ac6`: `swarmweave lab sim --story disks --target --seed 8103554 -v`.
 
@@ -9,6 +9,7 @@ In those 9 s the archive wrote about 40 chunks for two stages. The deposit has 1
 
 **Cause.** The archive's fetches share its link, and a deposit has no precedence. [The assumptions](../docs/promises.md#what-all-of-them-assume) allow one disk if no second takes the step within its round.
 
-**To try.** While any stage's deposit is on its way, ask for no result that a held checkpoint covers. Sweep that for old files that then never get their third copy.
-In that story this was not enough when it began only with the offer. The other stage's newer results and deposit may have to yield too.
-**Test**, expected to fail: `TestADepositGoesBeforeResultsThatACheckpointCovers`.
+**Fix.** While any stage's deposit is on its way, the archive asks for no result that a settled checkpoint on its disk covers.
+Newer results do not yield: they are as irreplaceable as the deposit, which is of no use without them. A link that cannot carry those within the round, as in that story, falls under the assumption.
+
+**Test.** `TestADepositGoesBeforeResultsThatACheckpointCovers`.

@@ -5,7 +5,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
-- [An archive's old files can keep a lone member's step on one disk](bug-old-files-delay-a-deposit.md)
 - [The simulator's judge expects too much of a stage whose state was lost](bug-the-judge-misreads-lost-states.md)
 - [A joiner on a very slow line trails a lone member for minutes](bug-a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)
@@ -37,6 +36,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: lost data
 
+- [An archive's old files can keep a lone member's step on one disk](bug-old-files-delay-a-deposit.md)
 - [A round that has ended, and waits for another stage, misses an archive that starts meanwhile](bug-an-ended-round-misses-a-new-archive.md)
 - [A backup that lost its last answer said to rely on the one before, which had lost its weights](bug-a-backups-last-answer-is-lost.md)
 - [A folder that was put back from a backup of its files passed for the original](bug-a-copied-folder-passes-for-the-original.md)

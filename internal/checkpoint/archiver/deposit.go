@@ -91,6 +91,9 @@ func (d *Deposit) is(result *pb.Snapshot) bool {
 // would fetch their results again. An error is the host's, and the work is to be done all the same.
 func (a *Archive) Next(now time.Time, index uint32) (work Work, err error) {
 	s := a.stages[index]
+	defer func() {
+		s.Shelf.Yields = slices.ContainsFunc(a.stages, func(other *Stage) bool { return other.fetching != nil && other.advice.Deposit != nil })
+	}()
 	s.deposits = slices.DeleteFunc(s.deposits, func(d *Deposit) bool { return a.decide(s, d) })
 	offer := s.advice.Deposit.GetSnapshot()
 	if d := s.fetching; d != nil && (d.Step <= s.Shelf.Advice().Goal.Step || offer != nil && !d.is(offer)) {

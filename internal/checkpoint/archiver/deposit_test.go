@@ -6,12 +6,10 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 func TestADepositGoesBeforeResultsThatACheckpointCovers(t *testing.T) {
-	testkit.KnownBug(t, "old-files-delay-a-deposit", "beside the deposit")
 	r := newRig(t, 1)
 	r.nameEach(4, 8, 4)
 	s := r.Stage(0).Shelf
@@ -21,5 +19,9 @@ func TestADepositGoesBeforeResultsThatACheckpointCovers(t *testing.T) {
 	r.advice[0].Deposit = &pb.Source{Snapshot: offer, Holders: []*pb.Source_Holder{{Id: 2}}}
 	if r.tick(); slices.ContainsFunc(s.Results(), isOld) {
 		t.Error("it begins to fetch the result of step 6 beside the deposit, though it has the state of step 8")
+	}
+	r.advice[0].Deposit = nil
+	if r.tick(); !slices.ContainsFunc(s.Results(), isOld) {
+		t.Error("it does not fetch the result of step 6 afterwards")
 	}
 }

@@ -169,6 +169,9 @@ func (s *Shelf) stockResults(now time.Time) {
 		if reached, err := s.FetchResults(now, from, upTo); reached < upTo && err == nil {
 			break
 		}
+		if s.Yields && slices.ContainsFunc(s.heldCheckpoints(), func(i *Item) bool { return i.Step == from && i.Named.Settled }) {
+			break
+		}
 		upTo = from
 	}
 	s.chores.Sync = append(s.chores.Sync, s.member.BeginSyncsAfter(s.Floor())...)
