@@ -68,6 +68,7 @@ class Volunteers:
 def _train(folder: Path, together: int, trainer: Callable[..., object], *arguments: object) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent, which ends them all
     logging.basicConfig(format="%(processName)s: %(message)s")
-    peer = swarmweave.Peer.attach(folder, timeout_s=120)
-    peer.wait_for(peers=together)
-    torch.save(trainer(peer, *arguments), folder / "returned.pt")
+    # A forked process runs no exit handlers, so only closing the peer has it do its part of the last checkpoint.
+    with swarmweave.Peer.attach(folder, timeout_s=120) as peer:
+        peer.wait_for(peers=together)
+        torch.save(trainer(peer, *arguments), folder / "returned.pt")
