@@ -82,6 +82,8 @@ func (c *call) checkStageOf(stage uint32) error {
 
 // leftOut says why a committed receipt does not count this peer.
 func (c *call) leftOut(receipt *pb.Receipt) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	why := "it joined after the step had begun"
 	if c.rest != nil {
 		why = whyIdled
