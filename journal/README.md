@@ -145,6 +145,13 @@ The bugs have [a list of their own](bugs.md).
 - [Checking overlap, repeats and resting peers from outside](185-checking-overlap.md)
 - [Adding up an owner's means](151-adding-up-an-owners-means.md)
 - [Who could have caused an alarm, and naming a wrong sign](152-framing-and-naming.md)
+- [What the fixes cost](100-what-the-fixes-cost.md)
+- [A peer's side of checkpoints](131-a-peers-side.md)
+- [Simulating checkpoints](133-simulating-checkpoints.md)
+- [When two computations of a state agree](134-agreement.md)
+- [Each update twice](141-twice.md)
+- [A step at real size](142-a-step-at-real-size.md)
+- [Racing real training](179-racing-real-training.md)
 - [Frames on slow uplinks](174-frames-on-slow-uplinks.md)
 - [The leader's memory](175-the-leaders-memory.md)
 - [Trying to break overlap, the coders and resting](184-breaking-overlap-and-the-coders.md)

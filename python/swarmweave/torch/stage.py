@@ -62,7 +62,7 @@ class Stage:
         codec: Codec = None,
         # Off by default, as gradients are then one step old, and a trainer holds three more copies of its weights. The
         # microbatches and the averaging run side by side: set it when each takes a good part of a step
-        # (journal/170-the-look-ahead.md).
+        # (journal/170-the-look-ahead.md), and your loss bears it (journal/179-racing-real-training.md).
         overlap: bool = False,
         most_graphs: int | None = None,
         **declined: Never,
