@@ -46,6 +46,10 @@ func (n *node) replace(old, with string) {
 	n.t.Helper()
 	if n.Ledger != nil {
 		n.server.Backend().ForceCommit()
+		// A commit between the search and the writes could put anything where the text was.
+		writes := n.server.Backend().BatchTx()
+		writes.LockOutsideApply()
+		defer writes.Unlock()
 	}
 	file := testkit.Must(os.OpenFile(n.databasePath(), os.O_RDWR, 0))
 	defer file.Close()
