@@ -51,3 +51,14 @@ Coded activations were too small to probe a link with, and a station then took e
 The first guess, [dripping](174-frames-on-slow-uplinks.md), was wrong: the stall was the same without.
 
 In `real-job-160`, placement put lines of 10 Mbit/s to work, as it priced their rounds at the speed of an idle link. At 0.6 of that it left them resting, and the median of steps 4 to 10 went from 14.5 s to 11.6, in one run each.
+
+## The real job on a quiet machine
+
+`6bd6e28e` took 55.5, 50.6 and 48.3 s a step on `real-job-160-before`. `a75a2e5f` ran the first 16 steps of `real-job-160`, without being overloaded:
+
+| Seed | Median after step 3 | Tokens a second | The death of 5% in step 12 | The three steps after it |
+| --- | --- | --- | --- | --- |
+| 31 | 12.3 s | 76,600 | a stage counted 281 of 500 | 11.8, 13.9, 15.4 s |
+| 32 | 12.7 s | 44,500 | a stage counted 73 of 500 | 61.6, 35.8, 34.7 s |
+
+So step 12 counts as infinite in both. With about four workers in a stage, one death takes too much, and placement does not price that.

@@ -82,3 +82,5 @@ Every storm of a pipeline had overlap. `-alone` has no archive, and *large* take
 | a75a2e5f | `pipeline`, slow uplinks | 401 | 10 in 2 | 10.4 | 210 | 646 | 32 | 1 late |
 | a75a2e5f | `pipeline-alone`, a target | 402 | 7 in 3 | 10.5 | 223 | 1,209 | 42 | 2 abort |
 | a75a2e5f | `state-target`, large | 403 | 5 in 1 | 5.9 | 118 | 151 | 9 | none |
+
+To tell starvation from a fault, `deaths`, `slow-deaths`, `target-deaths`, `resting` and `overlap-archive` were run once more, unchanged, on an idle machine. None was late, in 400 commits. Their failure at a load of 200 stands.
