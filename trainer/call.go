@@ -1,16 +1,11 @@
 package trainer
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"math"
-	"net"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/commonweal/swarmweave/internal/transport/local"
@@ -37,7 +32,10 @@ func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, er
 	if err := json.NewEncoder(conn).Encode(request); err != nil {
 		return Reply{}, cmp.Or(ctx.Err(), fmt.Errorf("ask the peer: %w", err))
 	}
-	peer := line{conn: conn, incoming: bufio.NewReader(conn)}
+	peer := newLine(conn)
+	if c.Device != nil && request.Op == OpPipeline {
+		defer peer.workAhead(c.Device, hangUp)()
+	}
 	for {
 		switch reply, err := peer.next(pass); {
 		case err != nil:
@@ -50,45 +48,4 @@ func (c Client) call(ctx context.Context, request Request, pass Pass) (Reply, er
 			c.OnEvent(reply)
 		}
 	}
-}
-
-// A line is one call's connection.
-type line struct {
-	conn     net.Conn
-	incoming *bufio.Reader
-	input    []byte // reused from task to task
-}
-
-// next returns the next reply that is not a task, and does the tasks before it.
-func (l *line) next(pass Pass) (Reply, error) {
-	for {
-		var reply Reply
-		text, err := l.incoming.ReadBytes('\n')
-		if err == nil {
-			err = json.Unmarshal(text, &reply)
-		}
-		if err != nil || reply.Task == nil || pass == nil {
-			return reply, err
-		}
-		l.input = slices.Grow(l.input[:0], reply.Task.Bytes)[:reply.Task.Bytes]
-		if _, err := io.ReadFull(l.incoming, l.input); err != nil {
-			return reply, err
-		}
-		var head Answer
-		reply.Task.Measured = func(size float64) {
-			if head.InputSize = size; !(size <= math.MaxFloat32) { // JSON has no NaN and no infinity
-				head.InputSize = math.MaxFloat32
-			}
-		}
-		reply.Task.Code = func(tensors ...Coded) { head.Coded = tensors }
-		output := pass(reply.Event, *reply.Task, l.input)
-		l.answer(head, output)
-	}
-}
-
-// answer ignores errors, because a peer that refuses an answer says why in its next reply.
-func (l *line) answer(head Answer, output []byte) {
-	head.Bytes = len(output)
-	header, _ := json.Marshal(head)
-	_, _ = (&net.Buffers{append(header, '\n'), output}).WriteTo(l.conn)
 }

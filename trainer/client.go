@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 )
 
 // SocketName is the local API's socket in a peer's folder.
@@ -26,6 +27,9 @@ type Client struct {
 	Loss *float32
 	// Repeats says that every Pass heeds a task's Repeat. Only then are a dead peer's microbatches dealt again.
 	Repeats bool
+	// Device, if set, is held during each Pass of a Pipeline. Tasks are then coded and copied beside the passes, which
+	// never wait for that. Calls that run side by side must share it.
+	Device sync.Locker
 	// Output, if set, is as in a Request. After a call that got no reply, the peer may still write to it, so take a new file.
 	Output string
 }

@@ -47,7 +47,7 @@ type trainee struct {
 func (r *Rig) newTrainee(p, previous *process) *trainee {
 	t := &trainee{
 		rig: r, host: p.host, peer: r.Cast[p.host], done: make(chan struct{}), prepared: map[uint64]*input{}, shifts: map[uint64]*shift{},
-		client: trainer.Client{Socket: filepath.Join(r.folder(p.host), trainer.SocketName)},
+		client: trainer.Client{Socket: filepath.Join(r.folder(p.host), trainer.SocketName), Device: new(sync.Mutex)},
 	}
 	t.ctx, t.cancel = context.WithCancel(p.ctx)
 	if previous != nil {
