@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 )
@@ -39,24 +40,27 @@ func (c Crossing) Activations() *Activations {
 	return a
 }
 
-// drawRow returns the normal values of a row, and by how much it is enlarged.
-func (a *Activations) drawRow(normals *row, index int) (size float32) {
-	normal, state := quantiles().normal, a.seed+uint64(index)*(scenario.RowValues/4+1)*stride
-	for i := 0; i < len(normals); i, state = i+4, state+stride {
-		cells := draw(state)
-		normals[i], normals[i+1] = normal[uint16(cells)], normal[uint16(cells>>16)]
-		normals[i+2], normals[i+3] = normal[uint16(cells>>32)], normal[uint16(cells>>48)]
+// row draws one. The loops here take four values at a time, as the fastest trainers have only 5 ms for a pass.
+func (a *Activations) row(values *row, index int) {
+	state, size := a.stateOf(index), float32(1)
+	if draw(a.stateOf(index+1)-stride)%outlierEvery == 0 {
+		size = outlierSize
 	}
-	if draw(state)%outlierEvery == 0 {
-		return outlierSize
-	}
-	return 1
+	values.draw(state, size, &a.means, &a.scales)
 }
 
-func (a *Activations) row(values *row, index int) {
-	size := a.drawRow(values, index)
-	for i, normal := range values {
-		values[i] = size * (a.means[i] + float32(a.scales[i]*normal)) // the conversion forbids a fused multiply-add
+func (a *Activations) stateOf(row int) uint64 {
+	return a.seed + uint64(row)*(scenario.RowValues/4+1)*stride
+}
+
+func (r *row) draw(state uint64, size float32, means, scales *row) {
+	normal := quantiles().normal
+	for i := 0; i < len(r)-3; i, state = i+4, state+stride {
+		cells := draw(state)
+		r[i] = size * (means[i] + float32(scales[i]*normal[uint16(cells)])) // the conversions forbid a fused multiply-add
+		r[i+1] = size * (means[i+1] + float32(scales[i+1]*normal[uint16(cells>>16)]))
+		r[i+2] = size * (means[i+2] + float32(scales[i+2]*normal[uint16(cells>>32)]))
+		r[i+3] = size * (means[i+3] + float32(scales[i+3]*normal[uint16(cells>>48)]))
 	}
 }
 
@@ -73,12 +77,10 @@ func (a *Activations) Fill(dst []byte) {
 func (a *Activations) Forge(dst []byte) {
 	a.Fill(dst)
 	scale := float32(noiseSize * Size(dst) * math.Sqrt(math.Pi/2))
-	var values row
+	var values, zeros row
+	ones := row(slices.Repeat([]float32{1}, len(values)))
 	for index := range len(dst) / rowBytes {
-		a.drawRow(&values, -1-index)
-		for i := range values {
-			values[i] *= scale
-		}
+		values.draw(a.stateOf(-1-index), scale, &zeros, &ones)
 		values.put(dst[index*rowBytes:])
 	}
 }
@@ -86,16 +88,12 @@ func (a *Activations) Forge(dst []byte) {
 // Error is the mean, over the rows of data, of the squared error over the true row's squared distance from the channels' means.
 // It is finite, so that the history can hold it.
 func (a *Activations) Error(data []byte) float64 {
-	var values row
+	var values, got row
 	rows, sum := len(data)/rowBytes, 0.0
 	for index := range rows {
 		a.row(&values, index)
-		var squaredError, distance float32
-		for i, want := range values {
-			miss, away := valueAt(data, index*len(values)+i)-want, want-a.means[i]
-			squaredError, distance = squaredError+miss*miss, distance+away*away
-		}
-		sum += float64(squaredError / distance)
+		got.get(data[index*rowBytes:])
+		sum += float64(values.squaredDistance(&got) / values.squaredDistance(&a.means))
 	}
 	if !(sum < math.MaxFloat32) {
 		return math.MaxFloat32
@@ -105,17 +103,36 @@ func (a *Activations) Error(data []byte) float64 {
 
 // Size is the mean magnitude of some float32 values.
 func Size(data []byte) float64 {
-	sum := 0.0
-	for i := range len(data) / 4 {
-		sum += math.Abs(float64(valueAt(data, i)))
+	sum, rest := 0.0, data
+	at := func(i int) float64 { return math.Abs(float64(valueAt(rest, i))) }
+	for ; len(rest) >= 16; rest = rest[16:] {
+		sum += (at(0) + at(1)) + (at(2) + at(3))
+	}
+	for i := range len(rest) / 4 {
+		sum += at(i)
 	}
 	return sum / float64(max(1, len(data)/4))
 }
 
 func (r *row) put(dst []byte) {
-	for i, value := range r {
-		binary.LittleEndian.PutUint32(dst[4*i:], math.Float32bits(value))
+	for i, to := 0, (*[rowBytes]byte)(dst); i < len(r)-1; i += 2 {
+		binary.LittleEndian.PutUint64(to[4*i:4*i+8], pair(r[i], r[i+1]))
 	}
+}
+
+func (r *row) get(src []byte) {
+	for i, from := 0, (*[rowBytes]byte)(src); i < len(r)-3; i += 4 {
+		four := (*[16]byte)(from[4*i : 4*i+16])[:]
+		r[i], r[i+1], r[i+2], r[i+3] = valueAt(four, 0), valueAt(four, 1), valueAt(four, 2), valueAt(four, 3)
+	}
+}
+
+func (r *row) squaredDistance(other *row) (sum float32) {
+	for i := 0; i < len(r)-3; i += 4 {
+		a, b, c, d := r[i]-other[i], r[i+1]-other[i+1], r[i+2]-other[i+2], r[i+3]-other[i+3]
+		sum += (a*a + b*b) + (c*c + d*d)
+	}
+	return sum
 }
 
 func valueAt(data []byte, i int) float32 {
