@@ -16,9 +16,9 @@ const (
 
 // A load is what the cost model needs to know of one stage.
 type load struct {
-	flaws      int
-	boundaries int
-	servers    int
+	flaws   int
+	post    post
+	servers int
 
 	rate          float64 // microbatches a second
 	busyS         float64 // for all of a step's microbatches
@@ -29,6 +29,7 @@ type load struct {
 	natShare      float64 // of its microbatches, on peers behind NAT
 	reachableRate float64 // bytes a second, of its reachable peers together
 	carryS        float64 // with overlap: see carryS
+	strongest     *peer   // the one that does most of its microbatches, or nil
 	upkeep        float64 // bytes a second, to those who replace the peers that leave
 
 	round
@@ -36,22 +37,25 @@ type load struct {
 
 // tally returns a stage's load, all but its averaging time.
 func (m *model) tally(position int, peers []int) load {
-	l := load{boundaries: m.work.boundariesAt(position)}
+	l := load{post: m.work.postAt(position)}
 	var sites siteCount
 	var owners, ownersOffWork int
 	microbatches := float64(m.work.Microbatches)
 	for _, i := range peers {
 		p := &m.peers[i]
-		rate := p.rate[l.boundaries]
-		l.rate += rate
+		rate := p.rate[l.post]
+		if l.rate += rate; l.strongest == nil || rate > l.strongest.rate[l.post] {
+			l.strongest = p
+		}
 		microbatches += leadCost * p.leadS * rate
 		l.computeS += rate / p.Compute
 		l.serviceS += rate * p.accessS
-		if rate < p.rate[0] {
+		if rate < p.rate[alone] {
 			l.linkShare += rate
 		}
 		if p.Reachable {
-			l.reachableRate += p.pipelineRate()
+			up, down := p.pipelineLink()
+			l.reachableRate += min(up, down)
 		} else {
 			l.natShare += rate
 		}

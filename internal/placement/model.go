@@ -30,14 +30,14 @@ type peer struct {
 	Peer
 	index        int // in Swarm.Peers
 	serves, owns bool
-	partBytes    float64    // of its gradient, as it is coded
-	pathsRate    float64    // what the paths to its neighbours carry together
-	leadS        float64    // it hands in this long before its stage
-	portShare    Port       // its even share of its port, if it has one
-	rate         [3]float64 // microbatches a second, by the number of boundaries that its stage has
-	accessS      float64    // on its own link, for one activation up and one down
-	locality     int        // peers that are near in this order are near on the network
-	relay        int        // a fast reachable peer nearby
+	partBytes    float64        // of its gradient, as it is coded
+	pathsRate    float64        // what the paths to its neighbours carry together
+	leadS        float64        // it hands in this long before its stage
+	portShare    Port           // its even share of its port, if it has one
+	rate         [posts]float64 // microbatches a second
+	accessS      float64        // on its own link, for one activation up and one down
+	locality     int            // peers that are near in this order are near on the network
+	relay        int            // a fast reachable peer nearby
 }
 
 func newModel(swarm Swarm, work Work) (*model, error) {

@@ -1,7 +1,5 @@
 package placement
 
-import "math"
-
 // With overlap, a step's microbatches run while the step before is averaged. Two steps are open, so each has the time of two
 // for its microbatches and its round. And every link carries one step's activations, parts and results in the time of one.
 
@@ -28,11 +26,11 @@ func overlappedS(stages []load, inTurnS float64) float64 {
 func (m *model) carryS(peers []int, l *load) float64 {
 	const mostTurns, closeEnough = 8, 1e-3
 	seconds := max(l.busyS, wireOverhead*l.transferS)
-	if l.boundaries == 0 || m.work.ActivationBytes == 0 || len(peers) < 2 {
+	if l.post == alone || m.work.ActivationBytes == 0 || len(peers) < 2 {
 		return seconds
 	}
 	for range mostTurns {
-		can := m.canDo(peers, l.boundaries, seconds)
+		can := m.canDo(peers, l.post, seconds)
 		lacking := float64(m.work.Microbatches) - can.amount
 		if lacking < closeEnough*can.amount || can.perS == 0 {
 			break
@@ -56,17 +54,21 @@ func (y yield) atMost(other yield) yield {
 
 // canDo counts the microbatches that some peers can do in a time, beside their round. Owners use first what their computers
 // leave of their links.
-func (m *model) canDo(peers []int, boundaries int, seconds float64) yield {
-	each, result := float64(boundaries)*m.work.ActivationBytes*(1+linkOverhead), m.resultBytes()
-	spare := func(rate, bytes float64) yield { return yield{(rate*seconds - wireOverhead*bytes) / each, rate / each} }
+func (m *model) canDo(peers []int, at post, seconds float64) yield {
+	up, down := m.work.traffic(at)
+	up, down, result := up*(1+linkOverhead), down*(1+linkOverhead), m.resultBytes()
+	spare := func(rate, bytes, each float64) yield {
+		return yield{(rate*seconds - wireOverhead*bytes) / each, rate / each}
+	}
 	var all, besideOwning yield
 	parts := 0.0
 	for _, i := range peers {
 		p := &m.peers[i]
-		link := spare(p.Up, p.partBytes+ackShare*result).atMost(spare(p.Down, result))
+		link := spare(p.Up, p.partBytes+ackShare*result, up).atMost(spare(p.Down, result, down))
 		own := yield{}
 		if p.serves {
-			rate := math.Min(p.rate[0], p.pipelineRate()/each)
+			upRate, downRate := p.pipelineLink()
+			rate := min(p.rate[alone], upRate/up, downRate/down)
 			own = link.atMost(yield{rate * seconds, rate})
 		}
 		if all, parts = all.plus(own), parts+p.partBytes; p.owns {
@@ -75,6 +77,6 @@ func (m *model) canDo(peers []int, boundaries int, seconds float64) yield {
 		besideOwning = besideOwning.plus(own)
 	}
 	others := float64(len(peers) - 2) // an owner sends nothing to itself, and its own part is counted already
-	besideOwning.amount -= wireOverhead * others * max(result, parts/float64(len(peers))) / each
+	besideOwning.amount -= wireOverhead * others * max(result, parts/float64(len(peers))) / max(up, down)
 	return all.atMost(besideOwning)
 }

@@ -6,29 +6,52 @@ import (
 	"github.com/commonweal/swarmweave/internal/placement/matching"
 )
 
-// boundariesAt is the number of neighbours that a stage has. Each costs its peers one activation up and one down
-// for every microbatch, so the ends of the pipeline are the place for fast computers on slow links.
-func (w Work) boundariesAt(position int) int {
-	return count(position > 0 || w.Ring) + count(position < w.Stages-1 || w.Ring)
+// A post is where a stage stands. Each neighbour costs its peers one parcel up and one down for every microbatch,
+// so the ends of the pipeline are the place for fast computers on slow links.
+type post int
+
+const (
+	alone post = iota
+	front
+	rear
+	between
+	posts
+)
+
+func (w Work) postAt(position int) post {
+	return front*post(count(position < w.Stages-1 || w.Ring)) + rear*post(count(position > 0 || w.Ring))
 }
 
-// pipelineRate is the throughput that the peer has for activations.
-func (p *peer) pipelineRate() float64 {
-	if p.Port != 0 {
-		return min(p.link(), p.pathsRate, p.portShare.Up, p.portShare.Down)
+// traffic is the bytes that one microbatch puts on a link there.
+func (w Work) traffic(at post) (up, down float64) {
+	const codedForth = 0.62 // of both ways
+	both := 2 * w.ActivationBytes
+	forth := w.ActivationBytes
+	if w.Coded {
+		forth = codedForth * both
 	}
-	return min(p.link(), p.pathsRate)
+	return [posts]float64{front: forth, rear: both - forth, between: both}[at], [posts]float64{front: both - forth, rear: forth, between: both}[at]
 }
 
-// capacity is what a peer can carry when computing and sending overlap, with 0, 1 and 2 boundaries,
+// pipelineLink is the throughput that the peer has for activations.
+func (p *peer) pipelineLink() (up, down float64) {
+	if p.Port != 0 {
+		return min(p.Up, p.pathsRate, p.portShare.Up), min(p.Down, p.pathsRate, p.portShare.Down)
+	}
+	return min(p.Up, p.pathsRate), min(p.Down, p.pathsRate)
+}
+
+// capacity is what a peer can carry at each post when computing and sending overlap,
 // and how long its own link takes for one activation up and one down.
-func (m *model) capacity(p *peer) (rates [3]float64, accessS float64) {
+func (m *model) capacity(p *peer) (rates [posts]float64, accessS float64) {
 	work := m.work
 	if !p.serves || work.Microbatches == 0 {
 		return rates, 0
 	}
-	for boundaries := range rates {
-		rates[boundaries] = 1 / max(work.ComputeS/p.Compute, float64(boundaries)*work.ActivationBytes/p.pipelineRate())
+	upRate, downRate := p.pipelineLink()
+	for at := range posts {
+		up, down := work.traffic(at)
+		rates[at] = 1 / max(work.ComputeS/p.Compute, up/upRate, down/downRate)
 	}
 	return rates, work.ActivationBytes * (1/p.Up + 1/p.Down)
 }
@@ -71,6 +94,7 @@ func (m *model) relayS(a, b *load) float64 {
 	if relayed <= 0 || a.reachableRate+b.reachableRate == 0 {
 		return 0
 	}
-	own := (1-a.natShare)*float64(a.boundaries) + (1-b.natShare)*float64(b.boundaries)
+	neighbours := [posts]float64{front: 1, rear: 1, between: 2}
+	own := (1-a.natShare)*neighbours[a.post] + (1-b.natShare)*neighbours[b.post]
 	return float64(m.work.Microbatches) * m.work.ActivationBytes * (own + 2*relayed) / (a.reachableRate + b.reachableRate)
 }

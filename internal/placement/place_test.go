@@ -183,3 +183,30 @@ func TestWithATargetSlowUplinksSendFewerBits(t *testing.T) {
 		}
 	}
 }
+
+func TestCodedActivationsWeighOnTheFirstStagesUplinks(t *testing.T) {
+	swarm, work := alike(20, 10, 100), pipeline(2, 10_000)
+	work.ComputeS = 0.01
+	for coded, want := range map[bool]int{false: 10, true: 12} {
+		work.Coded = coded
+		if first := len(slices.Concat(must(Place(swarm, work, 1)).Stages[0]...)); first != want {
+			t.Errorf("coded %v: the first stage has %d peers, want %d", coded, first, want)
+		}
+	}
+}
+
+func TestAStageThatHangsOnOneStrongPeerCostsMore(t *testing.T) {
+	swarm, work := alike(8, 1000, 1000), pipeline(2, 1000)
+	for i, compute := range []float64{9, 1, 1, 1, 3, 3, 3, 3} {
+		swarm.Peers[i].Compute = compute
+	}
+	plan := Plan{Stages: [][][]uint64{{{0, 1, 2, 3}}, {{4, 5, 6, 7}}}}
+	frail := must(Predict(plan, swarm, work))
+	for i := range 4 {
+		swarm.Peers[i].Compute = 3
+	}
+	even := must(Predict(plan, swarm, work))
+	if frail.CostS/frail.StepS < 1.1*even.CostS/even.StepS {
+		t.Errorf("a stage that hangs on one peer costs %.1f s for a step of %.1f, and an even one %.1f for %.1f", frail.CostS, frail.StepS, even.CostS, even.StepS)
+	}
+}

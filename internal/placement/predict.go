@@ -112,11 +112,12 @@ func (m *model) burden(burdens map[uint64]Burden, peers []int, l *load) {
 	for _, i := range peers {
 		p, b := &m.peers[i], Burden{}
 		if l.rate > 0 {
-			b.Share = p.rate[l.boundaries] / l.rate
+			b.Share = p.rate[l.post] / l.rate
 		}
-		activations, owned := b.Share*float64(m.work.Microbatches*l.boundaries)*m.work.ActivationBytes, spare(p)/max(1, allSpare)
-		b.UpBytes = wireOverhead * (activations + (1-owned)*p.partBytes + owned*float64(len(peers)-1)*result)
-		b.DownBytes = wireOverhead * (activations + (1-owned)*result + owned*(parts-p.partBytes))
+		up, down := m.work.traffic(l.post)
+		microbatches, owned := b.Share*float64(m.work.Microbatches), spare(p)/max(1, allSpare)
+		b.UpBytes = wireOverhead * (microbatches*up + (1-owned)*p.partBytes + owned*float64(len(peers)-1)*result)
+		b.DownBytes = wireOverhead * (microbatches*down + (1-owned)*result + owned*(parts-p.partBytes))
 		burdens[p.ID] = b
 	}
 }
@@ -188,7 +189,7 @@ func (m *model) pipelineLimit(position int, peers []int) string {
 	var onCompute, onLinks float64
 	for _, i := range m.working(peers) {
 		rates := m.peers[i].rate
-		if rate := rates[m.work.boundariesAt(position)]; rate == rates[0] {
+		if rate := rates[m.work.postAt(position)]; rate == rates[alone] {
 			onCompute += rate
 		} else {
 			onLinks += rate

@@ -14,7 +14,7 @@ func (m *model) starts() []search.Layout {
 		return []search.Layout{mixed}
 	}
 	// Peers that do not serve weigh a little, so that they too are spread.
-	weight := func(i int) float64 { return m.peers[i].rate[min(2, stages-1)] + 1e-9 }
+	weight := func(i int) float64 { return m.peers[i].rate[m.work.postAt((stages-1)/2)] + 1e-9 }
 	tour := m.sorted(m.everyone(), func(*peer) float64 { return 0 })
 	// At the ends a slow link carries twice as much, and delays one boundary instead of two.
 	inwards := func(turn int) int {

@@ -57,7 +57,26 @@ func (m *model) step(stages []load, slowestLinksS []float64) step {
 		}
 	}
 	s.seconds += m.upkeepS(stages, s.seconds)
+	s.riskS += outagesS(stages)
 	return s
+}
+
+// outagesS is the delay to expect from stages that have lost their strongest peer. That is least if every stage has
+// several strong ones, or some slack.
+func outagesS(stages []load) (delayS float64) {
+	// A like peer takes this long to come, and to fetch the state. A stage with less left is given others' peers.
+	const outageS, leastLeft = 300, 0.25
+	busiestS := 0.0
+	for i := range stages {
+		busiestS = max(busiestS, stages[i].busyS)
+	}
+	for i := range stages {
+		if l := &stages[i]; l.rate > 0 {
+			left := max(leastLeft, 1-l.strongest.rate[l.post]/l.rate)
+			delayS += min(l.strongest.Hazard*outageS, 1/float64(len(stages))) * max(0, l.busyS/left-busiestS)
+		}
+	}
+	return delayS
 }
 
 // upkeepS is what it costs a step that its peers serve states to joiners, and results to the archive.

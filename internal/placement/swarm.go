@@ -79,7 +79,8 @@ type Work struct {
 	TargetS            float64 // how long a round should take, with precisions to match; 0: no loss
 	Noise              float64 // in place of a target: the error that the shortest round may have
 	StateBytes         float64 // what a peer must fetch, and hold, to serve a stage
-	ActivationBytes    float64 // per microbatch, across one boundary, each way
+	ActivationBytes    float64 // per microbatch, across one boundary: the mean of the two ways
+	Coded              bool    // then more of that goes forth than back
 	Microbatches       int     // 0: averaging only
 	Ring               bool    // the last stage hands them on to the first
 	Overlap            bool    // the microbatches of a step run while the step before is averaged

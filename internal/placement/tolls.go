@@ -75,7 +75,7 @@ func (m *model) strength(p *peer, stage int) float64 {
 	if m.work.Microbatches == 0 {
 		return float64(count(p.serves))
 	}
-	return p.rate[m.work.boundariesAt(stage)]
+	return p.rate[m.work.postAt(stage)]
 }
 
 // holding says by peer whether its stage depends on its copy of the state. One that is behind needs results from those
@@ -191,7 +191,7 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 	}
 	part := 1 / float64(size)
 	if l.rate > 0 {
-		part = p.rate[l.boundaries] / l.rate
+		part = p.rate[l.post] / l.rate
 	}
 	return m.work.StateBytes * (part/(fetchShare*p.Down) + 1/max(l.reachableRate, p.Down))
 }

@@ -257,6 +257,7 @@ func (s *Survey) addPipeline(settings *pb.Pipeline, present []*volunteer, begun 
 	}
 	s.work.Microbatches, s.work.ActivationBytes, s.work.ComputeS = int(settings.GetMicrobatches()), float64(settings.GetActivationBytes()), 1
 	s.work.Ring, s.work.Overlap = settings.GetRing(), settings.GetOverlap()
+	s.work.Coded = s.work.Noise > 0 // a guess, as the plan comes before the first parcel. A wrong one gives the ends a little to spare.
 	if timed > 0 {
 		s.work.ComputeS = sumS / timed
 	}

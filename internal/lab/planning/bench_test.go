@@ -29,12 +29,25 @@ func cities(b *testing.B, peers int) *Problem {
 	return must(NewProblem(s, nil))
 }
 
-func BenchmarkPlace640(b *testing.B)   { benchmarkPlace(b, 640) }
-func BenchmarkPlace10000(b *testing.B) { benchmarkPlace(b, 10_000) }
+// realJob returns real-job-160 with four times its peers and microbatches.
+func realJob() *Problem {
+	s := must(scenario.Load("../../../scenarios/real-job-160.yaml"))
+	for i := range s.Entries {
+		s.Entries[i].Count *= 4
+	}
+	s.Work.Microbatches *= 4
+	return must(NewProblem(s, nil))
+}
+
+func BenchmarkPlace640(b *testing.B)     { benchmarkPlace(b, cities(b, 640)) }
+func BenchmarkPlace10000(b *testing.B)   { benchmarkPlace(b, cities(b, 10_000)) }
+func BenchmarkPlaceRealJob(b *testing.B) { benchmarkPlace(b, realJob()) }
+
+func BenchmarkReplan640(b *testing.B)     { benchmarkReplan(b, cities(b, 640)) }
+func BenchmarkReplanRealJob(b *testing.B) { benchmarkReplan(b, realJob()) }
 
 // benchmarkPlace times a plan with its matchings, each from another seed.
-func benchmarkPlace(b *testing.B, peers int) {
-	p := cities(b, peers)
+func benchmarkPlace(b *testing.B, p *Problem) {
 	var seed uint64
 	var slowestS, stepS float64
 	for b.Loop() {
@@ -48,9 +61,8 @@ func benchmarkPlace(b *testing.B, peers int) {
 	b.ReportMetric(stepS, "worst-step-s")
 }
 
-// BenchmarkReplan640 lets another 5% leave each time, and reports the worst of each figure.
-func BenchmarkReplan640(b *testing.B) {
-	p := cities(b, 640)
+// benchmarkReplan lets another 5% leave each time, and reports the worst of each figure.
+func benchmarkReplan(b *testing.B, p *Problem) {
 	first := must(placement.Place(p.Swarm, p.Work, 0))
 	var seed uint64
 	var slowestS, moved, costAbove, stepAbove float64

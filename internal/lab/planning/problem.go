@@ -98,7 +98,7 @@ func workOf(w scenario.Work) placement.Work {
 	return placement.Work{
 		Stages: w.Stages, GroupMin: w.GroupSize[0], GroupMax: w.GroupSize[1],
 		VectorBytes: w.VectorMB * bytesPerMB, TargetS: w.TargetS, Noise: w.Noise, Overlap: w.Overlap, StateBytes: w.StateMB * bytesPerMB,
-		Microbatches: w.Microbatches, ActivationBytes: float64(w.ActivationBytes()), ComputeS: w.ComputeS,
+		Microbatches: w.Microbatches, ActivationBytes: float64(w.ActivationBytes()), Coded: w.IsCoded(), ComputeS: w.ComputeS,
 	}
 }
 

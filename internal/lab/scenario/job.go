@@ -29,7 +29,7 @@ func (w Work) IsCoded() bool { return w.ActivationValues > 0 && w.ActivationCode
 
 // ActivationBytes is what one microbatch sends across a boundary, as the mean of the two ways.
 func (w Work) ActivationBytes() int {
-	const bits, tableBytes = 3.4, 450 // as measured on the lab's values
+	const bits, tableBytes = 3.44, 450 // as measured on the lab's values
 	if w.IsCoded() {
 		return int(bits*float64(w.ActivationValues)/8) + tableBytes
 	}

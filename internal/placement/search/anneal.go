@@ -56,7 +56,7 @@ func Anneal[S any](objective Objective[S], starts []Layout, effort Effort, seed 
 			random := rand.New(rand.NewPCG(seed, uint64(i)))
 			heat := 0.0
 			if !effort.Downhill {
-				start, heat = reorder(objective, start, random), firstHeat(start)
+				start, heat = reorder(objective, start, effort.Tries, random), firstHeat(start)
 			}
 			results[i] = anneal(objective, start, effort, heat, random)
 		})

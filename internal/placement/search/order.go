@@ -4,19 +4,20 @@ import "math/rand/v2"
 
 const (
 	triesPerPair = 100 // of stages
+	leastOrders  = 500
 	mostOrders   = 20_000
 	orderHeat    = 0.05
 )
 
 // reorder finds a good order for the stages as they are. It is the same search again, over a layout in which
 // each stage stands as one peer. Every price is then paid only once, so thousands of orders cost little.
-func reorder[S any](objective Objective[S], layout Layout, random *rand.Rand) Layout {
+func reorder[S any](objective Objective[S], layout Layout, tries int, random *rand.Rand) Layout {
 	start := make(Layout, len(layout))
 	for s := range start {
 		start[s] = []int{s}
 	}
 	whole := wholeStages[S]{objective, layout, map[[2]int]S{}, map[[2]int]float64{}}
-	effort := Effort{Tries: min(mostOrders, triesPerPair*len(layout)*len(layout)), KeepSizes: true}
+	effort := Effort{Tries: min(mostOrders, max(leastOrders, tries), triesPerPair*len(layout)*len(layout)), KeepSizes: true}
 	order := anneal(whole, start, effort, orderHeat, random).Layout
 	ordered := make(Layout, len(layout))
 	for position, stage := range order {
