@@ -37,6 +37,7 @@ type director struct {
 
 	mu      sync.Mutex
 	round   *round
+	piped   int // the latest step whose microbatches have begun
 	seen    []cast.Sighting
 	strikes cast.Strikes
 	// relieved is when the swarm last got a reason to make progress: a new round, or the end of a fault.
@@ -122,6 +123,8 @@ func (d *director) observe(event history.Event) {
 		seen.Running = true
 	case history.Ready, history.HandIn:
 		seen.Stage = event.Stage
+	case history.Began:
+		d.reachPipeline(int(event.Step))
 	case history.Exited:
 		if seen.Running {
 			d.crashed(event)

@@ -60,13 +60,21 @@ func (d *director) open(step int) {
 	for _, strike := range d.strikes {
 		d.markStruck(strike)
 	}
-	d.scheduleFaults(step, scenario.AtPipeline)
+	d.reachPipeline(step)
 	awaitsPlan := func(f scenario.Fault) bool { return f.Round == step && f.At == scenario.AtPlan }
 	if r := d.round; slices.ContainsFunc(d.Scenario.Faults, awaitsPlan) {
 		d.faults.tasks.Go(func() { d.awaitPlan(r) })
 	}
 	d.mu.Unlock()
 	d.order(rig.Order{Verb: rig.Open, Step: uint64(step), Flaws: poisoned})
+}
+
+// reachPipeline is called with d.mu held. With overlap, a step's microbatches mostly begin before its round opens.
+func (d *director) reachPipeline(step int) {
+	for d.piped < step {
+		d.piped++
+		d.scheduleFaults(d.piped, scenario.AtPipeline)
+	}
 }
 
 // awaitEnd waits for the outcome in every stage, and then, at the barrier, a deadline at most for the members' answers.

@@ -31,6 +31,8 @@ const (
 	HandIn Kind = "hand_in"
 	// Accepted is the peer's word that the vector with that Seed is on its way, under the name HandIn.
 	Accepted Kind = "accepted"
+	// Began is a trainer's first pass in a step, if that is of the first stage and the run has overlap.
+	Began Kind = "began"
 	// Worked is the end of each `pipeline` request, even one cut short: Code, Message, Passes, and the Microbatches
 	// that the peer says were finished.
 	Worked Kind = "worked"

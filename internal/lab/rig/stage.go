@@ -65,6 +65,9 @@ func (m *stageModel) begin(task trainer.Task, backward bool) {
 		m.Wrong = append(m.Wrong, task.Microbatch)
 	}
 	m.kept[task.Microbatch] = !backward
+	if m.BeganS == 0 && task.Stage == 0 && m.rig.Scenario.Work.Overlap {
+		m.rig.tell(history.Event{Kind: history.Began, Name: m.peer.Name, ID: m.status.Load().ID, Step: m.step})
+	}
 	if m.BeganS = cmp.Or(m.BeganS, history.NowS()); !backward {
 		m.LastForwardS = history.NowS()
 	}
