@@ -12,8 +12,6 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/wait"
 )
 
-const joinPatience = 3 * time.Minute
-
 // gather starts the swarm, and waits until every starting peer is ready under one plan.
 func (d *director) gather() (err error) {
 	if d.invite, err = d.own.Found(d.ctx, d.Handicaps); err != nil {
@@ -28,6 +26,7 @@ func (d *director) gather() (err error) {
 
 	// The peers are measuring their links, so a large swarm is asked less often.
 	interval := 200*time.Millisecond + time.Duration(len(peers))*2*time.Millisecond
+	joinPatience := 3*time.Minute + time.Duration(len(peers))*50*time.Millisecond // its stages rehearse in turn
 	for began, reminded := time.Now(), time.Now(); wait.For(d.ctx, interval); {
 		statuses := d.order(rig.Order{Verb: rig.Look})
 		plan, unready := notReady(peers, statuses)

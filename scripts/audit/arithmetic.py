@@ -25,6 +25,11 @@ def digest(data):
     return blake3(b"".join(hashes)).hexdigest()
 
 
+def file_digest(data):
+    """A file is hashed as a vector, so with zeros up to a whole value."""
+    return digest(data + bytes(-len(data) % 4))
+
+
 def mean(weighted):
     sums, total = 0.0, 0.0
     for weight, values in weighted:

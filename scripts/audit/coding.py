@@ -115,8 +115,8 @@ def is_sound(receipt):
 
 
 def result(receipt, inputs):
-    """Takes the input of each member that has weight, by its ID. Returns the digest, and the values that a trainer gets."""
-    step, bits, hashes, decoded = (receipt["step"], receipt["stage"]), precision(receipt, "result_"), b"", []
+    """Takes the input of each member that has weight, by its ID. Returns the digest, the coded bytes, and the values that a trainer gets."""
+    step, bits, chunks, decoded = (receipt["step"], receipt["stage"]), precision(receipt, "result_"), [], []
     starts = range(0, receipt["values"], CHUNK)
     for chunk, first in enumerate(starts):
         its_turn, groups = chunk // max(1, len(starts) // 4096) * 2654435769 % 2**32, {}
@@ -133,6 +133,6 @@ def result(receipt, inputs):
         else:
             [(_, average)] = means.values()
         coded, values = code(average, first, bits, (*step, 2, 0))
-        hashes += blake3(coded).digest()
+        chunks.append(coded)
         decoded.append(values)
-    return blake3(hashes).hexdigest(), np.concatenate(decoded)
+    return blake3(b"".join(blake3(c).digest() for c in chunks)).hexdigest(), b"".join(chunks), np.concatenate(decoded)

@@ -6,7 +6,7 @@ import pathlib
 import sys
 
 from record import Record
-from rules import admission, controls, excerpts, guests, ledger, noise, overlap, recipe, rounds, training
+from rules import admission, controls, excerpts, guests, ledger, noise, outage, overlap, recipe, rounds, training
 
 ALWAYS = {"from": 0, "to": float("inf")}
 
@@ -113,11 +113,11 @@ def blind_rules(entries):
             yield rule.__name__
 
 
-def report(name, entries):
+def report(name, entries, more_rules=()):
     """Prints the verdict, and returns whether anything was broken."""
     excerpts.unfold(entries)
     record = Record(entries)
-    found = [f"{rule.__name__}: {line}" for rule in lies_for(record.settings) for line in dict.fromkeys(rule(record))]
+    found = [f"{rule.__name__}: {line}" for rule in (*lies_for(record.settings), *more_rules) for line in dict.fromkeys(rule(record))]
     found += [f"{rule} missed a planted lie" for rule in blind_rules(entries)]
     counts = {
         "violations": len(found),
@@ -130,6 +130,9 @@ def report(name, entries):
         "results read": sum("got" in c for c in record.calls),
         "excerpts": sum("excerpt" in c for c in record.calls),
         "states loaded": sum(state["loaded"] for state in record.entries["state"]),
+        "checkpoints": len({(c["stage"], c["step"]) for c in record.entries["checkpoint"]}),
+        "disks after a cut": len(record.entries["stock"]),
+        "blackouts": len(outage.blackouts(record)),
         "tasks": len(record.entries["task"]),
         "repeats": sum(t.get("repeat", False) for t in record.entries["task"]),
         "computed ahead": sum(record.base_of(r["step"]) == r["step"] - 2 for r in record.commits),

@@ -40,7 +40,7 @@ class Record:
         for listing in self.entries["listing"]:
             for outcome in map(tuple, listing["steps"]):
                 self.decided_at[outcome] = min(self.decided_at.get(outcome, math.inf), listing["answered_at"])
-        self.coded, self.decoded = {}, {}  # the digests that each commit must have
+        self.coded, self.decoded, self.as_file = {}, {}, {}  # the digests that each commit must have
         self.squares = {}  # the sum of each result's squares
         self.noise = {}  # each coded result's squared error, over the exact average's squares
         for receipt in self.commits:
@@ -70,7 +70,7 @@ class Record:
                     groups[member["group"]].append((member["weight"], values))
         if groups:
             result = arithmetic.average([groups[g] for g in sorted(groups)])
-            self.expect(receipt, arithmetic.digest(result.tobytes()), result)
+            self.expect(receipt, arithmetic.digest(result.tobytes()), result.tobytes(), result)
 
     def replay_codings(self, receipt):
         """With a target a hand-in's name is no hash, and several calls may have been told it. One of them must count."""
@@ -81,8 +81,8 @@ class Record:
             choices.append([c for c in calls if c.get("accepted", m["hand_in"]) == m["hand_in"]])
         for chosen in itertools.product(*choices) if coding.is_sound(receipt) else ():
             inputs = {m["id"]: self.gradient(c) for m, c in zip(receipt["members"], chosen, strict=True)}
-            digest, values = coding.result(receipt, inputs)
-            self.expect(receipt, digest, values)
+            digest, file, values = coding.result(receipt, inputs)
+            self.expect(receipt, digest, file, values)
             if digest == receipt["digest"]:
                 _, exact = arithmetic.mean((m["weight"], inputs[m["id"]]) for m in receipt["members"])
                 self.noise[key(receipt)] = float(((values - exact) ** 2).sum() / (exact**2).sum())
@@ -92,8 +92,8 @@ class Record:
                             call["hand_in"] = m["hand_in"]
                 return
 
-    def expect(self, receipt, digest, values):
-        self.coded[key(receipt)] = digest
+    def expect(self, receipt, digest, file, values):
+        self.coded[key(receipt)], self.as_file[key(receipt)] = digest, arithmetic.file_digest(file)
         self.decoded[key(receipt)] = arithmetic.digest(values.tobytes())
         self.squares[key(receipt)] = float((values.astype("f8") ** 2).sum())
 

@@ -156,6 +156,9 @@ func (r *Rig) arguments(host int) []string {
 
 // threads keeps hundreds of processes from each starting a thread for every core.
 func (r *Rig) threads(host int) int {
+	if r.Cast[host].Role == cast.Coordinator && r.volunteers() == 0 {
+		return max(2, runtime.NumCPU()/2)
+	}
 	if r.Cast[host].Role == cast.Coordinator {
 		return max(2, runtime.NumCPU()/4)
 	}

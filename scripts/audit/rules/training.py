@@ -14,10 +14,8 @@ def rollback_of(receipt):
     return next((b for b in receipt.get("rollbacks", []) if b["at_step"] == receipt["step"]), None)
 
 
-def as_file(record, stage, state):
-    """A file is hashed as a vector, so with zeros up to a whole value."""
-    file = arithmetic.pack(stage, state) if record.settings.archive else state
-    return file + bytes(-len(file) % 4)
+def digest_as_file(record, stage, state):
+    return arithmetic.file_digest(arithmetic.pack(stage, state) if record.settings.archive else state)
 
 
 def true_digests(record, as_files=False):
@@ -30,8 +28,8 @@ def true_digests(record, as_files=False):
             back = rollback_of(receipt)
             before = states[back["to_step"] if back else -1]
             states.append(arithmetic.next_state(before, record.decoded.get(key(receipt))))
-        files = [as_file(record, stage, state) for state in states] if as_files else states
-        digests |= {(stage, step): arithmetic.digest(file) for step, file in enumerate(files)}
+        for step, state in enumerate(states):
+            digests[stage, step] = digest_as_file(record, stage, state) if as_files else arithmetic.digest(state)
     return digests
 
 

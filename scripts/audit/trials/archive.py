@@ -59,14 +59,17 @@ def export(s, *flags):
     folder = s.disks / "export"
     shutil.rmtree(folder, ignore_errors=True)
     s.run(s.archive, "export", folder, *flags)
+    s.note("export", exported := read_export(folder, s.settings.stages))
+    return min(exported["steps"])
+
+
+def read_export(folder, stages):
     tensors, steps = {}, set()
     for name in ("model", "optimizer"):
         metadata, tensors[name] = arithmetic.unpack((folder / f"{name}.safetensors").read_bytes())
         steps.add(int(metadata["step"]))
-    stages = range(s.settings.stages)
-    states = [tensors["model"][f"stage.{i}"] + tensors["optimizer"][f"optimizer/stage.{i}/moment"] for i in stages]
-    s.note("export", {"steps": sorted(steps), "digests": [arithmetic.digest(state) for state in states]})
-    return min(steps)
+    states = [tensors["model"][f"stage.{i}"] + tensors["optimizer"][f"optimizer/stage.{i}/moment"] for i in range(stages)]
+    return {"steps": sorted(steps), "digests": [arithmetic.digest(state) for state in states]}
 
 
 def exports_while_the_run_goes_on(s):
