@@ -3,6 +3,7 @@
 from . import causal_lm
 from .activations import activation_bytes
 from .diloco import DiLoCo
+from .exports import export_with
 from .optimizer import Optimizer
 from .part import Ends, Part
 from .passes import Loss, Work, mean_loss
@@ -20,6 +21,7 @@ __all__ = [
     "Work",
     "activation_bytes",
     "causal_lm",
+    "export_with",
     "mean_loss",
     "sample_at",
 ]

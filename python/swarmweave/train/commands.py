@@ -1,0 +1,46 @@
+"""What each command does. Importing this takes seconds, as it brings torch and transformers."""
+
+import argparse
+import sys
+
+from transformers import AutoTokenizer
+from transformers.utils.logging import disable_progress_bar
+
+from ..peer import Peer
+from . import loops, organiser, text
+from .job import Job, fetch
+
+if not sys.stderr.isatty():
+    disable_progress_bar()
+
+
+def shard(flags: argparse.Namespace) -> None:
+    tokenizer = fetch(AutoTokenizer, flags.model, revision=flags.revision)
+    index = text.shard(flags.files, tokenizer, flags.to, flags.length, flags.held_out)
+    training, held_out = (sum(shard.samples for shard in part) for part in (index.training, index.held_out))
+    print(f"Wrote {training:,} samples of {index.length} tokens, and {held_out:,} held out. The settings can pin them:")
+    print(f'data_sha256 = "{index.digest()}"')
+
+
+def check(flags: argparse.Namespace) -> None:
+    job = Job(flags.settings)
+    job.tokenizer()
+    job.microbatch(0)
+    job.data.training.check_all()
+    job.data.held_out.check_all()
+    epochs = job.settings.steps * job.settings.microbatches * job.settings.rows / len(job.data.training)
+    print(f"All is sound. {job.settings.steps:,} steps of {job.step_tokens:,} tokens make {epochs:.2f} epochs.")
+
+
+def init(flags: argparse.Namespace) -> None:
+    sys.exit(organiser.create(Job(flags.settings), flags.flags))
+
+
+def run(flags: argparse.Namespace) -> None:
+    job = Job(flags.settings)
+    with Peer.start() as peer:
+        loops.train(job, peer)
+
+
+def evaluate(flags: argparse.Namespace) -> None:
+    print(f"The held-out loss is {organiser.evaluate(Job(flags.settings), flags.export):.4f}")

@@ -1,0 +1,90 @@
+"""What the settings make: a model, its optimizer and its data. Nothing here knows of a peer."""
+
+from collections.abc import Iterable
+from typing import Any, cast
+
+import torch
+from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
+
+from ..errors import Error
+from ..torch import Part, causal_lm, sample_at
+from ..torch.activations import Codec
+from . import text
+from .settings import Settings
+from .shards import Data
+
+
+def fetch(kind: Any, name: str, **options: Any) -> Any:
+    """Loads something of a model's, from a folder or the hub. It never runs code that comes with the model."""
+    try:
+        return kind.from_pretrained(name, trust_remote_code=False, **options)
+    except (OSError, ValueError) as error:
+        raise Error(f"cannot load {name}, as a folder or from Hugging Face: {error}".splitlines()[0]) from error
+
+
+class Job:
+    def __init__(self, settings: Settings) -> None:
+        self.settings, self.data = settings, Data(settings.data, settings.data_sha256)
+        self.config = self.fetch(AutoConfig)
+        self.codec = cast(Codec, None if settings.codec == "none" else settings.codec)
+        index, limits = self.data.index, self.config.get_text_config()
+        if index.vocabulary > limits.vocab_size:
+            raise self._other_tokens()
+        if index.length > (most := getattr(limits, "max_position_embeddings", index.length)):
+            raise Error(f"the samples have {index.length} tokens, and the model takes {most}: shard with that --length")
+        # What all trainers must agree on, beside what any recipe has.
+        self.agreed: dict[str, object] = {"data": index.digest(), "seed": settings.seed, "rows": settings.rows}
+
+    def fetch(self, kind: Any, **options: Any) -> Any:
+        return fetch(kind, self.settings.model, revision=self.settings.revision, **options)
+
+    def tokenizer(self) -> Any:
+        """Only the organiser needs it."""
+        if text.fingerprint(tokenizer := self.fetch(AutoTokenizer)) != self.data.index.tokenizer:
+            raise self._other_tokens()
+        return tokenizer
+
+    def _other_tokens(self) -> Error:
+        return Error(f"{self.settings.data} was made with another tokenizer: shard with --model {self.settings.model}")
+
+    @property
+    def step_tokens(self) -> int:
+        """Those that are predicted, which a sample's first is not."""
+        return self.settings.microbatches * self.settings.rows * (self.data.index.length - 1)
+
+    def build(self, stage: int, device: torch.device) -> Part:
+        """Its weights are random, and count only if the run has none."""
+        torch.manual_seed(self.settings.seed)
+        model = AutoModelForCausalLM.from_config(self.config, dtype=torch.float32, trust_remote_code=False)
+        torch.seed()  # each trainer has its own dropout
+        module = causal_lm.cut(model, stage, self.settings.stages) if self.settings.stages > 1 else model
+        part = Part(module.to(device), *self.optimize(module))
+        part.settings = dict(self.agreed)
+        return part
+
+    def optimize(self, module: torch.nn.Module) -> tuple[torch.optim.AdamW, torch.optim.lr_scheduler.LambdaLR]:
+        """Norms and biases do not decay."""
+        settings, weights = self.settings, [weight for weight in module.parameters() if weight.requires_grad]
+        groups: list[dict[str, Any]] = [
+            {"params": [weight for weight in weights if weight.dim() > 1], "weight_decay": settings.weight_decay},
+            {"params": [weight for weight in weights if weight.dim() <= 1], "weight_decay": 0.0},
+        ]
+        groups = [group for group in groups if group["params"]]
+        optimizer = torch.optim.AdamW(groups, settings.learning_rate, settings.betas, fused=True)
+        return optimizer, torch.optim.lr_scheduler.LambdaLR(optimizer, lambda updates: settings.rate_share(updates))
+
+    def samples(self, numbers: Iterable[int]) -> torch.Tensor:
+        return torch.from_numpy(self.data.training.take(numbers))
+
+    def microbatch(self, number: int) -> torch.Tensor:
+        """The tokens of a pipeline's microbatch, counted from the run's first."""
+        places = range(number * self.settings.rows, (number + 1) * self.settings.rows)
+        return self.samples(sample_at(place, len(self.data.training), seed=self.settings.seed) for place in places)
+
+    def precision(self, device: torch.device) -> torch.autocast:
+        is_quicker = device.type == "cuda" and torch.cuda.is_bf16_supported(including_emulation=False)
+        return torch.autocast(device.type, torch.bfloat16, enabled=self.settings.mixed_precision and is_quicker)
+
+
+def best_device() -> torch.device:
+    return torch.device("cuda" if torch.cuda.is_available() else "cpu")

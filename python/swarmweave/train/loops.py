@@ -1,0 +1,101 @@
+"""Trains a job with a peer, or follows the run in its archive."""
+
+import contextlib
+import functools
+import itertools
+import logging
+from collections.abc import Iterator
+
+import torch
+from transformers import GenerationConfig
+
+from ..errors import Error
+from ..messages import Receipt
+from ..peer import Peer, in_background
+from ..torch import Optimizer, Sampler, Stage, causal_lm, export_with
+from .job import Job, best_device
+
+log = logging.getLogger("swarmweave.train")
+
+# The first stage of a ring needs a microbatch's tokens again for its loss, after as many others as are under way.
+KEPT_MICROBATCHES = 512
+
+
+def train(job: Job, peer: Peer) -> None:
+    if (stages := peer.check_recipe().stages) != job.settings.stages:
+        raise Error(f"the settings have stages = {job.settings.stages}, but the run was created with {stages}")
+    if is_archive := peer.status().archive:
+        _prepare_exports(job, peer)
+    device = torch.device("cpu") if is_archive else best_device()
+    log.info("training %s on %s", job.settings.model, device)
+    (_in_stages if stages > 1 else _whole)(job, peer, device)
+    log.info("the run has had its %d steps", job.settings.steps)
+
+
+def _prepare_exports(job: Job, peer: Peer) -> None:
+    job.config.dtype = torch.float32  # or `from_pretrained` would round the export to the first model's type
+    companions = [job.config, job.tokenizer()]
+    with contextlib.suppress(OSError):  # a model need not have one
+        companions.append(GenerationConfig.from_pretrained(job.settings.model, revision=job.settings.revision))
+    export_with(peer, *companions)
+
+
+def _whole(job: Job, peer: Peer, device: torch.device) -> None:
+    settings, part = job.settings, job.build(0, device)
+    optimizer = Optimizer(
+        peer,
+        part.module,
+        part.optimizer,
+        part.scheduler,
+        max_grad_norm=settings.max_grad_norm or None,
+        global_batch=job.step_tokens,
+        overlap_until=settings.steps * settings.overlap,
+        settings=job.agreed,
+    )
+    batches = _dealt(job, peer)
+    while optimizer.steps < settings.steps:
+        tokens = next(batches).to(device)
+        optimizer.zero_grad()
+        with job.precision(device):
+            loss, weight = causal_lm.loss(part.module(input_ids=tokens, use_cache=False).logits, tokens)
+        loss.backward()
+        _report(optimizer.step(weight=weight, loss=loss))
+
+
+def _dealt(job: Job, peer: Peer) -> Iterator[torch.Tensor]:
+    """Fetches each batch while the one before is computed."""
+    name = f"{job.data.index.digest():.16} {job.settings.seed}"  # the run may change to other data
+    sampler = Sampler(peer, len(job.data.training), seed=job.settings.seed, name=name)
+    numbers = itertools.chain.from_iterable(itertools.repeat(sampler))
+    batches = zip(*[numbers] * job.settings.rows, strict=True)
+    for fetched, _ in itertools.pairwise(in_background(functools.partial(job.samples, rows)) for rows in batches):
+        yield fetched.result()
+
+
+def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
+    settings, fetch = job.settings, functools.lru_cache(KEPT_MICROBATCHES)(job.microbatch)
+
+    def batch(step: int, microbatch: int) -> tuple[dict[str, torch.Tensor], torch.Tensor]:
+        tokens = fetch((step - 1) * settings.microbatches + microbatch)
+        return {"input_ids": tokens}, tokens
+
+    stage = Stage(
+        peer,
+        functools.partial(job.build, device=device),
+        batch,
+        causal_lm.loss,
+        max_grad_norm=settings.max_grad_norm or None,
+        codec=job.codec,
+        overlap=settings.overlap,
+    )
+    while stage.steps < settings.steps:
+        with job.precision(device):
+            work = stage.step()
+        log.debug("step %d in stage %d had the microbatches %s", work.step, work.stage, work.microbatches)
+        _report(work.receipt)
+
+
+def _report(receipt: Receipt | None) -> None:
+    if receipt:
+        loss = "" if receipt.loss is None else f", loss {receipt.loss:.4f}"
+        log.info("step %d: %.0f tokens%s", receipt.step, receipt.weight, loss)

@@ -1,0 +1,119 @@
+"""The settings file, which is all that the ready trainer is told."""
+
+import dataclasses
+import difflib
+import math
+import re
+import tomllib
+from collections.abc import Callable
+from dataclasses import MISSING, dataclass
+from pathlib import Path
+from typing import Annotated, Any, get_type_hints
+
+from ..errors import Error
+
+
+@dataclass(frozen=True)
+class Rule:
+    wanted: str
+    allows: Callable[[Any], bool]
+
+
+def _is_number(value: Any, below: float = math.inf) -> bool:
+    return type(value) in (int, float) and 0 <= value < below
+
+
+def _whole(least: int) -> Rule:
+    return Rule(
+        f"a whole number from {least} up", lambda value: _is_number(value, 2**53) and least <= value == int(value)
+    )
+
+
+def _one_of(*words: str) -> Rule:
+    return Rule("one of " + ", ".join(f'"{word}"' for word in words), lambda value: value in words)
+
+
+TEXT = Rule("some text in quotes", lambda value: isinstance(value, str) and bool(value.strip()))
+SWITCH = Rule("true or false", lambda value: isinstance(value, bool))
+NUMBER = Rule("a number from 0 up", _is_number)
+RATE = Rule("a number above 0, such as 3e-4", lambda value: _is_number(value) and value > 0)
+SHARE = Rule("a number from 0 to 1", lambda value: _is_number(value) and value <= 1)
+BETAS = Rule(
+    "two numbers below 1, such as [0.9, 0.95]",
+    lambda value: isinstance(value, list) and [_is_number(beta, 1) for beta in value] == [True, True],
+)
+DIGEST = Rule("the 64 digits that `shard` printed", lambda value: bool(re.fullmatch("[0-9a-fA-F]{64}", str(value))))
+
+
+@dataclass(frozen=True)
+class Settings:
+    """docs/trainer.md says what each means."""
+
+    model: Annotated[str, TEXT]
+    data: Annotated[str, TEXT]
+    steps: Annotated[int, _whole(1)]
+    learning_rate: Annotated[float, RATE]
+    revision: Annotated[str, TEXT] = "main"
+    pretrained: Annotated[bool, SWITCH] = True
+    data_sha256: Annotated[str, DIGEST] = ""
+    seed: Annotated[int, _whole(0)] = 0
+    stages: Annotated[int, _whole(1)] = 1
+    microbatches: Annotated[int, _whole(1)] = 32
+    rows: Annotated[int, _whole(1)] = 1
+    schedule: Annotated[str, _one_of("cosine", "linear", "constant")] = "cosine"
+    warmup_steps: Annotated[int, _whole(0)] = 0
+    final_share: Annotated[float, SHARE] = 0.1
+    weight_decay: Annotated[float, NUMBER] = 0.1
+    betas: Annotated[tuple[float, float], BETAS] = (0.9, 0.95)
+    max_grad_norm: Annotated[float, NUMBER] = 1.0
+    mixed_precision: Annotated[bool, SWITCH] = True
+    # These two are off by default, as they are in `Stage`, which says what each gains and when to set it.
+    codec: Annotated[str, _one_of("none", "bfloat16", "int8", "compact")] = "none"
+    overlap: Annotated[bool, SWITCH] = False
+
+    def rate_share(self, updates: int) -> float:
+        """The share of the learning rate for the step that follows so many."""
+        if updates < self.warmup_steps:
+            return (updates + 1) / self.warmup_steps
+        gone = min(1.0, (updates - self.warmup_steps) / max(1, self.steps - self.warmup_steps))
+        left = {"cosine": (1 + math.cos(math.pi * gone)) / 2, "linear": 1 - gone, "constant": 1.0}[self.schedule]
+        return self.final_share + (1 - self.final_share) * left
+
+
+def read(path: Path) -> Settings:
+    """Reads a file, from whose own folder the folders that it names are found."""
+    try:
+        settings = _parse(tomllib.loads(path.read_text(encoding="utf-8-sig")))
+    except UnicodeDecodeError as error:
+        raise Error(f"{path} is not in UTF-8: save it so") from error
+    except tomllib.TOMLDecodeError as error:
+        raise Error(f'{path} is not TOML, whose lines are like steps = 1000 or data = "tokens": {error}') from error
+    except Error as error:
+        raise Error(f"{path}: {error}") from None
+    model, data = (path.absolute().parent / Path(name).expanduser() for name in (settings.model, settings.data))
+    return dataclasses.replace(
+        settings,
+        model=str(model) if model.is_dir() else settings.model,
+        data=settings.data if "://" in settings.data else str(data),
+    )
+
+
+def _parse(given: dict[str, Any]) -> Settings:
+    kinds = get_type_hints(Settings, include_extras=True)
+    for name, value in given.items():
+        if isinstance(value, dict):
+            raise Error(f"the settings have no sections, such as [{name}]: put each on a plain line")
+        if name not in kinds:
+            near = difflib.get_close_matches(name.lower(), kinds, n=1)
+            advice = f"did you mean {near[0]}?" if near else f"there are {', '.join(kinds)}"
+            raise Error(f"there is no setting {name!r}: {advice}")
+        if not (rule := kinds[name].__metadata__[0]).allows(value):
+            raise Error(f"{name} is {'the text ' * isinstance(value, str)}{value!r}: give {rule.wanted}")
+    if missing := [f.name for f in dataclasses.fields(Settings) if f.default is MISSING and f.name not in given]:
+        raise Error(f"add {' and '.join(missing)}")
+    settings = Settings(**{name: kinds[name].__origin__(value) for name, value in given.items()})
+    if settings.warmup_steps > settings.steps:
+        raise Error(f"warmup_steps is {settings.warmup_steps}, but the run has only {settings.steps} steps")
+    if settings.stages == 1 and settings.codec != "none":
+        raise Error("codec is for what passes between stages: set stages, or leave it out")
+    return settings

@@ -1,0 +1,155 @@
+"""Token shards, of which any one sample can be fetched and checked by itself.
+
+A shard is a row of records of one size. Each has a sample's tokens, little-endian, and then the sample's path in the
+shard's Merkle tree. The index has every tree's root, so its own digest vouches for all the data.
+"""
+
+import bisect
+import hashlib
+import itertools
+import json
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..errors import Error
+from . import sources
+
+INDEX, FORMAT = "index.json", "swarmweave-tokens-1"
+SHARD_SAMPLES = 8192
+DIGEST_BYTES = 32
+LEAF, NODE = b"\0", b"\1"
+
+Tokens = NDArray[Any]
+
+
+class DamagedShard(Error):
+    """A sample is not the one that the index names."""
+
+
+@dataclass(frozen=True)
+class Shard:
+    name: str
+    samples: int
+    root: str
+
+
+@dataclass(frozen=True)
+class Index:
+    length: int  # of a sample, in tokens
+    vocabulary: int  # one more than the largest token
+    tokenizer: str  # a digest of its vocabulary
+    training: Sequence[Shard] = ()
+    held_out: Sequence[Shard] = ()
+
+    @property
+    def token_type(self) -> np.dtype[Any]:
+        return np.dtype("<u2" if self.vocabulary <= 1 << 16 else "<u4")
+
+    @property
+    def sample_bytes(self) -> int:
+        return self.length * self.token_type.itemsize
+
+    def record_bytes(self, shard: Shard) -> int:
+        return self.sample_bytes + DIGEST_BYTES * (shard.samples - 1).bit_length()
+
+    def encode(self) -> bytes:
+        return json.dumps({"format": FORMAT} | asdict(self), indent=1).encode()
+
+    def digest(self) -> str:
+        """Is that of the file as it was written, whatever has become of its line ends."""
+        return hashlib.sha256(self.encode()).hexdigest()
+
+    @classmethod
+    def decode(cls, text: bytes) -> Self:
+        fields = dict(json.loads(text))
+        if fields.pop("format") != FORMAT:
+            raise ValueError("it is of another format")
+        fields |= {part: [Shard(**shard) for shard in fields[part]] for part in ("training", "held_out")}
+        return cls(**fields)
+
+
+class Data:
+    """The shards in a folder, or under a URL. With a digest, it refuses any other index."""
+
+    def __init__(self, place: str, digest: str = "") -> None:
+        source = sources.at(place)
+        try:
+            self.index = Index.decode(source.read(INDEX))
+        except (ValueError, KeyError, TypeError) as error:
+            raise Error(f"{INDEX} in {place} is damaged, or not from `swarmweave-train shard`: {error!r}") from error
+        if digest and digest.lower() != self.index.digest():
+            raise Error(f"{place} has other data than data_sha256 names: its digest is {self.index.digest()}")
+        self.training = Samples(place, source, self.index, self.index.training)
+        self.held_out = Samples(place, source, self.index, self.index.held_out)
+
+
+class Samples:
+    """Numbers the samples of some shards, and reads only those that it is asked for."""
+
+    def __init__(self, place: str, source: sources.Source, index: Index, shards: Sequence[Shard]) -> None:
+        self._place, self._source, self._index, self._shards = place, source, index, shards
+        self._starts = [0, *itertools.accumulate(shard.samples for shard in shards)]
+        self._readers = ThreadPoolExecutor(sources.READERS)
+
+    def __len__(self) -> int:
+        return self._starts[-1]
+
+    def take(self, numbers: Iterable[int]) -> Tokens:
+        """Gives a row of tokens for each number."""
+        return np.stack(list(self._readers.map(self._fetch, numbers))).astype(np.int64)
+
+    def check_all(self) -> None:
+        for shard in self._shards:
+            whole, size = self._source.read(shard.name), self._index.record_bytes(shard)
+            for row in range(shard.samples):
+                self._checked(shard, row, whole[row * size : (row + 1) * size])
+
+    def _fetch(self, number: int) -> Tokens:
+        assert 0 <= number < len(self)
+        which = bisect.bisect_right(self._starts, number) - 1
+        shard, row = self._shards[which], number - self._starts[which]
+        size = self._index.record_bytes(shard)
+        return self._checked(shard, row, self._source.read(shard.name, range(row * size, (row + 1) * size)))
+
+    def _checked(self, shard: Shard, row: int, record: bytes) -> Tokens:
+        sample = record[: self._index.sample_bytes]
+        digest = _hash(LEAF, sample)
+        for level, start in enumerate(range(len(sample), len(record), DIGEST_BYTES)):
+            other = record[start : start + DIGEST_BYTES]
+            digest = _hash(NODE, other, digest) if row >> level & 1 else _hash(NODE, digest, other)
+        if digest.hex() != shard.root:
+            raise DamagedShard(
+                f"the shard {shard.name} in {self._place} is damaged: its sample {row} is not the one that {INDEX} "
+                "names, and was not used. The organiser must put a sound copy there"
+            )
+        return np.frombuffer(sample, self._index.token_type)
+
+
+def write(folder: Path, prefix: str, samples: Iterable[bytes]) -> Iterator[Shard]:
+    remaining = iter(samples)
+    for number, some in enumerate(iter(lambda: list(itertools.islice(remaining, SHARD_SAMPLES)), [])):
+        *levels, (root,) = _tree(some)
+        with (folder / (name := f"{prefix}-{number:05}.tokens")).open("wb") as file:
+            for row, sample in enumerate(some):
+                file.writelines([sample, *(nodes[row >> level ^ 1] for level, nodes in enumerate(levels))])
+        yield Shard(name, len(some), root.hex())
+
+
+def _tree(samples: list[bytes]) -> Iterator[list[bytes]]:
+    """Gives each level, from the leaves to the root."""
+    nodes = [_hash(LEAF, sample) for sample in samples]
+    while len(nodes) > 1:
+        nodes += [bytes(DIGEST_BYTES)] * (len(nodes) % 2)
+        yield nodes
+        nodes = [_hash(NODE, *pair) for pair in zip(nodes[::2], nodes[1::2], strict=True)]
+    yield nodes
+
+
+def _hash(*parts: bytes) -> bytes:
+    return hashlib.sha256(b"".join(parts)).digest()

@@ -1,0 +1,59 @@
+"""Reads parts of the files in a folder, or under a URL."""
+
+from pathlib import Path
+from typing import Protocol
+from urllib.parse import urlsplit
+from urllib.request import getproxies, proxy_bypass
+
+import urllib3
+
+from ..errors import Error
+
+READERS = 8
+# A server may be away for half a minute.
+RETRIES = urllib3.Retry(total=6, backoff_factor=0.5, status_forcelist=(429, 500, 502, 503, 504))
+TIMEOUT_S = 20.0
+
+
+class Source(Protocol):
+    def read(self, name: str, span: range | None = None) -> bytes:
+        """Gives a file, or a span of its bytes, or fewer if it is cut short."""
+
+
+def at(place: str) -> Source:
+    return Server(place) if "://" in place else Folder(Path(place))
+
+
+class Folder:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    def read(self, name: str, span: range | None = None) -> bytes:
+        try:
+            with (self._path / name).open("rb") as file:
+                file.seek(span.start if span else 0)
+                return file.read(len(span) if span else -1)
+        except OSError as error:
+            raise Error(f"cannot read {self._path / name} ({error.strerror}): is that a folder of shards?") from error
+
+
+class Server:
+    def __init__(self, url: str) -> None:
+        self._url = urlsplit(url)
+        if self._url.scheme not in ("http", "https"):
+            raise Error(f"cannot read {url}: give a folder, or a URL that begins with https:// or http://")
+        proxy = None if proxy_bypass(self._url.netloc) else getproxies().get(self._url.scheme)
+        self._pool = urllib3.ProxyManager(proxy, maxsize=READERS) if proxy else urllib3.PoolManager(maxsize=READERS)
+
+    def read(self, name: str, span: range | None = None) -> bytes:
+        url = self._url._replace(path=f"{self._url.path.rstrip('/')}/{name}").geturl()
+        headers = {"Range": f"bytes={span.start}-{span.stop - 1}"} if span else {}
+        try:
+            reply = self._pool.request("GET", url, headers=headers, retries=RETRIES, timeout=TIMEOUT_S)
+        except urllib3.exceptions.HTTPError as error:
+            raise Error(f"cannot fetch {url}: {getattr(error, 'reason', error)}") from error
+        if span and reply.status == 200:
+            raise Error(f"the server of {url} sends only whole files: use one that answers range requests")
+        if reply.status not in (200, 206, 416):
+            raise Error(f"cannot fetch {url}: the server says {reply.status} {reply.reason}")
+        return b"" if reply.status == 416 else reply.data

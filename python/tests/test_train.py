@@ -1,0 +1,149 @@
+"""The ready trainer's parts. test_life.py runs it in stages."""
+
+import gzip
+import http.server
+import json
+import subprocess
+import sys
+from functools import partial
+
+import numpy as np
+import pytest
+import torch
+from transformers import AutoTokenizer
+
+import swarmweave
+from life import serving, tiny
+from swarmweave.train import loops, settings, shards, text
+from swarmweave.train.__main__ import main
+from swarmweave.train.job import Job
+
+SETTINGS = 'model = "model"\ndata = "tokens"\nsteps = 12\nlearning_rate = 1e-2\n'
+
+
+@pytest.fixture
+def folder(tmp_path, monkeypatch):
+    monkeypatch.setattr(shards, "SHARD_SAMPLES", 1001)
+    tiny.save_model(tmp_path / "model")
+    tiny.save_text(tmp_path / "text.jsonl")
+    main(["shard", f"{tmp_path}/text.jsonl", f"--model={tmp_path}/model", f"--to={tmp_path}/tokens", "--length=64"])
+    (tmp_path / "train.toml").write_text(SETTINGS)
+    return tmp_path
+
+
+@pytest.mark.parametrize(
+    ("written", "refusal"),
+    [
+        (SETTINGS + "weight-decay = 0.1", "there is no setting 'weight-decay': did you mean weight_decay?"),
+        (SETTINGS + 'rows = "8"', "rows is the text '8': give a whole number from 1 up"),
+        (SETTINGS + "rows = true", "rows is True"),
+        (SETTINGS + "rows = 1.5", "rows is 1.5"),
+        (SETTINGS + "weight_decay = nan", "weight_decay is nan"),
+        (SETTINGS + "betas = [0.9, 95]", "two numbers below 1"),
+        (SETTINGS + "schedule = cosine", "is not TOML.*line 5"),
+        (SETTINGS + "steps = 3", "is not TOML"),
+        (SETTINGS + "[optimizer]\nbetas = [0, 0]", "no sections"),
+        (SETTINGS + "warmup_steps = 13", "only 12 steps"),
+        (SETTINGS + 'codec = "int8"', "between stages"),
+        ('model = "m"\ndata = "d"', "add steps and learning_rate"),
+    ],
+)
+def test_a_mistake_in_the_settings_is_named(tmp_path, written, refusal):
+    (tmp_path / "train.toml").write_text(written)
+    with pytest.raises(SystemExit, match=f"train.toml.*{refusal}"):
+        main(["run", str(tmp_path / "train.toml")])
+
+
+def test_settings_as_notepad_saves_them(tmp_path):
+    (tmp_path / "a.toml").write_text(SETTINGS)
+    (tmp_path / "b.toml").write_text(SETTINGS.replace("12", "1.2e1"), encoding="utf-8-sig", newline="\r\n")
+    assert repr(settings.read(tmp_path / "a.toml")) == repr(settings.read(tmp_path / "b.toml"))
+
+
+def test_the_rate_warms_up_and_decays():
+    share = settings.Settings("", "", 104, 1.0, warmup_steps=4).rate_share
+    assert [share(updates) for updates in (0, 3, 4, 54, 104, 999)] == pytest.approx([0.25, 1, 1, 0.55, 0.1, 0.1])
+
+
+def test_shards_have_each_sample_of_the_text_once(folder, monkeypatch):
+    monkeypatch.setattr(text, "PIECE_CHARACTERS", 100)
+    tokenizer = AutoTokenizer.from_pretrained(folder / "model")
+    documents = ["".join(f"línea {number}\n" for number in range(800)), "second", "third " * 9]
+    (folder / "a.txt").write_text(documents[0], encoding="utf-8-sig", newline="\r\n")
+    records = "\n\n".join(json.dumps({"text": document}) for document in documents[1:])
+    (folder / "b.jsonl.gz").write_bytes(gzip.compress(records.encode()))
+    text.shard([folder / "a.txt", folder / "b.jsonl.gz"], tokenizer, folder / "few", 4, 20)
+
+    data = shards.Data(str(folder / "few"))
+    found = np.concatenate([part.take(range(len(part))) for part in (data.training, data.held_out)])
+    tokens = tokenizer("".join(f"{document}<end>" for document in documents))["input_ids"]
+    assert sorted(found.tolist()) == sorted(tokens[at : at + 4] for at in range(0, len(tokens) - 3, 4))
+    assert (len(data.held_out), len(data.index.training)) == (20, 3)
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "refusal"),
+    [
+        ("a.txt", "word ".encode("utf-16") * 99, "not text in UTF-8"),
+        ("a.txt", "word ".encode("utf-16-le") * 99, "not text in UTF-8"),
+        ("a.txt", b"few", "fewer than 64 tokens"),
+        ("a.jsonl", b'{"text": "one"}\n{"content": "two"}', "line 2 of"),
+        ("a.txt.gz", gzip.compress(b"word " * 99, mtime=0)[:-9], "cannot be unpacked"),
+    ],
+    ids=range(5),
+)
+def test_bad_text_leaves_no_shards(tmp_path, name, content, refusal):
+    tiny.save_model(tmp_path / "model")
+    (tmp_path / name).write_bytes(content)
+    with pytest.raises(SystemExit, match=refusal):
+        main(["shard", str(tmp_path / name), f"--model={tmp_path}/model", f"--to={tmp_path}/tokens", "--length=64"])
+    assert {path.name for path in tmp_path.iterdir()} == {"model", name}
+
+
+def test_a_server_sends_only_the_samples_that_are_asked_for(folder):
+    numbers, local = [0, 1000, 1001, 4321], shards.Data(str(folder / "tokens"))
+    with serving.Server(partial(serving.Ranges, directory=folder)) as server:
+        assert np.array_equal(shards.Data(f"{server.url}/tokens/").training.take(numbers), local.training.take(numbers))
+        assert server.spans == [2 * 64 + 10 * 32] * 4
+        with pytest.raises(swarmweave.Error, match=r"elsewhere/index\.json: the server says 404"):
+            shards.Data(f"{server.url}/elsewhere")
+    whole_files = partial(http.server.SimpleHTTPRequestHandler, directory=folder)
+    with serving.Server(whole_files) as server, pytest.raises(swarmweave.Error, match="range requests"):
+        shards.Data(f"{server.url}/tokens").training.take([0])
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [lambda b: b[:-400] + bytes([b[-400] ^ 1]) + b[-399:], lambda b: b[:-1], lambda b: b[:448] + b, lambda b: b""],
+)
+def test_a_damaged_shard_is_refused(folder, damage):
+    shard = folder / "tokens" / "training-00001.tokens"
+    shard.write_bytes(damage(shard.read_bytes()))
+    with serving.Server(partial(serving.Ranges, directory=folder)) as server:
+        for place in (folder, server.url):
+            with pytest.raises(shards.DamagedShard, match=r"training-00001\.tokens .* is damaged: its sample 1000 "):
+                shards.Data(f"{place}/tokens").training.take([0, 2001])
+    with pytest.raises(SystemExit, match="is damaged"):
+        main(["check", str(folder / "train.toml")])
+
+
+def test_other_data_than_the_settings_pin_is_refused(folder):
+    (folder / "train.toml").write_text(f'{SETTINGS}data_sha256 = "{"0" * 64}"')
+    done = subprocess.run([sys.executable, "-m", "swarmweave.train", "run", folder / "train.toml"], capture_output=True)
+    assert (done.returncode, done.stderr.count(b"\n")) == (1, 1), done.stderr
+    assert b"has other data than data_sha256 names" in done.stderr
+
+
+def test_two_trainers_share_the_data_and_learn_one_model(folder, swarm_of, together, monkeypatch):
+    (folder / "train.toml").write_text(SETTINGS + "rows = 2\nmicrobatches = 4")
+    swarm, *peers = swarm_of(None, "ada", "ben", weights=folder / "model")
+    jobs, read = [Job(settings.read(folder / "train.toml")) for _ in peers], []
+    parts = {job: job.build(0, torch.device("cpu")) for job in jobs}  # transformers builds in only one thread
+    monkeypatch.setattr(Job, "build", lambda job, *_: parts[job])
+    monkeypatch.setattr(Job, "samples", lambda job, rows, take=Job.samples: read.extend(rows) or take(job, rows))
+    together(loops.train, jobs, peers)
+
+    losses = [receipt.loss for receipt in swarm.receipts() if not receipt.aborted]
+    assert len(losses) == 12 and losses[-1] < losses[0] - 1
+    assert len(set(read)) == len(read) >= 24
+    torch.testing.assert_close(*(part.module.state_dict() for part in parts.values()), rtol=0, atol=0)

@@ -1,0 +1,1 @@
+"""Plays a whole run, from an invite to a published model."""
