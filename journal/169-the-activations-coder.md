@@ -20,8 +20,7 @@ Entropy coding gains the rest. With a dither that the receiver takes out, the er
 
 Only two things decide what a token decodes to: its step, and the mean that is taken out. Both come from the token and the tokens before it.
 The mean is a running one of the decoded rows, so it is never sent, and no state outlives a parcel. The channels' sizes, from the whole microbatch, choose only Huffman tables.
-The one exception is a code of over twice the run's usual size, which is made coarser as a whole. No hidden state has come near that, but many exact rows can.
-Sending it without loss would only make it longer.
+A code of over twice the run's usual size was made coarser as a whole, and [now is refused](201-a-bound-on-an-activations-error.md).
 
 ## Rows that cross exactly
 
@@ -63,7 +62,7 @@ A Llama of 8 layers and width 128 was trained for 800 steps with all seven bound
 `--activation-bytes` was the most that a parcel has, and every cost model takes it for each parcel's size. It is now the mean of the two ways, and a coded parcel may have twice that. So no model had to change.
 Small tensors pay for their Huffman tables and for a wider margin on the error: 51 rows of 128 take 4.81 / 3.08 bits.
 
-The error is an aim, and no bound for any values. With 16 to 63 rows whose sizes are e^N, 10 tensors of 20,000 were over it, the worst by 10%.
+The error was an aim, until it [became a bound](201-a-bound-on-an-activations-error.md). With 16 to 63 rows whose sizes are e^N, 10 tensors of 20,000 were over it, the worst by 10%.
 A wider margin in the first rows did not help: 18 were over, and 51 rows took 0.15 bit more. A true bound would need the mean of later rows.
 So would sending just those tensors exactly: whether a token is rounded would then depend on later ones.
 

@@ -48,7 +48,8 @@ func through(t testing.TB, values []float32, allowed float64, seed uint64) []flo
 
 func distance(a, b []float32) (squares float64) {
 	for i := range a {
-		squares += math.Pow(float64(a[i])-float64(b[i]), 2)
+		off := float64(a[i]) - float64(b[i])
+		squares += off * off
 	}
 	return math.Sqrt(squares / float64(len(a)))
 }
@@ -167,14 +168,15 @@ func TestTheBytesAroundTensorsAreKept(t *testing.T) {
 	}
 }
 
-func TestValuesThatDoNotFitAreCodedMoreCoarselyOrRefused(t *testing.T) {
+func TestValuesThatDoNotFitAreRefused(t *testing.T) {
 	plain, tensors := make([]byte, 4*rows*width), []trainer.Coded{{Rows: rows, Width: width, Error: 5e-5}}
 	copy(floats(plain), hidden(0, 1))
-	if parcel, err := new(Coder).Encode(plain, tensors, 0, rows*width/2); err != nil || len(parcel) > rows*width/2 {
-		t.Errorf("in 4 bits: %d bytes, %v", len(parcel), err)
+	whole := parcelOf(t, hidden(0, 1), 5e-5, 0)
+	if parcel, err := new(Coder).Encode(plain, tensors, 0, len(whole)); err != nil || !bytes.Equal(parcel, whole) {
+		t.Errorf("with just enough room: %d bytes, %v", len(parcel), err)
 	}
-	if _, err := new(Coder).Encode(plain, tensors, 0, rows*width/16); err == nil {
-		t.Error("half a bit was enough")
+	if _, err := new(Coder).Encode(plain, tensors, 0, len(whole)-1); err == nil {
+		t.Error("a byte less was enough")
 	}
 }
 

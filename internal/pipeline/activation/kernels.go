@@ -30,35 +30,52 @@ func (s *spread) add(x float32) {
 	}
 }
 
-// measure sums up a row, and its distance from the mean.
-func measure(row, mean []float32) (whole, off spread) {
+// measure sums up a row, its distance from the mean, and the squares of that from another.
+func measure(row, mean, other []float32) (whole, off spread, fromOther float64) {
 	done := 0
 	if n := inEights(len(row)); n > 0 {
 		var s [8]float32
 		// Outside this range, squares may have vanished or overflowed in float32.
-		if measureAVX2(&s, &row[0], &mean[0], n); s[0] > 0x1p-80 && s[0] < 0x1p120 {
+		if measureAVX2(&s, &row[0], &mean[0], &other[0], n); s[0] > 0x1p-80 && s[0] < 0x1p120 {
 			whole, off, done = spread{float64(s[0]), float64(s[1]), float64(s[2])}, spread{float64(s[4]), float64(s[5]), float64(s[6])}, n
+			fromOther = float64(s[7])
 		}
 	}
 	for i := done; i < len(row); i++ {
 		whole.add(row[i])
 		off.add(row[i] - mean[i])
+		fromOther += float64(row[i]-other[i]) * float64(row[i]-other[i])
 	}
-	return whole, off
+	return whole, off, fromOther
+}
+
+// approach moves a mean towards a row, by a share of the way.
+func approach(mean, row []float32, share float32) {
+	n := inEights(len(row))
+	if n > 0 {
+		approachAVX2(&mean[0], &row[0], n, share)
+	}
+	for i := n; i < len(row); i++ {
+		mean[i] += float32((row[i] - mean[i]) * share)
+	}
 }
 
 func zigzag(n int32) uint32   { return uint32(n<<1 ^ n>>31) }
 func unzigzag(z uint32) int32 { return int32(z>>1) ^ -int32(z&1) }
 
-func quantize(counts []int32, symbols []byte, row, base, dither []float32, perStep float32) {
+// quantize returns the sum of the squared errors, in steps.
+func quantize(counts []int32, symbols []byte, row, base, dither []float32, perStep float32) (missed float64) {
 	n := inEights(len(row))
 	if n > 0 {
-		quantizeAVX2(&counts[0], &symbols[0], &row[0], &base[0], &dither[0], n, perStep)
+		missed = float64(quantizeAVX2(&counts[0], &symbols[0], &row[0], &base[0], &dither[0], n, perStep))
 	}
 	for i := n; i < len(row); i++ {
-		counts[i] = int32(math.RoundToEven(float64(float32((row[i]-base[i])*perStep) + dither[i])))
+		steps := float64(float32((row[i]-base[i])*perStep) + dither[i])
+		count := math.RoundToEven(steps)
+		counts[i], missed = int32(count), missed+(steps-count)*(steps-count)
 		symbols[i] = byte(min(zigzag(counts[i]), escape))
 	}
+	return missed
 }
 
 func widen(counts []int32, symbols []byte) {

@@ -5,10 +5,13 @@ import "golang.org/x/sys/cpu"
 var useAVX2 = cpu.X86.HasAVX2
 
 //go:noescape
-func measureAVX2(sums *[8]float32, row, mean *float32, n int)
+func measureAVX2(sums *[8]float32, row, mean, other *float32, n int)
 
 //go:noescape
-func quantizeAVX2(counts *int32, symbols *byte, row, base, dither *float32, n int, perStep float32)
+func approachAVX2(mean, row *float32, n int, share float32)
+
+//go:noescape
+func quantizeAVX2(counts *int32, symbols *byte, row, base, dither *float32, n int, perStep float32) (missed float32)
 
 //go:noescape
 func widenAVX2(counts *int32, symbols *byte, n int)

@@ -10,16 +10,18 @@
 	VPAND Y15, x, Y8; VCVTDQ2PS Y8, Y8; VADDPS Y8, logs, logs; \
 	VMINPS Y13, Y8, Y8; VADDPS Y8, nonzero, nonzero
 
-// TOTAL stores the sums of three registers, and a zero.
-#define TOTAL(a, b, c, at) \
-	VHADDPS b, a, Y8; VHADDPS Y14, c, Y9; VHADDPS Y9, Y8, Y8; \
-	VEXTRACTF128 $1, Y8, X9; VADDPS X9, X8, X8; VMOVUPS X8, at(DI)
+// TOTAL leaves the sums of four registers in X8.
+#define TOTAL(a, b, c, d) \
+	VHADDPS b, a, Y8; VHADDPS d, c, Y9; VHADDPS Y9, Y8, Y8; \
+	VEXTRACTF128 $1, Y8, X9; VADDPS X9, X8, X8
 
-TEXT ·measureAVX2(SB), NOSPLIT, $0-32
+TEXT ·measureAVX2(SB), NOSPLIT, $0-40
 	MOVQ      sums+0(FP), DI
 	MOVQ      row+8(FP), SI
 	MOVQ      mean+16(FP), DX
-	MOVQ      n+24(FP), CX
+	MOVQ      other+24(FP), BX
+	MOVQ      n+32(FP), CX
+	VPXOR     Y10, Y10, Y10
 	VPXOR     Y0, Y0, Y0
 	VPXOR     Y1, Y1, Y1
 	VPXOR     Y2, Y2, Y2
@@ -38,13 +40,35 @@ loop:
 	VSUBPS  (DX)(AX*4), Y6, Y7
 	ADD(Y6, Y0, Y1, Y2)
 	ADD(Y7, Y3, Y4, Y5)
+	VSUBPS  (BX)(AX*4), Y6, Y7
+	VMULPS  Y7, Y7, Y7
+	VADDPS  Y7, Y10, Y10
 	NEXT
-	TOTAL(Y0, Y1, Y2, 0)
-	TOTAL(Y3, Y4, Y5, 16)
+	TOTAL(Y0, Y1, Y2, Y14)
+	VMOVUPS X8, (DI)
+	TOTAL(Y3, Y4, Y5, Y10)
+	VMOVUPS X8, 16(DI)
 	VZEROUPPER
 	RET
 
-TEXT ·quantizeAVX2(SB), NOSPLIT, $0-52
+TEXT ·approachAVX2(SB), NOSPLIT, $0-28
+	MOVQ         mean+0(FP), DI
+	MOVQ         row+8(FP), SI
+	MOVQ         n+16(FP), CX
+	VBROADCASTSS share+24(FP), Y15
+	XORL         AX, AX
+
+loop:
+	VMOVUPS (SI)(AX*4), Y0
+	VSUBPS  (DI)(AX*4), Y0, Y0
+	VMULPS  Y15, Y0, Y0
+	VADDPS  (DI)(AX*4), Y0, Y0
+	VMOVUPS Y0, (DI)(AX*4)
+	NEXT
+	VZEROUPPER
+	RET
+
+TEXT ·quantizeAVX2(SB), NOSPLIT, $0-60
 	MOVQ         counts+0(FP), DI
 	MOVQ         symbols+8(FP), R8
 	MOVQ         row+16(FP), SI
@@ -52,14 +76,19 @@ TEXT ·quantizeAVX2(SB), NOSPLIT, $0-52
 	MOVQ         dither+32(FP), BX
 	MOVQ         n+40(FP), CX
 	VBROADCASTSS perStep+48(FP), Y15
+	VPXOR        Y14, Y14, Y14
 	XORL         AX, AX
 
 loop:
 	VMOVUPS      (SI)(AX*4), Y0
 	VSUBPS       (DX)(AX*4), Y0, Y0
 	VMULPS       Y15, Y0, Y0
-	VADDPS       (BX)(AX*4), Y0, Y0
-	VCVTPS2DQ    Y0, Y0
+	VADDPS       (BX)(AX*4), Y0, Y2
+	VCVTPS2DQ    Y2, Y0
+	VCVTDQ2PS    Y0, Y3
+	VSUBPS       Y3, Y2, Y2
+	VMULPS       Y2, Y2, Y2
+	VADDPS       Y2, Y14, Y14
 	VMOVDQU      Y0, (DI)(AX*4)
 	VPSRAD       $31, Y0, Y1
 	VPADDD       Y0, Y0, Y0
@@ -69,6 +98,8 @@ loop:
 	VPACKUSWB    X0, X0, X0
 	VMOVQ        X0, (R8)(AX*1)
 	NEXT
+	TOTAL(Y14, Y14, Y14, Y14)
+	VMOVSS X8, missed+56(FP)
 	VZEROUPPER
 	RET
 

@@ -13,9 +13,9 @@ func TestTheLabsValuesStayWithinTheirLimitsInFewBits(t *testing.T) {
 		rows, tries     int
 		limit, mostBits float64
 	}{
-		{2, 2000, history.MostActivationError, 8},
-		{51, 2000, history.MostActivationError, 4.9},
-		{51, 2000, history.MostBackError, 3.3},
+		{2, 2000, history.MostActivationError, 9.1},
+		{51, 2000, history.MostActivationError, 5.4},
+		{51, 2000, history.MostBackError, 3.6},
 		{512, 100, history.MostActivationError, 4.5},
 		{512, 100, history.MostBackError, 3},
 		{3276, 30, history.MostActivationError, 4.4},

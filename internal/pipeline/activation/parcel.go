@@ -38,21 +38,20 @@ func (c *Coder) Encode(plain []byte, tensors []trainer.Coded, seed uint64, mostB
 	if err := check(tensors, len(plain)); err != nil || len(plain) == 0 {
 		return nil, err
 	}
-	// Only values far from any that a model has shown need a second try.
-	for coarseness := 1.0; coarseness <= mostError/leastError; coarseness *= 4 {
-		c.dice.Seed(seed, 0)
-		code, done := binary.AppendUvarint(c.code[:0], uint64(len(tensors))), 0
-		for _, t := range tensors {
-			code = append(binary.AppendUvarint(code, uint64(t.At-done)), plain[done:t.At]...)
-			code = binary.AppendUvarint(binary.AppendUvarint(code, uint64(t.Rows)), uint64(t.Width))
-			done = t.At + 4*t.Rows*t.Width
-			code = c.pack(code, c.round(floats(plain[t.At:done]), t.Width, t.Error*coarseness))
-		}
-		if c.code = code; len(code)+len(plain)-done <= mostBytes {
-			return slices.Concat(code, plain[done:]), nil
-		}
+	c.dice.Seed(seed, 0)
+	code, done := binary.AppendUvarint(c.code[:0], uint64(len(tensors))), 0
+	for _, t := range tensors {
+		code = append(binary.AppendUvarint(code, uint64(t.At-done)), plain[done:t.At]...)
+		code = binary.AppendUvarint(binary.AppendUvarint(code, uint64(t.Rows)), uint64(t.Width))
+		done = t.At + 4*t.Rows*t.Width
+		code = c.pack(code, c.round(floats(plain[t.At:done]), t.Width, t.Error))
 	}
-	return nil, fmt.Errorf("it cannot be coded in %d bytes", mostBytes)
+	c.code = code
+	// A coarser code would break the error that was named, and let later tokens decide what earlier ones become.
+	if size := len(code) + len(plain) - done; size > mostBytes {
+		return nil, fmt.Errorf("its code has %d bytes, and the run's --activation-bytes allows %d", size, mostBytes)
+	}
+	return slices.Concat(code, plain[done:]), nil
 }
 
 func check(tensors []trainer.Coded, bytes int) error {

@@ -23,6 +23,10 @@ const (
 	mostUneven = 5
 	// Beyond these sizes, a step's inverse or a decoded value might overflow.
 	leastStep, tooLarge = 0x1p-120, 0x1p110
+	// A count must fit its escape.
+	mostSteps = 1 << 29
+	// A row's squared error is at most so many times what it aims at: 3 for the dither, and the rest for the head's few bits.
+	worstLuck = 3.5
 	// Attention masks hide a token by adding -10,000 or less, which is over so many times any bias beside it.
 	hiding, overBias = -0x1p13, 64
 	// A symbol is a number of steps, with its sign in the lowest bit. This one stands for itself and all above.
@@ -92,13 +96,15 @@ type rounder struct {
 	weight      float64 // of the rows in the mean
 	counts      []int32 // a row, in steps
 	decoded     []float32
+	rounded     int       // rows so far
+	given       []float32 // their plain mean, which only the sender has
 }
 
 func (r *rounder) begin() {
 	width := r.table.width
 	r.mean, r.zeros, r.counts, r.decoded = sized(r.mean, width), sized(r.zeros, width), sized(r.counts, width), sized(r.decoded, width)
 	clear(r.mean)
-	r.weight = 0
+	r.weight, r.rounded = 0, 0
 	r.places.Seed(uint64(r.table.seed), 0)
 	for len(r.dithers) < len(dithers)+width {
 		r.dithers = append(r.dithers, dithers[:]...)
@@ -116,55 +122,67 @@ func (r *rounder) base(h head) []float32 {
 	return r.zeros
 }
 
-// round aims to keep the mean, over rows, of the squared error over the squared distance from the channels' means within most.
+// round bounds the mean, over the first however many rows, of a row's squared error over its squared distance from the
+// mean of the rows so far. What the rows before have left of their shares always covers a row's worst luck.
 func (r *rounder) round(values []float32, width int, most float64) *table {
 	t := &r.table
 	t.reset(len(values)/width, width)
 	t.seed = uint32(r.dice.Uint64() >> 33)
 	r.begin()
+	r.given = append(r.given[:0], r.zeros...)
+	left := 0.0
 	for i := range t.rows {
 		row, symbols := values[i*width:][:width], t.row(i)
-		h := r.choose(row, most/margin(i, width))
+		h, distance := r.choose(row, most*min(aim(r.rounded+1), (left+share)/worstLuck))
 		if h == exact {
 			t.keep(symbols, row)
 		} else {
-			dither := r.nextDither()
-			quantize(r.counts, symbols, row, r.base(h), dither, 1/h.step())
+			dither, step := r.nextDither(), float64(h.step())/distance
+			missed := quantize(r.counts, symbols, row, r.base(h), dither, 1/h.step())
+			left += share - missed/float64(width)*step*step/most
 			for at := range escapes(symbols) {
 				t.escaped = binary.AppendUvarint(t.escaped, uint64(zigzag(r.counts[at])-escape))
 			}
 			r.decode(r.decoded, h, dither)
+			approach(r.given, row, 1/float32(r.rounded))
 		}
 		t.heads[i], t.heads[t.rows+i] = byte(h>>8), byte(h)
 	}
 	return t
 }
 
-// margin is by how much a row aims below the limit. The running mean is off the true one, the more so in the first rows.
-// And an error is random: the last term sums to six of its deviations, wherever the tensor ends.
-func margin(row, width int) float64 {
-	n := float64(row + 1)
-	return 1.01 + 1/n + 3.3/math.Sqrt(n*float64(min(width, 256)))
-}
+// share is how much of its error a row may use. The rest is for float32's own rounding.
+const share = 0.995
 
-// choose gives a row the longest step that its error allows. A row that steps would spoil is exact.
-func (r *rounder) choose(row []float32, allowed float64) (h head) {
-	whole, off := measure(row, r.mean)
+// aim is how much of its error the nth row means to use. The first ones cannot tell yet how near the mean they are.
+func aim(n int) float64 { return 1 / (1.02 + 2/float64(n) + 40/float64(n*n)) }
+
+// choose gives a row the longest step that its error allows, and the distance that this is relative to.
+// A row that steps would spoil is exact.
+func (r *rounder) choose(row []float32, allowed float64) (h head, distance float64) {
+	whole, off, fromGiven := measure(row, r.mean, r.given)
 	size := math.Sqrt(whole.squares / float64(len(row)))
 	if !(size < tooLarge) || isMask(row, whole) {
-		return exact
+		return exact, 0
 	}
 	if off.squares < whole.squares {
-		h, whole, size = centred, off, max(nearest*size, math.Sqrt(off.squares/float64(len(row))))
+		h, whole = centred, off
 	}
-	halfBits := 2 * (roughLog(float32(size/mostUneven)) - whole.logs/max(1, whole.nonzero)) / (1 << 23)
-	step := float32(max(leastStep, size*math.Sqrt(12*allowed)))
-	return h | head((math.Float32bits(step)+1<<19)>>20<<5) | head(min(max(halfBits, 0), float64(mostFiner)))
+	before := float64(max(1, r.rounded)) / float64(r.rounded+1) // the row draws the mean towards itself
+	distance = max(nearest*size, math.Sqrt(min(whole.squares, before*before*fromGiven)/float64(len(row))))
+	halfBits := 2 * (roughLog(float32(distance/mostUneven)) - whole.logs/max(1, whole.nonzero)) / (1 << 23)
+	step := float32(distance * math.Sqrt(12*allowed))
+	h |= head((math.Float32bits(step)+1<<19)>>20<<5) | head(min(max(halfBits, 0), float64(mostFiner)))
+	if step < leastStep || math.Sqrt(whole.squares) > mostSteps*float64(h.step()) {
+		return exact, 0
+	}
+	return h, distance
 }
 
 // decode turns the counts into a row, and adds that to the mean. A vast row counts the less, as in a geometric median.
 func (r *rounder) decode(row []float32, h head, dither []float32) {
-	weight := 1 / float64(h.coarseStep())
+	r.rounded++
+	weight := math.Sqrt(aim(r.rounded)) / float64(h.coarseStep())
 	r.weight = float64(meanMemory*r.weight) + weight
 	dequantize(row, r.mean, r.counts, r.base(h), dither, h.step(), float32(weight/r.weight))
 }
