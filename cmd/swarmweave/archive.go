@@ -27,6 +27,7 @@ type archiveCommand struct {
 	// Their gain was not measured, and the archive's entry does not discuss them (journal/43-the-archive.md).
 	UpLimitMbit   float32 `help:"Never upload faster than this."`
 	DownLimitMbit float32 `help:"Never download faster than this."`
+	scheduleFlags
 }
 
 const tokenVariable = "SWARMWEAVE_JOIN"
@@ -59,6 +60,9 @@ func (c archiveCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Con
 	config := peer.Config{
 		Invite: identity.Invite{Coordinators: token.Coordinators, Pin: token.Authority.Pin()}, Authority: token.Authority,
 		Dir: c.Dir, Port: c.Port, Announce: c.Announce, AskRouter: true, UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, Log: log,
+	}
+	if config.Exporter, err = c.exporter(c.Dir, log, cli.Stderr); err != nil {
+		return err
 	}
 	if c.HistoryGB != nil {
 		if gb := *c.HistoryGB; !(0 <= gb && gb < 1e9) {

@@ -13,12 +13,15 @@ import (
 )
 
 type exportCommand struct {
-	To string `arg:"" type:"path" help:"The folder in which to create model.safetensors and optimizer.safetensors."`
+	To string `arg:"" type:"path" help:"The folder in which to create model.safetensors and optimizer.safetensors, beside a copy of the archive's model-files."`
 	archiveFlags
 	Step *uint64 `placeholder:"N" help:"Take the checkpoint of this step, from 1 on. The default is the newest."`
 	// Off by default, as the model is then of no one step. Turn it on when stages have ended apart, to have all that each has
 	// learnt. The gain was not measured (journal/bug-last-step-needs-two.md).
 	Latest bool `help:"Take each stage's newest state, up to --step if that is given, though their steps differ. Not for a pipeline."`
+	// Off by default, as only the ledger knows of steps that were given up while the archive was off. Turn it on for a copy of
+	// the folder, whose coordinators' addresses may be others' by now. It saves the wait for them (journal/220-the-model-comes-out.md).
+	Offline bool `help:"Dial nobody, and go by the folder alone."`
 }
 
 func (c exportCommand) Run(ctx context.Context) error {
@@ -34,10 +37,7 @@ func (c exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer model.Close()
-	verdict, unanswered := peer.Judge(ctx, c.Dir, model.Snapshots())
-	if unanswered != nil {
-		verdict.Last = store.LastReceipts(len(model.Stages))
-	}
+	verdict, unanswered := c.judge(ctx, store, model)
 	if choice.Last = verdict.Last; slices.ContainsFunc(model.Snapshots(), choice.IsGivenUp) { // while the archive was off
 		if model, err = store.Choose(choice); err != nil {
 			return err
@@ -62,6 +62,17 @@ func (c exportCommand) Run(ctx context.Context) error {
 		fmt.Println("Warning:", warning)
 	}
 	return nil
+}
+
+// judge asks the ledger. If it may not, or gets no answer, the folder's own receipts must do.
+func (c exportCommand) judge(ctx context.Context, store archivestore.Store, model archivestore.Model) (verdict peer.Verdict, unanswered error) {
+	if !c.Offline {
+		verdict, unanswered = peer.Judge(ctx, c.Dir, model.Snapshots())
+	}
+	if c.Offline || unanswered != nil {
+		verdict.Last = store.LastReceipts(len(model.Stages))
+	}
+	return verdict, unanswered
 }
 
 // behind says how the newest model differs from all that was trained.

@@ -6,7 +6,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-const mostLosses = 500
+const mostLosses, mostSpeeds = 500, 200
 
 // Learning is how the training itself goes. Its samples are the weights of the first stage's hand-ins.
 type Learning struct {
@@ -15,6 +15,10 @@ type Learning struct {
 	SamplesPerS float64 `json:"samples_per_s"`
 	// Losses are those of the last steps whose trainers gave any, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
+	// HeldOut has the losses of an archive's scheduled exports, over the whole run.
+	HeldOut []Loss `json:"held_out,omitempty"`
+	// Speeds are SamplesPerS as it was after each of the last steps.
+	Speeds []Speed `json:"speeds,omitempty"`
 	// GoodStep is the last before the loss jumped, while it has not come down again.
 	GoodStep uint64 `json:"good_step,omitempty"`
 }
@@ -23,6 +27,33 @@ type Learning struct {
 type Loss struct {
 	Step uint64  `json:"step"`
 	Loss float64 `json:"loss"`
+}
+
+// A Speed is that of the few steps up to one.
+type Speed struct {
+	Step        uint64  `json:"step"`
+	SamplesPerS float64 `json:"samples_per_s"`
+}
+
+// noteSpeed takes the newest of the record's rounds.
+func (r *Record) noteSpeed(round *Round) {
+	if rate := r.samplesPerS(); round.Stage == 0 && rate > 0 {
+		r.speeds = push(r.speeds, Speed{round.Step, rounded(rate)}, mostSpeeds)
+	}
+}
+
+// heldOut is that of the archive which has evaluated most.
+func (r *Record) heldOut() (losses []Loss) {
+	var most []*pb.Exports_Loss
+	for _, archive := range r.glance.GetArchive().GetArchives() {
+		if own := archive.Exports.GetLosses(); len(own) > len(most) {
+			most = own
+		}
+	}
+	for _, loss := range most {
+		losses = append(losses, Loss{loss.Step, float64(loss.Loss)})
+	}
+	return losses
 }
 
 // learn takes a round's samples and loss from its receipt.
@@ -43,7 +74,7 @@ func (r *Record) learn(round *Round, receipt *pb.Receipt) {
 }
 
 func (r *Record) learning(verdict string) Learning {
-	learning := Learning{Samples: r.samples, Losses: slices.Clone(r.lossCurve), GoodStep: r.trend.goodStep()}
+	learning := Learning{Samples: r.samples, Losses: slices.Clone(r.lossCurve), HeldOut: r.heldOut(), Speeds: slices.Clone(r.speeds), GoodStep: r.trend.goodStep()}
 	if verdict == Healthy || verdict == Strained {
 		learning.SamplesPerS = r.samplesPerS()
 	}

@@ -41,6 +41,7 @@ type Record struct {
 
 	samples       float64
 	lossCurve     []Loss
+	speeds        []Speed
 	trend         trend
 	contributions []Contribution
 }

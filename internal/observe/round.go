@@ -90,6 +90,7 @@ func (r *Record) Decided(now time.Time, receipt *pb.Receipt) {
 	}
 	r.latest[at.stage], r.rounds = round, push(r.rounds, round, mostRounds)
 	r.credit(round, receipt)
+	r.noteSpeed(round)
 }
 
 func (r *Record) note(round *Round, who Who, text string) {

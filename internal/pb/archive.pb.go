@@ -38,7 +38,8 @@ type ArchiveReport struct {
 	// Grows with every chunk that it writes, and every file that it reads at its start.
 	WorkDone uint64 `protobuf:"varint,142,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
 	// It was given the training script, which may yet have to start.
-	HasScript     bool `protobuf:"varint,400,opt,name=has_script,json=hasScript,proto3" json:"has_script,omitempty"`
+	HasScript     bool     `protobuf:"varint,400,opt,name=has_script,json=hasScript,proto3" json:"has_script,omitempty"`
+	Exports       *Exports `protobuf:"bytes,610,opt,name=exports,proto3" json:"exports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +130,68 @@ func (x *ArchiveReport) GetHasScript() bool {
 	return false
 }
 
+func (x *ArchiveReport) GetExports() *Exports {
+	if x != nil {
+		return x.Exports
+	}
+	return nil
+}
+
+// Exports is how an archive's scheduled exports stand. It is only shown.
+type Exports struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// On held-out data, the oldest first.
+	Losses []*Exports_Loss `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
+	// Why the last has failed, if it has.
+	Trouble       string `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exports) Reset() {
+	*x = Exports{}
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exports) ProtoMessage() {}
+
+func (x *Exports) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exports.ProtoReflect.Descriptor instead.
+func (*Exports) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Exports) GetLosses() []*Exports_Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *Exports) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
 // DiskTrouble is what an archive knows to be wrong with its disk.
 type DiskTrouble struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -147,7 +210,7 @@ type DiskTrouble struct {
 
 func (x *DiskTrouble) Reset() {
 	*x = DiskTrouble{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +222,7 @@ func (x *DiskTrouble) String() string {
 func (*DiskTrouble) ProtoMessage() {}
 
 func (x *DiskTrouble) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[1]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +235,7 @@ func (x *DiskTrouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskTrouble.ProtoReflect.Descriptor instead.
 func (*DiskTrouble) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *DiskTrouble) GetWriteError() string {
@@ -236,7 +299,7 @@ type ArchiveAdvice struct {
 
 func (x *ArchiveAdvice) Reset() {
 	*x = ArchiveAdvice{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +311,7 @@ func (x *ArchiveAdvice) String() string {
 func (*ArchiveAdvice) ProtoMessage() {}
 
 func (x *ArchiveAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[2]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +324,7 @@ func (x *ArchiveAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveAdvice.ProtoReflect.Descriptor instead.
 func (*ArchiveAdvice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{2}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArchiveAdvice) GetAdvice() *Advice {
@@ -340,7 +403,7 @@ type ArchiveGlance struct {
 
 func (x *ArchiveGlance) Reset() {
 	*x = ArchiveGlance{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +415,7 @@ func (x *ArchiveGlance) String() string {
 func (*ArchiveGlance) ProtoMessage() {}
 
 func (x *ArchiveGlance) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +428,7 @@ func (x *ArchiveGlance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveGlance) GetArchives() []*ArchiveGlance_Archive {
@@ -396,6 +459,58 @@ func (x *ArchiveGlance) GetStages() []*ArchiveGlance_Stage {
 	return nil
 }
 
+type Exports_Loss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	Loss          float32                `protobuf:"fixed32,2,opt,name=loss,proto3" json:"loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exports_Loss) Reset() {
+	*x = Exports_Loss{}
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exports_Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exports_Loss) ProtoMessage() {}
+
+func (x *Exports_Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exports_Loss.ProtoReflect.Descriptor instead.
+func (*Exports_Loss) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *Exports_Loss) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Exports_Loss) GetLoss() float32 {
+	if x != nil {
+		return x.Loss
+	}
+	return 0
+}
+
 type ArchiveGlance_Archive struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -409,14 +524,15 @@ type ArchiveGlance_Archive struct {
 	// The steps whose states it can make.
 	Spans []*Span `protobuf:"bytes,140,rep,name=spans,proto3" json:"spans,omitempty"`
 	// It runs the training script.
-	Computes      bool `protobuf:"varint,300,opt,name=computes,proto3" json:"computes,omitempty"`
+	Computes      bool     `protobuf:"varint,300,opt,name=computes,proto3" json:"computes,omitempty"`
+	Exports       *Exports `protobuf:"bytes,610,opt,name=exports,proto3" json:"exports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveGlance_Archive) Reset() {
 	*x = ArchiveGlance_Archive{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +544,7 @@ func (x *ArchiveGlance_Archive) String() string {
 func (*ArchiveGlance_Archive) ProtoMessage() {}
 
 func (x *ArchiveGlance_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +557,7 @@ func (x *ArchiveGlance_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_Archive.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_Archive) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 0}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *ArchiveGlance_Archive) GetId() uint64 {
@@ -507,6 +623,13 @@ func (x *ArchiveGlance_Archive) GetComputes() bool {
 	return false
 }
 
+func (x *ArchiveGlance_Archive) GetExports() *Exports {
+	if x != nil {
+		return x.Exports
+	}
+	return nil
+}
+
 // A Loss is a stage whose trainers cannot get beyond a step.
 type ArchiveGlance_Loss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -531,7 +654,7 @@ type ArchiveGlance_Loss struct {
 
 func (x *ArchiveGlance_Loss) Reset() {
 	*x = ArchiveGlance_Loss{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +666,7 @@ func (x *ArchiveGlance_Loss) String() string {
 func (*ArchiveGlance_Loss) ProtoMessage() {}
 
 func (x *ArchiveGlance_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +679,7 @@ func (x *ArchiveGlance_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_Loss.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_Loss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 1}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *ArchiveGlance_Loss) GetAt() *Position {
@@ -627,7 +750,7 @@ type ArchiveGlance_LastHolder struct {
 
 func (x *ArchiveGlance_LastHolder) Reset() {
 	*x = ArchiveGlance_LastHolder{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +762,7 @@ func (x *ArchiveGlance_LastHolder) String() string {
 func (*ArchiveGlance_LastHolder) ProtoMessage() {}
 
 func (x *ArchiveGlance_LastHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +775,7 @@ func (x *ArchiveGlance_LastHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_LastHolder.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_LastHolder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 2}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 2}
 }
 
 func (x *ArchiveGlance_LastHolder) GetStage() uint32 {
@@ -708,7 +831,7 @@ type ArchiveGlance_Stage struct {
 
 func (x *ArchiveGlance_Stage) Reset() {
 	*x = ArchiveGlance_Stage{}
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +843,7 @@ func (x *ArchiveGlance_Stage) String() string {
 func (*ArchiveGlance_Stage) ProtoMessage() {}
 
 func (x *ArchiveGlance_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_archive_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +856,7 @@ func (x *ArchiveGlance_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGlance_Stage.ProtoReflect.Descriptor instead.
 func (*ArchiveGlance_Stage) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{3, 3}
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 3}
 }
 
 func (x *ArchiveGlance_Stage) GetNewestStep() uint64 {
@@ -838,7 +961,7 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xf3\x02\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xa6\x03\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
@@ -849,8 +972,15 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDeposits\x12\x1c\n" +
 	"\twork_done\x18\x8e\x01 \x01(\x04R\bworkDone\x12\x1e\n" +
 	"\n" +
-	"has_script\x18\x90\x03 \x01(\bR\thasScriptB\x0e\n" +
-	"\f_export_step\"\xbe\x01\n" +
+	"has_script\x18\x90\x03 \x01(\bR\thasScript\x121\n" +
+	"\aexports\x18\xe2\x04 \x01(\v2\x16.swarmweave.v1.ExportsR\aexportsB\x0e\n" +
+	"\f_export_step\"\x88\x01\n" +
+	"\aExports\x123\n" +
+	"\x06losses\x18\x01 \x03(\v2\x1b.swarmweave.v1.Exports.LossR\x06losses\x12\x18\n" +
+	"\atrouble\x18\x02 \x01(\tR\atrouble\x1a.\n" +
+	"\x04Loss\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x12\n" +
+	"\x04loss\x18\x02 \x01(\x02R\x04loss\"\xbe\x01\n" +
 	"\vDiskTrouble\x12\x1f\n" +
 	"\vwrite_error\x18\x01 \x01(\tR\n" +
 	"writeError\x12#\n" +
@@ -870,12 +1000,12 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
 	"makesFirst\x124\n" +
 	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
-	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xe4\v\n" +
+	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\x97\f\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
 	"\flast_holders\x18\x03 \x03(\v2'.swarmweave.v1.ArchiveGlance.LastHolderR\vlastHolders\x12;\n" +
-	"\x06stages\x18\xac\x02 \x03(\v2\".swarmweave.v1.ArchiveGlance.StageR\x06stages\x1a\xdc\x02\n" +
+	"\x06stages\x18\xac\x02 \x03(\v2\".swarmweave.v1.ArchiveGlance.StageR\x06stages\x1a\x8f\x03\n" +
 	"\aArchive\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x16\n" +
@@ -886,7 +1016,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x0eexported_up_to\x18\xad\x02 \x01(\x04R\fexportedUpTo\x124\n" +
 	"\atrouble\x18\x06 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x12*\n" +
 	"\x05spans\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\x05spans\x12\x1b\n" +
-	"\bcomputes\x18\xac\x02 \x01(\bR\bcomputesB\x0e\n" +
+	"\bcomputes\x18\xac\x02 \x01(\bR\bcomputes\x121\n" +
+	"\aexports\x18\xe2\x04 \x01(\v2\x16.swarmweave.v1.ExportsR\aexportsB\x0e\n" +
 	"\f_export_step\x1a\xa1\x02\n" +
 	"\x04Loss\x12'\n" +
 	"\x02at\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x02at\x12\x18\n" +
@@ -937,56 +1068,61 @@ func file_swarmweave_v1_archive_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_archive_proto_rawDescData
 }
 
-var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*ArchiveReport)(nil),            // 0: swarmweave.v1.ArchiveReport
-	(*DiskTrouble)(nil),              // 1: swarmweave.v1.DiskTrouble
-	(*ArchiveAdvice)(nil),            // 2: swarmweave.v1.ArchiveAdvice
-	(*ArchiveGlance)(nil),            // 3: swarmweave.v1.ArchiveGlance
-	(*ArchiveGlance_Archive)(nil),    // 4: swarmweave.v1.ArchiveGlance.Archive
-	(*ArchiveGlance_Loss)(nil),       // 5: swarmweave.v1.ArchiveGlance.Loss
-	(*ArchiveGlance_LastHolder)(nil), // 6: swarmweave.v1.ArchiveGlance.LastHolder
-	(*ArchiveGlance_Stage)(nil),      // 7: swarmweave.v1.ArchiveGlance.Stage
-	(*Standing)(nil),                 // 8: swarmweave.v1.Standing
-	(*Snapshot)(nil),                 // 9: swarmweave.v1.Snapshot
-	(*Advice)(nil),                   // 10: swarmweave.v1.Advice
-	(*Source_Holder)(nil),            // 11: swarmweave.v1.Source.Holder
-	(*Span)(nil),                     // 12: swarmweave.v1.Span
-	(*Source)(nil),                   // 13: swarmweave.v1.Source
-	(*Checkpoint)(nil),               // 14: swarmweave.v1.Checkpoint
-	(*Settings)(nil),                 // 15: swarmweave.v1.Settings
-	(*Position)(nil),                 // 16: swarmweave.v1.Position
-	(*Waiver)(nil),                   // 17: swarmweave.v1.Waiver
-	(Checkpoint_Basis)(0),            // 18: swarmweave.v1.Checkpoint.Basis
-	(*Verdict)(nil),                  // 19: swarmweave.v1.Verdict
+	(*Exports)(nil),                  // 1: swarmweave.v1.Exports
+	(*DiskTrouble)(nil),              // 2: swarmweave.v1.DiskTrouble
+	(*ArchiveAdvice)(nil),            // 3: swarmweave.v1.ArchiveAdvice
+	(*ArchiveGlance)(nil),            // 4: swarmweave.v1.ArchiveGlance
+	(*Exports_Loss)(nil),             // 5: swarmweave.v1.Exports.Loss
+	(*ArchiveGlance_Archive)(nil),    // 6: swarmweave.v1.ArchiveGlance.Archive
+	(*ArchiveGlance_Loss)(nil),       // 7: swarmweave.v1.ArchiveGlance.Loss
+	(*ArchiveGlance_LastHolder)(nil), // 8: swarmweave.v1.ArchiveGlance.LastHolder
+	(*ArchiveGlance_Stage)(nil),      // 9: swarmweave.v1.ArchiveGlance.Stage
+	(*Standing)(nil),                 // 10: swarmweave.v1.Standing
+	(*Snapshot)(nil),                 // 11: swarmweave.v1.Snapshot
+	(*Advice)(nil),                   // 12: swarmweave.v1.Advice
+	(*Source_Holder)(nil),            // 13: swarmweave.v1.Source.Holder
+	(*Span)(nil),                     // 14: swarmweave.v1.Span
+	(*Source)(nil),                   // 15: swarmweave.v1.Source
+	(*Checkpoint)(nil),               // 16: swarmweave.v1.Checkpoint
+	(*Settings)(nil),                 // 17: swarmweave.v1.Settings
+	(*Position)(nil),                 // 18: swarmweave.v1.Position
+	(*Waiver)(nil),                   // 19: swarmweave.v1.Waiver
+	(Checkpoint_Basis)(0),            // 20: swarmweave.v1.Checkpoint.Basis
+	(*Verdict)(nil),                  // 21: swarmweave.v1.Verdict
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
-	8,  // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
-	1,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
-	9,  // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
-	10, // 3: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
-	11, // 4: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
-	12, // 5: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
-	12, // 6: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
-	13, // 7: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
-	14, // 8: swarmweave.v1.ArchiveAdvice.records:type_name -> swarmweave.v1.Checkpoint
-	15, // 9: swarmweave.v1.ArchiveAdvice.settings:type_name -> swarmweave.v1.Settings
-	4,  // 10: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	5,  // 11: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	6,  // 12: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	7,  // 13: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
-	16, // 14: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	1,  // 15: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	12, // 16: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
-	16, // 17: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	17, // 18: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	18, // 19: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	19, // 20: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
+	2,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
+	11, // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
+	1,  // 3: swarmweave.v1.ArchiveReport.exports:type_name -> swarmweave.v1.Exports
+	5,  // 4: swarmweave.v1.Exports.losses:type_name -> swarmweave.v1.Exports.Loss
+	12, // 5: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
+	13, // 6: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
+	14, // 7: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
+	14, // 8: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
+	15, // 9: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
+	16, // 10: swarmweave.v1.ArchiveAdvice.records:type_name -> swarmweave.v1.Checkpoint
+	17, // 11: swarmweave.v1.ArchiveAdvice.settings:type_name -> swarmweave.v1.Settings
+	6,  // 12: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	7,  // 13: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	8,  // 14: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	9,  // 15: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
+	18, // 16: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	2,  // 17: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	14, // 18: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	1,  // 19: swarmweave.v1.ArchiveGlance.Archive.exports:type_name -> swarmweave.v1.Exports
+	18, // 20: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	19, // 21: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	20, // 22: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	21, // 23: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }
@@ -998,14 +1134,14 @@ func file_swarmweave_v1_archive_proto_init() {
 	file_swarmweave_v1_ledger_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_archive_proto_msgTypes[0].OneofWrappers = []any{}
-	file_swarmweave_v1_archive_proto_msgTypes[4].OneofWrappers = []any{}
+	file_swarmweave_v1_archive_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_archive_proto_rawDesc), len(file_swarmweave_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -175,7 +175,7 @@ func (a *archivist) summary(now time.Time) *pb.ArchiveReport {
 	if a.unread.Load() == 0 || now.Sub(a.disk.doubtedAt) > rereadingTakes { // or the loss would show before its cause
 		a.disk.exportStep, a.disk.exportedUpTo = report.ExportStep, report.ExportedUpTo
 	}
-	report.ExportStep, report.ExportedUpTo = a.disk.exportStep, a.disk.exportedUpTo
+	report.ExportStep, report.ExportedUpTo, report.Exports = a.disk.exportStep, a.disk.exportedUpTo, a.config.Exporter.Report()
 	report.Trouble, report.WorkDone = a.disk.trouble(), report.WorkDone+a.workDone
 	a.copies.Assess(report.Trouble, a.disk.states, a.disk.results)
 	return report
@@ -226,6 +226,16 @@ func (a *archivist) keep(ctx context.Context) {
 			a.running.Go(func() { a.keepScript(ctx, stage) })
 		}
 	}
+	if a.config.Exporter != nil {
+		a.running.Go(func() { a.config.Exporter.Run(ctx, a.newestModel) })
+	}
+}
+
+// newestModel is the step that an export would be of, or 0.
+func (a *archivist) newestModel() uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return *cmp.Or(a.disk.exportStep, new(uint64))
 }
 
 // awaitChange waits for a moment at most, and reports whether ctx is still live.

@@ -24,6 +24,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/exporter"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/partstore"
@@ -44,9 +45,11 @@ type Config struct {
 	Script func(ctx context.Context, dir string) error
 	// HistoryBytes bounds an archive's older checkpoints. If it is nil, the disk's room does.
 	HistoryBytes *uint64
-	Dir          string
-	Name         string
-	Port         int
+	// Exporter is nil unless this is an archive that exports on a schedule.
+	Exporter *exporter.Exporter
+	Dir      string
+	Name     string
+	Port     int
 	// Bind, unless it is nil, is the only address of the machine that the peer uses.
 	Bind net.IP
 	// Announce has the HOST:PORTs from which a provider forwards to Port.

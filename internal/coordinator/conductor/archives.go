@@ -111,7 +111,7 @@ func (c *Conductor) glanceAtStates(now time.Time) *pb.ArchiveGlance {
 		h := c.archives[id]
 		archive := &pb.ArchiveGlance_Archive{
 			Id: id, Reachable: h.Address != "", Silent: h.Leaving || now.Sub(h.at) > archiveSilentAfter, Trouble: h.Archive.Trouble,
-			ExportStep: h.Archive.ExportStep, ExportedUpTo: h.Archive.ExportedUpTo,
+			ExportStep: h.Archive.ExportStep, ExportedUpTo: h.Archive.ExportedUpTo, Exports: h.Archive.Exports,
 		}
 		for stage, standing := range h.Archive.Stages {
 			if step, has := registrar.Reach(standing, uint32(stage)); has {

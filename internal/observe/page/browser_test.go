@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/staged"
 )
@@ -102,8 +103,8 @@ func (b browser) counts(selector string, want int) {
 func (b browser) tour(url string) {
 	b.do(chromedp.Navigate(url))
 	b.sees("Healthy", "Step 2 waited for stage 0: the 10 Mbit/s uplink of peer-0-0.", "Stage 7", "1.10 × floor", hostile+" was dropped")
-	b.sees("Samples a second\n3.6", "Loss\n2.5\nin step 2")
-	b.counts(".lines path", 1)
+	b.sees("Samples a second\n3.6", "Loss\n2.5\nin step 2", "Held-out loss\n2.75\nafter step 2")
+	b.counts(".lines path", 2)
 	b.counts(".stage", 8)
 	b.counts(".bar i.floor", 16)
 
@@ -152,12 +153,19 @@ func TestInABrowser(t *testing.T) {
 	run.Drop(3, 9, "its <b>link</b> is slow")
 	run.Work(20)
 	run.Decide("")
+	exports := &pb.Exports{Losses: []*pb.Exports_Loss{{Step: 1, Loss: 4}, {Step: 2, Loss: 2.75}}}
+	run.Glance.Archive = &pb.ArchiveGlance{Archives: []*pb.ArchiveGlance_Archive{{Exports: exports}}}
 	run.Work(44)
 	run.Decide("")
 	b.tour(url)
 
 	saved := filepath.Join(t.TempDir(), "saved.html")
 	testkit.Check(t, os.WriteFile(saved, []byte(want(t, "GET", url+"/saved.html", "", http.StatusOK, "")), 0o600))
+	run.Work(10)
+	run.Decide("")
+	b.value(`location.hash = ""`)
+	b.sees("Tokens or samples a second")
+	b.counts(".lines path", 3)
 	testkit.Check(t, stopCoordinator())
 	b.sees("this page is out of date")
 	b.tour("file://" + filepath.ToSlash(saved))

@@ -1,11 +1,13 @@
 package archivestore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,30 +28,60 @@ const (
 	settingsPrefix  = "settings/"
 )
 
-// Export joins the stages' states, which must be safetensors files, into two new files in a folder.
-func (m Model) Export(dir string) error {
+// Export joins the stages' states, which must be safetensors files, into two new files in a folder, beside the archive's companions.
+func (m Model) Export(dir string) error { return m.export(dir, OptimizerFile, ModelFile) }
+
+// ExportWeights leaves the optimizer's state out.
+func (m Model) ExportWeights(dir string) error { return m.export(dir, ModelFile) }
+
+// export takes the model's file last, so that an export which has it is whole.
+func (m Model) export(dir string, names ...string) error {
 	weights, training, err := m.join()
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{ModelFile, OptimizerFile} {
+	for _, name := range slices.Backward(names) {
 		if _, err := os.Stat(filepath.Join(dir, name)); !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s has a %s already, or cannot be read: name a new folder", dir, name)
 		}
 	}
-	err = os.MkdirAll(dir, 0o700)
-	if err == nil {
-		err = atomicfile.Write(filepath.Join(dir, OptimizerFile), training.Encode())
-	}
-	if err == nil { // it comes last, so that an export which has it is whole
-		if err = atomicfile.Write(filepath.Join(dir, ModelFile), weights.Encode()); err != nil {
-			os.Remove(filepath.Join(dir, OptimizerFile))
-		}
+	files := map[string]safetensors.File{ModelFile: weights, OptimizerFile: training}
+	err = copyMissing(m.companions, dir)
+	for i := 0; err == nil && i < len(names); i++ {
+		err = atomicfile.Write(filepath.Join(dir, names[i]), files[names[i]].Encode())
 	}
 	if err != nil {
+		os.Remove(filepath.Join(dir, names[0]))
 		return fmt.Errorf("cannot write the export (check the folder and its free space): %w", err)
 	}
 	return nil
+}
+
+// copyMissing replaces no file, and passes over weights and their indices, which a loader might take for the model.
+func copyMissing(from, to string) error {
+	entries, err := os.ReadDir(from)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err = os.MkdirAll(to, 0o700)
+	for _, entry := range entries {
+		source, target := filepath.Join(from, entry.Name()), filepath.Join(to, entry.Name())
+		if _, absent := os.Lstat(target); entry.IsDir() {
+			err = cmp.Or(err, copyMissing(source, target))
+		} else if absent != nil && !strings.Contains(entry.Name(), ".safetensors") {
+			err = cmp.Or(err, copyFile(source, target))
+		}
+	}
+	return err
+}
+
+func copyFile(from, to string) error {
+	file, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return atomicfile.Write(to, file)
 }
 
 func (m Model) join() (weights, training safetensors.File, err error) {

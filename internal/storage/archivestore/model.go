@@ -29,6 +29,8 @@ type Model struct {
 	HasLater bool
 	// Doubted is a newer state that only Choice.Step would give, or nil.
 	Doubted *State
+
+	companions string
 }
 
 // A State is a file that a checkpoint names, or that an older release has archived.
@@ -104,6 +106,7 @@ func (s Store) Choose(choice Choice) (Model, error) {
 	if model.Stages == nil {
 		return Model{}, model.whyNone(all, stages, choice)
 	}
+	model.companions = s.Companions()
 	return model, nil
 }
 

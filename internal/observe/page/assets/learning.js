@@ -2,24 +2,32 @@
 
 const lossText = loss => String(+loss.toPrecision(4));
 
-function learningTiles({learning: {losses, samples_per_s}, learning_rate_factor}) {
-  const last = losses?.at(-1);
+function learningTiles({learning: {losses, held_out, samples_per_s}, learning_rate_factor}) {
+  const last = losses?.at(-1), evaluated = held_out?.at(-1);
   return [
     tile("Loss", last ? lossText(last.loss) : "–", last ? `in step ${last.step}` : "no trainer has given one"),
-    tile("Samples a second", samples_per_s ? figure(samples_per_s) : "–", "by the trainers' weights"),
+    evaluated && tile("Held-out loss", lossText(evaluated.loss), `after step ${evaluated.step}`),
+    tile("Samples a second", samples_per_s ? figure(samples_per_s) : "–", "or tokens, if trainers count those"),
     learning_rate_factor !== 1 && tile("Learning rate", `× ${learning_rate_factor}`, "set by the organiser"),
   ];
 }
 
-function lossCard({learning: {losses}}) {
-  if (!(losses?.length > 1)) return null;
-  const first = losses[0].step, last = losses.at(-1).step;
-  const point = ({step, loss}, top) => `${(step - first) / (last - first)} ${1 - Math.max(0, loss) / top}`;
-  return card("Loss", "The mean of what each step's trainers gave, by their weights.",
-    plot(largest(losses, ({loss}) => loss), "", top =>
-      h("svg.lines", {viewBox: "0 0 1 1", preserveAspectRatio: "none"}, h("path.up", {d: `M${losses.map(loss => point(loss, top)).join("L")}`}))),
+// curveCard plots one figure of some points over their steps.
+function curveCard(title, aside, points, key) {
+  if (!(points?.length > 1)) return null;
+  const first = points[0].step, last = points.at(-1).step;
+  const place = (point, top) => `${(point.step - first) / (last - first)} ${1 - Math.max(0, point[key]) / top}`;
+  return card(title, aside,
+    plot(largest(points, point => point[key]), "", top =>
+      h("svg.lines", {viewBox: "0 0 1 1", preserveAspectRatio: "none"}, h("path.up", {d: `M${points.map(point => place(point, top)).join("L")}`}))),
     h("div.caption.ends", h("span", `Step ${first}`), h("span", `Step ${last}`)));
 }
+
+const learningCards = ({learning: {losses, held_out, speeds}}) => [
+  curveCard("Loss", "The mean of what each step's trainers gave, by their weights.", losses, "loss"),
+  curveCard("Held-out loss", "Of the archive's exports, over the whole run.", held_out, "loss"),
+  curveCard("Tokens or samples a second", "By the trainers' weights, which for the ready trainer are tokens.", speeds, "samples_per_s"),
+];
 
 function contributionsView(contributions) {
   const mostRows = 1000;

@@ -6,7 +6,7 @@ function overviewView(run) {
   return [
     verdictCard(run),
     tiles(run),
-    lossCard(run),
+    ...learningCards(run),
     precisionCard(run),
     card("Stages", "Each bar is the time that one peer's link needs in a round. Orange ones hold the rest back.", stageCards(run)),
     roundsCard(run),

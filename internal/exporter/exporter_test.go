@@ -1,0 +1,123 @@
+package exporter_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/exporter"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/archivestore"
+	"github.com/commonweal/swarmweave/internal/storage/safetensors"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+type archive struct {
+	*testing.T
+	*exporter.Exporter
+	now        time.Time
+	evaluation string
+	refusal    error
+	published  []string
+}
+
+func newArchive(t *testing.T) *archive {
+	a := &archive{T: t, now: time.Unix(1.8e9, 0), evaluation: `{"loss": 2.5}`}
+	a.start(archivestore.Store{Dir: t.TempDir()})
+	testkit.Check(t, a.Store.SetStages(1))
+	testkit.Check(t, os.MkdirAll(filepath.Join(a.Store.Companions(), "templates"), 0o700))
+	testkit.Check(t, os.WriteFile(filepath.Join(a.Store.Companions(), "templates", "chat"), nil, 0o600))
+	return a
+}
+
+func (a *archive) start(store archivestore.Store) {
+	a.Exporter = &exporter.Exporter{Store: store, To: filepath.Join(store.Dir, "out"), Every: time.Hour, Keep: 2, Log: slog.New(slog.DiscardHandler)}
+	a.Evaluate = func(_ context.Context, export string) error {
+		return os.WriteFile(filepath.Join(export, exporter.EvaluationFile), []byte(a.evaluation), 0o600)
+	}
+	a.Publish = func(_ context.Context, export string) error {
+		testkit.Must(os.Stat(filepath.Join(export, archivestore.ModelFile)))
+		testkit.Must(os.Stat(filepath.Join(export, "templates", "chat")))
+		if a.refusal == nil {
+			a.published = append(a.published, stepOf(filepath.Base(export)))
+		}
+		return a.refusal
+	}
+}
+
+func stepOf(folder string) string { return strings.TrimLeft(strings.Split(folder, "-")[1], "0") }
+
+func (a *archive) checkpoint(step uint64) {
+	data := testkit.Must(io.ReadAll(safetensors.File{Metadata: map[string]string{"of": fmt.Sprint(step)}}.Encode()))
+	path := filepath.Join(a.TempDir(), "state")
+	testkit.Check(a.T, os.WriteFile(path, data, 0o600))
+	input := testkit.Must(os.Open(path))
+	defer input.Close()
+	file, _, err := a.Store.Snapshots().Save(input, int64(len(data)), &pb.Mark{Step: step}, nil, func() error { return nil })
+	testkit.Check(a.T, err)
+	file.Close()
+	named := []*pb.Checkpoint_File{{Digest: file.Snapshot.Digest, Basis: pb.Checkpoint_BASIS_ARCHIVE}}
+	testkit.Check(a.T, a.Store.Checkpoints().Put(&pb.Checkpoint{Step: step, Settled: true, Files: named}))
+}
+
+// after tends the exports some minutes later, and compares what there then is.
+func (a *archive) after(minutes time.Duration, newestStep uint64, want string) {
+	a.Helper()
+	a.now = a.now.Add(minutes * time.Minute)
+	_ = a.Tend(a.Context(), a.now, newestStep) // the report has it
+	var kept, plotted []any
+	for _, folder := range testkit.Must(os.ReadDir(a.To)) {
+		kept = append(kept, stepOf(folder.Name()))
+	}
+	for _, loss := range a.Report().Losses {
+		plotted = append(plotted, loss.Step)
+	}
+	got := strings.TrimSpace(fmt.Sprintf("kept %v plotted %v published %v %.23s", kept, plotted, a.published, a.Report().Trouble))
+	if got != want {
+		a.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func TestEachModelIsPublishedOnceAndOnTimeAcrossRestarts(t *testing.T) {
+	a := newArchive(t)
+	a.checkpoint(16)
+	a.after(0, 16, "kept [16] plotted [16] published [16]")
+	a.checkpoint(32)
+	a.start(a.Store)
+	a.after(59, 32, "kept [16] plotted [16] published [16]")
+	a.after(1, 32, "kept [16 32] plotted [16 32] published [16 32]")
+	a.start(a.Store)
+	a.after(600, 32, "kept [16 32] plotted [16 32] published [16 32]")
+	testkit.Check(t, os.Mkdir(filepath.Join(a.To, "step-mine"), 0o700))
+	a.checkpoint(48)
+	a.after(0, 48, "kept [32 48 mine] plotted [16 32 48] published [16 32 48]")
+}
+
+func TestWhatFailsIsToldAndTriedAgain(t *testing.T) {
+	a := newArchive(t)
+	a.checkpoint(16)
+	a.evaluation = `{"loss": NaN}`
+	a.after(0, 16, "kept [16] plotted [] published [] cannot evaluate step 16")
+	a.evaluation, a.refusal = `{"loss": 2}`, errors.New("the hub is away")
+	a.after(1, 16, "kept [16] plotted [16] published [] cannot publish step 16:")
+	a.refusal = nil
+	a.start(a.Store)
+	a.after(1, 16, "kept [16] plotted [16] published [16]")
+}
+
+func TestAModelThatIsGivenUpIsReplacedAtOnce(t *testing.T) {
+	a := newArchive(t)
+	a.checkpoint(16)
+	a.after(0, 16, "kept [16] plotted [16] published [16]")
+	a.checkpoint(32)
+	a.after(60, 32, "kept [16 32] plotted [16 32] published [16 32]")
+	testkit.Check(t, a.Store.Receipts().Put(&pb.Receipt{Step: 40, Rollbacks: []*pb.Rollback{{AtStep: 40, ToStep: 16}}}))
+	a.after(1, 16, "kept [16 32] plotted [16] published [16 32 16]")
+}
