@@ -24,6 +24,20 @@ LINK_MBIT = 200
 OVERVIEW = "/page/api/overview"
 
 
+def reserve_address(cleanup: contextlib.ExitStack) -> str:
+    """Finds a coordinator's three ports, below those that the system gives to outgoing connections.
+
+    It holds a fourth until the cleanup. That keeps other swarms off the three while nothing listens on them.
+    """
+    for first in random.SystemRandom().sample(range(10000, 30000, 4), 100):
+        with contextlib.suppress(OSError):
+            cleanup.enter_context(socket.create_server(("127.0.0.1", first + 3)))
+            for port in range(first, first + 3):
+                socket.create_server(("127.0.0.1", port)).close()
+            return f"127.0.0.1:{first}"
+    raise Error("found no free ports on 127.0.0.1: is loopback up, and may this program listen?")
+
+
 class LocalSwarm:
     """Creates a run in a temporary folder, and starts its coordinators. `close` ends and removes it all.
 
@@ -35,7 +49,7 @@ class LocalSwarm:
         with contextlib.ExitStack() as self._cleanup:
             self.dir = Path(self._cleanup.enter_context(tempfile.TemporaryDirectory(prefix="swarm-")))
             first = self._folder(0)
-            address = self._reserve_address()
+            address = reserve_address(self._cleanup)
             daemon.run("init", dir=first, address=address, values=values, coordinators=coordinators, **settings)
             for index in range(coordinators):
                 self._add_coordinator(index)
@@ -85,24 +99,11 @@ class LocalSwarm:
     def _folder(self, coordinator: int) -> Path:
         return self.dir / f"coordinator-{coordinator}"
 
-    def _reserve_address(self) -> str:
-        """Finds a coordinator's three ports, below those that the system gives to outgoing connections.
-
-        It holds a fourth until the swarm ends. That keeps other swarms off the three while nothing listens on them.
-        """
-        for first in random.SystemRandom().sample(range(10000, 30000, 4), 100):
-            with contextlib.suppress(OSError):
-                self._cleanup.enter_context(socket.create_server(("127.0.0.1", first + 3)))
-                for port in range(first, first + 3):
-                    socket.create_server(("127.0.0.1", port)).close()
-                return f"127.0.0.1:{first}"
-        raise Error("found no free ports on 127.0.0.1: is loopback up, and may this program listen?")
-
     def _add_coordinator(self, index: int) -> None:
         folder, joining = self._folder(index), {}
         if index > 0:
             token = daemon.run("invite", "--coordinator", dir=self._folder(0))
-            joining = {"SWARMWEAVE_JOIN": token, "SWARMWEAVE_ADDRESS": self._reserve_address()}
+            joining = {"SWARMWEAVE_JOIN": token, "SWARMWEAVE_ADDRESS": reserve_address(self._cleanup)}
         self.coordinators.append(Daemon("coordinator", folder.with_suffix(".log"), joining, dir=folder))
         self._cleanup.callback(self.coordinators[-1].kill)
         if index > 0:

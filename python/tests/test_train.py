@@ -3,8 +3,6 @@
 import gzip
 import http.server
 import json
-import subprocess
-import sys
 from functools import partial
 
 import numpy as np
@@ -40,12 +38,12 @@ def folder(tmp_path, monkeypatch):
         (SETTINGS + "rows = 1.5", "rows is 1.5"),
         (SETTINGS + "weight_decay = nan", "weight_decay is nan"),
         (SETTINGS + "betas = [0.9, 95]", "two numbers below 1"),
-        (SETTINGS + "schedule = cosine", "is not TOML.*line 5"),
+        (SETTINGS + "schedule = cosine", "is not TOML.*line 5.*schedule = cosine"),
         (SETTINGS + "steps = 3", "is not TOML"),
         (SETTINGS + "[optimizer]\nbetas = [0, 0]", "no sections"),
         (SETTINGS + "warmup_steps = 13", "only 12 steps"),
         (SETTINGS + 'codec = "int8"', "between stages"),
-        ('model = "m"\ndata = "d"', "add steps and learning_rate"),
+        ('model = "m"\ndata = "d"', "each of: steps, learning_rate"),
     ],
 )
 def test_a_mistake_in_the_settings_is_named(tmp_path, written, refusal):
@@ -129,9 +127,8 @@ def test_a_damaged_shard_is_refused(folder, damage):
 
 def test_other_data_than_the_settings_pin_is_refused(folder):
     (folder / "train.toml").write_text(f'{SETTINGS}data_sha256 = "{"0" * 64}"')
-    done = subprocess.run([sys.executable, "-m", "swarmweave.train", "run", folder / "train.toml"], capture_output=True)
-    assert (done.returncode, done.stderr.count(b"\n")) == (1, 1), done.stderr
-    assert b"has other data than data_sha256 names" in done.stderr
+    with pytest.raises(SystemExit, match="has other data than data_sha256 names"):
+        main(["run", str(folder / "train.toml")])
 
 
 def test_two_trainers_share_the_data_and_learn_one_model(folder, swarm_of, together, monkeypatch):

@@ -73,6 +73,10 @@ class Job:
         optimizer = torch.optim.AdamW(groups, settings.learning_rate, settings.betas, fused=True)
         return optimizer, torch.optim.lr_scheduler.LambdaLR(optimizer, lambda updates: settings.rate_share(updates))
 
+    def loss(self, logits: torch.Tensor, tokens: torch.Tensor) -> tuple[torch.Tensor, float]:
+        """Gives a mean and its weight. A script may derive a job with another loss, and pass it to `loops.train`."""
+        return causal_lm.loss(logits, tokens)
+
     def samples(self, numbers: Iterable[int]) -> torch.Tensor:
         return torch.from_numpy(self.data.training.take(numbers))
 

@@ -12,7 +12,7 @@ from transformers import GenerationConfig
 from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer, in_background
-from ..torch import Optimizer, Sampler, Stage, causal_lm, export_with
+from ..torch import Optimizer, Sampler, Stage, export_with
 from .job import Job, best_device
 
 log = logging.getLogger("swarmweave.train")
@@ -57,7 +57,7 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
         tokens = next(batches).to(device)
         optimizer.zero_grad()
         with job.precision(device):
-            loss, weight = causal_lm.loss(part.module(input_ids=tokens, use_cache=False).logits, tokens)
+            loss, weight = job.loss(part.module(input_ids=tokens, use_cache=False).logits, tokens)
         loss.backward()
         _report(optimizer.step(weight=weight, loss=loss))
 
@@ -83,7 +83,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         peer,
         functools.partial(job.build, device=device),
         batch,
-        causal_lm.loss,
+        job.loss,
         max_grad_norm=settings.max_grad_norm or None,
         codec=job.codec,
         overlap=settings.overlap,

@@ -83,11 +83,15 @@ class Settings:
 def read(path: Path) -> Settings:
     """Reads a file, from whose own folder the folders that it names are found."""
     try:
-        settings = _parse(tomllib.loads(path.read_text(encoding="utf-8-sig")))
+        settings = _parse(tomllib.loads(text := path.read_text(encoding="utf-8-sig")))
     except UnicodeDecodeError as error:
         raise Error(f"{path} is not in UTF-8: save it so") from error
     except tomllib.TOMLDecodeError as error:
-        raise Error(f'{path} is not TOML, whose lines are like steps = 1000 or data = "tokens": {error}') from error
+        # As ASCII, a curly quote or an odd space shows.
+        line = "".join(
+            f" in {text.split(chr(10))[int(at) - 1]!a}" for at in re.findall(r"\(at line (\d+),", str(error))
+        )
+        raise Error(f'{path} is not TOML, whose lines are like data = "tokens": {error}{line}') from error
     except Error as error:
         raise Error(f"{path}: {error}") from None
     model, data = (path.absolute().parent / Path(name).expanduser() for name in (settings.model, settings.data))
@@ -110,7 +114,7 @@ def _parse(given: dict[str, Any]) -> Settings:
         if not (rule := kinds[name].__metadata__[0]).allows(value):
             raise Error(f"{name} is {'the text ' * isinstance(value, str)}{value!r}: give {rule.wanted}")
     if missing := [f.name for f in dataclasses.fields(Settings) if f.default is MISSING and f.name not in given]:
-        raise Error(f"add {' and '.join(missing)}")
+        raise Error(f"add a line for each of: {', '.join(missing)}")
     settings = Settings(**{name: kinds[name].__origin__(value) for name, value in given.items()})
     if settings.warmup_steps > settings.steps:
         raise Error(f"warmup_steps is {settings.warmup_steps}, but the run has only {settings.steps} steps")
