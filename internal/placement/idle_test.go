@@ -119,3 +119,15 @@ func TestIdlingLeavesEveryStageAWorker(t *testing.T) {
 		}
 	}
 }
+
+func TestRestingPeersAreWokenOnlyIfThatPaysForTheirStates(t *testing.T) {
+	swarm := withSlowUplinks()
+	plan := must(Place(swarm, pipeline(1, 50), 1))
+	for stateBytes, want := range map[float64]int{150e6: 0, 1e12: 4} {
+		work := pipeline(1, 10_000)
+		work.StateBytes = stateBytes
+		if next := must(Replan(plan, swarm, work, 1)); len(plan.Idled) != 4 || len(next.Idled) != want {
+			t.Errorf("with states of %g bytes, %v of %v still rest", stateBytes, next.Idled, plan.Idled)
+		}
+	}
+}

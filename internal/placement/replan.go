@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/placement/search"
@@ -46,17 +47,28 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 		if work.Stages > 1 {
 			layout = m.rebalance(layout, home, seed)
 		}
-		return layout, m.price(layout, home)
+		return layout, m.price(layout, home, previous)
 	})
 	return m.seatIdled(best.regrouped(best.groupsOf(previous), best.layout), previous), nil
 }
 
-// price is what a layout costs, with its moves.
-func (m *model) price(layout search.Layout, home []int) search.Cost {
+// price is what a layout costs, with its moves and with the states that those must fetch whom it wakes.
+func (m *model) price(layout search.Layout, home []int, previous Plan) search.Cost {
 	if m.work.MovesAreFree {
 		return search.Price(exact{m}, layout)
 	}
-	return search.Price(m.tolled(exact{m}, home), layout)
+	cost, squaresS := search.Price(m.tolled(exact{m}, home), layout), 0.0
+	for stage, peers := range layout {
+		l, fetchS := m.tally(stage, peers), 0.0
+		for _, i := range peers {
+			if p := &m.peers[i]; home[i] == stage && previous.Idles(p.ID) {
+				fetchS += m.fetchS(p, &l, len(peers))
+			}
+		}
+		squaresS += fetchS * fetchS
+	}
+	cost.Seconds += math.Sqrt(squaresS) / wakingPaybackSteps
+	return cost
 }
 
 // survivors returns the layout of the peers that already have a stage, and each peer's stage, which is joiner for the rest.

@@ -15,6 +15,8 @@ const (
 	steepToll = 1
 	// paybackSteps is the number of steps within which a move must earn back the fetching of its state.
 	paybackSteps = 20
+	// Waking a whole kind of peers has longer, as fewer things undo it.
+	wakingPaybackSteps = 60
 	// fetchShare is how much of its downlink a newcomer gets the state at, what with the results since and the wait for its seat.
 	fetchShare = 0.45
 	// leastKept is the part of its new strength that a stage must have in holders, if it had so much, while its newcomers fetch the state.
