@@ -20,6 +20,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/storage/movable"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
@@ -134,7 +135,7 @@ func (v Store) open(path string) *File {
 	if v.ReadOnly {
 		mode = os.O_RDONLY
 	}
-	file, err := os.OpenFile(path, mode, 0)
+	file, err := movable.OpenFile(path, mode, 0)
 	f := newFile(file, named(filepath.Base(path)))
 	f.store, f.path, f.unopened = v, path, err
 	// Once it is sealed, an older release's name would pass for that of a file which it had borne out.
@@ -165,7 +166,7 @@ func (v Store) create(s *pb.Snapshot, origin Origin, sketch *pb.Sketch) (*File, 
 	if err := os.MkdirAll(v.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.CreateTemp(v.Dir, nameOf(s, origin))
+	file, err := movable.CreateTemp(v.Dir, nameOf(s, origin))
 	if err != nil {
 		return nil, err
 	}
@@ -333,7 +334,7 @@ func (f *File) readWritten(c *Contents) error {
 
 // ReadsBack reads a sealed file anew, by its name and from the disk itself, as a later life would find it.
 func (f *File) ReadsBack() bool {
-	file, err := os.Open(f.Name())
+	file, err := movable.Open(f.Name())
 	if err != nil {
 		return false
 	}
@@ -415,7 +416,7 @@ func (f *File) Reopen() (*File, error) {
 	if err := os.MkdirAll(filepath.Dir(f.Name()), 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(f.Name(), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600) // by its name, which says where it came from
+	file, err := movable.OpenFile(f.Name(), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600) // by its name, which says where it came from
 	if err != nil {
 		return nil, err
 	}

@@ -3,13 +3,13 @@ package partstore
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/budget"
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/storage/movable"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -110,7 +110,7 @@ func (e entry) release() {
 
 func (s *Store) write(data []byte, offset int64) (err error) {
 	if s.spill.File == nil {
-		if s.spill.File, err = os.CreateTemp(s.dir, "spill-"); err != nil {
+		if s.spill.File, err = movable.CreateTemp(s.dir, "spill-"); err != nil {
 			return err
 		}
 	}

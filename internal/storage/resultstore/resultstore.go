@@ -16,6 +16,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
+	"github.com/commonweal/swarmweave/internal/storage/movable"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
@@ -169,7 +170,7 @@ func memoryDir() string {
 }
 
 func create(dir, prefix string, sizeBytes int64, limit *quota.Quota) (*File, error) {
-	file, err := os.CreateTemp(dir, prefix)
+	file, err := movable.CreateTemp(dir, prefix)
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +194,7 @@ func reopen(path string) (*os.File, error) {
 	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && os.Chmod(path, 0o600) == nil {
 		defer func() { _ = os.Chmod(path, readOnly) }()
 	}
-	return os.OpenFile(path, os.O_RDWR, 0)
+	return movable.OpenFile(path, os.O_RDWR, 0)
 }
 
 // Flush starts writing the newest result out in the background, so that little is left for Keep.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/storage/movable"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/smalldisk"
@@ -71,7 +72,7 @@ func TestAttemptsAtOneStepHaveFilesOfTheirOwn(t *testing.T) {
 func TestATrainerCanGoOnReadingARemovedResult(t *testing.T) {
 	s, _ := open(t, t.TempDir())
 	result := write(t, s, 1)
-	trainers := testkit.Must(os.Open(result.Name()))
+	trainers := testkit.Must(movable.Open(result.Name()))
 	defer trainers.Close()
 	result.Remove()
 	testkit.Eventually(t, "the file removed", func() bool { return !exists(result.Name()) })
