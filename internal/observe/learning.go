@@ -58,7 +58,7 @@ func (r *Record) heldOut() (losses []Loss) {
 
 // learn takes a round's samples and loss from its receipt.
 func (r *Record) learn(round *Round, receipt *pb.Receipt) {
-	if round.Stage == 0 {
+	if round.Stage == 0 && round.counts {
 		for _, member := range receipt.Members {
 			r.samples += member.Weight
 		}

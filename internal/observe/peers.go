@@ -199,7 +199,9 @@ func (r *Record) credit(round *Round, receipt *pb.Receipt) {
 			continue
 		}
 		p.Absences = push(p.Absences, Absence{round.Stage, round.Step, round.Step, reason, Printable(drop.Detail)}, mostAbsences)
-		r.totals.Drops[reason]++
+		if round.counts {
+			r.totals.Drops[reason]++
+		}
 		r.note(round, p.Who, "was dropped: "+Printable(drop.Detail))
 	}
 }

@@ -38,6 +38,8 @@ type Record struct {
 	lastPlan  *pb.Plan
 	notes     []Note
 	totals    Totals
+	// firstOpen is, by stage, the step that was open at the first glance. Earlier ones are shown, but not counted again.
+	firstOpen []uint64
 
 	samples       float64
 	lossCurve     []Loss
@@ -52,7 +54,7 @@ type turn struct {
 	step  uint64
 }
 
-// Totals count what a record has seen, though it may have forgotten the details.
+// Totals count the steps that have ended since a record began, though it may have forgotten the details.
 type Totals struct {
 	Committed int `json:"committed"`
 	Aborted   int `json:"aborted"`
@@ -86,6 +88,7 @@ func New(settings *pb.Settings) *Record {
 	return &Record{
 		settings: settings, latest: make([]*Round, settings.Stages), timelines: map[turn]*Timeline{},
 		guards: make([]*pb.Guard, settings.Stages), peers: map[uint64]*Peer{}, totals: Totals{Drops: map[string]int{}},
+		firstOpen: make([]uint64, settings.Stages),
 	}
 }
 
@@ -105,8 +108,12 @@ func (r *Record) See(now time.Time, glance *pb.Glance) {
 		(glance.Epoch == old.GetEpoch() && glance.AgeMs <= old.GetAgeMs()) {
 		return
 	}
+	isFirst := r.glance == nil
 	r.glance, r.seenAt = glance, now
 	for index, stage := range glance.Stages {
+		if isFirst {
+			r.firstOpen[index] = stage.Step
+		}
 		if stage.ElapsedMs != nil || stage.PipingMs != nil {
 			r.activeAt = now
 		}

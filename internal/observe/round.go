@@ -31,6 +31,7 @@ type Round struct {
 	Measures *Measures `json:"measures,omitempty"`
 
 	rollsBack bool
+	counts    bool // in the totals
 }
 
 func newRound(receipt *pb.Receipt) *Round {
@@ -82,7 +83,9 @@ func (r *Record) Decided(now time.Time, receipt *pb.Receipt) {
 		round.EndedAtMs, r.activeAt = now.UnixMilli(), now
 		timeline.close(round, receipt)
 	}
-	r.totals.count(round)
+	if round.counts = at.step >= r.firstOpen[at.stage]; round.counts {
+		r.totals.count(round)
+	}
 	r.guards[at.stage] = receipt.Guard
 	r.learn(round, receipt)
 	if round.Aborted != "" {
