@@ -13,7 +13,7 @@ func TestADepositIsAdoptedWhileItIsOpen(t *testing.T) {
 	deposits, results := checkpointstore.Store{Dir: t.TempDir()}, checkpointstore.Store{Dir: t.TempDir()}
 	input := testkit.Must(os.CreateTemp(t.TempDir(), ""))
 	defer input.Close()
-	deposit, _, err := deposits.Save(input, int64(testkit.Must(input.WriteString("average"))), &pb.Mark{Step: 3}, nil, func() error { return nil })
+	deposit, _, err := deposits.Save(input, int64(testkit.Must(input.WriteAt([]byte("average"), 0))), &pb.Mark{Step: 3}, nil, func() error { return nil })
 	testkit.Check(t, err)
 	defer deposit.Close()
 	testkit.Check(t, results.Adopt(deposit, deposit.Snapshot))
