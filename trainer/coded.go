@@ -4,10 +4,9 @@ package trainer
 type Coded struct {
 	// At is its first byte, a multiple of 4.
 	At int `json:"at"`
-	// A row is one token's values. What it arrives as does not depend on later rows, unless the output's code
-	// would be over twice the run's usual size. Then all rows are rounded more coarsely than Error asks.
+	// A row is one token's values. What it arrives as does not depend on later rows.
 	Rows  int `json:"rows"`
 	Width int `json:"width"`
-	// Error is the aim for the mean, over rows, of the squared error over the row's squared distance from the channels' means.
+	// Error bounds the mean, over rows, of the squared error over the row's squared distance from the mean of the rows so far.
 	Error float64 `json:"error"`
 }

@@ -41,6 +41,8 @@ type Request struct {
 	Input string `json:"input,omitempty"`
 	// Output is the absolute path of a file of the vector's size, into which a coded result is decoded. It may be the Input.
 	Output string `json:"output,omitempty"`
+	// Folder is the absolute path at which the trainer sees the peer's folder. Replies then name files by it. It is optional.
+	Folder string `json:"folder,omitempty"`
 	// State is the one that the trainer has, in a run whose stages have one.
 	State *State `json:"state,omitempty"`
 	// Stage, with a hand-in that has no State, is the only one in which it may count. It is optional.

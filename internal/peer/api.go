@@ -14,6 +14,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
+	"github.com/commonweal/swarmweave/internal/transport/caller"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -42,15 +43,18 @@ func (p *Peer) serve(ctx context.Context, listener net.Listener, held *holdings)
 
 // answer serves the one request of a connection.
 func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
-	defer conn.Close()
+	from := &caller.Caller{Conn: conn}
+	if held == p.state { // an archive's scripts have folders of their own
+		from.Folder = p.config.Dir
+	}
+	defer from.Close()
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	stopClosing := context.AfterFunc(ctx, func() { conn.Close() })
-	request, err := readRequest(conn)
+	request, err := readRequest(from)
 	stopClosing()
-	// A trainer that has gone cannot be told so.
-	emit := func(reply trainer.Reply) { _ = json.NewEncoder(conn).Encode(reply) }
-	c := &call{Peer: p, Request: request, held: held, ctx: ctx, emit: emit, conn: conn, began: time.Now()}
+	from.Adopt(&request)
+	c := &call{Peer: p, Request: request, held: held, ctx: ctx, emit: from.Tell, conn: conn, began: time.Now()}
 	if err == nil && p.archivist != nil && !p.archivist.passesOn(c) {
 		c.conclude(p.archivist.answer(c))
 		return

@@ -45,15 +45,12 @@ class Client:
     def converse(self, line: "Line", request: Json, on_event: Callable[[Json], None]) -> Json:
         """Is `call` on a line that the caller has too, to read tasks' inputs, answer them, or hang up."""
         with line.connection:
-            paths = {str(request["input"])} - vectors.unanswered if "input" in request else set()
-            vectors.unanswered.update(paths)
-            line.send({"op": line.op, **request})
+            line.ask(request)
             while "event" in (reply := line.read_reply()):
                 if reply.get("notice", self._notice) != self._notice:
                     self._notice = reply["notice"]
                     log.warning("%s", self._notice)
                 on_event(reply)
-        vectors.unanswered.difference_update(paths)
         if error := reply.get("error"):
             if error["code"] == "stopped":
                 log.warning("%s", error["message"])  # or the program would end without a word
@@ -131,6 +128,13 @@ class Line:
             connection.close()
             raise client.gone(f"does not answer ({error})") from None
         connection.settimeout(TICK_S)
+
+    def ask(self, request: Json) -> None:
+        """Sends the request with its file. However late a paused peer reads it, it gets that file and no later one."""
+        if (descriptor := vectors.descriptor_of(request.get("input") or request.get("output") or "")) is not None:
+            with contextlib.suppress(ConnectionError):  # the next read says why
+                socket.send_fds(self.connection, [b" "], [descriptor])
+        self.send({"op": self.op, "folder": str(self.client.path.resolve().parent), **request})
 
     def hang_up(self) -> None:
         """Ends the call from any thread."""

@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import io
 import math
 import mmap
 import os
@@ -22,9 +21,6 @@ from .errors import Unavailable
 Named = Mapping[str, Any]
 # A result's sum weighs its values by blocks of this length.
 SUM_BLOCK_VALUES = 1024
-
-# The paths that requests have named and that no reply has followed. A paused peer may open one at any later time.
-unanswered: set[str] = set()
 
 
 def named(tensors: Any) -> Named:
@@ -54,38 +50,22 @@ def shapes(tensors: Named) -> list[dict[str, Any]]:
     return [{"name": name, "shape": list(tensor.shape)} for name, tensor in tensors.items()]
 
 
-class _MemoryFile(io.BufferedRandom):
-    """Its path has its descriptor's number, which the next file would get."""
-
-    def __init__(self) -> None:
+def memory_file() -> tuple[IO[bytes], str]:
+    """Opens a file that the peer can read, and gives its path. On Linux it is memory, which no crash can leak."""
+    if sys.platform == "linux":
         # A Python that was built against an old C library, as conda's may be, has no `os.memfd_create`.
         close_on_exec = 1
         if (descriptor := ctypes.CDLL(None, use_errno=True).memfd_create(b"swarmweave", close_on_exec)) < 0:
             raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-        super().__init__(io.FileIO(descriptor, "r+", closefd=False))
-        self.path = f"/proc/{os.getpid()}/fd/{descriptor}"
-
-    def close(self) -> None:
-        if self.closed:
-            return
-        descriptor = self.fileno()
-        try:
-            super().close()
-        finally:
-            if self.path in unanswered:  # the memory is freed, and the number stays taken
-                with Path(os.devnull).open("rb") as nothing:
-                    os.dup2(nothing.fileno(), descriptor, inheritable=False)
-            else:
-                os.close(descriptor)
-
-
-def memory_file() -> tuple[IO[bytes], str]:
-    """Opens a file that the peer can read, and gives its path. On Linux it is memory, which no crash can leak."""
-    if sys.platform == "linux":
-        memory = _MemoryFile()
-        return memory, memory.path
+        return os.fdopen(descriptor, "r+b"), f"/proc/{os.getpid()}/fd/{descriptor}"
     file = tempfile.NamedTemporaryFile(prefix="swarmweave-")  # noqa: SIM115
     return file, file.name
+
+
+def descriptor_of(path: str) -> int | None:
+    """Is that of a `memory_file`, whose path means nothing outside this process's container."""
+    folder, _, number = path.rpartition("/")
+    return int(number) if folder == f"/proc/{os.getpid()}/fd" else None
 
 
 @contextlib.contextmanager

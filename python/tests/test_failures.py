@@ -56,26 +56,25 @@ def test_a_wait_ends_when_time_is_up_or_the_peer_is_closed_frozen_or_killed(swar
         ada.average(np.ones(3))
 
 
-def test_a_hand_in_that_was_given_up_cannot_read_the_next_ones_values(swarm_of, monkeypatch):
-    _, ada = swarm_of(3, "ada")
-    ada.average(np.ones(3))
-    named = []
+@pytest.mark.skipif(sys.platform != "linux", reason="elsewhere an input is a file with a name of its own")
+def test_a_hand_in_that_was_given_up_cannot_read_the_next_ones_values(tmp_path, monkeypatch):
+    def give_up(_):
+        raise KeyboardInterrupt
 
-    def give_up(line, data):
-        if path := data.get("input"):
-            named.append(Path(path))
-            raise KeyboardInterrupt
-        send(line, data)
-
-    send = client.Line.send
-    monkeypatch.setattr(client.Line, "send", give_up)
-    with contextlib.suppress(KeyboardInterrupt):
-        ada.average(np.ones(3), weight=100)
-    gc.collect()
-    later = [vectors.Input(3) for _ in range(8)]
-    for vector in later:
-        vector.fill({"": np.full(3, 2.0)})
-    assert not named[0].is_file()
+    monkeypatch.setattr(client.Line, "read_reply", give_up)
+    monkeypatch.chdir(tmp_path)
+    with socket.create_server("paused.sock", family=socket.AF_UNIX) as paused:
+        given = vectors.Input(3)
+        given.fill({"": np.ones(3)})
+        with contextlib.suppress(KeyboardInterrupt):
+            client.Client(Path("paused.sock"), 60).call("average", input=given.path)
+        del given
+        gc.collect()
+        later = [vectors.Input(3) for _ in range(8)]
+        for vector in later:
+            vector.fill({"": np.full(3, 2.0)})
+        with paused.accept()[0] as call, os.fdopen(socket.recv_fds(call, 1, 1)[1][0], "rb") as file:
+            assert np.fromfile(file, "<f4").tolist() == [1, 1, 1]
 
 
 TRAINER = """

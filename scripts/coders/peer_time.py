@@ -2,10 +2,12 @@
 
     python peer_time.py BINARY --noise=0.05
 
-The flags are those of `swarmweave init`. Every peer sends its vector, owns a slice, and decodes the result.
+The flags are those of `swarmweave init`. Every peer sends its vector, owns a slice, and decodes the result:
+first to a file, as for `Peer.average`, and then in place of its input, as for the training wrappers.
 """
 
 import contextlib
+import functools
 import os
 import socket
 import subprocess
@@ -19,12 +21,17 @@ import numpy as np
 
 import swarmweave
 
-PEERS, VALUES, ROUNDS, FULL_SIZE = 4, 50_000_000, 7, 1.35e9
+PEERS, VALUES, ROUNDS, FULL_SIZE = 4, 50_000_000, 5, 1.35e9
 
 
 def seconds_of(process: subprocess.Popen[bytes]) -> float:
     fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def average(peer: swarmweave.Peer, vector: np.ndarray, step: int, *, in_place: bool) -> None:
+    with peer.packed({"": vector}, 1) as hand_in:
+        peer.client.call("average", step=step, output=hand_in["input"] if in_place else None, **hand_in)
 
 
 def main(binary: str, *flags: str) -> None:
@@ -51,11 +58,12 @@ def main(binary: str, *flags: str) -> None:
             peer.wait_for(PEERS)
         vectors = [np.random.default_rng(i).standard_normal(VALUES, np.float32) for i in range(PEERS)]
         pool = stack.enter_context(ThreadPoolExecutor(PEERS))
-        for _ in range(ROUNDS):
+        for step in range(1, 2 * ROUNDS + 1):
+            in_place = step > ROUNDS
             before = np.array([seconds_of(daemon) for daemon in daemons])
-            list(pool.map(lambda peer, vector: peer.average(vector, out=vector), peers, vectors))
+            list(pool.map(functools.partial(average, step=step, in_place=in_place), peers, vectors))
             spent = np.array([seconds_of(daemon) for daemon in daemons]) - before
-            print((spent * FULL_SIZE / VALUES).round(1), "s", flush=True)
+            print((spent * FULL_SIZE / VALUES).round(1), "s,", "in place" if in_place else "to a file", flush=True)
 
 
 if __name__ == "__main__":

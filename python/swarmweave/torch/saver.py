@@ -74,9 +74,6 @@ class Saver:
             if seal.is_optimizer_intact():  # or else the next hand-in says so
                 self._copied.set()
                 self._offer()
-            if self._path in vectors.unanswered:
-                self._renew()
-                return
             self._file.truncate(weights_end)  # these pages are kept, as new ones take three times as long to fill
         except (Error, OSError) as error:
             log.warning("%s", error)  # other peers save too, and results are kept until they have
