@@ -55,6 +55,9 @@ func inShell(line string, output io.Writer) exporter.Command {
 			return err
 		}
 		script.Env = append(script.Env, "SWARMWEAVE_EXPORT="+export)
-		return script.Run(ctx)
+		ctx, cancel := context.WithTimeoutCause(ctx, 24*time.Hour, errors.New("the command has taken a day")) // or no export would follow
+		defer cancel()
+		err = script.Run(ctx)
+		return cmp.Or(context.Cause(ctx), err)
 	}
 }

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"math"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -51,7 +52,9 @@ func (r *Record) heldOut() (losses []Loss) {
 		}
 	}
 	for _, loss := range most {
-		losses = append(losses, Loss{loss.Step, float64(loss.Loss)})
+		if value := float64(loss.Loss); math.Abs(value) <= math.MaxFloat32 { // JSON has no NaN or infinity
+			losses = append(losses, Loss{loss.Step, value})
+		}
 	}
 	return losses
 }

@@ -36,6 +36,8 @@ type archivist struct {
 	restored bool
 	disk     diskRecord
 	workDone uint64
+	// scriptCame says that the first stage's has been at work in this life, and so has left any files for the exports.
+	scriptCame bool
 }
 
 // A kind of file has a store of its own, in the archive's folder and in those that are set aside.
@@ -166,6 +168,7 @@ func (a *archivist) summary(now time.Time) *pb.ArchiveReport {
 		return &pb.ArchiveReport{WorkDone: a.workDone, HasScript: a.config.Script != nil}
 	}
 	report := a.copies.Report(now)
+	a.scriptCame = a.scriptCame || (len(report.Stages) > 0 && report.Stages[0].Computes)
 	// One with another recipe can make no first weights, so nobody is to wait for them.
 	isRefused := func(h *holdings) bool { return h.refusal != "" }
 	report.HasScript = a.config.Script != nil && !slices.ContainsFunc(a.stages, isRefused)
@@ -231,10 +234,13 @@ func (a *archivist) keep(ctx context.Context) {
 	}
 }
 
-// newestModel is the step that an export would be of, or 0.
+// newestModel is the step that a scheduled export would be of, or 0.
 func (a *archivist) newestModel() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.config.Script != nil && !a.scriptCame {
+		return 0
+	}
 	return *cmp.Or(a.disk.exportStep, new(uint64))
 }
 
