@@ -50,38 +50,59 @@ def stage_of(peer, build=build, batch=batch, overlap=True):
     return Stage(peer, build, batch, nn.functional.mse_loss, max_grad_norm=MAX_NORM, overlap=overlap)
 
 
-def look_ahead(model, optimizer):
-    ahead, coasting = copy.deepcopy((model, optimizer))
-    for weight in coasting.state:
-        weight.grad = torch.zeros_like(weight)
-    coasting.step()
-    for weight, now in zip(ahead.parameters(), model.parameters(), strict=True):
-        weight.data, weight.grad = 2 * weight.data - now.data, None
-    return ahead
+def set_mean(model, gradients):
+    for name, weight in model.named_parameters():
+        if weight.requires_grad:
+            weight.grad = sum((each[name] / len(gradients) for each in gradients), torch.zeros_like(weight))
 
 
-def one_process(receipts, last):
-    """A step is computed at the look-ahead of the state two steps before, unless the one between has aborted."""
-    optimizer, ahead = adamw(model := copy.deepcopy(MODEL)), None
+def look_ahead(state, stage, own_gradients):
+    ahead, guesser = copy.deepcopy(state)
+    if own_gradients or guesser.state:
+        set_mean(ahead, own_gradients)
+        nn.utils.clip_grad_norm_(ahead[stage].parameters(), MAX_NORM)
+        guesser.step()
+    for weight, now in zip(ahead.parameters(), state[0].parameters(), strict=True):
+        weight.data = 2 * weight.data - now.data
+    return ahead[stage]
+
+
+def gradient_of(route, inputs, labels):
+    (model := nn.Sequential(*route)).zero_grad()
+    nn.functional.mse_loss(model(inputs), labels).backward()
+    return {name: weight.grad for name, weight in model.named_parameters()}
+
+
+def one_process(receipts, works, last):
+    """Each replica computes at its own look-ahead of the state two steps before, unless the one between has aborted."""
+    optimizer, older, gradients = adamw(model := copy.deepcopy(MODEL)), None, []
     for step in range(1, last + 1):
-        base, ahead = ahead or copy.deepcopy(model), look_ahead(model, optimizer)
         if (own := [receipt for receipt in receipts if receipt.step == step])[0].aborted:
-            ahead = None
+            older = None
             continue
         assert [receipt.weight for receipt in own] == [MICROBATCHES] * 2, step
-        base.zero_grad()
-        for inputs, labels in (batch(step, microbatch) for microbatch in range(MICROBATCHES)):
-            (nn.functional.mse_loss(base(inputs), labels) / MICROBATCHES).backward()
-        for weight, used in zip(model.parameters(), base.parameters(), strict=True):
-            weight.grad = used.grad
+        routes = [[None, None] for _ in range(MICROBATCHES)]
+        for work in (work for work in works if work.step == step and work.receipt):
+            seen = [gradients[microbatch] for microbatch in work.guessed_from]
+            module = look_ahead(older, work.stage, seen) if older else copy.deepcopy(model[work.stage])
+            for microbatch in work.microbatches:
+                routes[microbatch][work.stage] = module
+        gradients = [gradient_of(route, *batch(step, microbatch)) for microbatch, route in enumerate(routes)]
+        older = copy.deepcopy((model, optimizer))
+        set_mean(model, gradients)
         nn.utils.clip_grad_norm_(model.parameters(), MAX_NORM)
         optimizer.step()
     return model.state_dict()
 
 
-def train_until(stage, last):
+@pytest.fixture
+def works():
+    return []
+
+
+def train_until(stage, last, works):
     while stage.next_step <= last:
-        stage.step()
+        works.append(stage.step())
     assert stage.next_step == last + 1
     return {name: weight.detach().clone() for name, weight in stage.part.weights().items()}
 
@@ -92,7 +113,7 @@ def assert_same(found, want):
         torch.testing.assert_close(weights, {name: want[name] for name in weights}, rtol=0, atol=2e-5)
 
 
-def test_replicas_and_a_joiner_match_one_process_through_an_abort(swarm_of, together):
+def test_replicas_and_a_joiner_match_one_process_through_an_abort(swarm_of, together, works):
     swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
     peers, ends = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")], []
     has_begun = threading.Event()
@@ -109,20 +130,20 @@ def test_replicas_and_a_joiner_match_one_process_through_an_abort(swarm_of, toge
         peer.wait_for(peers=2)
         stage = stage_of(peer, batch=slow_batch)
         while not ends:
-            work = stage.step()
+            works.append(work := stage.step())
             if work.step >= 5:
                 has_begun.set()
             if is_joiner and work.microbatches and work.receipt:
                 ends.append(work.step + 3)
-        return train_until(stage, ends[0])
+        return train_until(stage, ends[0], works)
 
     found = together(train, [*peers, None])
     assert {receipt.step for receipt in swarm.receipts() if receipt.aborted} == {3}
-    assert_same(found, one_process(swarm.receipts(), ends[0]))
+    assert_same(found, one_process(swarm.receipts(), works, ends[0]))
 
 
 @pytest.mark.parametrize("computes", [False, True], ids=["lone members replay", "the archive computes"])
-def test_an_export_is_that_model_too(swarm_of, together, tmp_path, computes):
+def test_an_export_is_that_model_too(swarm_of, together, tmp_path, works, computes):
     swarm, *_ = swarm_of(None, **RUN)
     peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")]
     swarm.add_archive(*[sys.executable, __file__] * computes)
@@ -136,19 +157,20 @@ def test_an_export_is_that_model_too(swarm_of, together, tmp_path, computes):
             return batch(step, microbatch)
 
         stage = stage_of(peer, batch=finite_batch)
-        weights = train_until(stage, last)
+        weights = train_until(stage, last, works)
         peer.close()
         return weights
 
     found = together(train, peers)
+    assert any(work.guessed_from for work in works)
     assert 2 in ahead and not any(receipt.aborted for receipt in swarm.receipts())
     swarm.export(tmp_path, last)
-    want = one_process(swarm.receipts(), last)
+    want = one_process(swarm.receipts(), works, last)
     assert_same(found, want)
     assert_same([{k: v for k, v in load_file(tmp_path / "model.safetensors").items() if k in want}], want)
 
 
-def test_nothing_that_a_changed_copy_has_computed_counts(swarm_of, together):
+def test_nothing_that_a_changed_copy_has_computed_counts(swarm_of, together, works):
     swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
     peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai", "dee")]
     mishap = threading.Lock()
@@ -161,11 +183,11 @@ def test_nothing_that_a_changed_copy_has_computed_counts(swarm_of, together):
             return batch(step, microbatch)
 
         peer.wait_for(peers=2)
-        return train_until(stage := stage_of(peer, batch=spoiling_batch), 8)
+        return train_until(stage := stage_of(peer, batch=spoiling_batch), 8, works)
 
     found = together(train, peers)
     assert {receipt.step for receipt in swarm.receipts() if receipt.aborted} == {4}
-    assert_same(found, one_process(swarm.receipts(), 8))
+    assert_same(found, one_process(swarm.receipts(), works, 8))
 
 
 def test_microbatches_that_a_death_has_dealt_again_count_once(swarm_of, together):
@@ -196,7 +218,7 @@ def test_microbatches_that_a_death_has_dealt_again_count_once(swarm_of, together
         assert receipt.weight == MICROBATCHES
 
 
-def test_neither_a_hooks_buffer_nor_a_reload_costs_the_work_ahead(swarm_of, together):
+def test_neither_a_hooks_buffer_nor_a_reload_costs_the_work_ahead(swarm_of, together, works):
     swarm, *_ = swarm_of(None, **RUN)
     peers, seen = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")], set()
 
@@ -212,16 +234,16 @@ def test_neither_a_hooks_buffer_nor_a_reload_costs_the_work_ahead(swarm_of, toge
             seen.add((step, next(stage.part.module.buffers()).item()))
             return batch(step, microbatch)
 
-        train_until(stage := stage_of(peer, counting, slow_batch), 3)
+        train_until(stage := stage_of(peer, counting, slow_batch), 3, works)
         (first := stage.part).module[0].weight.data += 1
-        weights = train_until(stage, 6)
+        weights = train_until(stage, 6, works)
         assert stage.part is not first
         return {name: weight for name, weight in weights.items() if "count" not in name}
 
     found = together(train, peers)
     assert not any(receipt.aborted for receipt in swarm.receipts())
     assert all(count == max(0, step - 2) for step, count in seen)
-    assert_same(found, one_process(swarm.receipts(), 6))
+    assert_same(found, one_process(swarm.receipts(), works, 6))
 
 
 def test_a_trainer_without_overlap_is_refused(swarm_of):
@@ -242,7 +264,7 @@ def test_weights_that_cannot_be_replaced_by_a_copy_are_refused(swarm_of):
 
 
 @pytest.mark.parametrize(("kind", "momentum"), [("AdamW", 0.9), ("NAdam", 0.45), ("Muon", 1), ("SGD", 0.9)])
-def test_the_look_ahead_follows_from_a_saved_state_and_leaves_it_alone(kind, momentum, tmp_path):
+def test_with_no_microbatch_the_look_ahead_follows_from_a_saved_state_and_leaves_it_alone(kind, momentum, tmp_path):
     def part():
         module = nn.Linear(8, 8, bias=False)
         made = Part(
@@ -251,6 +273,10 @@ def test_the_look_ahead_follows_from_a_saved_state_and_leaves_it_alone(kind, mom
         made.overlaps = True
         return made
 
+    def coasted(made):
+        (basis := Basis(made)).look_ahead(Basis(made), Passes(None, made.module, Work(0, 1)))
+        return basis.trained[0]
+
     first, second = part(), part()
     for _ in range(30):
         before, first.module.weight.grad = first.module.weight.detach().clone(), torch.eye(8)
@@ -258,11 +284,11 @@ def test_the_look_ahead_follows_from_a_saved_state_and_leaves_it_alone(kind, mom
     first.learning_rate_factor = 0.5
     with (tmp_path / "before").open("wb") as file, (tmp_path / "after").open("wb") as again:
         first.save(file)
-        (ahead,) = Basis(first, is_ahead=True).trained
+        ahead = coasted(first)
         first.save(again)
     assert (tmp_path / "before").read_bytes() == (tmp_path / "after").read_bytes()
     second.load(tmp_path / "before")
-    assert Basis(second, is_ahead=True).trained[0].equal(ahead)
+    assert coasted(second).equal(ahead)
     update = first.module.weight - before
     assert (ahead - first.module.weight - 2 * momentum * update).norm() < 0.2 * update.norm()
 

@@ -11,7 +11,7 @@ import torch
 from ..errors import Error
 from . import lookahead
 from .part import Part
-from .passes import gradients_aside
+from .passes import Passes, gradients_aside
 from .seal import fingerprint
 
 
@@ -26,11 +26,9 @@ def check_copyable(part: Part) -> None:
 class Basis:
     """Without overlap they are the part's own. With it they are copies, which outlast the part's next update."""
 
-    def __init__(self, part: Part, *, is_ahead: bool = False) -> None:
+    def __init__(self, part: Part) -> None:
         self._part, self._computing, own = part, threading.Lock(), part.parameters().values()
         self._copies = {weight: _copy(weight) for weight in own if part.overlaps}
-        if is_ahead:
-            lookahead.coast(part, self._copies)
         self.trained = [self._copies.get(weight, weight) for weight in own]
         # A hook of the optimizer may change these buffers in the update that comes amid this step.
         copies = self._copies | {buffer: buffer.clone() for buffer in part.updated_buffers().values() if part.overlaps}
@@ -41,6 +39,16 @@ class Basis:
         self.serve(part)
         with self.in_place():
             self._fingerprint = fingerprint(self.weights())
+
+    def look_ahead(self, earlier: "Basis", passes: Passes) -> None:
+        """Guesses the update of the step before, from its passes so far. Weights that have changed stay to be found."""
+        with self.in_place():
+            weights = self.weights()
+        if self.is_intact(weights):
+            sums = passes.sums()
+            own = {weight: sums[other] for weight, other in earlier._copies.items() if other in sums}
+            lookahead.move_on(self._part, self._copies, own, passes.weight)
+            self._fingerprint = fingerprint(weights)
 
     def serve(self, part: Part) -> None:
         """Has the copies stand in for this part's weights too. A load makes a new one, and the loss may read that."""

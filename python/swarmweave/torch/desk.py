@@ -55,6 +55,7 @@ class Sitting:
         self.waiting: collections.deque[_Task] = collections.deque()
         self._computed: queue.SimpleQueue[_Task | None] = queue.SimpleQueue()
         self._failure: Exception | None = None
+        self.earlier: Sitting | None = None  # of the step before, until this one has looked ahead
 
     def begin(self, client: Client, request: Json, bell: threading.Event) -> None:
         """The bell rings for each task, and at the end."""
@@ -95,8 +96,16 @@ class Sitting:
             self.waiting.append(_Task(reply["event"], fields, given, time.monotonic() - began))
             self._bell.set()
 
+    def look_ahead(self) -> None:
+        """Is put off until the first task, or the earlier step's end, so that the guess has the most microbatches."""
+        earlier, self.earlier = self.earlier, None
+        if earlier:
+            self.basis.look_ahead(earlier.basis, earlier.passes)
+            self.passes.work.guessed_from = list(earlier.passes.work.microbatches)
+
     def compute(self) -> None:
         """Does the next task. An error waits until its step is the script's, which may never be."""
+        self.look_ahead()
         task, began, self.has_worked = self.waiting.popleft(), time.monotonic(), True
         try:
             with (
@@ -168,6 +177,7 @@ class Desk:
     def open(self, request: Json, premise: object, basis: Basis, passes: Passes) -> None:
         self._lane = self._lane if self.sittings else lane.to(passes.device)
         sitting = Sitting(premise, basis, passes, self._lane)
+        sitting.earlier = self.sittings.get(request["step"] - 1)
         sitting.begin(self._client, request, self._bell)
         self.sittings[request["step"]] = sitting
 
@@ -193,6 +203,8 @@ class Desk:
             self._work_until(sitting.call)
         finally:
             self.sittings.pop(sitting.passes.work.step).close()
+        for later in self.sittings.values():
+            later.look_ahead()
         sitting.conclude()
 
     def meanwhile(self, call: Callable[[], Json]) -> Json:

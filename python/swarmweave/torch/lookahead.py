@@ -18,34 +18,38 @@ Copies = dict[torch.Tensor, torch.Tensor]
 
 
 @torch.no_grad()
-def coast(part: Part, copies: Copies) -> None:
-    """Moves copies of the weights on, the way that the optimizer's momentum would take them with no gradient at all.
+def move_on(part: Part, copies: Copies, sums: Copies, total_weight: float) -> None:
+    """Moves copies of the weights by the update that this replica's own `sums` of gradients would give.
 
-    That follows from the state alone. So every replica finds the same, and no state needs a tensor more.
+    The replicas' guesses differ, but their mean is near the true update. With no microbatch, momentum alone moves them.
     """
+    own = {weight: sums[weight] for weight in part.parameters().values() if weight in sums and total_weight}
+    divisor = max(total_weight, arithmetic.norm(own.values()) / part.max_grad_norm if part.max_grad_norm else 0)
     optimizer, weights = part.optimizer, checkpoint.parameters_of(part.optimizer)
     # torch's own update each weight by itself, so only a part of their state needs to be copied at a time.
     count = BUCKETS if type(optimizer).__module__.startswith("torch.optim.") else 1
     with seeded(part.updates, weights[0].device), arithmetic.updating(weights):
         for bucket in (weights[first::count] for first in range(count)):
-            moved = {weight: copies[weight] for weight in bucket if weight in copies and optimizer.state.get(weight)}
-            if moved:
-                _coast(optimizer, set(bucket), moved, copies)
+            moved = {w: copies[w] for w in bucket if w in copies and (w in own or optimizer.state.get(w))}
+            before = [copy.clone() for copy in moved.values()]
             for weight, copy in moved.items():
-                copy.sub_(weight).nan_to_num_(0, 0, 0).mul_(REACH * part.learning_rate_factor).add_(weight)
+                copy.grad = torch.zeros_like(copy)
+                if weight in own:
+                    torch.div(own[weight], divisor, out=copy.grad)
+            if moved:
+                _step_copies(optimizer, set(bucket), copies)
+            for copy, old in zip(moved.values(), before, strict=True):
+                copy.sub_(old).nan_to_num_(0, 0, 0).mul_(REACH * part.learning_rate_factor).add_(old)
+                copy.grad = None
 
 
-def _coast(optimizer: torch.optim.Optimizer, bucket: set[torch.Tensor], moved: Copies, copies: Copies) -> None:
+def _step_copies(optimizer: torch.optim.Optimizer, bucket: set[torch.Tensor], copies: Copies) -> None:
     groups = [group | {"params": [w for w in group["params"] if w in bucket]} for group in optimizer.param_groups]
     state = {key: value for key, value in optimizer.state.items() if key in bucket or not torch.is_tensor(key)}
     stand_ins = {id(weight): copies.get(weight, weight) for weight in bucket}
-    coaster = twin_on(optimizer, stand_ins, param_groups=groups, state=collections.defaultdict(dict, state))
-    for copy in moved.values():
-        copy.grad = torch.zeros_like(copy)
-    with arithmetic.common_betas(coaster):
-        coaster.step()
-    for copy in moved.values():
-        copy.grad = None
+    guesser = twin_on(optimizer, stand_ins, param_groups=groups, state=collections.defaultdict(dict, state))
+    with arithmetic.common_betas(guesser):
+        guesser.step()
 
 
 class Lookahead:

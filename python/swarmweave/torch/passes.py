@@ -41,6 +41,7 @@ class Work:
     """What one peer did in one step. `receipt` is None if the work did not count.
 
     Only the last stage has `losses`, of the `microbatches` that it trained on, and those of the `held_out` ones.
+    With overlap, its weights were `guessed_from` these microbatches of the step before.
     """
 
     stage: int
@@ -49,6 +50,7 @@ class Work:
     losses: list[Loss] = field(default_factory=list)
     held_out: list[Loss] = field(default_factory=list)
     receipt: Receipt | None = None
+    guessed_from: list[int] = field(default_factory=list)
 
 
 def mean_loss(losses: list[Loss]) -> float | None:
@@ -164,6 +166,10 @@ class Passes:
         if event == "forward":
             self._forward_s = took_s
         return took_s
+
+    def sums(self) -> dict[torch.Tensor, torch.Tensor]:
+        """The gradients of the microbatches that are done, each times its weight."""
+        return {w: total for w in self._weights if (total := self._sums.get(w, w.grad)) is not None}
 
     def leave_mean(self) -> None:
         """Makes the gradients the weighted mean of the microbatches'."""

@@ -21,7 +21,7 @@ from .replica import MENDABLE, Replica, State
 # Options of the data-parallel wrappers, and why a pipeline has none of them.
 DECLINED = {
     "global_batch": "its batch is global already: the run's --microbatches go to each stage's peers by their speed",
-    "overlap_until": "its replicas must all compute on the same weights: give the whole run overlap=True",
+    "overlap_until": "all its stages must work on the same steps: give the whole run overlap=True",
     "local_steps": "a microbatch takes any peer of each stage, so their weights must agree: raise --microbatches",
 }
 # A module that takes no activation at all in so many steps, or runs out of memory in each, is itself at fault.
@@ -60,7 +60,7 @@ class Stage:
         # send a quarter and a seventh of the bytes: set one when the links between stages set the pace
         # (journal/169-the-activations-coder.md).
         codec: Codec = None,
-        # Off by default, as gradients are then one step old, and a trainer holds three more copies of its weights. The
+        # Off by default, as a step is then computed at a guess, and a trainer holds three more copies of its weights. The
         # microbatches and the averaging run side by side: set it when each takes a good part of a step
         # (journal/170-the-look-ahead.md), and your loss bears it (journal/179-racing-real-training.md).
         overlap: bool = False,
@@ -198,9 +198,7 @@ class Stage:
         }
         self._desk.keep(premises)
         part.optimizer.zero_grad()
-        new = {
-            step: Basis(part, is_ahead=step > state.step + 1) for step in premises if step not in self._desk.sittings
-        }
+        new = {step: Basis(part) for step in premises if step not in self._desk.sittings}
         if not (shown := replica.vouch()):  # after the copies and their fingerprints are made
             return None
         for step, basis in new.items():
