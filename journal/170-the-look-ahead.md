@@ -1,5 +1,7 @@
 # A look-ahead that needs no state
 
+A replica now [looks ahead by its own gradient](222-each-replicas-own-look-ahead.md), and by momentum alone only if it has none.
+
 ## The problem
 
 With overlap, step n is computed on the state after n - 2. A gradient that old overshoots, unless it is taken at weights that are moved on.

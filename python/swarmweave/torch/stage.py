@@ -60,9 +60,9 @@ class Stage:
         # send a quarter and a seventh of the bytes: set one when the links between stages set the pace
         # (journal/169-the-activations-coder.md).
         codec: Codec = None,
-        # Off by default, as a step is then computed at a guess, and a trainer holds three more copies of its weights. The
-        # microbatches and the averaging run side by side: set it when each takes a good part of a step
-        # (journal/170-the-look-ahead.md), and your loss bears it (journal/179-racing-real-training.md).
+        # Off by default, as a step is then computed at guessed weights, of which a trainer holds three more copies. The
+        # microbatches and the averaging run side by side: set it when each takes a good part of a step, and a replica
+        # has thousands of tokens in one (journal/222-each-replicas-own-look-ahead.md).
         overlap: bool = False,
         most_graphs: int | None = None,
         **declined: Never,
