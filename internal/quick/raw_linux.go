@@ -75,7 +75,7 @@ func pwrite(f *os.File, b []byte, offset int64) bool {
 
 // transfer reports whether one small call did it all. Anything else is left to the ordinary way.
 func transfer(trap uintptr, f *os.File, b []byte, offset int64) bool {
-	const smallBytes = 32 << 10
+	const smallBytes = 64 << 10 // a coded chunk's values
 	raw, err := f.SyscallConn()
 	n := -1
 	if err == nil && len(b) <= smallBytes {

@@ -169,3 +169,25 @@ func addWeighted(sums []float64, values []float32, weight float64) {
 		sums[i] += float64(weight * float64(value))
 	}
 }
+
+func divide(values []float32, sums []float64, total float64) {
+	if whole := len(sums) &^ 3; useAVX2 && whole > 0 {
+		divideAVX2(&values[0], &sums[0], whole, total)
+		sums, values = sums[whole:], values[whole:]
+	}
+	for i, sum := range sums {
+		values[i] = float32(sum / total)
+	}
+}
+
+func areFinite(sums []float64) bool {
+	const exponent = 0x7ff << 52
+	if whole := len(sums) &^ 3; useAVX2 && whole > 0 && carriesAVX2(&sums[0], whole) == 0 {
+		sums = sums[whole:]
+	}
+	var carried uint64 // only the largest exponent carries into the sign
+	for _, sum := range sums {
+		carried |= math.Float64bits(sum)&exponent + 1<<52
+	}
+	return carried>>63 == 0
+}

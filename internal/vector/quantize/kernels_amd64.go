@@ -48,3 +48,15 @@ func encodeTokensBMI2(states *[lanes]uint64, words *[mostWords]uint32, tokens *b
 
 //go:noescape
 func decodeTokensBMI2(states *[lanes]uint64, words *[mostWords]uint32, tokens *byte, count int, table *[slots]decoding)
+
+//go:noescape
+func divideAVX2(values *float32, sums *float64, count int, total float64)
+
+//go:noescape
+func carriesAVX2(sums *float64, count int) int
+
+//go:noescape
+func countUpAVX2(table *decoding, count int, first decoding)
+
+//go:noescape
+func sumBitsAVX2(values *float32, count int) uint64

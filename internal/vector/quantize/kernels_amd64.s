@@ -302,3 +302,45 @@ loop:
 	JNZ  loop
 	VZEROUPPER
 	RET
+
+// func divideAVX2(values *float32, sums *float64, count int, total float64)
+TEXT ·divideAVX2(SB), NOSPLIT, $0-32
+	MOVQ         values+0(FP), DI
+	MOVQ         sums+8(FP), SI
+	MOVQ         count+16(FP), CX
+	VBROADCASTSD total+24(FP), Y1
+
+loop:
+	VMOVUPD    (SI), Y0
+	VDIVPD     Y1, Y0, Y0
+	VCVTPD2PSY Y0, X0
+	VMOVUPS    X0, (DI)
+	ADDQ       $32, SI
+	ADDQ       $16, DI
+	SUBQ       $4, CX
+	JNZ        loop
+	VZEROUPPER
+	RET
+
+// func carriesAVX2(sums *float64, count int) int
+TEXT ·carriesAVX2(SB), NOSPLIT, $0-24
+	MOVQ     sums+0(FP), SI
+	MOVQ     count+8(FP), CX
+	VPCMPEQQ Y1, Y1, Y1
+	VPSRLQ   $63, Y1, Y2
+	VPSLLQ   $52, Y2, Y2 // the exponent's lowest bit
+	VPSRLQ   $53, Y1, Y1
+	VPSLLQ   $52, Y1, Y1 // all its bits
+	VPXOR    Y3, Y3, Y3
+
+loop:
+	VPAND     (SI), Y1, Y0
+	VPADDQ    Y2, Y0, Y0
+	VPOR      Y0, Y3, Y3
+	ADDQ      $32, SI
+	SUBQ      $4, CX
+	JNZ       loop
+	VMOVMSKPD Y3, AX
+	MOVQ      AX, ret+16(FP)
+	VZEROUPPER
+	RET

@@ -22,4 +22,8 @@ var (
 	addSquaresAVX2   func(sums *[16]float64, values *float32, count int)
 	encodeTokensBMI2 func(states *[lanes]uint64, words *[mostWords]uint32, tokens *byte, count int, table *[tokenKinds]encoding) int
 	decodeTokensBMI2 func(states *[lanes]uint64, words *[mostWords]uint32, tokens *byte, count int, table *[slots]decoding)
+	divideAVX2       func(values *float32, sums *float64, count int, total float64)
+	carriesAVX2      func(sums *float64, count int) int
+	countUpAVX2      func(table *decoding, count int, first decoding)
+	sumBitsAVX2      func(values *float32, count int) uint64
 )

@@ -1,9 +1,6 @@
 package quantize
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 // A Mean accumulates the weighted mean of one run of values, from contributions in any codings.
 // Its bits depend only on the order of the calls to Add.
@@ -38,18 +35,9 @@ func (m *Mean) LastSquares() float64 { return SumSquares(m.values) }
 // Append adds the coded mean to b. Some weight must have been added.
 func (m *Mean) Append(b []byte, coding Coding) []byte {
 	m.values = slices.Grow(m.values[:0], len(m.sums))[:len(m.sums)]
-	for i, sum := range m.sums {
-		m.values[i] = float32(sum / m.total)
-	}
+	divide(m.values, m.sums, m.total)
 	return coding.Encode(b, m.values, m.first)
 }
 
 // IsFinite reports whether all that was added is.
-func (m *Mean) IsFinite() bool {
-	const exponent = 0x7ff << 52
-	var carried uint64 // only the largest exponent carries into the sign
-	for _, sum := range m.sums {
-		carried |= math.Float64bits(sum)&exponent + 1<<52
-	}
-	return carried>>63 == 0
-}
+func (m *Mean) IsFinite() bool { return areFinite(m.sums) }

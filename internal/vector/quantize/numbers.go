@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 )
 
 // A sheet's numbers are entropy coded with rANS (Duda 2013), by their own frequencies. A small number is its own token.
@@ -32,6 +33,8 @@ type numbers struct {
 	lowIn       bitReader
 	stream      []byte // the states and the words, as read
 	words       [mostWords]uint32
+	usedWords   int                 // the others are zeros
+	table       [slots + 7]decoding // eight are written at a time
 }
 
 func (n *numbers) small() byte { return 1 << n.smallBits }
@@ -70,8 +73,11 @@ func (n *numbers) join(token byte) uint32 {
 	return uint32(2+token&1)<<low | uint32(n.lowIn.read(low))
 }
 
-// nextLarge finds the first token of a large number from some place on, or else the end.
+// nextLarge finds the first decoded token of a large number from some place on, or else the end.
 func (n *numbers) nextLarge(tokens []byte, at int) int {
+	if len(n.frequencies) <= int(n.small()) {
+		return len(tokens)
+	}
 	smallOnly := lowBits * uint64(n.small()-1)
 	for ; at+8 <= len(tokens); at += 8 {
 		if large := binary.LittleEndian.Uint64(tokens[at:]) &^ smallOnly; large != 0 {
@@ -151,6 +157,7 @@ func (n *numbers) appendTo(b []byte) []byte {
 	b = append(binary.LittleEndian.AppendUint16(b, uint16(len(n.lowOut.bytes))), n.lowOut.bytes...)
 	states := [lanes]uint64{lowestState, lowestState, lowestState, lowestState}
 	words := encodeTokens(&states, &n.words, n.padded(), &table)
+	n.usedWords = max(n.usedWords, min(words+1, mostWords)) // the kernel writes one ahead
 	for _, state := range states {
 		b = binary.LittleEndian.AppendUint64(b, state)
 	}
@@ -187,13 +194,10 @@ func (n *numbers) read(b []byte, count int) bool {
 
 // decode sets the tokens of what was read. Words beyond its end are zeros.
 func (n *numbers) decode() {
-	var table [slots]decoding
-	rest := table[:]
+	start := uint32(0)
 	for token, frequency := range n.frequencies {
-		for rank := range frequency {
-			rest[rank] = decoding(frequency<<20 | rank<<8 | uint32(token))
-		}
-		rest = rest[frequency:]
+		countUp(n.table[start:], decoding(frequency<<20|uint32(token)), int(frequency))
+		start += frequency
 	}
 	var states [lanes]uint64
 	for lane := range states {
@@ -201,11 +205,10 @@ func (n *numbers) decode() {
 	}
 	stream := n.stream[8*lanes:]
 	words := n.words[:min(len(stream)/4, mostWords)]
-	for i := range words {
-		words[i] = binary.LittleEndian.Uint32(stream[4*i : 4*i+4])
-	}
-	clear(n.words[len(words):])
-	decodeTokens(&states, &n.words, n.padded(), &table)
+	getFloats(unsafe.Slice((*float32)(unsafe.Pointer(&n.words)), len(words)), stream)
+	clear(n.words[len(words):max(len(words), n.usedWords)])
+	n.usedWords = len(words)
+	decodeTokens(&states, &n.words, n.padded(), (*[slots]decoding)(n.table[:]))
 }
 
 // A decoding is of one slot: its token's frequency from bit 20, its rank among that token's slots from bit 8, and the token.

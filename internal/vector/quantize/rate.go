@@ -1,6 +1,7 @@
 package quantize
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -136,7 +137,11 @@ func (s *sheet) round(values []float32, coarseness int) {
 		}
 		some, tokens, inverse := values[g.from:g.to], s.numbers.extend(g.to-g.from), 1/g.step
 		roundSmall(tokens, some, inverse, s.seed(g.from), s.numbers.small())
-		for at := s.numbers.nextLarge(tokens, 0); at < len(tokens); at = s.numbers.nextLarge(tokens, at+1) {
+		for at := 0; ; at++ {
+			skipped := bytes.IndexByte(tokens[at:], s.numbers.small())
+			if at += skipped; skipped < 0 {
+				break
+			}
 			tokens[at] = s.numbers.split(numberOf(some[at], inverse, ditherOf(s.seed(g.from+at))))
 		}
 	}

@@ -240,3 +240,47 @@ loop:
 	SUBQ $8, CX
 	JNZ  loop
 	RET
+
+// func countUpAVX2(table *decoding, count int, first decoding)
+TEXT ·countUpAVX2(SB), NOSPLIT, $0-20
+	MOVQ      table+0(FP), DI
+	MOVQ      count+8(FP), CX
+	MOVL      first+16(FP), BX
+	SPLAT(BX, X0, Y0)
+	SPLAT($(8<<8), X1, Y1)
+	VPMOVZXBD eight<>(SB), Y2
+	VPSLLD    $8, Y2, Y2
+	VPADDD    Y2, Y0, Y0
+
+loop:
+	VMOVDQU Y0, (DI)
+	VPADDD  Y1, Y0, Y0
+	ADDQ    $32, DI
+	SUBQ    $8, CX
+	JG      loop
+	VZEROUPPER
+	RET
+
+// func sumBitsAVX2(values *float32, count int) uint64
+TEXT ·sumBitsAVX2(SB), NOSPLIT, $0-24
+	MOVQ  values+0(FP), SI
+	MOVQ  count+8(FP), CX
+	VPXOR Y0, Y0, Y0
+	VPXOR Y3, Y3, Y3
+
+loop:
+	VMOVDQU      (SI), Y1
+	VPSRLQ       $32, Y1, Y2
+	VPBLENDD     $0xaa, Y3, Y1, Y1
+	VPADDQ       Y2, Y1, Y1
+	VPADDQ       Y1, Y0, Y0
+	ADDQ         $32, SI
+	SUBQ         $8, CX
+	JNZ          loop
+	VEXTRACTI128 $1, Y0, X1
+	VPADDQ       X1, X0, X0
+	VPSRLDQ      $8, X0, X1
+	VPADDQ       X1, X0, X0
+	VMOVQ        X0, ret+16(FP)
+	VZEROUPPER
+	RET

@@ -107,3 +107,25 @@ func SumSquares(values []float32) (sum float64) {
 	}
 	return sum
 }
+
+// countUp sets a token's slots, and perhaps up to seven more.
+func countUp(table []decoding, first decoding, count int) {
+	if useAVX2 && count > 0 {
+		countUpAVX2(&table[:count+7][0], count, first)
+		return
+	}
+	for rank := range table[:count] {
+		table[rank] = first + decoding(rank)<<8
+	}
+}
+
+// SumBits adds up some values' bits, as unsigned integers.
+func SumBits(values []float32) (sum uint64) {
+	if whole := len(values) &^ 7; useAVX2 && whole > 0 {
+		sum, values = sumBitsAVX2(&values[0], whole), values[whole:]
+	}
+	for _, value := range values {
+		sum += uint64(math.Float32bits(value))
+	}
+	return sum
+}
