@@ -37,6 +37,8 @@ type Request struct {
 	Idle bool `json:"idle,omitempty"`
 	// Repeats, with a request for microbatches, says that the trainer heeds a task's Repeat.
 	Repeats bool `json:"repeats,omitempty"`
+	// Trainers, with such a request, says among how many the tasks are shared out. Each may then have some ahead.
+	Trainers uint8 `json:"trainers,omitempty"`
 	// Input is the absolute path of a file of little-endian float32 values, which must not change until the reply.
 	Input string `json:"input,omitempty"`
 	// Output is the absolute path of a file of the vector's size, into which a coded result is decoded. It may be the Input.

@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/transport/dialback"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/volunteer/gpus"
 )
 
 // How --memory-mb is spent. Beside what is held for others, Go's heap holds their bookkeeping and garbage; beside the heap is the program.
@@ -78,12 +79,9 @@ type peerFlags struct {
 	MemoryMB int64 `default:"1000" help:"The peer's memory, beyond the trainer's input and output. Chunks that do not fit go to disk."`
 	// Off by default, as a peer that reaches it can keep no more results. Set it on a disk that others need too. Its gain was
 	// not measured (journal/24-hostile-members.md, journal/100-what-the-fixes-cost.md).
-	DiskMB uint32 `help:"The most that the peer's folder may hold: at least 8 of the run's vectors (12 with a target), and 3 of its states besides. The default is: no limit."`
-	Cores  int    `default:"1" help:"Cores for averaging. One is enough for a link of 1 Gbit/s, and more cost more for each byte."`
-	// Off by default, as the peer cannot see its trainer's memory. Set it on a machine that may be too small for a stage, which
-	// then still lends its link. Its gain was not measured, and it has no entry of its own in the journal; the model that it
-	// feeds is in journal/10-the-cost-of-a-step.md.
-	StageMemoryMB uint64 `help:"Memory for a stage's weights and gradient. With too little, the peer gets no microbatches but may aggregate. The default is: enough."`
+	DiskMB        uint32 `help:"The most that the peer's folder may hold: at least 8 of the run's vectors (12 with a target), and 3 of its states besides. The default is: no limit."`
+	Cores         int    `default:"1" help:"Cores for averaging. One is enough for a link of 1 Gbit/s, and more cost more for each byte."`
+	StageMemoryMB uint64 `help:"Memory for a stage's weights and gradient. With too little, the peer gets no microbatches but may aggregate. The default is: the smallest GPU's, or enough without one."`
 	// Off by default, as it opens a port. Turn it on to watch the peer from outside. With it and the progress line an idle peer
 	// took 0.24% of a core in place of 0.16%; its gain was not measured (journal/30-seeing-it.md).
 	Metrics string `placeholder:"HOST:PORT" help:"Serve /metrics, /healthz and /readyz there, such as 127.0.0.1:7410."`
@@ -103,6 +101,11 @@ func (c peerFlags) prepare(ctx context.Context, invite string, log *slog.Logger)
 	config, err := c.config(invite, log)
 	if err != nil {
 		return config, err
+	}
+	if config.StageMemoryBytes == 0 {
+		if config.StageMemoryBytes = gpus.LeastBytes(gpus.Find(ctx)); config.StageMemoryBytes > 0 {
+			log.Info("this peer takes microbatches of a stage that fits its GPU; --stage-memory-mb overrules that", "memory_mb", config.StageMemoryBytes/1e6)
+		}
 	}
 	asDaemon(log)
 	quick.Narrow(c.Cores)

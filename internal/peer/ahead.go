@@ -14,7 +14,7 @@ import (
 
 // A trainer that copies beside its computing is given tasks ahead, so that it never waits for an input or an output to
 // be coded. It gets no more than that takes, since a task that it has cannot go to a quicker peer.
-const mostTasks = 12
+func (w *workbench) mostTasks() int { return 12 * max(1, int(w.Trainers)) }
 
 var taskEvents = [...]string{station.Forward: trainer.EventForward, station.Backward: trainer.EventBackward, station.Loss: trainer.EventLoss}
 
@@ -24,7 +24,7 @@ func (w *workbench) doTasks() error {
 	defer collecting.Wait()
 	ctx, stop := context.WithCancel(w.ctx)
 	defer stop()
-	given := make(chan struct{}, mostTasks)
+	given := make(chan struct{}, w.mostTasks())
 	collecting.Go(func() { w.collect(ctx, given) })
 	defer close(given)
 	for {
@@ -109,5 +109,5 @@ func (w *workbench) tasksFor(a answer) int {
 		return 1
 	}
 	w.tookS, w.besideS = memory*w.tookS+min(a.TookS, 1e6), memory*w.besideS+a.BesideS+2*time.Since(a.at).Seconds()
-	return int(min(mostTasks, 1+math.Ceil(w.besideS/w.tookS)))
+	return int(min(float64(w.mostTasks()), 1+math.Ceil(w.besideS/w.tookS)))
 }

@@ -1,9 +1,7 @@
 package peer
 
 import (
-	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,13 +11,12 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
-	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/transport/caller"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-const largestRequestBytes = 24 << 20 // enough for the largest recipe
+var sketchOf = drift.SketchOf
 
 func listenLocally(dir string) (net.Listener, error) {
 	listener, err := local.Listen(filepath.Join(dir, trainer.SocketName))
@@ -51,9 +48,11 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	stopClosing := context.AfterFunc(ctx, func() { conn.Close() })
-	request, err := readRequest(from)
+	request, err := from.Accept()
 	stopClosing()
-	from.Adopt(&request)
+	if err == nil {
+		err = checkRequest(request)
+	}
 	c := &call{Peer: p, Request: request, held: held, ctx: ctx, emit: from.Tell, conn: conn, began: time.Now()}
 	if err == nil && p.archivist != nil && !p.archivist.passesOn(c) {
 		c.conclude(p.archivist.answer(c))
@@ -74,23 +73,7 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
 	c.conclude(c.run())
 }
 
-// checkCaller fails once the trainer has hung up, after which its input may hold anything. So what was read from there
-// counts only if this passes afterwards. It asks the system, as the call's context may hear of it too late.
-func (c *call) checkCaller() error {
-	_, err := c.conn.Write(nil)
-	return err
-}
-
-func readRequest(r io.Reader) (request trainer.Request, err error) {
-	line, err := bufio.NewReader(io.LimitReader(r, largestRequestBytes)).ReadBytes('\n')
-	if err != nil {
-		return request, fmt.Errorf("a request is one line of at most %d bytes. If it is a recipe, %s", largestRequestBytes, recipe.FewerTensors)
-	}
-	if err := json.Unmarshal(line, &request); err != nil {
-		return request, fmt.Errorf("the request is not valid JSON (%w)", err)
-	}
-	return request, checkRequest(request)
-}
+func (c *call) checkCaller() error { return caller.Check(c.conn) }
 
 func checkRequest(r trainer.Request) error {
 	if r.State != nil && r.State.Stage < 0 {

@@ -1,11 +1,9 @@
 package peer
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -13,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/observe/view"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/transport/caller"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
@@ -150,7 +149,7 @@ func (c *call) inspect(inspector member.Inspector, layout vector.Layout) (file *
 		input, err = inspector.Open(nil, 0, c.Weight, 0)
 		return nil, input, endPreview, err
 	}
-	file, sizeBytes, err := openInput(c.Input)
+	file, sizeBytes, err := caller.OpenInput(c.Input)
 	if err != nil {
 		return nil, input, endPreview, fmt.Errorf("cannot read the input %q (%w): give the absolute path of a file of float32 values", c.Input, err)
 	}
@@ -190,21 +189,6 @@ func (c *call) mayPreview() bool {
 		return c.state.BindStage(c.Step, *c.Stage)
 	}
 	return c.stale() == nil
-}
-
-func openInput(path string) (*os.File, int64, error) {
-	if !filepath.IsAbs(path) {
-		return nil, 0, errors.New("the peer has another working folder than its trainer")
-	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, 0, err
-	}
-	if !info.Mode().IsRegular() {
-		return nil, 0, errors.New("it is not a regular file")
-	}
-	file, err := os.Open(path)
-	return file, info.Size(), err
 }
 
 // stale is the error for a hand-in that was computed for another stage than the peer has in that step, or nil.

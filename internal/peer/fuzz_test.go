@@ -20,6 +20,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/test/testkit/garble"
+	"github.com/commonweal/swarmweave/internal/transport/caller"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/transport/link"
@@ -110,7 +111,7 @@ func FuzzRequest(f *testing.F) {
 		`{"op": "catch_up", "state": {"stage": 0, "step": 1}}`, `{"op": "save", "input": "fuzz_test.go", "state": {"stage": 0, "step": 1}}`,
 		`{"op": "pipeline", "step": 2}`, `{"op": "trial", "idle": true}`, `{"op": "trial"}` + "\n" + `{"bytes": 0}`,
 		`{"op": "model"}`, `{"op": "model", "model": {"tensors": [{"name": "w", "shape": [2, 3]}]}}`,
-		string(bytes.Repeat([]byte{' '}, 2*largestRequestBytes)),
+		string(bytes.Repeat([]byte{' '}, 2*caller.LargestRequestBytes)),
 	} {
 		f.Add([]byte(line))
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
 	"github.com/commonweal/swarmweave/internal/storage/resultstore"
+	"github.com/commonweal/swarmweave/internal/transport/caller"
 	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -142,17 +143,6 @@ func position(at *trainer.State) *pb.Position {
 }
 
 // sketchOf is nil for a trainer that sends no sketch.
-func sketchOf(parts []trainer.SketchPart) *pb.Sketch {
-	if len(parts) == 0 {
-		return nil
-	}
-	sketch := &pb.Sketch{}
-	for _, part := range parts {
-		sketch.Parts = append(sketch.Parts, &pb.Sketch_Part{Name: part.Name, Tolerance: part.Tolerance, Values: part.Values})
-	}
-	return sketch
-}
-
 // trainer is what the call's trainer says of itself.
 func (c *call) trainer() replica.Trainer {
 	return replica.Trainer{At: position(c.State), Start: c.start(), Sketch: sketchOf(c.Sketch), Last: c.Last}
@@ -167,7 +157,7 @@ func (c *call) askForSave(reply *trainer.Reply, receipt *pb.Receipt) {
 
 // save keeps the trainer's state, and replies once it is on disk.
 func (c *call) save() error {
-	input, sizeBytes, err := openInput(c.Input)
+	input, sizeBytes, err := caller.OpenInput(c.Input)
 	if err != nil {
 		return failure(trainer.CodeBadInput, "cannot read the state %q (%v): give the absolute path of a file", c.Input, err)
 	}

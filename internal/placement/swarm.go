@@ -175,8 +175,8 @@ func (p Peer) mayOwn() bool { return p.Aggregates && p.Reachable }
 
 func (w Work) isLossy() bool { return w.TargetS > 0 || w.Noise > 0 }
 
-// stageBytes is the memory that serving a stage takes.
-func (w Work) stageBytes() float64 { return w.StateBytes + w.VectorBytes }
+// stageBytes is the least memory that serving a stage takes. With overlap, each open step has a copy of the weights.
+func (w Work) stageBytes() float64 { return w.StateBytes + w.VectorBytes*float64(1+2*count(w.Overlap)) }
 
 func (w Work) validate() error {
 	switch {

@@ -10,6 +10,7 @@ import (
 	"math"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/trainer"
 )
 
 // A sketch goes into every report and receipt, so it must stay small.
@@ -44,6 +45,18 @@ func (g Gap) String() string {
 		return "its sketch has other parts"
 	}
 	return fmt.Sprintf("%q differs by %.2g of its size", g.Part, g.Distance)
+}
+
+// SketchOf is nil for a trainer that sends none.
+func SketchOf(parts []trainer.SketchPart) *pb.Sketch {
+	if len(parts) == 0 {
+		return nil
+	}
+	sketch := &pb.Sketch{}
+	for _, part := range parts {
+		sketch.Parts = append(sketch.Parts, &pb.Sketch_Part{Name: part.Name, Tolerance: part.Tolerance, Values: part.Values})
+	}
+	return sketch
 }
 
 // Check says why a sketch cannot be compared, or is nil.

@@ -21,17 +21,3 @@ func startWriting(f *os.File) {
 		_ = raw.Control(func(fd uintptr) { _ = unix.SyncFileRange(int(fd), 0, 0, unix.SYNC_FILE_RANGE_WRITE) })
 	}
 }
-
-// nameless returns a file that is only in memory, and ends with the process, or nil.
-func nameless(label string, sizeBytes int64) *os.File {
-	fd, err := unix.MemfdCreate(label, unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil
-	}
-	file := os.NewFile(uintptr(fd), label)
-	if file.Truncate(sizeBytes) != nil {
-		file.Close()
-		return nil
-	}
-	return file
-}

@@ -8,5 +8,3 @@ func reserve(f *os.File, sizeBytes int64) error { return f.Truncate(sizeBytes) }
 
 // startWriting does nothing here: an early sync could swallow the error that Keep must see.
 func startWriting(*os.File) {}
-
-func nameless(string, int64) *os.File { return nil }

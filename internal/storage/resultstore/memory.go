@@ -13,7 +13,7 @@ func (s *Store) inMemory(prefix string, sizeBytes int64) *File {
 	if s.heldBytes.Load()+sizeBytes > s.MemoryBytes {
 		return nil
 	}
-	file := nameless(prefix, sizeBytes)
+	file := quick.MemoryFile(prefix, sizeBytes)
 	if file == nil {
 		return nil
 	}

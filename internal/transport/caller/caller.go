@@ -2,17 +2,21 @@
 package caller
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// A Caller is the trainer's end of one request. Read the request from it, and Adopt that.
+// A Caller is the trainer's end of one request.
 type Caller struct {
 	Conn net.Conn
 	// Folder is that of the socket. Without one, replies name files as they are.
@@ -23,8 +27,26 @@ type Caller struct {
 	seenAs string   // the trainer's path of the folder
 }
 
-// Adopt has a request name the file that came with it as this process can.
-func (c *Caller) Adopt(r *trainer.Request) {
+// LargestRequestBytes is enough for the largest recipe.
+const LargestRequestBytes = 24 << 20
+
+// Accept reads the request. It names any file that came with it as this process can.
+func (c *Caller) Accept() (request trainer.Request, err error) {
+	line, err := bufio.NewReader(io.LimitReader(c, LargestRequestBytes)).ReadBytes('\n')
+	if err != nil {
+		return request, fmt.Errorf("a request is one line of at most %d bytes. If it is a recipe, %s", LargestRequestBytes, recipe.FewerTensors)
+	}
+	if err := json.Unmarshal(line, &request); err != nil {
+		return request, fmt.Errorf("the request is not valid JSON (%w)", err)
+	}
+	c.adopt(&request)
+	return request, nil
+}
+
+// File is the one that came with the request, or nil.
+func (c *Caller) File() *os.File { return c.file }
+
+func (c *Caller) adopt(r *trainer.Request) {
 	if filepath.IsAbs(r.Folder) && c.Folder != "" {
 		c.seenAs = r.Folder
 	}
@@ -67,4 +89,37 @@ func (c *Caller) Close() {
 	if c.Conn.Close(); c.file != nil {
 		c.file.Close()
 	}
+}
+
+// Check fails once the trainer has hung up, after which its input may hold anything. So what was read from there
+// counts only if this passes afterwards. It asks the system, as a call's context may hear of it too late.
+func Check(conn net.Conn) error {
+	_, err := conn.Write(nil)
+	return err
+}
+
+// OpenInput also returns the file's size.
+func OpenInput(path string) (*os.File, int64, error) {
+	if !filepath.IsAbs(path) {
+		return nil, 0, errors.New("the peer has another working folder than its trainer")
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	if !info.Mode().IsRegular() {
+		return nil, 0, errors.New("it is not a regular file")
+	}
+	file, err := os.Open(path)
+	return file, info.Size(), err
+}
+
+// Ask is the other end of Accept. The file may be nil.
+func Ask(conn net.Conn, request trainer.Request, file *os.File) error {
+	if file != nil {
+		if err := attach(conn.(*net.UnixConn), file); err != nil {
+			return err
+		}
+	}
+	return json.NewEncoder(conn).Encode(request)
 }

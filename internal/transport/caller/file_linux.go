@@ -31,3 +31,8 @@ func (c *Caller) Read(b []byte) (int, error) {
 	}
 	return n, nil
 }
+
+func attach(socket *net.UnixConn, file *os.File) error {
+	_, _, err := socket.WriteMsgUnix([]byte(" "), unix.UnixRights(int(file.Fd())), nil)
+	return err
+}

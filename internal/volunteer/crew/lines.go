@@ -1,0 +1,145 @@
+package crew
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/transport/caller"
+	"github.com/commonweal/swarmweave/internal/transport/local"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// A line is the connection of a trainer's call.
+type line struct {
+	caller.Caller
+	ctx      context.Context // ends with it
+	hangUp   context.CancelFunc
+	answers  chan answer
+	finished int // microbatches
+}
+
+// An answer has been read up to its output. Close taken once that has been too.
+type answer struct {
+	trainer.Answer
+	output io.Reader
+	at     time.Time
+	taken  chan struct{}
+}
+
+func newLine(ctx context.Context, conn net.Conn) *line {
+	l := &line{Caller: caller.Caller{Conn: conn}, answers: make(chan answer, 1)}
+	l.ctx, l.hangUp = context.WithCancel(ctx)
+	context.AfterFunc(l.ctx, func() { conn.Close() })
+	return l
+}
+
+func (l *line) isGone() bool { return l.ctx.Err() != nil }
+
+func (l *line) close() {
+	l.hangUp()
+	l.Close()
+}
+
+// listen reads the trainer's answers until either end hangs up.
+func (l *line) listen() {
+	defer l.hangUp()
+	for incoming := bufio.NewReader(l.Conn); !l.isGone(); {
+		a := answer{output: incoming, taken: make(chan struct{})}
+		if readLine(incoming, &a.Answer) != nil {
+			return
+		}
+		a.at = time.Now()
+		l.answers <- a
+		select {
+		case <-a.taken:
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+func readLine(from *bufio.Reader, message any) error {
+	text, err := from.ReadBytes('\n')
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, message)
+}
+
+// An upstream is the connection of a request to the peer.
+type upstream struct {
+	net.Conn
+	incoming *bufio.Reader
+}
+
+// ask sends a request, with any file that it names. The connection is closed when ctx ends.
+func (c *crew) ask(ctx context.Context, request trainer.Request, file *os.File) (upstream, error) {
+	conn, err := local.Dial(ctx, c.peer)
+	if err != nil {
+		return upstream{}, err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() })
+	return upstream{conn, bufio.NewReader(conn)}, caller.Ask(conn, request, file)
+}
+
+// await returns the final reply, or nil if there is none.
+func (u upstream) await(onEvent func(trainer.Reply) error) *trainer.Reply {
+	for {
+		var reply trainer.Reply
+		if readLine(u.incoming, &reply) != nil || (reply.Event != "" && onEvent(reply) != nil) {
+			return nil
+		}
+		if reply.Event == "" {
+			return &reply
+		}
+	}
+}
+
+// passOn makes a request that concerns no other trainer.
+func (c *crew) passOn(one *call) {
+	peer, err := c.ask(one.ctx, one.Request, one.File())
+	if err != nil {
+		return
+	}
+	c.running.Go(func() {
+		if _, err := io.Copy(peer, one.Conn); err == nil || caller.Check(one.Conn) != nil { // or else the peer has refused a save, and says why
+			one.hangUp()
+		}
+	})
+	reply := peer.await(func(event trainer.Reply) error {
+		one.Tell(event)
+		return nil
+	})
+	if reply != nil {
+		one.Tell(*reply)
+	}
+}
+
+// askForAll returns nil if the peer has gone, or all the trainers have.
+func (c *crew) askForAll(v verdict) (reply *trainer.Reply) {
+	ctx, giveUp := context.WithCancel(context.Background())
+	defer giveUp()
+	c.running.Go(func() {
+		for _, one := range v.calls {
+			<-one.ctx.Done()
+		}
+		giveUp()
+	})
+	vector, refused := c.combine(&v.request, v.calls)
+	if refused != nil {
+		return &trainer.Reply{Error: refused}
+	}
+	if peer, err := c.ask(ctx, v.request, vector); err == nil {
+		reply = relay(peer, v)
+	}
+	if reply != nil && vector != nil {
+		c.keep(vector)
+	} else if vector != nil {
+		vector.Close() // the peer may still write to it
+	}
+	return reply
+}

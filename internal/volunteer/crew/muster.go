@@ -1,0 +1,190 @@
+package crew
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// Trainers whose states differ after so many loads in a row will not come to agree.
+const mostReloads = 3
+
+// A call is one trainer's request.
+type call struct {
+	trainer.Request
+	trainer int
+	*line
+}
+
+// A purpose is what calls must have in common to be made as one.
+type purpose struct {
+	op, history    string
+	step, after    uint64
+	stage          int
+	hasState, idle bool
+}
+
+func (c *call) purpose() purpose {
+	p := purpose{op: c.Op, history: c.History, step: c.Step, idle: c.Idle}
+	if c.State != nil {
+		p.hasState, p.stage, p.after = true, c.State.Stage, c.State.Step
+	} else if c.Stage != nil {
+		p.stage = int(*c.Stage)
+	}
+	return p
+}
+
+// isAhead is true of a call that its trainer does not wait for yet.
+func (c *call) isAhead() bool { return c.State != nil && c.Step > c.State.Step+1 }
+
+// A verdict answers some calls: with a reply, or else with whatever the peer says to the request.
+type verdict struct {
+	calls   []*call // in the trainers' order
+	request trainer.Request
+	reply   *trainer.Reply
+}
+
+// A muster keeps the trainers in step. It is pure.
+type muster struct {
+	present  map[int]bool
+	waiting  []*call // in the trainers' order
+	lastStep uint64  // whose microbatches the crew has asked for
+	doubted  bool    // the trainers' sketches have differed
+	reloads  int     // for that reason, since they last agreed
+}
+
+func newMuster(trainers int) *muster {
+	m := &muster{present: map[int]bool{}}
+	for i := range trainers {
+		m.present[i] = true
+	}
+	return m
+}
+
+// gathers reports whether a request waits for the other trainers'. One that disowns its microbatches must not.
+func (m *muster) gathers(r trainer.Request) bool {
+	disowns := r.Op == trainer.OpPipeline && r.Idle && r.Step <= m.lastStep
+	return !disowns && slices.Contains([]string{trainer.OpAverage, trainer.OpCatchUp, trainer.OpPipeline, trainer.OpTrial}, r.Op)
+}
+
+func (m *muster) arrive(c *call) []verdict {
+	if m.present[c.trainer] = true; c.Last && len(m.present) > 1 { // whoever ends last sees to the checkpoint
+		return append(m.leave(c.trainer), verdict{calls: []*call{c}, reply: &trainer.Reply{Current: true}})
+	}
+	m.waiting = append(m.waiting, c)
+	slices.SortStableFunc(m.waiting, func(a, b *call) int { return a.trainer - b.trainer })
+	return m.decide()
+}
+
+func (m *muster) leave(trainer int) []verdict {
+	delete(m.present, trainer)
+	m.take(func(c *call) bool { return c.trainer == trainer })
+	return m.decide()
+}
+
+// take removes some waiting calls.
+func (m *muster) take(wanted func(*call) bool) (taken []*call) {
+	m.waiting = slices.DeleteFunc(m.waiting, func(c *call) bool {
+		if wanted(c) {
+			taken = append(taken, c)
+		}
+		return wanted(c)
+	})
+	return taken
+}
+
+// firstOfEach picks no more than one waiting call of each trainer.
+func (m *muster) firstOfEach(wanted func(*call) bool) []*call {
+	some := slices.DeleteFunc(slices.Clone(m.waiting), func(c *call) bool { return !wanted(c) })
+	return slices.CompactFunc(some, func(a, b *call) bool { return a.trainer == b.trainer })
+}
+
+func (m *muster) like(c *call) []*call {
+	return m.firstOfEach(func(other *call) bool { return other.purpose() == c.purpose() })
+}
+
+func (m *muster) decide() []verdict {
+	for _, c := range m.waiting {
+		if calls := m.like(c); len(calls) == len(m.present) {
+			first := m.join(calls)
+			return append(first, m.decide()...)
+		}
+	}
+	if held := m.firstOfEach(func(c *call) bool { return !c.isAhead() }); len(held) > 0 && len(held) == len(m.present) {
+		return m.reconcile(held)
+	}
+	return nil
+}
+
+// reconcile takes one call of every trainer, each of which would wait for the others for ever.
+func (m *muster) reconcile(held []*call) []verdict {
+	isCatchUp := func(c *call) bool { return c.Op == trainer.OpCatchUp }
+	switch catching := m.firstOfEach(isCatchUp); {
+	case len(catching) == len(held):
+		return m.join(catching)
+	case slices.ContainsFunc(held, func(c *call) bool { return c.State != nil || c.Op != trainer.OpAverage }):
+		return []verdict{outOfStep(m.take(func(c *call) bool { return !isCatchUp(c) }))}
+	}
+	// Trainers that only average may have begun at different steps. The earlier one is over, and they will meet.
+	return m.join(m.like(slices.MinFunc(held, func(a, b *call) int { return cmp.Compare(a.Step, b.Step) })))
+}
+
+// join makes one request of some waiting calls.
+func (m *muster) join(calls []*call) []verdict {
+	m.take(func(c *call) bool { return slices.Contains(calls, c) })
+	joint := verdict{calls: calls, request: calls[0].Request}
+	if joint.request.Op == trainer.OpCatchUp {
+		// A call that is still waiting was made on the state before, and the others will make none like it.
+		return []verdict{m.catchUp(joint), outOfStep(m.take((*call).isAhead))}
+	}
+	for _, c := range calls {
+		if !agree(calls[0].Sketch, c.Sketch) {
+			return []verdict{m.doubt(calls, c.trainer)}
+		}
+		joint.request.Repeats = joint.request.Repeats && c.Repeats
+	}
+	if m.reloads = 0; joint.request.Op == trainer.OpPipeline && !joint.request.Idle {
+		m.lastStep, joint.request.Trainers = max(m.lastStep, joint.request.Step), uint8(len(calls))
+	}
+	return []verdict{joint}
+}
+
+// catchUp names no state unless all have the same. Then they all load one.
+func (m *muster) catchUp(joint verdict) verdict {
+	if m.doubted || slices.ContainsFunc(joint.calls, func(c *call) bool { return c.purpose() != joint.calls[0].purpose() }) {
+		joint.request.State, joint.request.History, joint.request.Sketch = nil, "", nil
+	}
+	if m.doubted {
+		m.doubted, m.reloads = false, m.reloads+1
+	}
+	return joint
+}
+
+func agree(a, b []trainer.SketchPart) bool {
+	first, second := drift.SketchOf(a), drift.SketchOf(b)
+	if first == nil || second == nil {
+		return first == second
+	}
+	// The peer refuses a first one that is unsound.
+	return drift.Check(first) != nil || (drift.Check(second) == nil && !drift.Between(first, second).Diverged())
+}
+
+// doubt refuses all the calls, since nothing here says which trainer is right.
+func (m *muster) doubt(calls []*call, odd int) verdict {
+	why := fmt.Sprintf("this machine's trainers %d and %d have different weights", calls[0].trainer, odd)
+	if m.doubted = true; m.reloads >= mostReloads {
+		return refusal(calls, trainer.CodeBadRequest, why+" after every load: leave a faulty GPU out of CUDA_VISIBLE_DEVICES")
+	}
+	return refusal(calls, trainer.CodeStale, why+": catch up")
+}
+
+func outOfStep(calls []*call) verdict {
+	return refusal(calls, trainer.CodeStale, "another trainer of this machine has given the step up: throw its gradient away, and catch up")
+}
+
+func refusal(calls []*call, code, message string) verdict {
+	return verdict{calls: calls, reply: &trainer.Reply{Error: &trainer.Error{Code: code, Message: message}}}
+}

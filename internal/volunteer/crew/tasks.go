@@ -1,0 +1,153 @@
+package crew
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/transport/caller"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// A worker is one trainer, for one step's tasks.
+type worker struct {
+	*call
+	passes   int // that it has been given, or will be for the microbatches that it holds
+	answered int
+	tookS    float64 // for those
+	freeAt   time.Time
+	forget   []uint64 // with its next task
+}
+
+// A foreman shares tasks out so that all trainers work equally long. A backward pass goes where its forward pass went.
+type foreman struct {
+	mu      sync.Mutex
+	workers []*worker
+	holders map[uint64]*worker // by microbatch
+	lastS   float64            // stands in for the passes of a trainer that has done none
+}
+
+func newForeman(calls []*call) *foreman {
+	f := &foreman{holders: map[uint64]*worker{}, lastS: 1}
+	for _, one := range calls {
+		f.workers = append(f.workers, &worker{call: one})
+	}
+	return f
+}
+
+// assign leaves the task only what its trainer is to forget.
+func (f *foreman) assign(event string, task *trainer.Task) *worker {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, microbatch := range task.Forget {
+		if w := f.holders[microbatch]; w != nil {
+			w.forget, w.passes = append(w.forget, microbatch), w.passes-1
+			delete(f.holders, microbatch)
+		}
+	}
+	w := f.holders[task.Microbatch]
+	if w == nil {
+		w = slices.MinFunc(f.workers, func(a, b *worker) int { return cmp.Compare(f.loadS(a), f.loadS(b)) })
+	}
+	switch event {
+	case trainer.EventForward:
+		f.holders[task.Microbatch], w.passes = w, w.passes+2
+	case trainer.EventBackward:
+		if delete(f.holders, task.Microbatch); !task.Repeat {
+			w.finished++
+		}
+	default:
+		w.passes++
+	}
+	task.Forget, w.forget = w.forget, nil
+	return w
+}
+
+// loadS is how long a trainer will have worked in this step, with one more pass.
+func (f *foreman) loadS(w *worker) float64 {
+	return float64(w.passes+1) * cmp.Or(w.tookS/float64(max(1, w.answered)), f.lastS)
+}
+
+// note returns an answer's head as that of one trainer that is as quick as all together, and needs tasks ahead for each.
+func (f *foreman) note(task given, a answer) trainer.Answer {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	w := task.worker
+	if f.lastS = a.TookS; f.lastS <= 0 {
+		f.lastS = max(time.Microsecond, min(a.at.Sub(task.at), a.at.Sub(w.freeAt))).Seconds()
+	}
+	w.answered, w.tookS, w.freeAt = w.answered+1, w.tookS+f.lastS, a.at
+	a.TookS, a.BesideS = f.lastS/float64(len(f.workers)), a.BesideS+queuedPasses*f.lastS
+	return a.Answer
+}
+
+// Backward passes come in runs for one trainer, and answers leave in order. So many tasks for each keep the others busy.
+const queuedPasses = 4
+
+type given struct {
+	worker *worker
+	at     time.Time
+}
+
+// relay gives every event to all trainers, and each task to one. It returns the final reply, or nil.
+func relay(peer upstream, v verdict) *trainer.Reply {
+	f, tasks, room := newForeman(v.calls), make(chan given, 16*MostTrainers), newRoom()
+	hasTasks := v.request.Op == trainer.OpPipeline || v.request.Op == trainer.OpTrial
+	if hasTasks {
+		for _, one := range v.calls { // the others' sums are of no use without its own
+			defer context.AfterFunc(one.ctx, func() { peer.Close() })()
+		}
+	}
+	go f.collect(peer, tasks)
+	defer close(tasks)
+	reply := peer.await(func(event trainer.Reply) error {
+		if event.Task == nil {
+			for _, one := range v.calls {
+				one.Tell(event)
+			}
+			return nil
+		}
+		w := f.assign(event.Event, event.Task)
+		tasks <- given{w, time.Now()}
+		return pass(w.Conn, event, peer.incoming, event.Task.Bytes, room())
+	})
+	if hasTasks && slices.ContainsFunc(v.calls, func(one *call) bool { return caller.Check(one.Conn) != nil || one.isGone() }) {
+		return outOfStep(nil).reply
+	}
+	return reply
+}
+
+// collect gives the peer the answers in the order of its tasks. If the peer refuses one, it says why.
+func (f *foreman) collect(peer upstream, tasks <-chan given) {
+	room := newRoom()
+	for task := range tasks {
+		select {
+		case a := <-task.worker.answers:
+			err := pass(peer, f.note(task, a), a.output, a.Bytes, room())
+			if close(a.taken); err != nil {
+				return
+			}
+		case <-task.worker.ctx.Done():
+			return
+		}
+	}
+}
+
+// newRoom gives a buffer that stays in a core's cache.
+func newRoom() func() []byte { return sync.OnceValue(func() []byte { return make([]byte, 256<<10) }) }
+
+// pass writes a line, and copies the bytes that follow it.
+func pass(to io.Writer, head any, from io.Reader, count int, room []byte) error {
+	err := json.NewEncoder(to).Encode(head)
+	for ; count > 0 && err == nil; count -= len(room) {
+		room = room[:min(len(room), count)]
+		if _, err = io.ReadFull(from, room); err == nil {
+			_, err = to.Write(room)
+		}
+	}
+	return err
+}

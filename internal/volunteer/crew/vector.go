@@ -1,0 +1,136 @@
+package crew
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/transport/caller"
+	"github.com/commonweal/swarmweave/internal/vector"
+	"github.com/commonweal/swarmweave/internal/vector/quantize"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// combine gives a joint request one file in place of the trainers', with the weighted mean of their inputs. It may need none.
+func (c *crew) combine(request *trainer.Request, calls []*call) (*os.File, *trainer.Error) {
+	givers := slices.DeleteFunc(slices.Clone(calls), func(one *call) bool { return one.Op != trainer.OpAverage || one.Weight == 0 })
+	inputs, sizeBytes, err := openInputs(givers)
+	for _, input := range inputs {
+		defer input.Close()
+	}
+	if err != nil {
+		return nil, &trainer.Error{Code: trainer.CodeBadInput, Message: fmt.Sprint("an input of this machine's trainers is refused: ", err)}
+	}
+	if info, err := os.Stat(request.Output); err == nil && filepath.IsAbs(request.Output) {
+		sizeBytes = cmp.Or(sizeBytes, info.Size())
+	}
+	request.Input, request.Output = "", ""
+	if request.Weight, request.Loss = totals(givers); sizeBytes == 0 {
+		return nil, nil
+	}
+	file := c.vectorOf(sizeBytes)
+	if err := writeMean(file, sizeBytes, inputs, givers); err != nil {
+		c.keep(file)
+		return nil, &trainer.Error{Code: trainer.CodeUnavailable, Message: fmt.Sprintf("cannot average this machine's trainers (%v): ask again", err)}
+	}
+	path := fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), file.Fd())
+	if len(givers) > 0 {
+		request.Input = path
+	}
+	if slices.ContainsFunc(calls, func(one *call) bool { return one.Output != "" }) {
+		request.Output = path
+	}
+	return file, nil
+}
+
+func openInputs(givers []*call) (inputs []*os.File, sizeBytes int64, _ error) {
+	for i, one := range givers {
+		input, size, err := caller.OpenInput(one.Input)
+		if err != nil {
+			return inputs, 0, err
+		}
+		if inputs = append(inputs, input); one.Weight < 0 || (i > 0 && size != sizeBytes) {
+			return inputs, 0, errors.New("their lengths must be the same, and no weight negative")
+		}
+		sizeBytes = size
+	}
+	return inputs, sizeBytes, nil
+}
+
+// totals has the mean loss of those that tell one.
+func totals(givers []*call) (weight float64, loss *float32) {
+	var losses, lossWeight float64
+	for _, one := range givers {
+		if weight += one.Weight; one.Loss != nil {
+			losses, lossWeight = losses+one.Weight*float64(*one.Loss), lossWeight+one.Weight
+			loss = new(float32(losses / lossWeight))
+		}
+	}
+	return weight, loss
+}
+
+// vectorOf uses the last file again if it can, since new pages are slow to fill. It is nil if the system gives none.
+func (c *crew) vectorOf(sizeBytes int64) *os.File {
+	if spare := c.spare.Swap(nil); spare != nil {
+		if info, err := spare.Stat(); err == nil && info.Size() == sizeBytes {
+			return spare
+		}
+		spare.Close()
+	}
+	return quick.MemoryFile("crew", sizeBytes)
+}
+
+func (c *crew) keep(file *os.File) {
+	if old := c.spare.Swap(file); old != nil {
+		old.Close()
+	}
+}
+
+type workspace struct {
+	mean          quantize.Mean
+	chunk, before []byte
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func writeMean(to *os.File, sizeBytes int64, inputs []*os.File, givers []*call) error {
+	if to == nil {
+		return errors.New("the system gives no file in memory")
+	}
+	if len(givers) == 0 {
+		return nil
+	}
+	defer quick.Hurry()()
+	var differ atomic.Bool
+	layout := vector.Layout{Values: int(sizeBytes / vector.ValueBytes), ChunkValues: 4 * vector.ChunkValues}
+	err := vector.EachChunk(layout, func(_ *vector.Decoder, chunk int) error {
+		w := workspaces.Get().(*workspace)
+		defer workspaces.Put(w)
+		w.mean.Reset(0, layout.Length(chunk))
+		for i, input := range inputs {
+			w.chunk, w.before = slices.Grow(w.before[:0], layout.Size(chunk))[:layout.Size(chunk)], w.chunk
+			if _, err := input.ReadAt(w.chunk, layout.Offset(chunk)); err != nil {
+				return err
+			}
+			if w.mean.Add(quantize.Plain, w.chunk, givers[i].Weight); i > 0 && !bytes.Equal(w.chunk, w.before) {
+				differ.Store(true)
+			}
+		}
+		_, err := to.WriteAt(w.mean.Append(w.chunk[:0], quantize.Plain), layout.Offset(chunk))
+		return err
+	})
+	if len(givers) > 1 && givers[0].State != nil && !differ.Load() {
+		givers[0].Tell(trainer.Reply{Event: trainer.EventNotice, Notice: "this machine's trainers compute the same gradients: give each its own samples"})
+	}
+	for _, one := range givers {
+		err = cmp.Or(err, caller.Check(one.Conn))
+	}
+	return err
+}

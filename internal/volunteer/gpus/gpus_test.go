@@ -1,0 +1,35 @@
+package gpus
+
+import (
+	"slices"
+	"testing"
+)
+
+var machine = parse("0, GPU-aa, 2048\r\n1, GPU-bb, 24564\n2, GPU-cc, 8192\n3, GPU-dd, [N/A]\nsome warning\n")
+
+func TestAGPUForTheDisplayIsLeftOutAndTheSmallestOtherCounts(t *testing.T) {
+	if some := large(slices.Clone(machine)); !slices.Equal(some, machine[1:3]) || LeastBytes(some) != 8<<30 || LeastBytes(nil) != 0 {
+		t.Errorf("got %v, with %d bytes", some, LeastBytes(some))
+	}
+}
+
+func TestOnlyTheVisibleOnesAreUsed(t *testing.T) {
+	for visible, want := range map[string][]GPU{
+		"": nil, "-1": nil, "0": machine[:1], "2, 0": {machine[2], machine[0]}, "GPU-b,7,0": machine[1:2], "1,1": machine[1:2], "1,": machine[1:2],
+	} {
+		if got := named(machine, visible); !slices.Equal(got, want) {
+			t.Errorf("%q gives %v", visible, got)
+		}
+	}
+}
+
+func TestTrainersShareTheGPUsOut(t *testing.T) {
+	for of, want := range map[[2]int]string{{1, 3}: "GPU-bb", {0, 2}: "GPU-aa,GPU-cc", {3, 4}: "GPU-aa"} {
+		if got := Env(machine, of[0], of[1]); !slices.Equal(got, []string{"CUDA_VISIBLE_DEVICES=" + want}) {
+			t.Errorf("trainer %d of %d gets %v", of[0], of[1], got)
+		}
+	}
+	if Env(machine, 0, 1) != nil || Env(nil, 0, 2) != nil {
+		t.Error("an only trainer, or one without GPUs, has had its view changed")
+	}
+}
