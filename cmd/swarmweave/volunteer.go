@@ -25,6 +25,7 @@ type volunteerCommand struct {
 	// Off by default, as the run loses the machine outside them. Set them when its owner needs it at other times. The gain was
 	// not measured (journal/68-the-organisers-controls.md).
 	Hours volunteer.Hours `placeholder:"FROM-TO" help:"Work only then, by this machine's clock: 22:00-07:00, or several with commas. The default is: always."`
+	trainersFlag
 	peerFlags
 }
 
@@ -41,10 +42,18 @@ func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *termi
 	if err != nil {
 		return err
 	}
+	train, err := c.onEachGPU(ctx, dir, func(ctx context.Context, dir string, env ...string) error {
+		own := script
+		own.Env = slices.Concat(script.Env, env)
+		return runScript(ctx, own, dir)
+	}, log)
+	if err != nil {
+		return err
+	}
 	return volunteer.Volunteer{
 		Peer:   func(ctx context.Context) error { return c.run(ctx, config, line) },
 		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },
-		Train:  func(ctx context.Context) error { return runScript(ctx, script, dir) }, Hours: c.Hours, Log: log,
+		Train:  train, Hours: c.Hours, Log: log,
 	}.Run(ctx)
 }
 
