@@ -50,7 +50,7 @@ func (r *Rig) startNetwork() (network, error) {
 	}
 	for _, h := range r.Cast {
 		config.Hosts = append(config.Hosts, wan.Host{
-			Name: h.Name, UpMbit: h.UpMbit, DownMbit: h.DownMbit,
+			Name: h.Name, UpMbit: h.UpMbit, DownMbit: h.DownMbit, Place: fmt.Sprint(h.Site, " ", h.AccessMs),
 			Reachable: h.Reachable, NAT: h.NAT, SharedLink: h.SharedLink, Machine: h.Machine, Line: h.Line,
 		})
 	}

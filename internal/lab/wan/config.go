@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/lab/wan/frame"
@@ -29,7 +30,7 @@ type Config struct {
 	Hosts       []Host
 	SharedLinks map[string]SharedLink
 	// Delay is the one-way delay between two hosts, and PathMbit the cap from one to the other. Either may be nil.
-	// Start asks them about every pair that has no server in it.
+	// Start asks them about every pair of places, but for those of servers.
 	Delay    func(from, to int) time.Duration
 	PathMbit func(from, to int) float64
 
@@ -83,23 +84,41 @@ func (c Config) check() error {
 	return nil
 }
 
+func (c Config) path(from, to int) (path shape.Path) {
+	if c.Hosts[from].Server || c.Hosts[to].Server {
+		return shape.Path{Delay: ServerRoundTrip / 2}
+	}
+	if c.Delay != nil {
+		path.Delay = c.Delay(from, to)
+	}
+	if c.PathMbit != nil {
+		path.Mbit = c.PathMbit(from, to)
+	}
+	return path
+}
+
+// places numbers each host's, and lists the first host of each.
+func (c Config) places() (places, firsts []int) {
+	for host, h := range c.Hosts {
+		place := slices.IndexFunc(firsts, func(first int) bool { return h.Place != "" && c.Hosts[first].Place == h.Place })
+		if place < 0 {
+			place, firsts = len(firsts), append(firsts, host)
+		}
+		places = append(places, place)
+	}
+	return places, firsts
+}
+
 func (c Config) forRelay() relay.Config {
-	paths := make([]shape.Path, len(c.Hosts)*len(c.Hosts))
-	for i := range paths {
-		from, to := i/len(c.Hosts), i%len(c.Hosts)
-		if c.Hosts[from].Server || c.Hosts[to].Server {
-			paths[i].Delay = ServerRoundTrip / 2
-			continue
-		}
-		if c.Delay != nil {
-			paths[i].Delay = c.Delay(from, to)
-		}
-		if c.PathMbit != nil {
-			paths[i].Mbit = c.PathMbit(from, to)
+	places, firsts := c.places()
+	paths := make([][]shape.Path, len(firsts))
+	for i, from := range firsts {
+		for _, to := range firsts {
+			paths[i] = append(paths[i], c.path(from, to))
 		}
 	}
 	return relay.Config{Machines: c.Machines, Machine: c.Machine, Topology: shape.Topology{
 		MTU: cmp.Or(c.MTU, usualMTU), LossPercent: c.LossPercent, Seed: c.Seed,
-		Hosts: c.Hosts, SharedLinks: c.SharedLinks, Paths: paths,
+		Hosts: c.Hosts, SharedLinks: c.SharedLinks, Paths: paths, Places: places,
 	}}
 }

@@ -99,7 +99,6 @@ func (r *Relay) Probe(None, *None) error {
 // Start starts moving packets. It returns once the other machines, if any, have been heard from.
 func (r *Relay) Start(c Config, _ *None) error {
 	r.config, r.model, r.hosts = c, shape.New(c.Topology), make([]host, len(c.Hosts))
-	r.config.Paths = nil // large, and the model has its own
 	workers := max(1, min(runtime.NumCPU()/coresPerWorker, len(c.Hosts)))
 	runtime.GOMAXPROCS(workers + spareProcs)
 	for range workers {

@@ -8,6 +8,7 @@ package shape
 import (
 	"math"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,9 @@ type Topology struct {
 	Seed        uint64
 	Hosts       []Host
 	SharedLinks map[string]SharedLink
-	Paths       []Path // from*len(Hosts) + to
+	// Paths[from][to] is the way between two places, and Places has each host's. Hosts of one place share no queue.
+	Paths  [][]Path
+	Places []int
 }
 
 // Host is one computer and its access link.
@@ -32,6 +35,7 @@ type Host struct {
 	NAT              NAT    // its kind, if the host is not reachable
 	SharedLink       string // a key of SharedLinks, or ""
 	Machine          int    // which of the lab's machines runs it; hosts behind one shared link must agree
+	Place            string // if set, all hosts that have it are equally far from any other
 	Line             line.Line
 	// Server marks the far end of other people's flows. Its traffic meets the access link of the host that it
 	// talks to, but no shared link and no detour, and does not count as that host's own.
@@ -97,7 +101,7 @@ type Model struct {
 	mtu      int
 	lossRate float64
 	hosts    []host
-	paths    []path
+	ways     [][]Path // by place
 }
 
 type duplex struct{ up, down link }
@@ -105,7 +109,9 @@ type duplex struct{ up, down link }
 type host struct {
 	duplex
 	shared    *duplex
-	opened    map[opening]struct{} // nil: no NAT
+	place     int
+	paths     func() []atomic.Pointer[path] // made when first used: few pairs of thousands of hosts ever talk
+	opened    map[opening]struct{}          // nil: no NAT
 	random    *rand.Rand
 	untilLoss int // packets that will get through before the next random loss
 	server    bool
@@ -137,7 +143,7 @@ type opening struct {
 func New(t Topology) *Model {
 	m := &Model{
 		mtu: t.MTU, lossRate: t.LossPercent / 100,
-		hosts: make([]host, len(t.Hosts)), paths: make([]path, len(t.Paths)),
+		hosts: make([]host, len(t.Hosts)), ways: t.Paths,
 	}
 	shared := map[string]*duplex{}
 	for name, s := range t.SharedLinks {
@@ -146,7 +152,8 @@ func New(t Topology) *Model {
 	for i, spec := range t.Hosts {
 		h := &m.hosts[i]
 		m.Throttle(i, spec.UpMbit, spec.DownMbit)
-		h.shared = shared[spec.SharedLink]
+		h.shared, h.place = shared[spec.SharedLink], t.Places[i]
+		h.paths = sync.OnceValue(func() []atomic.Pointer[path] { return make([]atomic.Pointer[path], len(t.Hosts)) })
 		if !spec.Reachable {
 			h.opened = map[opening]struct{}{}
 		}
@@ -156,9 +163,6 @@ func New(t Topology) *Model {
 		for _, l := range [...]*link{&h.up, &h.down} {
 			l.line, l.trace, l.random = spec.Line, trace, h.random
 		}
-	}
-	for i, p := range t.Paths {
-		m.paths[i].mbit, m.paths[i].delay = p.Mbit, p.Delay
 	}
 	return m
 }
@@ -298,7 +302,14 @@ func (m *Model) countIfFull(trains *atomic.Uint64, p *Packet) {
 	}
 }
 
-func (m *Model) path(from, to int) *path { return &m.paths[from*len(m.hosts)+to] }
+func (m *Model) path(from, to int) *path {
+	slot := &m.hosts[from].paths()[to]
+	if slot.Load() == nil {
+		way := m.ways[m.hosts[from].place][m.hosts[to].place]
+		slot.CompareAndSwap(nil, &path{link: link{mbit: way.Mbit}, delay: way.Delay})
+	}
+	return slot.Load()
+}
 
 // portToward is h's shared link if traffic with other crosses it, else nil.
 func (h *host) portToward(other *host) *duplex {

@@ -16,7 +16,7 @@ func full(segments int) Train {
 
 // topology is three hosts with nothing between them.
 func topology() Topology {
-	return Topology{MTU: 1250, Hosts: slices.Repeat([]Host{{Reachable: true}}, 3), Paths: make([]Path, 9)}
+	return Topology{MTU: 1250, Hosts: slices.Repeat([]Host{{Reachable: true}}, 3), Places: []int{0, 1, 2}, Paths: [][]Path{{2: {}}, {2: {}}, {2: {}}}}
 }
 
 // deliver sends trains as the relay would, and returns what arrives.
@@ -57,12 +57,12 @@ func TestEveryLimitPacesSplitsAndDropsPastFiftyMilliseconds(t *testing.T) {
 	for name, limit := range map[string]func(*Topology){
 		"uplink":      func(t *Topology) { t.Hosts[0].UpMbit = 10 },
 		"shared up":   func(t *Topology) { share(t, SharedLink{UpMbit: 10}, 0) },
-		"path":        func(t *Topology) { t.Paths[1].Mbit = 10 },
+		"path":        func(t *Topology) { t.Paths[0][1].Mbit = 10 },
 		"shared down": func(t *Topology) { share(t, SharedLink{DownMbit: 10}, 1) },
 		"downlink":    func(t *Topology) { t.Hosts[1].DownMbit = 10 },
 	} {
 		top := topology()
-		top.Paths[1].Delay = 100 * ms
+		top.Paths[0][1].Delay = 100 * ms
 		limit(&top)
 		// The single packet leaves room for only half of the last pair.
 		got := deliver(New(top), Packet{To: 1, Train: full(1)}, Packet{To: 1, Train: full(60)})
