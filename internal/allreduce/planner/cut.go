@@ -24,7 +24,7 @@ func (s Situation) Cut() Plan {
 	}
 	if s.Large {
 		linked := func(few int) forecast.Layout { return s.withOwners(few).linked(slicing.Solve) }
-		if plan := s.widen(fewestOwners, s.MostOwners/2, linked); !plan.WantsOwners() {
+		if plan := s.widen(fewestOwners, s.MostOwners/2, linked); s.willDo(plan) {
 			return plan
 		}
 	}

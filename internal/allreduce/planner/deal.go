@@ -52,10 +52,19 @@ func (s *Situation) widen(few, most int, layoutFor func(few int) forecast.Layout
 		if best.isPossible() && plan.Cost >= best.Cost && (s.Begun || plan.Again > (1-worthShare/2)*best.Again) {
 			return best
 		}
-		if best = plan; few >= most || (s.Large && !plan.WantsOwners()) {
+		if best = plan; few >= most || s.willDo(plan) {
 			return best
 		}
 	}
+}
+
+// willDo reports whether a large stage should look no further than a plan. It takes on no flows on the strength of a guess:
+// before anything is measured all links look alike, and every peer would have to own.
+func (s *Situation) willDo(plan Plan) bool {
+	if !s.Large || plan.Layout == nil {
+		return false
+	}
+	return !plan.WantsOwners() || !IsWorth(plan.Floor(), s.Hopeful().Forecast(plan.Layout).End)
 }
 
 // deal finds owners for the pieces that have none. It returns nil if there are no takers.

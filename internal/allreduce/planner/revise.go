@@ -13,7 +13,7 @@ import (
 // gains enough to pay for the parts that are sent again. The plan has no layout if nobody can own.
 func (s Situation) Revise() Plan {
 	plan := s.Mend()
-	if plan.Layout == nil || (s.Equal && plan.End <= s.Deadline) || (s.Large && !plan.WantsOwners()) {
+	if plan.Layout == nil || (s.Equal && plan.End <= s.Deadline) || s.willDo(plan) {
 		return plan
 	}
 	hopeful := s.Hopeful()
