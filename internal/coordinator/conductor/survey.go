@@ -128,12 +128,15 @@ func (s *Survey) priceMoves(present []*volunteer, trials int) {
 	}
 }
 
+// changesNothing overlooks who has come or gone, unless that is what the survey was for.
 func (s *Survey) changesNothing() bool {
-	stageOf := s.placed.StageOf()
-	return s.placed.Equal(s.previous.Except(func(id uint64) bool {
-		_, stays := stageOf[id]
-		return !stays && !s.tidies
-	}))
+	before, after := s.previous.StageOf(), s.placed.StageOf()
+	overlooked := func(id uint64) bool {
+		_, was := before[id]
+		_, is := after[id]
+		return was != is && !s.tidies
+	}
+	return s.placed.Except(overlooked).Equal(s.previous.Except(overlooked))
 }
 
 // hasFirstFigures reports whether a pipeline's first round has just shown what the rehearsals could only hint at.
