@@ -12,7 +12,7 @@ const (
 	OpAverage = "average"
 	// OpResult waits for a step's outcome without handing anything in.
 	OpResult = "result"
-	// OpRecipe compares the trainer's recipe with the run's. A stage that has none takes the first that fits, for good.
+	// OpRecipe compares the trainer's recipe with the run's. A stage that has none takes the first that fits.
 	OpRecipe = "recipe"
 	// OpDeal asks for places in the run's stream of samples, which no other trainer is given.
 	OpDeal = "deal"
@@ -58,6 +58,10 @@ type Request struct {
 	Last bool `json:"last,omitempty"`
 	// Recipe has any number of stages. With none, the request only asks about the run.
 	Recipe []Recipe `json:"recipe,omitempty"`
+	// Code, with a recipe, is the value of CodeVariable.
+	Code string `json:"code,omitempty"`
+	// Since, with a recipe, is the edition that the trainer was last of, or that of a state which it has loaded.
+	Since *uint64 `json:"since,omitempty"`
 	// Count is how many places to deal.
 	Count uint32 `json:"count,omitempty"`
 	// Description says what turns them into samples. It must be the run's first for that Dataset, which is any name.
@@ -124,7 +128,7 @@ type Reply struct {
 	Again bool `json:"again,omitempty"`
 	// Current says that the trainer has its stage's state, and may compute the next step.
 	Current bool `json:"current,omitempty"`
-	// Save asks for the state that comes of applying Result, or that the trainer is told to start afresh.
+	// Save asks for the state that comes of applying Result, or that the trainer is told to start afresh, or else the one that it has.
 	Save bool `json:"save,omitempty"`
 	// SaveMayWait says that this state is needed only if no other step follows soon. Saving it at once is never wrong.
 	SaveMayWait bool `json:"save_may_wait,omitempty"`
@@ -142,6 +146,7 @@ const (
 	CodeStale       = "stale"        // the peer has moved to another stage, or that has other first weights; catch up
 	CodeWrongRecipe = "wrong_recipe" // the run has another model, or other settings
 	CodeStopped     = "stopped"      // the organiser has ended the run before this step
+	CodeChanged     = "changed"      // the next step is of another edition; the state is saved, so give the recipe again, or end
 	CodeSuspended   = "suspended"    // the peer is out of the run for its conduct, until the organiser reinstates it
 	CodeNotSaved    = "not_saved"    // the disk did not take a state
 	CodeLostHistory = "lost_history" // a restore or a forced start has lost steps that the peer or the trainer has seen
@@ -199,6 +204,10 @@ type Status struct {
 	Dropped string `json:"dropped,omitempty"`
 	// Idled says why the plan gives this peer no microbatches, if it gives none.
 	Idled string `json:"idled,omitempty"`
+	// Edition is the one that this peer's trainer must be of now. It is absent until a coordinator has answered.
+	Edition *Edition `json:"edition,omitempty"`
+	// ComingCode is that of an edition for which the run has halted.
+	ComingCode string `json:"coming_code,omitempty"`
 }
 
 // A State is a stage's weights and optimizer state after a step. That of step 0 is the one that training starts from.
@@ -265,6 +274,10 @@ type Run struct {
 	NamesDigests []string `json:"names_digests,omitempty"`
 	// Overlap says that a step is computed on the state of two steps before.
 	Overlap bool `json:"overlap,omitempty"`
+	// Edition is the number of the one whose recipe it is.
+	Edition uint64 `json:"edition,omitempty"`
+	// Changed names the settings that were otherwise in the request's Since.
+	Changed []string `json:"changed,omitempty"`
 }
 
 // A SketchPart is a few random projections of one kind of tensor in a state, which all trainers of a stage make alike.
@@ -285,7 +298,9 @@ type Task struct {
 	Ring bool `json:"ring,omitempty"`
 	// Microbatch, with the step, chooses the samples: the first stage reads their data, and the last their labels.
 	Microbatch uint64 `json:"microbatch"`
-	Bytes      int    `json:"bytes"`
+	// Before counts the microbatches of all earlier steps, as the organiser may change how many a step has.
+	Before uint64 `json:"microbatches_before,omitempty"`
+	Bytes  int    `json:"bytes"`
 	// MostBytes bounds an answer with nothing Coded. A neighbour's input may lead to a longer one.
 	MostBytes int `json:"most_bytes,omitempty"`
 	// MostSize, unless it is 0, bounds the input's size: the mean magnitude of its values. Give up a microbatch that is larger.

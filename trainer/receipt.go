@@ -33,12 +33,17 @@ type Receipt struct {
 	Rollbacks []Rollback `json:"rollbacks,omitempty"`
 	ElapsedS  float64    `json:"elapsed_s"`
 	ForecastS float64    `json:"forecast_s"`
+	// Microbatches, in a pipeline, is how many the step was to have, and MicrobatchesBefore the sum of that over all earlier steps.
+	Microbatches       int    `json:"microbatches,omitempty"`
+	MicrobatchesBefore uint64 `json:"microbatches_before"`
 	// LostMicrobatches, in a pipeline, counts those of the step that the stage's average lacks.
 	LostMicrobatches int `json:"lost_microbatches,omitempty"`
 	// Norm is that of all stages' results together, by which a pipeline clips its gradient. Other runs have none.
 	Norm float64 `json:"norm,omitempty"`
 	// LearningRateFactor is the organiser's. Multiply the learning rate by it for this one update.
 	LearningRateFactor float64 `json:"learning_rate_factor"`
+	// Edition is the number of the code and recipe that were in force.
+	Edition uint64 `json:"edition,omitempty"`
 	// Loss is the weighted mean of those that its members gave, if any did.
 	Loss *float64 `json:"loss,omitempty"`
 	// History names the stage's results up to this step.

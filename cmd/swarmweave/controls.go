@@ -41,10 +41,22 @@ type setCommand struct {
 	Deadline           *time.Duration `env:"-" help:"How long a round waits for a straggler, from its first hand-in."`
 	LearningRateFactor *float64       `env:"-" placeholder:"FACTOR" help:"Multiplies the learning rate that the recipe and its scheduler give. 1 undoes it."`
 	Guard              *string        `env:"-" enum:"on,off" placeholder:"on|off" help:"Whether wild gradients count for less, and their peers are suspended. Off lifts every suspension."`
+	Microbatches       *uint32        `env:"-" help:"How many go through all stages in each step."`
+	Noise              *float64       `env:"-" placeholder:"SHARE" help:"As for init, in a run that was created with --noise or --target."`
+	Target             *time.Duration `env:"-" help:"Likewise."`
+	RecipeFrom         *string        `env:"-" placeholder:"PEER" help:"Begin a new edition, with the settings of the next script that is started at this peer. For published code, use publish."`
+	Edition            *uint64        `env:"-" placeholder:"NUMBER" help:"Go on with the code and the recipe of an earlier edition, or call off the one that is coming."`
+	LeastVersion       *string        `env:"-" placeholder:"VERSION" help:"Peers of an older release of swarmweave end, and say so."`
 }
 
 func (c setCommand) Run(ctx context.Context) error {
-	change := controls.Change{Deadline: c.Deadline, LearningRateFactor: c.LearningRateFactor}
+	change := controls.Change{
+		Deadline: c.Deadline, LearningRateFactor: c.LearningRateFactor, Microbatches: c.Microbatches, Noise: c.Noise, Target: c.Target,
+		BackTo: c.Edition, LeastVersion: c.LeastVersion,
+	}
+	if c.RecipeFrom != nil {
+		change.Edition = &controls.Edition{RecipeFrom: *c.RecipeFrom}
+	}
 	if c.Guard != nil {
 		change.Unguarded = new(*c.Guard == "off")
 	}

@@ -29,6 +29,9 @@ type labSimCommand struct {
 	Heavy bool `help:"Treat every state as one of 128 MiB or more, of which peers keep fewer, with fewer results."`
 	// Off by default, as overlap is. Turn it on after a change to the pipeline. Its gain was not measured (journal/159-overlap.md).
 	Ahead bool `help:"Give each training story a pipeline that deals a dead peer's microbatches again, and in three seeds of four has overlap."`
+	// Off by default, as it would change what each seed tells. Turn it on after a change to editions or replays. There is no gain
+	// to measure (journal/215-editions.md).
+	Editions bool `help:"Have the organiser of each training story change its code, take that back, and rewind across it."`
 	// Off by default, as seeds then run one at a time. Turn it on to read a seed that fails. There is no gain to measure
 	// (journal/07-the-simulator.md).
 	Verbose bool `short:"v" help:"Print what happens, one seed after another."`
@@ -53,6 +56,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		}
 		if c.Ahead {
 			c.Story[i] = c.Story[i].LookingAhead()
+		}
+		if c.Editions {
+			c.Story[i] = c.Story[i].WithEditions()
 		}
 	}
 	var s sim.Summary

@@ -1,5 +1,5 @@
-// Package controls is what the organiser may change while a run goes on: whether it runs, its deadline, its
-// learning rate, and whom its guard keeps out. It is pure.
+// Package controls is what the organiser may change while a run goes on: whether it runs, its code and recipe, its
+// settings, its learning rate, and whom it keeps out. It is pure.
 //
 // A change is stored in the ledger, and the conductor puts it into its next plan. So it begins, as a plan does, at one
 // step that no stage has started, whoever leads by then. Each receipt has its step's learning rate, for those who replay it.
@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -22,6 +23,15 @@ type Change struct {
 	LearningRateFactor *float64           `json:"learning_rate_factor,omitempty"`
 	Unguarded          *bool              `json:"unguarded,omitempty"`
 	Reinstates         []Suspension       `json:"reinstates,omitempty"`
+	Microbatches       *uint32            `json:"microbatches,omitempty"`
+	Target             *time.Duration     `json:"target_ns,omitempty"`
+	Noise              *float64           `json:"noise,omitempty"`
+	LeastVersion       *string            `json:"least_version,omitempty"`
+	// Edition is a new one, and BackTo the number of an earlier one, to come into force.
+	Edition *Edition `json:"edition,omitempty"`
+	BackTo  *uint64  `json:"back_to,omitempty"`
+	// Begins is the leader's word that the edition which is coming has its checkpoint.
+	Begins *pb.Edition `json:"-"`
 	// Waivers let stages roll back. The next change withdraws any that has not been used.
 	Waivers []Waiver `json:"waivers,omitempty"`
 	// Objection is an archive's, and pauses a run that is running.
@@ -54,19 +64,22 @@ type Waiver struct {
 // Check says what is wrong with a change, in the words of `swarmweave set`.
 func (c Change) Check() error {
 	switch deadline, factor := c.Deadline, c.LearningRateFactor; {
-	case c.State == nil && deadline == nil && factor == nil && c.Unguarded == nil && len(c.Waivers)+len(c.Reinstates) == 0 && !c.isOfABackup():
-		return errors.New("say what to set: --deadline, --learning-rate-factor or --guard")
+	case reflect.ValueOf(c).IsZero():
+		return errors.New("say what to set, such as --deadline or --learning-rate-factor: --help lists all")
 	case deadline != nil && (deadline.Milliseconds() < 1 || deadline.Milliseconds() >= math.MaxUint32):
 		return errors.New("--deadline must be from 1ms to 49 days")
 	case factor != nil && !(*factor > 0 && *factor <= math.MaxFloat32):
 		return errors.New("--learning-rate-factor must be a number above 0: to hold the model still, pause the run")
 	}
-	return nil
+	return c.checkSettings()
 }
 
 // After returns the next version of the controls, which may be nil.
 func (c Change) After(old *pb.Controls) *pb.Controls {
-	next := &pb.Controls{Version: old.GetVersion() + 1, State: old.GetState(), DeadlineMs: old.GetDeadlineMs(), LearningRateFactor: old.GetLearningRateFactor()}
+	next := pb.ShallowCopy(cmp.Or(old, &pb.Controls{}))
+	next.Version, next.Waivers = next.Version+1, nil
+	c.changeSettings(next)
+	c.changeEdition(next)
 	if c.State != nil {
 		next.State = *c.State
 	}
@@ -76,7 +89,7 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	if c.LearningRateFactor != nil {
 		next.LearningRateFactor = *c.LearningRateFactor
 	}
-	if next.Unguarded = old.GetUnguarded(); c.Unguarded != nil {
+	if c.Unguarded != nil {
 		next.Unguarded = *c.Unguarded
 	}
 	next.Reinstated = slices.Clone(old.GetReinstated()[max(0, len(old.GetReinstated())-mostReinstated):])
@@ -86,12 +99,12 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	for _, w := range c.Waivers {
 		next.Waivers = append(next.Waivers, &pb.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs, Rewinds: w.Rewinds, Accepts: w.Accepts})
 	}
-	if next.Objections = old.GetObjections(); c.Objection != nil {
+	if c.Objection != nil {
 		isReplaced := func(v *pb.Verdict) bool { return v.Compared.GetStage() == c.Objection.Compared.GetStage() }
 		next.Objections = append(slices.DeleteFunc(slices.Clone(next.Objections), isReplaced), c.Objection)
 		next.State = cmp.Or(next.State, pb.Controls_STATE_PAUSED)
 	}
-	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil {
+	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Begins != nil {
 		next.Waivers = old.GetWaivers() // these are not the organiser's doing, and withdraw nothing
 	}
 	return next
@@ -121,7 +134,12 @@ func Lacks(plan *pb.Plan, controls *pb.Controls) bool {
 }
 
 // Halts reports whether no step may begin or be decided under a plan.
-func Halts(plan *pb.Plan) bool { return plan.GetControls().GetState() != pb.Controls_STATE_RUNNING }
+func Halts(plan *pb.Plan) bool { return Halt(plan.GetControls()) }
+
+// Halt is the same for the controls themselves, which may be nil.
+func Halt(controls *pb.Controls) bool {
+	return controls.GetState() != pb.Controls_STATE_RUNNING || controls.GetComing() != nil
+}
 
 // Deadline is that of the steps under a plan.
 func Deadline(settings *pb.Settings, plan *pb.Plan) time.Duration {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/release"
 )
 
 // ControlsPath takes a controls.Change by POST, on the socket of any coordinator. It answers with the step from which
@@ -42,7 +44,14 @@ func (c *Coordinator) changeControls(ctx context.Context, change controls.Change
 	if err != nil {
 		return 0, err
 	}
-	stored, err := c.ledger.ChangeControls(ctx, change.After)
+	if err := c.vet(ctx, change); err != nil {
+		return 0, err
+	}
+	after := change.After
+	if before.Version == 0 {
+		after = change.AtOnce
+	}
+	stored, err := c.ledger.ChangeControls(ctx, after)
 	if err != nil {
 		return 0, err
 	}
@@ -65,6 +74,21 @@ func (c *Coordinator) changeControls(ctx context.Context, change controls.Change
 		}
 	}
 	return 0, nil
+}
+
+// vet refuses a change that this run cannot take, and finds the peer that it names.
+func (c *Coordinator) vet(ctx context.Context, change controls.Change) error {
+	if edition := change.Edition; edition != nil && len(edition.Code) == 0 {
+		author, err := c.ledger.Volunteer(ctx, edition.RecipeFrom, c.connected()...)
+		if err != nil {
+			return err
+		}
+		edition.Author = author.Id
+	}
+	if controls.CheckVersion(change.After(nil), release.Version) != nil {
+		return fmt.Errorf("--least-version is newer than this coordinator, which is %s: upgrade the coordinators first", release.Version)
+	}
+	return change.Fit(c.ledger.Settings(), c.controls(ctx))
 }
 
 // controls returns the organiser's latest, or nil if the ledger cannot be read just now.

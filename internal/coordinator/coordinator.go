@@ -52,6 +52,7 @@ type Coordinator struct {
 	sessions   map[*session]bool
 	sessionsOf map[identity.ID][]*session // without those that are relayed
 	revoked    []identity.ID              // it only grows, so orders may share it
+	told       *pb.Controls               // see noteControls
 }
 
 // Run is a coordinator from its start until ctx ends.
@@ -144,6 +145,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock fu
 	c.running.Go(func() { c.followCredence(ctx) })
 	c.running.Go(func() { _ = l.WatchRevoked(ctx, c.applyRevocation) }) // it ends only with the ledger
 	c.running.Go(func() { _ = l.WatchRecipe(ctx, w.followSettings) })
+	c.running.Go(func() { _ = l.WatchControls(ctx, c.noteControls) })
 	c.running.Go(func() { _ = l.WatchRounds(ctx, func() { c.recordedAt.Store(time.Now()) }) })
 	c.running.Go(func() {
 		c.callTheRoll(ctx)

@@ -27,6 +27,7 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, packed *pb.Recipe) (*pb.R
 	if err != nil {
 		return nil, err
 	}
+	theirs = &pb.Recipe{Stages: theirs.Stages, Edition: packed.Edition, Code: packed.Code, Since: packed.Since}
 	kept, refusal, err := c.mergeRecipe(ctx, who, theirs, func(uint64) bool { return false })
 	if refusal != nil && claims.IsAbandoned(kept, theirs, c.isRevoked) {
 		var begun bool
@@ -37,6 +38,10 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, packed *pb.Recipe) (*pb.R
 			kept, refusal, err = c.mergeRecipe(ctx, who, theirs, c.isRevoked)
 		}
 	}
+	reply := describeRun(c.ledger.Settings(), kept)
+	if refusal == nil && err == nil {
+		refusal, err = c.checkEdition(ctx, who, kept, theirs, reply)
+	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
@@ -44,18 +49,21 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, packed *pb.Recipe) (*pb.R
 		c.log.Warn("refused a recipe", "why", refusal)
 		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
 	}
-	run := c.ledger.Settings()
+	return reply, nil
+}
+
+func describeRun(run *pb.Settings, kept *pb.Recipe) *pb.RecipeReply {
 	reply := &pb.RecipeReply{Stages: run.Stages, Missing: recipe.Missing(run, kept), Values: run.Values, StageValues: run.StageValues, Overlap: run.Pipeline.GetOverlap()}
 	for stage := range run.Stages {
 		reply.ExtraValues = append(reply.ExtraValues, recipe.Of(kept, stage).GetExtraValues())
 		reply.NamesDigests = append(reply.NamesDigests, recipe.NamesDigest(recipe.Of(kept, stage)))
 	}
-	return reply, nil
+	return reply
 }
 
 func (c *Coordinator) mergeRecipe(ctx context.Context, who identity.Party, theirs *pb.Recipe, revoked claims.Revoked) (kept *pb.Recipe, refusal, err error) {
 	kept, err = c.ledger.ChangeRecipe(ctx, func(kept *pb.Recipe) (merged *pb.Recipe) {
-		merged, refusal = claims.Recipe(c.ledger.Founding(), kept, theirs, claims.Key{ID: who.ID, Name: who.Name}, revoked)
+		merged, refusal = claims.Recipe(c.ledger.Founding(), kept, recipe.Lasting(theirs, kept), claims.Key{ID: who.ID, Name: who.Name}, revoked)
 		return merged
 	})
 	return kept, refusal, err

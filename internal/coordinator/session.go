@@ -37,6 +37,7 @@ type session struct {
 	sentAt       time.Time
 	coordinators []string // as last told
 	revoked      int      // how many it has been told of
+	told         *pb.Controls
 }
 
 // newSession names the peer on a new stream, which is its own or a relay's.
@@ -92,8 +93,8 @@ func (c *Coordinator) register(s *session, from net.Addr) {
 	if slices.Contains(c.revoked, s.id) {
 		s.end(control.ErrRevoked) // just now, or behind a relay
 	}
-	s.coordinators, s.revoked = c.ledger.Coordinators(), len(c.revoked)
-	s.send(&pb.Order{Coordinators: s.coordinators, Revoked: c.revoked, SeenAs: host})
+	s.coordinators, s.revoked, s.told = c.ledger.Coordinators(), len(c.revoked), c.told
+	s.send(&pb.Order{Coordinators: s.coordinators, Revoked: c.revoked, Controls: c.told, SeenAs: host})
 }
 
 func (c *Coordinator) unregister(s *session) {
@@ -152,9 +153,9 @@ func (c *Coordinator) sendHeartbeats(ctx context.Context) {
 		coordinators := c.ledger.Coordinators()
 		c.mu.Lock()
 		for s := range c.sessions {
-			if !slices.Equal(s.coordinators, coordinators) || s.revoked < len(c.revoked) {
-				s.coordinators, s.revoked = coordinators, len(c.revoked)
-				s.send(&pb.Order{Coordinators: coordinators, Revoked: c.revoked})
+			if !slices.Equal(s.coordinators, coordinators) || s.revoked < len(c.revoked) || s.told != c.told {
+				s.coordinators, s.revoked, s.told = coordinators, len(c.revoked), c.told
+				s.send(&pb.Order{Coordinators: coordinators, Revoked: c.revoked, Controls: c.told})
 			} else if time.Since(s.sentAt) >= control.HeartbeatEvery {
 				s.send(&pb.Order{LedgerIsOld: c.ledgerIsOld()})
 			}

@@ -284,7 +284,7 @@ func (c *Coordinator) plan(t *term) {
 			t.conductor.Control(latest)
 			survey = t.conductor.Survey(now)
 		})
-		if survey == nil {
+		if c.beginEdition(t); survey == nil {
 			continue
 		}
 		placed := c.watchdog.Begin(planning)

@@ -16,6 +16,10 @@ func (r *Record) halt(hindmostStep uint64) *Health {
 	switch {
 	case !controls.Halts(r.lastPlan) || hindmostStep < r.lastPlan.FirstStep:
 		return nil
+	case r.lastPlan.Controls.State == pb.Controls_STATE_RUNNING:
+		return &Health{Paused, []string{fmt.Sprintf("Edition %d begins with step %d, once the last step has a checkpoint. If the trainers cannot make one, "+
+			"`swarmweave rewind` to an earlier one, or call it off with `swarmweave set --edition %d`.",
+			r.lastPlan.Controls.Coming.Number, hindmostStep, r.lastPlan.Controls.Edition.GetNumber())}}
 	case r.lastPlan.Controls.State == pb.Controls_STATE_PAUSED:
 		return &Health{Paused, []string{fmt.Sprintf("Trainers wait before step %d until `swarmweave resume`.", hindmostStep)}}
 	}
@@ -35,6 +39,21 @@ func (r *Record) describeControls(before, after *pb.Plan) (changes []string) {
 	}
 	if was.GetLearningRateFactor() != is.GetLearningRateFactor() {
 		changes = append(changes, fmt.Sprint("learning rate × ", cmp.Or(is.GetLearningRateFactor(), 1)))
+	}
+	if was.GetEdition().GetNumber() != is.GetEdition().GetNumber() {
+		changes = append(changes, fmt.Sprint("edition ", is.GetEdition().GetNumber()))
+	}
+	if was.GetMicrobatches() != is.GetMicrobatches() {
+		changes = append(changes, fmt.Sprint(is.GetMicrobatches(), " microbatches"))
+	}
+	if noise := is.GetNoise(); noise != was.GetNoise() && noise > 0 {
+		changes = append(changes, fmt.Sprint("noise ", noise))
+	}
+	if targetMs := is.GetTargetMs(); targetMs != was.GetTargetMs() && targetMs > 0 {
+		changes = append(changes, "target "+Duration(inSeconds(targetMs)))
+	}
+	if was.GetLeastVersion() != is.GetLeastVersion() {
+		changes = append(changes, "least version "+is.GetLeastVersion())
 	}
 	if was.GetUnguarded() != is.GetUnguarded() {
 		changes = append(changes, map[bool]string{true: "guard off", false: "guard on"}[is.GetUnguarded()])

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
@@ -22,7 +23,7 @@ type Precision struct {
 	Text        string  `json:"text"`
 }
 
-func (r *Record) targetS() float64 { return inSeconds(r.settings.TargetMs) }
+func (r *Record) targetS() float64 { return controls.TargetS(r.settings, r.lastPlan) }
 
 // precision is nil without a target, and for a stage in which nobody sends.
 func (r *Record) precision(glance *pb.Glance_Precision, l links) *Precision {
@@ -35,10 +36,10 @@ func (r *Record) precision(glance *pb.Glance_Precision, l links) *Precision {
 	if p.MostBits == 0 {
 		return nil
 	}
-	if r.settings.Noise > 0 {
+	if bound := controls.Noise(r.settings, r.lastPlan); bound > 0 {
 		p.LongerNoise = p.Noise
 		p.Text = fmt.Sprintf("For the shortest rounds, peers send %s to %s bits a value, and the result has %.3g. The noise is %s%%, and may be %s%%.",
-			Figure(p.LeastBits), Figure(p.MostBits), p.ResultBits, Figure(100*p.Noise), Figure(100*r.settings.Noise))
+			Figure(p.LeastBits), Figure(p.MostBits), p.ResultBits, Figure(100*p.Noise), Figure(100*bound))
 	} else if p.Text = fmt.Sprintf("Within the target of %s, nothing is lost.", Duration(r.targetS())); p.Noise > 0 {
 		p.Text = fmt.Sprintf("For the target of %s, peers send %s to %s bits a value, and the result has %.3g. That adds %s%% to the gradients' noise; a target of %s could make it %s%%.",
 			Duration(r.targetS()), Figure(p.LeastBits), Figure(p.MostBits), p.ResultBits, Figure(100*p.Noise), Duration(2*r.targetS()), Figure(100*p.LongerNoise))

@@ -3,6 +3,7 @@ package observe
 import (
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -39,7 +40,7 @@ func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
 			stage.Phase = "repairing"
 		}
 	case glance.PipingMs != nil:
-		done := float64(r.glance.MicrobatchesDone) / max(1, float64(r.settings.Pipeline.GetMicrobatches()))
+		done := float64(r.glance.MicrobatchesDone) / max(1, float64(controls.Pipeline(r.settings, r.lastPlan).GetMicrobatches()))
 		stage.Phase, stage.ElapsedS, stage.Progress = "microbatches", inSeconds(*glance.PipingMs), rounded(min(1, done))
 	case glance.Rehearsing:
 		stage.Phase = "measuring"

@@ -602,6 +602,9 @@ type Schedule struct {
 	Pipelined bool `protobuf:"varint,30,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
 	// That of the plan's controls.
 	RunState Controls_State `protobuf:"varint,100,opt,name=run_state,json=runState,proto3,enum=swarmweave.v1.Controls_State" json:"run_state,omitempty"`
+	Edition  *Edition       `protobuf:"bytes,590,opt,name=edition,proto3" json:"edition,omitempty"`
+	// Another edition is coming, so trainers have nothing to do but the last step's checkpoint.
+	Changing bool `protobuf:"varint,591,opt,name=changing,proto3" json:"changing,omitempty"`
 	// Shows a later conductor, to which a peer passes the schedule on, that a coordinator made it.
 	Seal   []byte  `protobuf:"bytes,40,opt,name=seal,proto3" json:"seal,omitempty"`
 	Bounds *Bounds `protobuf:"bytes,41,opt,name=bounds,proto3" json:"bounds,omitempty"`
@@ -736,6 +739,20 @@ func (x *Schedule) GetRunState() Controls_State {
 		return x.RunState
 	}
 	return Controls_STATE_RUNNING
+}
+
+func (x *Schedule) GetEdition() *Edition {
+	if x != nil {
+		return x.Edition
+	}
+	return nil
+}
+
+func (x *Schedule) GetChanging() bool {
+	if x != nil {
+		return x.Changing
+	}
+	return false
 }
 
 func (x *Schedule) GetSeal() []byte {
@@ -1293,6 +1310,8 @@ type Order struct {
 	Coordinators []string  `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	// All who have been revoked. It comes at the start of a line, and whenever it has grown.
 	Revoked []uint64 `protobuf:"fixed64,40,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	// The part of the organiser's latest that a peer needs before it has a seat. It comes likewise.
+	Controls *Controls `protobuf:"bytes,590,opt,name=controls,proto3" json:"controls,omitempty"`
 	// At the start of a line: the IP address from which the peer seems to call.
 	SeenAs string  `protobuf:"bytes,41,opt,name=seen_as,json=seenAs,proto3" json:"seen_as,omitempty"`
 	Rings  []*Ring `protobuf:"bytes,230,rep,name=rings,proto3" json:"rings,omitempty"`
@@ -1488,6 +1507,13 @@ func (x *Order) GetRevoked() []uint64 {
 	return nil
 }
 
+func (x *Order) GetControls() *Controls {
+	if x != nil {
+		return x.Controls
+	}
+	return nil
+}
+
 func (x *Order) GetSeenAs() string {
 	if x != nil {
 		return x.SeenAs
@@ -1557,7 +1583,9 @@ type Hello struct {
 	// What the machine has for a stage's weights and gradient. Zero if it has not said.
 	StageMemoryBytes uint64 `protobuf:"varint,30,opt,name=stage_memory_bytes,json=stageMemoryBytes,proto3" json:"stage_memory_bytes,omitempty"`
 	// It is there only to aggregate, so no step waits for its hand-in.
-	NoTrainer     bool `protobuf:"varint,230,opt,name=no_trainer,json=noTrainer,proto3" json:"no_trainer,omitempty"`
+	NoTrainer bool `protobuf:"varint,230,opt,name=no_trainer,json=noTrainer,proto3" json:"no_trainer,omitempty"`
+	// Of the peer's release.
+	Version       string `protobuf:"bytes,590,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1639,6 +1667,13 @@ func (x *Hello) GetNoTrainer() bool {
 		return x.NoTrainer
 	}
 	return false
+}
+
+func (x *Hello) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 // Progress is a peer's part in the schedule that it follows. Amounts are in chunks.
@@ -3148,7 +3183,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aceiling\x18\xd2\x01 \x01(\x01R\aceiling\x12,\n" +
 	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x18\n" +
 	"\aattends\x18\n" +
-	" \x01(\bR\aattends\"\xdd\a\n" +
+	" \x01(\bR\aattends\"\xad\b\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3164,7 +3199,9 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\amirrors\x18\n" +
 	" \x03(\v2\x14.swarmweave.v1.SliceR\amirrors\x12\x1c\n" +
 	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12:\n" +
-	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x12\x12\n" +
+	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x121\n" +
+	"\aedition\x18\xce\x04 \x01(\v2\x16.swarmweave.v1.EditionR\aedition\x12\x1b\n" +
+	"\bchanging\x18\xcf\x04 \x01(\bR\bchanging\x12\x12\n" +
 	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +
 	"\x06bounds\x18) \x01(\v2\x15.swarmweave.v1.BoundsR\x06bounds\x12\x19\n" +
 	"\aguarded\x18\xd2\x01 \x01(\bR\aguarded\x12!\n" +
@@ -3249,7 +3286,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ato_meet\x18\x02 \x01(\bR\x06toMeet\">\n" +
 	"\x04Rest\x12\x16\n" +
 	"\x06sleeps\x18\x01 \x01(\bR\x06sleeps\x12\x1e\n" +
-	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\x98\t\n" +
+	"\vrun_is_over\x18\x02 \x01(\bR\trunIsOver\"\xce\t\n" +
 	"\x05Order\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x06number\x18\x82\x01 \x01(\x04R\x06number\x12\x1c\n" +
@@ -3274,7 +3311,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\awaiting\x18\x15 \x01(\v2\x17.swarmweave.v1.PositionR\awaiting\x12(\n" +
 	"\x04rest\x18\xd6\x03 \x01(\v2\x13.swarmweave.v1.RestR\x04rest\x12\"\n" +
 	"\fcoordinators\x18\a \x03(\tR\fcoordinators\x12\x18\n" +
-	"\arevoked\x18( \x03(\x06R\arevoked\x12\x17\n" +
+	"\arevoked\x18( \x03(\x06R\arevoked\x124\n" +
+	"\bcontrols\x18\xce\x04 \x01(\v2\x17.swarmweave.v1.ControlsR\bcontrols\x12\x17\n" +
 	"\aseen_as\x18) \x01(\tR\x06seenAs\x12*\n" +
 	"\x05rings\x18\xe6\x01 \x03(\v2\x13.swarmweave.v1.RingR\x05rings\x12!\n" +
 	"\fhistory_lost\x18* \x01(\bR\vhistoryLost\x127\n" +
@@ -3284,7 +3322,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x0eshort_schedule\x18\t \x01(\fR\rshortSchedule\x12\x1b\n" +
 	"\tsame_pace\x18\n" +
 	" \x01(\bR\bsamePaceB\a\n" +
-	"\x05_stay\"\xa7\x02\n" +
+	"\x05_stay\"\xc2\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\bdeclared\x18\x01 \x01(\x02H\x00R\bdeclared\x88\x01\x01\x12\x19\n" +
 	"\bup_limit\x18\x02 \x01(\x02R\aupLimit\x12\x1d\n" +
@@ -3294,7 +3332,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bschedule\x18\x05 \x01(\v2\x17.swarmweave.v1.ScheduleR\bschedule\x12,\n" +
 	"\x12stage_memory_bytes\x18\x1e \x01(\x04R\x10stageMemoryBytes\x12\x1e\n" +
 	"\n" +
-	"no_trainer\x18\xe6\x01 \x01(\bR\tnoTrainerB\v\n" +
+	"no_trainer\x18\xe6\x01 \x01(\bR\tnoTrainer\x12\x19\n" +
+	"\aversion\x18\xce\x04 \x01(\tR\aversionB\v\n" +
 	"\t_declared\"\xb5\x05\n" +
 	"\bProgress\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.swarmweave.v1.Progress.FlowR\x05flows\x12'\n" +
@@ -3472,29 +3511,31 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Range)(nil),               // 35: swarmweave.v1.Range
 	(*Slice)(nil),               // 36: swarmweave.v1.Slice
 	(Controls_State)(0),         // 37: swarmweave.v1.Controls.State
-	(*Bounds)(nil),              // 38: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 39: swarmweave.v1.Receipt
-	(*Course)(nil),              // 40: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 41: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 42: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 43: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 44: swarmweave.v1.Position
-	(*Measures)(nil),            // 45: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 46: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 47: swarmweave.v1.Shift
-	(*Standing)(nil),            // 48: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 49: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 50: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 51: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 52: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 53: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 54: swarmweave.v1.CheckpointsRequest
-	(*RecipeReply)(nil),         // 55: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 56: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 57: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 58: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 59: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 60: swarmweave.v1.Volunteer
+	(*Edition)(nil),             // 38: swarmweave.v1.Edition
+	(*Bounds)(nil),              // 39: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 40: swarmweave.v1.Receipt
+	(*Course)(nil),              // 41: swarmweave.v1.Course
+	(*Source_Holder)(nil),       // 42: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 43: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 44: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 45: swarmweave.v1.Position
+	(*Controls)(nil),            // 46: swarmweave.v1.Controls
+	(*Measures)(nil),            // 47: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 48: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 49: swarmweave.v1.Shift
+	(*Standing)(nil),            // 50: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 51: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 52: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 53: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 54: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 55: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 56: swarmweave.v1.CheckpointsRequest
+	(*RecipeReply)(nil),         // 57: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 58: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 59: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 60: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 61: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 62: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	32, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
@@ -3505,78 +3546,80 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	36, // 5: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
 	36, // 6: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
 	37, // 7: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	38, // 8: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	22, // 9: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
-	25, // 10: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	26, // 11: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	9,  // 12: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	27, // 13: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
-	8,  // 14: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
-	10, // 15: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	39, // 16: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	8,  // 17: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	40, // 18: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	40, // 19: swarmweave.v1.Order.next_course:type_name -> swarmweave.v1.Course
-	10, // 20: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	11, // 21: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	41, // 22: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	41, // 23: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	42, // 24: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	43, // 25: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	44, // 26: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	13, // 27: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
-	12, // 28: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	33, // 29: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	9,  // 30: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	8,  // 31: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	28, // 32: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	17, // 33: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	45, // 34: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	29, // 35: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	30, // 36: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	46, // 37: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	15, // 38: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	19, // 39: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	20, // 40: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	16, // 41: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	21, // 42: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	47, // 43: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	47, // 44: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
-	18, // 45: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	48, // 46: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	49, // 47: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	32, // 48: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	33, // 49: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	31, // 50: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	24, // 51: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	23, // 52: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 53: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 54: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	50, // 55: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	51, // 56: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	52, // 57: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	53, // 58: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	21, // 59: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 60: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	54, // 61: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 62: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 63: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 64: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 65: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	55, // 66: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	56, // 67: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	57, // 68: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	58, // 69: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	14, // 70: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	39, // 71: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	59, // 72: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	60, // 73: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 74: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	64, // [64:75] is the sub-list for method output_type
-	53, // [53:64] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	38, // 8: swarmweave.v1.Schedule.edition:type_name -> swarmweave.v1.Edition
+	39, // 9: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	22, // 10: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	25, // 11: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	26, // 12: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	9,  // 13: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	27, // 14: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	8,  // 15: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	10, // 16: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	40, // 17: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	8,  // 18: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	41, // 19: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	41, // 20: swarmweave.v1.Order.next_course:type_name -> swarmweave.v1.Course
+	10, // 21: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	11, // 22: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	42, // 23: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	42, // 24: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	43, // 25: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	44, // 26: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	45, // 27: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	13, // 28: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
+	46, // 29: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
+	12, // 30: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	33, // 31: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	9,  // 32: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	8,  // 33: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	28, // 34: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	17, // 35: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	47, // 36: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	29, // 37: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	30, // 38: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	48, // 39: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	15, // 40: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	19, // 41: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	20, // 42: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	16, // 43: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	21, // 44: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	49, // 45: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	49, // 46: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
+	18, // 47: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	50, // 48: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	51, // 49: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	32, // 50: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	33, // 51: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	31, // 52: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	24, // 53: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	23, // 54: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 55: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 56: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	52, // 57: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	53, // 58: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	54, // 59: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	55, // 60: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	21, // 61: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 62: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	56, // 63: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 64: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 65: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 66: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 67: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	57, // 68: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	58, // 69: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	59, // 70: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	60, // 71: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	14, // 72: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	40, // 73: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	61, // 74: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	62, // 75: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 76: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	66, // [66:77] is the sub-list for method output_type
+	55, // [55:66] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -70,7 +70,7 @@ func (x Controls_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Controls_State.Descriptor instead.
 func (Controls_State) EnumDescriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Drop_Reason int32
@@ -153,10 +153,10 @@ func (x Drop_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Drop_Reason.Descriptor instead.
 func (Drop_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8, 0}
 }
 
-// Settings are fixed when a run is created.
+// Settings are what a run is created with. Controls may replace a few of them.
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -490,6 +490,79 @@ func (x *Volunteer) GetTicket() uint64 {
 	return 0
 }
 
+// An Edition is a run's code and recipe. Only its trainers compute its steps, and apply their results.
+// A run begins with none, whose number is 0.
+type Edition struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The SHA-256 of the published code, or empty if volunteers bring their own.
+	Code []byte `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	// The peer whose trainer gives the recipe. With 0, it is the first that runs the code.
+	Author uint64 `protobuf:"fixed64,3,opt,name=author,proto3" json:"author,omitempty"`
+	// The step with which it has last come into force.
+	FirstStep     uint64 `protobuf:"varint,4,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Edition) Reset() {
+	*x = Edition{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Edition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Edition) ProtoMessage() {}
+
+func (x *Edition) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Edition.ProtoReflect.Descriptor instead.
+func (*Edition) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Edition) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Edition) GetCode() []byte {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *Edition) GetAuthor() uint64 {
+	if x != nil {
+		return x.Author
+	}
+	return 0
+}
+
+func (x *Edition) GetFirstStep() uint64 {
+	if x != nil {
+		return x.FirstStep
+	}
+	return 0
+}
+
 // Controls are what the organiser has changed since the run was created: see package controls.
 type Controls struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -511,14 +584,25 @@ type Controls struct {
 	// The same for each backup that is being made. The last one keeps its place until one of those is whole.
 	BackingUp []*Span `protobuf:"bytes,140,rep,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
 	// By stage, the last objection of an archive for which the run has been paused.
-	Objections    []*Verdict `protobuf:"bytes,300,rep,name=objections,proto3" json:"objections,omitempty"`
+	Objections []*Verdict `protobuf:"bytes,300,rep,name=objections,proto3" json:"objections,omitempty"`
+	// All that there have been, in order, and the one in force.
+	Editions []*Edition `protobuf:"bytes,590,rep,name=editions,proto3" json:"editions,omitempty"`
+	Edition  *Edition   `protobuf:"bytes,591,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The run halts until its last step has a checkpoint. This one then comes into force.
+	Coming *Edition `protobuf:"bytes,592,opt,name=coming,proto3" json:"coming,omitempty"`
+	// These replace the Settings', unless they are zero. Either of the last two replaces both.
+	Microbatches uint32  `protobuf:"varint,593,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
+	TargetMs     uint32  `protobuf:"varint,594,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
+	Noise        float64 `protobuf:"fixed64,595,opt,name=noise,proto3" json:"noise,omitempty"`
+	// Peers of an older release end.
+	LeastVersion  string `protobuf:"bytes,596,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Controls) Reset() {
 	*x = Controls{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +614,7 @@ func (x *Controls) String() string {
 func (*Controls) ProtoMessage() {}
 
 func (x *Controls) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +627,7 @@ func (x *Controls) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controls.ProtoReflect.Descriptor instead.
 func (*Controls) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Controls) GetVersion() uint64 {
@@ -616,6 +700,55 @@ func (x *Controls) GetObjections() []*Verdict {
 	return nil
 }
 
+func (x *Controls) GetEditions() []*Edition {
+	if x != nil {
+		return x.Editions
+	}
+	return nil
+}
+
+func (x *Controls) GetEdition() *Edition {
+	if x != nil {
+		return x.Edition
+	}
+	return nil
+}
+
+func (x *Controls) GetComing() *Edition {
+	if x != nil {
+		return x.Coming
+	}
+	return nil
+}
+
+func (x *Controls) GetMicrobatches() uint32 {
+	if x != nil {
+		return x.Microbatches
+	}
+	return 0
+}
+
+func (x *Controls) GetTargetMs() uint32 {
+	if x != nil {
+		return x.TargetMs
+	}
+	return 0
+}
+
+func (x *Controls) GetNoise() float64 {
+	if x != nil {
+		return x.Noise
+	}
+	return 0
+}
+
+func (x *Controls) GetLeastVersion() string {
+	if x != nil {
+		return x.LeastVersion
+	}
+	return ""
+}
+
 // A Plan places peers. It is in force from its first step until a newer plan's.
 type Plan struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -628,13 +761,15 @@ type Plan struct {
 	// The controls hold from first_step all the same.
 	StageFirstSteps []uint64  `protobuf:"varint,6,rep,packed,name=stage_first_steps,json=stageFirstSteps,proto3" json:"stage_first_steps,omitempty"`
 	Controls        *Controls `protobuf:"bytes,100,opt,name=controls,proto3" json:"controls,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How many more microbatches the steps before first_step have had than if they had had as many as this plan's.
+	Surplus       int64 `protobuf:"zigzag64,590,opt,name=surplus,proto3" json:"surplus,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +781,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +794,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Plan) GetVersion() uint64 {
@@ -704,6 +839,13 @@ func (x *Plan) GetControls() *Controls {
 	return nil
 }
 
+func (x *Plan) GetSurplus() int64 {
+	if x != nil {
+		return x.Surplus
+	}
+	return 0
+}
+
 // A Slice is the chunks [from, to) that one owner reduces for one group.
 type Slice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -717,7 +859,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +871,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +884,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Slice) GetGroup() uint32 {
@@ -792,7 +934,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +946,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +959,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Drop) GetId() uint64 {
@@ -882,7 +1024,7 @@ type Scale struct {
 
 func (x *Scale) Reset() {
 	*x = Scale{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1036,7 @@ func (x *Scale) String() string {
 func (*Scale) ProtoMessage() {}
 
 func (x *Scale) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1049,7 @@ func (x *Scale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scale.ProtoReflect.Descriptor instead.
 func (*Scale) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Scale) GetWeight() float64 {
@@ -956,7 +1098,11 @@ type Receipt struct {
 	// Names the membership under which the result was made.
 	Tag uint64 `protobuf:"fixed64,12,opt,name=tag,proto3" json:"tag,omitempty"`
 	// That of the plan's controls.
-	LearningRateFactor float64 `protobuf:"fixed64,100,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
+	LearningRateFactor float64  `protobuf:"fixed64,100,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
+	Edition            *Edition `protobuf:"bytes,590,opt,name=edition,proto3" json:"edition,omitempty"`
+	// In a pipeline: those of this step, and of all before it.
+	Microbatches       uint32 `protobuf:"varint,591,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
+	MicrobatchesBefore uint64 `protobuf:"varint,592,opt,name=microbatches_before,json=microbatchesBefore,proto3" json:"microbatches_before,omitempty"`
 	// An archive had the round's result on disk when it ended.
 	Deposited bool `protobuf:"varint,140,opt,name=deposited,proto3" json:"deposited,omitempty"`
 	// A seat has had a saved state, in this step or an earlier one. So a new leader knows that there is something to archive.
@@ -1002,7 +1148,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1160,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1173,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetStage() uint32 {
@@ -1138,6 +1284,27 @@ func (x *Receipt) GetTag() uint64 {
 func (x *Receipt) GetLearningRateFactor() float64 {
 	if x != nil {
 		return x.LearningRateFactor
+	}
+	return 0
+}
+
+func (x *Receipt) GetEdition() *Edition {
+	if x != nil {
+		return x.Edition
+	}
+	return nil
+}
+
+func (x *Receipt) GetMicrobatches() uint32 {
+	if x != nil {
+		return x.Microbatches
+	}
+	return 0
+}
+
+func (x *Receipt) GetMicrobatchesBefore() uint64 {
+	if x != nil {
+		return x.MicrobatchesBefore
 	}
 	return 0
 }
@@ -1295,7 +1462,7 @@ type Conduct struct {
 
 func (x *Conduct) Reset() {
 	*x = Conduct{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1474,7 @@ func (x *Conduct) String() string {
 func (*Conduct) ProtoMessage() {}
 
 func (x *Conduct) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1487,7 @@ func (x *Conduct) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conduct.ProtoReflect.Descriptor instead.
 func (*Conduct) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Conduct) GetId() uint64 {
@@ -1362,7 +1529,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1541,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1554,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Account) GetLastStep() uint64 {
@@ -1415,7 +1582,7 @@ type DealRequest struct {
 
 func (x *DealRequest) Reset() {
 	*x = DealRequest{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1594,7 @@ func (x *DealRequest) String() string {
 func (*DealRequest) ProtoMessage() {}
 
 func (x *DealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1607,7 @@ func (x *DealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealRequest.ProtoReflect.Descriptor instead.
 func (*DealRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DealRequest) GetCount() uint32 {
@@ -1475,7 +1642,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1654,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1667,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Dataset) GetName() string {
@@ -1531,7 +1698,7 @@ type Dealt struct {
 
 func (x *Dealt) Reset() {
 	*x = Dealt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1710,7 @@ func (x *Dealt) String() string {
 func (*Dealt) ProtoMessage() {}
 
 func (x *Dealt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1723,7 @@ func (x *Dealt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealt.ProtoReflect.Descriptor instead.
 func (*Dealt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Dealt) GetEnd() uint64 {
@@ -1601,7 +1768,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1780,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1793,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Testimony) GetEpoch() uint64 {
@@ -1702,7 +1869,7 @@ type Dossier struct {
 
 func (x *Dossier) Reset() {
 	*x = Dossier{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1881,7 @@ func (x *Dossier) String() string {
 func (*Dossier) ProtoMessage() {}
 
 func (x *Dossier) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1894,7 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
 func (*Dossier) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Dossier) GetPlan() *Testimony {
@@ -1780,7 +1947,7 @@ type Credence struct {
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1959,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1972,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -1838,7 +2005,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2017,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2030,7 @@ func (x *Plan_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Group.ProtoReflect.Descriptor instead.
 func (*Plan_Group) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Plan_Group) GetPeers() []uint64 {
@@ -1882,7 +2049,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2061,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2074,7 @@ func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan_Stage.ProtoReflect.Descriptor instead.
 func (*Plan_Stage) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{5, 1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{6, 1}
 }
 
 func (x *Plan_Stage) GetGroups() []*Plan_Group {
@@ -1943,7 +2110,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2122,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2135,7 @@ func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Member.ProtoReflect.Descriptor instead.
 func (*Receipt_Member) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Receipt_Member) GetId() uint64 {
@@ -2067,7 +2234,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2246,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2259,7 @@ func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt_Totals.ProtoReflect.Descriptor instead.
 func (*Receipt_Totals) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{9, 1}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *Receipt_Totals) GetMembers() uint32 {
@@ -2131,7 +2298,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2310,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2323,7 @@ func (x *Account_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account_Line.ProtoReflect.Descriptor instead.
 func (*Account_Line) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Account_Line) GetId() uint64 {
@@ -2226,7 +2393,13 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"\x99\x04\n" +
+	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"l\n" +
+	"\aEdition\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04code\x18\x02 \x01(\fR\x04code\x12\x16\n" +
+	"\x06author\x18\x03 \x01(\x06R\x06author\x12\x1d\n" +
+	"\n" +
+	"first_step\x18\x04 \x01(\x04R\tfirstStep\"\xb2\x06\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -2244,11 +2417,18 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x127\n" +
 	"\n" +
 	"objections\x18\xac\x02 \x03(\v2\x16.swarmweave.v1.VerdictR\n" +
-	"objections\"?\n" +
+	"objections\x123\n" +
+	"\beditions\x18\xce\x04 \x03(\v2\x16.swarmweave.v1.EditionR\beditions\x121\n" +
+	"\aedition\x18\xcf\x04 \x01(\v2\x16.swarmweave.v1.EditionR\aedition\x12/\n" +
+	"\x06coming\x18\xd0\x04 \x01(\v2\x16.swarmweave.v1.EditionR\x06coming\x12#\n" +
+	"\fmicrobatches\x18\xd1\x04 \x01(\rR\fmicrobatches\x12\x1c\n" +
+	"\ttarget_ms\x18\xd2\x04 \x01(\rR\btargetMs\x12\x15\n" +
+	"\x05noise\x18\xd3\x04 \x01(\x01R\x05noise\x12$\n" +
+	"\rleast_version\x18\xd4\x04 \x01(\tR\fleastVersion\"?\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
-	"\rSTATE_STOPPED\x10\x02\"\xca\x02\n" +
+	"\rSTATE_STOPPED\x10\x02\"\xe5\x02\n" +
 	"\x04Plan\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -2256,7 +2436,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06stages\x18\x03 \x03(\v2\x19.swarmweave.v1.Plan.StageR\x06stages\x12\x14\n" +
 	"\x05idled\x18\x04 \x03(\x06R\x05idled\x12*\n" +
 	"\x11stage_first_steps\x18\x06 \x03(\x04R\x0fstageFirstSteps\x123\n" +
-	"\bcontrols\x18d \x01(\v2\x17.swarmweave.v1.ControlsR\bcontrols\x1a\x1d\n" +
+	"\bcontrols\x18d \x01(\v2\x17.swarmweave.v1.ControlsR\bcontrols\x12\x19\n" +
+	"\asurplus\x18\xce\x04 \x01(\x12R\asurplus\x1a\x1d\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05peers\x18\x01 \x03(\x06R\x05peers\x1a:\n" +
 	"\x05Stage\x121\n" +
@@ -2293,7 +2474,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xdb\x0e\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xe5\x0f\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2312,7 +2493,10 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05whole\x18+ \x01(\v2\x1d.swarmweave.v1.Receipt.TotalsR\x05whole\x12\x16\n" +
 	"\x06digest\x18\v \x01(\fR\x06digest\x12\x10\n" +
 	"\x03tag\x18\f \x01(\x06R\x03tag\x120\n" +
-	"\x14learning_rate_factor\x18d \x01(\x01R\x12learningRateFactor\x12\x1d\n" +
+	"\x14learning_rate_factor\x18d \x01(\x01R\x12learningRateFactor\x121\n" +
+	"\aedition\x18\xce\x04 \x01(\v2\x16.swarmweave.v1.EditionR\aedition\x12#\n" +
+	"\fmicrobatches\x18\xcf\x04 \x01(\rR\fmicrobatches\x120\n" +
+	"\x13microbatches_before\x18\xd0\x04 \x01(\x04R\x12microbatchesBefore\x12\x1d\n" +
 	"\tdeposited\x18\x8c\x01 \x01(\bR\tdeposited\x12\x1b\n" +
 	"\bstateful\x18\x94\x01 \x01(\bR\bstateful\x12\x18\n" +
 	"\aaborted\x18\r \x01(\tR\aaborted\x125\n" +
@@ -2418,7 +2602,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -2426,81 +2610,86 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Range)(nil),          // 3: swarmweave.v1.Range
 	(*Bounds)(nil),         // 4: swarmweave.v1.Bounds
 	(*Volunteer)(nil),      // 5: swarmweave.v1.Volunteer
-	(*Controls)(nil),       // 6: swarmweave.v1.Controls
-	(*Plan)(nil),           // 7: swarmweave.v1.Plan
-	(*Slice)(nil),          // 8: swarmweave.v1.Slice
-	(*Drop)(nil),           // 9: swarmweave.v1.Drop
-	(*Scale)(nil),          // 10: swarmweave.v1.Scale
-	(*Receipt)(nil),        // 11: swarmweave.v1.Receipt
-	(*Conduct)(nil),        // 12: swarmweave.v1.Conduct
-	(*Account)(nil),        // 13: swarmweave.v1.Account
-	(*DealRequest)(nil),    // 14: swarmweave.v1.DealRequest
-	(*Dataset)(nil),        // 15: swarmweave.v1.Dataset
-	(*Dealt)(nil),          // 16: swarmweave.v1.Dealt
-	(*Testimony)(nil),      // 17: swarmweave.v1.Testimony
-	(*Dossier)(nil),        // 18: swarmweave.v1.Dossier
-	(*Credence)(nil),       // 19: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 20: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 21: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 22: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 23: swarmweave.v1.Receipt.Totals
-	(*Account_Line)(nil),   // 24: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 25: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 26: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 27: swarmweave.v1.Suspension
-	(*Waiver)(nil),         // 28: swarmweave.v1.Waiver
-	(*Span)(nil),           // 29: swarmweave.v1.Span
-	(*Verdict)(nil),        // 30: swarmweave.v1.Verdict
-	(*Rollback)(nil),       // 31: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 32: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 33: swarmweave.v1.Guard
-	(*Mark)(nil),           // 34: swarmweave.v1.Mark
+	(*Edition)(nil),        // 6: swarmweave.v1.Edition
+	(*Controls)(nil),       // 7: swarmweave.v1.Controls
+	(*Plan)(nil),           // 8: swarmweave.v1.Plan
+	(*Slice)(nil),          // 9: swarmweave.v1.Slice
+	(*Drop)(nil),           // 10: swarmweave.v1.Drop
+	(*Scale)(nil),          // 11: swarmweave.v1.Scale
+	(*Receipt)(nil),        // 12: swarmweave.v1.Receipt
+	(*Conduct)(nil),        // 13: swarmweave.v1.Conduct
+	(*Account)(nil),        // 14: swarmweave.v1.Account
+	(*DealRequest)(nil),    // 15: swarmweave.v1.DealRequest
+	(*Dataset)(nil),        // 16: swarmweave.v1.Dataset
+	(*Dealt)(nil),          // 17: swarmweave.v1.Dealt
+	(*Testimony)(nil),      // 18: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 19: swarmweave.v1.Dossier
+	(*Credence)(nil),       // 20: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 21: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 22: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 23: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 24: swarmweave.v1.Receipt.Totals
+	(*Account_Line)(nil),   // 25: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 26: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 27: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 28: swarmweave.v1.Suspension
+	(*Waiver)(nil),         // 29: swarmweave.v1.Waiver
+	(*Span)(nil),           // 30: swarmweave.v1.Span
+	(*Verdict)(nil),        // 31: swarmweave.v1.Verdict
+	(*Rollback)(nil),       // 32: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 33: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 34: swarmweave.v1.Guard
+	(*Mark)(nil),           // 35: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	25, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	26, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	26, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	27, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	27, // 4: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	28, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	29, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	29, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	30, // 8: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
-	21, // 9: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	6,  // 10: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	1,  // 11: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	22, // 12: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	8,  // 13: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	8,  // 14: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	9,  // 15: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	22, // 16: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	23, // 17: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	31, // 18: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	32, // 19: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	32, // 20: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 21: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	10, // 22: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	33, // 23: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	12, // 24: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	24, // 25: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	17, // 26: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	15, // 27: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	17, // 28: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	15, // 29: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	34, // 30: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	17, // 31: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	17, // 32: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	17, // 33: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	34, // 34: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	17, // 35: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	17, // 36: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	20, // 37: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 38: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	28, // 4: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	29, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	30, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	30, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	31, // 8: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	6,  // 9: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
+	6,  // 10: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
+	6,  // 11: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
+	22, // 12: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	7,  // 13: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	1,  // 14: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	23, // 15: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	9,  // 16: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	9,  // 17: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	10, // 18: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	23, // 19: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	24, // 20: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	6,  // 21: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
+	32, // 22: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	33, // 23: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	33, // 24: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 25: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	11, // 26: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	34, // 27: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	13, // 28: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	25, // 29: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	18, // 30: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	16, // 31: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	18, // 32: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	16, // 33: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	35, // 34: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	18, // 35: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	18, // 36: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	18, // 37: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	35, // 38: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	18, // 39: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	18, // 40: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	21, // 41: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 42: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2513,16 +2702,16 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

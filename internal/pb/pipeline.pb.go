@@ -36,7 +36,9 @@ type Pipeline struct {
 	// The last stage hands each microbatch on to the first, which computes the loss. The recipe decides this.
 	Ring bool `protobuf:"varint,5,opt,name=ring,proto3" json:"ring,omitempty"`
 	// A step's microbatches may run while the step before is open. The recipe decides this too, unless the organiser has.
-	Overlap       bool `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	Overlap bool `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	// Only in a course: as in its plan.
+	Surplus       int64 `protobuf:"zigzag64,590,opt,name=surplus,proto3" json:"surplus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *Pipeline) GetOverlap() bool {
 		return x.Overlap
 	}
 	return false
+}
+
+func (x *Pipeline) GetSurplus() int64 {
+	if x != nil {
+		return x.Surplus
+	}
+	return 0
 }
 
 // A Course tells one peer its part in a step's pipeline.
@@ -1246,14 +1255,15 @@ var File_swarmweave_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/sketch.proto\"\xe2\x01\n" +
+	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/sketch.proto\"\xfd\x01\n" +
 	"\bPipeline\x12\"\n" +
 	"\fmicrobatches\x18\x01 \x01(\rR\fmicrobatches\x12)\n" +
 	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
 	"\x04ring\x18\x05 \x01(\bR\x04ring\x12\x19\n" +
-	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\"\x8c\t\n" +
+	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\x12\x19\n" +
+	"\asurplus\x18\xce\x04 \x01(\x12R\asurplus\"\x8c\t\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +

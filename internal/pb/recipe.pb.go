@@ -28,7 +28,12 @@ type Recipe struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stages []*Recipe_Stage        `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
 	// In the ledger: how often stages have given way, as all their backers were revoked.
-	Replacements  uint64 `protobuf:"varint,2,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	Replacements uint64 `protobuf:"varint,2,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	// Only in a request: the edition that it is to be the recipe of, and the published code that the trainer runs, if any.
+	Edition uint64 `protobuf:"varint,590,opt,name=edition,proto3" json:"edition,omitempty"`
+	Code    []byte `protobuf:"bytes,591,opt,name=code,proto3" json:"code,omitempty"`
+	// Likewise: the edition that the trainer was last of, or that of a state which it has loaded.
+	Since         *uint64 `protobuf:"varint,592,opt,name=since,proto3,oneof" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +78,27 @@ func (x *Recipe) GetStages() []*Recipe_Stage {
 func (x *Recipe) GetReplacements() uint64 {
 	if x != nil {
 		return x.Replacements
+	}
+	return 0
+}
+
+func (x *Recipe) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Recipe) GetCode() []byte {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *Recipe) GetSince() uint64 {
+	if x != nil && x.Since != nil {
+		return *x.Since
 	}
 	return 0
 }
@@ -245,8 +271,12 @@ type RecipeReply struct {
 	// By stage: those of its recipe, or 0 if it has none.
 	ExtraValues []uint64 `protobuf:"varint,200,rep,packed,name=extra_values,json=extraValues,proto3" json:"extra_values,omitempty"`
 	// Likewise: see recipe.NamesDigest.
-	NamesDigests  []string `protobuf:"bytes,201,rep,name=names_digests,json=namesDigests,proto3" json:"names_digests,omitempty"`
-	Overlap       bool     `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
+	NamesDigests []string `protobuf:"bytes,201,rep,name=names_digests,json=namesDigests,proto3" json:"names_digests,omitempty"`
+	// The names of the settings that are not as they were in the request's earlier edition.
+	Changed []string `protobuf:"bytes,590,rep,name=changed,proto3" json:"changed,omitempty"`
+	// Another trainer has yet to give the edition's recipe, so this one is neither accepted nor refused.
+	Awaited       bool `protobuf:"varint,591,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Overlap       bool `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +351,20 @@ func (x *RecipeReply) GetNamesDigests() []string {
 		return x.NamesDigests
 	}
 	return nil
+}
+
+func (x *RecipeReply) GetChanged() []string {
+	if x != nil {
+		return x.Changed
+	}
+	return nil
+}
+
+func (x *RecipeReply) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 func (x *RecipeReply) GetOverlap() bool {
@@ -878,10 +922,13 @@ var File_swarmweave_v1_recipe_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xfd\x03\n" +
+	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xd3\x04\n" +
 	"\x06Recipe\x123\n" +
 	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x12\"\n" +
-	"\freplacements\x18\x02 \x01(\x04R\freplacements\x1a\x99\x03\n" +
+	"\freplacements\x18\x02 \x01(\x04R\freplacements\x12\x19\n" +
+	"\aedition\x18\xce\x04 \x01(\x04R\aedition\x12\x13\n" +
+	"\x04code\x18\xcf\x04 \x01(\fR\x04code\x12\x1a\n" +
+	"\x05since\x18\xd0\x04 \x01(\x04H\x00R\x05since\x88\x01\x01\x1a\x99\x03\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12!\n" +
@@ -895,7 +942,8 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x0epacked_tensors\x18\xe6\x01 \x01(\fR\rpackedTensors\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"=\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
+	"\x06_since\"=\n" +
 	"\n" +
 	"TensorList\x12/\n" +
 	"\atensors\x18\x01 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\"\xee\x01\n" +
@@ -910,7 +958,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"tied_names\x18\a \x03(\tR\ttiedNames\x12\x18\n" +
 	"\adigests\x18\b \x01(\fR\adigests\x12 \n" +
 	"\ftype_in_file\x18\t \x01(\tR\n" +
-	"typeInFile\"\xdf\x01\n" +
+	"typeInFile\"\x95\x02\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
@@ -918,6 +966,8 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\fstage_values\x18Z \x03(\x04R\vstageValues\x12\"\n" +
 	"\fextra_values\x18\xc8\x01 \x03(\x04R\vextraValues\x12$\n" +
 	"\rnames_digests\x18\xc9\x01 \x03(\tR\fnamesDigests\x12\x19\n" +
+	"\achanged\x18\xce\x04 \x03(\tR\achanged\x12\x19\n" +
+	"\aawaited\x18\xcf\x04 \x01(\bR\aawaited\x12\x19\n" +
 	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\"\xa8\x01\n" +
 	"\fFirstWeights\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12\x16\n" +
@@ -1005,6 +1055,7 @@ func file_swarmweave_v1_recipe_proto_init() {
 		return
 	}
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_recipe_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/trainer"
@@ -36,7 +37,7 @@ func (w *workbench) doTasks() error {
 		w.inputBytes += uint64(len(task.Input))
 		err = w.writeTask(taskEvents[task.Pass], trainer.Task{
 			Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget, MostBytes: mostBytes,
-			MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat,
+			MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat, Before: controls.MicrobatchesBefore(task.Pipeline, w.Step),
 		}, task.Input)
 		if err != nil {
 			return err

@@ -68,6 +68,7 @@ func (a *archivist) statusOf(h *holdings) *trainer.Status {
 	if lengths := a.settings.GetStageValues(); status.Stage < len(lengths) {
 		status.Values = lengths[status.Stage]
 	}
+	a.showEdition(status, h)
 	status.Joined, status.Ready = status.Values > 0, status.Values > 0
 	return status
 }

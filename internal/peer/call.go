@@ -141,7 +141,7 @@ func (c *call) futility() error {
 	if s := c.member.Schedule(); s != nil && s.RunState == pb.Controls_STATE_STOPPED && c.Step >= s.Step {
 		return failure(trainer.CodeStopped, "the organiser has ended the run after step %d: there is nothing left to train", s.Step-1)
 	}
-	return nil
+	return c.checkEdition()
 }
 
 // unlessStopped turns "ask again" into "stopped" once the run has ended, as those who could answer have then left.

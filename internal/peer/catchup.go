@@ -48,6 +48,10 @@ func (c *call) follow(leg replica.Leg, reading member.Reading) (*trainer.Reply, 
 		return c.load(leg, reading)
 	case replica.Apply:
 		return c.apply(leg, reading)
+	case replica.Keep:
+		return &trainer.Reply{Save: true}, nil
+	case replica.GiveWay:
+		return nil, errChanged
 	default:
 		return &trainer.Reply{Current: true, Save: leg.Save}, nil
 	}

@@ -61,6 +61,9 @@ func (p *Peer) heedNews(ctx context.Context) {
 		if news.Moves != known.Moves {
 			ring(p.movedBell)
 		}
+		if news.Controls != known.Controls {
+			p.heedControls(news.Controls)
+		}
 		if news.HistoryLost {
 			p.strand()
 		}

@@ -115,8 +115,9 @@ type Peer struct {
 	state     *holdings
 	seen      history.Witness
 	dossier   dossier
-	suspended string // why, while it is
-	stranded  bool   // the ledger has lost a step that it has seen
+	suspended string       // why, while it is
+	stranded  bool         // the ledger has lost a step that it has seen
+	controls  *pb.Controls // as in the news
 
 	openedAt time.Time
 	// traced is closed once the states of an earlier life have been traced in the ledger. They are then checked against their digests.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"encoding/hex"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	if size := proto.Size(packed); size > control.WindowBytes { // a coordinator would hang up, as if the network had failed
 		return trainer.Reply{}, failure(trainer.CodeBadRequest, "the recipe has %d bytes once it is compressed, and a run takes %d: %s", size, control.WindowBytes, recipe.FewerTensors)
 	}
-	reply, err := askCoordinator(c, pb.CoordinatorClient.CheckRecipe, packed)
+	reply, edition, err := c.askAboutRecipe(packed)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer ring(c.reportBell)
@@ -42,14 +43,40 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	}
 	if len(c.Recipe) > 0 {
 		c.held.refusal = ""
+		c.held.Admit(edition, c.Code != "")
 	}
 	if s := c.member.Schedule(); s != nil && reply.Values > 0 && s.Values != reply.Values && !slices.Contains(reply.StageValues, s.Values) {
 		c.voidEpoch = s.Epoch
 	}
 	return trainer.Reply{Run: &trainer.Run{
 		Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues,
-		ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests, Overlap: reply.Overlap,
+		ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests, Overlap: reply.Overlap, Edition: edition.Number, Changed: reply.Changed,
 	}}, nil
+}
+
+// askAboutRecipe names the edition that the trainer must be of, and waits until that has a recipe.
+func (c *call) askAboutRecipe(packed *pb.Recipe) (reply *pb.RecipeReply, edition *pb.Edition, err error) {
+	for {
+		if err = c.await(func(now time.Time) (bool, error) {
+			edition = c.held.EditionFor(now, c.Code != "")
+			return edition != nil, nil
+		}); err != nil {
+			return nil, nil, err
+		}
+		if packed.Edition, packed.Since = edition.Number, c.Since; c.Code != "" {
+			packed.Code = edition.Code
+		}
+		if c.Code != hex.EncodeToString(packed.Code) {
+			return nil, nil, errChanged
+		}
+		if reply, err = askCoordinator(c, pb.CoordinatorClient.CheckRecipe, packed); !reply.GetAwaited() {
+			return reply, edition, err
+		}
+		c.emit(trainer.Reply{Event: trainer.EventNotice, Notice: "the run has a new edition, and this trainer waits until one of the organiser's choice has given its recipe"})
+		if !sleep(c.ctx, time.Second) {
+			return nil, nil, c.ctx.Err()
+		}
+	}
 }
 
 // checkAccepted fails any call of a trainer whose recipe was refused.

@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/release"
 	"github.com/commonweal/swarmweave/internal/transport/link"
 )
 
@@ -121,6 +122,7 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 	}
 	if p.introduce || p.epoch == 0 {
 		report.Hello = &pb.Hello{
+			Version:  release.Version,
 			Declared: p.config.Declared, UpLimit: p.config.UpLimit, DownLimit: p.config.DownLimit, Estimate: p.pace.GetEstimate(),
 			StageMemoryBytes: p.config.StageMemoryBytes, NoTrainer: p.config.NoTrainer,
 		}

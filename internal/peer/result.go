@@ -42,6 +42,9 @@ func (c *call) awaitOutcome(handIn string) (trainer.Reply, error) {
 	if err := c.checkStageOf(receipt.Stage); err != nil {
 		return reply, err
 	}
+	if !c.mayApply(receipt) {
+		return reply, errOtherEdition
+	}
 	reply.Receipt = view.Receipt(receipt)
 	switch me := c.memberOf(receipt); {
 	case me != nil:

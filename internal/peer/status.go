@@ -19,6 +19,7 @@ func (p *Peer) status() *trainer.Status {
 	defer p.mu.Unlock()
 	status := &trainer.Status{ID: identity.FormatID(p.credentials.ID), Name: p.credentials.Name, Reachable: p.address != ""}
 	status.PID = os.Getpid()
+	p.showEdition(status, p.state)
 	status.CountedSteps, status.CountedWeight = p.countedSteps, p.countedWeight
 	status.Connected = time.Since(p.lines.LastOrderAt()) < outOfTouchAfter
 	if p.stranded {

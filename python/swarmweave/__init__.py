@@ -6,6 +6,7 @@
 from .errors import (
     Aborted,
     BadInput,
+    Changed,
     Error,
     Gone,
     LostHistory,
@@ -25,6 +26,7 @@ __all__ = [
     "Aborted",
     "Average",
     "BadInput",
+    "Changed",
     "Error",
     "Gone",
     "LocalSwarm",

@@ -63,9 +63,17 @@ class Stopped(Error, SystemExit):
     behind = False
 
 
+class Changed(Error, SystemExit):
+    """The run goes on with other code. The state is saved, so let the program exit: that code is then started."""
+
+    def __init__(self, message: str) -> None:
+        SystemExit.__init__(self, message)
+
+
 BY_CODE: dict[str, type[Error]] = {
     "aborted": Aborted,
     "bad_input": BadInput,
+    "changed": Changed,
     "dropped": Dropped,
     "gone": Gone,
     "lost_history": LostHistory,

@@ -51,6 +51,8 @@ class Run(Message):
     stage_values: Sequence[int] = ()  # in a pipeline, whose stages are not padded to the longest
     extra_values: Sequence[int] = ()  # by stage, those of its recipe
     names_digests: Sequence[str] = ()  # likewise, of its tensors' names
+    edition: int = 0
+    changed: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -105,6 +107,9 @@ class Receipt(Message):
     loss: float | None = None
     norm: float | None = None  # in a pipeline, that of the whole model's gradient
     result_bits: int = 32
+    edition: int = 0  # counts the organiser's changes of code or recipe
+    microbatches: int = 0  # in a pipeline, those that the step was to have
+    microbatches_before: int = 0  # and all earlier steps together
     aborted: str = ""
     rolled_back_to: int | None = None
     excerpt: bool = False

@@ -65,6 +65,7 @@ class Peer:
         self._awaited_peers = 0  # by a `wait_for` that came before the recipe
         self._values = 0
         self._stages = 1  # the run's
+        self.edition: int | None = None  # the one that has accepted its last recipe
         self._stage: int | None = None  # that of the script's tensors: the first that a status names, or after `Stale`
         self._has_moved = False  # until the script asks where to
         self._next_step = 0  # 0 until the first average
@@ -197,11 +198,15 @@ class Peer:
         self._pending = [future]
         return future
 
-    def check_recipe(self, *stages: Json) -> Run:
-        """Raises `WrongRecipe` unless the stages' recipes are the run's. A stage that has none takes this one."""
+    def check_recipe(self, *stages: Json, since: int | None = None) -> Run:
+        """Raises `WrongRecipe` unless the stages' recipes are the run's. A stage that has none takes this one.
+
+        The answer names the settings that have changed `since` an edition.
+        """
         self._checked_shapes = None
-        run = Run.parse(self.client.insist("recipe", recipe=stages)["run"])
-        self._stages = run.stages
+        code, edition, self.edition = os.environ.get("SWARMWEAVE_CODE"), self.edition, None
+        run = Run.parse(self.client.insist("recipe", recipe=stages, code=code, since=since)["run"])
+        self._stages, self.edition = run.stages, run.edition if stages else edition
         if len(stages) == 1 and run.stage_values:  # that is the stage which it hands in for, until it checks another
             self._values, self._spare_inputs = run.stage_values[stages[0]["stage"]], []
         if stages and run.values and self._awaited_peers:

@@ -34,6 +34,9 @@ func Extend(before uint64, receipt *pb.Receipt) uint64 {
 	if factor := receipt.LearningRateFactor; factor != 0 { // the same result then makes another state
 		hashed = binary.BigEndian.AppendUint64(hashed, math.Float64bits(factor))
 	}
+	if edition := receipt.Edition; edition.GetNumber() != 0 { // likewise. After a restore, other code may get its number.
+		hashed = append(binary.BigEndian.AppendUint64(hashed, edition.Number), edition.Code...)
+	}
 	sum := sha256.Sum256(hashed)
 	return binary.BigEndian.Uint64(sum[:])
 }

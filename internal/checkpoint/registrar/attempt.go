@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -105,7 +106,7 @@ func (s *stage) isDeserted() bool {
 
 // isEnding reports whether the last step is the last for some time to come.
 func (l *line) isEnding() bool {
-	return l.view.Controls.GetState() != pb.Controls_STATE_RUNNING ||
+	return controls.Halt(l.view.Controls) ||
 		slices.ContainsFunc(l.members, func(s *stage) bool { return s.isThinning() && len(s.stayers()) == 0 })
 }
 

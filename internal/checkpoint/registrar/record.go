@@ -58,6 +58,25 @@ func (l *line) recorded(step uint64) grade {
 	}
 }
 
+// IsAtCheckpoint reports whether the ledger names every stage's present state. A run without states always is.
+func (r *Registrar) IsAtCheckpoint() bool {
+	return !slices.ContainsFunc(r.stages, (*stage).mayHaveState) || !slices.ContainsFunc(r.stages, (*stage).awaitsCheckpoint)
+}
+
+func (s *stage) mayHaveState() bool {
+	return s.first != nil || s.last.GetStateful() || s.view.Incomplete || slices.ContainsFunc(s.peers, s.hasState)
+}
+
+// awaitsCheckpoint is content with one computation only if no second is to be had.
+func (s *stage) awaitsCheckpoint() bool {
+	if s.recorded(s.changedAt()) != once {
+		return s.recorded(s.changedAt()) == unrecorded
+	}
+	file := s.fileIn(s.newest())
+	author := find(s.peers, authorAlone(file))
+	return gradeOf(file.Basis) == once && (author == nil || !author.CannotReplay && !author.Lacking)
+}
+
 // newest is nil while there is only checkpoint 0.
 func (l *line) newest() *pb.Checkpoint {
 	if len(l.present) == 0 {

@@ -10,17 +10,22 @@ import (
 // A binding has the stage for which each step's hand-in was computed, if the trainer said.
 type binding struct{ madeIn map[uint64]uint32 }
 
-// rebind withdraws a hand-in that was computed for another stage than a schedule's, which may be nil.
+// rebind withdraws a hand-in that was computed for another stage or edition than a schedule's, which may be nil.
 func (r *Replica) rebind(s *pb.Schedule) {
 	if s == nil {
 		return
 	}
 	followed := r.member.Schedule()
-	if stage, ok := r.madeIn[s.Step]; ok && stage != s.Stage && (followed == nil || s.Plan >= followed.Plan) {
+	if stage, ok := r.madeIn[s.Step]; ok && !r.fits(stage, s) && (followed == nil || s.Plan >= followed.Plan) {
 		r.member.Withdraw(s.Step)
 		delete(r.madeIn, s.Step)
 	}
 	maps.DeleteFunc(r.madeIn, func(step uint64, _ uint32) bool { return step+1 < s.Step })
+}
+
+// fits reports whether what the trainer has computed for a stage may count in a schedule's step. Any vector does that needs no state.
+func (r *Replica) fits(stage uint32, s *pb.Schedule) bool {
+	return stage == s.Stage && (r.trainer.At == nil || r.suits(s))
 }
 
 // Bind comes before the hand-in of a gradient that was computed on a state, and sees that no other stage can count it.
@@ -33,7 +38,7 @@ func (r *Replica) Bind(now time.Time, t Trainer) bool {
 
 // BindStage is Bind for a trainer that has no state.
 func (r *Replica) BindStage(step uint64, stage uint32) bool {
-	if s := r.member.Schedule(); s.Step == step && s.Stage != stage {
+	if s := r.member.Schedule(); s.Step == step && !r.fits(stage, s.Schedule) {
 		return false
 	}
 	if _, bound := r.madeIn[step]; !bound {

@@ -36,6 +36,10 @@ const (
 	Apply
 	// Train, for the trainer is current. With Save, an archive's or a finishing trainer saves, and asks again.
 	Train
+	// Keep the state in a save for the next trainer, and ask again.
+	Keep
+	// GiveWay to a trainer of the replica's Edition.
+	GiveWay
 )
 
 // A Leg is a move, and what it needs.
@@ -98,7 +102,7 @@ func (r *Replica) Next(now time.Time, t Trainer) (Leg, error) {
 	if leg.Move > Ask {
 		j.stuckSince = time.Time{}
 	}
-	if leg.Move > Ask && (leg.Move < Train || leg.Save) {
+	if leg.Move > Ask && (leg.Move != Train || leg.Save) {
 		j.currentAt = nil
 	}
 	r.pin(now)
@@ -145,7 +149,7 @@ func (r *Replica) next(now time.Time) (Leg, error) {
 	if r.goalOrigin().found(); step < end {
 		return r.apply(now, step, min(end, step+stepsAhead))
 	}
-	return r.arrive(now, step), nil
+	return r.arrive(now, step)
 }
 
 // load fetches the state that a way begins with, and returns the leg that gives it to the trainer once it is here.
@@ -169,6 +173,9 @@ func (r *Replica) apply(now time.Time, step, upTo uint64) (Leg, error) {
 		return Leg{}, r.endure(now, err)
 	}
 	receipt := r.shelf.Next(step)
+	if receipt.Aborted == "" && !r.IsOf(receipt.Edition) {
+		return r.giveWay(now, step, receipt.Edition)
+	}
 	r.journey.appliedAt = receipt.Step
 	return Leg{Move: Apply, Receipt: receipt, Result: r.shelf.Result(receipt)}, nil
 }
@@ -189,22 +196,26 @@ func (r *Replica) endure(now time.Time, err error) error {
 }
 
 // arrive is the leg of a trainer that has all the steps that it is to have.
-func (r *Replica) arrive(now time.Time, step uint64) Leg {
+func (r *Replica) arrive(now time.Time, step uint64) (Leg, error) {
 	j := &r.journey
 	j.stuckSince = time.Time{}
 	switch s := r.member.Schedule(); {
 	case r.trainer.Last, r.isArchive:
 	case s == nil, s.Stage != r.goal().Stage, s.Step != step+1, r.member.IsPast(s.Step):
-		return Leg{}
+		return Leg{}, nil
+	case !s.Changing && !r.IsOf(s.Edition):
+		return r.giveWay(now, step, s.Edition)
 	}
 	switch {
+	case !r.trainer.Last && !r.MayCompute(step+1):
+		return r.awaitEdition(now, step), nil
 	case r.wantsSaveAsItIs(now, step):
-		return Leg{Move: Train, Save: true}
+		return Leg{Move: Train, Save: true}, nil
 	case r.trainer.Last && !r.shelf.Advice().Released, r.isArchive && j.currentAt != nil:
-		return Leg{}
+		return Leg{}, nil
 	}
 	j.currentAt, j.isFinished = r.trainer.At, r.trainer.Last
-	return Leg{Move: Train}
+	return Leg{Move: Train}, nil
 }
 
 // Loaded says that the trainer is given the state of a Load or an Initialise in place of its own.
@@ -219,6 +230,7 @@ func (r *Replica) Loaded(leg Leg) {
 		reached = 0
 	}
 	reached = max(reached, j.resumeAt)
+	before := r.lineage
 	r.lineage = lineage{
 		loaded: leg.File, loadedAt: step, toldUpTo: step, gaveUpAt: reached, excusedUpTo: max(r.lineage.excusedUpTo, r.goal().Step),
 		loadedIn: r.goal().Step, sketches: map[uint64]*pb.Sketch{},
@@ -237,6 +249,7 @@ func (r *Replica) Loaded(leg Leg) {
 		r.duty.owed = errand{}
 	}
 	j.resumeAt, j.isAgain, j.isAdrift, j.appliedAt = reached, leg.Again, false, 0
+	r.takeOver(leg, before)
 	r.trainer.At, r.trainer.Sketch = &pb.Position{Stage: r.goal().Stage, Step: step}, nil
 	if leg.File != nil {
 		r.trainer.Start = StartOf(leg.File.Snapshot)

@@ -39,7 +39,7 @@ func (r *Replica) review() {
 	advice, d, l := r.shelf.Advice(), &r.duty, &r.lineage
 	if d.stage != advice.Goal.Stage {
 		r.forgetSecond()
-		r.journey.stuckSince = time.Time{}
+		r.journey.stuckSince, r.editions.handover = time.Time{}, nil
 		*d = duty{stage: advice.Goal.Stage, disagreedIn: d.disagreedIn, comparing: d.comparing}
 	}
 	if advice.DisagreedIn != 0 && advice.DisagreedIn != d.disagreedIn {
@@ -144,8 +144,13 @@ func (r *Replica) bases(e errand) []way {
 	}
 	return slices.DeleteFunc(ways, func(w way) bool {
 		// An unsettled checkpoint may have the very fault that a replay is to undo, or to find.
-		isUnsettled := w.start == named && !isSound(w.named)
+		isUnsettled := w.isUnsettled()
 		wasChecked := e.why == again && w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE && w.step > r.duty.wrongUpTo
+		if !r.editions.isLaunched && w.step < r.editions.present.GetFirstStep() { // nobody can start its earlier script
+			if wasChecked = w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE; r.crossesEdition(w) {
+				return true
+			}
+		}
 		isTrusted := w.isOwn() || w.named.Basis == pb.Checkpoint_BASIS_ARCHIVE || checkpoint.Same(w.source.GetSnapshot(), r.footing.GetTrusted())
 		isUnaudited := r.isArchive && !isTrusted // the archive would come back with the very state that it is to check
 		return w.step < e.least || w.step > e.most || isUnaudited || isUnsettled && !wasChecked

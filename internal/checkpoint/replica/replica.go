@@ -41,6 +41,7 @@ type Replica struct {
 	journey    journey
 	duty       duty
 	footing    footing
+	editions   editions
 	binding
 	parting
 	origins map[uint32]*origin // by stage
@@ -151,7 +152,7 @@ func (r *Replica) pin(now time.Time) {
 	if now.Sub(r.heardAt) < pinnedFor {
 		after, files = r.journey.from, append(files, r.lineage.loaded, r.journey.file)
 	}
-	r.shelf.Pin(after, files...)
+	r.shelf.Pin(after, append(files, r.handedOver()...)...)
 }
 
 // Standing is what the peer reports of its state: nothing, in a run that has none.

@@ -77,6 +77,7 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 	if advice == nil || receipt.Stage != d.stage {
 		return false, false
 	}
+	r.editions.handover, r.editions.savedFor = nil, 0 // the trainer has gone on itself
 	isReplayed := r.journey.isAgain && r.lineage.toldUpTo < step
 	r.lineage.toldUpTo, r.journey.isAdrift = max(r.lineage.toldUpTo, step), false
 	if want := r.lacked(); want.step == step && (isReplayed || !want.isSecond) {

@@ -33,6 +33,8 @@ func isSound(n *pb.Named) bool {
 	return n.GetSettled() || n.GetBasis() == pb.Checkpoint_BASIS_TWO_KEYS || n.GetBasis() == pb.Checkpoint_BASIS_ARCHIVE
 }
 
+func (w way) isUnsettled() bool { return w.start == named && !isSound(w.named) }
+
 // isOwn reports whether the way rests on no other peer's computation.
 func (w way) isOwn() bool { return w.start != named || w.named.Own || w.step == 0 }
 
@@ -75,7 +77,7 @@ func (r *Replica) cheapest(end uint64) way {
 	if isLive && (step >= end || step < r.journey.resumeAt && r.shelf.Reach(step, step+1) > step) {
 		return way{start: held, step: step}
 	}
-	ways := append(r.fromSaves(), r.fromCheckpoints()...)
+	ways := prefer(append(r.fromSaves(), r.fromCheckpoints()...), r.editions.handover.resumes)
 	if isLive {
 		// A live state is given up only for a later one.
 		ways = append([]way{{start: held, step: step}}, slices.DeleteFunc(ways, func(w way) bool { return w.step <= step })...)
@@ -116,6 +118,7 @@ func (r *Replica) best(ways []way, end uint64) way {
 	return slices.MinFunc(ways, func(a, b way) int {
 		return cmp.Or(
 			r.shelf.FailedAt(a.step, end, a.start != named).Compare(r.shelf.FailedAt(b.step, end, b.start != named)),
+			cmp.Compare(r.relaunches(a), r.relaunches(b)),
 			cmp.Compare(r.price(a, end), r.price(b, end)))
 	})
 }

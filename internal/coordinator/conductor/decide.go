@@ -232,11 +232,13 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 }
 
 func (s *stage) receipt(now time.Time) *pb.Receipt {
+	pipeline := controls.Pipeline(s.settings, s.plan)
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
 		Values: uint64(s.layout.Values), ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)),
 		Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
 		Rollbacks: s.last.GetRollbacks(), Scale: s.last.GetScale(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
+		Edition: s.plan.Controls.GetEdition(), Microbatches: pipeline.GetMicrobatches(), MicrobatchesBefore: controls.MicrobatchesBefore(pipeline, s.step),
 	}
 	if s.started() {
 		receipt.ElapsedMs, receipt.ForecastMs = uint32(s.elapsed(now).Milliseconds()), uint32(s.foretold.Milliseconds())

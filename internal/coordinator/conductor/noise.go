@@ -5,18 +5,21 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/precision"
+	"github.com/commonweal/swarmweave/internal/controls"
 )
 
 // In a run with a bound on its noise, the precisions follow the members and their weights, up to the commit.
 
-func (c *Conductor) boundsNoise() bool { return c.settings.Noise > 0 }
+func (s *stage) noiseBound() float64 { return controls.Noise(s.settings, s.plan) }
+
+func (s *stage) boundsNoise() bool { return s.noiseBound() > 0 }
 
 // recodeWithinNoise is recode for such a run.
 func (s *stage) recodeWithinNoise(now time.Time, due bool) {
 	due = due && now.Sub(s.recodedAt) >= replanBitsEvery
 	switch {
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (s.isStale() || (due && s.rehearsing()))):
-		s.refine(now, s.precisions(now).PlanWithin(s.settings.Noise, s.choice()))
+		s.refine(now, s.precisions(now).PlanWithin(s.noiseBound(), s.choice()))
 	case !s.started() || !s.hasReported():
 	case s.isTooNoisy() || (due && len(s.slices) > 0 && !s.round.IsFixed()):
 		s.reviseWithinNoise(now)
@@ -24,13 +27,13 @@ func (s *stage) recodeWithinNoise(now time.Time, due bool) {
 }
 
 func (s *stage) reviseWithinNoise(now time.Time) {
-	s.refine(now, s.withoutDips(now).ReviseWithin(s.settings.Noise, s.uploads(now)))
+	s.refine(now, s.withoutDips(now).ReviseWithin(s.noiseBound(), s.uploads(now)))
 }
 
 func (s *stage) sends(i int) bool { return s.peers[i].isMember() && s.peers[i].contributes() }
 
 func (s *stage) isTooNoisy() bool {
-	return s.choice().Exceeds(s.settings.Noise, s.pulls(), s.excess(), s.sends)
+	return s.choice().Exceeds(s.noiseBound(), s.pulls(), s.excess(), s.sends)
 }
 
 // isWithinNoise reports whether a result may be committed. If not, it has seen to a finer one.

@@ -70,7 +70,7 @@ func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer)
 	step := p.Step
 	plan := c.stages[0].planFor(step)
 	if p.dealer == nil {
-		config := dealer.Config{Key: p.Key, Pipeline: c.settings.Pipeline, Deadline: controls.Deadline(c.settings, plan), Previous: c.lastDealer, Matched: c.matched}
+		config := dealer.Config{Key: p.Key, Pipeline: controls.Pipeline(c.settings, plan), Deadline: controls.Deadline(c.settings, plan), Previous: c.lastDealer, Matched: c.matched}
 		config.Inherited = step <= c.inheritedStep && plan.Version <= c.inheritedPlan
 		p.dealer = dealer.New(config)
 	}

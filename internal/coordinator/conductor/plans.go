@@ -45,7 +45,7 @@ func (c *Conductor) lifted(plan *pb.Plan) *pb.Plan {
 	}
 	plan = pb.ShallowCopy(plan)
 	plan.Controls = pb.ShallowCopy(plan.Controls)
-	plan.Controls.State = pb.Controls_STATE_RUNNING
+	plan.Controls.State, plan.Controls.Coming = pb.Controls_STATE_RUNNING, nil
 	return plan
 }
 
@@ -114,6 +114,7 @@ func (c *Conductor) Propose(survey *Survey) *pb.Plan {
 		plan.Stages = append(plan.Stages, stage)
 	}
 	plan.StageFirstSteps = c.stageFirstSteps(plan)
+	plan.Surplus = controls.Surplus(c.settings, c.newestPlan(), plan)
 	c.proposal = plan
 	return plan
 }

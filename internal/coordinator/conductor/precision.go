@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/precision"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
@@ -108,7 +109,7 @@ func (s *stage) flushStale(was precision.Choice) {
 
 func (s *stage) precisions(now time.Time) precision.Situation {
 	p := precision.Situation{
-		Situation: s.situation(now), Vector: s.layout, Target: float64(s.settings.TargetMs) / 1000, Deadline: s.deadline.Seconds(), Pulls: s.pulls(),
+		Situation: s.situation(now), Vector: s.layout, Target: controls.TargetS(s.settings, s.plan), Deadline: s.deadline.Seconds(), Pulls: s.pulls(),
 		Excess: s.excess(),
 	}
 	if p.Period = s.period().Seconds(); s.last.GetAttempt() == 1 && s.last.ForecastMs > 0 {

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/controls"
 )
 
 // No stage can take a microbatch out of its sum. So if one has lost some that another has counted, the step aborts,
@@ -83,7 +85,7 @@ func (s *seat) describeAbsence() string {
 
 // lostMicrobatches counts those that the stage's average lacks.
 func (s *stage) lostMicrobatches() uint32 {
-	lost := s.settings.Pipeline.GetMicrobatches()
+	lost := controls.Pipeline(s.settings, s.plan).GetMicrobatches()
 	for _, seat := range s.seats {
 		if seat.isMember() && seat.Weight() > 0 {
 			// A member that died before this conductor's time has only its weight to go by.

@@ -113,7 +113,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	for _, s := range c.stages {
 		survey.summon(s.index, s.last.GetTie())
 	}
-	survey.addPipeline(c.settings.Pipeline, present, c.hasBegun())
+	survey.addPipeline(controls.Pipeline(c.settings, c.newestPlan()), present, c.hasBegun())
 	return survey
 }
 
@@ -153,8 +153,8 @@ func (c *Conductor) hasFirstFigures(now time.Time) bool {
 func (c *Conductor) work() placement.Work {
 	return placement.Work{
 		Stages: len(c.stages), GroupMin: int(c.settings.GroupMin), GroupMax: int(c.settings.GroupMax),
-		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: float64(c.settings.TargetMs) / 1000,
-		Noise: float64(c.settings.Noise), StateBytes: float64(c.registrar.LargestBytes()),
+		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: controls.TargetS(c.settings, c.newestPlan()),
+		Noise: controls.Noise(c.settings, c.newestPlan()), StateBytes: float64(c.registrar.LargestBytes()),
 	}
 }
 

@@ -45,7 +45,10 @@ func (t *trainer) workAhead() {
 	if t.ahead == nil || t.ahead.over || t.busy || p.w.now < p.habits.hungUntil {
 		return
 	}
-	if t.serve(t.ahead) {
+	if t.ahead.base.at != nil && !t.replica.MayCompute(t.ahead.step) {
+		t.ahead.rise()
+		t.ahead = nil
+	} else if t.serve(t.ahead) {
 		t.ahead = nil
 	}
 	p.settle()

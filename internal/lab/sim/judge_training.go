@@ -101,6 +101,7 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 			continue
 		}
 		if j.checkBase(name, c.sitting, r); w.hasState() {
+			j.checkEdition(name, c.edition, r)
 			j.checkCounted(m.Id, c.model, r)
 		}
 		if w.isPipelined() && m.Claim()*float64(visits) != float64(len(c.finished)) && !w.rogue.hasBoasted(m, r) {

@@ -10,13 +10,14 @@ import (
 
 // An organiser does what `status` says when steps are lost, replicas are tied, or an archive objects.
 type organiser struct {
-	controls   *pb.Controls
-	revoked    []uint64
-	words      []*word
-	accepted   map[uint64]bool // by step
-	spokeAt    time.Duration
-	objectedAt time.Duration // or 0 if no objection has paused the run
-	rewindsAt  []time.Duration
+	controls    *pb.Controls
+	revoked     []uint64
+	words       []*word
+	accepted    map[uint64]bool // by step
+	spokeAt     time.Duration
+	objectedAt  time.Duration // or 0 if no objection has paused the run
+	rewindsAt   []time.Duration
+	hasEditions bool
 }
 
 // A word lets some stages go back to a step, each once.

@@ -138,7 +138,8 @@ type liar interface {
 }
 
 func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result Result) {
-	plain, looksAhead := strings.CutSuffix(string(name), lookingAhead)
+	plain, hasEditions := strings.CutSuffix(string(name), withEditions)
+	plain, looksAhead := strings.CutSuffix(plain, lookingAhead)
 	plain, isHeavy := strings.CutSuffix(plain, asHeavy)
 	plain, isLarge := strings.CutSuffix(plain, asLarge)
 	plain, hasTarget := strings.CutSuffix(plain, withTarget)
@@ -214,6 +215,9 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	}
 	if hasBadDisks {
 		w.brewDisks()
+	}
+	if hasEditions && w.hasState() && w.climate == stormy {
+		w.brewEditions()
 	}
 	for !w.judge.satisfied {
 		if w.advance(); w.now > w.calmAt+w.patience() {

@@ -41,7 +41,7 @@ func (t *trainer) catchUp() bool {
 	if !w.hasState() {
 		return true
 	}
-	if !p.restored || w.now < p.habits.refusedUntil {
+	if !p.restored || w.now < p.habits.refusedUntil || !t.launch() {
 		return false
 	}
 	if p.archivist == nil {
@@ -59,6 +59,12 @@ func (t *trainer) catchUp() bool {
 			t.saveSoon()
 		}
 		return !leg.Save || !t.isLast
+	case replica.Keep:
+		t.saveSoon()
+		return false
+	case replica.GiveWay:
+		t.launch()
+		return false
 	case replica.Ask:
 		return t.ask(leg.Request)
 	case replica.Initialise:
@@ -99,6 +105,7 @@ func passes(result *member.Result, damaged []int) bool {
 func (t *trainer) apply(receipt *pb.Receipt, average []byte) {
 	p, w := t.peer, t.peer.w
 	w.judge.applies(p, t.model, receipt, average)
+	w.judge.checkEdition(p.name, t.edition, receipt)
 	save, mayWait := t.replica.Told(p.clock(), receipt)
 	t.model = p.stepModel(t.model, receipt.Step, average)
 	switch at := t.model.at; {

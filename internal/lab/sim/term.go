@@ -166,6 +166,7 @@ func (t *term) readLedger() {
 			w.object(objection)
 		}
 		w.attend(t)
+		w.beginEdition(t)
 	}
 	t.conductor.Control(w.controls)
 }

@@ -47,6 +47,7 @@ type trainer struct {
 	busy     bool     // computing
 	life     int      // counts its restarts
 	model    model
+	edition  *pb.Edition   // nil until it has been launched
 	savedAt  time.Duration // when its last save is done
 	// isLast says that it has done its last step, and isDone that it has since been told that it is current.
 	isLast, isDone bool
@@ -73,6 +74,7 @@ type call struct {
 	fetching  bool
 
 	model   model // on which its gradient is computed
+	edition *pb.Edition
 	beganAt time.Duration
 	cleared bool // to compute on that model
 	idle    bool // it takes no microbatches
@@ -137,7 +139,7 @@ func (t *trainer) begin(step uint64) {
 	case w.now < p.habits.absentUntil || (step > w.round && w.now >= p.habits.eagerUntil):
 		return
 	default:
-		t.call, p.lastStep = &call{step: step, averaging: true, model: t.model, beganAt: w.now, idle: w.now < p.habits.weightlessUntil}, step
+		t.call, p.lastStep = &call{step: step, averaging: true, model: t.model, edition: t.edition, beganAt: w.now, idle: w.now < p.habits.weightlessUntil}, step
 		t.call.sitting = t.sittingFor(step, t.call.idle)
 	}
 	t.recall = 0
@@ -153,6 +155,9 @@ func (t *trainer) begin(step uint64) {
 // advance reports whether the call is over.
 func (t *trainer) advance() bool {
 	p, c := t.peer, t.call
+	if c.model.at != nil && !t.replica.MayCompute(c.step) {
+		return true
+	}
 	if c.averaging && !c.handedIn {
 		if cleared, void := t.clear(c); !cleared {
 			return void
@@ -178,6 +183,9 @@ func (t *trainer) advance() bool {
 		return false
 	}
 	receipt := outcome.Receipt
+	if c.model.at != nil && !t.replica.IsOf(receipt.Edition) {
+		return true
+	}
 	p.w.judge.told(p, c.step, receipt)
 	counted := slices.ContainsFunc(receipt.Members, func(m *pb.Receipt_Member) bool { return m.Id == p.id })
 	if receipt.Aborted != "" || (!counted && c.averaging) {

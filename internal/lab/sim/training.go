@@ -74,6 +74,8 @@ type TrainingTally struct {
 	Ahead, Repeats int
 	// Endings are of runs that went on until all their volunteers had left.
 	Endings int
+	// Editions counts those that began, and Relaunches the trainers that gave way to another's.
+	Editions, Relaunches int
 }
 
 func (t *TrainingTally) add(other TrainingTally) {
@@ -106,6 +108,7 @@ func (t *TrainingTally) add(other TrainingTally) {
 	t.Ahead += other.Ahead
 	t.Repeats += other.Repeats
 	t.Endings += other.Endings
+	t.Editions, t.Relaunches = t.Editions+other.Editions, t.Relaunches+other.Relaunches
 	t.Reloads += other.Reloads
 	t.Unopposed += other.Unopposed
 }

@@ -23,6 +23,15 @@ func (b *Book) ControlsAtHand(ctx context.Context) (*pb.Controls, error) {
 	return decode[pb.Controls](found.Value(0))
 }
 
+// WatchControls calls seen with the controls, and after any change to them, until ctx ends or the ledger stops.
+func (b *Book) WatchControls(ctx context.Context, seen func(*pb.Controls)) error {
+	return b.follow(ctx, controlsKey, func(encoded []byte) {
+		if controls, err := decode[pb.Controls](encoded); err == nil {
+			seen(controls)
+		}
+	})
+}
+
 // pinBackup has archives keep the way to the last steps of a backup that is restored. Its own controls name an earlier backup's.
 func pinBackup(database Database, stages uint32) error {
 	var spans []*pb.Span

@@ -37,6 +37,11 @@ func (b *Book) ChangeRecipe(ctx context.Context, change func(*pb.Recipe) *pb.Rec
 	return kept, err
 }
 
+// ChangeEditionRecipe is ChangeRecipe for the settings of a later edition.
+func (b *Book) ChangeEditionRecipe(ctx context.Context, edition uint64, change func(*pb.Recipe) *pb.Recipe) (*pb.Recipe, error) {
+	return update(ctx, b, "edition/"+number(edition), change)
+}
+
 // LastRecipe is one that the run has had of late, or nil.
 func (b *Book) LastRecipe() *pb.Recipe { return b.lastRecipe.Load() }
 
@@ -65,7 +70,7 @@ func (b *Book) settle(kept *pb.Recipe) {
 
 // WatchRecipe keeps the settings up with the recipe, and calls seen after any change to it, until ctx ends or the ledger stops.
 func (b *Book) WatchRecipe(ctx context.Context, seen func()) error {
-	take := func(encoded []byte) {
+	return b.follow(ctx, recipeKey, func(encoded []byte) {
 		kept, err := decode[pb.Recipe](encoded)
 		if err == nil {
 			kept, err = b.unpack(kept)
@@ -74,14 +79,18 @@ func (b *Book) WatchRecipe(ctx context.Context, seen func()) error {
 			b.settle(kept)
 			seen()
 		}
-	}
+	})
+}
+
+// follow calls take with a key's value, and with each later one, until ctx ends or the ledger stops.
+func (b *Book) follow(ctx context.Context, key string, take func([]byte)) error {
 	for { // A watch ends if it falls behind the pruning.
-		found, err := b.store.Read(ctx, clientv3.OpGet(recipeKey))
+		found, err := b.store.Read(ctx, clientv3.OpGet(key))
 		if err != nil {
 			return err
 		}
 		take(found.Value(0))
-		b.store.Watch(ctx, recipeKey, found.Header.Revision+1, take)
+		b.store.Watch(ctx, key, found.Header.Revision+1, take)
 	}
 }
 

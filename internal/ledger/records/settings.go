@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -24,7 +25,7 @@ func CheckSettings(s *pb.Settings) error {
 		return errors.New("--deadline must be from 1ms to 49 days")
 	case s.TargetMs > s.DeadlineMs:
 		return errors.New("--target must not be longer than --deadline")
-	case s.Noise != 0 && !(s.Noise >= 0.001 && s.Noise <= 1):
+	case s.Noise != 0 && !(s.Noise >= controls.LeastNoise && s.Noise <= 1):
 		return errors.New("--noise must be a share from 0.001 to 1, such as 0.05, or 0 to lose nothing")
 	case s.Noise > 0 && s.TargetMs > 0:
 		return errors.New("--noise and --target both choose the precision: give one of them")
@@ -32,7 +33,7 @@ func CheckSettings(s *pb.Settings) error {
 		return errors.New("--max-weight and --max-norm must be positive, or 0 for no bound")
 	case s.Pipeline.GetOverlap() && s.Pipeline.GetMicrobatches() == 0:
 		return errors.New("--overlap is for a pipeline: give --microbatches too")
-	case s.Pipeline.GetMicrobatches() > 1e6 || s.Pipeline.GetActivationBytes() > 1e9:
+	case s.Pipeline.GetMicrobatches() > controls.MostMicrobatches || s.Pipeline.GetActivationBytes() > 1e9:
 		return errors.New("--microbatches may be a million at most, and --activation-bytes a billion")
 	}
 	return nil

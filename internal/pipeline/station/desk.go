@@ -23,6 +23,7 @@ const (
 
 // A Task is one pass for the trainer.
 type Task struct {
+	Pipeline      *pb.Pipeline
 	Pass          Pass
 	Plan          uint64
 	Stage, Stages int
@@ -207,7 +208,7 @@ func (s *Shift) Task(now time.Time) *Task {
 	}
 	m := s.due()
 	task := &Task{
-		Pass: m.pass(), Plan: s.course.Plan, Stage: int(s.course.Stage), Stages: int(s.course.Stages),
+		Pass: m.pass(), Plan: s.course.Plan, Stage: int(s.course.Stage), Stages: int(s.course.Stages), Pipeline: s.course.Pipeline,
 		Ring: s.course.Pipeline.Ring, Microbatch: m.number, Repeat: s.isRepeat(m), Input: m.data, Forget: s.desk.forgotten,
 	}
 	task.MostSize = s.mostSize(task.Pass)

@@ -79,10 +79,11 @@ func MergeOrders(older, newer *pb.Order) *pb.Order {
 		newer.Revoked = older.Revoked
 	}
 	newer.HistoryLost = newer.HistoryLost || older.HistoryLost
-	newer.SeenAs = cmp.Or(newer.SeenAs, older.SeenAs)
+	newer.SeenAs, newer.Controls = cmp.Or(newer.SeenAs, older.SeenAs), cmp.Or(newer.Controls, older.Controls)
 	newer.Rings = append(older.Rings[max(0, len(older.Rings)-mostRings):], newer.Rings...)
 	if newer.Epoch == 0 { // no conductor's, so it replaces only news
 		older.Coordinators, older.Revoked, older.SeenAs, older.Rings = newer.Coordinators, newer.Revoked, newer.SeenAs, newer.Rings
+		older.Controls = newer.Controls
 		return older
 	}
 	if older.Epoch == newer.Epoch {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -14,6 +16,8 @@ import (
 type News struct {
 	Coordinators []string
 	Revoked      []identity.ID
+	// Controls are as in an order, and nil until one has had them.
+	Controls *pb.Controls
 	// Greetings counts the times that a line has been opened.
 	Greetings int
 	// Moves counts the times that a coordinator has seen the peer come back from another address.
@@ -55,6 +59,11 @@ func (l *Lines) note(line *line, order *pb.Order) {
 			l.news.Revoked = all
 			l.tell()
 		}
+	}
+	// A coordinator may lag. But a restore takes the version back, and its coordinators then greet.
+	if told := order.Controls; told != nil && (order.SeenAs != "" || told.Version >= l.news.Controls.GetVersion()) && !proto.Equal(told, l.news.Controls) {
+		l.news.Controls = told
+		l.tell()
 	}
 	if order.HistoryLost { // its epoch may have gone back with the ledger
 		l.news.HistoryLost = true

@@ -54,7 +54,7 @@ DTYPES = {
 
 
 def begin_save(
-    file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None, notes: Json, agreement: Json
+    file: IO[bytes], weights: Tensors, optimizer: Optimizer, schedule: Json | None, notes: Json, agreement: Json
 ) -> Callable[[], None]:
     """Writes the weights, which must include the optimizer's. Returns what writes the state of their training."""
     tensors, names, saved = dict(weights), _names_in(optimizer, weights), optimizer.state_dict()
@@ -72,8 +72,8 @@ def begin_save(
     training = {"optimizer": {"groups": groups, "state": others, **notes}}
     if (rest := rest_of(saved)) != {"state": {}}:
         training["optimizer"]["rest"] = rest
-    if scheduler:
-        training["scheduler"] = setups.schedule(scheduler.state_dict())
+    if schedule is not None:
+        training["scheduler"] = setups.schedule(schedule)
     metadata = {
         name: json.dumps(_encode(value, f"settings/{name}", tensors), sort_keys=True)
         for name, value in training.items()
@@ -118,14 +118,16 @@ def opened(path: str) -> Any:
         raise Error(f"the stage's state is no safetensors file ({error}): use the run's own trainer") from error
 
 
+def training_in(file: Any) -> Json:
+    """What an opened file has of the optimizer and the scheduler, beside each weight's tensors."""
+    metadata = file.metadata() or {}
+    return {name: _decode(json.loads(metadata[name]), file) for name in ("optimizer", "scheduler") if name in metadata}
+
+
 def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> dict[str, Any]:
     """Reads what was saved, and returns its notes. The file may hold other stages too, or only weights."""
     with opened(path) as file:
-        training = {
-            name: _decode(json.loads(text), file)
-            for name, text in (file.metadata() or {}).items()
-            if name in ("optimizer", "scheduler")
-        }
+        training = training_in(file)
         _load_weights(file, weights if "groups" in training.get("optimizer", {}) else _without_new(file, weights))
         _load_optimizer(file, file.keys(), training.get("optimizer", {}), optimizer, _names_in(optimizer, weights))
         if scheduler and "scheduler" in training:

@@ -73,6 +73,8 @@ class Part:
         self.arithmetic: str | None = None
         self.updates = 0  # one for each committed step. It is saved too.
         self.idle_updates = 0  # those that touched no weight. Likewise.
+        self.edition = 0  # the run's, in the last update. Likewise.
+        self.inherited: Json = {}  # another edition's settings, which are the saved state's until the next update
         self.needs_hooks_or_draws = False  # whether an update comes out the same again only with those
         self.overlaps = False  # whether it is a stage of a pipeline with overlap
         self.learning_rate_factor = 1.0  # the last update's. Such a stage saves it, as its look-ahead depends on it.
@@ -246,10 +248,15 @@ class Part:
         )
         if self.overlaps:
             notes["learning_rate_factor"] = float(self.learning_rate_factor)
+        schedule = self.scheduler.state_dict() if self.scheduler else None
+        if self.edition:
+            notes["edition"] = self.edition
+        if self.inherited:
+            notes["groups"], schedule = self.inherited["optimizer"]["groups"], self.inherited.get("scheduler")
         newer = {buffer: value for estimate in self.estimates for buffer, value in estimate.to_save().items()}
         weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
         agreement = self._kinds() | {"moves": last_moves}
-        return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes, agreement)
+        return checkpoint.begin_save(file, weights, self.optimizer, schedule, notes, agreement)
 
     def _kinds(self) -> Json:
         """Tells the peer how to compare another's computation of this state: see docs/local-api.md."""
@@ -263,6 +270,7 @@ class Part:
         notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
         self.arithmetic, self.idle_updates = notes.get("arithmetic"), notes.get("idle_updates", 0)
         self.learning_rate_factor = notes.get("learning_rate_factor", 1.0)
+        self.edition, self.inherited = notes.get("edition", 0), {}
         self.updates, self._moves = notes.get("updates", self.updates), {}
         self._places = _places(self.optimizer)
 

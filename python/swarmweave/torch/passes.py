@@ -110,6 +110,7 @@ class Passes:
         """`trained` may have weights that are not the module's, such as a criterion's."""
         self._weights = list(dict.fromkeys([*module.parameters(), *trained]))
         self._job, self._module, self.work, self._estimates = job, module, work, estimates
+        self.microbatches_before = 0  # as its tasks say
         self._ends = ends_of(module)
         self.device = next(module.parameters()).device
         # The sums of two steps, and an update's copies, may be yet to come.
@@ -124,6 +125,7 @@ class Passes:
 
     def do(self, event: str, task: Json, given: Tensors | Exception) -> Parcel:
         """Takes what `receive` has made of the task's input."""
+        self.microbatches_before = task.get("microbatches_before", 0)
         for lost in task.get("forget", []):
             self._kept.pop(lost, None)
         microbatch, last = task["microbatch"], task["stage"] == task["stages"] - 1

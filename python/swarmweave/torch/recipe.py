@@ -1,5 +1,6 @@
 """Puts a part into the words of a recipe, which the coordinators compare with the run's."""
 
+import contextlib
 import dataclasses
 import enum
 import functools
@@ -15,7 +16,7 @@ from typing import Any
 import torch
 
 from ..errors import Error, WrongRecipe
-from ..messages import Json
+from ..messages import Json, Run
 from ..peer import Peer
 from . import rehearsal, setups, usage
 from .checkpoint import SWITCHES, parameters_of
@@ -98,26 +99,22 @@ def describe(part: Part, stage: int, *, saved: bool = True) -> Json:
     return described | {"ring": ends_of(part.module) is not None, "implied": setups.implied(settings)}
 
 
-def check(peer: Peer, described: Json) -> None:
+def check(peer: Peer, described: Json, *, since: int | None = None) -> Run:
     """Raises `WrongRecipe` unless a part's recipe is the run's, in this release's words or in an older one's."""
     older = {name: text.older for name, text in described["settings"].items() if isinstance(text, _Reworded)}
     in_older_words = described | {"settings": described["settings"] | older}
     first, second = (in_older_words, described) if peer in _in_older_runs else (described, in_older_words)
-    if older and _is_accepted(peer, first):
-        return
-    if not older or not _is_accepted(peer, second):
-        peer.check_recipe(first)  # the last refusal is the one that the organiser is shown
-    elif second is in_older_words:
-        _in_older_runs.add(peer)
-        log.warning("an older release began this run, so see for yourself that it has your %s", ", ".join(older))
-
-
-def _is_accepted(peer: Peer, described: Json) -> bool:
-    try:
-        peer.check_recipe(described)
-    except WrongRecipe:
-        return False
-    return True
+    give = functools.partial(peer.check_recipe, since=peer.edition if since is None else since)
+    for words in [first, second] if older else []:
+        with contextlib.suppress(WrongRecipe):
+            run = give(words)
+            if words is second is in_older_words:
+                _in_older_runs.add(peer)
+                log.warning(
+                    "an older release began this run, so see for yourself that it has your %s", ", ".join(older)
+                )
+            return run
+    return give(first)  # the last refusal is the one that the organiser is shown
 
 
 def _has_prompt(part: Part) -> bool:

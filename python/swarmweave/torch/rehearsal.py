@@ -47,7 +47,8 @@ def check_state(part: Part) -> None:
             rehearsed = _rehearse(part)
         _check_plain((rehearsed or (None, part.optimizer))[1])
         if rehearsed:
-            checkpoint.begin_save(nowhere, *rehearsed, {}, {})
+            weights, optimizer, scheduler = rehearsed
+            checkpoint.begin_save(nowhere, weights, optimizer, scheduler.state_dict() if scheduler else None, {}, {})
 
 
 def _check_plain(optimizer: torch.optim.Optimizer) -> None:

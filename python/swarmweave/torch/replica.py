@@ -15,10 +15,10 @@ import torch
 
 from .. import vectors
 from ..client import Patience
-from ..errors import Aborted, BadInput, Dropped, Error, Gone, Stale, Stopped, Unavailable
+from ..errors import Aborted, BadInput, Changed, Dropped, Error, Gone, Stale, Stopped, Unavailable, WrongRecipe
 from ..messages import Json, Receipt
 from ..peer import Peer, in_background
-from . import recipe, rehearsal, second, usage
+from . import edition, recipe, rehearsal, second, usage
 from .desk import Desk
 from .lookahead import Lookahead
 from .part import Part
@@ -172,9 +172,21 @@ class Replica:
                     return
             except MENDABLE as error:
                 self.tolerate(error)
+            except Changed:
+                if not self.state:
+                    raise
+                self._go_on_if_alike(self.state.stage)
             except Stopped as stopped:
                 stopped.behind = True
                 raise
+
+    def _go_on_if_alike(self, stage: int) -> None:
+        """The run's new edition may have this very recipe, and this very code or no say in it."""
+        try:
+            recipe.check(self.peer, recipe.describe(self.part, stage))
+        except (Changed, WrongRecipe):
+            self.state = None  # it is saved, so nothing is left to do at the end
+            raise
 
     def _heed(self, reply: Json) -> bool:
         """Does what a `catch_up` says, and returns whether the replica is then current."""
@@ -183,8 +195,10 @@ class Replica:
             return self.state is not None
         if "state" in reply:
             self._load(reply)
-        else:
+        elif "receipt" in reply:
             self._apply(reply)
+        else:
+            self._save_if_asked(reply)
         return False
 
     def _end(self) -> None:
@@ -337,9 +351,11 @@ class Replica:
                 self.part.make_first(path)
             elif path:
                 self.part.updates = state.step  # for an older release's file, which has no count
-                self.part.load(path)
+                edition.load(self.peer, self.part, state.stage, path)
             if path and (checked or reply.get("save")):
                 rehearsal.check_first_state(self.part)
+            if not path or checked or reply.get("save"):  # its settings are this trainer's
+                self.part.edition, self.part.inherited = self.peer.edition or 0, {}
         for estimate in self.part.estimates:
             estimate.begin()
         self.part.optimizer.zero_grad()
@@ -367,6 +383,7 @@ class Replica:
             usage.read_average(self.peer, reply, self.part)
             self._saver.before_update()
             self.state, self.part.learning_rate_factor = None, receipt.learning_rate_factor
+            self.part.edition, self.part.inherited = receipt.edition, {}
             with self._seal.updating():
                 self.part.update(receipt.learning_rate_factor, receipt.norm, to_save=reply.get("save", False), by=twice)
             if not self._bears_out(receipt.step, twice.agrees_with(self._seal.buckets)):

@@ -40,7 +40,8 @@ def kinds(part: Part) -> Kinds:
         for parameter in group["params"]:
             for kind, value in part.optimizer.state.get(parameter, {}).items():
                 kept[str(kind)[:32]] += [value] if isinstance(value, torch.Tensor) else tree_leaves(value)
-    rates = [float(group.get("lr", 0)) for group in part.optimizer.param_groups]
+    groups = part.inherited["optimizer"]["groups"] if part.inherited else part.optimizer.param_groups
+    rates = [float(group.get("lr", 0)) for group in groups]
     found = {"weights": list(part.parameters().values()), "lr": as_tensors(rates)}
     for kind, values in sorted(kept.items()):
         if tensors := as_tensors(values):

@@ -130,6 +130,10 @@ class Stage:
         """The step that is next, as receipts and `batch` number it: aborted ones have numbers too."""
         return self._replica.shown().step + 1
 
+    def microbatches_before(self, step: int) -> int:
+        """For `batch` to call: how many all earlier steps have had, as the organiser may change their number."""
+        return self._desk.sittings[step].passes.microbatches_before
+
     @setups.uncompiled
     def step(self) -> Work:
         """Works on the next step's microbatches, and updates the part with the mean gradient of all its stage's.

@@ -1,0 +1,72 @@
+package controls
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// An edition begins on a checkpoint. So no replay needs two of them, and a rewind can give up just the steps of a bad one.
+// It is first only coming, which halts the run. The leader has it begin once the ledger has the last step's checkpoint.
+
+// Every plan lists them all.
+const mostEditions = 1000
+
+// An Edition is published code, or else the recipe that one peer's trainer is about to give.
+type Edition struct {
+	Code []byte `json:"code,omitempty"`
+	// RecipeFrom is a peer's ID or name. A coordinator looks the Author up by it.
+	RecipeFrom string `json:"recipe_from,omitempty"`
+	Author     uint64 `json:"-"`
+}
+
+// EditionOf returns the one of a number, or nil if the controls have none such.
+func EditionOf(controls *pb.Controls, number uint64) *pb.Edition {
+	if all := slices.Concat([]*pb.Edition{{}}, controls.GetEditions()); number < uint64(len(all)) {
+		return all[number]
+	}
+	return nil
+}
+
+func (c Change) fitEdition(old *pb.Controls) error {
+	switch count := len(old.GetEditions()); {
+	case c.Edition != nil && count >= mostEditions:
+		return fmt.Errorf("a run can have %d editions: export its model, and begin another run with that", mostEditions)
+	case c.BackTo != nil && EditionOf(old, *c.BackTo) == nil:
+		return fmt.Errorf("the run has had no edition %d: its newest is %d", *c.BackTo, count)
+	}
+	return nil
+}
+
+func (c Change) changeEdition(next *pb.Controls) {
+	switch {
+	case c.Edition != nil:
+		next.Coming = &pb.Edition{Number: uint64(len(next.Editions)) + 1, Code: c.Edition.Code, Author: c.Edition.Author}
+		next.Editions = append(slices.Clone(next.Editions), next.Coming)
+	case c.BackTo != nil && *c.BackTo == next.Edition.GetNumber():
+		next.Coming = nil
+	case c.BackTo != nil:
+		next.Coming = EditionOf(next, *c.BackTo)
+	}
+	// The organiser may have named another since the leader looked.
+	if coming := next.Coming; c.Begins != nil && coming != nil && coming.Number == c.Begins.Number {
+		next.Edition, next.Coming = c.Begins, nil
+	}
+}
+
+// Beginning is the change by which the edition that is coming holds from a step.
+func Beginning(coming *pb.Edition, firstStep uint64) Change {
+	edition := pb.ShallowCopy(coming)
+	edition.FirstStep = firstStep
+	return Change{Begins: edition}
+}
+
+// AtOnce is After for a run that has had no plan, and so has no step to wait for.
+func (c Change) AtOnce(old *pb.Controls) *pb.Controls {
+	next := c.After(old)
+	if next.Coming != nil {
+		next.Edition, next.Coming = next.Coming, nil
+	}
+	return next
+}

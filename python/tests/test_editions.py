@@ -1,0 +1,158 @@
+"""A run whose recipe changes makes the model that one process makes from the same receipts."""
+
+import copy
+import io
+import threading
+
+import pytest
+import torch
+from test_controls import backward, train
+from test_overlap import MAX_NORM, MODEL, RUN, assert_same, batch, look_ahead, stage_of
+from torch.optim.lr_scheduler import ExponentialLR, LambdaLR, OneCycleLR
+
+import swarmweave
+from swarmweave.torch import Optimizer, Part
+
+# Each is a weight decay, a rate, and a scheduler.
+FIRST = 0.01, 0.05, lambda optimizer: ExponentialLR(optimizer, 0.9)
+SECOND = 0.3, 0.02, lambda optimizer: LambdaLR(optimizer, lambda step: 1 / (1 + step))
+PLAIN = 0.0, 0.03, lambda _: None
+CYCLE = 0.1, 0.04, lambda optimizer: OneCycleLR(optimizer, 0.1, total_steps=50)
+LINEAR = torch.nn.Linear(4, 2)
+
+pytestmark = pytest.mark.filterwarnings("ignore:Detected call of")
+
+
+def new_part(recipe, module=None, kind=torch.optim.AdamW, **model):
+    decay, rate, schedule = recipe
+    module = copy.deepcopy(LINEAR) if module is None else module
+    optimizer = kind([p for p in module.parameters() if p.requires_grad], rate, weight_decay=decay, eps=1e-4)
+    return Part(module, optimizer, schedule(optimizer), **model)
+
+
+def wrap(peer, recipe, **how):
+    part = new_part(recipe, **how)
+    return Optimizer(peer, part.module, part.optimizer, part.scheduler)
+
+
+def saved(optimizer):
+    optimizer.part.save(file := io.BytesIO())
+    return file.getvalue(), optimizer._replica._seal.sketch
+
+
+def changed(part, recipe, updates):
+    new = new_part(recipe, part.module)
+    for _ in range(updates if new.scheduler else 0):
+        new.scheduler.step()
+    new.optimizer.state = part.optimizer.state
+    return new
+
+
+def one_process(recipes):
+    part = new_part(recipes[0])
+    for updates, recipe in enumerate(recipes):
+        backward(part := changed(part, recipe, updates))
+        part.optimizer.step()
+    return part.digest()
+
+
+def test_a_recipe_changes_though_the_leader_dies_and_is_taken_back(swarm_of):
+    swarm, ada = swarm_of(None, "ada", coordinators=3)
+    train(optimizer := wrap(ada, FIRST), 3)
+    for recipe, until in (SECOND, 5), (CYCLE, 7), (PLAIN, 8):
+        assert swarm.control("set", recipe_from="ada") == f"That holds from step {optimizer.steps + 1}."
+        if recipe is SECOND:
+            swarm.leader().kill()
+        with pytest.raises(swarmweave.WrongRecipe, match="start the run's new script"):
+            train(optimizer, until)
+        old, optimizer = optimizer, wrap(ada, recipe)
+        assert saved(optimizer) == saved(old)  # so that no checkpoint or archive finds the two unlike
+        train(optimizer, until)
+    assert optimizer.part.digest() == one_process([FIRST] * 3 + [SECOND] * 2 + [CYCLE] * 2 + [PLAIN])
+    assert [receipt.edition for receipt in swarm.receipts()] == [0, 0, 0, 1, 1, 2, 2, 3]
+
+    swarm.control("set", edition=1)
+    with pytest.raises(
+        swarmweave.WrongRecipe, match=r"edition 1 in stage 0: .*optimizer.0.lr is 0.03 in place of 0.02"
+    ):
+        train(optimizer, 9)
+    train(optimizer := wrap(ada, SECOND), 9)
+    assert optimizer.part.digest() == one_process([FIRST] * 3 + [SECOND] * 2 + [CYCLE] * 2 + [PLAIN, SECOND])
+
+
+def test_a_broken_edition_loses_nothing_and_a_rewind_goes_on_with_the_present_one(swarm_of, together):
+    swarm, *peers = swarm_of(None, "ada", "ben")
+
+    def run(recipe, until):
+        optimizers = together(lambda peer: wrap(peer, recipe), peers)
+        together(lambda optimizer: train(optimizer, until), optimizers)
+        return optimizers
+
+    def give_way(optimizer):
+        with pytest.raises(swarmweave.WrongRecipe):
+            train(optimizer, 99)
+
+    optimizers = run(FIRST, 2)
+    swarm.control("set", recipe_from="ada")
+    together(give_way, optimizers)
+    with pytest.raises(swarmweave.WrongRecipe, match="optimizer is Adam in place of AdamW"):
+        wrap(peers[0], FIRST, kind=torch.optim.Adam)
+    with pytest.raises(swarmweave.WrongRecipe, match=r'"weight" \[3 4\] in place of'):
+        wrap(peers[0], FIRST, module=torch.nn.Linear(4, 3))
+
+    swarm.control("set", edition=0)
+    optimizers = run(FIRST, 3)
+    swarm.control("set", recipe_from="ben")
+    together(give_way, optimizers)
+    optimizers = run(SECOND, 5)
+    swarm.control("rewind", to=3, yes=True)
+    together(lambda optimizer: train(optimizer, 7), optimizers)
+    joiner = wrap(swarm.add_peer("cai"), SECOND)
+    assert {each.part.digest() for each in [*optimizers, joiner]} == {one_process([FIRST] * 3 + [SECOND] * 4)}
+
+
+def test_a_pipeline_with_overlap_changes_its_recipe_and_its_microbatches(swarm_of, together):
+    swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
+    peers, once = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai")], threading.Lock()
+    places = set()
+
+    def builder(recipe):
+        return lambda stage: new_part(recipe, (model := copy.deepcopy(MODEL))[stage], model=model)
+
+    def work(peer):
+        peer.wait_for(peers=1)
+        stage = stage_of(peer, builder(FIRST))
+        while stage.steps < 3:
+            stage.step()
+        if once.acquire(blocking=False):
+            swarm.control("set", recipe_from="ada", microbatches=4)
+        with pytest.raises(swarmweave.WrongRecipe):
+            list(iter(stage.step, None))
+        stage = stage_of(
+            peer, builder(SECOND), lambda *at: places.add((at[0], stage.microbatches_before(at[0]))) or batch(*at)
+        )
+        while stage.next_step <= 12:
+            stage.step()
+        return {name: weight.detach() for name, weight in stage.part.weights().items()}
+
+    found = together(work, peers)
+    receipts = [receipt for receipt in swarm.receipts() if receipt.stage == 0 and receipt.step <= 12]
+    assert {(r.edition, r.weight) for r in receipts if not r.aborted} == {(0, 6), (1, 4)}
+    sums = {(r.step, sum(earlier.microbatches for earlier in receipts[: r.step - 1])) for r in receipts}
+    assert {(r.step, r.microbatches_before) for r in receipts} == sums > {p for p in places if p[0] <= 12} > set()
+    part, ahead, updates = new_part(FIRST, model := copy.deepcopy(MODEL)), None, 0
+    for receipt in receipts:
+        part = changed(part, [FIRST, SECOND][receipt.edition], updates)
+        base, ahead = ahead or copy.deepcopy(model), look_ahead(model, part.optimizer)
+        if receipt.aborted:
+            ahead = None
+            continue
+        base.zero_grad()
+        for inputs, labels in (batch(receipt.step, microbatch) for microbatch in range(int(receipt.weight))):
+            (torch.nn.functional.mse_loss(base(inputs), labels) / receipt.weight).backward()
+        for weight, used in zip(model.parameters(), base.parameters(), strict=True):
+            weight.grad = used.grad
+        torch.nn.utils.clip_grad_norm_(model.parameters(), MAX_NORM)
+        part.optimizer.step()
+        updates += 1
+    assert_same(found, model.state_dict())
