@@ -1,7 +1,7 @@
 """Times three stages of a 1.3B model, with timed work in place of the passes, and all else as in a real run.
 
 Each has 162M parameters and passes on 2,048 x 2,048 values, through real peers and coders on loopback. It needs about
-30 GB of memory, and 25 GB for temporary files.
+30 GB of memory, and 25 GB for temporary files. With --llama, the middle stage has real layers on a GPU.
 """
 
 import argparse
@@ -16,6 +16,7 @@ from unittest import mock
 import torch
 from torch import Tensor, nn
 
+import real_llama
 import swarmweave
 from overhead import Stopwatch
 from swarmweave.torch import Part, Stage, activation_bytes, basis
@@ -36,7 +37,7 @@ class Timed(nn.Module):
             self.gradient, self.values = torch.randn(rows, WIDTH), torch.randn(1, TOKENS, WIDTH)
         self.weights = nn.ParameterList(self.gradient.clone() for _ in range(TENSORS))
         self.microbatch_s: float = flags.microbatch_s
-        self.worked_s, self.backward_passes = 0.0, 0
+        self.worked_s = 0.0
 
     def forward(self, inputs: Tensor) -> Tensor:
         output: Tensor = Passing.apply(self, inputs, self.weights[0])
@@ -60,18 +61,45 @@ class Passing(torch.autograd.Function):
     @staticmethod
     def backward(context: Any, *_: Tensor) -> tuple[None, Tensor | None, None]:
         with (module := context.module).working(2 / 3):
-            module.backward_passes += 1
             for weight in (weight for weight in module.weights if weight.grad is None):
                 weight.grad = module.gradient.clone()
             return None, module.values.data if context.needs_input_grad[1] else None, None
 
 
+class Layers(nn.Module):
+    """Three layers of a Llama of 1.3B parameters."""
+
+    def __init__(self, precision: str) -> None:
+        super().__init__()
+        self.llama, self.is_mixed = real_llama.build(3, 1, "cuda").model, precision == "bfloat16"
+        self.llama.embed_tokens = None
+
+    def forward(self, inputs: Tensor) -> Tensor:
+        with torch.autocast("cuda", torch.bfloat16, self.is_mixed):
+            output: Tensor = self.llama(inputs_embeds=inputs, use_cache=False).last_hidden_state
+        return output
+
+    def plain_rate(self) -> float:
+        """The microbatches a second of PyTorch alone."""
+        values = torch.randn(1, TOKENS, WIDTH, device="cuda", requires_grad=True)
+        for count in 5, 40:
+            torch.cuda.synchronize()
+            began = time.perf_counter()
+            for _ in range(count):
+                self(values).backward(values.data)
+            torch.cuda.synchronize()
+        return count / (time.perf_counter() - began)
+
+
 def train(peer: swarmweave.Peer, flags: argparse.Namespace) -> str:
     torch.set_num_threads(flags.threads)
+    peaks = real_llama.Peaks(peer)
+    real_llama.limit_gpu(flags.gpu_gb)
     begun: dict[int, list[float]] = collections.defaultdict(list)
 
-    def build(_: int) -> Part:
-        return Part(module := Timed(flags), torch.optim.AdamW(module.parameters(), fused=True))
+    def build(index: int) -> Part:
+        module = Layers(flags.llama) if flags.llama and index == 1 else Timed(flags)
+        return Part(module, torch.optim.AdamW(module.parameters(), 1e-5, fused=True))
 
     def note(step: int, _: int) -> bool:
         begun[step].append(time.perf_counter())
@@ -85,8 +113,8 @@ def train(peer: swarmweave.Peer, flags: argparse.Namespace) -> str:
     while stage.steps < WARM_UP_STEPS:
         stage.step()
     module, thread, steps_s, rates = stage.part.module, Stopwatch(), [], []
-    assert isinstance(module, Timed)
-    module.worked_s = module.backward_passes = checks = 0
+    worked_s, checks = getattr(module, "worked_s", 0), 0
+    tasks = sum(map(len, begun.values()))
     check = basis.Basis.is_intact
 
     def counted(own: basis.Basis, weights: list[Tensor]) -> bool:
@@ -102,11 +130,18 @@ def train(peer: swarmweave.Peer, flags: argparse.Namespace) -> str:
             # Its middle half, in which the pipeline neither fills nor drains. A microbatch has two tasks.
             middle = begun[work.step][flags.microbatches // 2 : -flags.microbatches // 2]
             rates.append((len(middle) - 1) / 2 / (middle[-1] - middle[0]))
-    count = module.backward_passes
+    count = (sum(map(len, begun.values())) - tasks) / 2
+    if isinstance(module, Timed):
+        cost = f"Each took the trainer's thread {1e3 * (thread.seconds - module.worked_s + worked_s) / count:.1f} ms"
+        cost += " beside its passes"
+    else:
+        assert isinstance(module, Layers)
+        cost = f"The GPU's peak was {torch.cuda.max_memory_reserved() / 1e9:.1f} GB. PyTorch alone does "
+        cost += f"{module.plain_rate():.1f}"
     return (
-        f"stage {work.stage}: {statistics.median(rates):.1f} microbatches a second. Each took the trainer's thread "
-        f"{1e3 * (thread.seconds - module.worked_s) / count:.1f} ms beside its passes, and {checks / count:.2f} checks "
-        f"of the weights. Steps took {', '.join(f'{seconds:.1f}' for seconds in steps_s)} s."
+        f"stage {work.stage}: {statistics.median(rates):.1f} microbatches a second, and {count / sum(steps_s):.1f} over "
+        f"whole steps, with {checks / count:.2f} checks of the weights for each. {cost}. "
+        f"Steps took {', '.join(f'{seconds:.1f}' for seconds in steps_s)} s. {peaks}"
     )
 
 
@@ -118,7 +153,9 @@ def main() -> None:
     parser.add_argument("--steps", type=int, default=5)
     parser.add_argument("--codec", choices=["bfloat16", "int8", "compact"], default="compact")
     parser.add_argument("--overlap", action=argparse.BooleanOptionalAction, default=True)
-    parser.add_argument("--device", default="cuda" if torch.cuda.is_available() else "cpu")
+    parser.add_argument("--device", default="cpu", help="of the stages with timed work")
+    parser.add_argument("--llama", choices=["float32", "bfloat16"], help="the precision of real layers")
+    parser.add_argument("--gpu-gb", type=float, help="what a trainer may take of the GPU")
     parser.add_argument("--threads", type=int, default=4, help="each trainer's")
     flags = parser.parse_args()
     size = activation_bytes(torch.empty(1, TOKENS, WIDTH), flags.codec)

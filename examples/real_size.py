@@ -1,14 +1,15 @@
 """What does the client add to a step of a large model, beside what the machine's memory and bus allow?
 
-    python scripts/real_size.py 369 cpu
-    python scripts/real_size.py 1350 cuda
+    python examples/real_size.py 369 cpu
+    python examples/real_size.py 1350 cuda
+    python examples/real_size.py llama cuda 24
 
 The number is millions of parameters. One trainer on loopback steps with fused AdamW and made-up gradients. Linux only.
+`llama` trains the whole 1.3B model instead, within so many GB of the GPU.
 """
 
 import collections
 import functools
-import re
 import statistics
 import sys
 import time
@@ -19,6 +20,7 @@ from typing import Any
 
 import torch
 
+import real_llama
 import swarmweave
 from swarmweave import vectors
 from swarmweave.torch import Optimizer, Part
@@ -65,10 +67,6 @@ def copy_time(values: int, device: str) -> float:
     return best_time(lambda: host.copy_(source)) * values / len(source)
 
 
-def gigabytes(pid: object, field: str) -> float:
-    return sum(map(int, re.findall(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text()))) * 1024 / 1e9
-
-
 def count_waits(step: Callable[[], object]) -> dict[str, int]:
     """Counts the calls that wait for the GPU, by the file that makes them."""
     with warnings.catch_warnings(record=True) as caught:
@@ -79,11 +77,17 @@ def count_waits(step: Callable[[], object]) -> dict[str, int]:
     return dict(collections.Counter(Path(w.filename).name for w in caught if "called a synchroniz" in str(w.message)))
 
 
-def main(millions: float, device: str) -> None:
+def made_up(millions: float, device: str) -> torch.nn.Module:
     width = 2048 if millions >= 50 else 256
     count = max(1, round(millions * 1e6 / width**2))
-    model = torch.nn.ParameterList(torch.randn(width, width, device=device) for _ in range(count))
-    print(f"{count * width**2:,} parameters; one copy of the vector: {copy_time(count * width**2, device):.3f} s")
+    return torch.nn.ParameterList(torch.randn(width, width, device=device) for _ in range(count))
+
+
+def main(size: str, device: str, gpu_gb: str = "0") -> None:
+    real_llama.limit_gpu(float(gpu_gb))
+    model = real_llama.build(24, 32_000, device) if size == "llama" else made_up(float(size), device)
+    values = sum(weight.numel() for weight in model.parameters())
+    print(f"{values:,} parameters; one copy of the vector: {copy_time(values, device):.3f} s")
     watch(Optimizer, "step", "step()")
     watch(Replica, "call", "the round")
     watch(Part, "update", "the update, made twice")
@@ -92,11 +96,16 @@ def main(millions: float, device: str) -> None:
     watch(Saver, "start", "the copy for a save")
     with swarmweave.LocalSwarm(deadline="5m") as swarm:
         peer = swarm.add_peer("ada", up_limit_mbit=10_000, down_limit_mbit=10_000)
-        optimizer, steps = Optimizer(peer, model, torch.optim.AdamW(model.parameters(), fused=True)), []
+        peaks = real_llama.Peaks(peer)
+        optimizer, steps = Optimizer(peer, model, torch.optim.AdamW(model.parameters(), 3e-5, fused=True)), []
 
         def step() -> None:
-            for gradient in optimizer.part.gradients().values():
-                gradient.normal_(std=1e-4)
+            if size == "llama":
+                optimizer.zero_grad()
+                print(f"loss: {real_llama.go_back(model):.3f}")
+            else:
+                for gradient in optimizer.part.gradients().values():
+                    gradient.normal_(std=1e-4)
             spent.clear()
             assert optimizer.step()
             steps.append(spent | {"seals, sketches and the rest": 2 * spent["step()"] - sum(spent.values())})
@@ -106,18 +115,12 @@ def main(millions: float, device: str) -> None:
         for label in steps[-1]:
             print(f"{label}: {statistics.median(parts.get(label, 0) for parts in steps[1:]):.3f} s")
         assert peer.daemon
-        files = {fd.stat().st_ino: fd.stat().st_size for fd in Path("/proc/self/fd").iterdir() if is_memory(fd)}
-        print(f"memory files: {sum(files.values()) / 1e9:.1f} GB long")
-        print(f"the peer's memory: {gigabytes(peer.daemon.process.pid, 'RssAnon'):.2f} GB")
+        print(peaks)
         if device == "cuda":
-            print(f"the GPU's peak: {torch.cuda.max_memory_allocated() / 1e9:.1f} GB; waits: {count_waits(step)}")
+            print(f"the GPU's peak: {torch.cuda.max_memory_reserved() / 1e9:.1f} GB; waits: {count_waits(step)}")
         peer.finish_save()
         peer.daemon.kill()  # a goodbye would make a checkpoint
 
 
-def is_memory(descriptor: Path) -> bool:
-    return descriptor.exists() and "memfd:" in str(descriptor.readlink())
-
-
 if __name__ == "__main__":
-    main(float(sys.argv[1]), sys.argv[2])
+    main(*sys.argv[1:])
