@@ -8,7 +8,7 @@ from torch import nn
 
 import bad_volunteers
 import swarmweave
-from swarmweave.torch import Optimizer, activations
+from swarmweave.torch import Optimizer, activations, sizes
 from swarmweave.torch.passes import Job, Passes, Work
 
 
@@ -94,3 +94,16 @@ def test_a_wild_activation_is_refused_and_its_size_told(value, is_taken):
     )
     assert (activations.LOST not in safetensors.torch.load(answer)) == is_taken
     assert (task["input_size"] <= 5) == is_taken and task["input_size"] >= 4
+
+
+@pytest.mark.parametrize("name", ["position_bias", "b"])
+@pytest.mark.parametrize("hiding", [-1e4, -1e9, torch.finfo(torch.float32).min, -torch.inf])
+def test_a_bias_under_a_mask_hides_no_wild_activation(name, hiding):
+    bias = torch.rand(8, 16, 16) * 5 + torch.full((16, 16), hiding).triu(1)
+    assert [sizes.of({"x": torch.full((16, 4), value), name: bias}) for value in (2.0, -200.0)] == [2, 200]
+
+
+@pytest.mark.parametrize("others", [{"mask": -1e9}, {"m": -1e9}, {"position_bias": 30.0}, {"cos": 1.0, "m": -1e9}])
+def test_nor_do_wild_activations_pass_for_a_mask(others):
+    given = {name: torch.tensor([0, value]) for name, value in others.items()}
+    assert sizes.of(given | {"hidden_states": torch.tensor([0, -1e6])}) >= 1e5

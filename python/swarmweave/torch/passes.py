@@ -13,7 +13,7 @@ import torch
 
 from ..errors import Error
 from ..messages import Json, Receipt
-from . import activations, arithmetic, memory, norms, sketch
+from . import activations, arithmetic, memory, norms, sizes, sketch
 from .activations import LOSS, LOST, Activation, Codec, Parcel, Tensors
 from .part import ends_of
 
@@ -333,12 +333,8 @@ def receive(data: torch.Tensor, task: Json, device: torch.device) -> Tensors | E
 
 def _screen(given: Tensors, task: Json) -> None:
     """Notes the size of what a neighbour has sent in the task, for the peer, and refuses what is wild."""
-    tensors = [x.float() for name, x in given.items() if name != LOSS and x.is_floating_point() and x.numel()]
-    if len(tensors) > 1:  # an additive mask, whose largest value is 0, has any size
-        tensors = [x for x in tensors if x.max() != 0]
-    size = sum(torch.linalg.vector_norm(torch.atleast_1d(x), 1, -1).sum().item() for x in tensors) / max(
-        1, sum(x.numel() for x in tensors)
-    )
+    floats = {name: x for name, x in given.items() if name != LOSS and x.is_floating_point() and x.numel()}
+    size = sizes.of(floats)
     task["input_size"] = size if size <= LARGEST else LARGEST
     if task["input_size"] > (most := task.get("most_size", math.inf)):
         raise Error(f"its values have a size of {size:.3g}, and more than {most:.3g} is wild in this run")
