@@ -128,7 +128,7 @@ def train(peer: swarmweave.Peer, name: str, stages: int, steps: int, samples: in
 
     run(2)
     threading.Thread(target=watch, daemon=True).start()
-    with timing_checks(checks), saving.timing(Saver, "start", "before_update"):
+    with timing_checks(checks), saving.timing(Saver, "start", "shelter", "before_update"):
         began = time.perf_counter()
         run(2 + steps)
         seconds = time.perf_counter() - began

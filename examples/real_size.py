@@ -92,8 +92,9 @@ def main(size: str, device: str, gpu_gb: str = "0") -> None:
     watch(Replica, "call", "the round")
     watch(Part, "update", "the update, made twice")
     watch(vectors.Input, "fill", "the gradient's copy")
-    watch(swarmweave.Peer, "unpack", "the result's two copies")
-    watch(Saver, "start", "the copy for a save")
+    watch(swarmweave.Peer, "unpack", "the result's copy")
+    watch(swarmweave.Peer, "confirm", "the result's sum")
+    watch(Saver, "shelter", "the copy for a save")
     with swarmweave.LocalSwarm(deadline="5m") as swarm:
         peer = swarm.add_peer("ada", up_limit_mbit=10_000, down_limit_mbit=10_000)
         peaks = real_llama.Peaks(peer)

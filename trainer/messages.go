@@ -39,6 +39,8 @@ type Request struct {
 	Repeats bool `json:"repeats,omitempty"`
 	// Input is the absolute path of a file of little-endian float32 values, which must not change until the reply.
 	Input string `json:"input,omitempty"`
+	// Bytes, with a save that has no Input, is the length of the state. It follows on the connection, after EventReady.
+	Bytes int64 `json:"bytes,omitempty"`
 	// Output is the absolute path of a file of the vector's size, into which a coded result is decoded. It may be the Input.
 	Output string `json:"output,omitempty"`
 	// Folder is the absolute path at which the trainer sees the peer's folder. Replies then name files by it. It is optional.
@@ -63,6 +65,9 @@ type Request struct {
 	Description string `json:"description,omitempty"`
 }
 
+// IsStreamed reports whether bytes follow the request.
+func (r Request) IsStreamed() bool { return r.Op == OpSave && r.Input == "" && r.Bytes > 0 }
+
 // LongestDatasetBytes bounds a request's Dataset and its Description.
 const LongestDatasetBytes = 200
 
@@ -72,6 +77,8 @@ const (
 	EventAccepted = "accepted"
 	// EventHolding says that the peer holds a whole result and waits for the commit.
 	EventHolding = "holding"
+	// EventReady asks for the Bytes of a save.
+	EventReady = "ready"
 	// EventNotice comes with a Notice, while a call goes on.
 	EventNotice = "notice"
 )

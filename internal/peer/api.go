@@ -63,10 +63,15 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
 		c.conclude(c.work(conn, hangUp))
 		return
 	}
-	go func() {
-		_, _ = io.Copy(io.Discard, conn)
-		hangUp() // a hand-in that has been read stands all the same
-	}()
+	c.watchCaller = func() {
+		go func() {
+			_, _ = io.Copy(io.Discard, conn)
+			hangUp() // a hand-in that has been read stands all the same
+		}()
+	}
+	if !request.IsStreamed() {
+		c.watchCaller()
+	}
 	if err != nil {
 		c.conclude(trainer.Reply{}, failure(trainer.CodeBadRequest, "%v: see docs/local-api.md", err))
 		return

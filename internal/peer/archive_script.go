@@ -30,6 +30,7 @@ func (a *archivist) keepScript(ctx context.Context, stage uint32) {
 	h := a.stages[stage]
 	a.mu.Unlock()
 	atomicfile.Sweep(h.weightsPath)
+	h.store.Sweep()
 	a.running.Go(func() { a.serve(ctx, listener, h) })
 	volunteer.Keep(ctx, func(ctx context.Context) error { return a.config.Script(ctx, dir) }, a.log.With("stage", stage))
 }

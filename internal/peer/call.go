@@ -26,19 +26,21 @@ const (
 type call struct {
 	*Peer
 	trainer.Request
-	held       *holdings // those that its socket is for
-	ctx        context.Context
-	emit       func(trainer.Reply)
-	conn       net.Conn
-	began      time.Time
-	askedAt    time.Time             // when it last asked about first weights
-	first      *pb.FirstWeightsReply // the answer to that
-	expected   []*pb.Tensor          // in that answer
-	notice     string                // what it has told the trainer, if anything
-	remindedAt time.Time             // when it last told it of its rest
-	sum        uint64                // of the result that it has delivered
-	zeros      bool                  // that stands in for one that no trainer may have
-	given      string                // the name of its input, once that has been read
+	// watchCaller has ctx end when the trainer hangs up. Nothing more can be read from then on.
+	watchCaller func()
+	held        *holdings // those that its socket is for
+	ctx         context.Context
+	emit        func(trainer.Reply)
+	conn        net.Conn
+	began       time.Time
+	askedAt     time.Time             // when it last asked about first weights
+	first       *pb.FirstWeightsReply // the answer to that
+	expected    []*pb.Tensor          // in that answer
+	notice      string                // what it has told the trainer, if anything
+	remindedAt  time.Time             // when it last told it of its rest
+	sum         uint64                // of the result that it has delivered
+	zeros       bool                  // that stands in for one that no trainer may have
+	given       string                // the name of its input, once that has been read
 }
 
 // run serves any request in which the trainer has no tasks to do.

@@ -27,6 +27,7 @@ func (p *Peer) openSnapshots() []*checkpointstore.File {
 	// The weights are removed once they are used, so they must not have the name of the organiser's own file.
 	store, weightsPath := checkpointstore.Store{Dir: filepath.Join(dir, "state"), Quota: p.results.Quota}, filepath.Join(dir, "swarmweave-"+firstweights.FileName)
 	p.state, p.traced, p.openedAt = p.newHoldings(host{p}, store, weightsPath), make(chan struct{}), time.Now()
+	store.Sweep()
 	files := p.state.store.Files()
 	p.state.checked, p.unadvised = len(files) == 0, len(files) > 0
 	if len(files) > 0 || p.state.store.IsMarked() {
@@ -167,7 +168,7 @@ func (c *call) askForSave(reply *trainer.Reply, receipt *pb.Receipt) {
 
 // save keeps the trainer's state, and replies once it is on disk.
 func (c *call) save() error {
-	input, sizeBytes, err := openInput(c.Input)
+	input, sizeBytes, err := c.openState()
 	if err != nil {
 		return failure(trainer.CodeBadInput, "cannot read the state %q (%v): give the absolute path of a file", c.Input, err)
 	}

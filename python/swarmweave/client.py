@@ -7,7 +7,7 @@ import os
 import socket
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -38,9 +38,21 @@ class Client:
         self.closed = False
         self._notice = ""
 
-    def call(self, op: str, *, events: list[Json] | None = None, **request: Any) -> Json:
-        """Makes a request, and returns the final reply or raises its error. The lines before are added to `events`."""
-        return self.converse(Line(self, op), request, (events if events is not None else []).append)
+    def call(
+        self, op: str, *, events: list[Json] | None = None, body: Iterable[memoryview] = (), **request: Any
+    ) -> Json:
+        """Makes a request, and returns the final reply or raises its error. The lines before are added to `events`.
+
+        The `body` is sent when the peer asks for it.
+        """
+
+        def heed(event: Json) -> None:
+            if event["event"] == "ready":
+                line.stream(body)
+            if events is not None:
+                events.append(event)
+
+        return self.converse(line := Line(self, op), request, heed)
 
     def converse(self, line: "Line", request: Json, on_event: Callable[[Json], None]) -> Json:
         """Is `call` on a line that the caller has too, to read tasks' inputs, answer them, or hang up."""
@@ -142,11 +154,13 @@ class Line:
             self.connection.shutdown(socket.SHUT_RDWR)
 
     def send(self, head: Json, *pieces: memoryview) -> None:
-        self._send(json.dumps(head, allow_nan=False).encode() + b"\n")
-        for piece in pieces:
-            self._send(piece)
+        self.stream([json.dumps(head, allow_nan=False).encode() + b"\n", *pieces])
 
-    def _send(self, data: bytes | memoryview) -> None:
+    def stream(self, pieces: Iterable[bytes | memoryview]) -> None:
+        """Takes no more pieces once the peer has hung up. The next read says why."""
+        all(map(self._send, pieces))
+
+    def _send(self, data: bytes | memoryview) -> bool:
         """Waits for a paused peer as a read does. With only a part sent, each would wait for the other."""
         unsent, waited_s = memoryview(data), 0.0
         while unsent and not self.client.closed:
@@ -155,7 +169,8 @@ class Line:
             except TimeoutError:
                 waited_s = self._count_wait(waited_s + TICK_S)
             except OSError:
-                return  # the next read says why
+                break
+        return not unsent
 
     def read_reply(self) -> Json:
         while (end := self.unread.find(b"\n")) < 0:

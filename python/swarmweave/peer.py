@@ -225,16 +225,26 @@ class Peer:
         if weight == 0:
             yield {}
             return
-        self._values = self._values or self._placed().values
-        vector = self._spare_inputs.pop() if self._spare_inputs else vectors.Input(self._values, self._alignment)
-        vector.fill(tensors)
         loss = loss if loss is not None and abs(loss) < LARGEST_LOSS else None  # nor a NaN
-        yield {"input": vector.path, "weight": float(weight), "loss": loss}
-        self._spare_inputs.append(vector)  # not after an error, when the peer may still be reading it
+        with self.spare_vector() as vector:
+            vector.fill(tensors)
+            yield {"input": vector.path, "weight": float(weight), "loss": loss}
+
+    @contextlib.contextmanager
+    def spare_vector(self) -> Iterator[vectors.Input]:
+        """Lends the memory of a hand-in."""
+        self._values, spares = self._values or self._placed().values, self._spare_inputs
+        vector = spares.pop() if spares else vectors.Input(self._values, self._alignment)
+        yield vector
+        spares.append(vector)  # not after an error, when the peer may still be reading it
 
     def unpack(self, result: str, into: vectors.Named, result_sum: str | None = None) -> None:
         """Copies the file of a result into tensors like those that were packed."""
         vectors.read(result, into, self._alignment, result_sum)
+
+    def confirm(self, result: str, into: vectors.Named, result_sum: str) -> None:
+        """Follows `unpack`, and raises `Unavailable` unless the tensors now have the result with that sum."""
+        vectors.confirm(result, into, self._alignment, result_sum)
 
     @functools.cached_property
     def _alignment(self) -> int:

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import functools
 import math
 import mmap
 import os
@@ -21,6 +22,8 @@ from .errors import Unavailable
 Named = Mapping[str, Any]
 # A result's sum weighs its values by blocks of this length.
 SUM_BLOCK_VALUES = 1024
+# A smaller tensor is read again in less time than its device would take to sum it.
+LEAST_SUMMED_VALUES = 1 << 16
 
 
 def named(tensors: Any) -> Named:
@@ -93,6 +96,11 @@ class Input:
         self._vector = np.frombuffer(mmap.mmap(file.fileno(), 4 * values), "<f4")
         self._alignment = alignment
 
+    @property
+    def memory(self) -> Any:
+        """Its bytes, for any other use between two hand-ins."""
+        return self._vector.view(np.uint8)
+
     def fill(self, tensors: Named) -> None:
         """Lays the tensors in order, each from a multiple of the alignment, with zeros between and after them."""
         filled = 0
@@ -105,20 +113,58 @@ class Input:
 
 def read(path: str, into: Named, alignment: int = 1, result_sum: str | None = None) -> None:
     """Copies a result into the tensors, rounded to their types. It is `Unavailable` if its sum then differs."""
-    with held(path) as lasting, Path(lasting).open("rb") as file:
-        vector = np.memmap(file, "<f4", mode="c")  # torch wants an array that it could write
+    vector = _mapped(path)
     for tensor, span in _spans(into, alignment):
         _copy(_like(tensor, vector[span]), to=tensor)
-    if result_sum and _sum(vector) != int(result_sum, 16):
+    if result_sum:
+        _check_sum(path, [(0, _block_sums(vector.view("<u4"), 0))], result_sum)
+
+
+def confirm(path: str, into: Named, alignment: int, result_sum: str) -> None:
+    """Follows a `read`. Tensors that hold the result's very bits are summed where they lie, and the rest read again."""
+    vector, sums, summed = _mapped(path), [], 0
+    for tensor, span in _spans(into, alignment):
+        if _is_summable(tensor):
+            sums.append((summed, _block_sums(vector[summed : span.start].view("<u4"), summed)))
+            sums.append((span.start, _block_sums(tensor.view(-1).view(sys.modules["torch"].int32), span.start)))
+            summed = span.stop
+        else:
+            _copy(_like(tensor, vector[span]), to=tensor)
+    _check_sum(path, [*sums, (summed, _block_sums(vector[summed:].view("<u4"), summed))], result_sum)
+
+
+def _mapped(path: str) -> Any:
+    with held(path) as lasting, Path(lasting).open("rb") as file:
+        return np.asarray(np.memmap(file, "<f4", mode="c"))  # torch wants an array that it could write
+
+
+def _is_summable(tensor: Any) -> bool:
+    torch = sys.modules["torch"]
+    is_plain = type(tensor) is torch.Tensor and tensor.dtype == torch.float32 and tensor.is_contiguous()
+    return bool(is_plain and tensor.numel() >= LEAST_SUMMED_VALUES)
+
+
+def _block_sums(words: Any, start: int) -> Any:
+    """Sums the words that each block has of those that begin at `start`. It waits for no device."""
+    head = min(len(words), SUM_BLOCK_VALUES - start % SUM_BLOCK_VALUES)
+    tail = len(words) - (len(words) - head) % SUM_BLOCK_VALUES
+    tables = words[None, :head], words[head:tail].reshape(-1, SUM_BLOCK_VALUES), words[None, tail:]
+    if not _is_torch(words):
+        return np.concatenate([table.sum(axis=1, dtype=np.int64) for table in tables])
+    torch = sys.modules["torch"]
+    rows = 64 * torch.get_num_threads() if words.is_cpu else devices.PIECE_VALUES // SUM_BLOCK_VALUES
+    return torch.cat([some.long().bitwise_and_(2**32 - 1).sum(1) for table in tables for some in table.split(rows)])
+
+
+def _check_sum(path: str, sums: list[tuple[int, Any]], result_sum: str) -> None:
+    totals: dict[object, Any] = {}  # by device, so that each is waited for once. They wrap around.
+    for start, of_blocks in sums:
+        first, device = 2 * (start // SUM_BLOCK_VALUES) + 1, of_blocks.device if _is_torch(of_blocks) else None
+        count_up = functools.partial(sys.modules["torch"].arange, device=device) if device else np.arange
+        weighted = of_blocks * count_up(first, first + 2 * len(of_blocks), 2)
+        totals[device] = weighted[None].sum(1) + totals.get(device, 0)
+    if sum(total.item() for total in totals.values()) % 2**64 != int(result_sum, 16):
         raise Unavailable(f"the disk damaged {path} while it was read: the trainer asks again")
-
-
-def _sum(vector: Any) -> int:
-    words = np.asarray(vector).view("<u4")
-    whole = len(words) - len(words) % SUM_BLOCK_VALUES
-    sums = words[:whole].reshape(-1, SUM_BLOCK_VALUES).sum(axis=1, dtype=np.uint64)
-    sums = np.append(sums, words[whole:].sum(dtype=np.uint64))
-    return int((sums * np.arange(1, 2 * len(sums), 2, dtype=np.uint64)).sum())
 
 
 def _spans(tensors: Named, alignment: int) -> Iterator[tuple[Any, slice]]:

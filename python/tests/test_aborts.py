@@ -70,13 +70,13 @@ def test_so_does_hugging_faces(swarm_of, tmp_path):
 
 def test_a_state_that_does_not_count_its_updates_goes_on_from_its_step(swarm_of, monkeypatch):
     swarm, ada = swarm_of(None, "ada")
-    begin_save = checkpoint.begin_save
+    lay_out = checkpoint.lay_out
 
     def uncounted(*state):
         state[-2].pop("updates")
-        return begin_save(*state)
+        return lay_out(*state)
 
-    monkeypatch.setattr(checkpoint, "begin_save", uncounted)
+    monkeypatch.setattr(checkpoint, "lay_out", uncounted)
     model, optimizer = wrap(ada)
     while optimizer.steps < 5:
         model(torch.ones(2)).sum().backward()

@@ -12,7 +12,7 @@ from swarmweave.torch import Part, checkpoint
 
 def saved(part, path):
     with path.open("wb") as file:
-        part.begin_save(file)()
+        file.writelines(part.to_save().pieces())
     with safe_open(path, framework="pt") as file:
         names = file.keys()
         return {name: file.get_tensor(name).clone() for name in names}, json.loads(

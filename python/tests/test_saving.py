@@ -3,9 +3,11 @@
 import contextlib
 import ctypes
 import io
+import itertools
 import subprocess
 import sys
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -16,8 +18,8 @@ from torch import nn
 from torch._subclasses.fake_tensor import FakeTensor, FakeTensorMode
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from swarmweave import PeerGone, devices, vectors
-from swarmweave.torch import Optimizer, Part, checkpoint, sketch, usage
+from swarmweave import Error, PeerGone, devices, vectors
+from swarmweave.torch import Optimizer, Part, checkpoint, saver, sketch, usage
 from swarmweave.torch.seal import Seal
 
 
@@ -41,11 +43,10 @@ def slow_copy(monkeypatch):
     """From its call on, the part of a save that runs in the background waits for the event that it returns."""
     go = threading.Event()
 
-    def begin_save(part, file, begin=Part.begin_save):
-        copy_the_rest = begin(part, file)
-        return lambda: go.wait() and copy_the_rest()
+    def pieces(source, read=saver._Source.pieces):
+        return go.wait() and read(source)
 
-    yield lambda: monkeypatch.setattr(Part, "begin_save", begin_save) or go
+    yield lambda: monkeypatch.setattr(saver._Source, "pieces", pieces) or go
     go.set()
 
 
@@ -68,15 +69,14 @@ def test_a_save_keeps_out_of_the_scripts_captures_of_a_graph(swarm_of, monkeypat
         def cuThreadExchangeStreamCaptureMode(self, mode):
             modes[threading.current_thread()] = mode._obj.value
 
-    def begin_save(part, file, begin=Part.begin_save):
-        copy_the_rest = begin(part, file)
-        return lambda: in_copies.append(modes.get(threading.current_thread())) or copy_the_rest()
+    def pieces(source, read=saver._Source.pieces):
+        return in_copies.append(modes.get(threading.current_thread())) or read(source)
 
     _, ada = swarm_of(None, "ada")
     optimizer, load = wrap(ada), ctypes.CDLL
     ada.finish_save()
     monkeypatch.setattr(ctypes, "CDLL", lambda name, **rest: Driver() if "libcuda" in str(name) else load(name, **rest))
-    monkeypatch.setattr(Part, "begin_save", begin_save)
+    monkeypatch.setattr(saver._Source, "pieces", pieces)
     step(optimizer)
     ada.finish_save()
     assert in_copies == [2]  # relaxed
@@ -89,9 +89,8 @@ def test_the_next_update_waits_until_the_optimizers_state_is_copied(swarm_of, sl
 
     def call(op, call=ada.client.call, **request):
         if op == "save":
-            steps.append(
-                (request["state"]["step"], safetensors.torch.load_file(request["input"])["optimizer/bias/step"].item())
-            )
+            request["body"] = [data := b"".join(request["body"])]
+            steps.append((request["state"]["step"], safetensors.torch.load(data)["optimizer/bias/step"].item()))
         reply = call(op, **request)
         if op == "average" and request["step"] == 2:
             threading.Timer(0.2, go.set).start()
@@ -163,6 +162,39 @@ def test_a_save_that_may_wait_is_made_when_the_run_rests(swarm_of, monkeypatch):
     step(optimizer)
     optimizer._replica._saver._thread.join()
     assert saved_states(ada, 1)
+
+
+def test_a_save_that_waits_outlasts_a_hand_in_and_takes_no_memory_of_its_own(swarm_of, monkeypatch):
+    _, ada = swarm_of(None, "ada")
+    optimizer, call, made = wrap(ada), ada.client.call, []
+    monkeypatch.setattr(saver, "REST", 1e6)
+    monkeypatch.setattr(ada.client, "call", lambda *op, **request: call(*op, **request) | {"save_may_wait": True})
+    monkeypatch.setattr(vectors, "Input", lambda *shape, make=vectors.Input: made.append(shape) or make(*shape))
+    assert step(optimizer) and step(optimizer) and len(made) == 1
+    trained = (weight := optimizer.part.module.weight).detach().clone()
+    weight.grad.fill_(torch.nan)
+    assert not optimizer.step()
+    weight.data.zero_()
+    ada.finish_save()
+    assert saved_states(ada, 2)[0]["weight"].equal(trained)
+
+
+def test_a_save_that_is_cut_short_leaves_nothing(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    step(optimizer := wrap(ada))
+    ada.finish_save()
+    before, request = set((ada.dir / "state").iterdir()), optimizer._replica._saver._request
+
+    def half():
+        yield bytes(1 << 22)
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        ada.client.call("save", bytes=1 << 23, body=half(), **request)
+    while set((ada.dir / "state").iterdir()) - before:
+        time.sleep(0.01)
+    with pytest.raises(Error, match="1 byte to 1 TB"):
+        ada.client.call("save", bytes=1 << 50, body=itertools.repeat(bytes(1 << 16)), **request)
 
 
 @pytest.mark.parametrize("shape", [(), (0,), (25,), (3, 4), (2, 3, 11)])

@@ -5,6 +5,7 @@ import pytest
 import torch
 
 from swarmweave import vectors
+from swarmweave.errors import Unavailable
 
 
 def test_tensors_of_any_layout_and_type_make_one_padded_vector_and_come_back():
@@ -51,3 +52,18 @@ def test_a_python_without_memfd_create_has_files_for_its_peer_that_no_child_inhe
         np.ones(2).tofile(file)
         assert np.fromfile(path).tolist() == [1, 1]
         assert not os.get_inheritable(file.fileno())
+
+
+@pytest.mark.parametrize("alignment", [1, 128])
+def test_a_result_is_confirmed_by_the_tensors_that_it_was_read_into(alignment):
+    sizes = {"small": 5, "odd": 70_001, "coarse": 70_000, "whole": 1 << 17, "last": 66_000}
+    into = {name: torch.empty(n, dtype=torch.bfloat16 if name == "coarse" else None) for name, n in sizes.items()}
+    (vector := vectors.Input(340_000)).fill({"all": (values := torch.randn(340_000).numpy())})
+    total = sum(word * (2 * (at // 1024) + 1) for at, word in enumerate(values.view("<u4").tolist()))
+    arguments = vector.path, into, alignment, f"{total % 2**64:016x}"
+    for name, at in ("odd", 0), ("odd", -1), ("whole", 5000), ("last", -1):
+        vectors.read(*arguments)
+        vectors.confirm(*arguments)
+        into[name][at] *= -1
+        with pytest.raises(Unavailable):
+            vectors.confirm(*arguments)

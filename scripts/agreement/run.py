@@ -39,7 +39,7 @@ def verdict(compare: str, own: Part, theirs: Part) -> str:
         paths = [Path(folder, name) for name in ("own", "theirs")]
         for path, part in zip(paths, (own, theirs), strict=True):
             with path.open("wb") as file:
-                part.begin_save(file)()
+                file.writelines(part.to_save().pieces())
         return subprocess.run([compare, *paths], capture_output=True, text=True, check=True).stdout.strip()
 
 

@@ -157,21 +157,21 @@ func (v Store) IsMarked() bool {
 }
 
 // Create returns an empty file to fetch a snapshot into. Write its chunks, and Seal it once its digest is right.
-func (v Store) Create(s *pb.Snapshot) (*File, error) { return v.create(s, Fetched, nil) }
+func (v Store) Create(s *pb.Snapshot) (*File, error) { return v.create(s, nameOf(s, Fetched)) }
 
-func (v Store) create(s *pb.Snapshot, origin Origin, sketch *pb.Sketch) (*File, error) {
+func (v Store) create(s *pb.Snapshot, name string) (*File, error) {
 	if !isValid(s) {
 		return nil, fmt.Errorf("a state has 1 byte to 1 TB, not %d bytes", s.SizeBytes)
 	}
 	if err := os.MkdirAll(v.Dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := movable.CreateTemp(v.Dir, nameOf(s, origin))
+	file, err := movable.CreateTemp(v.Dir, name)
 	if err != nil {
 		return nil, err
 	}
 	f := newFile(file, s)
-	f.store, f.path, f.Origin, f.Sketch = v, file.Name(), origin, sketch
+	f.store, f.path = v, file.Name()
 	if err := f.prepare(); err != nil {
 		f.Remove()
 		return nil, err
@@ -207,43 +207,21 @@ func (v Store) Adopt(f *File, as *pb.Snapshot) error {
 	return nil
 }
 
-// Save copies a trainer's file, and returns once the copy would survive a loss of power.
-// It calls confirm once the digest has fixed the bytes, and writes nothing if that fails.
-func (v Store) Save(input *os.File, sizeBytes int64, at *pb.Mark, sketch *pb.Sketch, confirm func() error) (*File, Contents, error) {
-	defer quick.Hurry()()
-	source := newFile(input, &pb.Snapshot{Stage: at.Stage, Step: at.Step, History: at.History, SizeBytes: uint64(sizeBytes)})
-	scanned, err := vector.Scan(source, source.Layout, func(int, []byte) error { return nil })
-	if err == nil {
-		err = confirm()
-	}
-	if err != nil {
-		return nil, Contents{}, err
-	}
-	digest := scanned.Digest()
-	source.Snapshot.Digest = digest[:]
-	f, err := v.create(source.Snapshot, Own, sketch)
-	if err != nil {
-		return nil, Contents{}, err
-	}
-	contents, err := f.fill(input)
-	if err != nil {
-		f.Remove()
-		return nil, Contents{}, err
-	}
-	return f, contents, nil
-}
-
 // fill copies a whole snapshot into an empty file, seals it, and reads it back.
 func (f *File) fill(input io.Reader) (Contents, error) {
 	if _, err := io.Copy(f.File, io.LimitReader(input, f.size())); err != nil {
 		return Contents{}, err
 	}
+	return f.sealAndInspect()
+}
+
+func (f *File) sealAndInspect() (Contents, error) {
 	if err := f.Seal(); err != nil {
 		return Contents{}, err
 	}
 	contents := f.Inspect()
 	if !contents.Sound {
-		return Contents{}, cmp.Or(contents.Err, errors.New("the copy differs from the input, which must not change until the reply"))
+		return Contents{}, cmp.Or(contents.Err, errors.New("the disk gives back other bytes than it was given"))
 	}
 	return contents, nil
 }

@@ -6,11 +6,13 @@ values and the scheduler's are JSON in the metadata. So any file of weights is a
 
 import contextlib
 import functools
+import io
 import json
 import logging
 import struct
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
 from numbers import Number
 from typing import IO, Any
 
@@ -53,10 +55,27 @@ DTYPES = {
 }
 
 
-def begin_save(
-    file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None, notes: Json, agreement: Json
-) -> Callable[[], None]:
-    """Writes the weights, which must include the optimizer's. Returns what writes the state of their training."""
+@dataclass(frozen=True)
+class StateFile:
+    """A file that is laid out, but whose tensors are not yet read. They are in its order."""
+
+    header: bytes
+    tensors: list[torch.Tensor]
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self.header) + sum(tensor.nbytes for tensor in self.tensors)
+
+    def pieces(self) -> Iterator[memoryview]:
+        yield memoryview(self.header)
+        for tensor in self.tensors:
+            yield from map(raw_bytes, devices.pieces(tensor.detach()))
+
+
+def lay_out(
+    weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None, notes: Json, agreement: Json
+) -> StateFile:
+    """The weights must include the optimizer's."""
     tensors, names, saved = dict(weights), _names_in(optimizer, weights), optimizer.state_dict()
     groups = [
         {key: group[key] for key in group.keys() - SWITCHES} | {"params": [names[i] for i in group["params"]]}
@@ -78,9 +97,10 @@ def begin_save(
         name: json.dumps(_encode(value, f"settings/{name}", tensors), sort_keys=True)
         for name, value in training.items()
     }
-    places = write_header(file, tensors, metadata | {AGREEMENT: json.dumps(agreement, sort_keys=True)})
-    _write(file, places, weights)
-    return lambda: _write(file, places, {name: tensor for name, tensor in tensors.items() if name not in weights})
+    places = write_header(
+        header := io.BytesIO(), tensors, metadata | {AGREEMENT: json.dumps(agreement, sort_keys=True)}
+    )
+    return StateFile(header.getvalue(), [tensors[name] for name in places])
 
 
 def optimizer_tensors(optimizer: Optimizer, weights: Tensors) -> Tensors:
@@ -194,14 +214,6 @@ def write_header(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str])
     file.seek(0)
     file.write(struct.pack("<Q", len(text)) + text)
     return {name: 8 + len(text) + header[name]["data_offsets"][0] for name in names}
-
-
-def _write(file: IO[bytes], places: dict[str, int], tensors: Tensors) -> None:
-    for name in sorted(tensors, key=places.__getitem__):
-        file.seek(places[name])
-        for piece in devices.pieces(tensors[name].detach()):
-            file.write(raw_bytes(piece))
-    file.flush()
 
 
 def raw_bytes(tensor: torch.Tensor) -> memoryview:

@@ -1,5 +1,6 @@
 """Shows whether tensors have the very bits that they had."""
 
+import functools
 import hashlib
 import itertools
 from collections.abc import Iterable
@@ -10,6 +11,8 @@ from . import sketch
 
 ROW_BYTES = 4096
 WHOLE = slice(None)
+# A core's cache holds so many rows, so that a CPU reads its memory once for all three sums.
+CACHED_ROWS = 192
 
 Sums = tuple[list[torch.Tensor], list[torch.Tensor]]
 
@@ -31,9 +34,19 @@ def sums(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> Sums:
         end = len(data) - len(data) % ROW_BYTES
         words = (data.clone() if data.storage_offset() % 8 else data)[:end].view(torch.int64)
         table = words.view(-1, ROW_BYTES // 8)[rows]
-        across += [table.sum(1), data[end:].clone()]
-        down += [table.sum(0), table[:, :1].sum(1)]  # in any sum, an even number of changes to a top bit cancel
+        blocks = table.split(CACHED_ROWS * torch.get_num_threads()) if table.is_cpu else [table]
+        # In any sum, an even number of changes to a top bit cancel. So each row's first word is kept too.
+        of_rows, of_columns, firsts = zip(*((b.sum(1), _add_rows(b), b[:, :1].sum(1)) for b in blocks), strict=True)
+        across += [*of_rows, data[end:].clone()]
+        down += [functools.reduce(torch.add, of_columns), *firsts]
     return across, down
+
+
+def _add_rows(block: torch.Tensor) -> torch.Tensor:
+    """Each thread adds up the rows that its own cache has."""
+    if not block.is_cpu or len(block) != CACHED_ROWS * torch.get_num_threads():
+        return block.sum(0)
+    return block.unflatten(0, (-1, CACHED_ROWS)).sum(1).sum(0)
 
 
 def hashed(taken: Iterable[Sums]) -> list[bytes]:

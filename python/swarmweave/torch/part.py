@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-from collections.abc import Callable
 from dataclasses import InitVar, dataclass
 from typing import IO, Any, Protocol
 
@@ -234,13 +233,14 @@ class Part:
 
     def save(self, file: IO[bytes]) -> None:
         """Writes the same bytes for the same state, however the part came by it."""
-        self._begin_save(file, {})()
+        file.writelines(self._lay_out({}).pieces())
+        file.flush()
 
-    def begin_save(self, file: IO[bytes]) -> Callable[[], None]:
-        """Writes the weights, and returns a function that writes the optimizer's state. It is for the peer."""
-        return self._begin_save(file, self._moves)
+    def to_save(self) -> checkpoint.StateFile:
+        """Lays out the file that the peer is given."""
+        return self._lay_out(self._moves)
 
-    def _begin_save(self, file: IO[bytes], last_moves: dict[str, float]) -> Callable[[], None]:
+    def _lay_out(self, last_moves: dict[str, float]) -> checkpoint.StateFile:
         notes: Json = {"arithmetic": self.arithmetic, "updates": self.updates} | (
             {"idle_updates": self.idle_updates} if self.idle_updates else {}
         )
@@ -249,7 +249,7 @@ class Part:
         newer = {buffer: value for estimate in self.estimates for buffer, value in estimate.to_save().items()}
         weights = {name: newer.get(weight, weight) for name, weight in self.weights().items()}
         agreement = self._kinds() | {"moves": last_moves}
-        return checkpoint.begin_save(file, weights, self.optimizer, self.scheduler, notes, agreement)
+        return checkpoint.lay_out(weights, self.optimizer, self.scheduler, notes, agreement)
 
     def _kinds(self) -> Json:
         """Tells the peer how to compare another's computation of this state: see docs/local-api.md."""

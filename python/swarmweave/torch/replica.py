@@ -197,9 +197,8 @@ class Replica:
             self._desk.close()
         try:
             if self._is_untouched() and ((reply := self.call("catch_up", last=True)).get("save") or "state" in reply):
-                with second.undone_on_failure(self.part):
-                    self._compute_last(reply)
-        except Error as error:
+                self._compute_last(reply)
+        except (Error, OSError) as error:
             log.info("leaves the last checkpoint to others: %s", error)
 
     def _is_untouched(self) -> bool:
@@ -208,10 +207,14 @@ class Replica:
 
     def _compute_last(self, reply: Json) -> None:
         last = self.state
-        while not self._heed(reply) or reply.get("save"):
+        while reply.get("current") and reply.get("save"):
+            self._heed(reply)
             reply = self.call("catch_up", last=True)
-        if self.state != last:
-            raise Error("the replay has not come back to the last step")
+        with contextlib.nullcontext() if reply.get("current") else second.undone_on_failure(self.part):
+            while not self._heed(reply) or reply.get("save"):
+                reply = self.call("catch_up", last=True)
+            if self.state != last:
+                raise Error("the replay has not come back to the last step")
 
     def step(self, weight: float, loss: float | None = None) -> Receipt | None:
         """Hands in the part's gradients, and applies the average. Returns the receipt, if the step committed with them.
@@ -219,7 +222,15 @@ class Replica:
         Catch up before the next gradient is computed.
         """
         self._may_change_in_passes &= weight == 0
-        return self._conclude(lambda: self._pack(weight, loss)())
+
+        def average() -> Json:
+            self._saver.expose()
+            return self._pack(weight, loss)()
+
+        try:
+            return self._conclude(average)
+        finally:
+            self._saver.shelter()
 
     def begin(self, weight: float, loss: float | None) -> None:
         """Is the first half of `step`, and looks ahead to its weights. Call `finish` before any other method."""
@@ -362,9 +373,8 @@ class Replica:
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
-            usage.read_gradients(self.peer, reply, self.part)
-            twice = Twice(self.part, self._seal.buckets)
-            usage.read_average(self.peer, reply, self.part)
+            with usage.reading_average(self.peer, reply, self.part):
+                twice = Twice(self.part, self._seal.buckets)
             self._saver.before_update()
             self.state, self.part.learning_rate_factor = None, receipt.learning_rate_factor
             with self._seal.updating():
@@ -397,6 +407,8 @@ class Replica:
         elif self.state:
             request = self.state.fields() | {"sketch": self._seal.sketch}
             self._saver.start(self.part, self._seal, request, may_wait=may_wait)
+            if not self._follows:  # an archive's script never has its turn
+                self._saver.shelter()
 
     def _reach(self, state: State) -> None:
         self._reached, self._updates = state, self.part.updates
@@ -417,7 +429,5 @@ class Replica:
             self.doubts += 1
 
     def _save_now(self, **request: Any) -> None:
-        file, path = vectors.memory_file()
-        with file:
-            self.part.begin_save(file)()
-            self.call("save", input=path, **request)
+        file = self.part.to_save()
+        self.call("save", bytes=file.size_bytes, body=file.pieces(), **request)

@@ -2,7 +2,7 @@
 
 import contextlib
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from functools import cached_property
 
 import torch
@@ -17,6 +17,7 @@ from .part import Part
 FROZEN, TRAINED = "a frozen weight or a buffer", "a weight or the optimizer's state"
 # Frozen weights may be a hundred times the rest, so a step reads only one of these, which each cross every tensor.
 STRIPES = [slice(first, None, 16) for first in range(16)]
+WEIGHTS = slice(0, None, 2)  # of what `twice.state_of` lists
 
 
 class Seal:
@@ -34,19 +35,22 @@ class Seal:
 
         One that writes the same values again is not skipped: on another processor it may have changed a last bit.
         """
-        weights, before = self._kinds["weights"], self._trained[0]
+        weights, before = self._kinds["weights"], self.buckets[WEIGHTS]
         versions = [weight._version for weight in weights]
         yield
         self._renew()
         written = versions != [weight._version for weight in weights] or _may_write_unseen(self._part.optimizer)
-        if self._trained[0] == before and not written:
+        if self.buckets[WEIGHTS] == before and not written:
             self._part.idle_updates += 1
 
     def _renew(self) -> None:
         self._kinds = sketch.kinds(self._part)
-        self._trained, self._buffers = _fingerprints(self._kinds), self._of_buffers()
-        self.buckets = hashed(twice.of_state(self._part, bucket) for bucket in twice.buckets(self._part))
+        self._state, self._buffers = self._list_state(), self._of_buffers()
+        *self.buckets, self._rates = hashed(map(sums, [*self._state, self._kinds["lr"]]))
         self.__dict__.pop("sketch", None)
+
+    def _list_state(self) -> list[twice.Bucket]:
+        return twice.state_of(self._part, twice.buckets(self._part))
 
     @cached_property
     def sketch(self) -> list[Json]:
@@ -59,9 +63,10 @@ class Seal:
         rows, expected = next(self._stripes)
         if fingerprint(self._part.frozen(), rows) != expected:
             return FROZEN
-        if _fingerprints(kinds := sketch.kinds(self._part)) != self._trained:
+        kinds, state = sketch.kinds(self._part), self._list_state()
+        if hashed(map(sums, [*state, kinds["lr"]])) != [*self.buckets, self._rates]:
             return TRAINED
-        self._kinds = kinds  # the same values, but perhaps on another device
+        self._kinds, self._state = kinds, state  # the same values, but perhaps on another device
         self._decline_moved_buffers()
         return None
 
@@ -69,7 +74,7 @@ class Seal:
         """Reads all that a pass computes with, before another stage is given what it has computed."""
         if fingerprint(self._part.frozen()) != self._frozen:
             return FROZEN
-        if fingerprint(self._part.parameters().values()) != self._trained[0]:
+        if hashed(map(sums, self._list_state()[WEIGHTS])) != self.buckets[WEIGHTS]:
             return TRAINED
         self._decline_moved_buffers()
         return None
@@ -98,19 +103,16 @@ class Seal:
             return "a running statistic, which is now NaN,"
         return None
 
-    def is_optimizer_intact(self) -> bool:
-        """Reads only tensors, so it may run beside the training loop."""
-        return fingerprint(_of_the_optimizer(self._kinds)) == self._trained[1]
+    def tensors(self) -> Iterator[torch.Tensor]:
+        """The trained weights, and the optimizer's state."""
+        return itertools.chain.from_iterable(self._state)
+
+    def holds_for(self, copies: Mapping[torch.Tensor, torch.Tensor], frozen: list[torch.Tensor]) -> bool:
+        """Checks the state, with copies in some weights' places. It reads only tensors, so any thread may call it."""
+        found = hashed(sums(copies.get(tensor, tensor) for tensor in tensors) for tensors in [*self._state, frozen])
+        return found == [*self.buckets, self._frozen]
 
 
 def _may_write_unseen(optimizer: torch.optim.Optimizer) -> bool:
     """A fused kernel raises no tensor's version."""
     return any(g.get("fused") and any(p.grad is not None for p in g["params"]) for g in optimizer.param_groups)
-
-
-def _fingerprints(kinds: sketch.Kinds) -> tuple[bytes, bytes]:
-    return fingerprint(kinds["weights"]), fingerprint(_of_the_optimizer(kinds))
-
-
-def _of_the_optimizer(kinds: sketch.Kinds) -> list[torch.Tensor]:
-    return [tensor for kind, tensors in kinds.items() if kind != "weights" for tensor in tensors]

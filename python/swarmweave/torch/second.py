@@ -2,11 +2,11 @@
 
 import contextlib
 import copy
+import tempfile
 from collections.abc import Iterator
 
 import torch
 
-from .. import vectors
 from .part import Part
 
 
@@ -28,13 +28,12 @@ class OwnStatistics:
 @contextlib.contextmanager
 def undone_on_failure(part: Part) -> Iterator[None]:
     """For a replay after the script's last step. It may still use its model, and no later call would mend that."""
-    file, path = vectors.memory_file()
-    with file:
+    with tempfile.NamedTemporaryFile(prefix="swarmweave-") as file:  # the memory may have no room for a whole state
         part.save(file)
         own = OwnStatistics(part)
         try:
             yield
         except BaseException:
-            part.load(path)
+            part.load(file.name)
             own.restore(part)
             raise

@@ -83,7 +83,7 @@ def project(tensors: Iterable[torch.Tensor]) -> np.ndarray:
     """A linear map that reads each value once: it adds up all rows with random factors, and then the columns."""
     columns = np.zeros(COLUMNS)
     with whole_products():
-        sums = list(_block_sums(tensors))
+        sums = _block_sums(tensors)
     for data in on_host(sums):
         for block_sum in np.frombuffer(data, np.float32).reshape(-1, COLUMNS):
             columns += block_sum
@@ -91,18 +91,20 @@ def project(tensors: Iterable[torch.Tensor]) -> np.ndarray:
     return np.asarray((mixing * columns).sum(axis=1))
 
 
-def _block_sums(tensors: Iterable[torch.Tensor]) -> Iterator[torch.Tensor]:
+def _block_sums(tensors: Iterable[torch.Tensor]) -> list[torch.Tensor]:
     """A GPU takes many blocks in a launch. A CPU takes one, which its cache holds."""
-    index = 0
+    found, index = [], 0
     for joined in join_small(tensors):
         batched = 0 if joined.is_cpu else len(joined) - len(joined) % BLOCK
-        for start in range(0, batched, BATCH * BLOCK):
-            blocks = joined[start : min(batched, start + BATCH * BLOCK)].view(-1, BLOCK // COLUMNS, COLUMNS)
-            yield _add_rows_of_many(blocks, index)
-            index += len(blocks)
-        for start in range(batched, len(joined), BLOCK):
-            yield _add_rows(joined[start : start + BLOCK], index)
-            index += 1
+        with torch.autocast(joined.device.type, enabled=False):
+            for start in range(0, batched, BATCH * BLOCK):
+                blocks = joined[start : min(batched, start + BATCH * BLOCK)].view(-1, BLOCK // COLUMNS, COLUMNS)
+                found.append(torch.bmm(_factors_of_many(index, len(blocks), blocks.device), blocks.float()))
+                index += len(blocks)
+            for start in range(batched, len(joined), BLOCK):
+                found.append(_add_rows(joined[start : start + BLOCK], index))
+                index += 1
+    return found
 
 
 def on_host(pieces: list[torch.Tensor]) -> list[memoryview]:
@@ -146,16 +148,10 @@ def _join(tensors: list[torch.Tensor]) -> torch.Tensor:
 def _add_rows(block: torch.Tensor, index: int) -> torch.Tensor:
     rows, rest = divmod(block.numel(), COLUMNS)
     block, factors = block.float(), _factors(f"block {index}", rows + 1, block.device)
-    with torch.autocast(block.device.type, enabled=False):
-        total = torch.mv(block[: rows * COLUMNS].view(rows, COLUMNS).T, factors[:rows])
+    total = torch.mv(block[: rows * COLUMNS].view(rows, COLUMNS).T, factors[:rows])
     if rest:
         total[:rest].addcmul_(block[-rest:], factors[-1])
     return total
-
-
-def _add_rows_of_many(blocks: torch.Tensor, first: int) -> torch.Tensor:
-    with torch.autocast(blocks.device.type, enabled=False):
-        return torch.bmm(_factors_of_many(first, len(blocks), blocks.device), blocks.float())
 
 
 @functools.cache

@@ -37,9 +37,13 @@ def buckets(part: Part) -> list[Bucket]:
     return found
 
 
-def of_state(part: Part, bucket: Bucket) -> Sums:
-    kept = tree_leaves([[v for _, v in sorted(part.optimizer.state.get(w, {}).items(), key=_key)] for w in bucket])
-    return sums([*(weight for weight in bucket if weight.requires_grad), *sketch.as_tensors(kept)])
+def state_of(part: Part, of: list[Bucket]) -> list[Bucket]:
+    """Lists each bucket's trained weights, and then what the optimizer keeps for it."""
+    found = []
+    for bucket in of:
+        kept = tree_leaves([[v for _, v in sorted(part.optimizer.state.get(w, {}).items(), key=_key)] for w in bucket])
+        found += [[weight for weight in bucket if weight.requires_grad], sketch.as_tensors(kept)]
+    return found
 
 
 def _key(item: tuple[Any, Any]) -> str:
@@ -55,14 +59,15 @@ class Twice:
 
     def __init__(self, part: Part, sealed: list[bytes]) -> None:
         self._part, self._buckets = part, buckets(part)
-        gradients = hashed(map(_of_gradients, self._buckets))
-        self._inputs = [each for pair in zip(sealed, gradients, strict=True) for each in pair]
+        self._inputs = sealed + hashed(map(_of_gradients, self._buckets))
         self._found: list[Sums] = []
+        self._found_gradients: list[Sums] = []
         self._outputs: list[Sums] = []
         self._numbers_agree = True
 
     def agrees_with(self, sealed: list[bytes]) -> bool:
-        return self._numbers_agree and hashed(self._found) == self._inputs and hashed(self._outputs) == sealed
+        found = hashed([*self._found, *self._found_gradients, *self._outputs])
+        return self._numbers_agree and found == self._inputs + sealed
 
     def step_optimizer(self, learning_rate_factor: float, norm: float | None) -> None:
         part = self._part
@@ -80,7 +85,7 @@ class Twice:
             with _only(part.optimizer, bucket):
                 undo = self._undo(bucket)
                 step()
-                self._outputs.append(of_state(part, bucket))
+                self._outputs += map(sums, state_of(part, [bucket]))
                 self._go_back(undo, [bucket])
                 del undo
                 step()
@@ -99,8 +104,8 @@ class Twice:
 
     def _go_back(self, undo: Callable[[], None], of: list[Bucket]) -> None:
         undo()
-        for bucket in of:
-            self._found += [of_state(self._part, bucket), _of_gradients(bucket)]
+        self._found += map(sums, state_of(self._part, of))
+        self._found_gradients += map(_of_gradients, of)
 
     def _step_whole(self, plain_step: Callable[[], None]) -> None:
         """Hooks that only watch are called once, since not all that they do elsewhere can be undone."""
@@ -116,11 +121,11 @@ class Twice:
 
         def outcome() -> tuple[list[Sums], object]:
             rest = fingerprint(part.updated_buffers().values()), _settings(part.optimizer)
-            states = [of_state(part, bucket) for bucket in self._buckets]
+            states = list(map(sums, state_of(part, self._buckets)))
             return states, (hashed(states), rest)
 
         def again() -> bool:
-            first, self._found, part.arithmetic = outcome(), [], arithmetic
+            first, self._found, self._found_gradients, part.arithmetic = outcome(), [], [], arithmetic
             self._go_back(undo, self._buckets)
             step()
             self._outputs = first[0]

@@ -5,6 +5,9 @@ vector ends with a mark for each parameter. Its average is not zero if any membe
 After the marks come the part's figures, if it has any, and then what its norm layers send.
 """
 
+import contextlib
+from collections.abc import Iterator
+
 import torch
 
 from .. import vectors
@@ -45,22 +48,29 @@ def to_average(part: Part) -> vectors.Named:
     return {name: _gradient(p) for name, p in part.parameters().items()} | {"": extra}
 
 
-def read_average(peer: Peer, reply: Json, part: Part) -> None:
-    """Gives the part the gradients that one process would have had on all the members' samples."""
-    for estimate, average in zip(part.estimates, read_gradients(peer, reply, part), strict=True):
+@contextlib.contextmanager
+def reading_average(peer: Peer, reply: Json, part: Part) -> Iterator[None]:
+    """Gives the part the gradients that one process would have had on all the members' samples.
+
+    They are checked at the end, so that a fingerprint which is taken within is that of the right ones.
+    """
+    into = part.gradients() | {"": _blocks(sum(_counts(part)))}
+    peer.unpack(reply["result"], into)
+    _take(into, part)
+    yield
+    peer.confirm(reply["result"], into, reply["result_sum"])
+    for estimate, average in zip(part.estimates, _take(into, part), strict=True):
         estimate.follow(average.flatten())
 
 
-def read_gradients(peer: Peer, reply: Json, part: Part) -> list[torch.Tensor]:
-    """Is the part of `read_average` that may be repeated. It returns what the norm layers have sent."""
-    extra, parameters = _blocks(sum(_counts(part))), part.parameters().values()
-    peer.unpack(reply["result"], part.gradients() | {"": extra}, reply.get("result_sum"))
-    own, *of_norms, _ = (extra.double() / UNIT).split(_counts(part))
+def _take(average: dict[str, torch.Tensor], part: Part) -> list[torch.Tensor]:
+    """Returns what the norm layers have sent."""
+    parameters = part.parameters()
+    own, *of_norms, _ = (average[""].double() / UNIT).split(_counts(part))
     marks, figures = own[:, -1].tensor_split([len(parameters)])
     part.figures = figures.view(COPIES, len(part.figures)).mean(0).tolist()
-    for parameter, mark in zip(parameters, marks.tolist(), strict=True):
-        if mark == 0:
-            parameter.grad = None
+    for (name, parameter), mark in zip(parameters.items(), marks.tolist(), strict=True):
+        parameter.grad = average[name] if mark else None
     return list(of_norms)
 
 
