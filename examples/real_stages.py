@@ -139,8 +139,8 @@ def train(peer: swarmweave.Peer, flags: argparse.Namespace) -> str:
         cost = f"The GPU's peak was {torch.cuda.max_memory_reserved() / 1e9:.1f} GB. PyTorch alone does "
         cost += f"{module.plain_rate():.1f}"
     return (
-        f"stage {work.stage}: {statistics.median(rates):.1f} microbatches a second, and {count / sum(steps_s):.1f} over "
-        f"whole steps, with {checks / count:.2f} checks of the weights for each. {cost}. "
+        f"stage {work.stage}: {statistics.median(rates):.1f} microbatches a second, and {count / sum(steps_s):.1f} "
+        f"over whole steps, with {checks / count:.2f} checks of the weights for each. {cost}. "
         f"Steps took {', '.join(f'{seconds:.1f}' for seconds in steps_s)} s. {peaks}"
     )
 

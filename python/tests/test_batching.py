@@ -38,4 +38,4 @@ def test_the_copies_of_a_step_do_not_grow_with_the_number_of_tensors(monkeypatch
     monkeypatch.setattr(twice, "BUCKET_VALUES", 1)
     monkeypatch.setattr(torch.Tensor, "is_cpu", False)
     monkeypatch.setattr(devices, "copy", lambda source, to: copies.append(to.copy_(source)))
-    assert [copies_with(1), copies_with(8)] == [15, 15]
+    assert [copies_with(1), copies_with(8)] == [11, 11]

@@ -20,15 +20,30 @@ COUNTERS = {
 def is_spare(device: torch.device, reserve_bytes: int) -> bool:
     """Beyond the reserve, a quarter of a GPU must be free, or half of the host, which has other work too."""
     if device.type == "cuda":
-        return free_on(device) - reserve_bytes > torch.cuda.get_device_properties(device).total_memory / 4
+        return free_on(device) - reserve_bytes > _allowed(device) / 4
     with contextlib.suppress(OSError):
         pools = _of_host(time.monotonic() // READ_EVERY_S)
         return device.type == "cpu" and all(free - reserve_bytes > total / 2 for free, total in pools)
     return False
 
 
+def is_short(device: torch.device, needed_bytes: int) -> bool:
+    """Only a GPU is known to be. A host has its swap."""
+    return device.type == "cuda" and free_on(device) < needed_bytes
+
+
+def used_on(device: torch.device) -> int:
+    """What tensors take of a GPU, or 0 on any other device."""
+    return torch.cuda.memory_allocated(device) if device.type == "cuda" else 0
+
+
 def free_on(gpu: torch.device) -> int:
-    return torch.cuda.mem_get_info(gpu)[0] + torch.cuda.memory_reserved(gpu) - torch.cuda.memory_allocated(gpu)
+    return min(torch.cuda.mem_get_info(gpu)[0] + torch.cuda.memory_reserved(gpu), _allowed(gpu)) - used_on(gpu)
+
+
+def _allowed(gpu: torch.device) -> int:
+    share = getattr(torch.cuda, "get_per_process_memory_fraction", lambda _: 1)(gpu)  # torch 2.4 cannot tell
+    return int(share * torch.cuda.get_device_properties(gpu).total_memory)
 
 
 @functools.lru_cache(1)

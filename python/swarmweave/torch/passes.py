@@ -23,7 +23,7 @@ log = logging.getLogger("swarmweave")
 FINE, COARSE = 1e-3, 2e-2
 # It stands for a size that is not finite, which JSON cannot carry.
 LARGEST = torch.finfo(torch.float32).max
-# So many graphs are kept however little memory is free.
+# So many graphs are kept unless a GPU has no room for them.
 FEW_GRAPHS = 8
 
 Buffers = list[tuple[torch.nn.Module, str, torch.Tensor]]
@@ -117,7 +117,7 @@ class Passes:
         self._kept: dict[int, _Pass] = {}
         self._coarse = [p for p in self._weights if p.requires_grad and p.element_size() < 4]
         self._sums: dict[torch.Tensor, torch.Tensor] = {}  # theirs, in float32: 16 bits would lose the later addends
-        self._forward_s = 0.0
+        self._forward_s, self._graph_bytes = 0.0, 0
         self.weight = 0.0
         self.fitted = False  # whether the module has taken anything from a neighbour
         self.failure: BaseException | None = None  # why the first microbatch that was given up here was
@@ -233,7 +233,9 @@ class Passes:
         if not torch.is_grad_enabled():
             return self._run(kept)
         if self._has_room() or self.work.stage in self._job.unrepeatable:
+            before = memory.used_on(self.device)
             kept.outputs = self._run(kept)
+            self._graph_bytes = memory.used_on(self.device) - before
             return kept.outputs
         kept.seed, kept.statistics = random.getrandbits(63), _copy_statistics(self._module)
         with _without_gradients():
@@ -253,6 +255,10 @@ class Passes:
         graphs = sum(other.outputs is not None for other in self._kept.values())
         if self._job.most_graphs is not None:
             return graphs < self._job.most_graphs
+        # Beside this graph, there must be room for one that is computed again, and for its way back.
+        needed = 3 * self._graph_bytes + sum(w.nbytes for w in self._weights if w.requires_grad and w.grad is None)
+        if graphs and memory.is_short(self.device, needed):
+            return False
         return graphs < FEW_GRAPHS or memory.is_spare(self.device, self._reserve_bytes)
 
     def _run_again(self, kept: _Pass) -> Tensors:

@@ -47,7 +47,7 @@ def check_state(part: Part) -> None:
             rehearsed = _rehearse(part)
         _check_plain((rehearsed or (None, part.optimizer))[1])
         if rehearsed:
-            checkpoint.begin_save(nowhere, *rehearsed, {}, {})
+            checkpoint.lay_out(*rehearsed, {}, {})
 
 
 def _check_plain(optimizer: torch.optim.Optimizer) -> None:

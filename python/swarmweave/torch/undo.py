@@ -15,6 +15,8 @@ from torch.optim.lr_scheduler import LRScheduler
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
+from .memory import free_on
+
 
 class Undo:
     """Copies all that can be reached from the roots, through containers, optimizers and schedulers."""
@@ -105,11 +107,9 @@ def _homes(tensors: list[torch.Tensor]) -> dict[torch.device, torch.device]:
     needs: collections.Counter[torch.device] = collections.Counter()
     for tensor in tensors:
         needs[tensor.device] += tensor.nbytes
-    return {at: torch.device("cpu") if at.type == "cuda" and 2 * need > _free(at) else at for at, need in needs.items()}
-
-
-def _free(gpu: torch.device) -> int:
-    return torch.cuda.mem_get_info(gpu)[0] + torch.cuda.memory_reserved(gpu) - torch.cuda.memory_allocated(gpu)
+    return {
+        at: torch.device("cpu") if at.type == "cuda" and 2 * need > free_on(at) else at for at, need in needs.items()
+    }
 
 
 def _refill(mapping: dict[Any, Any], items: dict[Any, Any]) -> None:
