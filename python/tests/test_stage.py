@@ -190,3 +190,21 @@ def test_a_script_gets_the_numbers_that_an_older_client_gives(swarm_of, monkeypa
     monkeypatch.setattr(Passes, "do", watched)
     asked = numbers_under_two_leaders(swarm_of, held_out=lambda _, microbatch: judged.add(microbatch))
     assert asked == judged == dealt
+
+
+def test_an_answer_that_the_peer_refuses_is_an_error_only_if_that_goes_on(swarm_of):
+    _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
+    part, converse = Part(module := nn.Linear(4, 4), torch.optim.SGD(module.parameters())), ada.client.converse
+    stage = Stage(ada, lambda _: part, lambda *_: (torch.ones(2, 4),) * 2, nn.functional.mse_loss)
+    refusals = iter([True, True, False, True, True, True])
+
+    def refusing(line, *arguments):
+        if line.op == "pipeline" and next(refusals):
+            line.connection.close()
+            raise swarmweave.BadInput("a task's answer is refused")
+        return converse(line, *arguments)
+
+    ada.client.converse = refusing
+    assert [bool(stage.step().receipt) for _ in range(5)] == [False, False, True, False, False]
+    with pytest.raises(swarmweave.BadInput):
+        stage.step()

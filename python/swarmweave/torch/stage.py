@@ -7,7 +7,7 @@ from typing import Any, Never
 
 import torch
 
-from ..errors import Error, WrongRecipe
+from ..errors import BadInput, Error, WrongRecipe
 from ..messages import Json
 from ..peer import Peer
 from . import recipe, setups, ties, usage
@@ -93,7 +93,7 @@ class Stage:
             return recipe.describe(part, stage)
 
         self._fitted: set[int] = set()  # the stages whose module has taken an activation here
-        self._unfit_steps = self._full_steps = 0
+        self._unfit_steps = self._full_steps = self._refused_steps = 0
 
         def watched_loss(output: Any, labels: torch.Tensor) -> Any:
             with self.part.outsiders.watching():
@@ -169,7 +169,11 @@ class Stage:
         try:
             self._finish(sitting)
             self._check_fit(passes, state.stage)
-        except MENDABLE as error:
+            self._refused_steps = 0
+        except (*MENDABLE, BadInput) as error:  # a neighbour's odd values may have made an answer too long to code
+            self._refused_steps += isinstance(error, BadInput)
+            if self._refused_steps >= MOST_UNFIT_STEPS:
+                raise
             replica.tolerate(error)
             replica.verify()
             replica.catch_up()
