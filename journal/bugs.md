@@ -310,6 +310,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A state's header took gigabytes of a joiner's or the archive's memory](bug-a-states-header-takes-memory.md)
 - [One member could keep all joiners, and the archive, from a stage's state](bug-a-withheld-state-keeps-joiners-out.md)
 - [A small activation made a trainer allocate any amount of memory](bug-activation-bomb.md)
+- [An attention bias hid wild activations](bug-a-bias-hides-wild-activations.md)
 - [An archive that is away while it fetches or compares a state can keep it unchecked](bug-an-absent-archive-keeps-a-state-unchecked.md)
 - [One key's hand-in before any microbatch had the conductor replaced](bug-an-early-hand-in-ends-terms.md)
 - [A first update without gradients set the sketches' tolerance for good](bug-an-empty-first-update-sets-the-tolerance.md)

@@ -104,32 +104,32 @@ class Input:
     def fill(self, tensors: Named) -> None:
         """Lays the tensors in order, each from a multiple of the alignment, with zeros between and after them."""
         filled = 0
-        for tensor, span in _spans(tensors, self._alignment):
+        for _, span in _spans(tensors, self._alignment):
             self._vector[filled : span.start] = 0
-            _copy(tensor, to=_like(tensor, self._vector[span]))
             filled = span.stop
         self._vector[filled:] = 0
+        _copy([(tensor, _like(tensor, self._vector[span])) for tensor, span in _spans(tensors, self._alignment)])
 
 
 def read(path: str, into: Named, alignment: int = 1, result_sum: str | None = None) -> None:
     """Copies a result into the tensors, rounded to their types. It is `Unavailable` if its sum then differs."""
     vector = _mapped(path)
-    for tensor, span in _spans(into, alignment):
-        _copy(_like(tensor, vector[span]), to=tensor)
+    _copy([(_like(tensor, vector[span]), tensor) for tensor, span in _spans(into, alignment)])
     if result_sum:
         _check_sum(path, [(0, _block_sums(vector.view("<u4"), 0))], result_sum)
 
 
 def confirm(path: str, into: Named, alignment: int, result_sum: str) -> None:
     """Follows a `read`. Tensors that hold the result's very bits are summed where they lie, and the rest read again."""
-    vector, sums, summed = _mapped(path), [], 0
+    vector, sums, others, summed = _mapped(path), [], [], 0
     for tensor, span in _spans(into, alignment):
         if _is_summable(tensor):
             sums.append((summed, _block_sums(vector[summed : span.start].view("<u4"), summed)))
             sums.append((span.start, _block_sums(tensor.view(-1).view(sys.modules["torch"].int32), span.start)))
             summed = span.stop
         else:
-            _copy(_like(tensor, vector[span]), to=tensor)
+            others.append((_like(tensor, vector[span]), tensor))
+    _copy(others)
     _check_sum(path, [*sums, (summed, _block_sums(vector[summed:].view("<u4"), summed))], result_sum)
 
 
@@ -180,11 +180,11 @@ def _like(tensor: Any, values: Any) -> Any:
     return sys.modules["torch"].from_numpy(shaped) if _is_torch(tensor) else shaped
 
 
-def _copy(source: Any, to: Any) -> None:
-    if _is_torch(to):
-        devices.copy(source, to)
-    else:
-        to[...] = source
+def _copy(pairs: list[tuple[Any, Any]]) -> None:
+    devices.copy_all((source, to) for source, to in pairs if _is_torch(to))
+    for source, to in pairs:
+        if not _is_torch(to):
+            to[...] = source
 
 
 def _is_torch(tensor: Any) -> bool:

@@ -113,3 +113,12 @@ def test_a_last_stage_that_is_given_tasks_ahead_holds_one_graph_and_computes_eac
             do(passes, event, {"microbatch": number, "stage": 1, "stages": 2}, given)
         assert module.calls == calls
     assert len(work.losses) == 3 and (module.weight.grad == 3).all()
+
+
+@pytest.mark.parametrize(("free_bytes", "again"), [(10_000, 0), (5_000, 2), (0, 3)])
+def test_a_gpu_keeps_the_graphs_that_it_has_room_for(monkeypatch, free_bytes, again):
+    calls = []
+    monkeypatch.setattr(memory, "used_on", lambda _: 1000 * len(calls))
+    monkeypatch.setattr(memory, "is_short", lambda _, needed: free_bytes - 1000 * len(calls) < needed)
+    passes_of(Scaled(lambda _: calls.append(1) or 1), Job(None, None, None, None, None))
+    assert len(calls) == 4 + again

@@ -213,6 +213,10 @@ def test_pieces_arrive_whole_and_converted(monkeypatch):
     source, to = torch.randn(7, 3, 11).permute(2, 1, 0), torch.empty(11, 3, 7, dtype=torch.bfloat16)
     devices.copy(source, to)
     assert to.equal(source.bfloat16())
+    monkeypatch.setattr(devices, "PIECE_VALUES", 1 << 20)
+    sources = [torch.rand(size).to(dtype) for size in (3, 0, 5 << 20) for dtype in (torch.half, torch.double)]
+    devices.copy_all(pairs := [(source, torch.empty_like(source)) for source in sources])  # in two batches
+    assert all(to.equal(source) for source, to in pairs)
 
 
 class Crossings(TorchDispatchMode):
@@ -220,7 +224,7 @@ class Crossings(TorchDispatchMode):
 
     def __init__(self):
         super().__init__()
-        self.pinned, self.seen = [], []
+        self.pinned, self.seen, self.blocking = [], [], []
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
         result = func(*args, **(kwargs or {}))
@@ -231,6 +235,7 @@ class Crossings(TorchDispatchMode):
             if source.device != result.device:
                 host = source if source.is_cpu else result
                 self.seen.append((host.numel(), any(host.untyped_storage() is pinned for pinned in self.pinned)))
+                self.blocking.append(not (any(args[2:]) or (kwargs or {}).get("non_blocking")))
         return result
 
 
@@ -278,6 +283,7 @@ def test_on_a_fake_gpu_every_large_copy_is_bounded_and_pinned(tmp_path, monkeypa
                 move()
             assert sum(values for values, _ in crossings.seen) >= 300 * 301
             assert all(values <= 5000 and pinned for values, pinned in crossings.seen)
+            assert crossings.blocking[-1]
         with Crossings() as crossings:
             assert Seal(part).sketch
         assert max(values for values, _ in crossings.seen) <= 5000

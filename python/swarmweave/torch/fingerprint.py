@@ -46,7 +46,7 @@ def _add_rows(block: torch.Tensor) -> torch.Tensor:
     """Each thread adds up the rows that its own cache has."""
     if not block.is_cpu or len(block) != CACHED_ROWS * torch.get_num_threads():
         return block.sum(0)
-    return block.unflatten(0, (-1, CACHED_ROWS)).sum(1).sum(0)
+    return torch.unflatten(block, 0, (-1, CACHED_ROWS)).sum(1).sum(0)
 
 
 def hashed(taken: Iterable[Sums]) -> list[bytes]:

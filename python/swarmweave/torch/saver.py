@@ -50,7 +50,8 @@ class _Source:
             self._frozen_copies |= {w: _on_host(w) for w in self._frozen if w not in self._frozen_copies}
             room, copies = torch.from_numpy(self._loan.enter_context(peer.spare_vector()).memory), {}
             for weight in self._trained:
-                copies[weight], room = _on_host(weight, room), room[weight.nbytes + -weight.nbytes % 8 :]
+                copies[weight], room = _place_for(weight, room), room[weight.nbytes + -weight.nbytes % 8 :]
+            devices.copy_all(copies.items())
             self._copies = self._small | self._frozen_copies | copies
 
     def expose(self) -> None:
@@ -77,12 +78,16 @@ class _Source:
             return raw_bytes(_on_host(piece))  # its place may have another use before it is sent
 
 
-def _on_host(tensor: torch.Tensor, room: torch.Tensor | None = None) -> torch.Tensor:
-    """Copies a tensor, into the room if it fits."""
-    if room is None or len(room) < tensor.nbytes:
-        room = torch.empty(tensor.nbytes + 8, dtype=torch.uint8, device="cpu")
-    devices.copy(tensor, to=(copy := room[: tensor.nbytes].view(tensor.dtype).view(tensor.shape)))
+def _on_host(tensor: torch.Tensor) -> torch.Tensor:
+    devices.copy(tensor, to=(copy := _place_for(tensor)))
     return copy
+
+
+def _place_for(tensor: torch.Tensor, room: torch.Tensor | None = None) -> torch.Tensor:
+    """It is in the room, if it fits."""
+    if room is None or len(room) <= tensor.nbytes:
+        room = torch.empty(tensor.nbytes + 8, dtype=torch.uint8, device="cpu")
+    return room[: tensor.nbytes].view(tensor.dtype).view(tensor.shape)
 
 
 class Saver:
