@@ -139,8 +139,9 @@ def join_small(tensors: Iterable[torch.Tensor]) -> Iterator[torch.Tensor]:
 
 
 def _join(tensors: list[torch.Tensor]) -> torch.Tensor:
-    if len({tensor.device for tensor in tensors}) > 1:
-        tensors = [tensor.cpu() for tensor in tensors]
+    if len({tensor.device for tensor in tensors}) > 1:  # an optimizer's counts may be on the host
+        gpu = next((tensor.device for tensor in tensors if tensor.is_cuda), None)
+        tensors = [tensor.to(gpu or "cpu", non_blocking=bool(gpu)) for tensor in tensors]
     joined: torch.Tensor = _flatten_dense_tensors(tensors)  # as DistributedDataParallel does, in one call
     return joined
 
