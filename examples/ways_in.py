@@ -113,6 +113,7 @@ def main() -> None:
             WAYS[way](peer, model := Model(flags.millions), 5 if flags.millions >= 50 else 20)
             own_ms, round_ms = map(statistics.median, 1e3 * np.diff(model.marks[1:], axis=0).T)
             print(f"{way}: a step takes {own_ms:.0f} ms, and {round_ms:.0f} ms more for its round.")
+            peer.finish_save()
             assert peer.daemon
             peer.daemon.kill()  # a goodbye would make a checkpoint
 
