@@ -143,17 +143,6 @@ func position(at *trainer.State) *pb.Position {
 }
 
 // sketchOf is nil for a trainer that sends no sketch.
-func sketchOf(parts []trainer.SketchPart) *pb.Sketch {
-	if len(parts) == 0 {
-		return nil
-	}
-	sketch := &pb.Sketch{}
-	for _, part := range parts {
-		sketch.Parts = append(sketch.Parts, &pb.Sketch_Part{Name: part.Name, Tolerance: part.Tolerance, Values: part.Values})
-	}
-	return sketch
-}
-
 // trainer is what the call's trainer says of itself.
 func (c *call) trainer() replica.Trainer {
 	return replica.Trainer{At: position(c.State), Start: c.start(), Sketch: sketchOf(c.Sketch), Last: c.Last}

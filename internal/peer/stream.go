@@ -5,13 +5,14 @@ import (
 	"io"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/transport/caller"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
 // openState gives the bytes of a save: those of its input, or those that the trainer sends on the connection.
 func (c *call) openState() (io.ReadCloser, int64, error) {
 	if !c.IsStreamed() {
-		return openInput(c.Input)
+		return caller.OpenInput(c.Input)
 	}
 	// A trainer that stops sending must not keep the peer from stopping.
 	stop := context.AfterFunc(c.ctx, func() { c.conn.SetReadDeadline(time.Now().Add(goodbyeTakes)) })
