@@ -49,7 +49,7 @@ No run had a wrong average or export, gave a trainer another's wrong state, or l
 
 | What | Where | State |
 | --- | --- | --- |
-| A peer is struck while a step is dealing, and the leader is killed about 3 s later. Nothing is dealt again, and every stage lacks 13 to 15 of 90 microbatches. With the leader alive, none was lost. | `repeats` on b4cf8c09, both times | Open. The receipts are true. |
+| A peer is struck while a step is dealing, and the leader is killed about 3 s later. Nothing is dealt again, and every stage lacks 13 to 15 of 90 microbatches. With the leader alive, none was lost. | `repeats` on b4cf8c09, both times | [Fixed](191-deaths-near-a-steps-end.md) |
 | A woken peer on 1.5 Mbit/s is the only owner, beside a sound peer of zero throughput that has 18 of 24 microbatches. The sound one is dropped for its download, and the step commits after 12 s, on one disk. | `idling` on 1da1e8c4, seed 2, step 19 | Open |
 | A woken peer errs once as it replays, and is then its stage's only member. Its gradient counts. | Storm 304 | [Assumed](bug-lone-replica-is-believed.md), as that trainer makes no update twice |
 | Up to one coded activation in 1,000 has more than the named error, by 11% at most. | `overlap-coded`, in all three runs | The document now calls the error an aim. The rule was left as it is, so that swarm fails. |

@@ -1,13 +1,14 @@
-# With overlap, a stage whose trainers hang for good is mended slowly
+# A stage whose trainers hung for good was mended, and then left to them again
 
-**Open.** MINOR
+**Fixed.** MINOR
 
-**Found by** the simulator: `hangs` with `--ahead`, seeds 1000 and 5038. Seeds 1078 and 1108 have the same symptom.
+**Found by** the simulator: `hangs` with `--ahead`, seeds 1000 and 5038. Seeds 1078 and 1108 had the same symptom.
 
-**How it shows.** Steps abort, with a commit now and then, for over 90 s after the last fault. Nothing wrong is committed.
+**How it showed.** Steps aborted, with a commit now and then, for over 90 s after the last fault.
 
-**Cause.** Plans keep leaving a stage to peers whose trainers hand nothing in. The plan that mends that begins at the first step without microbatches, which is two aborted steps on.
+**Cause.** A plan did move a sound trainer to the stage. But with the next commit the peers of the hung trainers fetched its result, as custodians, and any fetch passed for a trainer that catches up.
+So the next plan counted on them, and moved the sound one away. The first guess, that overlap only makes plans begin later, was wrong.
 
-**What failed.** Nothing was built.
+**Fix.** A peer says when its trainer has not spoken for 10 s, or as long as a load takes. Its fetches then count for nothing.
 
-**Test.** `TestAStageOfHungTrainersIsMendedInTimeWithOverlap` is expected to fail.
+**Test.** `TestAStageOfHungTrainersIsMendedInTimeWithOverlap`, with the same seed.

@@ -994,6 +994,7 @@ type Receipt struct {
 	Norm float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
 	// Only in a pipeline: the keys that have spoilt steps, with the longest sentences first, so that the next leader knows them.
 	Conducts []*Conduct `protobuf:"bytes,191,rep,name=conducts,proto3" json:"conducts,omitempty"`
+	Hasty    []*Haste   `protobuf:"bytes,540,rep,name=hasty,proto3" json:"hasty,omitempty"`
 	// The stage's last step that a release without checkpoints has decided, or 0. Those releases leave it out.
 	InheritedStep *uint64 `protobuf:"varint,300,opt,name=inherited_step,json=inheritedStep,proto3,oneof" json:"inherited_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1275,9 +1276,79 @@ func (x *Receipt) GetConducts() []*Conduct {
 	return nil
 }
 
+func (x *Receipt) GetHasty() []*Haste {
+	if x != nil {
+		return x.Hasty
+	}
+	return nil
+}
+
 func (x *Receipt) GetInheritedStep() uint64 {
 	if x != nil && x.InheritedStep != nil {
 		return *x.InheritedStep
+	}
+	return 0
+}
+
+// A Haste names a key whose early hand-in gave an aborted step nothing, and left the others too little time.
+type Haste struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The last such step.
+	Step uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	// How long its hand-ins wait for the others' before they start a round.
+	Deadlines     uint32 `protobuf:"varint,3,opt,name=deadlines,proto3" json:"deadlines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Haste) Reset() {
+	*x = Haste{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Haste) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Haste) ProtoMessage() {}
+
+func (x *Haste) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Haste.ProtoReflect.Descriptor instead.
+func (*Haste) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Haste) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Haste) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Haste) GetDeadlines() uint32 {
+	if x != nil {
+		return x.Deadlines
 	}
 	return 0
 }
@@ -1295,7 +1366,7 @@ type Conduct struct {
 
 func (x *Conduct) Reset() {
 	*x = Conduct{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1378,7 @@ func (x *Conduct) String() string {
 func (*Conduct) ProtoMessage() {}
 
 func (x *Conduct) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1391,7 @@ func (x *Conduct) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conduct.ProtoReflect.Descriptor instead.
 func (*Conduct) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Conduct) GetId() uint64 {
@@ -1362,7 +1433,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1445,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1458,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Account) GetLastStep() uint64 {
@@ -1415,7 +1486,7 @@ type DealRequest struct {
 
 func (x *DealRequest) Reset() {
 	*x = DealRequest{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1498,7 @@ func (x *DealRequest) String() string {
 func (*DealRequest) ProtoMessage() {}
 
 func (x *DealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1511,7 @@ func (x *DealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealRequest.ProtoReflect.Descriptor instead.
 func (*DealRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DealRequest) GetCount() uint32 {
@@ -1475,7 +1546,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1558,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1571,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Dataset) GetName() string {
@@ -1531,7 +1602,7 @@ type Dealt struct {
 
 func (x *Dealt) Reset() {
 	*x = Dealt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1614,7 @@ func (x *Dealt) String() string {
 func (*Dealt) ProtoMessage() {}
 
 func (x *Dealt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1627,7 @@ func (x *Dealt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealt.ProtoReflect.Descriptor instead.
 func (*Dealt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Dealt) GetEnd() uint64 {
@@ -1601,7 +1672,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1684,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1697,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Testimony) GetEpoch() uint64 {
@@ -1702,7 +1773,7 @@ type Dossier struct {
 
 func (x *Dossier) Reset() {
 	*x = Dossier{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1785,7 @@ func (x *Dossier) String() string {
 func (*Dossier) ProtoMessage() {}
 
 func (x *Dossier) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1798,7 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
 func (*Dossier) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Dossier) GetPlan() *Testimony {
@@ -1780,7 +1851,7 @@ type Credence struct {
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1863,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1876,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -1838,7 +1909,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1921,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1953,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +1965,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2014,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2026,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2138,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2150,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2202,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2214,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2227,7 @@ func (x *Account_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account_Line.ProtoReflect.Descriptor instead.
 func (*Account_Line) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Account_Line) GetId() uint64 {
@@ -2293,7 +2364,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xdb\x0e\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x88\x0f\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2335,6 +2406,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05guard\x18\xd2\x01 \x01(\v2\x14.swarmweave.v1.GuardR\x05guard\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
 	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x12+\n" +
+	"\x05hasty\x18\x9c\x04 \x03(\v2\x14.swarmweave.v1.HasteR\x05hasty\x12+\n" +
 	"\x0einherited_step\x18\xac\x02 \x01(\x04H\x00R\rinheritedStep\x88\x01\x01\x1a\xed\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -2357,7 +2429,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x17\n" +
 	"\x04loss\x18\x03 \x01(\x01H\x00R\x04loss\x88\x01\x01B\a\n" +
 	"\x05_lossB\x11\n" +
-	"\x0f_inherited_stepJ\x04\b=\x10>J\x04\b@\x10AJ\x04\bA\x10BJ\x04\bB\x10CJ\x04\bE\x10FJ\x06\b\xa9\x01\x10\xaa\x01J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"p\n" +
+	"\x0f_inherited_stepJ\x04\b=\x10>J\x04\b@\x10AJ\x04\bA\x10BJ\x04\bB\x10CJ\x04\bE\x10FJ\x06\b\xa9\x01\x10\xaa\x01J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"I\n" +
+	"\x05Haste\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x1c\n" +
+	"\tdeadlines\x18\x03 \x01(\rR\tdeadlines\"p\n" +
 	"\aConduct\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tprobation\x18\x02 \x01(\rR\tprobation\x12\x1a\n" +
@@ -2418,7 +2494,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -2432,75 +2508,77 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Drop)(nil),           // 9: swarmweave.v1.Drop
 	(*Scale)(nil),          // 10: swarmweave.v1.Scale
 	(*Receipt)(nil),        // 11: swarmweave.v1.Receipt
-	(*Conduct)(nil),        // 12: swarmweave.v1.Conduct
-	(*Account)(nil),        // 13: swarmweave.v1.Account
-	(*DealRequest)(nil),    // 14: swarmweave.v1.DealRequest
-	(*Dataset)(nil),        // 15: swarmweave.v1.Dataset
-	(*Dealt)(nil),          // 16: swarmweave.v1.Dealt
-	(*Testimony)(nil),      // 17: swarmweave.v1.Testimony
-	(*Dossier)(nil),        // 18: swarmweave.v1.Dossier
-	(*Credence)(nil),       // 19: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 20: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 21: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 22: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 23: swarmweave.v1.Receipt.Totals
-	(*Account_Line)(nil),   // 24: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 25: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 26: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 27: swarmweave.v1.Suspension
-	(*Waiver)(nil),         // 28: swarmweave.v1.Waiver
-	(*Span)(nil),           // 29: swarmweave.v1.Span
-	(*Verdict)(nil),        // 30: swarmweave.v1.Verdict
-	(*Rollback)(nil),       // 31: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 32: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 33: swarmweave.v1.Guard
-	(*Mark)(nil),           // 34: swarmweave.v1.Mark
+	(*Haste)(nil),          // 12: swarmweave.v1.Haste
+	(*Conduct)(nil),        // 13: swarmweave.v1.Conduct
+	(*Account)(nil),        // 14: swarmweave.v1.Account
+	(*DealRequest)(nil),    // 15: swarmweave.v1.DealRequest
+	(*Dataset)(nil),        // 16: swarmweave.v1.Dataset
+	(*Dealt)(nil),          // 17: swarmweave.v1.Dealt
+	(*Testimony)(nil),      // 18: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 19: swarmweave.v1.Dossier
+	(*Credence)(nil),       // 20: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 21: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 22: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 23: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 24: swarmweave.v1.Receipt.Totals
+	(*Account_Line)(nil),   // 25: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 26: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 27: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 28: swarmweave.v1.Suspension
+	(*Waiver)(nil),         // 29: swarmweave.v1.Waiver
+	(*Span)(nil),           // 30: swarmweave.v1.Span
+	(*Verdict)(nil),        // 31: swarmweave.v1.Verdict
+	(*Rollback)(nil),       // 32: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 33: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 34: swarmweave.v1.Guard
+	(*Mark)(nil),           // 35: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	25, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	26, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	26, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	27, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	27, // 4: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	28, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	29, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	29, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	30, // 8: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
-	21, // 9: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	28, // 4: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	29, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	30, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	30, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	31, // 8: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	22, // 9: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	6,  // 10: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	1,  // 11: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	22, // 12: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	23, // 12: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	8,  // 13: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	8,  // 14: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	9,  // 15: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	22, // 16: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	23, // 17: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	31, // 18: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	32, // 19: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	32, // 20: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	23, // 16: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	24, // 17: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	32, // 18: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	33, // 19: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	33, // 20: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 21: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
 	10, // 22: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	33, // 23: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	12, // 24: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	24, // 25: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	17, // 26: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	15, // 27: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	17, // 28: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	15, // 29: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	34, // 30: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	17, // 31: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	17, // 32: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	17, // 33: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	34, // 34: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	17, // 35: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	17, // 36: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	20, // 37: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 38: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	34, // 23: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	13, // 24: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	12, // 25: swarmweave.v1.Receipt.hasty:type_name -> swarmweave.v1.Haste
+	25, // 26: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	18, // 27: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	16, // 28: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	18, // 29: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	16, // 30: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	35, // 31: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	18, // 32: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	18, // 33: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	18, // 34: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	35, // 35: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	18, // 36: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	18, // 37: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	21, // 38: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 39: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2514,15 +2592,15 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -812,6 +812,8 @@ type Standing struct {
 	FetchedBytes uint64      `protobuf:"varint,4,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`
 	// Nobody gives the result that the trainer needs next.
 	Stuck bool `protobuf:"varint,5,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// No trainer has spoken lately, so whatever the peer fetches is only to keep.
+	Unattended bool `protobuf:"varint,540,opt,name=unattended,proto3" json:"unattended,omitempty"`
 	// It has files that it cannot read just now, so it may have more than it says.
 	Unread bool `protobuf:"varint,30,opt,name=unread,proto3" json:"unread,omitempty"`
 	// Since the peer started.
@@ -913,6 +915,13 @@ func (x *Standing) GetFetchedBytes() uint64 {
 func (x *Standing) GetStuck() bool {
 	if x != nil {
 		return x.Stuck
+	}
+	return false
+}
+
+func (x *Standing) GetUnattended() bool {
+	if x != nil {
+		return x.Unattended
 	}
 	return false
 }
@@ -1466,13 +1475,16 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\aFooting\x121\n" +
 	"\atrusted\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\atrusted\x12%\n" +
 	"\x0eunaudited_step\x18\x02 \x01(\x04R\runauditedStep\x12!\n" +
-	"\faudited_step\x18\x03 \x01(\x04R\vauditedStep\"\x85\a\n" +
+	"\faudited_step\x18\x03 \x01(\x04R\vauditedStep\"\xa6\a\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
 	"\bfetching\x18\x03 \x01(\v2\x17.swarmweave.v1.SnapshotR\bfetching\x12#\n" +
 	"\rfetched_bytes\x18\x04 \x01(\x04R\ffetchedBytes\x12\x14\n" +
-	"\x05stuck\x18\x05 \x01(\bR\x05stuck\x12\x16\n" +
+	"\x05stuck\x18\x05 \x01(\bR\x05stuck\x12\x1f\n" +
+	"\n" +
+	"unattended\x18\x9c\x04 \x01(\bR\n" +
+	"unattended\x12\x16\n" +
 	"\x06unread\x18\x1e \x01(\bR\x06unread\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x1f\n" +
 	"\vmoved_after\x18\a \x01(\x04R\n" +

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 )
 
 func TestADeadPeersMicrobatchesAreDealtAgain(t *testing.T) {
@@ -32,14 +35,7 @@ func TestOnlyACripplingDeathIsWaitedForOnceAllIsDealt(t *testing.T) {
 	for victim, isCrippling := range map[int]bool{1: true, 3: false} {
 		s := uneven(t)
 		s.repeats = true
-		var strike func()
-		strike = func() {
-			_, dealt, _ := s.dealer.Account(s.now)
-			if s.stages[2][victim].dead = dealt >= microbatches-10; !s.stages[2][victim].dead {
-				s.after(50*time.Millisecond, strike)
-			}
-		}
-		strike()
+		s.whenDealt(microbatches-10, func() { s.stages[2][victim].dead = true })
 		if s.run(); (slices.Min(s.finished()) == microbatches) != isCrippling || (s.dealer.Repeated() > 0) != isCrippling {
 			t.Errorf("without peer %d the stages finished %v, and %d were dealt again", victim, s.finished(), s.dealer.Repeated())
 		}
@@ -68,5 +64,53 @@ func TestNoFaultHasARepeatCountedTwice(t *testing.T) {
 				t.Error("nothing was ever finished")
 			}
 		})
+	}
+}
+
+// whenDealt does something once so many microbatches have been dealt.
+func (s *swarm) whenDealt(count int, do func()) {
+	if _, dealt, _ := s.dealer.Account(s.now); dealt >= count {
+		do()
+		return
+	}
+	s.after(50*time.Millisecond, func() { s.whenDealt(count, do) })
+}
+
+func TestADeathIsMendedThoughTheLeaderDiesJustAfter(t *testing.T) {
+	for stage := range 3 {
+		for _, gap := range []time.Duration{time.Second, 2500 * time.Millisecond} {
+			s := uneven(t)
+			s.repeats = true
+			for _, p := range s.peers {
+				p.lie = func(shift *pb.Shift) { shift.Remembers = true } // as in any step but the first
+			}
+			s.whenDealt(microbatches-10, func() {
+				victim := s.stages[stage][1]
+				victim.dead = true
+				s.after(gap, func() {
+					victim.seen, victim.seenAt = dealer.Peer{ID: victim.id}, s.now
+					s.replaceDealer(1)
+				})
+			})
+			s.wantAll(50)
+		}
+	}
+}
+
+func TestADeathAmidTheLastMicrobatchesIsMendedInAllStages(t *testing.T) {
+	for stage := range 3 {
+		s := uneven(t)
+		s.repeats = true
+		s.whenDealt(microbatches, func() { s.stages[stage][0].dead = true })
+		s.wantAll(60)
+	}
+}
+
+func TestWithOverlapARestartedTrainersMicrobatchesAreDealtAgain(t *testing.T) {
+	for stage := range 3 {
+		s := uneven(t)
+		s.repeats, s.settings.Overlap, s.dealer.Ahead = true, true, true
+		s.after(5*time.Second, s.stages[stage][1].restartTrainer)
+		s.wantAll(50)
 	}
 }

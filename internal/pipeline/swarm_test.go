@@ -32,6 +32,8 @@ type swarm struct {
 	stages   [][]*peer
 	peers    map[uint64]*peer
 	delay    func(a, b *peer) time.Duration
+	// headerBytes are what each frame costs a link besides its payload.
+	headerBytes int
 	// drops says which frames are lost, as when a connection breaks.
 	drops func(from, to *peer) bool
 
@@ -268,7 +270,7 @@ func (s *swarm) carry(from *peer, hop uint64, f wire.Frame) {
 		s.relayed++
 	}
 	queue := func(freeAt *time.Time, rate float64) time.Duration {
-		*freeAt = s.now.Add(max(0, freeAt.Sub(s.now)) + seconds(float64(len(f.Payload))/rate))
+		*freeAt = s.now.Add(max(0, freeAt.Sub(s.now)) + seconds(float64(len(f.Payload)+s.headerBytes)/rate))
 		return freeAt.Sub(s.now)
 	}
 	if !s.drops(from, to) {

@@ -165,6 +165,7 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.IsParting(), KnowsArchive: r.knowsArchive,
 		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(), LoadedIn: r.lineage.loadedIn,
 		Verdict: r.duty.verdict, Objection: r.duty.objection, UnauditedStep: r.unauditedStep(),
+		Unattended: now.Sub(r.heardAt) > r.patience(),
 	}
 	if r.isArchive && standing.Trainer == r.trainer.At { // in a replay it is of an earlier step than the one that is reported
 		standing.Sketch = r.trainer.Sketch

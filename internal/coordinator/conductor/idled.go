@@ -79,7 +79,8 @@ func (s *seat) mayHaveTheOnlyWeights() bool {
 }
 
 func (s *seat) hasTrainerAtWork() bool {
-	return s.Known() || s.shift().GetAsked() || s.last.GetFetches() || s.last.GetStanding().GetStuck()
+	catchesUp := s.last.GetFetches() && !s.last.GetStanding().GetUnattended()
+	return s.Known() || s.shift().GetAsked() || catchesUp || s.last.GetStanding().GetStuck()
 }
 
 // isAway reports whether the seat's trainer is gone or hung, for all that a step can tell. It may come back at any time.

@@ -45,7 +45,14 @@ func (s *seat) tookWorkAway() bool {
 	if (s.stint().life != 0 && s.stint().life != s.last.GetLife()) || s.shift().GetRefused() || s.isBarred() {
 		return true
 	}
-	return !s.isMember() && (s.stint().life != 0 || s.didMicrobatches())
+	if s.isMember() { // with overlap a trainer is always amid some step, so its restart is like its peer's
+		return s.stage.settings.Pipeline.Overlap && s.hasThrownWorkAway()
+	}
+	return s.stint().life != 0 || s.didMicrobatches()
+}
+
+func (s *seat) hasThrownWorkAway() bool {
+	return s.shift().GetLostAt() == s.id || (s.shift().GetSettled() > 0 && s.Weight() == 0)
 }
 
 // whoSplit finds those who own up to a loss, or were seen to be away. Or else it takes both ends of the last path
@@ -59,7 +66,7 @@ func (c *Conductor) whoSplit() (suspects []*seat, cause string) {
 			next := c.stages[(s.index+1)%len(c.stages)].seatOf[shift.GetLostAt()]
 			switch {
 			case !worked(own):
-			case shift.GetLostAt() == own.id || (shift.GetSettled() > 0 && own.Weight() == 0):
+			case own.hasThrownWorkAway():
 				suspects, cause = append(suspects, own), "the trainer of "+own.name+" began the step anew, or fell far behind: if that recurs, find out what disturbs it"
 			case own.stint().wasAway && shift.GetLost() > 0:
 				suspects, cause = append(suspects, own), own.describeAbsence()

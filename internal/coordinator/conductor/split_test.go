@@ -69,6 +69,9 @@ func TestAStepAbortsIfItsStagesCountDifferentMicrobatchesThoughNobodyHasDied(t *
 		"a loss that no stage counts":    {func(s *script) { s.peers[0].shift.LostAt, s.peers[4].weightless = 3, true }, nil},
 		"weights that differ anyway":     {func(*script) {}, nil},
 		"a restart":                      {func(s *script) { s.peers[0].shift.LostAt, s.peers[2].restarts = 3, 1 }, nil},
+		"an interrupted trainer, with overlap": {func(s *script) {
+			s.peers[1].shift.LostAt, s.settings.Pipeline.Overlap = 2, true
+		}, nil},
 		"a refusal that leaves a peer nothing": {func(s *script) {
 			s.peers[1].shift.Settled, s.peers[1].weightless, s.peers[2].shift.Refused = 1, true, true
 		}, nil},

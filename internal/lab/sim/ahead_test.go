@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/commonweal/swarmweave/internal/test/testkit"
-)
+import "testing"
 
 func TestAheadSeeds(t *testing.T) {
 	t.Parallel()
@@ -14,7 +10,6 @@ func TestAheadSeeds(t *testing.T) {
 }
 
 func TestAStageOfHungTrainersIsMendedInTimeWithOverlap(t *testing.T) {
-	testkit.KnownBug(t, "overlap-mends-hung-stages-slowly", "no 2 rounds in a row")
 	if v := Run(1000, nil, Hangs.LookingAhead()).Violation; v != nil {
 		t.Error(v)
 	}

@@ -23,7 +23,7 @@ import (
 // A step that has dealt all else waits this long after a death for its first two censuses.
 const censusWithin = 3 * time.Second
 
-// A step that has dealt all goes without what a death takes, unless that is more than this share of a stage.
+// A step that has dealt all goes without what a death takes, unless that is more than this share of its microbatches.
 const crippling = 0.15
 
 // A repeat has one bit for each stage, and one for a ring's loss.
@@ -36,6 +36,8 @@ type census struct {
 	barred []uint64
 	goneAt time.Time // when the last of them was found
 	taken  int       // since the last was barred
+	// soundAt is when nobody last seemed gone whose loss would be crippling.
+	soundAt time.Time
 
 	number  uint64     // of the one that is under way, or 0
 	undealt vector.Set // or unconfirmed, when that began
@@ -81,7 +83,8 @@ func idsOf(stages [][]Peer) (ids []uint64) {
 
 // takeCensus returns the peers that are asked anew.
 func (d *Dealer) takeCensus(now time.Time, stages [][]Peer) (news []uint64) {
-	c, isDealing := &d.census, d.hasMore() || (d.unsure && d.open == d.stages)
+	// A step that waits for some repeats may as well have those that come to rest meanwhile.
+	c, isDealing := &d.census, d.hasMore() || (d.open == d.stages && (d.unsure || d.Repeated() > 0))
 	d.findGone(now, stages, isDealing)
 	if len(c.barred) == 0 || d.unsure || (!isDealing && !c.isAwaited(now)) {
 		c.number = 0
@@ -106,42 +109,74 @@ func (c *census) isAwaited(now time.Time) bool {
 	return c.taken < 2 && now.Sub(c.goneAt) < censusWithin
 }
 
-// findGone notes the peers that are silent or have restarted, if others can do their work.
+// isInDoubt reports whether the step should stay open until some peers are heard, or count as gone. Their round would wait for that too.
+func (c *census) isInDoubt(now time.Time) bool {
+	return now.After(c.soundAt) && now.Sub(c.soundAt) < awaitAccountsFor
+}
+
+// isGone reports whether a peer that may have worked is silent, or has restarted. With overlap its trainer is always amid some
+// step, so the same goes for that one.
+func (d *Dealer) isGone(p Peer) bool {
+	life, mayHaveWorked := d.census.lives[p.ID]
+	if !mayHaveWorked || p.HasHandedIn {
+		return false
+	}
+	beganAnew := d.Pipeline.Overlap && d.shift(p).GetLostAt() == p.ID
+	return !p.Present || cmp.Or(life, p.Life) != p.Life || beganAnew
+}
+
+// mayBeGone also takes those that have yet to be silent for long enough.
+func (d *Dealer) mayBeGone(p Peer) bool {
+	isUnheard := p.Quiet || (d.Inherited && !p.Follows)
+	return d.isGone(p) || (isUnheard && !p.Idled && !p.HasHandedIn)
+}
+
+// findGone notes the peers that are gone, if others can do their work.
 func (d *Dealer) findGone(now time.Time, stages [][]Peer, isDealing bool) {
 	c := &d.census
-	neverRepeats := func(p Peer) bool { return d.shift(p) != nil && p.Shift.Repeats != nil && !*p.Shift.Repeats }
-	isGone := func(p Peer) bool {
-		life, mayHaveWorked := c.lives[p.ID]
-		return mayHaveWorked && (!p.Present || (life != 0 && life != p.Life))
+	suspects := d.replaceable(stages, d.mayBeGone)
+	if !d.isCrippling(suspects) || c.soundAt.IsZero() {
+		c.soundAt = now
 	}
-	standsIn := func(p Peer) bool {
-		return p.Present && !isGone(p) && p.TakesMicrobatches() && d.shift(p).GetAsked() && p.Shift.GetRepeats()
+	gone := slices.DeleteFunc(suspects, func(p Peer) bool { return !d.isGone(p) })
+	if !isDealing && !d.isCrippling(gone) {
+		return
 	}
-	for _, peers := range stages {
-		for _, p := range peers {
-			if !isGone(p) || p.HasHandedIn || slices.Contains(c.gone, p.ID) || !slices.ContainsFunc(peers, standsIn) {
-				continue
-			}
-			if !isDealing && !d.isCrippled(peers, isGone) {
-				continue
-			}
-			if len(stages) > mostStages || slices.ContainsFunc(slices.Concat(stages...), neverRepeats) {
-				return
-			}
-			c.gone, c.goneAt, c.taken = append(c.gone, p.ID), now, 0
-		}
+	for _, p := range gone {
+		c.gone, c.goneAt, c.taken = append(c.gone, p.ID), now, 0
 	}
 }
 
-// isCrippled reports whether so much of a stage's work is gone that the step should deal once more, and it still can.
-func (d *Dealer) isCrippled(peers []Peer, isGone func(Peer) bool) bool {
-	lost := 0.0
-	for _, p := range peers {
-		if isGone(p) && !p.HasHandedIn && !p.Barred {
-			lost += float64(d.census.took[p.ID])
+// replaceable lists the peers of a kind whose microbatches could be dealt again, and have yet to be.
+func (d *Dealer) replaceable(stages [][]Peer, is func(Peer) bool) (found []Peer) {
+	neverRepeats := func(p Peer) bool { return d.shift(p) != nil && p.Shift.Repeats != nil && !*p.Shift.Repeats }
+	standsIn := func(p Peer) bool {
+		return p.Present && !d.isGone(p) && p.TakesMicrobatches() && d.shift(p).GetAsked() && p.Shift.GetRepeats()
+	}
+	for _, peers := range stages {
+		if len(stages) > mostStages || slices.ContainsFunc(peers, neverRepeats) {
+			return nil
+		}
+		for _, p := range peers {
+			isNew := !p.Barred && !slices.Contains(d.census.gone, p.ID)
+			if is(p) && isNew && slices.ContainsFunc(peers, standsIn) {
+				found = append(found, p)
+			}
 		}
 	}
-	return d.open == d.stages && lost > crippling*float64(d.Pipeline.Microbatches)
+	return found
+}
+
+// isCrippling reports whether some peers have had so much that the step should deal once more without them, and it still can.
+// Those of all stages add up, as each strands microbatches of the first. One that this dealer never heard may have had any.
+func (d *Dealer) isCrippling(peers []Peer) bool {
+	all, lost := float64(d.Pipeline.Microbatches), 0.0
+	for _, p := range peers {
+		if lost += float64(d.census.took[p.ID]); d.Inherited && !p.Follows {
+			lost += all
+		}
+	}
+	return d.open == d.stages && lost > crippling*all
 }
 
 // count reports whether all have answered the census. If so, it finds the microbatches that some stage lacks.

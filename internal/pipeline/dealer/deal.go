@@ -40,7 +40,8 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 		d.movedAt, d.underWay = now, underWay
 	}
 	d.blame(now, nodes)
-	if d.isOverdue(now, nodes) || (!d.hasMore() && underWay == 0 && !d.awaitsAccounts(now) && !d.census.isAwaited(now)) {
+	awaits := d.awaitsAccounts(now) || d.census.isAwaited(now) || d.census.isInDoubt(now)
+	if d.isOverdue(now, nodes) || (!d.hasMore() && underWay == 0 && !awaits) {
 		d.Close(0)
 	}
 	return news

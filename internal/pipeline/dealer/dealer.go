@@ -166,7 +166,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 		news = append(news, d.takeCensus(now, stages)...)
 		news = append(news, d.deal(now, stages[0], nodes)...)
 		news = append(news, d.release(nodes)...)
-		d.closeSettled(stages)
+		d.closeSettled(now, stages)
 		if slices.ContainsFunc(stages, isDeclined) {
 			d.Close(0)
 		}
@@ -211,8 +211,8 @@ func isDeclined(peers []Peer) bool {
 }
 
 // closeSettled lets the stages that have passed back every microbatch average, while the earlier ones drain.
-func (d *Dealer) closeSettled(stages [][]Peer) {
-	if d.Inherited || len(d.census.gone)+len(d.census.barred) > 0 || d.wiring.needsLaterStages {
+func (d *Dealer) closeSettled(now time.Time, stages [][]Peer) {
+	if d.Inherited || len(d.census.gone)+len(d.census.barred) > 0 || d.wiring.needsLaterStages || d.census.isInDoubt(now) {
 		return // nobody knows how many there are, or a stage that is done may have to relay
 	}
 	// One peer's count may be false, so nobody else may have a microbatch that is in the stage, or on its way there.
