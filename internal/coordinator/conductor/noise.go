@@ -15,7 +15,7 @@ func (c *Conductor) boundsNoise() bool { return c.settings.Noise > 0 }
 func (s *stage) recodeWithinNoise(now time.Time, due bool) {
 	due = due && now.Sub(s.recodedAt) >= replanBitsEvery
 	switch {
-	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (s.isStale() || (due && s.rehearsing()))):
+	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (s.isStale() || (due && (s.rehearsing() || s.isPiping())))):
 		s.refine(now, s.precisions(now).PlanWithin(s.settings.Noise, s.choice()))
 	case !s.started() || !s.hasReported():
 	case s.isTooNoisy() || (due && len(s.slices) > 0 && !s.round.IsFixed()):

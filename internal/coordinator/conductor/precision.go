@@ -158,15 +158,12 @@ func (s *stage) period() time.Duration {
 	return time.Duration(s.last.GetElapsedMs())*time.Millisecond + s.lastIdle
 }
 
-// pulls goes by each peer's last hand-in. One that has had none is taken to be like the others, but for its uplink,
-// which in a pipeline sets how many microbatches it does.
+// pulls goes by each peer's last hand-in. One that has had none is taken to be like the others. In a pipeline the shares
+// shift with every step, so there it goes by the open step's hand-ins, and by the microbatches of those that have none.
 func (s *stage) pulls() []float64 {
 	pulls, sum, known := make([]float64, len(s.peers)), 0.0, 0.0
 	for i, seat := range s.seats {
-		if pulls[i] = 1; s.boundsNoise() && s.isPipelined() {
-			pulls[i] = math.Sqrt(min(s.up(seat).Likely, boundless))
-		}
-		if seat.lastPull() > 0 {
+		if pulls[i] = math.Sqrt(float64(max(1, seat.shift().GetLoad().GetTaken()))); seat.lastPull() > 0 {
 			sum, known = sum+seat.lastPull(), known+pulls[i]
 		}
 	}
@@ -180,6 +177,9 @@ func (s *stage) pulls() []float64 {
 func (s *seat) lastPull() float64 {
 	if s.Known() && s.Weight() > 0 && s.norm <= math.MaxFloat32 && s.stage.boundsNoise() {
 		return s.Contribution().Under(s.Ceiling()).Weight * float64(max(s.norm, math.SmallestNonzeroFloat32))
+	}
+	if s.stage.isPipelined() && s.stage.boundsNoise() {
+		return 0
 	}
 	return s.pull
 }
