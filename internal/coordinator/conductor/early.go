@@ -28,6 +28,11 @@ func (s *stage) awaitsDealer() bool {
 	return s.isPipelined() && s.step > s.inheritedStep && (d == nil || !d.IsClosed(s.index))
 }
 
+// isDraining reports whether the members' shares of the microbatches are all but known, while none can have begun to upload.
+func (s *stage) isDraining() bool {
+	return s.awaitsDealer() && s.dealer() != nil && s.dealer().HasDealtAll() && !s.hasBytesMoving()
+}
+
 // isEarly reports whether only such peers have handed in.
 func (s *stage) isEarly() bool { return s.started() && !s.round.IsTimed() }
 

@@ -52,7 +52,8 @@ func (d *Dealer) hasMore() bool {
 	return !d.unsure && isLeft && d.open == d.stages && (d.staying > 0 || len(d.released) == 0)
 }
 
-func (d *Dealer) hasDealtAll() bool {
+// HasDealtAll reports whether only repeats can follow.
+func (d *Dealer) HasDealtAll() bool {
 	return d.HasBegun() && (d.open < d.stages || (!d.unsure && !d.hasMore()))
 }
 

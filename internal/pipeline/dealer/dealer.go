@@ -148,7 +148,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	if now.Sub(d.tickedAt) > time.Second || d.Before != nil {
 		d.movedAt, d.unableAt = now, now // the dealer's own pause is nobody's fault, nor is the wait for the step before
 	}
-	d.tickedAt, mayBegin = now, mayBegin && (d.Before == nil || d.Before.hasDealtAll())
+	d.tickedAt, mayBegin = now, mayBegin && (d.Before == nil || d.Before.HasDealtAll())
 	tellAll := d.stages == 0
 	asked := d.hear(stages)
 	d.asked = d.asked || (asked && mayBegin)
