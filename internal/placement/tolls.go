@@ -15,6 +15,8 @@ const (
 	steepToll = 1
 	// paybackSteps is the number of steps within which a move must earn back the fetching of its state.
 	paybackSteps = 20
+	// Waking a whole kind of peers has longer, as fewer things undo it.
+	wakingPaybackSteps = 60
 	// fetchShare is how much of its downlink a newcomer gets the state at, what with the results since and the wait for its seat.
 	fetchShare = 0.45
 	// leastKept is the part of its new strength that a stage must have in holders, if it had so much, while its newcomers fetch the state.
@@ -75,7 +77,7 @@ func (m *model) strength(p *peer, stage int) float64 {
 	if m.work.Microbatches == 0 {
 		return float64(count(p.serves))
 	}
-	return p.rate[m.work.boundariesAt(stage)]
+	return p.rate[m.work.postAt(stage)]
 }
 
 // holding says by peer whether its stage depends on its copy of the state. One that is behind needs results from those
@@ -191,7 +193,7 @@ func (m *model) fetchS(p *peer, l *load, size int) float64 {
 	}
 	part := 1 / float64(size)
 	if l.rate > 0 {
-		part = p.rate[l.boundaries] / l.rate
+		part = p.rate[l.post] / l.rate
 	}
 	return m.work.StateBytes * (part/(fetchShare*p.Down) + 1/max(l.reachableRate, p.Down))
 }
