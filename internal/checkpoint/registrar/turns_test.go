@@ -98,3 +98,20 @@ func TestASlowSecondStepHasNobodySaveAStateOfUnknownSize(t *testing.T) {
 	s.pass(30 * time.Second)
 	s.expect("1 TWO_KEYS")
 }
+
+func TestSlowLinesSaveNoStateOfUnknownSize(t *testing.T) {
+	s := newSwarm(t, 20)
+	s.resultBytes = 8e6
+	for _, p := range s.peers[4:] {
+		p.Up = 2.5e5
+	}
+	s.pass(time.Second)
+	for i, p := range s.peers {
+		if advice := s.Advise(p.Holder.Id, p.Standing, 0); i >= 4 && (advice.SavesEachStep || advice.Custodian) {
+			t.Errorf("%s is advised %v", p.Name, advice)
+		}
+	}
+	if len(s.Custodians(0)) != 3 {
+		t.Errorf("the custodians are %v", s.Custodians(0))
+	}
+}

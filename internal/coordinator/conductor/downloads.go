@@ -79,7 +79,7 @@ func (s *stage) blameDownloads(now time.Time) {
 		s.relievePlainCulprits(now, waits)
 		return
 	}
-	for _, member := range s.blameOwners(now, slices.DeleteFunc(waits, func(w wait) bool { return s.isHeldForOtherStages(now, w) }), s.down) {
+	for _, member := range s.blameOwners(now, slices.DeleteFunc(waits, func(w wait) bool { return s.isHeldByOnlyOwner(now, w) }), s.down) {
 		if member.download.lagging = !means; means && !member.relieved && s.hasTimeToMove(now) {
 			s.relieve(member)
 		}
@@ -111,10 +111,11 @@ func (s *stage) relievePlainCulprits(now time.Time, waits []wait) {
 	}
 }
 
-// isHeldForOtherStages reports whether a member's results are slow because the only owner's uplink is divided among stages.
-func (s *stage) isHeldForOtherStages(now time.Time, w wait) bool {
-	isShared := s.up(w.owner).Full && s.burdenElsewhere(w.owner, false)[outbound] > 0
-	return isShared && w.owner != w.member && !s.down(w.member).Full && s.isLastOwner(w.owner) && now.Before(s.round.LastCall())
+// isHeldByOnlyOwner reports whether a member's results are slow for an uplink that no other could replace.
+func (s *stage) isHeldByOnlyOwner(now time.Time, w wait) bool {
+	up, down := s.up(w.owner), s.down(w.member)
+	isOwnersFault := (up.Full || up.Likely < down.Likely/2) && !down.Full
+	return isOwnersFault && w.owner != w.member && s.isLastOwner(w.owner) && now.Before(s.round.LastCall())
 }
 
 func (s *seat) holds() bool { return len(s.progress.GetDigest()) > 0 }

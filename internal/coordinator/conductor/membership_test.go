@@ -107,6 +107,21 @@ func TestTheOnlyOwnerKeepsItsSlicesHoweverSlow(t *testing.T) {
 	s.checkAllCount()
 }
 
+func TestTheOnlyOwnersSlowUplinkCostsItsPartnerNoStep(t *testing.T) {
+	const only = 0
+	s := newScript(t, slowLink, fastLink)
+	s.peers[only+1].address = ""
+	s.play(time.Second, waiting)
+	s.play(scriptedDeadline+5*time.Second, func(seat int) *pb.Progress {
+		if seat == only {
+			return s.holding(seat)
+		}
+		return waitingFor(only)
+	})
+	s.play(time.Second, s.holding)
+	s.checkAllCount()
+}
+
 // A stand-in lists the chunks of each seat that it is given, so a long list would exhaust an honest peer's memory.
 func TestAReportThatRepeatsASeatIsNotPassedOn(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
