@@ -9,7 +9,7 @@ The audit also found that nothing is dealt again if the leader dies just after a
 
 | Rule | Before | After |
 | --- | --- | --- |
-| A peer that a new leader has never heard may have had any share, so its death is crippling. | 143 to 145 of 200, in six scripts | 200 |
+| What a dead peer had is what its stage's others have not taken. Its own last word may be old, or never have reached this leader. | 143 to 145 of 200, in six scripts | 200 |
 | No stage closes while quiet peers have a crippling share, for 5 s at most. Their round would wait 3 s for them anyway. | Not measured by itself | |
 | The shares of all stages' dead add up, and censuses go on for as long as repeats are under way. | Not measured by itself | |
 | With overlap, a trainer that begins anew is barred like a peer that has restarted. If it is too late for that, the step commits without its share. | An abort, which costs two steps | 200 of 200 |

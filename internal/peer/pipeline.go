@@ -83,14 +83,20 @@ func (p *Peer) receiveMicrobatch(hop uint64, f wire.Frame) {
 	}
 }
 
-// sendMicrobatch makes the station's next write, or brings wake forward to when there may be one.
-func (p *Peer) sendMicrobatch(now time.Time, wake *time.Time) (sent bool) {
-	write, next := p.station.Next(now, p.mesh.CanSend)
+// sendAll offers a free connection to a parcel first, as a round's frame may take long to drip through it.
+func (p *Peer) sendAll(now time.Time) (sent bool, wake time.Time) {
+	sentParcel, next := p.sendMicrobatch(now)
+	if sent, wake = p.send(now); wake.IsZero() || (!next.IsZero() && next.Before(wake)) {
+		wake = next
+	}
+	return sent || sentParcel, wake
+}
+
+// sendMicrobatch makes the station's next write, or says when there may be one.
+func (p *Peer) sendMicrobatch(now time.Time) (sent bool, wake time.Time) {
+	write, wake := p.station.Next(now, p.mesh.CanSend)
 	if len(write.Frames) == 0 {
-		if wake.IsZero() || (!next.IsZero() && next.Before(*wake)) {
-			*wake = next
-		}
-		return false
+		return false, wake
 	}
 	batch := link.NewBatch()
 	for _, f := range write.Frames {
@@ -99,5 +105,5 @@ func (p *Peer) sendMicrobatch(now time.Time, wake *time.Time) (sent bool) {
 	p.sender.Charge(now, write.Displaces)
 	p.sender.Note(max(0, float64(batch.Bytes())-write.Displaces))
 	p.mesh.Send(write.Hop, batch)
-	return true
+	return true, wake
 }

@@ -21,8 +21,7 @@ func (p *Peer) pump(ctx context.Context) {
 		p.mu.Lock()
 		now := time.Now()
 		worked := p.member.Work()
-		sent, wake := p.send(now)
-		sent = p.sendMicrobatch(now, &wake) || sent
+		sent, wake := p.sendAll(now)
 		p.member.Stirred() // by the pump itself, which is awake
 		p.settle()
 		p.mu.Unlock()

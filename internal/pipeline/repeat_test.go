@@ -114,3 +114,15 @@ func TestWithOverlapARestartedTrainersMicrobatchesAreDealtAgain(t *testing.T) {
 		s.wantAll(50)
 	}
 }
+
+func TestADeathIsMendedThoughThePeerNeverToldOfItsMicrobatches(t *testing.T) {
+	s := uneven(t)
+	victim := s.stages[1][0]
+	s.repeats, s.settings.Microbatches = true, 6
+	victim.lie = func(shift *pb.Shift) {
+		victim.dead, shift.Load.Taken = shift.Load.Taken > 0, 0
+	}
+	if s.run(); !victim.dead || slices.Min(s.finished()) != 6 {
+		t.Errorf("the stages finished %v", s.finished())
+	}
+}

@@ -31,7 +31,6 @@ const mostStages = 63
 
 type census struct {
 	lives  map[uint64]uint64 // of those who may have had microbatches, as first seen
-	took   map[uint64]uint32 // the most that each has had in one life
 	gone   []uint64          // the peers that are to be barred
 	barred []uint64
 	goneAt time.Time // when the last of them was found
@@ -67,7 +66,6 @@ func (d *Dealer) bar(now time.Time, stages [][]Peer) (news []uint64) {
 			}
 			if (p.Present && !p.Idled && !p.Excused) || (d.Inherited && !p.Present) || d.shift(p).GetLoad().GetTaken() > 0 {
 				c.lives[p.ID] = cmp.Or(c.lives[p.ID], p.Life)
-				c.took[p.ID] = max(c.took[p.ID], d.shift(p).GetLoad().GetTaken())
 			}
 		}
 	}
@@ -135,11 +133,11 @@ func (d *Dealer) mayBeGone(p Peer) bool {
 func (d *Dealer) findGone(now time.Time, stages [][]Peer, isDealing bool) {
 	c := &d.census
 	suspects := d.replaceable(stages, d.mayBeGone)
-	if !d.isCrippling(suspects) || c.soundAt.IsZero() {
+	if !d.isCrippling(stages, suspects) || c.soundAt.IsZero() {
 		c.soundAt = now
 	}
 	gone := slices.DeleteFunc(suspects, func(p Peer) bool { return !d.isGone(p) })
-	if !isDealing && !d.isCrippling(gone) {
+	if !isDealing && !d.isCrippling(stages, gone) {
 		return
 	}
 	for _, p := range gone {
@@ -167,16 +165,24 @@ func (d *Dealer) replaceable(stages [][]Peer, is func(Peer) bool) (found []Peer)
 	return found
 }
 
-// isCrippling reports whether some peers have had so much that the step should deal once more without them, and it still can.
-// Those of all stages add up, as each strands microbatches of the first. One that this dealer never heard may have had any.
-func (d *Dealer) isCrippling(peers []Peer) bool {
-	all, lost := float64(d.Pipeline.Microbatches), 0.0
-	for _, p := range peers {
-		if lost += float64(d.census.took[p.ID]); d.Inherited && !p.Follows {
-			lost += all
+// isCrippling reports whether some peers may have had so much that the step should deal once more without them, and it still can.
+// Their own last word may be old, so it goes by what the others have taken. The stages add up, as each strands microbatches of the first.
+func (d *Dealer) isCrippling(stages [][]Peer, lost []Peer) bool {
+	lacking := 0
+	for _, peers := range stages {
+		unaccounted, isHit := int(d.next)+d.Repeated(), false
+		for _, p := range peers {
+			if slices.ContainsFunc(lost, func(other Peer) bool { return other.ID == p.ID }) {
+				isHit = true
+			} else {
+				unaccounted -= int(d.shift(p).GetLoad().GetTaken())
+			}
+		}
+		if isHit {
+			lacking += max(0, unaccounted)
 		}
 	}
-	return d.open == d.stages && lost > crippling*all
+	return d.open == d.stages && float64(lacking) > crippling*float64(d.Pipeline.Microbatches)
 }
 
 // count reports whether all have answered the census. If so, it finds the microbatches that some stage lacks.

@@ -101,7 +101,7 @@ func New(config Config) *Dealer {
 	d := &Dealer{
 		Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, backlogs: map[uint64]backlog{},
 		debts: debts{map[uint64]int{}, map[[2]uint64]word{}}, open: math.MaxInt, heldUpBy: -1, unsure: config.Inherited,
-		senders: map[int]map[uint64]uint64{}, census: census{lives: map[uint64]uint64{}, took: map[uint64]uint32{}},
+		senders: map[int]map[uint64]uint64{}, census: census{lives: map[uint64]uint64{}},
 	}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring.clone()

@@ -78,6 +78,9 @@ func (s *Shift) follow(now time.Time, course *pb.Course) {
 	if s.closed {
 		return
 	}
+	if s.taken > 0 {
+		s.noteRate(course.Rate)
+	}
 	s.addNeighbours(now, course.Before, false)
 	s.addNeighbours(now, course.After, true)
 	s.Tick(now)

@@ -39,6 +39,7 @@ type Station struct {
 	waiting   budget.Account // the activations of others, beyond the few that any station needs
 	letters   []Letter
 	tickedAt  time.Time
+	usualRate float64       // of the whole pipeline, in microbatches a second
 	offered   [2]*pb.Course // those of the latest order, which may have come ahead of their schedule
 	// shifts has that of the open step and, with overlap, that of the next. The older goes first in everything.
 	shifts []*Shift

@@ -29,3 +29,18 @@ func TestParcelsAndARoundShareAnUplinkWhateverEachBelievesOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundThatBeginsStopsASlowLinesParcelsOnlyBriefly(t *testing.T) {
+	now, s := time.Unix(1e9, 0), New(1, 1)
+	s.Measure(&pb.Estimate{Up: 2.5e5, Down: 2.5e6, UpFilled: true})
+	for range 100 {
+		s.uplink.charge(now, &Write{bytes: 3000}, s.access.pace())
+		now = now.Add(time.Second)
+	}
+	for range 100 {
+		s.Yield(now, chunkBytes, false)
+	}
+	if wait := s.uplink.readyAt.Sub(now); wait > 300*time.Millisecond {
+		t.Errorf("the next parcel waits %v", wait)
+	}
+}
