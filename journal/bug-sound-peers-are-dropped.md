@@ -13,6 +13,7 @@
 | --- | --- | --- |
 | `dips` 8302007 `--target --large` | A sender worked its rates out from its first part's size, where the rest had six times the bits. | `TestALevelPacesPartsByTheirOwnBitsAndNotByTheFirstOnes` |
 | `disks` 3101137 `--target --heavy` | The only owner's uplink was divided between two stages, and a member was blamed for its small share. | `TestNoMemberIsDroppedForTheShareOfAnUplinkThatAnotherStageHas` |
+| `guests` 8160074739, and the audit | The same, where the only owner's uplink was simply slow. | `TestTheOnlyOwnersSlowUplinkCostsItsPartnerNoStep`, `TestASoundMemberKeepsItsPlaceThoughTooFewPeersCanKeepTheResult` |
 | `archive` 7200003 | A plan moved a peer back before it had said that it had moved. | `TestAPeerCountsAsJustMovedBeforeItSaysThatItHasItsNewState` |
 | `archive` 3302718 `--target --heavy` | A newcomer fetched its state until the deadline. It is still left out, but is now told why. | `TestANewcomerThatFetchesItsStateUntilTheDeadlineIsSaidToBeCatchingUp` |
 | `disks` 31192 `--target` | The only owner's downlink was divided among three stages, and a sender was blamed for its small share. | `TestNoMemberIsDroppedForTheShareOfADownlinkThatAnotherStageHas` |
@@ -46,7 +47,6 @@ That fits TCP's timeout, which is allowed to grow to 5 s behind a queue of 2 s. 
 In `attrition` 8159002506 `--target`, an owner's uplink falls to a fifteenth as a second owner dies. Its estimate jumps fivefold for a second, so its bits are chosen three times, and it sends parts again each time. It is dropped with under a second to go,
 as a peer whose own fall was a cause of the repairs gets no time for them. More time for it would shelter every straggler. `TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace` is expected to fail.
 In `attrition` 5600124 a step commits without three slow downloads. Those members fetch it for 11 s of the next round's 20, and their uploads need 10. To wait for their downloads or their uploads would be to wait past a deadline. `TestMembersWhoseDownloadsACommitLeftBehindCountInTheNextStep` runs that seed.
-In `guests` 8160074739 a member is dropped for its download, as too few peers can keep the result. That was not traced, and `TestASoundMemberKeepsItsPlaceThoughTooFewPeersCanKeepTheResult` is expected to fail.
 In `beginning` 9410374027 `--target` the two members of a stage have four pauses or hiccups of 2 s in one round, and the step commits without the one that has the last. Nothing was tried, and `TestAMemberKeepsItsPlaceThroughFourHiccupsInOneRound` is expected to fail.
 In `hangs` 9410492005 `--target` a peer that is moved to a stage of one missed a third step as it caught up, as above. That seed passes since [a lone member's link is not taken for measured](113-a-volunteer-alone.md), which need not have ended the cause. `TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost` keeps it.
 

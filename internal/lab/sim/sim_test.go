@@ -306,7 +306,6 @@ func TestMicrobatchesMayTakeLongWhileEveryUplinkTrickles(t *testing.T) {
 }
 
 func TestASoundMemberKeepsItsPlaceThoughTooFewPeersCanKeepTheResult(t *testing.T) {
-	testkit.KnownBug(t, "sound-peers-are-dropped", "p6 is dropped from step 26")
 	if v := Run(8160074739, nil, Guests).Violation; v != nil {
 		t.Error(v)
 	}
