@@ -102,6 +102,7 @@ type stage struct {
 	receipts   map[uint64]*pb.Receipt // see wanted
 	first      *pb.Snapshot
 	savedBytes uint64
+	bestLink   float64 // of its volunteers, in bytes a second
 	// isBare says that it has trained a state though the ledger names no first weights, so every trainer makes those.
 	isBare bool
 	// peers are advised of it. The stock has them too, and any others with a file of it, the best connected first.
@@ -219,6 +220,7 @@ func (r *Registrar) review() {
 	r.floors = make([]uint64, len(r.stages)) // earlier advice shares the old ones
 	for _, s := range r.stages {
 		s.weighSaves()
+		s.weighLinks()
 		s.appointCustodians()
 		s.appointSavers()
 		s.listCheckpoints()

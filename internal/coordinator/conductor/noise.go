@@ -15,6 +15,8 @@ func (c *Conductor) boundsNoise() bool { return c.settings.Noise > 0 }
 func (s *stage) recodeWithinNoise(now time.Time, due bool) {
 	due = due && now.Sub(s.recodedAt) >= replanBitsEvery
 	switch {
+	case due && s.isDraining():
+		s.refine(now, s.precisions(now).PlanWithin(s.settings.Noise, precision.Choice{}))
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (s.isStale() || (due && s.rehearsing()))):
 		s.refine(now, s.precisions(now).PlanWithin(s.settings.Noise, s.choice()))
 	case !s.started() || !s.hasReported():

@@ -40,7 +40,8 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 		d.movedAt, d.underWay = now, underWay
 	}
 	d.blame(now, nodes)
-	if d.isOverdue(now, nodes) || (!d.hasMore() && underWay == 0 && !d.awaitsAccounts(now) && !d.census.isAwaited(now)) {
+	awaits := d.awaitsAccounts(now) || d.census.isAwaited(now) || d.census.isInDoubt(now)
+	if d.isOverdue(now, nodes) || (!d.hasMore() && underWay == 0 && !awaits) {
 		d.Close(0)
 	}
 	return news
@@ -51,7 +52,8 @@ func (d *Dealer) hasMore() bool {
 	return !d.unsure && isLeft && d.open == d.stages && (d.staying > 0 || len(d.released) == 0)
 }
 
-func (d *Dealer) hasDealtAll() bool {
+// HasDealtAll reports whether only repeats can follow.
+func (d *Dealer) HasDealtAll() bool {
 	return d.HasBegun() && (d.open < d.stages || (!d.unsure && !d.hasMore()))
 }
 
