@@ -9,11 +9,9 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A joiner on a very slow line trails a lone member for minutes](bug-a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)
 - [A member on a rough line gets its result after twice the floor](bug-a-rough-line-gets-its-result-late.md)
-- [With overlap, a stage whose trainers hang for good is mended slowly](bug-overlap-mends-hung-stages-slowly.md)
 - [Two kinds of seed fail with overlap or a bound on the noise](bug-seeds-with-overlap-or-noise-fail.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](bug-a-wiped-stage-waits-for-the-organiser.md)
-- [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
 - [A stage has no owner once the run's only one has been moved far ahead](bug-an-only-owner-moves-on-early.md)
 - [A member of three that fakes its progress aborts one step in 65](bug-faked-progress-aborts-a-step-of-three.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
@@ -310,6 +308,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A state's header took gigabytes of a joiner's or the archive's memory](bug-a-states-header-takes-memory.md)
 - [One member could keep all joiners, and the archive, from a stage's state](bug-a-withheld-state-keeps-joiners-out.md)
 - [A small activation made a trainer allocate any amount of memory](bug-activation-bomb.md)
+- [An attention bias hid wild activations](bug-a-bias-hides-wild-activations.md)
 - [An archive that is away while it fetches or compares a state can keep it unchecked](bug-an-absent-archive-keeps-a-state-unchecked.md)
 - [One key's hand-in before any microbatch had the conductor replaced](bug-an-early-hand-in-ends-terms.md)
 - [A first update without gradients set the sketches' tolerance for good](bug-an-empty-first-update-sets-the-tolerance.md)
@@ -567,6 +566,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A straggler that is dropped as silent and let back in could hold a round past its deadline](bug-trickling-uplink-holds-a-round.md)
 - [Peers that started at once shared a folder](bug-two-peers-one-folder.md)
 - [A peer of unknown speed was dealt a whole step](bug-untimed-newcomer-takes-the-whole-step.md)
+- [One early hand-in aborted every step, if the others computed for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
+- [A stage whose trainers hung for good was mended, and then left to them again](bug-overlap-mends-hung-stages-slowly.md)
 - [With the organiser's weights, a recipe that named no types was refused](bug-untyped-recipe-is-refused.md)
 
 ## Fixed: tests and scripts

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -100,9 +101,20 @@ func (s *stage) burden(p *Peer, isInOffice bool) int {
 	return int(s.slowness(p)-doubt*float64(unless(!isInOffice))) + 4*s.Turns(p.id(), isInOffice)
 }
 
-// slowness is under 1 for any link that moves the state well within an interval.
+// slowness is under 1 for a link that moves the state well within an interval, and is not far behind the stage's best.
+// A state that fills a slow line for long holds up every round meanwhile. Its size is unknown when the first is saved.
 func (s *stage) slowness(p *Peer) float64 {
-	return 2 * moving(s.stateBytes(), p.Up, p.Down).Seconds() / s.patience().Seconds()
+	const farBehind, lessThanATurn, leastResults = 4, 3, 3
+	takes := moving(cmp.Or(s.stateBytes(), leastResults*s.resultBytes()), p.Up, p.Down).Seconds()
+	behind := min(lessThanATurn, takes/leastPatience.Seconds(), s.bestLink/(farBehind*max(slowestLink, min(p.Up, p.Down))))
+	return max(behind, 2*moving(s.stateBytes(), p.Up, p.Down).Seconds()/s.patience().Seconds())
+}
+
+func (s *stage) weighLinks() {
+	s.bestLink = 0
+	for _, p := range those(s.peers, func(p *Peer) bool { return !p.Archive }) {
+		s.bestLink = max(s.bestLink, min(p.Up, p.Down))
+	}
 }
 
 // appointSavers draws the replicas that save each step, anew after each checkpoint. Of a large state, two of them are asked for the announced step.

@@ -101,7 +101,7 @@ func New(config Config) *Dealer {
 	d := &Dealer{
 		Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, backlogs: map[uint64]backlog{},
 		debts: debts{map[uint64]int{}, map[[2]uint64]word{}}, open: math.MaxInt, heldUpBy: -1, unsure: config.Inherited,
-		senders: map[int]map[uint64]uint64{}, census: census{lives: map[uint64]uint64{}, took: map[uint64]uint32{}},
+		senders: map[int]map[uint64]uint64{}, census: census{lives: map[uint64]uint64{}},
 	}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring.clone()
@@ -148,7 +148,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	if now.Sub(d.tickedAt) > time.Second || d.Before != nil {
 		d.movedAt, d.unableAt = now, now // the dealer's own pause is nobody's fault, nor is the wait for the step before
 	}
-	d.tickedAt, mayBegin = now, mayBegin && (d.Before == nil || d.Before.hasDealtAll())
+	d.tickedAt, mayBegin = now, mayBegin && (d.Before == nil || d.Before.HasDealtAll())
 	tellAll := d.stages == 0
 	asked := d.hear(stages)
 	d.asked = d.asked || (asked && mayBegin)
@@ -166,7 +166,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 		news = append(news, d.takeCensus(now, stages)...)
 		news = append(news, d.deal(now, stages[0], nodes)...)
 		news = append(news, d.release(nodes)...)
-		d.closeSettled(stages)
+		d.closeSettled(now, stages)
 		if slices.ContainsFunc(stages, isDeclined) {
 			d.Close(0)
 		}
@@ -211,8 +211,8 @@ func isDeclined(peers []Peer) bool {
 }
 
 // closeSettled lets the stages that have passed back every microbatch average, while the earlier ones drain.
-func (d *Dealer) closeSettled(stages [][]Peer) {
-	if d.Inherited || len(d.census.gone)+len(d.census.barred) > 0 || d.wiring.needsLaterStages {
+func (d *Dealer) closeSettled(now time.Time, stages [][]Peer) {
+	if d.Inherited || len(d.census.gone)+len(d.census.barred) > 0 || d.wiring.needsLaterStages || d.census.isInDoubt(now) {
 		return // nobody knows how many there are, or a stage that is done may have to relay
 	}
 	// One peer's count may be false, so nobody else may have a microbatch that is in the stage, or on its way there.

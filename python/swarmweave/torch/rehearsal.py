@@ -48,7 +48,7 @@ def check_state(part: Part) -> None:
         _check_plain((rehearsed or (None, part.optimizer))[1])
         if rehearsed:
             weights, optimizer, scheduler = rehearsed
-            checkpoint.begin_save(nowhere, weights, optimizer, scheduler.state_dict() if scheduler else None, {}, {})
+            checkpoint.lay_out(weights, optimizer, scheduler.state_dict() if scheduler else None, {}, {})
 
 
 def _check_plain(optimizer: torch.optim.Optimizer) -> None:
