@@ -130,6 +130,7 @@ def train(peer: swarmweave.Peer, flags: argparse.Namespace) -> str:
             # Its middle half, in which the pipeline neither fills nor drains. A microbatch has two tasks.
             middle = begun[work.step][flags.microbatches // 2 : -flags.microbatches // 2]
             rates.append((len(middle) - 1) / 2 / (middle[-1] - middle[0]))
+    peer.before_leaving(lambda: None)  # or it would compute its steps again for a last checkpoint
     count = (sum(map(len, begun.values())) - tasks) / 2
     if isinstance(module, Timed):
         cost = f"Each took the trainer's thread {1e3 * (thread.seconds - module.worked_s + worked_s) / count:.1f} ms"
@@ -164,7 +165,9 @@ def main() -> None:
         for name in (f"peer-{index}" for index in range(STAGES)):
             volunteers.join(name, up_limit_mbit=LINK_MBIT, down_limit_mbit=LINK_MBIT)
             volunteers.train(name, train, flags)
-        print(*sorted(volunteers.results().values()), sep="\n")
+        print(*sorted(volunteers.results().values()), sep="\n", flush=True)
+        for daemon in filter(None, (peer.daemon for peer in volunteers.peers.values())):
+            daemon.kill()
 
 
 if __name__ == "__main__":

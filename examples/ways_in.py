@@ -1,11 +1,11 @@
 """Times a step through each way in, beside PyTorch alone. One trainer is on loopback, and its batch is one row.
+Each figure is the least of several steps, as a lone trainer also computes steps again for its checkpoints.
 
 OMP_NUM_THREADS=4 python examples/ways_in.py 300
 """
 
 import argparse
 import contextlib
-import statistics
 import tempfile
 import time
 from collections.abc import Callable
@@ -110,8 +110,8 @@ def main() -> None:
         run: Any = {"microbatches": 1, "activation_bytes": 1000} if way == "Stage" else {}
         with swarmweave.LocalSwarm(deadline="5m", **run) as swarm, waiting.timing(Replica, "call"):
             peer = swarm.add_peer("ada", up_limit_mbit=10_000, down_limit_mbit=10_000)
-            WAYS[way](peer, model := Model(flags.millions), 5 if flags.millions >= 50 else 20)
-            own_ms, round_ms = map(statistics.median, 1e3 * np.diff(model.marks[1:], axis=0).T)
+            WAYS[way](peer, model := Model(flags.millions), 4 if flags.millions >= 50 else 20)
+            own_ms, round_ms = 1e3 * np.diff(model.marks[1:], axis=0).min(axis=0)
             print(f"{way}: a step takes {own_ms:.0f} ms, and {round_ms:.0f} ms more for its round.")
             peer.finish_save()
             assert peer.daemon

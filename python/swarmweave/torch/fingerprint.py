@@ -1,6 +1,5 @@
 """Shows whether tensors have the very bits that they had."""
 
-import functools
 import hashlib
 import itertools
 from collections.abc import Iterable
@@ -34,19 +33,21 @@ def sums(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> Sums:
         end = len(data) - len(data) % ROW_BYTES
         words = (data.clone() if data.storage_offset() % 8 else data)[:end].view(torch.int64)
         table = words.view(-1, ROW_BYTES // 8)[rows]
-        blocks = table.split(CACHED_ROWS * torch.get_num_threads()) if table.is_cpu else [table]
-        # In any sum, an even number of changes to a top bit cancel. So each row's first word is kept too.
-        of_rows, of_columns, firsts = zip(*((b.sum(1), _add_rows(b), b[:, :1].sum(1)) for b in blocks), strict=True)
-        across += [*of_rows, data[end:].clone()]
-        down += [functools.reduce(torch.add, of_columns), *firsts]
+        of_rows, of_columns, firsts = _sums_of(table)
+        across += [of_rows, data[end:].clone()]
+        down += [of_columns, firsts]
     return across, down
 
 
-def _add_rows(block: torch.Tensor) -> torch.Tensor:
-    """Each thread adds up the rows that its own cache has."""
-    if not block.is_cpu or len(block) != CACHED_ROWS * torch.get_num_threads():
-        return block.sum(0)
-    return torch.unflatten(block, 0, (-1, CACHED_ROWS)).sum(1).sum(0)
+def _sums_of(table: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
+    """In any sum, an even number of changes to a top bit cancel. So each row's first word is kept too."""
+    threads = torch.get_num_threads()
+    if not table.is_cpu or len(table) < threads * CACHED_ROWS:
+        return table.sum(1), table.sum(0), table[:, :1].sum(1)
+    if len(table) == threads * CACHED_ROWS:  # each thread adds up the rows that its own cache has
+        return table.sum(1), table.view(threads, CACHED_ROWS, -1).sum(1).sum(0), table[:, :1].sum(1)
+    of_rows, of_columns, firsts = zip(*map(_sums_of, table.split(threads * CACHED_ROWS)), strict=True)
+    return torch.cat(of_rows), torch.stack(of_columns).sum(0), torch.cat(firsts)
 
 
 def hashed(taken: Iterable[Sums]) -> list[bytes]:
