@@ -19,6 +19,10 @@ type archiveFlags struct {
 type archiveCommand struct {
 	Token  tokenArgument `arg:"" optional:"" env:"SWARMWEAVE_JOIN" help:"The run's secret token, from 'invite --coordinator'. It is not stored."`
 	Script []string      `arg:"" optional:"" passthrough:"partial" help:"The volunteers' command, such as: python train.py. The archive then computes the weights itself, and they rest on no volunteer."`
+	// Off by default, as the machine then needs the packages and the model's memory. Turn it on so that checkpoints rest on no
+	// volunteer (journal/212-published-code.md).
+	PublishedCode bool `help:"Compute with the run's published code, unless a command is given, and follow its changes."`
+	codeFlags
 	archiveFlags
 	Port      int      `default:"7500" help:"The TCP port at which volunteers fetch from it, which must be open; 0 picks a free one."`
 	HistoryGB *float64 `name:"history-gb" placeholder:"GB" help:"The room for older checkpoints. The default is: half of what the disk has for them."`
@@ -75,7 +79,13 @@ func (c archiveCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Con
 		if err != nil {
 			return err
 		}
-		config.Script = func(ctx context.Context, dir string) error { return runScript(ctx, script, dir) }
+		config.Script = func(ctx context.Context, dir string) error { return script.ForPeer(dir).Run(ctx) }
+	} else if c.PublishedCode {
+		published, err := c.launcher(config, scriptEnv(), cli.Stderr)
+		if err != nil {
+			return err
+		}
+		config.Script = func(ctx context.Context, dir string) error { return published.Train(ctx, dir) }
 	}
 	return peer.Run(ctx, config)
 }

@@ -16,6 +16,7 @@ import (
 type doctorCommand struct {
 	Invite string `arg:"" optional:"" env:"SWARMWEAVE_INVITE" help:"The run's invite. With it the doctor enrols the peer in --dir, and checks the network too."`
 	volunteerFlags
+	monthlyFlag
 	// Off by default, as people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
 	JSON bool `help:"Print JSON."`
 }
@@ -30,8 +31,12 @@ func (c doctorCommand) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	monthlyBytes, err := c.monthlyBytes()
+	if err != nil {
+		return err
+	}
 	var findings []doctor.Finding
-	doctor.Examine(ctx, config, func(f doctor.Finding) {
+	doctor.Examine(ctx, config, monthlyBytes, func(f doctor.Finding) {
 		findings = append(findings, f)
 		if c.JSON {
 			return

@@ -42,6 +42,7 @@ type commands struct {
 	Lab           labCommands          `cmd:"" help:"Run swarms on an emulated network, and judge them."`
 	Init          initCommand          `cmd:"" help:"Create a run and the folder of its first coordinator, and print an invite."`
 	Invite        inviteCommand        `cmd:"" help:"Print another invite for volunteers."`
+	Publish       publishCommand       `cmd:"" help:"Sign a folder of code for the run, so that volunteers need only the invite."`
 	Pause         pauseCommand         `cmd:"" help:"Hold a run before its next step. Trainers wait."`
 	Resume        resumeCommand        `cmd:"" help:"Let a paused or stopped run go on."`
 	Stop          stopCommand          `cmd:"" help:"End a run before its next step. Trainers exit."`

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,67 +16,121 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/commonweal/swarmweave/internal/observe/terminal"
+	"github.com/commonweal/swarmweave/internal/peer"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/volunteer"
+	"github.com/commonweal/swarmweave/internal/volunteer/launcher"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
 type volunteerCommand struct {
-	Script []string `arg:"" passthrough:"partial" help:"The trainer's command, such as: python train.py. It finds the peer's folder in SWARMWEAVE_PEER_DIR."`
-	Invite string   `required:"" help:"The run's invite, from its organiser. Other users of this machine can read a flag, but not the variable."`
+	Given  inviteArgument `arg:"" optional:"" name:"invite" help:"The run's invite, from its organiser. Other users of this machine can read an argument, but not SWARMWEAVE_INVITE."`
+	Script []string       `arg:"" optional:"" passthrough:"partial" help:"A trainer's command, such as: python train.py. The default is: the run's published code."`
+	Invite string         `help:"The invite, if it is not the first argument."`
+	// Off by default, as no code may run unasked. Turn it on where there is no terminal (journal/212-published-code.md).
+	AcceptCode bool `help:"Run the code that this run publishes, now and later, without asking."`
+	codeFlags
 	// Off by default, as the run loses the machine outside them. Set them when its owner needs it at other times. The gain was
 	// not measured (journal/68-the-organisers-controls.md).
 	Hours volunteer.Hours `placeholder:"FROM-TO" help:"Work only then, by this machine's clock: 22:00-07:00, or several with commas. The default is: always."`
+	monthlyFlag
+	BillingDay int `default:"1" help:"The day of the month on which --monthly-gb begins anew."`
 	trainersFlag
 	peerFlags
 }
 
+// An inviteArgument may be left to its variable, though a script follows.
+type inviteArgument string
+
+// Decode leaves an argument that is no invite to the script. It takes a token too, so that its holder is warned.
+func (i *inviteArgument) Decode(ctx *kong.DecodeContext) error {
+	if next := ctx.Scan.Peek().String(); identity.LooksLikeInvite(next) || identity.LooksLikeToken(next) {
+		*i = inviteArgument(ctx.Scan.Pop().String())
+	}
+	return nil
+}
+
 func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *terminal.Line, cli *kong.Context) error {
-	config, err := c.prepare(ctx, c.Invite, log)
+	invite := cmp.Or(string(c.Given), c.Invite)
+	if invite == "" {
+		return errors.New("give the run's invite, which begins with invite1_, as the first argument, with --invite or in SWARMWEAVE_INVITE")
+	}
+	config, err := c.prepare(ctx, invite, log)
 	if err != nil {
 		return err
 	}
-	script, err := scriptOf(c.Script, cli.Stderr)
+	v := volunteer.Volunteer{
+		Peer:   func(ctx context.Context) error { return c.run(ctx, config, line) },
+		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },
+		Hours:  c.Hours, Log: log,
+	}
+	env, stopCounting, err := c.count(&v)
 	if err != nil {
 		return err
 	}
+	defer stopCounting()
+	if err := c.chooseTrainer(ctx, &v, config, append(scriptEnv(), env...), cli.Stderr); err != nil {
+		return err
+	}
+	return v.Run(ctx)
+}
+
+// chooseTrainer gives the volunteer its own script, or else the run's published code.
+func (c volunteerCommand) chooseTrainer(ctx context.Context, v *volunteer.Volunteer, config peer.Config, env []string, output io.Writer) error {
 	dir, err := filepath.Abs(c.Dir)
 	if err != nil {
 		return err
 	}
-	train, err := c.onEachGPU(ctx, dir, func(ctx context.Context, dir string, env ...string) error {
-		own := script
-		own.Env = slices.Concat(script.Env, env)
-		return runScript(ctx, own, dir)
-	}, log)
+	if len(c.Script) > 0 {
+		script, err := scriptOf(c.Script, output)
+		if err != nil {
+			return err
+		}
+		v.Train, err = c.onEachGPU(ctx, dir, func(ctx context.Context, dir string, more ...string) error {
+			own := script
+			own.Env = slices.Concat(env, more)
+			return own.ForPeer(dir).Run(ctx)
+		}, config.Log)
+		return err
+	}
+	published, err := c.launcher(config, env, output)
 	if err != nil {
 		return err
 	}
-	return volunteer.Volunteer{
-		Peer:   func(ctx context.Context) error { return c.run(ctx, config, line) },
-		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },
-		Train:  train, Hours: c.Hours, Log: log,
-	}.Run(ctx)
+	if !c.AcceptCode {
+		published.Ask = func(ctx context.Context, offer launcher.Offer) error { return c.ask(ctx, offer, config.Invite.Pin) }
+	}
+	v.Prepare = func(ctx context.Context) error {
+		return peer.WithFolder(c.Dir, func() error { return published.Prepare(ctx) })
+	}
+	v.Train, err = c.onEachGPU(ctx, dir, published.Train, config.Log)
+	return err
 }
 
-func scriptOf(command []string, output io.Writer) (script volunteer.Script, err error) {
-	if script.Command, script.Output = command, output; command[0] == "--" {
-		script.Command = command[1:]
+func commandOf(words []string) ([]string, error) {
+	if words[0] == "--" {
+		words = words[1:]
 	}
-	if len(script.Command) == 0 {
-		return script, errors.New("give the trainer's command last, such as: python train.py")
+	if len(words) == 0 {
+		return nil, errors.New("give the trainer's command last, such as: python train.py")
+	}
+	return words, nil
+}
+
+func scriptOf(words []string, output io.Writer) (script volunteer.Script, err error) {
+	if script.Command, err = commandOf(words); err != nil {
+		return script, err
 	}
 	if _, err := exec.LookPath(script.Command[0]); err != nil {
 		return script, fmt.Errorf("cannot start the trainer (%w): give its whole command, such as: python train.py", err)
 	}
-	// A script may print its environment, or send it to a logging service, and it has no need of the invite or the token.
-	script.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
-		return strings.HasPrefix(variable, "SWARMWEAVE_INVITE=") || strings.HasPrefix(variable, tokenVariable+"=")
-	})
+	script.Env, script.Output = scriptEnv(), output
 	return script, nil
 }
 
-// runScript takes the absolute path of the folder that has the script's socket.
-func runScript(ctx context.Context, script volunteer.Script, dir string) error {
-	script.Env = append(slices.Clip(script.Env), "SWARMWEAVE_PEER_DIR="+dir, "PYTHONUNBUFFERED=1")
-	return script.Run(ctx)
+// scriptEnv lacks the invite and the token. A script may print its environment, or send it to a logging service.
+func scriptEnv() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, "SWARMWEAVE_INVITE=") || strings.HasPrefix(variable, tokenVariable+"=")
+	})
 }

@@ -138,6 +138,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock fu
 		server.Bar(id)
 	}
 	pb.RegisterCoordinatorServer(server, c)
+	pb.RegisterBundlesServer(server, bundles{of: c})
 	pb.RegisterWatchServer(server, w)
 	pb.RegisterDiagnosticsServer(server, newDiagnostics(w))
 	c.running.Go(func() { _ = server.Serve(control.Tuned{Listener: listener}) }) // it ends only by Stop

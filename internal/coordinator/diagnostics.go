@@ -37,7 +37,7 @@ func (d *diagnostics) Needs(ctx context.Context, _ *pb.NeedsRequest) (*pb.NeedsR
 	run := d.watcher.Overview()
 	return &pb.NeedsReply{
 		Values: settings.Values, DeadlineMs: uint32(1000*run.DeadlineS + 0.5), VectorBytes: run.VectorBytes,
-		Peers: d.watcher.someOpenPeers(who.ID), RelayRate: uint64(d.watcher.relayRate),
+		Peers: d.watcher.someOpenPeers(who.ID), RelayRate: uint64(d.watcher.relayRate), PeerRate: run.PeerBytesPerS,
 	}, nil
 }
 

@@ -37,6 +37,7 @@ type Record struct {
 	plans     []Plan
 	lastPlan  *pb.Plan
 	notes     []Note
+	traffic   traffic
 	totals    Totals
 	// firstOpen is, by stage, the step that was open at the first glance. Earlier ones are shown, but not counted again.
 	firstOpen []uint64
@@ -125,6 +126,7 @@ func (r *Record) See(now time.Time, glance *pb.Glance) {
 		}
 	}
 	r.seePeers(now)
+	r.seeTraffic(now)
 	r.forgetTimelines()
 }
 

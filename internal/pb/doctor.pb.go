@@ -69,7 +69,9 @@ type NeedsReply struct {
 	// A few that can be dialled.
 	Peers []*NeedsReply_Peer `protobuf:"bytes,230,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The bytes a second that this coordinator relays at most.
-	RelayRate     uint64 `protobuf:"varint,231,opt,name=relay_rate,json=relayRate,proto3" json:"relay_rate,omitempty"`
+	RelayRate uint64 `protobuf:"varint,231,opt,name=relay_rate,json=relayRate,proto3" json:"relay_rate,omitempty"`
+	// The bytes a second that a peer has lately moved on average, up and down together.
+	PeerRate      float64 `protobuf:"fixed64,575,opt,name=peer_rate,json=peerRate,proto3" json:"peer_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *NeedsReply) GetPeers() []*NeedsReply_Peer {
 func (x *NeedsReply) GetRelayRate() uint64 {
 	if x != nil {
 		return x.RelayRate
+	}
+	return 0
+}
+
+func (x *NeedsReply) GetPeerRate() float64 {
+	if x != nil {
+		return x.PeerRate
 	}
 	return 0
 }
@@ -321,7 +330,7 @@ var File_swarmweave_v1_doctor_proto protoreflect.FileDescriptor
 const file_swarmweave_v1_doctor_proto_rawDesc = "" +
 	"\n" +
 	"\x1aswarmweave/v1/doctor.proto\x12\rswarmweave.v1\"\x0e\n" +
-	"\fNeedsRequest\"\xf1\x01\n" +
+	"\fNeedsRequest\"\x8f\x02\n" +
 	"\n" +
 	"NeedsReply\x12\x16\n" +
 	"\x06values\x18\x01 \x01(\x04R\x06values\x12!\n" +
@@ -330,7 +339,8 @@ const file_swarmweave_v1_doctor_proto_rawDesc = "" +
 	"deadlineMs\x125\n" +
 	"\x05peers\x18\xe6\x01 \x03(\v2\x1e.swarmweave.v1.NeedsReply.PeerR\x05peers\x12\x1e\n" +
 	"\n" +
-	"relay_rate\x18\xe7\x01 \x01(\x04R\trelayRate\x1a0\n" +
+	"relay_rate\x18\xe7\x01 \x01(\x04R\trelayRate\x12\x1c\n" +
+	"\tpeer_rate\x18\xbf\x04 \x01(\x01R\bpeerRate\x1a0\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x1e\n" +

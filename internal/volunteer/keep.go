@@ -17,7 +17,7 @@ func Keep(ctx context.Context, run func(context.Context) error, log *slog.Logger
 		}
 		if ctx.Err() == nil {
 			log.Warn("the script has ended, and will be started again", "error", err, "in", backoff)
-			sleep(ctx, backoff)
+			Sleep(ctx, backoff)
 		}
 	}
 }

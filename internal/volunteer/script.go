@@ -7,6 +7,7 @@ import (
 	"io"
 	"os/exec"
 	"runtime"
+	"slices"
 	"time"
 )
 
@@ -17,8 +18,15 @@ const goodbyeTakes = 30 * time.Second
 type Script struct {
 	Command []string
 	Env     []string
+	Dir     string
 	// Output gets all that it prints, in whole lines.
 	Output io.Writer
+}
+
+// ForPeer returns the script as the trainer of a peer. It takes the absolute path of the folder with that one's socket.
+func (s Script) ForPeer(dir string) Script {
+	s.Env = append(slices.Clip(s.Env), "SWARMWEAVE_PEER_DIR="+dir, "PYTHONUNBUFFERED=1")
+	return s
 }
 
 // Run interrupts the script when ctx ends, as Ctrl-C would. None of its processes is left when it returns.
@@ -29,7 +37,7 @@ func (s Script) Run(ctx context.Context) error {
 	defer output.flush()
 	cmd := exec.CommandContext(ctx, s.Command[0], s.Command[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.WaitDelay, cmd.SysProcAttr = s.Env, output, output, goodbyeTakes, ownGroup()
-	cmd.Cancel = func() error { return interrupt(cmd.Process) }
+	cmd.Dir, cmd.Cancel = s.Dir, func() error { return interrupt(cmd.Process) }
 	if err := cmd.Start(); err != nil {
 		return err
 	}

@@ -1,5 +1,5 @@
 // Package volunteer keeps a peer and its trainer at work: it starts both, starts them again after a failure, and
-// stops them outside the machine's hours.
+// stops them outside the machine's hours and before its month's traffic is used up.
 //
 // The two come and go together. A peer that stayed while its trainer was down would have a round wait for it.
 package volunteer
@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/volunteer/allowance"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -31,8 +32,12 @@ type Volunteer struct {
 	Status func(ctx context.Context) (trainer.Status, error)
 	// Train runs the trainer until it exits, or ctx ends. It returns nil if the trainer has done its work.
 	Train func(ctx context.Context) error
-	Hours Hours
-	Log   *slog.Logger
+	// Prepare, unless it is nil, comes before each start of the peer.
+	Prepare func(ctx context.Context) error
+	Hours   Hours
+	// Allowance is nil on a line without a cap.
+	Allowance *allowance.Allowance
+	Log       *slog.Logger
 }
 
 // A failure is a trainer's, which a new start may mend.
@@ -41,37 +46,49 @@ type failure struct {
 	counted bool // it was in some step's average
 }
 
-var errOutOfHours = errors.New("the machine's hours are over")
+type fatal struct{ error }
+
+func (f fatal) Unwrap() error { return f.error }
+
+// Fatal marks an error of Prepare or Train as one that no new start would mend.
+func Fatal(err error) error { return fatal{err} }
+
+var errResting = errors.New("the machine's hours or its month's traffic are over")
 
 // Run returns when the trainer has finished, the organiser has stopped the run, ctx ends, or the peer fails.
 func (v Volunteer) Run(ctx context.Context) error {
-	for backoff := firstBackoff; v.awaitHours(ctx); {
-		err := v.work(ctx)
+	defer v.keepCounting()()
+	for backoff := firstBackoff; v.await(ctx, v.capEnds); {
+		err := v.prepareAndWork(ctx)
 		failed, isFailure := errors.AsType[failure](err)
+		_, isFatal := errors.AsType[fatal](failed.error)
 		switch {
-		case isFailure:
+		case isFailure && !isFatal:
 			if failed.counted {
 				backoff = firstBackoff
 			}
 			v.Log.Warn("the trainer failed, and will be started again", "error", err, "in", backoff)
-			sleep(ctx, backoff)
+			Sleep(ctx, backoff)
 			backoff = min(2*backoff, longestBackoff)
-		case !errors.Is(err, errOutOfHours):
+		case !errors.Is(err, errResting):
 			return err
 		}
 	}
 	return nil
 }
 
-// awaitHours reports whether ctx is still live.
-func (v Volunteer) awaitHours(ctx context.Context) bool {
-	if now := time.Now(); !v.Hours.Contain(now) {
-		v.Log.Info("resting outside this machine's hours", "until", v.Hours.Next(now).Format("Mon 15:04"))
+// prepareAndWork prepares outside the hours too, as the machine's owner may have a question to answer.
+func (v Volunteer) prepareAndWork(ctx context.Context) error {
+	if v.Prepare != nil {
+		if err := v.Prepare(ctx); err != nil && ctx.Err() == nil {
+			return failure{error: err}
+		}
 	}
-	for !v.Hours.Contain(time.Now()) && ctx.Err() == nil {
-		sleep(ctx, lookEvery)
+	if v.mustRest() || ctx.Err() != nil {
+		v.await(ctx, v.hoursBegin)
+		return errResting // the code may have changed meanwhile
 	}
-	return ctx.Err() == nil
+	return v.work(ctx)
 }
 
 // work runs the peer and the trainer once. The peer goes last, so that it takes what the trainer saves as it ends.
@@ -97,8 +114,8 @@ func (v Volunteer) work(ctx context.Context) error {
 	if peerErr := <-left; peerErr != nil {
 		return peerErr
 	}
-	if errors.Is(context.Cause(working), errOutOfHours) {
-		return errOutOfHours
+	if errors.Is(context.Cause(working), errResting) {
+		return errResting
 	}
 	return err
 }
@@ -122,12 +139,12 @@ func (v Volunteer) train(ctx context.Context) error {
 	return nil
 }
 
-// follow closes enrolled once the peer answers, logs its progress, and ends the work when the hours are over.
+// follow closes enrolled once the peer answers, logs its progress, and ends the work when it is time to rest.
 func (v Volunteer) follow(ctx context.Context, enrolled chan struct{}, stop context.CancelCauseFunc) {
 	var logged trainer.Status
-	for loggedAt := (time.Time{}); ctx.Err() == nil; sleep(ctx, lookEvery) {
-		if !v.Hours.Contain(time.Now()) {
-			stop(errOutOfHours)
+	for loggedAt := (time.Time{}); ctx.Err() == nil; Sleep(ctx, lookEvery) {
+		if v.mustRest() {
+			stop(errResting)
 		}
 		if time.Since(loggedAt) < progressEvery {
 			continue
@@ -144,7 +161,8 @@ func (v Volunteer) follow(ctx context.Context, enrolled chan struct{}, stop cont
 	}
 }
 
-func sleep(ctx context.Context, d time.Duration) {
+// Sleep returns early if ctx ends.
+func Sleep(ctx context.Context, d time.Duration) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(d):

@@ -30,7 +30,7 @@ type Finding struct {
 
 // Examine checks the machine for the peer with this configuration, and reports each finding as it is made.
 // Without an invite it checks only what needs no run.
-func Examine(ctx context.Context, config peer.Config, report func(Finding)) {
+func Examine(ctx context.Context, config peer.Config, monthlyBytes int64, report func(Finding)) {
 	err := os.MkdirAll(config.Dir, 0o700)
 	var needs *pb.NeedsReply
 	switch {
@@ -41,6 +41,9 @@ func Examine(ctx context.Context, config peer.Config, report func(Finding)) {
 		report(Finding{"network", Skipped, "there is no invite", "To check the coordinators, the port and the link: swarmweave doctor INVITE"})
 	default:
 		needs = examineNetwork(ctx, config, report)
+	}
+	if needs != nil {
+		report(judgeMonth(needs.PeerRate, monthlyBytes))
 	}
 	report(examineDisk(config.Dir, needs))
 	report(judgeOpenFiles(openfiles.Limit()))

@@ -21,6 +21,9 @@ const (
 	refusalLasts = 10 * time.Second
 )
 
+// CodeFolder, in a peer's, has the run's code and its packages. They do not count: their many files would slow every sum.
+const CodeFolder = "code"
+
 // ErrExceeded means that the disk may have room, but the volunteer does not allow it.
 var ErrExceeded = errors.New("over the limit of --disk-mb")
 
@@ -94,7 +97,10 @@ func (q *Quota) refuse(wantedBytes int64) error {
 
 // Used adds up the sizes of the files under dir. Those that vanish meanwhile count for nothing.
 func Used(dir string) (bytes int64) {
-	_ = fs.WalkDir(os.DirFS(dir), ".", func(_ string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		if path == CodeFolder && entry.IsDir() {
+			return fs.SkipDir
+		}
 		if err == nil && entry.Type().IsRegular() {
 			if info, err := entry.Info(); err == nil {
 				bytes += info.Size()

@@ -16,6 +16,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/transport/backlog"
 	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/transport/traffic"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 )
 
@@ -46,7 +47,7 @@ func dialWatched(source net.IP, address string, config *tls.Config, connected fu
 		if err == nil {
 			link.Tune(conn)
 			connected(conn, time.Since(began))
-			conn = quick.Conn(conn)
+			conn = traffic.Counted(quick.Conn(conn))
 		}
 		return conn, err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/libp2p/go-reuseport"
 
 	"github.com/commonweal/swarmweave/internal/transport/backlog"
+	"github.com/commonweal/swarmweave/internal/transport/traffic"
 )
 
 // headStart is how long one way has to itself before the next is tried beside it, as in RFC 8305.
@@ -40,6 +41,9 @@ func dialerAt(source net.IP) *net.Dialer {
 
 func dial(ctx context.Context, dialer *net.Dialer, address string, proxy *url.URL) (net.Conn, error) {
 	const byProxy = "proxy"
+	if traffic.IsSpent() {
+		return nil, traffic.ErrCeiling
+	}
 	ways := []string{"tcp4", "tcp6"}
 	if proxy != nil {
 		ways = append(ways, byProxy)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/quick"
+	"github.com/commonweal/swarmweave/internal/transport/traffic"
 )
 
 // A socket is the connection under TLS. It counts bytes, and can gather many records into one write.
@@ -38,7 +39,7 @@ type socket struct {
 
 func newSocket(conn net.Conn, born time.Time) *socket {
 	before, _ := inspect(conn)
-	s := &socket{Conn: quick.Conn(conn), tcp: conn, born: born, prefaceBytes: before.sentBytes + uint64(before.unsentBytes), congestion: tune(conn)}
+	s := &socket{Conn: traffic.Counted(quick.Conn(conn)), tcp: conn, born: born, prefaceBytes: before.sentBytes + uint64(before.unsentBytes), congestion: tune(conn)}
 	s.packetBytes.Store(cmp.Or(before.packetBytes, usualPacketBytes))
 	return s
 }

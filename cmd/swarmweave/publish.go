@@ -1,0 +1,105 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/bundle"
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator"
+	"github.com/commonweal/swarmweave/internal/ledger"
+	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/transport/local"
+	"github.com/commonweal/swarmweave/internal/volunteer/python"
+)
+
+type publishCommand struct {
+	Folder  string   `arg:"" type:"path" help:"The folder with the run's code and its requirements.txt."`
+	Command []string `arg:"" passthrough:"partial" help:"What volunteers run in it, such as: python train.py."`
+	controlFlags
+	By      string   `required:"" placeholder:"NAME" help:"Whose code it is. Volunteers are shown this."`
+	Python  string   `placeholder:"VERSION" help:"The Python to run it on, such as 3.12. The default is: any from 3.11 on."`
+	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Also leave out files and folders with such a name or path, as '*.csv' or data. Hidden files and keys always are."`
+	// Off by default, as it publishes nothing. Turn it on to see what volunteers would get (journal/212-published-code.md).
+	DryRun bool `env:"-" help:"Only list the files, and pin the requirements."`
+}
+
+var pythonVersion = regexp.MustCompile(`^(3\.(1[1-9]|[2-9]\d)(\.\d+)?)?$`)
+
+func (c publishCommand) Run(ctx context.Context) error {
+	token, err := ledger.ReadToken(c.Dir)
+	if err != nil {
+		return err
+	}
+	code, leftOut, err := c.gather(ctx)
+	if err != nil {
+		return err
+	}
+	signed, err := code.Sign(token.Authority)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(code.Files)) {
+		fmt.Printf("%9d  %s\n", len(code.Files[name].Data), observe.Printable(name))
+	}
+	for _, name := range leftOut {
+		fmt.Printf(" left out  %s\n", observe.Printable(name))
+	}
+	fmt.Print("\n", describe(code, bundle.Digest(signed), token.Authority.Pin()))
+	if c.DryRun {
+		return nil
+	}
+	if err := c.store(ctx, signed); err != nil {
+		return err
+	}
+	digest := sha256.Sum256(signed)
+	return c.change(ctx, controls.Change{Edition: &controls.Edition{Code: digest[:]}}, "The code runs from")
+}
+
+// store waits a little for the socket, as a run's first code is published just after its coordinator is started.
+func (c publishCommand) store(ctx context.Context, signed []byte) error {
+	const startTakes, retryAfter = 10 * time.Second, 100 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, 4*askPatience)
+	defer cancel()
+	for began := time.Now(); ; time.Sleep(retryAfter) {
+		err := local.PostJSON(ctx, filepath.Join(c.Dir, coordinator.SocketName), coordinator.BundlesPath, signed, new(string))
+		if _, isDown := errors.AsType[*net.OpError](err); !isDown || time.Since(began) > startTakes {
+			return err
+		}
+	}
+}
+
+func (c publishCommand) gather(ctx context.Context) (code bundle.Code, leftOut []string, err error) {
+	if !pythonVersion.MatchString(c.Python) {
+		return code, nil, errors.New("--python is a version from " + python.Oldest + " on, such as 3.12")
+	}
+	if info, err := os.Stat(c.Folder); err != nil || !info.IsDir() {
+		return code, nil, fmt.Errorf("%s is no folder: give the one that has the run's code", c.Folder)
+	}
+	code.By, code.Python = c.By, cmp.Or(c.Python, ">="+python.Oldest)
+	if code.Command, err = commandOf(c.Command); err != nil {
+		return code, nil, err
+	}
+	if err := bundle.CheckPublic("the command", []byte(strings.Join(code.Command, " "))); err != nil {
+		return code, nil, err
+	}
+	if code.Files, leftOut, err = bundle.Gather(os.DirFS(c.Folder), c.Exclude); err != nil {
+		return code, nil, err
+	}
+	if err := code.CheckCommand(); err != nil {
+		return code, nil, err
+	}
+	code.Requirements, err = python.Lock(ctx, c.Folder, c.Python)
+	return code, leftOut, err
+}

@@ -1,0 +1,176 @@
+// Package launcher runs a run's published code: it fetches it, checks its signature, asks the machine's owner, sets up
+// its packages, and changes to other code when the peer says so. Its folder has:
+//
+//	accepted        the fingerprint of the run whose code the owner has accepted
+//	DIGEST.bundle   a bundle as it came, and DIGEST/ with its files, where its command runs
+//	env-HASH/       an environment, which all code with the same requirements shares
+//	library/        swarmweave's own Python package
+//	cache/          the scripts' to use
+package launcher
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/volunteer"
+	"github.com/commonweal/swarmweave/internal/volunteer/python"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+const (
+	lookEvery = 250 * time.Millisecond
+	// A trainer whose code is past exits by itself. One that has not after this long is interrupted.
+	exitTakes = 5 * time.Second
+)
+
+// A Source has the run's bundles. Nothing that it says is trusted.
+type Source interface {
+	Which(ctx context.Context) (*pb.WhichReply, error)
+	Fetch(ctx context.Context, digest string) ([]byte, error)
+}
+
+// A Launcher serves one peer's folder, and any number of trainers at once.
+type Launcher struct {
+	// Dir is an absolute path.
+	Dir    string
+	Run    identity.Pin
+	Source Source
+	// Ask returns nil if the machine's owner accepts the run's code, now and later.
+	Ask func(context.Context, Offer) error
+	// Status asks the peer whose socket is in a folder.
+	Status func(ctx context.Context, dir string) (trainer.Status, error)
+	// OwnPython, unless it is empty, is the absolute path of an interpreter that has the packages already.
+	OwnPython string
+	Env       []string
+	Output    io.Writer
+	Log       *slog.Logger
+
+	preparing sync.Mutex
+}
+
+var errNoCode = errors.New("this run has no published code: ask its organiser for the script, and give its command last, such as: python train.py")
+
+// Prepare sets up the run's present code, so that the peer need not hold a seat meanwhile. No trainer may be running.
+func (l *Launcher) Prepare(ctx context.Context) error {
+	named, err := l.Source.Which(ctx)
+	if err != nil || named.Current+named.Coming == "" {
+		return volunteer.Fatal(cmp.Or(err, errNoCode))
+	}
+	unused, _ := os.ReadDir(l.Dir) // they only take room
+	for _, digest := range []string{named.Current, named.Coming} {
+		if digest == "" {
+			continue
+		}
+		ready, err := l.prepare(ctx, digest)
+		if err != nil {
+			return err
+		}
+		unused = slices.DeleteFunc(unused, func(entry os.DirEntry) bool { return entry.Name() == envName(ready.Manifest) })
+	}
+	l.removeEnvs(unused)
+	return nil
+}
+
+// Train runs the code that the peer in dir names, and each that follows it, until one ends by itself. Each also gets env.
+func (l *Launcher) Train(ctx context.Context, dir string, env ...string) error {
+	for {
+		digest, err := l.awaitCode(ctx, dir)
+		if err != nil {
+			return err
+		}
+		err = l.trainWith(ctx, digest, dir, env)
+		if status, _ := l.Status(ctx, dir); !isPast(digest, status) {
+			return err
+		}
+		l.Log.Info("the run's code has changed")
+	}
+}
+
+func isPast(digest string, status trainer.Status) bool {
+	return status.Edition != nil && status.Edition.Code != digest
+}
+
+func (l *Launcher) awaitCode(ctx context.Context, dir string) (digest string, err error) {
+	for ; ctx.Err() == nil; volunteer.Sleep(ctx, lookEvery) {
+		switch status, _ := l.Status(ctx, dir); {
+		case status.Edition == nil:
+		case status.Edition.Code != "":
+			return status.Edition.Code, nil
+		case status.ComingCode == "":
+			return "", volunteer.Fatal(errNoCode)
+		}
+	}
+	return "", ctx.Err()
+}
+
+func (l *Launcher) trainWith(ctx context.Context, digest, dir string, env []string) error {
+	ready, err := l.prepare(ctx, digest)
+	if err != nil {
+		return err
+	}
+	script, err := l.scriptOf(ready, dir)
+	if err != nil {
+		return err
+	}
+	script.Env = append(script.Env, env...)
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		defer stop()
+		l.follow(running, digest, dir, func(coming string) { l.prepareAhead(ctx, coming) })
+	}()
+	l.Log.Info("running the run's code", "code", short(digest), "by", ready.By)
+	return script.Run(running)
+}
+
+// follow returns a little after the peer has named other code. Meanwhile it tells of any that is coming.
+func (l *Launcher) follow(ctx context.Context, digest, dir string, expect func(coming string)) {
+	for expected := digest; ctx.Err() == nil; volunteer.Sleep(ctx, lookEvery) {
+		status, _ := l.Status(ctx, dir) // without one, nothing has changed
+		if isPast(digest, status) {
+			volunteer.Sleep(ctx, exitTakes)
+			return
+		}
+		if coming := cmp.Or(status.ComingCode, expected); coming != expected {
+			expected = coming
+			go expect(coming)
+		}
+	}
+}
+
+func (l *Launcher) prepareAhead(ctx context.Context, digest string) {
+	if _, err := l.prepare(ctx, digest); err != nil && ctx.Err() == nil {
+		l.Log.Warn("cannot yet set up the run's next code", "error", err)
+	}
+}
+
+func (l *Launcher) scriptOf(ready prepared, peerDir string) (script volunteer.Script, err error) {
+	programs := filepath.Dir(ready.interpreter)
+	script = volunteer.Script{Command: slices.Clone(ready.Command), Dir: ready.dir, Output: l.Output, Env: slices.Concat(l.Env, []string{
+		python.PathWith(programs), "PYTHONPATH=" + ready.library,
+		trainer.CodeVariable + "=" + ready.digest, "SWARMWEAVE_CACHE=" + filepath.Join(l.Dir, cacheFolder),
+	})}
+	switch program := script.Command[0]; {
+	case program == "python" || program == "python3":
+		script.Command[0] = ready.interpreter
+	case program == "swarmweave-train": // the library is not installed, so its program is not either
+		script.Command = append([]string{ready.interpreter, "-m", "swarmweave.train"}, script.Command[1:]...)
+	case filepath.Base(program) == program:
+		script.Command[0], err = python.LookPath(programs, program)
+	}
+	if err != nil {
+		return script, fmt.Errorf("cannot start the run's code (%w): tell its organiser", err)
+	}
+	return script.ForPeer(peerDir), nil
+}

@@ -1,0 +1,124 @@
+//go:build unix
+
+package launcher
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/bundle"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+// A run plays the coordinators, the peer and the machine's owner.
+type run struct {
+	Launcher
+	authority      *identity.Authority
+	bundles        map[string][]byte
+	status         atomic.Pointer[trainer.Status]
+	printed        strings.Builder
+	asked, fetched int
+	answer         error
+}
+
+func newRun(t *testing.T) *run {
+	r := &run{authority: identity.NewAuthority(), bundles: map[string][]byte{}}
+	r.Launcher = Launcher{
+		Dir: t.TempDir(), Run: r.authority.Pin(), Source: r, OwnPython: "/bin/sh", Output: &r.printed, Log: slog.New(slog.DiscardHandler),
+		Status: func(context.Context, string) (trainer.Status, error) { return *r.status.Load(), nil },
+		Ask: func(context.Context, Offer) error {
+			r.asked++
+			return r.answer
+		},
+	}
+	return r
+}
+
+func (r *run) sign(by *identity.Authority, script string) (digest string) {
+	code := bundle.Code{Manifest: bundle.Manifest{Command: []string{"python", "train"}}, Files: map[string]bundle.File{"train": {Data: []byte(script)}}}
+	signed := testkit.Must(code.Sign(by))
+	r.bundles[bundle.Digest(signed)] = signed
+	return bundle.Digest(signed)
+}
+
+func (r *run) name(current, coming string) {
+	r.status.Store(&trainer.Status{Edition: &trainer.Edition{Code: current}, ComingCode: coming})
+}
+
+func (r *run) Which(context.Context) (*pb.WhichReply, error) {
+	return &pb.WhichReply{Current: r.status.Load().Edition.Code}, nil
+}
+
+func (r *run) Fetch(_ context.Context, digest string) ([]byte, error) {
+	r.fetched++
+	return r.bundles[digest], nil
+}
+
+func TestNothingRunsWithoutTheSignatureAndConsent(t *testing.T) {
+	for refusal, arrange := range map[string]func(*run) string{
+		"not signed":        func(r *run) string { return r.sign(identity.NewAuthority(), "echo ran") },
+		"no published code": func(*run) string { return "" },
+		"has been changed": func(r *run) string {
+			digest := r.sign(r.authority, "true")
+			r.bundles[digest] = r.bundles[r.sign(r.authority, "echo ran")]
+			return digest
+		},
+		"declined": func(r *run) string {
+			r.answer = errors.New("declined")
+			return r.sign(r.authority, "echo ran")
+		},
+	} {
+		r := newRun(t)
+		r.OwnPython = "" // so uv would be run
+		r.name(arrange(r), "")
+		for _, err := range []error{r.Prepare(t.Context()), r.Train(t.Context(), r.Dir)} {
+			if err == nil || !strings.Contains(err.Error(), refusal) {
+				t.Errorf("got %v, want %q", err, refusal)
+			}
+		}
+		if envs, _ := filepath.Glob(filepath.Join(r.Dir, envPrefix+"*")); r.printed.Len()+len(envs) > 0 {
+			t.Errorf("%s: it printed %q, and made %q", refusal, &r.printed, envs)
+		}
+	}
+}
+
+func TestOnlyADamagedCopyIsFetchedAgain(t *testing.T) {
+	r := newRun(t)
+	digest := r.sign(r.authority, "echo signed")
+	r.name(digest, "")
+	testkit.Check(t, r.Prepare(t.Context()))
+	for fetches, file := range []string{short(digest) + "/train", short(digest) + ".bundle"} {
+		testkit.Check(t, os.WriteFile(filepath.Join(r.Dir, file), []byte("echo edited"), 0o600))
+		r.printed.Reset()
+		if err := r.Train(t.Context(), r.Dir); err != nil || r.printed.String() != "signed\n" || r.fetched != 1+fetches {
+			t.Errorf("%s: it printed %q after %d fetches (%v)", file, &r.printed, r.fetched, err)
+		}
+	}
+}
+
+func TestNewCodeIsSetUpBeforehandAndNeedsNoSecondConsent(t *testing.T) {
+	r := newRun(t)
+	old := r.sign(r.authority, `echo old; until [ -e "$SWARMWEAVE_CACHE/changed" ]; do sleep 0.01; done; exit 1`)
+	next := r.sign(r.authority, `echo $SWARMWEAVE_CODE`)
+	r.name(old, next)
+	ended := make(chan error)
+	go func() { ended <- r.Train(t.Context(), r.Dir) }()
+	testkit.Eventually(t, "the next code unpacked", func() bool {
+		_, err := os.Stat(filepath.Join(r.Dir, short(next), "train"))
+		return err == nil
+	})
+	r.name(next, "")
+	testkit.Check(t, os.WriteFile(filepath.Join(r.Dir, cacheFolder, "changed"), nil, 0o600))
+	if err := <-ended; err != nil || r.printed.String() != "old\n"+next+"\n" || r.asked != 1 {
+		t.Errorf("it asked %d times, and printed %q (%v)", r.asked, &r.printed, err)
+	}
+}
