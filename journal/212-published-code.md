@@ -30,8 +30,15 @@ There is no sandbox, and the question says so.
 
 `--own-python` skips the installation, for machines that need their own build of torch. It is off because other versions may compute other numbers.
 
+## Measured
+
+One run, from a wheel with no Go on the path, with three coordinators on one busy machine and uv's cache full. Publishing took 2.0 s for two small files
+and 2.1 s for 3.9 MB. With one coordinator killed, a volunteer went from fetching the larger bundle to starting its script in 2.2 s, with torch's 31 packages.
+A coordinator restored from a backup served the same bundle.
+
 ## What went wrong
 
+- uv compiles no bytecode by default, which left that to the first import, while the peer had a seat. It is now part of setting up.
 - With an empty `PATH`, uv found no Python though one lay beside it: it passes over an environment's own. It is now given the one that this links to.
 - `publish` straight after `coordinator &` found no socket yet. It now waits up to 10 s.
 - `--disk-mb` adds the folder up for every file that grows. An environment's files would slow that, so `code/` does not count.

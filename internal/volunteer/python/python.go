@@ -66,7 +66,7 @@ func SetUp(ctx context.Context, dir, codeDir string, of bundle.Manifest, env []s
 	if err := os.WriteFile(wanted, []byte(of.Requirements), 0o600); err != nil {
 		return "", err
 	}
-	if err := run(ctx, "pip", "sync", "--require-hashes", "--python="+interpreter, wanted); err != nil {
+	if err := run(ctx, "pip", "sync", "--require-hashes", "--compile-bytecode", "--python="+interpreter, wanted); err != nil {
 		return "", err
 	}
 	return interpreter, atomicfile.Rename(wanted, installed)
