@@ -11,12 +11,13 @@ The audit also found that nothing is dealt again if the leader dies just after a
 | --- | --- | --- |
 | What a dead peer had is what its stage's others have not taken. Its own last word may be old, or never have reached this leader. | 143 to 145 of 200, in six scripts | 200 |
 | No stage closes while quiet peers have a crippling share, for 5 s at most. Their round would wait 3 s for them anyway. | Not measured by itself | |
+| With overlap, no stage closes before all microbatches are back. The last stage so begins its round 1.3 to 2 s later. | A death in those seconds was final | 200 |
 | The shares of all stages' dead add up, and censuses go on for as long as repeats are under way. | Not measured by itself | |
 | With overlap, a trainer that begins anew is barred like a peer that has restarted. If it is too late for that, the step commits without its share. | An abort, which costs two steps | 200 of 200 |
 
 ## What is left
 
-A peer that dies after some stage has closed, and before its upload is safe, still takes its share along. With overlap that is about half of the time.
+A peer that dies once its stage has closed, and before its upload is safe, still takes its share along. In the real job that is about 3 s in every 12.
 
 | Option | Why it was not built |
 | --- | --- |

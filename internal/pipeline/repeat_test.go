@@ -97,13 +97,17 @@ func TestADeathIsMendedThoughTheLeaderDiesJustAfter(t *testing.T) {
 	}
 }
 
-func TestADeathAmidTheLastMicrobatchesIsMendedInAllStages(t *testing.T) {
-	for stage := range 3 {
-		s := uneven(t)
-		s.repeats = true
-		s.whenDealt(microbatches, func() { s.stages[stage][0].dead = true })
-		s.wantAll(60)
+func TestWithOverlapADeathIsMendedUntilTheLastGradientIsBack(t *testing.T) {
+	s := uneven(t)
+	s.repeats, s.settings.Overlap, s.dealer.Ahead = true, true, true
+	var strike func()
+	strike = func() {
+		if s.stages[0][0].dead = s.finished()[2] == microbatches; !s.stages[0][0].dead {
+			s.after(10*time.Millisecond, strike)
+		}
 	}
+	strike()
+	s.wantAll(60)
 }
 
 func TestWithOverlapARestartedTrainersMicrobatchesAreDealtAgain(t *testing.T) {

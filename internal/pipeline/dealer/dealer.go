@@ -212,7 +212,10 @@ func isDeclined(peers []Peer) bool {
 
 // closeSettled lets the stages that have passed back every microbatch average, while the earlier ones drain.
 func (d *Dealer) closeSettled(now time.Time, stages [][]Peer) {
-	if d.Inherited || len(d.census.gone)+len(d.census.barred) > 0 || d.wiring.needsLaterStages || d.census.isInDoubt(now) {
+	if d.Pipeline.Overlap || d.census.isInDoubt(now) {
+		return // a death's repeats need every stage, and with overlap no link is idle meanwhile
+	}
+	if d.Inherited || len(d.census.gone)+len(d.census.barred) > 0 || d.wiring.needsLaterStages {
 		return // nobody knows how many there are, or a stage that is done may have to relay
 	}
 	// One peer's count may be false, so nobody else may have a microbatch that is in the stage, or on its way there.
