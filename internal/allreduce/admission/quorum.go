@@ -3,6 +3,8 @@ package admission
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -67,4 +69,29 @@ func (t *tally) add(weight float64) {
 	if weight > 0 {
 		t.peers, t.weight = t.peers+1, t.weight+weight
 	}
+}
+
+// DescribeDrops gives the commonest reasons why no seat is a member, each in the words of the first that has it.
+func (s Stage) DescribeDrops() string {
+	const mostReasons = 3
+	var first []*pb.Drop
+	alike := map[pb.Drop_Reason]int{}
+	for _, seat := range s.Seats {
+		if alike[seat.Drop.Reason]++; alike[seat.Drop.Reason] == 1 {
+			first = append(first, seat.Drop)
+		}
+	}
+	slices.SortStableFunc(first, func(a, b *pb.Drop) int { return alike[b.Reason] - alike[a.Reason] })
+	var reasons []string
+	for _, drop := range first[:min(len(first), mostReasons)] {
+		who := drop.Name
+		switch others := alike[drop.Reason] - 1; {
+		case others == 1:
+			who += " and one other"
+		case others > 1:
+			who += fmt.Sprintf(" and %d others", others)
+		}
+		reasons = append(reasons, who+": "+drop.Detail)
+	}
+	return strings.Join(reasons, ". ")
 }

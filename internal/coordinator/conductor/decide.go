@@ -126,7 +126,7 @@ func (s *stage) whyHopeless(now time.Time) string {
 		if err := s.admission().Shortfall(true); err != nil && s.started() && s.elapsed(now) > s.deadline && slices.ContainsFunc(s.seats, tooSlow) {
 			return err.Error()
 		}
-		return "every peer was dropped. " + s.describeDrops()
+		return "every peer was dropped. " + s.admission().DescribeDrops()
 	case s.isWeightless() && s.admission().Shortfall(s.elapsed(now) > s.deadline) == nil: // or the weight is with peers that the step should wait for
 		// A replica that has found its weights changed throws its microbatches away, and may have had them all.
 		return cmp.Or(s.whyTainted(), "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"+s.describeHaste())
@@ -146,31 +146,6 @@ func (s *stage) whyHopeless(now time.Time) string {
 // isWeightless reports whether all members have handed in a weight of 0.
 func (s *stage) isWeightless() bool {
 	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isMember() && (!seat.Known() || seat.Weight() > 0) })
-}
-
-// describeDrops gives the commonest reasons why the seats are no members, each in the words of the first that has it.
-func (s *stage) describeDrops() string {
-	const mostReasons = 3
-	var first []*pb.Drop
-	alike := map[pb.Drop_Reason]int{}
-	for _, seat := range s.seats {
-		if alike[seat.drop.Reason]++; alike[seat.drop.Reason] == 1 {
-			first = append(first, seat.drop)
-		}
-	}
-	slices.SortStableFunc(first, func(a, b *pb.Drop) int { return alike[b.Reason] - alike[a.Reason] })
-	var reasons []string
-	for _, drop := range first[:min(len(first), mostReasons)] {
-		who := drop.Name
-		switch others := alike[drop.Reason] - 1; {
-		case others == 1:
-			who += " and one other"
-		case others > 1:
-			who += fmt.Sprintf(" and %d others", others)
-		}
-		reasons = append(reasons, who+": "+drop.Detail)
-	}
-	return strings.Join(reasons, ". ")
 }
 
 // describeHaste names the members of a step without weight, if others were too late for the clock that those started.

@@ -74,7 +74,7 @@ func (c *Conductor) logEstimates() {
 func (c *Conductor) noteTraffic(now time.Time, v *volunteer, traffic *pb.Traffic) {
 	c.estimator.Hear(now, v.id, traffic)
 	if traffic != nil && v.pursuit.behind {
-		v.pursuit.fetch.observe(1e6 * float64(traffic.ReceivedBytes) / float64(max(1, traffic.IntervalUs)))
+		v.pursuit.fetch.Observe(1e6 * float64(traffic.ReceivedBytes) / float64(max(1, traffic.IntervalUs)))
 	}
 	for _, n := range traffic.GetNeighbours() {
 		if n.GetReceivedBytes() == 0 && n.GetRoundTripUs() == 0 {

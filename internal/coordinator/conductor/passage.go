@@ -5,6 +5,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 )
 
@@ -16,35 +17,8 @@ import (
 type passage struct {
 	pipeline.Key
 	dealer *dealer.Dealer // nil until its first tick
-	crews  []*crew        // by stage
+	crews  []*crew.Crew   // by stage
 }
-
-// A crew is one stage's part in a passage.
-type crew struct {
-	ids    []uint64 // in the plan's order
-	stints map[uint64]*stint
-	// recorded is what the next conductor is to be left, and stored how much of that the ledger has.
-	recorded *pb.Passage
-	stored   *pb.Passage
-}
-
-// A stint is what this conductor has seen of a peer during a passage.
-type stint struct {
-	life     uint64 // in which it first had a microbatch, or 0
-	unshown  bool   // it had one without showing a sketch
-	wasAway  bool
-	finished uint32 // see pb.Shift. A hand-in may outlast the life that counted them.
-	hasSplit string // why the stages' counts differ, if this peer may be the cause
-	// At some time its probation has kept microbatches from it, and at some time it could have had some.
-	excused, engaged bool
-
-	// See taint.go.
-	showing, cleared uint64
-	sketches         []*pb.Sketch // the first that it sat down with, and one that differs
-	satIn            uint64       // the life in which it first did, or 0 if only an earlier conductor heard that
-}
-
-func (s *stint) wasExcused() bool { return s.excused && !s.engaged }
 
 // turnPassages has the passages follow a stage that opens a step. All of a pipeline's stages open the same.
 func (s *stage) turnPassages() {
@@ -78,21 +52,17 @@ func (c *Conductor) passageOf(key pipeline.Key) *passage {
 func (c *Conductor) newPassage(key pipeline.Key) *passage {
 	p := &passage{Key: key}
 	for _, s := range c.stages {
-		crew := &crew{ids: s.peersIn(s.planFor(key.Step)), stints: map[uint64]*stint{}, recorded: &pb.Passage{Plan: key.Plan, Step: key.Step, Ahead: key.Ahead}}
-		for _, id := range crew.ids {
-			crew.stints[id] = &stint{}
-		}
-		p.crews = append(p.crews, crew)
+		p.crews = append(p.crews, crew.New(key, s.peersIn(s.planFor(key.Step)), recordedCamps))
 	}
 	return p
 }
 
-// crewOf is nil for a peer that the passage's plan does not have.
-func (p *passage) crewOf(id uint64) *crew {
-	if i := slices.IndexFunc(p.crews, func(crew *crew) bool { return crew.stints[id] != nil }); i >= 0 {
-		return p.crews[i]
+func (c *Conductor) noteWorkings(id uint64, report *pb.Report) {
+	for _, p := range c.passages {
+		for _, crew := range p.crews {
+			crew.Hear(id, report.Life, p.In(report))
+		}
 	}
-	return nil
 }
 
 // dealer is that of the open step, or nil.
@@ -104,11 +74,11 @@ func (c *Conductor) dealer() *dealer.Dealer {
 }
 
 // stint is that of the open step. Without a pipeline it is blank.
-func (s *seat) stint() *stint {
+func (s *seat) stint() *crew.Stint {
 	if p := s.stage.passage; p != nil && !s.guest {
-		return p.crews[s.stage.index].stints[s.id]
+		return p.crews[s.stage.index].Stints[s.id]
 	}
-	return &stint{}
+	return &crew.Stint{}
 }
 
 // shift is the peer's account of the open step, or nil.
@@ -122,24 +92,20 @@ func (s *seat) shift() *pb.Shift {
 // passagesToRecord returns the stage's part in each.
 func (s *stage) passagesToRecord() (passages []*pb.Passage) {
 	for _, p := range s.passages {
-		passages = append(passages, pb.ShallowCopy(p.crews[s.index].recorded))
+		passages = append(passages, pb.ShallowCopy(p.crews[s.index].Recorded))
 	}
 	return passages
 }
 
 // awaitsRecord reports whether microbatches wait for a record of the stage, and one can be made.
 func (s *stage) awaitsRecord() bool {
-	return !s.isStale() && slices.ContainsFunc(s.passages, func(p *passage) bool { return !p.crews[s.index].isStored() })
-}
-
-func (c *crew) isStored() bool {
-	return len(c.stored.GetWorkings()) >= len(c.recorded.Workings) && len(c.stored.GetBarred()) >= len(c.recorded.Barred)
+	return !s.isStale() && slices.ContainsFunc(s.passages, func(p *passage) bool { return !p.crews[s.index].IsStored() })
 }
 
 func (s *stage) noteStored(passages []*pb.Passage) {
 	for _, stored := range passages {
 		if p := s.passageOf(pipeline.KeyOf(stored)); p != nil {
-			p.crews[s.index].stored = stored
+			p.crews[s.index].Stored = stored
 		}
 	}
 }
@@ -148,9 +114,7 @@ func (s *stage) noteStored(passages []*pb.Passage) {
 func (s *stage) inheritPassages(passages []*pb.Passage) {
 	for _, stored := range passages {
 		if p := s.passageOf(pipeline.KeyOf(stored)); p != nil {
-			crew := p.crews[s.index]
-			crew.inheritWorkings(stored.Workings)
-			crew.recorded.Barred, crew.stored = slices.Clone(stored.Barred), stored
+			p.crews[s.index].Inherit(stored)
 		}
 	}
 }

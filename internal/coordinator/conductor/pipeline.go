@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 	"github.com/commonweal/swarmweave/internal/pipeline/dealer"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
@@ -86,7 +87,7 @@ func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer)
 	}
 	news = d.Tick(now, stages, !controls.Halts(plan) && (c.proposal == nil || c.proposal.FirstStep > step))
 	for _, crew := range p.crews {
-		news = append(news, crew.clearShowings()...)
+		news = append(news, crew.ClearShowings()...)
 		c.bar(p, crew)
 	}
 	if wasRunning && !d.IsRunning() {
@@ -98,12 +99,12 @@ func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer)
 
 func (s *stage) describeCrew(now time.Time, p *passage, plan *pb.Plan) (peers []dealer.Peer) {
 	crew := p.crews[s.index]
-	for _, id := range crew.ids {
-		v, stint := s.volunteer(now, id), crew.stints[id]
+	for _, id := range crew.IDs {
+		v, stint := s.volunteer(now, id), crew.Stints[id]
 		peer, shift := s.describe(now, v), p.In(v.last)
 		peer.Shift, peer.Away, peer.Declines = cmp.Or(shift, peer.Shift), v.sitsOut.lasted > s.deadline/2, shift.GetDeclines()
-		peer.Barred, peer.HasHandedIn = slices.Contains(crew.stored.GetBarred(), id), p == s.passage && s.seatOf[id].Known()
-		stint.wasAway = stint.wasAway || (p.dealer.IsRunning() && !peer.Present)
+		peer.Barred, peer.HasHandedIn = slices.Contains(crew.Stored.GetBarred(), id), p == s.passage && s.seatOf[id].Known()
+		stint.WasAway = stint.WasAway || (p.dealer.IsRunning() && !peer.Present)
 		peer.Idled = v.restsUnder(plan)
 		peers = append(peers, peer)
 	}
@@ -111,18 +112,16 @@ func (s *stage) describeCrew(now time.Time, p *passage, plan *pb.Plan) (peers []
 	return peers
 }
 
-// bar has the ledger say which peers' microbatches are dealt again, so that no leader counts those peers too.
-func (c *Conductor) bar(p *passage, crew *crew) {
+func (c *Conductor) bar(p *passage, crew *crew.Crew) {
 	for _, id := range p.dealer.Gone() {
-		if crew.stints[id] != nil && !slices.Contains(crew.recorded.Barred, id) {
-			crew.recorded.Barred = append(crew.recorded.Barred, id)
+		if crew.Bar(id) {
 			c.log.Info("its microbatches are dealt again", "peer", c.volunteers[id].name, "step", p.Step)
 		}
 	}
 }
 
 func (s *seat) isBarred() bool {
-	return s.stage.passage != nil && slices.Contains(s.stage.passage.crews[s.stage.index].recorded.Barred, s.id)
+	return s.stage.passage != nil && slices.Contains(s.stage.passage.crews[s.stage.index].Recorded.Barred, s.id)
 }
 
 // refuseBarred drops the barred that hand in a gradient all the same, and reports whether there were any.
@@ -160,7 +159,7 @@ func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
 
 // excuseStrays keeps microbatches from the replicas that are on probation, unless nobody else could do them.
 // Those with the least of it left then work.
-func (s *stage) excuseStrays(crew *crew, peers []dealer.Peer) {
+func (s *stage) excuseStrays(crew *crew.Crew, peers []dealer.Peer) {
 	least := math.MaxInt
 	for _, peer := range peers {
 		if seat := s.seatOf[peer.ID]; seat != nil && seat.isMember() && peer.Present && peer.TakesMicrobatches() {
@@ -168,12 +167,9 @@ func (s *stage) excuseStrays(crew *crew, peers []dealer.Peer) {
 		}
 	}
 	for i, peer := range peers {
-		probation, stint := s.volunteers[peer.ID].probation, crew.stints[peer.ID]
-		if peers[i].Excused = peer.Excused || probation > least; probation > 0 && peers[i].Excused {
-			stint.excused = true
-		} else {
-			stint.engaged = true
-		}
+		probation := s.volunteers[peer.ID].probation
+		peers[i].Excused = peer.Excused || probation > least
+		crew.Stints[peer.ID].NoteExcused(probation > 0 && peers[i].Excused)
 	}
 }
 
@@ -190,7 +186,7 @@ func (c *Conductor) coursesOf(v *volunteer) (open, next *pb.Course) {
 		}
 		if course := p.dealer.Course(v.id); course != nil {
 			s := c.stages[course.Stage]
-			course.Cleared, course.Sketched = p.crews[s.index].stints[v.id].cleared, s.last.GetSketched()
+			course.Cleared, course.Sketched = p.crews[s.index].Stints[v.id].Cleared(), s.last.GetSketched()
 			course.MostForward, course.MostBackward = guard.MostSizes(guard.Of(s.receivers(true).last), guard.Of(s.receivers(false).last))
 			courses[i] = course
 		}
@@ -208,7 +204,7 @@ func (s *stage) firstUnpiped() (step uint64) {
 			v := s.volunteers[id]
 			return v == nil || v.hello == nil || p.In(v.last).GetAsked()
 		}
-		if (p.dealer != nil && p.dealer.HasBegun()) || (p.Step <= s.inheritedStep && slices.ContainsFunc(p.crews[s.index].ids, mayHaveAsked)) {
+		if (p.dealer != nil && p.dealer.HasBegun()) || (p.Step <= s.inheritedStep && slices.ContainsFunc(p.crews[s.index].IDs, mayHaveAsked)) {
 			step = p.Step + 1
 		}
 	}
@@ -223,9 +219,8 @@ func (s *stage) resultNorm() float64 {
 			squares = append(squares, max(0, seat.progress.GetNorms().GetResultSquares()))
 		}
 	}
-	if !s.isPipelined() || len(squares) == 0 {
+	if !s.isPipelined() {
 		return 0
 	}
-	slices.Sort(squares)
-	return math.Sqrt(squares[len(squares)/2])
+	return math.Sqrt(upperMedian(squares))
 }

@@ -44,7 +44,7 @@ func (s *seat) conductAfter(receipt *pb.Receipt) conduct {
 			c.lengthen()
 		}
 		c.probation = max(c.sentence, probationSteps)
-	case s.stoodStill() || s.stint().hasSplit != "" || s.stage.workedUnchecked(s): // or it could abort every step
+	case s.stoodStill() || s.stint().HasSplit != "" || s.stage.workedUnchecked(s): // or it could abort every step
 		c.lengthen()
 		c.probation = c.sentence
 	case !s.isMember() || !s.Known() || receipt.Aborted != "":

@@ -122,14 +122,14 @@ func (s *seat) didMicrobatches() bool {
 	if s.wasExcused() {
 		return false
 	}
-	if stint := s.stint(); len(stint.sketches) > 0 && stint.satIn != s.last.GetLife() {
+	if s.stint().SatInAnotherLife(s.last.GetLife()) {
 		return true // its count went with that life
 	}
 	shift := cmp.Or(s.shift(), s.last.GetShift())
 	return s.Weight() > 0 || (shift.GetStep() == s.stage.step && shift.GetLoad().GetTaken() > 0)
 }
 
-func (s *seat) wasExcused() bool { return s.stint().wasExcused() }
+func (s *seat) wasExcused() bool { return s.stint().WasExcused() }
 
 // handIn is the peer's offer, unless the step is paused.
 func (s *seat) handIn() *pb.HandIn {

@@ -19,7 +19,7 @@ const redialWithin = 4 * time.Second
 type pursuit struct {
 	life     uint64
 	goal     *pb.Position
-	fetch    fetchTiming
+	fetch    checkpoint.FetchTiming
 	behind   bool      // by more than one result
 	since    time.Time // when it fell behind, or became able to do something about it
 	attempts checkpoint.Attempts
@@ -54,13 +54,13 @@ func (c *Conductor) pursue(now time.Time, v *volunteer) {
 	case p.goal == nil:
 		return
 	case v.silence(now) != nil:
-		p.since, p.fetch = now.Add(-redialWithin), fetchTiming{}
+		p.since, p.fetch = now.Add(-redialWithin), checkpoint.FetchTiming{}
 		return
 	case was.goal != nil && was.goal.Stage != p.goal.Stage, !p.behind && v.seat != nil && v.seat.isMember():
-		p.since, p.fetch = now, fetchTiming{}
+		p.since, p.fetch = now, checkpoint.FetchTiming{}
 		return
 	case !p.behind:
-		p.fetch = fetchTiming{} // it keeps its head start until it is back in a step, which may leave it behind again
+		p.fetch = checkpoint.FetchTiming{} // it keeps its head start until it is back in a step, which may leave it behind again
 		return
 	}
 	if now.Sub(v.orderedAt) >= viewEvery {
@@ -102,7 +102,7 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 	}
 	lag.Up, lag.Down, lag.Attempts = limit(c.estimator.Up(v.id)), limit(c.estimator.Down(v.id)), v.pursuit.attempts
 	if lag.StateBytes > 0 {
-		lag.Got = v.pursuit.fetch.got()
+		lag.Got = v.pursuit.fetch.Got()
 	}
 	return lag
 }
