@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 )
 
@@ -35,7 +36,7 @@ func (c *Conductor) refuseSplit(now time.Time) {
 
 // lostMicrobatches counts those that the stage's average lacks.
 func (s *stage) lostMicrobatches() uint32 {
-	lost := s.settings.Pipeline.GetMicrobatches()
+	lost := controls.Pipeline(s.settings, s.plan).GetMicrobatches()
 	for _, seat := range s.seats {
 		if seat.isMember() && seat.Weight() > 0 {
 			// A member that died before this conductor's time has only its weight to go by.
