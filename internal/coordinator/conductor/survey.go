@@ -32,6 +32,7 @@ type Survey struct {
 	start     placement.Plan // previous, with the peers that a tie needs in its stage, and without those that wait for a lagging one
 	landmarks []uint64
 	samples   []latency.Sample
+	limits    []placement.Limit
 	trial     bool
 	tidies    bool // it makes a plan even if that only drops the departed
 	random    bool
@@ -205,6 +206,9 @@ func (s *Survey) add(now time.Time, v *volunteer, form figures, links *estimator
 		}
 		s.samples = append(s.samples, latency.Sample{A: v.id, B: hash.Sum64(), RTT: time.Duration(v.landmarks[address]) * time.Microsecond})
 	}
+	for to, path := range links.Paths(v.id) {
+		s.limits = append(s.limits, placement.Limit{From: v.id, To: to, Rate: path.Likely})
+	}
 	for other, roundTrip := range v.roundTrip {
 		s.samples = append(s.samples, latency.Sample{A: v.id, B: other, RTT: roundTrip})
 	}
@@ -277,6 +281,7 @@ func (s *Survey) Place() (err error) {
 	for i := range s.swarm.Peers {
 		s.swarm.Peers[i].Site = network.Site(i)
 	}
+	s.swarm.Path = placement.PathsOf(s.swarm.Peers, s.limits)
 	s.placed, err = s.search()
 	return err
 }
