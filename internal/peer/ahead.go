@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pipeline/station"
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/trainer"
@@ -14,7 +15,7 @@ import (
 
 // A trainer that copies beside its computing is given tasks ahead, so that it never waits for an input or an output to
 // be coded. It gets no more than that takes, since a task that it has cannot go to a quicker peer.
-const mostTasks = 12
+func (w *workbench) mostTasks() int { return 12 * max(1, int(w.Trainers)) }
 
 var taskEvents = [...]string{station.Forward: trainer.EventForward, station.Backward: trainer.EventBackward, station.Loss: trainer.EventLoss}
 
@@ -24,7 +25,7 @@ func (w *workbench) doTasks() error {
 	defer collecting.Wait()
 	ctx, stop := context.WithCancel(w.ctx)
 	defer stop()
-	given := make(chan struct{}, mostTasks)
+	given := make(chan struct{}, w.mostTasks())
 	collecting.Go(func() { w.collect(ctx, given) })
 	defer close(given)
 	for {
@@ -36,7 +37,7 @@ func (w *workbench) doTasks() error {
 		w.inputBytes += uint64(len(task.Input))
 		err = w.writeTask(taskEvents[task.Pass], trainer.Task{
 			Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget, MostBytes: mostBytes,
-			MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat,
+			MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat, Before: controls.MicrobatchesBefore(task.Pipeline, w.Step),
 		}, task.Input)
 		if err != nil {
 			return err
@@ -109,5 +110,5 @@ func (w *workbench) tasksFor(a answer) int {
 		return 1
 	}
 	w.tookS, w.besideS = memory*w.tookS+min(a.TookS, 1e6), memory*w.besideS+a.BesideS+2*time.Since(a.at).Seconds()
-	return int(min(mostTasks, 1+math.Ceil(w.besideS/w.tookS)))
+	return int(min(float64(w.mostTasks()), 1+math.Ceil(w.besideS/w.tookS)))
 }

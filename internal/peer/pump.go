@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
@@ -21,11 +22,14 @@ func (p *Peer) pump(ctx context.Context) {
 		p.mu.Lock()
 		now := time.Now()
 		worked := p.member.Work()
-		sent, wake := p.send(now)
-		sent = p.sendMicrobatch(now, &wake) || sent
+		sent, wake := p.sendAll(now)
 		p.member.Stirred() // by the pump itself, which is awake
 		p.settle()
+		givesWay := worked && p.station.IsBusy()
 		p.mu.Unlock()
+		if givesWay { // or a connection would get the lock for only one frame in a millisecond
+			runtime.Gosched()
+		}
 		if worked || sent {
 			continue
 		}

@@ -65,6 +65,7 @@ class Peer:
         self._awaited_peers = 0  # by a `wait_for` that came before the recipe
         self._values = 0
         self._stages = 1  # the run's
+        self.edition: int | None = None  # the one that has accepted its last recipe
         self._stage: int | None = None  # that of the script's tensors: the first that a status names, or after `Stale`
         self._has_moved = False  # until the script asks where to
         self._next_step = 0  # 0 until the first average
@@ -197,11 +198,15 @@ class Peer:
         self._pending = [future]
         return future
 
-    def check_recipe(self, *stages: Json) -> Run:
-        """Raises `WrongRecipe` unless the stages' recipes are the run's. A stage that has none takes this one."""
+    def check_recipe(self, *stages: Json, since: int | None = None) -> Run:
+        """Raises `WrongRecipe` unless the stages' recipes are the run's. A stage that has none takes this one.
+
+        The answer names the settings that have changed `since` an edition.
+        """
         self._checked_shapes = None
-        run = Run.parse(self.client.insist("recipe", recipe=stages)["run"])
-        self._stages = run.stages
+        code, edition, self.edition = os.environ.get("SWARMWEAVE_CODE"), self.edition, None
+        run = Run.parse(self.client.insist("recipe", recipe=stages, code=code, since=since)["run"])
+        self._stages, self.edition = run.stages, run.edition if stages else edition
         if len(stages) == 1 and run.stage_values:  # that is the stage which it hands in for, until it checks another
             self._values, self._spare_inputs = run.stage_values[stages[0]["stage"]], []
         if stages and run.values and self._awaited_peers:
@@ -225,16 +230,26 @@ class Peer:
         if weight == 0:
             yield {}
             return
-        self._values = self._values or self._placed().values
-        vector = self._spare_inputs.pop() if self._spare_inputs else vectors.Input(self._values, self._alignment)
-        vector.fill(tensors)
         loss = loss if loss is not None and abs(loss) < LARGEST_LOSS else None  # nor a NaN
-        yield {"input": vector.path, "weight": float(weight), "loss": loss}
-        self._spare_inputs.append(vector)  # not after an error, when the peer may still be reading it
+        with self.spare_vector() as vector:
+            vector.fill(tensors)
+            yield {"input": vector.path, "weight": float(weight), "loss": loss}
+
+    @contextlib.contextmanager
+    def spare_vector(self) -> Iterator[vectors.Input]:
+        """Lends the memory of a hand-in."""
+        self._values, spares = self._values or self._placed().values, self._spare_inputs
+        vector = spares.pop() if spares else vectors.Input(self._values, self._alignment)
+        yield vector
+        spares.append(vector)  # not after an error, when the peer may still be reading it
 
     def unpack(self, result: str, into: vectors.Named, result_sum: str | None = None) -> None:
         """Copies the file of a result into tensors like those that were packed."""
         vectors.read(result, into, self._alignment, result_sum)
+
+    def confirm(self, result: str, into: vectors.Named, result_sum: str) -> None:
+        """Follows `unpack`, and raises `Unavailable` unless the tensors now have the result with that sum."""
+        vectors.confirm(result, into, self._alignment, result_sum)
 
     @functools.cached_property
     def _alignment(self) -> int:

@@ -178,7 +178,7 @@ func (s *stage) describeHaste() string {
 	if s.count(func(seat *seat) bool { return seat.absent && seat.drop.GetReason() == pb.Drop_REASON_NO_HAND_IN }) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(". The deadline ran from the weight of 0 of %s, and others missed it: set a longer one, or consider `swarmweave revoke`",
+	return fmt.Sprintf(". The deadline ran from the weight of 0 of %s, and others missed it: the next steps give them longer",
 		s.nameSome((*seat).isMember))
 }
 
@@ -223,6 +223,7 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 	receipt.AbortsBefore, receipt.InheritedStep = s.last.Aborts(), new(s.last.LastInherited())
 	s.noteSketches(receipt)
 	s.noteConducts(receipt)
+	receipt.Hasty = s.admission().Hasty(receipt.Aborted != "")
 	receipt.Stateful = s.last.GetStateful() || slices.ContainsFunc(s.seats, s.hasFile)
 	s.noteGuard(receipt)
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
@@ -232,11 +233,13 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 }
 
 func (s *stage) receipt(now time.Time) *pb.Receipt {
+	pipeline := controls.Pipeline(s.settings, s.plan)
 	receipt := &pb.Receipt{
 		Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, Attempt: s.round.Attempt(), Epoch: s.epoch,
 		Values: uint64(s.layout.Values), ResultBits: uint32(cmp.Or(s.round.ResultBits(), s.layout.Bits)),
 		Slices: s.messages(s.slices), FirstSlices: s.firstSlices,
 		Rollbacks: s.last.GetRollbacks(), Scale: s.last.GetScale(), LearningRateFactor: s.plan.Controls.GetLearningRateFactor(),
+		Edition: s.plan.Controls.GetEdition(), Microbatches: pipeline.GetMicrobatches(), MicrobatchesBefore: controls.MicrobatchesBefore(pipeline, s.step),
 	}
 	if s.started() {
 		receipt.ElapsedMs, receipt.ForecastMs = uint32(s.elapsed(now).Milliseconds()), uint32(s.foretold.Milliseconds())

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/controls"
 )
 
 // No stage can take a microbatch out of its sum. So if one has lost some that another has counted, the step aborts,
@@ -45,7 +47,14 @@ func (s *seat) tookWorkAway() bool {
 	if (s.stint().life != 0 && s.stint().life != s.last.GetLife()) || s.shift().GetRefused() || s.isBarred() {
 		return true
 	}
-	return !s.isMember() && (s.stint().life != 0 || s.didMicrobatches())
+	if s.isMember() { // with overlap a trainer is always amid some step, so its restart is like its peer's
+		return s.stage.settings.Pipeline.Overlap && s.hasThrownWorkAway()
+	}
+	return s.stint().life != 0 || s.didMicrobatches()
+}
+
+func (s *seat) hasThrownWorkAway() bool {
+	return s.shift().GetLostAt() == s.id || (s.shift().GetSettled() > 0 && s.Weight() == 0)
 }
 
 // whoSplit finds those who own up to a loss, or were seen to be away. Or else it takes both ends of the last path
@@ -59,7 +68,7 @@ func (c *Conductor) whoSplit() (suspects []*seat, cause string) {
 			next := c.stages[(s.index+1)%len(c.stages)].seatOf[shift.GetLostAt()]
 			switch {
 			case !worked(own):
-			case shift.GetLostAt() == own.id || (shift.GetSettled() > 0 && own.Weight() == 0):
+			case own.hasThrownWorkAway():
 				suspects, cause = append(suspects, own), "the trainer of "+own.name+" began the step anew, or fell far behind: if that recurs, find out what disturbs it"
 			case own.stint().wasAway && shift.GetLost() > 0:
 				suspects, cause = append(suspects, own), own.describeAbsence()
@@ -83,7 +92,7 @@ func (s *seat) describeAbsence() string {
 
 // lostMicrobatches counts those that the stage's average lacks.
 func (s *stage) lostMicrobatches() uint32 {
-	lost := s.settings.Pipeline.GetMicrobatches()
+	lost := controls.Pipeline(s.settings, s.plan).GetMicrobatches()
 	for _, seat := range s.seats {
 		if seat.isMember() && seat.Weight() > 0 {
 			// A member that died before this conductor's time has only its weight to go by.

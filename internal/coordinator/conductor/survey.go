@@ -114,7 +114,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	for _, s := range c.stages {
 		survey.summon(s.index, s.last.GetTie())
 	}
-	survey.addPipeline(c.settings.Pipeline, present, c.hasBegun())
+	survey.addPipeline(controls.Pipeline(c.settings, c.newestPlan()), present, c.hasBegun())
 	return survey
 }
 
@@ -129,12 +129,15 @@ func (s *Survey) priceMoves(present []*volunteer, trials int) {
 	}
 }
 
+// changesNothing overlooks who has come or gone, unless that is what the survey was for.
 func (s *Survey) changesNothing() bool {
-	stageOf := s.placed.StageOf()
-	return s.placed.Equal(s.previous.Except(func(id uint64) bool {
-		_, stays := stageOf[id]
-		return !stays && !s.tidies
-	}))
+	before, after := s.previous.StageOf(), s.placed.StageOf()
+	overlooked := func(id uint64) bool {
+		_, was := before[id]
+		_, is := after[id]
+		return was != is && !s.tidies
+	}
+	return s.placed.Except(overlooked).Equal(s.previous.Except(overlooked))
 }
 
 // hasFirstFigures reports whether a pipeline's first round has just shown what the rehearsals could only hint at.
@@ -151,8 +154,8 @@ func (c *Conductor) hasFirstFigures(now time.Time) bool {
 func (c *Conductor) work() placement.Work {
 	return placement.Work{
 		Stages: len(c.stages), GroupMin: int(c.settings.GroupMin), GroupMax: int(c.settings.GroupMax),
-		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: float64(c.settings.TargetMs) / 1000,
-		Noise: float64(c.settings.Noise), StateBytes: float64(c.registrar.LargestBytes()),
+		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: controls.TargetS(c.settings, c.newestPlan()),
+		Noise: controls.Noise(c.settings, c.newestPlan()), StateBytes: float64(c.registrar.LargestBytes()),
 	}
 }
 

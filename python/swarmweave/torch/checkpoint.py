@@ -6,11 +6,13 @@ values and the scheduler's are JSON in the metadata. So any file of weights is a
 
 import contextlib
 import functools
+import io
 import json
 import logging
 import struct
 from collections import Counter
-from collections.abc import Callable, Mapping
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
 from numbers import Number
 from typing import IO, Any
 
@@ -53,10 +55,25 @@ DTYPES = {
 }
 
 
-def begin_save(
-    file: IO[bytes], weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None, notes: Json, agreement: Json
-) -> Callable[[], None]:
-    """Writes the weights, which must include the optimizer's. Returns what writes the state of their training."""
+@dataclass(frozen=True)
+class StateFile:
+    """A file that is laid out, but whose tensors are not yet read. They are in its order."""
+
+    header: bytes
+    tensors: list[torch.Tensor]
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self.header) + sum(tensor.nbytes for tensor in self.tensors)
+
+    def pieces(self) -> Iterator[memoryview]:
+        yield memoryview(self.header)
+        for tensor in self.tensors:
+            yield from map(raw_bytes, devices.pieces(tensor.detach()))
+
+
+def lay_out(weights: Tensors, optimizer: Optimizer, schedule: Json | None, notes: Json, agreement: Json) -> StateFile:
+    """The weights must include the optimizer's."""
     tensors, names, saved = dict(weights), _names_in(optimizer, weights), optimizer.state_dict()
     groups = [
         {key: group[key] for key in group.keys() - SWITCHES} | {"params": [names[i] for i in group["params"]]}
@@ -72,15 +89,16 @@ def begin_save(
     training = {"optimizer": {"groups": groups, "state": others, **notes}}
     if (rest := rest_of(saved)) != {"state": {}}:
         training["optimizer"]["rest"] = rest
-    if scheduler:
-        training["scheduler"] = setups.schedule(scheduler.state_dict())
+    if schedule is not None:
+        training["scheduler"] = setups.schedule(schedule)
     metadata = {
         name: json.dumps(_encode(value, f"settings/{name}", tensors), sort_keys=True)
         for name, value in training.items()
     }
-    places = write_header(file, tensors, metadata | {AGREEMENT: json.dumps(agreement, sort_keys=True)})
-    _write(file, places, weights)
-    return lambda: _write(file, places, {name: tensor for name, tensor in tensors.items() if name not in weights})
+    places = write_header(
+        header := io.BytesIO(), tensors, metadata | {AGREEMENT: json.dumps(agreement, sort_keys=True)}
+    )
+    return StateFile(header.getvalue(), [tensors[name] for name in places])
 
 
 def optimizer_tensors(optimizer: Optimizer, weights: Tensors) -> Tensors:
@@ -118,14 +136,16 @@ def opened(path: str) -> Any:
         raise Error(f"the stage's state is no safetensors file ({error}): use the run's own trainer") from error
 
 
+def training_in(file: Any) -> Json:
+    """What an opened file has of the optimizer and the scheduler, beside each weight's tensors."""
+    metadata = file.metadata() or {}
+    return {name: _decode(json.loads(metadata[name]), file) for name in ("optimizer", "scheduler") if name in metadata}
+
+
 def load(path: str, weights: Tensors, optimizer: Optimizer, scheduler: LRScheduler | None) -> dict[str, Any]:
     """Reads what was saved, and returns its notes. The file may hold other stages too, or only weights."""
     with opened(path) as file:
-        training = {
-            name: _decode(json.loads(text), file)
-            for name, text in (file.metadata() or {}).items()
-            if name in ("optimizer", "scheduler")
-        }
+        training = training_in(file)
         _load_weights(file, weights if "groups" in training.get("optimizer", {}) else _without_new(file, weights))
         _load_optimizer(file, file.keys(), training.get("optimizer", {}), optimizer, _names_in(optimizer, weights))
         if scheduler and "scheduler" in training:
@@ -194,14 +214,6 @@ def write_header(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str])
     file.seek(0)
     file.write(struct.pack("<Q", len(text)) + text)
     return {name: 8 + len(text) + header[name]["data_offsets"][0] for name in names}
-
-
-def _write(file: IO[bytes], places: dict[str, int], tensors: Tensors) -> None:
-    for name in sorted(tensors, key=places.__getitem__):
-        file.seek(places[name])
-        for piece in devices.pieces(tensors[name].detach()):
-            file.write(raw_bytes(piece))
-    file.flush()
 
 
 def raw_bytes(tensor: torch.Tensor) -> memoryview:

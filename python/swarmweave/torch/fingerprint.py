@@ -10,6 +10,8 @@ from . import sketch
 
 ROW_BYTES = 4096
 WHOLE = slice(None)
+# A core's cache holds so many rows, so that a CPU reads its memory once for all three sums.
+CACHED_ROWS = 192
 
 Sums = tuple[list[torch.Tensor], list[torch.Tensor]]
 
@@ -31,9 +33,21 @@ def sums(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> Sums:
         end = len(data) - len(data) % ROW_BYTES
         words = (data.clone() if data.storage_offset() % 8 else data)[:end].view(torch.int64)
         table = words.view(-1, ROW_BYTES // 8)[rows]
-        across += [table.sum(1), data[end:].clone()]
-        down += [table.sum(0), table[:, :1].sum(1)]  # in any sum, an even number of changes to a top bit cancel
+        of_rows, of_columns, firsts = _sums_of(table)
+        across += [of_rows, data[end:].clone()]
+        down += [of_columns, firsts]
     return across, down
+
+
+def _sums_of(table: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
+    """In any sum, an even number of changes to a top bit cancel. So each row's first word is kept too."""
+    threads = torch.get_num_threads()
+    if not table.is_cpu or len(table) < threads * CACHED_ROWS:
+        return table.sum(1), table.sum(0), table[:, :1].sum(1)
+    if len(table) == threads * CACHED_ROWS:  # each thread adds up the rows that its own cache has
+        return table.sum(1), table.view(threads, CACHED_ROWS, -1).sum(1).sum(0), table[:, :1].sum(1)
+    of_rows, of_columns, firsts = zip(*map(_sums_of, table.split(threads * CACHED_ROWS)), strict=True)
+    return torch.cat(of_rows), torch.stack(of_columns).sum(0), torch.cat(firsts)
 
 
 def hashed(taken: Iterable[Sums]) -> list[bytes]:

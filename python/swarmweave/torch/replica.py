@@ -15,10 +15,10 @@ import torch
 
 from .. import vectors
 from ..client import Patience
-from ..errors import Aborted, BadInput, Dropped, Error, Gone, Stale, Stopped, Unavailable
+from ..errors import Aborted, BadInput, Changed, Dropped, Error, Gone, Stale, Stopped, Unavailable, WrongRecipe
 from ..messages import Json, Receipt
 from ..peer import Peer, in_background
-from . import recipe, rehearsal, second, usage
+from . import edition, recipe, rehearsal, second, usage
 from .desk import Desk
 from .lookahead import Lookahead
 from .part import Part
@@ -172,9 +172,21 @@ class Replica:
                     return
             except MENDABLE as error:
                 self.tolerate(error)
+            except Changed:
+                if not self.state:
+                    raise
+                self._go_on_if_alike(self.state.stage)
             except Stopped as stopped:
                 stopped.behind = True
                 raise
+
+    def _go_on_if_alike(self, stage: int) -> None:
+        """The run's new edition may have this very recipe, and this very code or no say in it."""
+        try:
+            recipe.check(self.peer, recipe.describe(self.part, stage))
+        except (Changed, WrongRecipe):
+            self.state = None  # it is saved, so nothing is left to do at the end
+            raise
 
     def _heed(self, reply: Json) -> bool:
         """Does what a `catch_up` says, and returns whether the replica is then current."""
@@ -183,8 +195,10 @@ class Replica:
             return self.state is not None
         if "state" in reply:
             self._load(reply)
-        else:
+        elif "receipt" in reply:
             self._apply(reply)
+        else:
+            self._save_if_asked(reply)
         return False
 
     def _end(self) -> None:
@@ -197,9 +211,8 @@ class Replica:
             self._desk.close()
         try:
             if self._is_untouched() and ((reply := self.call("catch_up", last=True)).get("save") or "state" in reply):
-                with second.undone_on_failure(self.part):
-                    self._compute_last(reply)
-        except Error as error:
+                self._compute_last(reply)
+        except (Error, OSError) as error:
             log.info("leaves the last checkpoint to others: %s", error)
 
     def _is_untouched(self) -> bool:
@@ -208,10 +221,14 @@ class Replica:
 
     def _compute_last(self, reply: Json) -> None:
         last = self.state
-        while not self._heed(reply) or reply.get("save"):
+        while reply.get("current") and reply.get("save"):
+            self._heed(reply)
             reply = self.call("catch_up", last=True)
-        if self.state != last:
-            raise Error("the replay has not come back to the last step")
+        with contextlib.nullcontext() if reply.get("current") else second.undone_on_failure(self.part):
+            while not self._heed(reply) or reply.get("save"):
+                reply = self.call("catch_up", last=True)
+            if self.state != last:
+                raise Error("the replay has not come back to the last step")
 
     def step(self, weight: float, loss: float | None = None) -> Receipt | None:
         """Hands in the part's gradients, and applies the average. Returns the receipt, if the step committed with them.
@@ -219,7 +236,15 @@ class Replica:
         Catch up before the next gradient is computed.
         """
         self._may_change_in_passes &= weight == 0
-        return self._conclude(lambda: self._pack(weight, loss)())
+
+        def average() -> Json:
+            self._saver.expose()
+            return self._pack(weight, loss)()
+
+        try:
+            return self._conclude(average)
+        finally:
+            self._saver.shelter()
 
     def begin(self, weight: float, loss: float | None) -> None:
         """Is the first half of `step`, and looks ahead to its weights. Call `finish` before any other method."""
@@ -337,9 +362,11 @@ class Replica:
                 self.part.make_first(path)
             elif path:
                 self.part.updates = state.step  # for an older release's file, which has no count
-                self.part.load(path)
+                edition.load(self.peer, self.part, state.stage, path)
             if path and (checked or reply.get("save")):
                 rehearsal.check_first_state(self.part)
+            if not path or checked or reply.get("save"):  # its settings are this trainer's
+                self.part.edition, self.part.inherited = self.peer.edition or 0, {}
         for estimate in self.part.estimates:
             estimate.begin()
         self.part.optimizer.zero_grad()
@@ -362,11 +389,11 @@ class Replica:
         if not receipt.aborted:
             self._check_dials()
             self._follow_a_move()
-            usage.read_gradients(self.peer, reply, self.part)
-            twice = Twice(self.part, self._seal.buckets)
-            usage.read_average(self.peer, reply, self.part)
+            with usage.reading_average(self.peer, reply, self.part):
+                twice = Twice(self.part, self._seal.buckets)
             self._saver.before_update()
             self.state, self.part.learning_rate_factor = None, receipt.learning_rate_factor
+            self.part.edition, self.part.inherited = receipt.edition, {}
             with self._seal.updating():
                 self.part.update(receipt.learning_rate_factor, receipt.norm, to_save=reply.get("save", False), by=twice)
             if not self._bears_out(receipt.step, twice.agrees_with(self._seal.buckets)):
@@ -397,6 +424,8 @@ class Replica:
         elif self.state:
             request = self.state.fields() | {"sketch": self._seal.sketch}
             self._saver.start(self.part, self._seal, request, may_wait=may_wait)
+            if not self._follows:  # an archive's script never has its turn
+                self._saver.shelter()
 
     def _reach(self, state: State) -> None:
         self._reached, self._updates = state, self.part.updates
@@ -417,7 +446,5 @@ class Replica:
             self.doubts += 1
 
     def _save_now(self, **request: Any) -> None:
-        file, path = vectors.memory_file()
-        with file:
-            self.part.begin_save(file)()
-            self.call("save", input=path, **request)
+        file = self.part.to_save()
+        self.call("save", bytes=file.size_bytes, body=file.pieces(), **request)

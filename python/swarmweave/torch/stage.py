@@ -7,7 +7,7 @@ from typing import Any, Never
 
 import torch
 
-from ..errors import Error, WrongRecipe
+from ..errors import BadInput, Error, WrongRecipe
 from ..messages import Json
 from ..peer import Peer
 from . import recipe, setups, ties, usage
@@ -60,9 +60,9 @@ class Stage:
         # send a quarter and a seventh of the bytes: set one when the links between stages set the pace
         # (journal/169-the-activations-coder.md).
         codec: Codec = None,
-        # Off by default, as a step is then computed at a guess, and a trainer holds three more copies of its weights. The
-        # microbatches and the averaging run side by side: set it when each takes a good part of a step
-        # (journal/170-the-look-ahead.md), and your loss bears it (journal/179-racing-real-training.md).
+        # Off by default, as a step is then computed at guessed weights, of which a trainer holds three more copies. The
+        # microbatches and the averaging run side by side: set it when each takes a good part of a step, and a replica
+        # has thousands of tokens in one (journal/222-each-replicas-own-look-ahead.md).
         overlap: bool = False,
         most_graphs: int | None = None,
         **declined: Never,
@@ -93,7 +93,7 @@ class Stage:
             return recipe.describe(part, stage)
 
         self._fitted: set[int] = set()  # the stages whose module has taken an activation here
-        self._unfit_steps = self._full_steps = 0
+        self._unfit_steps = self._full_steps = self._refused_steps = 0
 
         def watched_loss(output: Any, labels: torch.Tensor) -> Any:
             with self.part.outsiders.watching():
@@ -129,6 +129,10 @@ class Stage:
     def next_step(self) -> int:
         """The step that is next, as receipts and `batch` number it: aborted ones have numbers too."""
         return self._replica.shown().step + 1
+
+    def microbatches_before(self, step: int) -> int:
+        """For `batch` to call: how many all earlier steps have had, as the organiser may change their number."""
+        return self._desk.sittings[step].passes.microbatches_before
 
     @setups.uncompiled
     def step(self) -> Work:
@@ -169,7 +173,11 @@ class Stage:
         try:
             self._finish(sitting)
             self._check_fit(passes, state.stage)
-        except MENDABLE as error:
+            self._refused_steps = 0
+        except (*MENDABLE, BadInput) as error:  # a neighbour's odd values may have made an answer too long to code
+            self._refused_steps += isinstance(error, BadInput)
+            if self._refused_steps >= MOST_UNFIT_STEPS:
+                raise
             replica.tolerate(error)
             replica.verify()
             replica.catch_up()
