@@ -46,7 +46,10 @@ func (s *Station) Measure(e *pb.Estimate) {
 		return max(firstGuess, float64(rate))
 	}
 	if pipeline.IsPositive(e.GetUp()) && pipeline.IsPositive(e.Down) {
-		s.access.measuredUp, s.access.measuredDown = believe(e.Up, e.UpFilled), believe(e.Down, e.DownFilled)
+		// Parcels that meet on a neighbour's downlink make the estimate dip, and a station that followed it would never raise it again.
+		const dip, usual = 1.3, 0.95
+		up := max(e.Up, min(dip*e.Up, usual*e.BestUp))
+		s.access.measuredUp, s.access.measuredDown = believe(up, e.UpFilled), believe(e.Down, e.DownFilled)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 const (
 	// A station that has become this many times slower hands back what it has not begun.
 	slowdown = 2
+	// That takes about this long, so it is not done for one slow pass.
+	resendingS = 1
 	// No more than this and a second's work is on its way to one neighbour, so that little has to be taken back.
 	mostUnseen = 4
 )
@@ -157,6 +159,7 @@ func (s *Shift) shed(now time.Time, load *pb.Load) {
 	if slices.ContainsFunc(s.neighbours, (*neighbour).isRelayed) {
 		patience = cutOffAfter // notes may be long in crossing a full relay
 	}
+	isBacklogged := float64(load.Queued) > resendingS*float64(load.Rate) && !s.course.Pipeline.EqualMicrobatches
 	for _, m := range slices.Clone(s.held) {
 		switch {
 		case m.phase > unrouted || m.withTrainer:
@@ -166,7 +169,7 @@ func (s *Shift) shed(now time.Time, load *pb.Load) {
 			if now.Sub(s.openAt) > patience {
 				s.lose(m)
 			}
-		case stranded || (m.phase == forward && slowdown*float64(load.Rate) < m.takenAt && !s.course.Pipeline.EqualMicrobatches):
+		case stranded || (m.phase == forward && isBacklogged && slowdown*float64(load.Rate) < m.takenAt):
 			s.handBack(m)
 		}
 	}
