@@ -29,7 +29,7 @@ type load struct {
 	natShare      float64 // of its microbatches, on peers behind NAT
 	reachableRate float64 // bytes a second, of its reachable peers together
 	carryS        float64 // with overlap: see carryS
-	strongest     *peer   // the one that does most of its microbatches, or nil
+	bestRate      float64 // of its strongest peer
 	upkeep        float64 // bytes a second, to those who replace the peers that leave
 
 	round
@@ -44,9 +44,7 @@ func (m *model) tally(position int, peers []int) load {
 	for _, i := range peers {
 		p := &m.peers[i]
 		rate := p.rate[l.post]
-		if l.rate += rate; l.strongest == nil || rate > l.strongest.rate[l.post] {
-			l.strongest = p
-		}
+		l.rate, l.bestRate = l.rate+rate, max(l.bestRate, rate)
 		microbatches += leadCost * p.leadS * rate
 		l.computeS += rate / p.Compute
 		l.serviceS += rate * p.accessS

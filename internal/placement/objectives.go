@@ -22,7 +22,7 @@ func (m *model) loadWithin(position int, peers []int, groups grouping, far reach
 
 func (e exact) Boundary(before, after []int) float64 {
 	_, slowestS := e.match(before, after)
-	return slowestS
+	return e.crossingS(before, after, slowestS)
 }
 
 func (e exact) Total(stages []load, boundaries []float64) search.Cost {

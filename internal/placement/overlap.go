@@ -7,18 +7,23 @@ const (
 	// ackShare of a download goes up again.
 	ackShare = 0.018
 	// crowding is how far a step is from the best order of its two halves, as a share of it.
-	crowding = 0.3
+	crowding = 0.25
 	// roundsShare is the speed of a round beside microbatches, as a share of its speed alone.
 	roundsShare = 0.6
+	// fullest is how busy the busiest stage can be kept. The others' rounds hold it up, and flows that meet lose packets.
+	fullest = 0.88
+	// queueing is how much longer it takes to drain and to average beside the next step's microbatches.
+	queueing = 1.45
 )
 
 // overlappedS is the step, given how long it would be if its halves took turns.
 func overlappedS(stages []load, inTurnS float64) float64 {
-	carryS := 0.0
+	var carryS, busiestS float64
 	for i := range stages {
-		carryS = max(carryS, stages[i].carryS, stages[i].roundS/roundsShare)
+		carryS, busiestS = max(carryS, stages[i].carryS/fullest, stages[i].roundS/roundsShare), max(busiestS, stages[i].busyS)
 	}
-	return min(inTurnS, later(carryS, inTurnS/2, crowding*inTurnS/2))
+	halfS := (carryS + queueing*(inTurnS-busiestS)) / 2
+	return min(inTurnS, later(carryS, halfS, crowding*halfS))
 }
 
 // carryS is the least time in which a stage's computers and links get through a step's microbatches and its round together.

@@ -83,6 +83,26 @@ func (m *model) match(before, after []int) (pairs []matching.Pair, slowestS floa
 	return pairs, slowestS
 }
 
+// crossingS is how long an activation and its gradient take between two stages, given the slowest matched pair.
+// Peers have other neighbours than their matches, so it is no less than between two that microbatches meet by chance.
+func (m *model) crossingS(before, after []int, matchedS float64) float64 {
+	const mostPartners = 8
+	var sumS, weights float64
+	for turn, a := range before {
+		for k := range min(mostPartners, len(after)) {
+			b := after[(turn+k*max(1, len(after)/mostPartners))%len(after)]
+			if p, q := &m.peers[a], &m.peers[b]; p.Reachable || q.Reachable {
+				weight := p.rate[between] * q.rate[between]
+				sumS, weights = sumS+weight*m.directS(a, b), weights+weight
+			}
+		}
+	}
+	if weights == 0 {
+		return matchedS
+	}
+	return max(matchedS, sumS/weights)
+}
+
 func (m *model) working(peers []int) []int {
 	return slices.DeleteFunc(slices.Clone(peers), func(i int) bool { return !m.peers[i].serves })
 }

@@ -57,9 +57,10 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	groups := m.groupsOf(plan)
 	layout := layoutOf(groups)
 	p := Prediction{Stages: make([]StageLoad, len(layout)), LeadsS: map[uint64]float64{}, Burdens: map[uint64]Burden{}}
-	neighbours, linksS := make([][][2]uint64, len(layout)), make([]float64, len(layout))
+	neighbours, matchedS, linksS := make([][][2]uint64, len(layout)), make([]float64, len(layout)), make([]float64, len(layout))
 	for s := range len(layout) - 1 {
-		neighbours[s], linksS[s] = m.neighbours(layout[s], layout[s+1])
+		neighbours[s], matchedS[s] = m.neighbours(layout[s], layout[s+1])
+		linksS[s] = m.crossingS(layout[s], layout[s+1], matchedS[s])
 	}
 	m = m.withLeads(groups, linksS)
 	for _, peer := range m.peers {
@@ -70,7 +71,7 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	loads := m.loads(groups)
 	for s, peers := range layout {
 		p.Stages[s], p.RoundS = m.describe(peers, &loads[s]), max(p.RoundS, loads[s].roundS)
-		p.Stages[s].Neighbours, p.Stages[s].SlowestLinkS = neighbours[s], linksS[s]
+		p.Stages[s].Neighbours, p.Stages[s].SlowestLinkS = neighbours[s], matchedS[s]
 		m.burden(p.Burdens, peers, &loads[s])
 		p.Flaws = append(p.Flaws, m.flaws(s, p.Stages[s])...)
 	}

@@ -169,7 +169,7 @@ func smallest(layout search.Layout, count int) []int {
 // rebalance returns a better layout if there is one that is worth its moves, or else the same.
 func (m *model) rebalance(layout search.Layout, home []int, seed uint64) search.Layout {
 	if m.work.MovesAreFree {
-		return worthIt(exact{m}, layout, m.fresh(replanEffort, seed, layout), freeGain)
+		return worthIt(exact{m}, layout, m.fresh(m.freeEffort(), seed, layout), freeGain)
 	}
 	judge := m.tolled(exact{m}, home)
 	guide, effort := m.tolled(rough{m}, home), m.roughEffort(replanEffort)
@@ -189,6 +189,15 @@ func (m *model) rebalance(layout search.Layout, home []int, seed uint64) search.
 		best = worthIt(judge, best, found.Layout, replanGain)
 	}
 	return best
+}
+
+// freeEffort is that of a replan before the first step. A few peers are soon sorted out, and many are near the best from the start.
+func (m *model) freeEffort() float64 {
+	const few, many = 16, 150
+	if n := len(m.peers); m.work.Microbatches > 0 && n > few && n < many {
+		return 1
+	}
+	return replanEffort
 }
 
 // worthIt returns the found layout if it has fewer flaws or saves the given share, and else the present one.

@@ -72,8 +72,8 @@ func outagesS(stages []load) (delayS float64) {
 	}
 	for i := range stages {
 		if l := &stages[i]; l.rate > 0 {
-			left := max(leastLeft, 1-l.strongest.rate[l.post]/l.rate)
-			delayS += min(l.strongest.Hazard*outageS, 1/float64(len(stages))) * max(0, l.busyS/left-busiestS)
+			left := max(leastLeft, 1-l.bestRate/l.rate)
+			delayS += min(usualHazard*outageS, 1/float64(len(stages))) * max(0, l.busyS/left-busiestS)
 		}
 	}
 	return delayS
