@@ -89,6 +89,7 @@ class Sitting:
 
     def _receive(self, reply: Json) -> None:
         if fields := reply.get("task"):
+            self.passes.expect(reply["event"], fields)
             began, data = time.monotonic(), self._lane.room(fields["bytes"])
             self._line.read_into(raw_bytes(data))
             with self._lane.beside():

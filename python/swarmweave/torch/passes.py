@@ -68,6 +68,7 @@ class Job:
     held_out: Callable[[int, int], bool] | None
     codec: Codec
     most_graphs: int | None
+    prefetch: Callable[[int], object] | None = None
     unrepeatable: set[int] = field(default_factory=set)  # stages that have shown that they must keep all graphs
 
 
@@ -122,6 +123,11 @@ class Passes:
         self.weight = 0.0
         self.fitted = False  # whether the module has taken anything from a neighbour
         self.failure: BaseException | None = None  # why the first microbatch that was given up here was
+
+    def expect(self, event: str, task: Json) -> None:
+        """Is told of a task as it comes, in another thread."""
+        if self._job.prefetch and event != "backward" and (self.work.stage == 0 or _has_loss(task)):
+            self._job.prefetch(task.get("microbatches_before", 0) + task["microbatch"])
 
     def do(self, event: str, task: Json, given: Tensors | Exception) -> Parcel:
         """Takes what `receive` has made of the task's input."""

@@ -34,6 +34,7 @@ class Stage:
     - `build(stage)` makes that stage's part, whose weights count only if they are the first. Its module takes a tensor
       or a dict of them, and returns the next stage's.
     - `batch(step, microbatch)` gives inputs and labels, the same on every peer.
+    - `prefetch(microbatches_before + microbatch)` hears of a batch ahead, in another thread. It must not wait.
     - `loss(output, labels)` gives a mean, or a mean and its weight if microbatches count unequally.
     - `held_out(step, microbatch)` says which microbatches are only evaluated, the same on every peer.
     - `max_grad_norm` clips the whole model's gradient.
@@ -65,6 +66,7 @@ class Stage:
         # has thousands of tokens in one (journal/222-each-replicas-own-look-ahead.md).
         overlap: bool = False,
         most_graphs: int | None = None,
+        prefetch: Callable[[int], object] | None = None,
         **declined: Never,
     ) -> None:
         for option in declined:
@@ -101,7 +103,7 @@ class Stage:
             self.part.outsiders.clear()
             return value
 
-        self._job = Job(batch, watched_loss, held_out, codec, most_graphs)
+        self._job = Job(batch, watched_loss, held_out, codec, most_graphs, prefetch)
         if run.missing:  # the first trainer gives the whole recipe, one part at a time
             peer.check_recipe(*map(describe, run.missing, itertools.repeat(ties.Owners())))
         self._replica = Replica(peer, build_part, self._desk)

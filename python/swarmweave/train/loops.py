@@ -5,6 +5,7 @@ import functools
 import itertools
 import logging
 from collections.abc import Iterator
+from concurrent.futures import Future
 
 import torch
 from transformers import GenerationConfig
@@ -73,10 +74,14 @@ def _dealt(job: Job, peer: Peer) -> Iterator[torch.Tensor]:
 
 
 def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
-    settings, fetch = job.settings, functools.lru_cache(KEPT_MICROBATCHES)(job.microbatch)
+    settings = job.settings
+
+    @functools.lru_cache(KEPT_MICROBATCHES)
+    def fetch(number: int) -> Future[torch.Tensor]:
+        return in_background(lambda: job.microbatch(number))
 
     def batch(step: int, microbatch: int) -> tuple[dict[str, torch.Tensor], torch.Tensor]:
-        tokens = fetch((step - 1) * settings.microbatches + microbatch)
+        tokens = fetch(stage.microbatches_before(step) + microbatch).result()
         return {"input_ids": tokens}, tokens
 
     stage = Stage(
@@ -87,6 +92,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         max_grad_norm=settings.max_grad_norm or None,
         codec=job.codec,
         overlap=settings.overlap,
+        prefetch=fetch,
     )
     while stage.steps < settings.steps:
         with job.precision(device):
