@@ -2,7 +2,7 @@
 
 from pathlib import Path
 from typing import Protocol
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 from urllib.request import getproxies, proxy_bypass
 
 import urllib3
@@ -43,7 +43,7 @@ class Server:
         if self._url.scheme not in ("http", "https"):
             raise Error(f"cannot read {url}: give a folder, or a URL that begins with https:// or http://")
         proxy = None if proxy_bypass(self._url.netloc) else getproxies().get(self._url.scheme)
-        self._pool = urllib3.ProxyManager(proxy, maxsize=READERS) if proxy else urllib3.PoolManager(maxsize=READERS)
+        self._pool = _through(proxy) if proxy else urllib3.PoolManager(maxsize=READERS)
 
     def read(self, name: str, span: range | None = None) -> bytes:
         url = self._url._replace(path=f"{self._url.path.rstrip('/')}/{name}").geturl()
@@ -57,3 +57,10 @@ class Server:
         if reply.status not in (200, 206, 416):
             raise Error(f"cannot fetch {url}: the server says {reply.status} {reply.reason}")
         return b"" if reply.status == 416 else reply.data
+
+
+def _through(proxy: str) -> urllib3.PoolManager:
+    """A volunteer with a monthly cap has one, with a password."""
+    login = urllib3.util.parse_url(proxy := proxy if "://" in proxy else f"http://{proxy}").auth
+    headers = urllib3.make_headers(proxy_basic_auth=login and unquote(login))
+    return urllib3.ProxyManager(proxy, proxy_headers=headers, maxsize=READERS)
