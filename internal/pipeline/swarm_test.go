@@ -49,16 +49,16 @@ type swarm struct {
 }
 
 type peer struct {
-	id, life           uint64
-	stage, site        int
-	up, down, computeS float64
-	natted, excused    bool
-	leadS              float64
-	overratedBy        float64   // its link is believed to be this many times its rate faster
-	trainerAt          time.Time // it has no trainer before this
-	lie                func(*pb.Shift)
-	garble             func(note []byte) []byte
-	meddle             func(wire.Frame) []wire.Frame // what it makes of a frame that it relays
+	id, life               uint64
+	stage, site            int
+	up, down, computeS     float64
+	natted, excused, spare bool
+	leadS                  float64
+	overratedBy            float64   // its link is believed to be this many times its rate faster
+	trainerAt              time.Time // it has no trainer before this
+	lie                    func(*pb.Shift)
+	garble                 func(note []byte) []byte
+	meddle                 func(wire.Frame) []wire.Frame // what it makes of a frame that it relays
 
 	station     *station.Station
 	shift       *station.Shift // at which its trainer sits
@@ -173,7 +173,7 @@ func (s *swarm) seatTrainer(p *peer) {
 func (s *swarm) describe(p *peer) dealer.Peer {
 	seen := dealer.Peer{ID: p.id, Life: p.life, Site: p.site, Link: (1 + p.overratedBy) * min(p.up, p.down)}
 	seen.Shift, _ = p.station.Report(s.now)
-	seen.LeadS, seen.Excused = p.leadS, p.excused
+	seen.LeadS, seen.Excused, seen.Spare = p.leadS, p.excused, p.spare
 	if p.lie != nil && seen.Shift.GetLoad() != nil {
 		p.lie(seen.Shift)
 	}

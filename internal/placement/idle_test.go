@@ -131,3 +131,16 @@ func TestRestingPeersAreWokenOnlyIfThatPaysForTheirStates(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowPeersThatMayNotRestAreSpares(t *testing.T) {
+	swarm, work := alike(6, 1, 100), pipeline(2, 20)
+	swarm.Peers[0].Up, swarm.Peers[3].Up, work.Noise = 100*mbit, 100*mbit, 0.05
+	plan := Plan{Stages: [][][]uint64{{{0, 1, 2}}, {{3, 4, 5}}}}
+	if spares := must(Predict(plan, swarm, work)).Spares; len(spares) != 4 || spares[0] || spares[3] {
+		t.Errorf("the spares are %v", spares)
+	}
+	swarm.Peers[0].Silent = true
+	if spares := must(Predict(plan, swarm, work)).Spares; spares[1] || spares[2] {
+		t.Errorf("%v are spares, though the first stage has nobody else", spares)
+	}
+}

@@ -21,6 +21,8 @@ type Prediction struct {
 	Stages     []StageLoad `json:"stages"`
 	// LeadsS has, by ID, how long before its stage a peer on a slow uplink hands in.
 	LeadsS map[uint64]float64 `json:"-"`
+	// Spares has the IDs of those that keep their stage's state, but get no microbatches.
+	Spares map[uint64]bool `json:"-"`
 	// Burdens is by ID, of those that do not rest.
 	Burdens map[uint64]Burden `json:"-"`
 	// Flaws says which stages cannot work or are unsafe. The times leave out what cannot work.
@@ -56,24 +58,29 @@ func Predict(plan Plan, swarm Swarm, work Work) (Prediction, error) {
 	m = m.as(plan)
 	groups := m.groupsOf(plan)
 	layout := layoutOf(groups)
-	p := Prediction{Stages: make([]StageLoad, len(layout)), LeadsS: map[uint64]float64{}, Burdens: map[uint64]Burden{}}
+	p := Prediction{Stages: make([]StageLoad, len(layout)), LeadsS: map[uint64]float64{}, Spares: map[uint64]bool{}, Burdens: map[uint64]Burden{}}
+	awake := m
+	m = m.withSpares(groups)
 	neighbours, matchedS, linksS := make([][][2]uint64, len(layout)), make([]float64, len(layout)), make([]float64, len(layout))
 	for s := range len(layout) - 1 {
 		neighbours[s], matchedS[s] = m.neighbours(layout[s], layout[s+1])
 		linksS[s] = m.crossingS(layout[s], layout[s+1], matchedS[s])
 	}
 	m = m.withLeads(groups, linksS)
-	for _, peer := range m.peers {
+	for i, peer := range m.peers {
+		if awake.peers[i].serves && !peer.serves {
+			p.Spares[peer.ID] = true
+		}
 		if peer.leadS > 0 {
 			p.LeadsS[peer.ID] = peer.leadS
 		}
 	}
 	loads := m.loads(groups)
 	for s, peers := range layout {
-		p.Stages[s], p.RoundS = m.describe(peers, &loads[s]), max(p.RoundS, loads[s].roundS)
+		p.Stages[s], p.RoundS = awake.describe(peers, &loads[s]), max(p.RoundS, loads[s].roundS)
 		p.Stages[s].Neighbours, p.Stages[s].SlowestLinkS = neighbours[s], matchedS[s]
 		m.burden(p.Burdens, peers, &loads[s])
-		p.Flaws = append(p.Flaws, m.flaws(s, p.Stages[s])...)
+		p.Flaws = append(p.Flaws, awake.flaws(s, p.Stages[s])...)
 	}
 	step := m.step(loads, linksS)
 	for s, t := range step.stages {

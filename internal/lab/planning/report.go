@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
@@ -19,6 +20,8 @@ type Report struct {
 	Neighbours [][][]string `json:"neighbours,omitempty"`
 	// Idled are the peers that rest, as their links would cost more than their work brings.
 	Idled []string `json:"idled,omitempty"`
+	// Spares keep their stage's state, and work only if its other peers cannot.
+	Spares []string `json:"spares,omitempty"`
 	// Moved are the peers whose stage differs from that in the previous plan.
 	Moved   []string `json:"moved,omitempty"`
 	Slowest *Slowest `json:"slowest,omitempty"`
@@ -74,6 +77,7 @@ func (p *Problem) Plan(previous *Report, seed uint64) (*Report, error) {
 	if r.Prediction, err = placement.Predict(plan, p.Swarm, p.Work); err != nil {
 		return nil, err
 	}
+	r.Spares = each(slices.Sorted(maps.Keys(r.Prediction.Spares)), p.name)
 	for _, stage := range r.Prediction.Stages {
 		if len(stage.Neighbours) > 0 {
 			r.Neighbours = append(r.Neighbours, each(stage.Neighbours, func(pair [2]uint64) []string { return each(pair[:], p.name) }))

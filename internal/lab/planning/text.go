@@ -27,6 +27,9 @@ func (r *Report) String() string {
 	if len(r.Idled) > 0 {
 		say("Peers that rest, as steps are faster without their uploads: %s.", scenario.Some(r.Idled))
 	}
+	if len(r.Spares) > 0 {
+		say("Spares, which keep their stage's state but compute only if its others cannot: %s.", scenario.Some(r.Spares))
+	}
 	if len(r.Moved) > 0 {
 		say("Peers that change stage: %s.", scenario.Some(r.Moved))
 	}

@@ -27,6 +27,8 @@ type Peer struct {
 	Excused bool
 	// Idled is the same by the plan's choice, and the peer is told so.
 	Idled bool
+	// Spare is true for one that gets microbatches only if nobody else can do them.
+	Spare bool
 	// Away is true for one whose trainer has long failed to ask for microbatches.
 	Away bool
 	// Declines is true for one whose trainer no longer has the state on which the step is computed.
@@ -74,6 +76,8 @@ type Dealer struct {
 	debts    debts
 	senders  map[int]map[uint64]uint64 // by receiving stage: see pb.Course.Lives
 	census   census
+
+	needsSpares bool
 
 	next     uint64 // counts from 0
 	unsure   bool   // another dealer may have dealt that
@@ -150,6 +154,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	}
 	d.tickedAt, mayBegin = now, mayBegin && (d.Before == nil || d.Before.HasDealtAll())
 	tellAll := d.stages == 0
+	d.excuseSpares(now, stages)
 	asked := d.hear(stages)
 	d.asked = d.asked || (asked && mayBegin)
 	news = append(d.bar(now, stages), d.inherit(stages)...)
