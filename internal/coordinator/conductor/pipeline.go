@@ -26,9 +26,9 @@ type piping struct {
 	watchedAt      time.Time
 	workersChanged bool // since the last survey, a peer has gone off work or is back
 	// These are of the latest survey.
-	matched [][2]uint64
-	leadsS  map[uint64]float64
-	spares  map[uint64]bool
+	matched  [][2]uint64
+	leadsS   map[uint64]float64
+	spareIDs map[uint64]bool
 }
 
 func (c *Conductor) isPipelined() bool { return c.settings.Pipeline.GetMicrobatches() > 0 }
@@ -154,7 +154,7 @@ func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
 	return dealer.Peer{
 		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely),
 		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), LeadS: c.leadsS[v.id], Shift: v.last.GetShift(),
-		Follows: v.last != nil && v.last.Epoch == c.epoch, Spare: c.spares[v.id],
+		Follows: v.last != nil && v.last.Epoch == c.epoch, Spare: c.spareIDs[v.id],
 	}
 }
 

@@ -307,10 +307,10 @@ func (s *Survey) search() (placement.Plan, error) {
 }
 
 func (c *Conductor) notePrediction(survey *Survey) {
-	if c.matched, c.leadsS, c.spares = survey.matched, survey.LeadsS, survey.prediction.Spares; survey.prediction.StepS > 0 && (survey.trial || c.hasBegun()) {
+	if c.matched, c.leadsS, c.spareIDs = survey.matched, survey.LeadsS, survey.prediction.Spares; survey.prediction.StepS > 0 && (survey.trial || c.hasBegun()) {
 		c.log.Info("surveyed", "peers", len(survey.swarm.Peers), "moves", len(survey.placed.Moved(survey.previous)),
 			"predicted_step", seconds(survey.prediction.StepS), "of_it_averaging", seconds(survey.prediction.AveragingS), "early", len(survey.LeadsS),
-			"spares", len(c.spares), "bottleneck", survey.prediction.Bottleneck)
+			"spares", len(c.spareIDs), "bottleneck", survey.prediction.Bottleneck)
 	}
 }
 
