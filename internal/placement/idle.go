@@ -51,13 +51,13 @@ func (m *model) as(plan Plan) *model {
 
 // crews returns a few choices of who works, for a search to decide among. It tries every cutoff on stages that are all alike.
 // That overrates idling, as a search would put slow links where they do least harm. So the others idle fewer than the best.
-func (m *model) crews(previous Plan) []*model {
+func (m *model) crews() []*model {
 	if m.work.Microbatches == 0 {
 		return []*model{m}
 	}
-	needed, options := m.mainstays(previous), []*model{m}
+	options := []*model{m}
 	for _, cutoff := range m.cutoffs() {
-		options = append(options, m.without(func(p *peer) bool { return p.Contributes && !needed[p.ID] && p.isSlowerThan(cutoff) }))
+		options = append(options, m.without(func(p *peer) bool { return p.Contributes && p.isSlowerThan(cutoff) }))
 	}
 	options = slices.DeleteFunc(options, func(crew *model) bool { return !crew.isEnough() })
 	seconds := map[*model]float64{}
@@ -103,6 +103,7 @@ func (m *model) links(of func(*peer) bool) (links []float64) {
 }
 
 // mainstays are those at work that may not rest, as fewer than three better connected ones have their stage's state at hand.
+// The search leaves them out all the same, or it would see no gain in sending the peers that will relieve them.
 func (m *model) mainstays(previous Plan) map[uint64]bool {
 	needed, found, stageOf := map[uint64]bool{}, map[int]int{}, previous.StageOf()
 	if m.work.MovesAreFree || m.work.StateBytes == 0 {
@@ -112,7 +113,7 @@ func (m *model) mainstays(previous Plan) map[uint64]bool {
 		p := &m.peers[i]
 		stage, isPlaced := stageOf[p.ID]
 		if isPlaced && p.serves && !p.Silent && !previous.Idles(p.ID) && found[stage] < fewestPeers {
-			needed[p.ID], found[stage] = true, found[stage]+count(!p.Behind)
+			needed[p.ID], found[stage] = !p.Behind || m.holds(p, stage), found[stage]+count(!p.Behind)
 		}
 	}
 	return needed

@@ -144,3 +144,15 @@ func TestSlowPeersThatMayNotRestAreSpares(t *testing.T) {
 		t.Errorf("%v are spares, though the first stage has nobody else", spares)
 	}
 }
+
+func TestAStageThatNeedsASlowReplicaIsSentAFastOne(t *testing.T) {
+	swarm, work := alike(7, 1000, 1000), pipeline(2, 10)
+	swarm.Peers[0].Up = 10 * mbit
+	plan := must(Replan(Plan{Stages: [][][]uint64{{{0, 1, 2}}, {{3, 4, 5, 6}}}}, swarm, work, 1))
+	if len(slices.Concat(plan.Stages[0]...)) != 4 || plan.Idled != nil {
+		t.Fatalf("the first plan is %v", plan)
+	}
+	if plan = must(Replan(plan, swarm, work, 1)); !plan.Idles(0) {
+		t.Errorf("once the newcomer has the state, the plan is %v", plan)
+	}
+}

@@ -26,7 +26,7 @@ func Place(swarm Swarm, work Work, seed uint64) (Plan, error) {
 		return Plan{}, err
 	}
 	crew := m
-	if crews := m.crews(Plan{}); len(crews) > 1 {
+	if crews := m.crews(); len(crews) > 1 {
 		crew = cheapestOf(crews, 0, func(m *model) (search.Layout, search.Cost) {
 			layout := m.fresh(screeningEffort, seed)
 			return layout, search.Price(exact{m}, layout)

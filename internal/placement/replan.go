@@ -36,7 +36,7 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if err := m.work.fits(previous); err != nil {
 		return Plan{}, err
 	}
-	crews, gain := m.crews(previous), 0.0
+	crews, gain := m.crews(), 0.0
 	if standing := m.standingCrew(previous); standing.isEnough() {
 		crews = slices.DeleteFunc(crews, func(crew *model) bool { return slices.Equal(crew.idled, standing.idled) })
 		crews, gain = slices.Insert(crews, 0, standing), replanGain
@@ -49,7 +49,14 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 		}
 		return layout, m.price(layout, home, previous)
 	})
-	return m.seatIdled(best.regrouped(best.groupsOf(previous), best.layout), previous), nil
+	plan, needed := m.seatIdled(best.regrouped(best.groupsOf(previous), best.layout), previous), m.mainstays(previous)
+	plan.Idled = nil
+	for _, id := range best.idled {
+		if !needed[id] {
+			plan.Idled = append(plan.Idled, id)
+		}
+	}
+	return plan, nil
 }
 
 // price is what a layout costs, with its moves and with the states that those must fetch whom it wakes.

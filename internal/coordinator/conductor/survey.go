@@ -95,7 +95,7 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 	c.surveyedAt, c.workersChanged = now, false
 	survey := &Survey{previous: placementOf(c.newestPlan()), trial: trial, tidies: changed, work: c.work()}
 	survey.work.Archived = c.isArchived(now)
-	survey.priceMoves(present, c.trials)
+	survey.priceMoves(present)
 	survey.previous.Idled = slices.DeleteFunc(slices.Clone(survey.previous.Idled), func(id uint64) bool {
 		v := c.volunteers[id]
 		return v != nil && !v.restsUnder(c.newestPlan())
@@ -119,10 +119,10 @@ func (c *Conductor) Survey(now time.Time) *Survey {
 }
 
 // priceMoves says what one costs. A state's size is known only some steps into the run, and the first weights lack the optimizer's
-// part. Those may have to be fetched too, so then only the first plan from measurements moves peers for free.
-func (s *Survey) priceMoves(present []*volunteer, trials int) {
+// part. Those may have to be fetched too, but the plans from rehearsals come only seconds apart.
+func (s *Survey) priceMoves(present []*volunteer) {
 	const usualVectors = 3 // the weights, and Adam's two moments
-	s.work.MovesAreFree = s.trial && (trials == 0 || s.work.StateBytes == 0)
+	s.work.MovesAreFree = s.trial
 	isUnknown := s.work.StateBytes == 0 || !slices.ContainsFunc(present, func(v *volunteer) bool { return len(v.last.GetStanding().GetSaves()) > 0 && v.last.Step > 2 })
 	if isUnknown && slices.ContainsFunc(present, func(v *volunteer) bool { return v.last.GetStanding() != nil }) {
 		s.work.StateBytes = max(s.work.StateBytes, usualVectors*s.work.VectorBytes)
