@@ -1,6 +1,7 @@
 package controls
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 // Every plan lists them all.
 const mostEditions = 1000
 
-// An Edition is published code, or else the recipe that one peer's trainer is about to give.
+// An Edition is published code, or else the last one's code with the recipe that one peer's trainer is about to give.
 type Edition struct {
 	Code []byte `json:"code,omitempty"`
 	// RecipeFrom is a peer's ID or name. A coordinator looks the Author up by it.
@@ -42,7 +43,11 @@ func (c Change) fitEdition(old *pb.Controls) error {
 func (c Change) changeEdition(next *pb.Controls) {
 	switch {
 	case c.Edition != nil:
-		next.Coming = &pb.Edition{Number: uint64(len(next.Editions)) + 1, Code: c.Edition.Code, Author: c.Edition.Author}
+		code := c.Edition.Code
+		if code == nil {
+			code = cmp.Or(next.Coming, next.Edition).GetCode()
+		}
+		next.Coming = &pb.Edition{Number: uint64(len(next.Editions)) + 1, Code: code, Author: c.Edition.Author}
 		next.Editions = append(slices.Clone(next.Editions), next.Coming)
 	case c.BackTo != nil && *c.BackTo == next.Edition.GetNumber():
 		next.Coming = nil

@@ -3,9 +3,11 @@
 import contextlib
 import json
 import pty
+import re
 import shutil
 import subprocess
 import sys
+import time
 import zipfile
 
 import pytest
@@ -31,6 +33,21 @@ while True:
     (-model.weight.sum()).backward()
     optimizer.step(weight=1)
     print("stepped at {lr}")
+"""
+# No recipe shows a hook.
+HOOKED = """
+import time, torch, swarmweave.torch
+torch.set_num_threads(1)
+model = torch.nn.Linear(4, 1, bias=False)
+torch.nn.init.zeros_(model.weight)
+still = torch.optim.SGD(model.parameters(), lr=0)
+still.register_step_post_hook(lambda *_: model.weight.data.add_({lr}))
+optimizer = swarmweave.torch.Optimizer(swarmweave.Peer.start(), model, still)
+while True:
+    model.weight.grad = torch.ones(1, 4)
+    optimizer.step(weight=1)
+    print("stepped at {lr}")
+    time.sleep(0.5)
 """
 
 
@@ -127,6 +144,29 @@ def test_the_volunteer_and_the_archive_change_code_at_the_ledgers_step(run, code
         committed = [receipt for receipt in run.receipts() if not receipt.aborted]
         model = run.export(tmp_path / "model", committed[-1].step) / "model.safetensors"
     assert {receipt.edition for receipt in committed} == {1, 2}
+    assert safetensors.torch.load_file(model)["weight"][0, 0] == sum(receipt.edition for receipt in committed)
+
+
+def test_broken_code_is_taken_back_and_a_late_archive_replays_each_step_with_its_code(run, code, tmp_path):
+    publish(run, code, HOOKED.format(lr=1))
+    with volunteering(run) as log_until:
+        log_until("stepped at 1")
+        publish(run, code, "import nothing_of_the_kind")
+        log_until("the trainer failed")
+        run.control("set", edition=1)
+        log_until("stepped at 1")
+        publish(run, code, HOOKED.format(lr=3))
+        log_until("stepped at 3")
+        run.add_archive("--published-code", f"--own-python={sys.executable}")
+        run.export(tmp_path / "early")
+        run.control("stop")
+        log_until("the organiser has ended the run")
+    committed = [receipt for receipt in run.receipts() if not receipt.aborted]
+    while not re.search(rf"(?m)^{committed[-1].step} +0 +archive", listing := run.control("checkpoints")):
+        time.sleep(0.5)
+    assert "rests on the volunteers" not in listing
+    model = run.export(tmp_path / "model", committed[-1].step) / "model.safetensors"
+    assert {receipt.edition for receipt in committed} == {1, 3}
     assert safetensors.torch.load_file(model)["weight"][0, 0] == sum(receipt.edition for receipt in committed)
 
 

@@ -104,6 +104,9 @@ func (s *stage) isDeserted() bool {
 	return !s.view.Incomplete && !slices.ContainsFunc(s.peers, func(p *Peer) bool { return !p.Archive })
 }
 
+// IsDeserted is the same for a stage's index.
+func (r *Registrar) IsDeserted(stage int) bool { return r.stages[stage].isDeserted() }
+
 // isEnding reports whether the last step is the last for some time to come.
 func (l *line) isEnding() bool {
 	return controls.Halt(l.view.Controls) ||

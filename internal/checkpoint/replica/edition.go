@@ -26,6 +26,8 @@ type editions struct {
 	isOvertaken     bool
 	// savedFor is the step of which the trainer has been asked for a save before it gives way.
 	savedFor uint64
+	// repeated is that save if it is of a second computation, which is on no shelf.
+	repeated *shelf.Item
 	handover *handover
 }
 
@@ -126,13 +128,16 @@ func (r *Replica) asksToKeep(now time.Time, step uint64) bool {
 
 // wayBackTo is how another trainer can begin with the state that this one has after a step, from this disk.
 func (r *Replica) wayBackTo(step uint64) (way, bool) {
+	if file := r.editions.repeated; file != nil && file.Step == step {
+		return way{start: saved, step: step, file: file}, true
+	}
 	changedAt := step
 	for changedAt > 0 && r.isUnchanged(changedAt) {
 		changedAt--
 	}
 	for _, w := range append(r.fromSaves(), r.fromCheckpoints()...) {
 		isHere := w.start == scratch || r.shelf.State(w.source.GetSnapshot()) != nil
-		if isSame := w.start == saved || w.step == r.lineage.loadedAt; isHere && isSame && changedAt <= w.step && w.step <= step {
+		if isSame := w.start == saved && !r.isRepeating(step) || w.step == r.lineage.loadedAt; isHere && isSame && changedAt <= w.step && w.step <= step {
 			return w, true
 		}
 	}
@@ -151,15 +156,37 @@ func (r *Replica) handedOver() []*shelf.Item {
 	return files
 }
 
-// resumes reports whether a way goes on where the last trainer has given way, if that was amid a replay.
+// resuming leaves only the way that goes on where the last trainer has given way, if that was amid a replay.
 // A later state is the very one that the replay is to check, or to replace.
-func (h *handover) resumes(w way) bool {
-	return h == nil || h.resumeAt <= h.step || w.start == h.start && w.step == h.step
+func (r *Replica) resuming(ways []way) []way {
+	switch h := r.editions.handover; {
+	case h == nil || h.resumeAt <= h.step || r.shelf.Rollbacks().Undid(h.resumeAt):
+		return ways
+	case h.file == nil:
+		return prefer(ways, func(w way) bool { return w.start == h.start && w.step == h.step })
+	case h.file.Result() != nil:
+		return []way{h.way}
+	}
+	return ways
+}
+
+// isRepeating reports whether a step is amid a replay for a second computation, which may share no step with the first.
+func (r *Replica) isRepeating(step uint64) bool {
+	return r.journey.isAgain && step < r.journey.resumeAt
+}
+
+// endHandover is for a trainer that has gone on.
+func (r *Replica) endHandover() {
+	e := &r.editions
+	if e.repeated != nil {
+		r.shelf.Drop(e.repeated)
+	}
+	e.handover, e.savedFor, e.repeated = nil, 0, nil
 }
 
 // takeOver has a trainer that begins where the last gave way go on as that one would have.
 func (r *Replica) takeOver(leg Leg, before lineage) {
-	if h := r.editions.handover; h != nil && leg.why == none && r.lineage.loadedAt == h.step {
+	if h := r.editions.handover; h != nil && leg.why == none && r.lineage.loadedAt == h.step && cmp.Or(h.file, leg.File) == leg.File {
 		r.lineage, r.journey.resumeAt, r.journey.isAgain = before, h.resumeAt, h.isAgain
 		r.lineage.loaded = leg.File
 	}

@@ -157,6 +157,9 @@ func (r *Replica) load(now time.Time, w way) (Leg, error) {
 	if r.journey.from = min(r.journey.from, w.step); w.start == scratch {
 		return r.initialise(), nil
 	}
+	if w.file != nil {
+		return Leg{Move: Load, File: w.file, Result: w.file.Result()}, nil
+	}
 	item, err := r.shelf.FetchState(now, w.source)
 	if r.journey.file = item; item == nil {
 		return Leg{}, err

@@ -39,7 +39,8 @@ func (r *Replica) review() {
 	advice, d, l := r.shelf.Advice(), &r.duty, &r.lineage
 	if d.stage != advice.Goal.Stage {
 		r.forgetSecond()
-		r.journey.stuckSince, r.editions.handover = time.Time{}, nil
+		r.endHandover()
+		r.journey.stuckSince = time.Time{}
 		*d = duty{stage: advice.Goal.Stage, disagreedIn: d.disagreedIn, comparing: d.comparing}
 	}
 	if advice.DisagreedIn != 0 && advice.DisagreedIn != d.disagreedIn {

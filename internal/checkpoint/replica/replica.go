@@ -196,6 +196,9 @@ func (r *Replica) position() *pb.Position {
 // computes goes by when the trainer last spoke if it does nothing but ask, as at an archive or after its last step.
 // Any other may be silent for a whole step, but is not counted on once its peer is leaving.
 func (r *Replica) computes(now time.Time) bool {
+	if r.editions.repeated != nil && now.Sub(r.heardAt) < pinnedFor { // its next trainer is starting
+		return true
+	}
 	if r.isArchive || r.trainer.Last {
 		return now.Sub(r.heardAt) < r.patience() && !r.journey.isFinished
 	}

@@ -77,7 +77,7 @@ func (r *Replica) Told(now time.Time, receipt *pb.Receipt) (save, mayWait bool) 
 	if advice == nil || receipt.Stage != d.stage {
 		return false, false
 	}
-	r.editions.handover, r.editions.savedFor = nil, 0 // the trainer has gone on itself
+	r.endHandover()
 	isReplayed := r.journey.isAgain && r.lineage.toldUpTo < step
 	r.lineage.toldUpTo, r.journey.isAdrift = max(r.lineage.toldUpTo, step), false
 	if want := r.lacked(); want.step == step && (isReplayed || !want.isSecond) {
@@ -172,6 +172,8 @@ func (r *Replica) AddSaved(item *shelf.Item, sketch *pb.Sketch) {
 	switch first := r.shelf.Saved(item.Stage, item.Step); {
 	case isWrong, isOfStage && l.toldUpTo < item.Step && item.Step <= l.gaveUpAt && !r.journey.isAgain: // of the state that it has given up
 		r.shelf.Drop(item)
+	case isOfStage && item.Step == r.editions.savedFor && item.Step > 0 && r.isRepeating(item.Step) && r.editions.repeated == nil:
+		r.editions.repeated = item
 	case first == nil || item.Step == 0:
 		r.shelf.Add(item, &pb.Save{Snapshot: item.Snapshot, Sketch: sketch})
 		if isOfStage && sketch != nil {

@@ -26,6 +26,7 @@ type way struct {
 	step   uint64
 	source *pb.Source // of what is saved or named
 	named  *pb.Named
+	file   *shelf.Item // only of a save that is on no shelf
 }
 
 // isSound reports whether anybody may load a file. Its record is not settled if another stage's rests on one machine.
@@ -77,7 +78,7 @@ func (r *Replica) cheapest(end uint64) way {
 	if isLive && (step >= end || step < r.journey.resumeAt && r.shelf.Reach(step, step+1) > step) {
 		return way{start: held, step: step}
 	}
-	ways := prefer(append(r.fromSaves(), r.fromCheckpoints()...), r.editions.handover.resumes)
+	ways := r.resuming(append(r.fromSaves(), r.fromCheckpoints()...))
 	if isLive {
 		// A live state is given up only for a later one.
 		ways = append([]way{{start: held, step: step}}, slices.DeleteFunc(ways, func(w way) bool { return w.step <= step })...)

@@ -9,3 +9,9 @@ func TestEditionSeeds(t *testing.T) {
 		t.Errorf("the changes are too tame: %+v", s)
 	}
 }
+
+func TestPlantedEditionBugs(t *testing.T) {
+	plantAll(t, []plantedBug{{"a replay takes no heed of editions", []edit{
+		{inReplica + "next.go", `receipt.Aborted == "" && !r.IsOf(receipt.Edition)`, "false"},
+	}}}, States.WithEditions(), "^TestEditionSeeds$", onlyResults)
+}

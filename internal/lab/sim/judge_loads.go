@@ -54,6 +54,9 @@ func (j *judge) loads(p *peer, was model, s *pb.Snapshot, f *file) model {
 	names := j.namesOf(s)
 	saves := j.computationsOf(p.id, s.Stage, s.Step)
 	own := slices.IndexFunc(saves, func(c computation) bool { return bytes.Equal(c.data, f.data) })
+	if very := slices.IndexFunc(saves, func(c computation) bool { return c.file == f }); own >= 0 && very >= 0 {
+		own = very // two computations may have the same bytes
+	}
 	switch {
 	case j.wasFirst(s) || slices.ContainsFunc(names, func(n *named) bool { return n.settled || !isOneMachines(n.Basis) || n.isBy(p.id) }):
 	case own >= 0:
