@@ -13,7 +13,8 @@ type inviteCommand struct {
 	Dir string `required:"" type:"path" help:"A coordinator's folder."`
 	// Off by default, as the token is the run's secret and no volunteer may have it. Turn it on to add a coordinator or an
 	// archive. There is no gain to measure (journal/29-operating.md).
-	Coordinator bool `help:"Print instead the secret token with which another coordinator joins. It has no limits."`
+	Coordinator bool    `xor:"holder" help:"Print instead the secret token with which another coordinator joins. It has no limits."`
+	Person      *string `xor:"holder" env:"-" placeholder:"NAME" help:"Make it out to one person. All machines that join with it have one credit, and can be revoked together."`
 	inviteLimits
 }
 
@@ -42,8 +43,14 @@ func (c *inviteCommand) Run() error {
 	if c.Expires > 0 {
 		expires = time.Now().Add(c.Expires)
 	}
-	_, err = fmt.Println(identity.Invite{
-		Coordinators: token.Coordinators, Pin: token.Authority.Pin(), Ticket: token.Authority.SignTicket(expires, c.Uses),
-	}.Encode())
+	invite := identity.Invite{Coordinators: token.Coordinators, Pin: token.Authority.Pin(), Ticket: token.Authority.SignTicket(expires, c.Uses)}
+	if c.Person != nil {
+		invite.Person = identity.TidyName(*c.Person)
+		if err := identity.CheckName(invite.Person); err != nil {
+			return fmt.Errorf("--person needs a name that a peer could have: %w", err)
+		}
+		invite.Ticket = token.Authority.SignTicketWithID(identity.PersonID(invite.Person), expires, c.Uses)
+	}
+	_, err = fmt.Println(invite.Encode())
 	return err
 }

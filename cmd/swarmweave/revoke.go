@@ -15,12 +15,15 @@ import (
 )
 
 type revokeCommand struct {
-	Peer string `arg:"" help:"The peer's ID, or its name if no other has it."`
+	Peer string `arg:"" help:"The peer's ID, or a peer's or a person's name if no other has it."`
 	Dir  string `required:"" type:"path" help:"A coordinator's folder, which holds the run's key."`
 	// Off by default, as honest newcomers may hold the same invite. Turn it on for a hostile peer, so that it cannot return
 	// with a new key. The gain was not measured, and it has no entry of its own in the journal; revoking is in
 	// journal/24-hostile-members.md.
 	AndItsInvite bool `help:"Also enrol nobody else with the invite that this peer used. Those who already have stay."`
+	// Off by default, as a name is mostly clear without it. Turn it on if a machine has the same, or the person has yet to join.
+	// There is no gain to measure (journal/216-persons.md).
+	Person bool `env:"-" help:"The name is a person's: revoke all their machines, and withdraw all their invites."`
 }
 
 func (c *revokeCommand) Run(ctx context.Context) error {
@@ -29,9 +32,13 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	c.warnOfLastCopy(ctx)
-	revoked, err := coordinator.Revoke(ctx, token, &pb.RevokeRequest{Peer: c.Peer, AndItsInvite: c.AndItsInvite})
+	revoked, err := coordinator.Revoke(ctx, token, &pb.RevokeRequest{Peer: c.Peer, AndItsInvite: c.AndItsInvite, Person: c.Person})
 	if err != nil {
 		return err
+	}
+	if revoked.Id == 0 && revoked.Person != "" {
+		fmt.Fprintf(os.Stderr, "Revoked the person %q, with every invite in that name. Machines that had joined with one: %d.\n", revoked.Person, revoked.Machines)
+		return nil
 	}
 	if c.AndItsInvite && revoked.Ticket == 0 {
 		return fmt.Errorf("%s is revoked, but no invite was withdrawn, as the roster does not have that peer, or no longer. Check the ID. "+
@@ -42,7 +49,9 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 		return nil
 	}
 	fmt.Fprintf(os.Stderr, "Revoked %s (%s).\n", revoked.Name, identity.FormatID(revoked.Id))
-	if !c.AndItsInvite {
+	if revoked.Person != "" {
+		fmt.Fprintf(os.Stderr, "It was a machine of %q, whose others stay. To put that person out, revoke the name with --person.\n", revoked.Person)
+	} else if !c.AndItsInvite {
 		fmt.Fprintln(os.Stderr, "While its invite is good, its owner can join with a new key. To stop that, repeat this with --and-its-invite.")
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -64,13 +65,18 @@ func (c peersCommand) Run(ctx context.Context) error {
 type contributionsCommand struct {
 	Dir string `required:"" type:"path" help:"A coordinator's folder."`
 	// Off by default, as people read text. Turn it on for a script. There is no gain to measure, and no journal entry.
-	JSON bool `help:"Print JSON."`
+	JSON bool `xor:"format" help:"Print JSON."`
+	// Off by default, likewise. Turn it on to publish a leaderboard (journal/216-persons.md).
+	HTML bool `xor:"format" help:"Print a static web page."`
 }
 
 func (c contributionsCommand) Run(ctx context.Context) error {
 	var contributions []observe.Contribution
 	if err := askCoordinator(ctx, c.Dir, "/contributions", &contributions); err != nil {
 		return err
+	}
+	if c.HTML {
+		return page.Leaderboard(os.Stdout, contributions)
 	}
 	return printAs(c.JSON, contributions, terminal.Contributions)
 }

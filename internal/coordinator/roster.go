@@ -23,7 +23,7 @@ func (c *Coordinator) caller(ctx context.Context, roles ...identity.Role) (ident
 	switch {
 	case !slices.Contains(roles, who.Role):
 		return who.Party, status.Errorf(codes.PermissionDenied, "a %s may not make this call: it needs the key of a %s of the run", who.Role, roles[0])
-	case c.isRevoked(who.ID):
+	case c.isRevoked(who.ID), c.isOfRevokedPerson(ctx, who.Party):
 		return who.Party, control.ErrRevoked
 	}
 	return who.Party, nil
@@ -38,7 +38,7 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	if err := identity.CheckName(request.Name); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	err = c.ledger.Enrol(ctx, request.Ticket, &pb.Volunteer{Id: identity.IDOf(who.PublicKey), Name: request.Name, PublicKey: who.PublicKey})
+	err = c.ledger.Enrol(ctx, request.Ticket, &pb.Volunteer{Id: identity.IDOf(who.PublicKey), Name: request.Name, Person: request.Person, PublicKey: who.PublicKey})
 	if errors.Is(err, records.ErrRefused) {
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	} else if err != nil {
@@ -77,6 +77,9 @@ func (c *Coordinator) named(ctx context.Context, receipts []*pb.Receipt) []*pb.R
 func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*pb.Volunteer, error) {
 	if _, err := c.client(ctx, identity.Coordinator); err != nil {
 		return nil, err
+	}
+	if person, err := c.revokePerson(ctx, request); person != nil || err != nil {
+		return person, err
 	}
 	volunteer, err := c.ledger.Volunteer(ctx, request.Peer, c.connected()...)
 	if errors.Is(err, records.ErrNoSuchPeer) {
@@ -118,7 +121,7 @@ func (c *Coordinator) applyRevocation(id identity.ID) {
 	c.revoked = append(c.revoked, id)
 	c.server.Bar(id)
 	for s := range c.sessions {
-		if s.id == id {
+		if s.id == id || s.ticket == id && id != 0 {
 			s.end(control.ErrRevoked)
 		}
 	}

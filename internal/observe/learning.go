@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/ledger/credit"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -109,7 +110,9 @@ func (r *Record) samplesPerS() (rate float64) {
 // A Contribution is what one volunteer has given since the run began.
 type Contribution struct {
 	Who
-	Steps uint64 `json:"steps"`
+	// Machines is 0 unless it is a person's, whose ID is then no peer's.
+	Machines uint32 `json:"machines,omitempty"`
+	Steps    uint64 `json:"steps"`
 	// Samples is the sum of its weights, and Share that as a part of everybody's.
 	Samples float64 `json:"samples"`
 	Share   float64 `json:"share"`
@@ -123,8 +126,8 @@ func ContributionsIn(lines []*pb.Account_Line) []Contribution {
 	for _, line := range lines {
 		total += line.Weight
 	}
-	for _, line := range lines {
-		c := Contribution{Who: whoIs(line.Id, line.Name), Steps: line.Steps, Samples: line.Weight, Aggregated: rounded(line.Aggregated)}
+	for _, line := range credit.ByPerson(lines) {
+		c := Contribution{Who: whoIs(line.Id, line.Name), Machines: line.Machines, Steps: line.Steps, Samples: line.Weight, Aggregated: rounded(line.Aggregated)}
 		if total > 0 {
 			c.Share = line.Weight / total
 		}
@@ -134,7 +137,14 @@ func ContributionsIn(lines []*pb.Account_Line) []Contribution {
 }
 
 // Credited takes the ledger's latest sums.
-func (r *Record) Credited(lines []*pb.Account_Line) { r.contributions = ContributionsIn(lines) }
+func (r *Record) Credited(lines []*pb.Account_Line) {
+	r.contributions = ContributionsIn(lines)
+	for _, line := range lines {
+		if p := r.peers[line.Id]; p != nil {
+			p.Person = Printable(line.GetPerson())
+		}
+	}
+}
 
 // Contributions lists the volunteers, those who gave most first.
 func (r *Record) Contributions() []Contribution { return append([]Contribution{}, r.contributions...) }

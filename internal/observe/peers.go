@@ -25,8 +25,11 @@ const (
 // A Standing is one line about a peer.
 type Standing struct {
 	Who
-	State  string `json:"state"`
-	Remark string `json:"remark,omitempty"`
+	State   string `json:"state"`
+	Remark  string `json:"remark,omitempty"`
+	Version string `json:"version,omitempty"`
+	// Person is whose machine it is, once it has given something.
+	Person string `json:"person,omitempty"`
 	// Stage is -1 until it has had a seat.
 	Stage     int     `json:"stage"`
 	Group     int     `json:"group"`
@@ -124,7 +127,7 @@ func (r *Record) seePeers(now time.Time) {
 }
 
 func (p *Peer) see(now time.Time, seat *pb.Glance_Seat, state string) {
-	p.State = state
+	p.State, p.Version = state, cmp.Or(Printable(seat.Version), p.Version)
 	switch {
 	case seat.Silent:
 		p.State, p.Remark = Silent, Printable(seat.Drop.GetDetail())

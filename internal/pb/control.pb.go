@@ -89,6 +89,7 @@ type EnrolRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ticket        []byte                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Person        string                 `protobuf:"bytes,590,opt,name=person,proto3" json:"person,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +134,13 @@ func (x *EnrolRequest) GetTicket() []byte {
 func (x *EnrolRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *EnrolRequest) GetPerson() string {
+	if x != nil {
+		return x.Person
 	}
 	return ""
 }
@@ -387,9 +395,11 @@ func (x *OutcomeRequest) GetTestimonies() []*Testimony {
 
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An ID, or a name that only one peer has.
-	Peer          string `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
-	AndItsInvite  bool   `protobuf:"varint,2,opt,name=and_its_invite,json=andItsInvite,proto3" json:"and_its_invite,omitempty"`
+	// An ID, or a name that only one peer or person has.
+	Peer string `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	// The name is a person's.
+	Person        bool `protobuf:"varint,590,opt,name=person,proto3" json:"person,omitempty"`
+	AndItsInvite  bool `protobuf:"varint,2,opt,name=and_its_invite,json=andItsInvite,proto3" json:"and_its_invite,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +439,13 @@ func (x *RevokeRequest) GetPeer() string {
 		return x.Peer
 	}
 	return ""
+}
+
+func (x *RevokeRequest) GetPerson() bool {
+	if x != nil {
+		return x.Person
+	}
+	return false
 }
 
 func (x *RevokeRequest) GetAndItsInvite() bool {
@@ -3146,10 +3163,11 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x04Bans\x12\x18\n" +
 	"\arevoked\x18\x01 \x03(\x06R\arevoked\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x03(\x06R\twithdrawn\x12\x12\n" +
-	"\x04seal\x18\x03 \x01(\fR\x04seal\":\n" +
+	"\x04seal\x18\x03 \x01(\fR\x04seal\"S\n" +
 	"\fEnrolRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\".\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
+	"\x06person\x18\xce\x04 \x01(\tR\x06person\".\n" +
 	"\n" +
 	"EnrolReply\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"@\n" +
@@ -3166,9 +3184,10 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05exact\x18\x03 \x01(\bR\x05exact\x12'\n" +
 	"\x04seen\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12;\n" +
-	"\vtestimonies\x18\x82\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"I\n" +
+	"\vtestimonies\x18\x82\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\"b\n" +
 	"\rRevokeRequest\x12\x12\n" +
-	"\x04peer\x18\x01 \x01(\tR\x04peer\x12$\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x17\n" +
+	"\x06person\x18\xce\x04 \x01(\bR\x06person\x12$\n" +
 	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc1\x02\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +

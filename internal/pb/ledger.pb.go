@@ -427,7 +427,11 @@ type Volunteer struct {
 	Name      string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	PublicKey []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Names the invite with which it enrolled.
-	Ticket        uint64 `protobuf:"fixed64,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Ticket uint64 `protobuf:"fixed64,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// To whom that invite is made out, if to anybody.
+	Person string `protobuf:"bytes,590,opt,name=person,proto3" json:"person,omitempty"`
+	// Only in the answer to a person's revocation, which has no ID.
+	Machines      uint32 `protobuf:"varint,591,opt,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +490,20 @@ func (x *Volunteer) GetPublicKey() []byte {
 func (x *Volunteer) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Volunteer) GetPerson() string {
+	if x != nil {
+		return x.Person
+	}
+	return ""
+}
+
+func (x *Volunteer) GetMachines() uint32 {
+	if x != nil {
+		return x.Machines
 	}
 	return 0
 }
@@ -2362,7 +2380,11 @@ type Account_Line struct {
 	Steps  uint64  `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"`
 	Weight float64 `protobuf:"fixed64,4,opt,name=weight,proto3" json:"weight,omitempty"`
 	// Its slices in them all, in whole vectors.
-	Aggregated    float64 `protobuf:"fixed64,5,opt,name=aggregated,proto3" json:"aggregated,omitempty"`
+	Aggregated float64 `protobuf:"fixed64,5,opt,name=aggregated,proto3" json:"aggregated,omitempty"`
+	// As in the roster, once that has been asked.
+	Person *string `protobuf:"bytes,590,opt,name=person,proto3,oneof" json:"person,omitempty"`
+	// Never stored. The line is a person's, and adds up so many.
+	Machines      uint32 `protobuf:"varint,591,opt,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2432,6 +2454,20 @@ func (x *Account_Line) GetAggregated() float64 {
 	return 0
 }
 
+func (x *Account_Line) GetPerson() string {
+	if x != nil && x.Person != nil {
+		return *x.Person
+	}
+	return ""
+}
+
+func (x *Account_Line) GetMachines() uint32 {
+	if x != nil {
+		return x.Machines
+	}
+	return 0
+}
+
 var File_swarmweave_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_ledger_proto_rawDesc = "" +
@@ -2458,13 +2494,15 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\"4\n" +
 	"\x06Bounds\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04norm\x18\x02 \x01(\x01R\x04norm\"f\n" +
+	"\x04norm\x18\x02 \x01(\x01R\x04norm\"\x9c\x01\n" +
 	"\tVolunteer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\"l\n" +
+	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\x12\x17\n" +
+	"\x06person\x18\xce\x04 \x01(\tR\x06person\x12\x1b\n" +
+	"\bmachines\x18\xcf\x04 \x01(\rR\bmachines\"l\n" +
 	"\aEdition\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\fR\x04code\x12\x16\n" +
@@ -2622,10 +2660,10 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tprobation\x18\x02 \x01(\rR\tprobation\x12\x1a\n" +
 	"\bsentence\x18\x03 \x01(\rR\bsentence\x12\x1b\n" +
-	"\tsound_for\x18\x04 \x01(\rR\bsoundFor\"\xd3\x01\n" +
+	"\tsound_for\x18\x04 \x01(\rR\bsoundFor\"\x9a\x02\n" +
 	"\aAccount\x12\x1b\n" +
 	"\tlast_step\x18\x01 \x01(\x04R\blastStep\x121\n" +
-	"\x05lines\x18\x02 \x03(\v2\x1b.swarmweave.v1.Account.LineR\x05lines\x1ax\n" +
+	"\x05lines\x18\x02 \x03(\v2\x1b.swarmweave.v1.Account.LineR\x05lines\x1a\xbe\x01\n" +
 	"\x04Line\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2633,7 +2671,10 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06weight\x18\x04 \x01(\x01R\x06weight\x12\x1e\n" +
 	"\n" +
 	"aggregated\x18\x05 \x01(\x01R\n" +
-	"aggregated\"\x92\x01\n" +
+	"aggregated\x12\x1c\n" +
+	"\x06person\x18\xce\x04 \x01(\tH\x00R\x06person\x88\x01\x01\x12\x1b\n" +
+	"\bmachines\x18\xcf\x04 \x01(\rR\bmachinesB\t\n" +
+	"\a_person\"\x92\x01\n" +
 	"\vDealRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12:\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\x121\n" +
@@ -2783,6 +2824,7 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -301,7 +301,8 @@ type Glance_Seat struct {
 	Path             *Glance_Link `protobuf:"bytes,21,opt,name=path,proto3" json:"path,omitempty"`
 	MicrobatchesPerS float32      `protobuf:"fixed32,15,opt,name=microbatches_per_s,json=microbatchesPerS,proto3" json:"microbatches_per_s,omitempty"`
 	// The plan gives it no microbatches.
-	Idled bool `protobuf:"varint,16,opt,name=idled,proto3" json:"idled,omitempty"`
+	Idled   bool   `protobuf:"varint,16,opt,name=idled,proto3" json:"idled,omitempty"`
+	Version string `protobuf:"bytes,590,opt,name=version,proto3" json:"version,omitempty"`
 	// With a target: the mean bits a value that it sends, and the noise that this adds. See package precision.
 	Bits  float32 `protobuf:"fixed32,30,opt,name=bits,proto3" json:"bits,omitempty"`
 	Noise float32 `protobuf:"fixed32,31,opt,name=noise,proto3" json:"noise,omitempty"`
@@ -465,6 +466,13 @@ func (x *Glance_Seat) GetIdled() bool {
 		return x.Idled
 	}
 	return false
+}
+
+func (x *Glance_Seat) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 func (x *Glance_Seat) GetBits() float32 {
@@ -835,7 +843,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xbc\x10\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd7\x10\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -855,7 +863,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"bytes_left\x18\x03 \x01(\x04R\tbytesLeft\x12\x1b\n" +
 	"\tused_rate\x18\x04 \x01(\x04R\busedRate\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\x9b\x05\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\x1a\xb6\x05\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -879,7 +887,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\x05guest\x18\x14 \x01(\bR\x05guest\x12.\n" +
 	"\x04path\x18\x15 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04path\x12,\n" +
 	"\x12microbatches_per_s\x18\x0f \x01(\x02R\x10microbatchesPerS\x12\x14\n" +
-	"\x05idled\x18\x10 \x01(\bR\x05idled\x12\x12\n" +
+	"\x05idled\x18\x10 \x01(\bR\x05idled\x12\x19\n" +
+	"\aversion\x18\xce\x04 \x01(\tR\aversion\x12\x12\n" +
 	"\x04bits\x18\x1e \x01(\x02R\x04bits\x12\x14\n" +
 	"\x05noise\x18\x1f \x01(\x02R\x05noise\x12!\n" +
 	"\fvector_bytes\x18  \x01(\x04R\vvectorBytesB\x0f\n" +

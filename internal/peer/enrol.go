@@ -91,7 +91,7 @@ func ask(ctx context.Context, address string, credentials *identity.Credentials,
 		return nil, err
 	}
 	defer conn.Close()
-	reply, err := pb.NewCoordinatorClient(conn).Enrol(ctx, &pb.EnrolRequest{Ticket: config.Invite.Ticket, Name: config.Name})
+	reply, err := pb.NewCoordinatorClient(conn).Enrol(ctx, &pb.EnrolRequest{Ticket: config.Invite.Ticket, Name: config.Name, Person: config.Invite.Person})
 	switch s := status.Convert(err); {
 	case s.Code() == codes.PermissionDenied || s.Code() == codes.InvalidArgument || s.Code() == codes.FailedPrecondition || s.Code() == codes.Unimplemented:
 		return nil, refusal{fmt.Errorf("the coordinator at %s refuses: %s", address, s.Message())}

@@ -42,7 +42,8 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 func (c *Conductor) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
 	up, down := c.estimator.Up(v.id), c.estimator.Down(v.id)
 	seat := &pb.Glance_Seat{
-		Id: v.id, Name: v.name, Up: glanceAt(up, "uplink"), Down: glanceAt(down, "downlink"), Measured: v.measured || up.Limited || down.Limited,
+		Version: v.hello.GetVersion(),
+		Id:      v.id, Name: v.name, Up: glanceAt(up, "uplink"), Down: glanceAt(down, "downlink"), Measured: v.measured || up.Limited || down.Limited,
 		Reachable: v.address() != "", Aggregates: v.aggregates(), Silent: v.last.GetLeaving() || now.Sub(v.ReportedAt) > commit.SilentAfter,
 	}
 	if intervalUs := uint64(v.traffic.GetIntervalUs()); intervalUs > 0 && now.Sub(v.trafficAt) < commit.QuietAfter {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // mostLines bounds a stage's record. Beyond it, those who gave least are forgotten.
@@ -30,6 +31,19 @@ func Add(account *pb.Account, receipts []*pb.Receipt) *pb.Account {
 // Total has one line for each volunteer of some stages' accounts, those who gave most first.
 func Total(accounts ...*pb.Account) []*pb.Account_Line { return linesOf(accounts...).sorted() }
 
+// ByPerson makes one line of those of each person's machines.
+func ByPerson(machines []*pb.Account_Line) []*pb.Account_Line {
+	sums := lines{}
+	for _, line := range machines {
+		if person := line.GetPerson(); person != "" {
+			line = pb.ShallowCopy(line)
+			line.Id, line.Name, line.Machines = identity.PersonID(person), person, 1
+		}
+		sums.add(line)
+	}
+	return sums.sorted()
+}
+
 type lines map[uint64]*pb.Account_Line
 
 func linesOf(accounts ...*pb.Account) lines {
@@ -47,7 +61,7 @@ func (l lines) add(more *pb.Account_Line) {
 		l[more.Id] = &pb.Account_Line{Id: more.Id}
 	}
 	sum := l[more.Id]
-	sum.Name = cmp.Or(more.Name, sum.Name)
+	sum.Name, sum.Person, sum.Machines = cmp.Or(more.Name, sum.Name), cmp.Or(sum.Person, more.Person), sum.Machines+more.Machines
 	sum.Steps, sum.Weight, sum.Aggregated = sum.Steps+more.Steps, sum.Weight+more.Weight, sum.Aggregated+more.Aggregated
 }
 

@@ -48,5 +48,12 @@ func (b *Book) settleAccounts(ctx context.Context) error {
 // upToDate returns the account as it was if there is an error.
 func (b *Book) upToDate(ctx context.Context, stage uint32, account *pb.Account) (*pb.Account, error) {
 	receipts, err := readAll[pb.Receipt](ctx, b, receiptKey(stage, account.GetLastStep()+1), receiptKey(stage, never), clientv3.WithSerializable())
-	return credit.Add(account, receipts), err
+	later := credit.Add(account, receipts)
+	if err == nil && later != account {
+		err = b.withPersons(ctx, later)
+	}
+	if err != nil {
+		return account, err
+	}
+	return later, nil
 }

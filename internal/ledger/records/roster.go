@@ -29,8 +29,11 @@ func (b *Book) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.Vol
 	if volunteer.Id != identity.IDOf(volunteer.PublicKey) {
 		return fmt.Errorf("%w: the ID does not follow from the key", ErrRefused)
 	}
+	if volunteer.Person != "" && identity.PersonID(volunteer.Person) != ticket.ID {
+		return fmt.Errorf("%w: the invite is not made out to that person", ErrRefused)
+	}
 	volunteer = proto.CloneOf(volunteer)
-	volunteer.Ticket = ticket.ID
+	volunteer.Ticket, volunteer.Person = ticket.ID, identity.TidyName(volunteer.Person)
 	encoded, err := encode(volunteer)
 	if err != nil {
 		return err
@@ -88,7 +91,7 @@ var ErrNoSuchPeer = errors.New("cannot tell which peer is meant")
 // Volunteer finds a peer by its ID, or by a name that no other has. The roster forgets, and a certificate does not expire,
 // so it looks among those that are connected too, and any ID will do: of one that is unknown, only the ID is filled in.
 func (b *Book) Volunteer(ctx context.Context, idOrName string, connected ...*pb.Volunteer) (*pb.Volunteer, error) {
-	roster, err := readAll[pb.Volunteer](ctx, b, volunteerKey(0), clientv3.GetPrefixRangeEnd(volunteerPrefix))
+	roster, err := b.Roster(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -109,7 +109,7 @@ func Peers(to io.Writer, peers []observe.Standing) error {
 		return slices.Concat(link, precision, measures, history)
 	}
 	t := newTable(to, line([]any{"NAME", "ID", "STATE", "STAGE", "UP MBIT/S", "DOWN MBIT/S"}, []any{"BITS", "NOISE"},
-		[]any{"SIZE", "AGREEMENT"}, []any{"SHARE", "ROUNDS", "MISSED", "REMARK"})...)
+		[]any{"SIZE", "AGREEMENT"}, []any{"SHARE", "ROUNDS", "MISSED", "VERSION", "PERSON", "REMARK"})...)
 	for _, p := range peers {
 		var stage, size, agreement any = p.Stage, "-", "-"
 		if p.Size > 0 {
@@ -123,7 +123,7 @@ func Peers(to io.Writer, peers []observe.Standing) error {
 		}
 		t.row(line([]any{p.Name, p.ID, p.State, stage, observe.Figure(p.UpMbit), observe.Figure(p.DownMbit)},
 			[]any{observe.Figure(p.Bits), fmt.Sprintf("%.3f%%", 100*p.Noise)}, []any{size, agreement},
-			[]any{percent(float64(p.Share)), p.Rounds, p.Missed, p.Remark})...)
+			[]any{percent(float64(p.Share)), p.Rounds, p.Missed, cmp.Or(p.Version, "-"), cmp.Or(p.Person, "-"), p.Remark})...)
 	}
 	return t.Flush()
 }
@@ -132,6 +132,9 @@ func Peers(to io.Writer, peers []observe.Standing) error {
 func Contributions(to io.Writer, contributions []observe.Contribution) error {
 	t := newTable(to, "NAME", "ID", "STEPS", "SAMPLES", "OF ALL", "VECTORS AGGREGATED")
 	for _, c := range contributions {
+		if c.Machines > 0 {
+			c.ID = fmt.Sprintf("(machines: %d)", c.Machines)
+		}
 		t.row(c.Name, c.ID, c.Steps, observe.Figure(c.Samples), percent(c.Share), observe.Figure(c.Aggregated))
 	}
 	return t.Flush()

@@ -53,6 +53,7 @@ var rules = map[protoreflect.FullName]rule{
 	"Dataset.description":         {longest: 200},
 	"Progress.digest":             {longest: sha256.Size},
 	"Shift.seal_key":              {longest: 32},
+	"Hello.version":               {longest: 64},
 	"Hello.schedule":              {sealed: true},
 	"Schedule.moved_chunks":       {longest: unbounded},
 	"Filler.bytes":                {longest: unbounded},

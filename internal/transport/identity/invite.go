@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +18,8 @@ type Invite struct {
 	Coordinators []string // HOST:PORT
 	Pin          Pin
 	Ticket       []byte // From SignTicket.
+	// Person is to whom it is made out, if to anybody. The ticket's ID follows from that.
+	Person string
 }
 
 // A Token is all that a coordinator needs to join a run. It is secret: its holder controls the run.
@@ -28,11 +31,17 @@ type Token struct {
 const (
 	invitePrefix = "invite1_"
 	tokenPrefix  = "secret1_"
+	// personMark begins the word after an invite's addresses that names its person.
+	personMark = "@"
 )
 
 // Encode returns the invite as one word, to copy and paste.
 func (i Invite) Encode() string {
-	return pack(invitePrefix, slices.Concat(i.Pin[:], i.Ticket), i.Coordinators)
+	words := slices.Clip(i.Coordinators)
+	if i.Person != "" {
+		words = append(words, personMark+url.QueryEscape(i.Person))
+	}
+	return pack(invitePrefix, slices.Concat(i.Pin[:], i.Ticket), words)
 }
 
 // Encode returns the token as one word, to copy and paste.
@@ -48,7 +57,12 @@ func ParseInvite(text string) (Invite, error) {
 	if err != nil {
 		return Invite{}, fmt.Errorf("the invite %w: copy all of it again, or ask the run's organiser for a new one", err)
 	}
-	return Invite{Coordinators: coordinators, Pin: Pin(head), Ticket: head[len(Pin{}):]}, nil
+	invite, last := Invite{Coordinators: coordinators, Pin: Pin(head), Ticket: head[len(Pin{}):]}, len(coordinators)-1
+	if escaped, isPersonal := strings.CutPrefix(coordinators[last], personMark); isPersonal && last > 0 {
+		invite.Coordinators = coordinators[:last]
+		invite.Person, err = url.QueryUnescape(escaped)
+	}
+	return invite, err
 }
 
 // ParseToken reads what Token.Encode wrote.

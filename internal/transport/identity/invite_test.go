@@ -16,7 +16,7 @@ var (
 	authority = &Authority{ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	addresses = []string{"example.org:7300", "[2001:db8::1]:7300"}
 	expiry    = time.Unix(2_000_000_000, 0)
-	invite    = Invite{addresses, authority.Pin(), authority.SignTicket(expiry, 3)}
+	invite    = Invite{addresses, authority.Pin(), authority.SignTicket(expiry, 3), ""}
 	token     = Token{addresses, authority}
 )
 

@@ -24,8 +24,15 @@ const (
 
 // SignTicket returns a new ticket with these limits, as an Invite carries it.
 func (a *Authority) SignTicket(expires time.Time, maxUses uint32) []byte {
+	var id [8]byte
+	_, _ = rand.Read(id[:]) // It never fails.
+	return a.SignTicketWithID(binary.BigEndian.Uint64(id[:]), expires, maxUses)
+}
+
+// SignTicketWithID is for a person's, which all have the same ID.
+func (a *Authority) SignTicketWithID(id uint64, expires time.Time, maxUses uint32) []byte {
 	fields := make([]byte, ticketFieldsBytes)
-	_, _ = rand.Read(fields[:8]) // It never fails.
+	binary.BigEndian.PutUint64(fields, id)
 	if !expires.IsZero() {
 		binary.BigEndian.PutUint64(fields[8:], uint64(max(1, expires.Unix())))
 	}

@@ -32,7 +32,8 @@ const learningCards = ({learning: {losses, held_out, speeds}}) => [
 function contributionsView(contributions) {
   const mostRows = 1000;
   if (contributions.length === 0) return card("Contributions", "", nothing("No step has been counted yet."));
-  const row = (given, i) => h("tr", h("td.number", i + 1), h("td", peerLink(given)),
+  const who = given => given.machines ? [h("bdi", given.name), `, with ${counted(given.machines, "machine")}`] : peerLink(given);
+  const row = (given, i) => h("tr", h("td.number", i + 1), h("td", who(given)),
     [given.steps.toLocaleString("en"), figure(given.samples), shareText(given.share), figure(given.aggregated)].map(cell => h("td.number", cell)));
   return card(`What ${counted(contributions.length, "volunteer")} gave`, "Since the run began. It may be a few steps behind.",
     table([h("th.number", "#"), h("th", "Name"), ["Steps", "Samples", "Of all", "Vectors aggregated"].map(text => h("th.number", text))],
