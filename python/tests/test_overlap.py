@@ -101,8 +101,12 @@ def works():
 
 
 def train_until(stage, last, works):
+    before = None
     while stage.next_step <= last:
-        works.append(stage.step())
+        works.append(work := stage.step())
+        if before and before.receipt and before.step == work.step - 1:  # the reference takes its word for these
+            assert work.guessed_from == before.microbatches[: len(work.guessed_from)]
+        before = work
     assert stage.next_step == last + 1
     return {name: weight.detach().clone() for name, weight in stage.part.weights().items()}
 

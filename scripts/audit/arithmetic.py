@@ -48,11 +48,11 @@ def first_state(stage, seed="00" * SEED_BYTES):
     return bytes.fromhex(seed) + blake3(b"stage %d" % stage).digest(STATE_BYTES - SEED_BYTES)
 
 
-def next_state(state, result_digest):
-    """Stands in for an optimizer: every byte after the seed depends on all results so far, and on their order."""
+def next_state(state, result_digest, rate=""):
+    """Stands in for an optimizer: every byte after the seed depends on all results so far, their order and their rates."""
     if not result_digest:
         return state
-    return state[:SEED_BYTES] + blake3(state + result_digest.encode()).digest(STATE_BYTES - SEED_BYTES)
+    return state[:SEED_BYTES] + blake3(state + (result_digest + rate).encode()).digest(STATE_BYTES - SEED_BYTES)
 
 
 def pack(stage, state):

@@ -6,7 +6,7 @@ import pathlib
 import sys
 
 from record import Record
-from rules import admission, controls, excerpts, guests, ledger, noise, outage, overlap, recipe, rounds, training
+from rules import admission, changes, controls, excerpts, guests, ledger, noise, outage, overlap, recipe, rounds, training
 
 ALWAYS = {"from": 0, "to": float("inf")}
 
@@ -71,6 +71,7 @@ OF_STATES = {
     training.counted_in_its_stage: lambda e, call, r: call["state"].update(stage=r["stage"] + 1),
     training.gives_up_only_what_is_lost: lambda e, call, r: r.update(rollbacks=[{"to_step": 0, "at_step": r["step"]}]),
     training.true_checkpoints: lambda e, call, r: e.update(checkpoint=[r | {"settled": True, "computed_by": []}]),
+    changes.only_whole_saves_are_kept: lambda e, call, r: call.update(streamed=1, bytes=2),
     training.true_export: lambda e, call, r: e.update(export=[{"steps": [1], "digests": ["00"]}]),
 }
 OF_MICROBATCHES = {
@@ -81,13 +82,18 @@ OF_MICROBATCHES = {
     training.true_path: lambda e, call, r: backward(e, call).update(microbatch=10**9),
     training.microbatches_count_once: lambda e, call, r: e["task"].append(backward(e, call)),
     training.calm_loses_no_microbatch: lambda e, call, r: (e.update(calm=[ALWAYS]), r.update(members=[])),
+    changes.samples_are_numbered_once: lambda e, call, r: backward(e, call).update(microbatches_before=1),
     overlap.one_base: lambda e, call, r: [c["state"].update(step=r["step"] - 3) for c in e["call"] if c["id"] == call["passes"]],
     overlap.true_repeats: lambda e, call, r: e["task"][0].update(repeat=True),
+    overlap.dealt_again_once: lambda e, call, r: e.update(task=e["task"] * (2 + e["settings"][0]["repeats"]), took_the_lead=[]),
     overlap.true_losses: lambda e, call, r: r.update(lost_microbatches=r.get("lost_microbatches", 0) + 1),
     overlap.activations_within_their_error: lambda e, call, r: backward(e, call).update(error=1),
 }
 OF_NOISE = {noise.within_the_bound: lambda e, call, r: e["settings"][0].update(noise=1e-6)}
 OF_RECIPES = {
+    changes.true_editions: lambda e, call, r: r.update(edition=99),
+    changes.one_recipe_an_edition: lambda e, call, r: e.update(script=[{"edition": 0, "rate": "9"}]),
+    changes.computed_by_its_edition: lambda e, call, r: call.update(edition=99),
     recipe.one_beginning: lambda e, call, r: call.update(first="00"),
     recipe.refused_costs_nothing: lambda e, call, r: e.update(refused=[ALWAYS | {"names": [call["name"]]}]),
 }
@@ -133,6 +139,8 @@ def report(name, entries, more_rules=()):
         "checkpoints": len({(c["stage"], c["step"]) for c in record.entries["checkpoint"]}),
         "disks after a cut": len(record.entries["stock"]),
         "blackouts": len(outage.blackouts(record)),
+        "editions": len({r["edition"] for r in record.commits if "edition" in r}),
+        "saves broken off": sum(c["streamed"] < c["bytes"] for c in record.calls if "streamed" in c),
         "tasks": len(record.entries["task"]),
         "repeats": sum(t.get("repeat", False) for t in record.entries["task"]),
         "computed ahead": sum(record.base_of(r["step"]) == r["step"] - 2 for r in record.commits),

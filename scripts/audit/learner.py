@@ -1,10 +1,12 @@
 """Trainers that follow the loop of docs/local-api.md for a stage's state."""
 
 import pathlib
+import socket
 import threading
 import time
 
 import arithmetic
+from settings import FIRST_RATE
 
 from trainer import COMPUTE_S, Trainer
 
@@ -16,6 +18,7 @@ class Learner(Trainer):
     state, weights, life = None, b"", None  # the state's name, its bytes, and the peer's life that they came from
     history, names_history = None, False
     refusals = 0  # how often it was told `lost_history`
+    rate = FIRST_RATE
     saves = True
     packs = False  # its saved states are safetensors files
     only_follows = False  # it applies every result, and hands nothing in
@@ -70,6 +73,12 @@ class Learner(Trainer):
     def prepare(self):
         return True
 
+    def exit(self):
+        self.state, self.weights, self.history = NO_CHECKPOINT
+
+    def rate_in_use(self):
+        return self.rate
+
     def work(self, step):
         return self.average(step)
 
@@ -92,7 +101,7 @@ class Learner(Trainer):
         reply = call.get("reply", {})
         if "got" not in call and ("error" in reply or not reply.get("receipt", {}).get("aborted")):
             return False
-        weights = arithmetic.next_state(self.weights, call.get("got"))
+        weights = arithmetic.next_state(self.weights, call.get("got"), self.rate_in_use())
         if self.skips and "got" in call:
             weights, self.skips, self.astray = self.weights, False, True
         if (self.faulty or reply["receipt"]["step"] == self.spoils_step) and "got" in call:
@@ -107,8 +116,22 @@ class Learner(Trainer):
             if self.astray and self.believed:
                 self.own_errors.add(arithmetic.digest(weights))
             data = arithmetic.pack(self.state["stage"], weights) if self.packs else weights
+            if self.settings.streams:
+                return self.save_as_a_stream(data)
             with self.input_file(data) as path:
                 self.call({"op": "save", "state": self.state, "input": str(path)}, {})
+
+    def save_as_a_stream(self, data):
+        """It first breaks off, and sometimes leaves it at that."""
+        short = self.random.choice([0, self.random.randrange(len(data)), len(data) - 1])
+        for length in [short, len(data)] if self.random.random() < 0.8 else [short]:
+            self.streaming = data[:length]
+            self.call({"op": "save", "state": self.state, "bytes": len(data)}, {"streamed": length})
+
+    def stream(self, conn, call):
+        conn.sendall(self.streaming)
+        if call["streamed"] < call["bytes"]:
+            conn.shutdown(socket.SHUT_WR)
 
     def hold(self, state, weights, history, path=None):
         self.state, self.weights, self.history = self.checkpoints[state["step"]] = state, weights, history
@@ -122,7 +145,7 @@ class FollowsRecipe(Learner):
     """Gives a recipe for every stage, and makes first weights of its own. A state begins with their seed."""
 
     may_begin, goes_first = threading.Event(), False
-    stages, rate = 1, "0.001"
+    stages = 1
     checked, refusal = None, None  # the life and the rate with which it last asked, and any refusal
 
     def prepare(self):
@@ -131,7 +154,7 @@ class FollowsRecipe(Learner):
         if self.checked != (asking := (self.peer.life, self.rate)):
             recipe = {"tensors": [{"name": "w", "shape": [self.settings.values]}], "settings": {"rate": asking[1]}}
             self.state, self.weights, self.history = NO_CHECKPOINT
-            self.refusal, stages = None, [recipe | {"stage": stage} for stage in range(self.stages)]
+            self.refusal, stages = None, [recipe | {"stage": stage, "overlap": self.settings.overlap} for stage in range(self.stages)]
             reply = self.call({"op": "recipe", "recipe": stages}, {}).get("reply", {})
             if reply.get("error", {}).get("code") == "wrong_recipe":
                 self.refusal = reply["error"]["message"]
@@ -139,6 +162,9 @@ class FollowsRecipe(Learner):
         if self.refusal:
             self.carry_on_regardless()
         return self.checked and not self.refusal
+
+    def rate_in_use(self):
+        return self.checked[1]
 
     def carry_on_regardless(self):
         if step := self.status().get("step"):
@@ -156,5 +182,6 @@ class FollowsRecipe(Learner):
         self.state, self.weights, self.history = NO_CHECKPOINT
         first, state = self.random.randbytes(arithmetic.SEED_BYTES).hex(), reply["state"]
         self.note("offer", {"stage": state["stage"], "first": first})
-        with self.input_file(arithmetic.first_state(state["stage"], first)) as path:
+        weights = arithmetic.first_state(state["stage"], first)
+        with self.input_file(arithmetic.pack(state["stage"], weights) if self.packs else weights) as path:
             self.call({"op": "save", "state": state, "input": str(path)}, {})

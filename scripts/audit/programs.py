@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import math
 import os
 import pathlib
 import select
@@ -27,11 +28,28 @@ def wait_for(what, find, patience_s=PATIENCE_S):
     return found
 
 
+class PatientSocket(socket.socket):
+    """The time for which a trial has paused the program does not count towards a read's timeout."""
+
+    def __init__(self, program):
+        super().__init__(socket.AF_UNIX)
+        self.program = program
+
+    def recv_into(self, *args):
+        began, readable = time.time(), select.poll()
+        readable.register(self, select.POLLIN)
+        while (left_s := self.gettimeout() - self.program.awake_s(began)) > 0:
+            if readable.poll(1000 * left_s):
+                return super().recv_into(*args)
+        raise TimeoutError
+
+
 class Program:
     """A coordinator or a peer, with its folder and its log."""
 
     def __init__(self, name, folder, log):
         self.name, self.dir, self.log = name, folder, log
+        self.pauses = []  # each one's start and end
         self.stderr = None  # a descriptor that takes the log's place
         self.enter, self.command, self.process, self.life, self.paused = [], [], None, 0, False
 
@@ -43,7 +61,8 @@ class Program:
     def kill(self):
         """Kills the process that was started. Its workers must end by themselves."""
         with self.workers() as workers:
-            process, self.process, self.paused = self.process, None, False
+            process, self.process = self.process, None
+            self.end_pause()
             process.kill()
             process.wait()
             for worker in workers:
@@ -88,17 +107,27 @@ class Program:
 
     def pause(self):
         self.paused = True
+        self.pauses.append([time.time(), math.inf])
         self.signal_all(signal.SIGSTOP)
 
     def wake(self):
         self.signal_all(signal.SIGCONT)
+        self.end_pause()
+
+    def end_pause(self):
         self.paused = False
+        for pause in self.pauses:
+            pause[1] = min(pause[1], time.time())
+
+    def awake_s(self, since):
+        now = time.time()
+        return now - since - sum(max(0, min(end, now) - max(start, since)) for start, end in self.pauses)
 
     def crashed(self):
         return self.process is not None and self.process.poll() is not None
 
-    def connect(self, socket_name, timeout_s):
-        conn = socket.socket(socket.AF_UNIX)
+    def connect(self, socket_name, timeout_s, outlasts_pauses=False):
+        conn = PatientSocket(self) if outlasts_pauses else socket.socket(socket.AF_UNIX)
         conn.settimeout(timeout_s)
         try:
             conn.connect(str(self.dir / socket_name))
@@ -131,6 +160,8 @@ class Reader:
         while True:
             leads = self.read() and (self.coordinator.get("/status") or {}).get("peers")
             now = time.time()
+            if leads and not led_at:
+                self.note("took_the_lead", now)
             if leads and now - led_at < 1.5:
                 self.note("led", {"from": led_at, "to": now})
             led_at = now if leads else 0

@@ -6,7 +6,7 @@ import math
 
 import arithmetic
 import coding
-from settings import Settings
+from settings import FIRST_RATE, Settings
 
 
 def key(receipt):
@@ -109,6 +109,14 @@ class Record:
         """Returns the step on whose state this one is computed."""
         before = self.receipts.get((0, step - 1))
         return step - (2 if self.settings.overlap and before and not before.get("aborted") else 1)
+
+    def in_force(self, setting, step):
+        """Returns what the organiser had last set from that step or an earlier one, or else what the run began with."""
+        orders = [o["value"] for o in self.entries["order"] if o["setting"] == setting and o["step"] <= step]
+        return orders[-1] if orders else getattr(self.settings, setting, 0)
+
+    def rate_of(self, edition):
+        return next((script["rate"] for script in self.entries["script"] if script["edition"] == edition), FIRST_RATE)
 
     def resting(self, version):
         return set(self.plans.get(version, {}).get("idled", []))

@@ -7,6 +7,7 @@ from arithmetic import VALUES
 DEADLINE_S = 6
 HARD_END_S = 1.5 * DEADLINE_S + 5
 ACTIVATION_BYTES = 20_000
+FIRST_RATE = "0.001"  # the one setting of a recipe
 MAX_WEIGHT, MAX_NORM = 100, 120  # an honest gradient's norm is 112
 
 
@@ -29,6 +30,8 @@ class Settings:
     bounded: bool = False
     archive: bool = False
     recipe: bool = False  # its trainers give one, and each makes other first weights
+    editions: str = ""  # they start another script when the run's changes: their "own", or the "published" one
+    streams: bool = False  # they stream their saves, and break some off
     link_share: float = 1  # of the usual limits on the peers' links
     in_step: bool = False  # no stage runs far ahead of another, even without microbatches
     large: bool = False  # its coordinators take a stage of five for a large one

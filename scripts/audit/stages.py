@@ -9,6 +9,7 @@ from typing import Any, BinaryIO
 
 import activations
 import arithmetic
+from editions import FollowsEditions, Launched
 from learner import FollowsRecipe, Learner
 from settings import ACTIVATION_BYTES, Settings
 from trainer import Trainer
@@ -122,6 +123,10 @@ class Overlapping(Stage):
             self.give_up(list(self.open))
         super().take_state(reply)
 
+    def exit(self) -> None:
+        self.give_up(list(self.open))
+        super().exit()
+
     def give_up(self, steps: list[int]) -> None:
         for step in steps:
             self.open.pop(step).give_up()
@@ -131,4 +136,5 @@ def kind_of_trainer(settings: Settings) -> type:
     kind = Learner if settings.stateful else Trainer
     if settings.microbatches:
         kind = Overlapping if settings.overlap else Stage
-    return type("Kind", (FollowsRecipe, kind), {"stages": settings.stages}) if settings.recipe else kind
+    follower = {"": FollowsRecipe, "own": FollowsEditions, "published": Launched}[settings.editions]
+    return type("Kind", (follower, kind), {"stages": settings.stages}) if settings.recipe else kind

@@ -58,7 +58,7 @@ class Trainer:
         """Makes one request. It hangs up if on_accepted returns true."""
         call = {"id": uuid.uuid4().hex, "name": self.peer.name, "step": 0, "sent_at": time.time(), **request, **sent}
         try:
-            with self.peer.connect("peer.sock", sent.get("hangs_up_s", HUNG_S)) as conn, conn.makefile("rb") as lines:
+            with self.peer.connect("peer.sock", sent.get("hangs_up_s", HUNG_S), "hangs_up_s" not in sent) as conn, conn.makefile("rb") as lines:
                 if request.get("state") and self.has_died():
                     raise ConnectionResetError
                 call["life"] = self.peer.life
@@ -77,6 +77,8 @@ class Trainer:
                         self.once("when_accepted", call["step"])
                         if on_accepted and on_accepted():
                             break
+                    elif reply["event"] == "ready":
+                        self.stream(conn, call)
                     elif reply["event"] == "holding":
                         self.once("when_holding", call["step"])
         except (OSError, json.JSONDecodeError) as error:

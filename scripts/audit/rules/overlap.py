@@ -5,6 +5,8 @@ from collections.abc import Iterator
 
 import activations
 from record import Record, claimed, key
+from rules import outage
+from rules.rounds import NEWS_S
 from rules.training import tasks_by_call, true_digests
 from stages import Json
 
@@ -36,9 +38,8 @@ def one_base(record: Record) -> Iterator[str]:
 
 
 def true_repeats(record: Record) -> Iterator[str]:
-    """Only a trainer that takes repeats gets one, of what its stage has counted. Nothing is dealt a third time."""
-    calls = {call["id"]: call for call in record.calls}
-    counted, deals = set(), collections.Counter[tuple[int, ...]]()
+    """Only a trainer that takes repeats gets one, of what its stage has counted."""
+    calls, counted = {call["id"]: call for call in record.calls}, set()
     for task in record.entries["task"]:
         call = calls[task["call"]]
         place = task["stage"], task["step"], call["state"]["step"], task["microbatch"]
@@ -46,17 +47,27 @@ def true_repeats(record: Record) -> Iterator[str]:
             yield f"{call['name']} was told to repeat microbatch {place[-1]} of {place[:2]}, which had not counted"
         if task["event"] == "backward":
             counted.add(place)
-        elif task["stage"] == 0:
-            deals[place] += 1
-    most = 2 if record.settings.repeats else 1
-    yield from (f"microbatch {at[-1]} of step {at[1]} was dealt {n} times" for at, n in deals.items() if n > most)
+
+
+def dealt_again_once(record: Record) -> Iterator[str]:
+    """Each leader may, if the trainers take repeats. A step begins afresh only if every machine has died at once."""
+    bases = {call["id"]: call["state"]["step"] for call in record.calls if call.get("state")}
+    blackouts = record.entries["blackout"] + [min(s["at"] for s in stocks) for stocks in outage.blackouts(record)]
+    deals = collections.defaultdict(list)
+    for task in (t for t in record.entries["task"] if t["event"] == "forward" and t["stage"] == 0):
+        era = sum(at < task["at"] for at in blackouts)
+        deals[task["step"], task["microbatch"], bases[task["call"]], era].append(task["at"])
+    for (step, microbatch, *_), times in deals.items():
+        leaders = 1 + sum(min(times) < at < max(times) + NEWS_S for at in record.entries["took_the_lead"])
+        if len(times) > 1 + leaders * record.settings.repeats:
+            yield f"microbatch {microbatch} of step {step} was dealt {len(times)} times"
 
 
 def true_losses(record: Record) -> Iterator[str]:
     """A receipt owns up to every microbatch that its stage lacks."""
     for r in record.commits:
         total, lost = sum(map(claimed, r["members"])), r.get("lost_microbatches", 0)
-        if total + lost != record.settings.microbatches:
+        if total + lost != record.in_force("microbatches", r["step"]):
             yield f"{key(r)} counts {total} microbatches, and says that it has lost {lost}"
 
 

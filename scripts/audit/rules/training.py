@@ -27,7 +27,7 @@ def true_digests(record, as_files=False):
         while receipt := record.receipts.get((stage, len(states))):
             back = rollback_of(receipt)
             before = states[back["to_step"] if back else -1]
-            states.append(arithmetic.next_state(before, record.decoded.get(key(receipt))))
+            states.append(arithmetic.next_state(before, record.decoded.get(key(receipt)), record.rate_of(receipt.get("edition", 0))))
         for step, state in enumerate(states):
             digests[stage, step] = digest_as_file(record, stage, state) if as_files else arithmetic.digest(state)
     return digests
@@ -196,5 +196,5 @@ def microbatches_count_once(record):
 def calm_loses_no_microbatch(record):
     for span in record.entries["calm"]:
         for r in record.within(span):
-            if (total := sum(map(claimed, r["members"] or []))) != record.settings.microbatches:
+            if (total := sum(map(claimed, r["members"] or []))) != record.in_force("microbatches", r["step"]):
                 yield f"{key(r)} counts {total} microbatches, though nothing failed"

@@ -5,6 +5,7 @@ from settings import Settings
 from trials import (
     admission,
     archive,
+    changes,
     checkpoints,
     controls,
     coordinators,
@@ -23,6 +24,7 @@ from trials import (
     recipe,
     resting,
     rot,
+    stalls,
     takeover,
     ties,
     trainers,
@@ -53,7 +55,22 @@ FALSE_DEATHS = [drafts.the_presumed_dead_return, drafts.one_returns_and_another_
 OVERLAP = {"stateful": True, "stages": 3, "peers": 9, "microbatches": 24, "overlap": True, "repeats": True}
 DEALING = OVERLAP | {"microbatches": 90, "task_s": 0.1}
 NOISE = {"noise": 0.05, "outputs": True}
+EDITIONS = {"stateful": True, "names_history": True, "recipe": True, "editions": "own", "streams": True}
+NEW_RECIPES = [changes.recipes_change_amid_faults, changes.one_sleeps_through_two_editions, changes.an_edition_never_runs]
 SWARMS = {
+    "editions": (Settings(**EDITIONS, peers=5), [*NEW_RECIPES, plans.mayhem]),
+    "editions-overlap": (Settings(**EDITIONS | OVERLAP | {"stages": 2, "peers": 8}), NEW_RECIPES),
+    "editions-archive": (
+        Settings(**EDITIONS, stages=2, peers=6, microbatches=24, archive=True),
+        [changes.a_bad_edition_is_rewound, changes.recipes_change_amid_faults],
+    ),
+    "published": (Settings(**EDITIONS | {"editions": "published"}, peers=4), [*NEW_RECIPES[:2], plans.mayhem]),
+    "published-overlap": (Settings(**EDITIONS | OVERLAP | {"editions": "published", "stages": 2, "peers": 6}), NEW_RECIPES[:2]),
+    "dials": (Settings(**OVERLAP, **NOISE, link_share=0.25, streams=True), [changes.dials_turn_amid_faults, plans.mayhem]),
+    "bans": (Settings(peers=4), [changes.a_person_is_banned]),
+    "haste": (Settings(peers=5), [stalls.one_hands_in_nothing_at_once]),
+    "spares": (Settings(**OVERLAP | {"stages": 2, "peers": 2}, noise=0.0005, task_s=0.02), [stalls.spares_stand_in, plans.mayhem]),
+    "restarts": (Settings(**DEALING), [stalls.a_restarted_trainer_costs_no_step, stalls.everything_dies_while_dealing]),
     "overlap": (
         Settings(**OVERLAP, task_s=0.03),
         [training.a_calm_pipeline, overlap.aborts_void_the_next_step, overlap.deaths_in_two_steps, overlap.wrong_weights_go_ahead],

@@ -19,7 +19,7 @@ def borrowers(s):
     """Waits for a commit in a stage that has no owner of its own. Returns its trainers, and its largest guest's."""
 
     def find():
-        by_name, seats = {t.peer.name: t for t in s.trainers}, {t: t.status() for t in s.trainers}
+        by_name, seats = {t.peer.name: t for t in s.trainers}, {t: t.status() for t in s.at_work()}
         for r in s.receipts(last=1):
             guests = {g["id"]: by_name.get(g["name"]) for g in r.get("guests", [])}
             trainers = [t for t, seat in seats.items() if (seat.get("stage"), seat.get("plan")) == (r["stage"], r["plan"])]

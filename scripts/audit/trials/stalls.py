@@ -1,0 +1,79 @@
+"""What must not hold a run up: an empty hand-in, a restarted trainer, the loss of a stage's workers, a blackout."""
+
+import time
+
+from programs import Stuck, wait_for
+from settings import DEADLINE_S, HARD_END_S
+from stages import Stage
+from swarm import Swarm
+from trainer import Trainer
+
+from trials.archive import last_step
+from trials.overlap import has_counted_some
+
+
+def one_hands_in_nothing_at_once(s: Swarm) -> None:
+    """The others compute for longer than the deadline. That may cost one step, also across a change of leader.
+    When they then hang, the hasty one must still hear of an outcome."""
+    hasty, since = s.trainers[2], last_step(s)
+
+    def aborts() -> list[int]:
+        return [r["step"] for r in s.receipts() if r["step"] > since and r.get("aborted")]
+
+    hasty.habit = lambda trainer, step: trainer.average(step, early=bool(aborts()))
+    s.just_after_commit(hasty, lambda _: [setattr(t, "delay_s", DEADLINE_S + 2) for t in s.others(hasty)])
+    s.await_steps(4)
+    with s.during("election"):
+        s.leader().kill()
+        s.await_steps(3)
+    if len(aborts()) != 1:
+        raise Stuck(f"the steps {aborts()} aborted, where just one should")
+    s.just_after_commit(hasty, lambda _: [setattr(t, "habit", Trainer.idles) for t in s.others(hasty)])
+    wait_for("an abort beside trainers that hang", lambda: aborts()[1:], 2 * DEADLINE_S + HARD_END_S)
+
+
+def spares_stand_in(s: Swarm) -> None:
+    """Each stage has one fast peer. Slow ones that get every result and no microbatch must work once it is dead."""
+    s.await_commit([s.add_peer(up_mbit=mbit) for mbit in (50, 1, 1, 1)])
+
+    def find() -> list[Stage] | None:
+        for stage in range(s.settings.stages):
+            steps = [r["members"] or [] for r in s.receipts(last=5) if r["stage"] == stage]
+            spares = set.intersection(*({m["name"] for m in members if not m["weight"]} for members in steps))
+            if spares & {t.peer.name for t in s.trainers[-3:]}:
+                return [t for t in s.trainers if t.peer.name in {m["name"] for m in steps[-1]} - spares]
+        return None
+
+    for _ in range(2):
+        with s.during("calm"):
+            workers = wait_for("a spare", find, 120)
+        with s.during("attrition"):
+            for trainer in workers:
+                trainer.peer.kill()
+            for _ in range(2):
+                s.await_commit(s.others(*workers))
+        s.settle()
+
+
+def a_restarted_trainer_costs_no_step(s: Swarm) -> None:
+    def hang_up() -> None:
+        raise ConnectionResetError
+
+    for _ in range(3):
+        quitter, since = has_counted_some(s), last_step(s)
+        quitter.in_a_task = hang_up
+        s.await_steps(3)
+        if aborts := {r["step"]: r["aborted"] for r in s.receipts() if r["step"] > since and r.get("aborted")}:
+            s.note("stuck", f"{quitter.peer.name} began a step anew, and these aborted: {aborts}")
+        s.settle()
+
+
+def everything_dies_while_dealing(s: Swarm) -> None:
+    for _ in range(2):
+        has_counted_some(s)
+        with s.during("election"):
+            for machine in s.machines:
+                machine.kill()
+            s.note("blackout", time.time())
+            s.settle()
+        s.await_steps(2)
