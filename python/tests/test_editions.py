@@ -5,9 +5,10 @@ import io
 import threading
 
 import pytest
+import test_overlap
 import torch
 from test_controls import backward, train
-from test_overlap import MAX_NORM, MODEL, RUN, assert_same, batch, look_ahead, stage_of
+from test_overlap import MODEL, RUN, assert_same, batch, stage_of
 from torch.optim.lr_scheduler import ExponentialLR, LambdaLR, OneCycleLR
 
 import swarmweave
@@ -114,7 +115,7 @@ def test_a_broken_edition_loses_nothing_and_a_rewind_goes_on_with_the_present_on
 def test_a_pipeline_with_overlap_changes_its_recipe_and_its_microbatches(swarm_of, together):
     swarm, *_ = swarm_of(None, **RUN, placement="random", sharing="equal")
     peers, once = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben", "cai")], threading.Lock()
-    places = set()
+    places, works = set(), []
 
     def builder(recipe):
         return lambda stage: new_part(recipe, (model := copy.deepcopy(MODEL))[stage], model=model)
@@ -123,16 +124,16 @@ def test_a_pipeline_with_overlap_changes_its_recipe_and_its_microbatches(swarm_o
         peer.wait_for(peers=1)
         stage = stage_of(peer, builder(FIRST))
         while stage.steps < 3:
-            stage.step()
+            works.append(stage.step())
         if once.acquire(blocking=False):
             swarm.control("set", recipe_from="ada", microbatches=4)
         with pytest.raises(swarmweave.WrongRecipe):
-            list(iter(stage.step, None))
+            works.extend(iter(stage.step, None))
         stage = stage_of(
             peer, builder(SECOND), lambda *at: places.add((at[0], stage.microbatches_before(at[0]))) or batch(*at)
         )
         while stage.next_step <= 12:
-            stage.step()
+            works.append(stage.step())
         return {name: weight.detach() for name, weight in stage.part.weights().items()}
 
     found = together(work, peers)
@@ -140,19 +141,10 @@ def test_a_pipeline_with_overlap_changes_its_recipe_and_its_microbatches(swarm_o
     assert {(r.edition, r.weight) for r in receipts if not r.aborted} == {(0, 6), (1, 4)}
     sums = {(r.step, sum(earlier.microbatches for earlier in receipts[: r.step - 1])) for r in receipts}
     assert {(r.step, r.microbatches_before) for r in receipts} == sums > {p for p in places if p[0] <= 12} > set()
-    part, ahead, updates = new_part(FIRST, model := copy.deepcopy(MODEL)), None, 0
-    for receipt in receipts:
-        part = changed(part, [FIRST, SECOND][receipt.edition], updates)
-        base, ahead = ahead or copy.deepcopy(model), look_ahead(model, part.optimizer)
-        if receipt.aborted:
-            ahead = None
-            continue
-        base.zero_grad()
-        for inputs, labels in (batch(receipt.step, microbatch) for microbatch in range(int(receipt.weight))):
-            (torch.nn.functional.mse_loss(base(inputs), labels) / receipt.weight).backward()
-        for weight, used in zip(model.parameters(), base.parameters(), strict=True):
-            weight.grad = used.grad
-        torch.nn.utils.clip_grad_norm_(model.parameters(), MAX_NORM)
-        part.optimizer.step()
-        updates += 1
-    assert_same(found, model.state_dict())
+
+    def settings(receipt):
+        updates = sum(not earlier.aborted for earlier in receipts[: receipt.step - 1])
+        first, second = {"lr": 0.05 * 0.9**updates}, {"lr": 0.02 / (1 + updates), "weight_decay": 0.3}
+        return second if receipt.edition else first
+
+    assert_same(found, test_overlap.one_process(swarm.receipts(), works, 12, (6, 4), settings))

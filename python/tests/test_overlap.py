@@ -73,15 +73,16 @@ def gradient_of(route, inputs, labels):
     return {name: weight.grad for name, weight in model.named_parameters()}
 
 
-def one_process(receipts, works, last):
+def one_process(receipts, works, last, microbatches=(MICROBATCHES,), settings=lambda _: {}):
     """Each replica computes at its own look-ahead of the state two steps before, unless the one between has aborted."""
     optimizer, older, gradients = adamw(model := copy.deepcopy(MODEL)), None, []
     for step in range(1, last + 1):
         if (own := [receipt for receipt in receipts if receipt.step == step])[0].aborted:
             older = None
             continue
-        assert [receipt.weight for receipt in own] == [MICROBATCHES] * 2, step
-        routes = [[None, None] for _ in range(MICROBATCHES)]
+        routes = [[None, None] for _ in range(microbatches[own[0].edition])]
+        assert [receipt.weight for receipt in own] == [len(routes)] * 2, step
+        optimizer.param_groups[0].update(settings(own[0]))
         for work in (work for work in works if work.step == step and work.receipt):
             seen = [gradients[microbatch] for microbatch in work.guessed_from]
             module = look_ahead(older, work.stage, seen) if older else copy.deepcopy(model[work.stage])
