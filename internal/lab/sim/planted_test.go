@@ -163,7 +163,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../checkpoint/replica/binding.go", "\t\tr.member.Withdraw(s.Step)\n", ""},
 	}},
 	{"a gradient for one stage is handed in to another", []edit{
-		{"../checkpoint/replica/binding.go", "s.Step == step && s.Stage != stage {", "s == nil {"},
+		{"../checkpoint/replica/binding.go", "s.Step == step && !r.fits(stage, s.Schedule) {", "s == nil {"},
 	}},
 	{"a moved peer replays its old stage's result", []edit{
 		{"../checkpoint/shelf/fetch.go", "s.receipts[place{r.Stage, r.Step}] = r", "for stage := range uint32(3) {\n\t\t\ts.receipts[place{stage, r.Step}] = r\n\t\t}"},
