@@ -13,5 +13,5 @@ func TestEditionSeeds(t *testing.T) {
 func TestPlantedEditionBugs(t *testing.T) {
 	plantAll(t, []plantedBug{{"a replay takes no heed of editions", []edit{
 		{inReplica + "next.go", `receipt.Aborted == "" && !r.IsOf(receipt.Edition)`, "false"},
-	}}}, States.WithEditions(), "^TestEditionSeeds$", onlyResults)
+	}}}, Training.LookingAhead().WithEditions(), "^TestEditionSeeds$", onlyResults)
 }
