@@ -182,6 +182,9 @@ func (t tolled) findDesperate() []bool {
 	return desperate
 }
 
+// paybackSteps is longer in a pipeline, which runs at its weakest stage's pace until somebody moves.
+func (w Work) paybackSteps() float64 { return paybackSteps * float64(1+count(w.Microbatches > 0)) }
+
 // IsFarBehind reports whether a stage at one step is too far from another for a peer to wait there.
 func IsFarBehind(step, other uint64) bool { return step+paybackSteps < other }
 
@@ -207,6 +210,6 @@ func (t tolled) Total(stages []tolledLoad, boundaries []float64) search.Cost {
 	}
 	fetchS := math.Sqrt(squaresS) // all stages fetch at once, so the step loses little more than the worst does
 	cost := t.Objective.Total(loads, boundaries)
-	cost.Seconds = cost.Seconds*(1+toll) + fetchS/paybackSteps
+	cost.Seconds = cost.Seconds*(1+toll) + fetchS/t.m.work.paybackSteps()
 	return cost
 }
