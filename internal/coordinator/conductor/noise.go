@@ -19,7 +19,7 @@ func (s *stage) recodeWithinNoise(now time.Time, due bool) {
 	due = due && now.Sub(s.recodedAt) >= replanBitsEvery
 	switch {
 	case due && s.isDraining():
-		s.refine(now, s.precisions(now).PlanWithin(s.settings.Noise, precision.Choice{}))
+		s.refine(now, s.precisions(now).PlanWithin(s.noiseBound(), precision.Choice{}))
 	case s.round.ResultBits() == 0 || (!s.hasBytesMoving() && (s.isStale() || (due && s.rehearsing()))):
 		s.refine(now, s.precisions(now).PlanWithin(s.noiseBound(), s.choice()))
 	case !s.started() || !s.hasReported():
