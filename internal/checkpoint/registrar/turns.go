@@ -83,10 +83,11 @@ func (s *stage) appointCustodians() {
 	if slices.ContainsFunc(fit, isMember) { // a joiner needs its link to get in
 		fit = those(fit, func(p *Peer) bool { return p.Archive || serves(p) || isMember(p) })
 	}
-	// A new leader hears the last one's custodians in no order, and knows them by their disks.
-	hasServed := func(p *Peer) bool { return s.view.Incomplete && Holds(p.Standing, s.fileAt(s.floor)) }
+	// A new leader hears the last one's custodians in no order, and knows them by their disks. All have the first weights.
+	lacks := func(p *Peer, step uint64) int { return unless(s.view.Incomplete && Holds(p.Standing, s.fileAt(step))) }
 	rank(fit, func(p *Peer) []int {
-		return []int{unless(p.Archive), unless(!s.faults[p.id()].lapsed), unless(p.Holder.Address != ""), s.burden(p, serves(p)), unless(hasServed(p)), unless(serves(p))}
+		lacked := lacks(p, s.floor) + lacks(p, s.newest().GetStep())
+		return []int{unless(p.Archive), unless(!s.faults[p.id()].lapsed), unless(p.Holder.Address != ""), lacked, s.burden(p, serves(p)), unless(serves(p))}
 	})
 	fit = fit[:min(len(fit), max(Copies, len(those(fit, func(p *Peer) bool { return p.Archive }))))]
 	for _, p := range those(fit, func(p *Peer) bool { return !serves(p) && !s.view.Incomplete }) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -113,5 +114,24 @@ func TestSlowLinesSaveNoStateOfUnknownSize(t *testing.T) {
 	}
 	if len(s.Custodians(0)) != 3 {
 		t.Errorf("the custodians are %v", s.Custodians(0))
+	}
+}
+
+func TestANewLeaderKeepsTheCustodiansOfTheFirstCheckpoint(t *testing.T) {
+	s := realStage(t)
+	for s.step() < 24 {
+		s.realStep()
+	}
+	s.takeOver()
+	view := registrar.View{ResultBytes: []uint64{s.resultBytes}, Incomplete: true}
+	for _, p := range slices.Backward(s.peers) {
+		view.Peers = append(view.Peers, &p.Peer)
+		s.Tick(s.now, view)
+	}
+	for _, id := range s.Custodians(0) {
+		p := s.peers[id-1]
+		if p.saveOf(16) == nil && !slices.ContainsFunc(p.Saved, func(file *pb.Snapshot) bool { return file.Step == 16 }) {
+			t.Errorf("peer %d must fetch the state to be a custodian", id)
+		}
 	}
 }
