@@ -80,9 +80,9 @@ func TestADeathIsMendedThoughTheLeaderDiesJustAfter(t *testing.T) {
 	for stage := range 3 {
 		for _, gap := range []time.Duration{time.Second, 2500 * time.Millisecond} {
 			s := uneven(t)
-			s.repeats = true
+			s.repeats, s.stages[1][3].idled, s.stages[1][3].seen.Idled = true, true, true
 			for _, p := range s.peers {
-				p.lie = func(shift *pb.Shift) { shift.Remembers = true } // as in any step but the first
+				p.lie = func(shift *pb.Shift) { shift.Remembers = !p.idled } // as in a later step, beside a resting newcomer
 			}
 			s.whenDealt(microbatches-10, func() {
 				victim := s.stages[stage][1]

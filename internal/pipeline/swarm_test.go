@@ -53,6 +53,7 @@ type peer struct {
 	stage, site        int
 	up, down, computeS float64
 	natted, excused    bool
+	idled              bool
 	leadS              float64
 	overratedBy        float64   // its link is believed to be this many times its rate faster
 	trainerAt          time.Time // it has no trainer before this
@@ -173,7 +174,7 @@ func (s *swarm) seatTrainer(p *peer) {
 func (s *swarm) describe(p *peer) dealer.Peer {
 	seen := dealer.Peer{ID: p.id, Life: p.life, Site: p.site, Link: (1 + p.overratedBy) * min(p.up, p.down)}
 	seen.Shift, _ = p.station.Report(s.now)
-	seen.LeadS, seen.Excused = p.leadS, p.excused
+	seen.LeadS, seen.Excused, seen.Idled = p.leadS, p.excused, p.idled
 	if p.lie != nil && seen.Shift.GetLoad() != nil {
 		p.lie(seen.Shift)
 	}

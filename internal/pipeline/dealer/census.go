@@ -84,6 +84,7 @@ func (d *Dealer) takeCensus(now time.Time, stages [][]Peer) (news []uint64) {
 	// A step that waits for some repeats may as well have those that come to rest meanwhile.
 	c, isDealing := &d.census, d.hasMore() || (d.open == d.stages && (d.unsure || d.Repeated() > 0))
 	d.findGone(now, stages, isDealing)
+	d.barStrangers(stages)
 	if len(c.barred) == 0 || d.unsure || (!isDealing && !c.isAwaited(now)) {
 		c.number = 0
 		return nil
@@ -142,6 +143,21 @@ func (d *Dealer) findGone(now time.Time, stages [][]Peer, isDealing bool) {
 	}
 	for _, p := range gone {
 		c.gone, c.goneAt, c.taken = append(c.gone, p.ID), now, 0
+	}
+}
+
+// barStrangers is for the resting peers that are too new to vouch for an inherited step. They have nothing to lose,
+// and in a large run some such would spoil every census.
+func (d *Dealer) barStrangers(stages [][]Peer) {
+	c := &d.census
+	if !d.Inherited || len(c.gone)+len(c.barred) == 0 {
+		return
+	}
+	for _, p := range slices.Concat(stages...) {
+		isStranger := p.Idled && !p.HasHandedIn && !d.shift(p).GetRemembers()
+		if isStranger && !p.Barred && !slices.Contains(c.gone, p.ID) {
+			c.gone = append(c.gone, p.ID)
+		}
 	}
 }
 
