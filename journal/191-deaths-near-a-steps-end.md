@@ -12,7 +12,8 @@ The audit also found that nothing is dealt again if the leader dies just after a
 | What a dead peer had is what its stage's others have not taken. Its own last word may be old, or never have reached this leader. | 143 to 145 of 200, in six scripts | 200 |
 | No stage closes while quiet peers have a crippling share, for 5 s at most. Their round would wait 3 s for them anyway. | Not measured by itself | |
 | With overlap, no stage closes before all microbatches are back. The last stage so begins its round 1.3 to 2 s later. | A death in those seconds was final | 200 |
-| The shares of all stages' dead add up, and censuses go on for as long as repeats are under way. | Not measured by itself | |
+| What the dead held counts against the earlier stages too, and censuses go on for as long as repeats are under way. To add up whole shares was too eager: six small deaths cost `narrow-160` over 15 s of repeats. | Not measured by itself | |
+| After a death, a new leader also bars resting peers that are too new to answer a census. | `narrow-160` dealt nothing again under a new leader, and lost 389 of 8,000. That cause is inferred. | 200 |
 | With overlap, a trainer that begins anew is barred like a peer that has restarted. If it is too late for that, the step commits without its share. | An abort, which costs two steps | 200 of 200 |
 
 ## What is left

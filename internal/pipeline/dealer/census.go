@@ -182,23 +182,23 @@ func (d *Dealer) replaceable(stages [][]Peer, is func(Peer) bool) (found []Peer)
 }
 
 // isCrippling reports whether some peers may have had so much that the step should deal once more without them, and it still can.
-// Their own last word may be old, so it goes by what the others have taken. The stages add up, as each strands microbatches of the first.
+// Their own last word may be old, so it goes by what the others have taken. What they held is lost to the earlier stages too.
 func (d *Dealer) isCrippling(stages [][]Peer, lost []Peer) bool {
-	lacking := 0
-	for _, peers := range stages {
-		unaccounted, isHit := int(d.next)+d.Repeated(), false
+	most, stranded := 0, 0
+	for _, peers := range slices.Backward(stages) {
+		lacking, isHit := int(d.next)+d.Repeated()+stranded, false
 		for _, p := range peers {
-			if slices.ContainsFunc(lost, func(other Peer) bool { return other.ID == p.ID }) {
-				isHit = true
+			if load := d.shift(p).GetLoad(); slices.ContainsFunc(lost, func(other Peer) bool { return other.ID == p.ID }) {
+				stranded, isHit = stranded+int(load.GetHeld()), true
 			} else {
-				unaccounted -= int(d.shift(p).GetLoad().GetTaken())
+				lacking -= int(load.GetTaken())
 			}
 		}
 		if isHit {
-			lacking += max(0, unaccounted)
+			most = max(most, lacking)
 		}
 	}
-	return d.open == d.stages && float64(lacking) > crippling*float64(d.Pipeline.Microbatches)
+	return d.open == d.stages && float64(most) > crippling*float64(d.Pipeline.Microbatches)
 }
 
 // count reports whether all have answered the census. If so, it finds the microbatches that some stage lacks.
