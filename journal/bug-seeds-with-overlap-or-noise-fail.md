@@ -9,7 +9,9 @@
 | `ties --ahead` 5046 | A replica that rounds differently is refused, and steps abort. | Another stage's replica gets every update wrong, so no checkpoint is made for some 50 steps, and nothing has the first reload. |
 | `ties --ahead` 5033, `states --ahead --noise --heavy` 6133 | No checkpoint comes within the judge's 90 s. | Steps are so slow that the run has only reached step 8 by then. The judge's limit may be at fault. |
 
-A third kind, in which a member sent a part again (`averaging --noise` 5031, 5088, 5110 and 5196), [is fixed](154-the-shortest-round.md#what-went-wrong).
+Two more have no test. In `idling --ahead --noise` 406, a woken peer is paused as it catches up, and is left out as overlap's rule has it, which the judge does not know. In `training --ahead --noise` 345, the first step's microbatches take over 30 s, which was not traced.
+
+Another kind, in which a member sent a part again (`averaging --noise` 5031, 5088, 5110 and 5196), [is fixed](154-the-shortest-round.md#what-went-wrong).
 
 **What failed.** Nothing was built for these two.
 

@@ -44,6 +44,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A state that a tie had taken back counted again once the ledger forgot that tie](bug-a-forgotten-tie-gives-a-state-back.md)
 - [An archive on a disk of the advised size filled it, and never copied anything again](bug-a-full-archive-jams-for-good.md)
 - [A peer that was stopped just as the archive started left with the only newest state](bug-a-leaver-misses-a-new-archive.md)
+- [A custodian that was moved deleted results which its old stage needed](bug-a-moved-custodian-deletes-results.md)
 - [A pipeline rolled back too far, as a moved peer hid a result](bug-a-moved-peer-hides-a-replayed-result.md)
 - [Steps were given up though a peer of another stage had their results](bug-a-moved-peers-results-are-not-found.md)
 - [A new leader committed a small stage's step before the archive had found it](bug-a-new-leader-forgets-the-archive.md)

@@ -195,7 +195,9 @@ func (s *Shelf) sweep(now time.Time) {
 			s.Drop(item)
 		}
 	}
-	spare := slices.DeleteFunc(s.Results(), func(i *Item) bool { return i.Step > s.keepAfter() })
+	spare := slices.DeleteFunc(s.Results(), func(i *Item) bool {
+		return i.Step > s.keepAfter() || (!s.isOfStage(i) && i.Step > s.floor(i.Stage)) // the conductor may not know that it was ever there
+	})
 	for _, item := range slices.Concat(spare, s.spareStates(now)) {
 		if item.Result() == nil || !s.host.Keeps(item) {
 			s.Drop(item)

@@ -25,6 +25,7 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"another stage's newest files rot in the archive":       {States.AsHeavy(), 9000084},
 		"two replicas tie for good after a long replay":         {Ties.AsHeavy(), 8101935},
 		"ties keep a team from saving":                          {Ties.WithTarget().AsHeavy(), 8104403},
+		"a custodian that has only results is moved":            {States.WithTarget().AsHeavy(), 8104345},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
