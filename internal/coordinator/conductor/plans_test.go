@@ -411,6 +411,20 @@ func TestAStageWhosePeersHaveAllDiedIsGivenOthersBeforeTheirSeatsLapse(t *testin
 	}
 }
 
+func TestAStepDoesNotWaitForTheRevokedToComeBack(t *testing.T) {
+	p := newTrainingParade(t)
+	p.reports[6].Standing.Saved = []*pb.Snapshot{{Stage: 1, Step: 10, SizeBytes: 1, Digest: make([]byte, 32)}}
+	p.finishStep(t, 0)
+	last := p.steps[1]
+	p.silence(6, 7, 8)
+	for _, id := range []uint64{6, 7, 8} {
+		p.Revoke(id)
+	}
+	if p.pass(t, 3*time.Second); p.steps[1] == last {
+		t.Errorf("step %d is still open, and the plan is %v", last+1, p.plan)
+	}
+}
+
 func TestNobodyIsMovedForASilenceThatIsShortOrOfPartOfAStageOrOfAll(t *testing.T) {
 	for span, ids := range map[time.Duration][]uint64{8 * time.Second: {6, 7, 8}, 20 * time.Second: {7, 8}, 22 * time.Second: {1, 2, 3, 4, 5, 6, 7, 8}} {
 		p := newTrainingParade(t)
