@@ -180,7 +180,7 @@ func (s *stage) catchingUp(seat *seat) *pb.Drop {
 func (s *stage) mayTrain(now time.Time, seat *seat) bool {
 	standing := seat.last.GetStanding()
 	if seat.absence(now) != nil {
-		return s.hasFile(seat) && !seat.isElsewhere() && !seat.hasMovedOn() && now.Sub(seat.lastThereAt()) < s.deadline
+		return s.hasFile(seat) && !seat.revoked && !seat.isElsewhere() && !seat.hasMovedOn() && now.Sub(seat.lastThereAt()) < s.deadline
 	}
 	return !standing.GetStuck() || !s.lag(seat.volunteer, s.position()).Sourceless
 }
