@@ -21,6 +21,7 @@ import swarmweave
 from overhead import Stopwatch
 from swarmweave.torch import Part, Stage, activation_bytes, basis
 from swarmweave.torch.desk import Sitting
+from swarmweave.torch.replica import Replica
 from volunteers import Volunteers
 
 STAGES, TENSORS, TOKENS, WIDTH = 3, 27, 2048, 2048
@@ -122,7 +123,16 @@ def train(peer: swarmweave.Peer, flags: argparse.Namespace) -> str:
         checks += 1
         return check(own, weights)
 
-    with thread.timing(Sitting, "compute"), mock.patch.object(basis.Basis, "is_intact", counted):
+    rounds, updates, guesses, copies = (Stopwatch() for _ in range(4))
+    with (
+        thread.timing(Sitting, "compute"),
+        rounds.timing(Replica, "call"),
+        updates.timing(Replica, "_apply"),
+        guesses.timing(basis.Basis, "look_ahead"),
+        copies.timing(Replica, "verify", "_pack"),
+        copies.timing(Stage, "_sit"),
+        mock.patch.object(basis.Basis, "is_intact", counted),
+    ):
         for _ in range(flags.steps):
             began, work = time.perf_counter(), stage.step()
             assert work.receipt and len(work.microbatches) == flags.microbatches, "the step has lost microbatches"
@@ -142,7 +152,10 @@ def train(peer: swarmweave.Peer, flags: argparse.Namespace) -> str:
     return (
         f"stage {work.stage}: {statistics.median(rates):.1f} microbatches a second, and {count / sum(steps_s):.1f} "
         f"over whole steps, with {checks / count:.2f} checks of the weights for each. {cost}. "
-        f"Steps took {', '.join(f'{seconds:.1f}' for seconds in steps_s)} s. {peaks}"
+        f"Steps took {', '.join(f'{seconds:.1f}' for seconds in steps_s)} s: {rounds.seconds / flags.steps:.1f} for "
+        f"the round, beside the passes, and in series with them {updates.seconds / flags.steps:.1f} to apply it, "
+        f"{guesses.seconds / flags.steps:.1f} to look ahead and {copies.seconds / flags.steps:.1f} for other copies "
+        f"and checks. {peaks}"
     )
 
 
