@@ -28,6 +28,13 @@ func (w *workbench) doTasks() error {
 	given := make(chan struct{}, w.mostTasks())
 	collecting.Go(func() { w.collect(ctx, given) })
 	defer close(given)
+	decoded := make(chan func()) // the next input is decoded while the trainer reads this one
+	collecting.Go(func() {
+		for write := range decoded {
+			write()
+		}
+	})
+	defer close(decoded)
 	for {
 		task, mostBytes, err := w.nextTask()
 		if err != nil || task == nil {
@@ -35,13 +42,10 @@ func (w *workbench) doTasks() error {
 		}
 		given <- struct{}{}
 		w.inputBytes += uint64(len(task.Input))
-		err = w.writeTask(taskEvents[task.Pass], trainer.Task{
+		decoded <- w.decodeTask(taskEvents[task.Pass], trainer.Task{
 			Plan: task.Plan, Stage: task.Stage, Stages: task.Stages, Ring: task.Ring, Microbatch: task.Microbatch, Forget: task.Forget, MostBytes: mostBytes,
 			MostSize: task.MostSize, Step: w.Step, Repeat: task.Repeat, Before: controls.MicrobatchesBefore(task.Pipeline, w.Step),
 		}, task.Input)
-		if err != nil {
-			return err
-		}
 	}
 }
 
@@ -105,10 +109,10 @@ func (w *workbench) take(a answer) {
 
 // tasksFor is how many tasks keep the trainer busy. An input is taken to need as long as this output has.
 func (w *workbench) tasksFor(a answer) int {
-	const memory = 0.8
+	const memory, margin = 0.8, 1.5 // outputs leave in bursts, after each check of the weights
 	if a.BesideS <= 0 || a.TookS <= 0 {
 		return 1
 	}
 	w.tookS, w.besideS = memory*w.tookS+min(a.TookS, 1e6), memory*w.besideS+a.BesideS+2*time.Since(a.at).Seconds()
-	return int(min(float64(w.mostTasks()), 1+math.Ceil(w.besideS/w.tookS)))
+	return int(min(float64(w.mostTasks()), 1+math.Ceil(margin*w.besideS/w.tookS)))
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -25,19 +24,19 @@ type coderKit struct {
 
 var coderKits = sync.Pool{New: func() any { return new(coderKit) }}
 
-// writeTask gives the trainer a task, with what its parcel stands for.
-func (w *workbench) writeTask(event string, task trainer.Task, parcel []byte) (err error) {
+// decodeTask returns what gives the trainer a task, with what its parcel stands for. Call that once.
+func (w *workbench) decodeTask(event string, task trainer.Task, parcel []byte) (write func()) {
 	kit := coderKits.Get().(*coderKit)
-	defer coderKits.Put(kit)
+	var err error
 	if kit.plain, err = kit.Decode(kit.plain, parcel, activation.MostPlainBytes(task.MostBytes)); err != nil {
 		kit.plain = []byte(err.Error()) // the trainer gives this up, as it does any bytes that it cannot use
 	}
 	task.Bytes = len(kit.plain)
-	w.emit(trainer.Reply{Event: event, Task: &task})
-	if _, err = w.conn.Write(kit.plain); err != nil {
-		return fmt.Errorf("give the trainer its task: %w", err)
+	return func() {
+		defer coderKits.Put(kit)
+		w.emit(trainer.Reply{Event: event, Task: &task})
+		_, _ = w.conn.Write(kit.plain) // listen notices a trainer that has gone
 	}
-	return nil
 }
 
 type answer struct {

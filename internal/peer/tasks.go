@@ -66,9 +66,7 @@ func (w *workbench) listen() {
 func (w *workbench) trial() error {
 	a := answer{at: w.began}
 	if !w.Idle {
-		if err := w.writeTask(trainer.EventTrial, trainer.Task{}, nil); err != nil {
-			return err
-		}
+		w.decodeTask(trainer.EventTrial, trainer.Task{}, nil)()
 		a = w.nextAnswer(w.ctx)
 	}
 	if a.err == nil {
