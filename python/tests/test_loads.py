@@ -13,7 +13,7 @@ from torch import nn
 
 import swarmweave
 import swarmweave.transformers
-from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes, causal_lm, seal
+from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes, causal_lm, seal, sketch
 from swarmweave.torch.method import nesterov
 
 
@@ -217,7 +217,7 @@ def accelerator(monkeypatch):
     """The meta device stands in for a GPU. A move then keeps the parameters the same objects, and their fingerprint."""
     monkeypatch.setenv("ACCELERATE_TORCH_DEVICE", "meta")
     monkeypatch.setattr(torch.__future__, "_swap_module_params_on_conversion", True)
-    monkeypatch.setattr(seal, "fingerprint", lambda *_: bytes(32))
+    monkeypatch.setattr(sketch, "join_small", lambda _: [])
     AcceleratorState._reset_state(reset_partial_state=True)
     yield accelerate.Accelerator()
     AcceleratorState._reset_state(reset_partial_state=True)
