@@ -2,16 +2,16 @@
 
     python examples/real_size.py 369 cpu
     python examples/real_size.py 1350 cuda
-    python examples/real_size.py llama cuda 24
+    python examples/real_size.py llama cuda --gpu-gb 24
 
 The number is millions of parameters. One trainer on loopback steps with fused AdamW and made-up gradients. Linux only.
-`llama` trains the whole 1.3B model instead, within so many GB of the GPU.
+`llama` trains the whole 1.3B model instead.
 """
 
+import argparse
 import collections
 import functools
 import statistics
-import sys
 import time
 import warnings
 from collections.abc import Callable
@@ -27,7 +27,6 @@ from swarmweave.torch import Optimizer, Part
 from swarmweave.torch.replica import Replica
 from swarmweave.torch.saver import Saver
 
-STEPS = 5
 spent: dict[str, float] = collections.defaultdict(float)
 
 
@@ -83,8 +82,8 @@ def made_up(millions: float, device: str) -> torch.nn.Module:
     return torch.nn.ParameterList(torch.randn(width, width, device=device) for _ in range(count))
 
 
-def main(size: str, device: str, gpu_gb: str = "0") -> None:
-    real_llama.limit_gpu(float(gpu_gb))
+def main(size: str, device: str, gpu_gb: float | None, count: int) -> None:
+    real_llama.limit_gpu(gpu_gb)
     model = real_llama.build(24, 32_000, device) if size == "llama" else made_up(float(size), device)
     values = sum(weight.numel() for weight in model.parameters())
     print(f"{values:,} parameters; one copy of the vector: {copy_time(values, device):.3f} s")
@@ -111,17 +110,22 @@ def main(size: str, device: str, gpu_gb: str = "0") -> None:
             assert optimizer.step()
             steps.append(spent | {"seals, sketches and the rest": 2 * spent["step()"] - sum(spent.values())})
 
-        for _ in range(STEPS):
+        for _ in range(count):
             step()
         for label in steps[-1]:
             print(f"{label}: {statistics.median(parts.get(label, 0) for parts in steps[1:]):.3f} s")
         assert peer.daemon
-        print(peaks)
         if device == "cuda":
             print(f"the GPU's peak: {torch.cuda.max_memory_reserved() / 1e9:.1f} GB; waits: {count_waits(step)}")
         peer.finish_save()
+        print(peaks)
         peer.daemon.kill()  # a goodbye would make a checkpoint
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("size")
+    parser.add_argument("device")
+    parser.add_argument("--gpu-gb", type=float, help="what the trainer may take of the GPU")
+    parser.add_argument("--steps", type=int, default=5, dest="count")
+    main(**vars(parser.parse_args()))

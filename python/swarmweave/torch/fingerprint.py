@@ -41,13 +41,13 @@ def sums(tensors: Iterable[torch.Tensor], rows: slice = WHOLE) -> Sums:
 
 def _sums_of(table: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor, torch.Tensor]:
     """In any sum, an even number of changes to a top bit cancel. So each row's first word is kept too."""
-    threads = torch.get_num_threads()
-    if not table.is_cpu or len(table) < threads * CACHED_ROWS:
-        return table.sum(1), table.sum(0), table[:, :1].sum(1)
-    if len(table) == threads * CACHED_ROWS:  # each thread adds up the rows that its own cache has
-        return table.sum(1), table.view(threads, CACHED_ROWS, -1).sum(1).sum(0), table[:, :1].sum(1)
-    of_rows, of_columns, firsts = zip(*map(_sums_of, table.split(threads * CACHED_ROWS)), strict=True)
-    return torch.cat(of_rows), torch.stack(of_columns).sum(0), torch.cat(firsts)
+    threads, firsts = torch.get_num_threads(), table[:, :1].sum(1)
+    if not table.is_cpu or not (blocked := len(table) - len(table) % (threads * CACHED_ROWS)):
+        return table.sum(1), table.sum(0), firsts
+    # Each thread adds up the rows that its own cache has.
+    blocks = [*table[:blocked].view(-1, threads, CACHED_ROWS, ROW_BYTES // 8).unbind(), table[None, blocked:]]
+    of_rows, of_columns = zip(*[(block.sum(2).view(-1), block.sum(1)) for block in blocks], strict=True)
+    return torch.cat(of_rows), torch.cat(of_columns).sum(0), firsts
 
 
 def hashed(taken: Iterable[Sums]) -> list[bytes]:
