@@ -223,7 +223,7 @@ def accelerator(monkeypatch):
     AcceleratorState._reset_state(reset_partial_state=True)
 
 
-def test_a_joiners_state_goes_where_accelerate_puts_the_model(swarm_of, accelerator):
+def test_a_joiners_state_goes_where_accelerate_puts_the_model(accelerator, swarm_of):
     _, ada = swarm_of(None, "ada")
     train(model := new_model(), Optimizer(ada, model, torch.optim.AdamW(model.parameters())), 1)
     ada.finish_save()
@@ -233,7 +233,7 @@ def test_a_joiners_state_goes_where_accelerate_puts_the_model(swarm_of, accelera
     assert optimizer.state[model.weight]["exp_avg"].device == accelerator.device
 
 
-def test_accelerate_can_move_a_model_with_local_steps(swarm_of, accelerator):
+def test_accelerate_can_move_a_model_with_local_steps(accelerator, swarm_of):
     _, ada = swarm_of(None, "ada")
     optimizer = DiLoCo(ada, model := new_model(), sgd(model), nesterov(list(model.parameters())), local_steps=2)
     ada.finish_save()
