@@ -179,6 +179,20 @@ def test_a_save_that_waits_outlasts_a_hand_in_and_takes_no_memory_of_its_own(swa
     assert saved_states(ada, 2)[0]["weight"].equal(trained)
 
 
+@pytest.mark.parametrize("change", [nn.Module.half, nn.Module.double])
+def test_a_save_that_waits_is_whole_though_the_model_is_cast_meanwhile(swarm_of, monkeypatch, change):
+    _, ada = swarm_of(None, "ada")
+    (model := nn.Linear(4, 4)).bias.requires_grad_(False)
+    optimizer, call = Optimizer(ada, model, torch.optim.AdamW([model.weight])), ada.client.call
+    monkeypatch.setattr(saver, "REST", 1e6)
+    monkeypatch.setattr(ada.client, "call", lambda *op, **request: call(*op, **request) | {"save_may_wait": True})
+    step(optimizer)
+    optimizer.part.save(file := io.BytesIO())
+    change(model)
+    ada.finish_save()
+    torch.testing.assert_close(saved_states(ada, 1), [safetensors.torch.load(file.getvalue())], rtol=0, atol=0)
+
+
 def test_a_save_that_is_cut_short_leaves_nothing(swarm_of):
     _, ada = swarm_of(None, "ada")
     step(optimizer := wrap(ada))

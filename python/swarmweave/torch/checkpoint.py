@@ -61,10 +61,7 @@ class StateFile:
 
     header: bytes
     tensors: list[torch.Tensor]
-
-    @property
-    def size_bytes(self) -> int:
-        return len(self.header) + sum(tensor.nbytes for tensor in self.tensors)
+    size_bytes: int
 
     def pieces(self) -> Iterator[memoryview]:
         yield memoryview(self.header)
@@ -98,7 +95,8 @@ def lay_out(weights: Tensors, optimizer: Optimizer, schedule: Json | None, notes
     places = write_header(
         header := io.BytesIO(), tensors, metadata | {AGREEMENT: json.dumps(agreement, sort_keys=True)}
     )
-    return StateFile(header.getvalue(), [tensors[name] for name in places])
+    size_bytes = header.tell() + sum(tensor.nbytes for tensor in tensors.values())
+    return StateFile(header.getvalue(), [tensors[name] for name in places], size_bytes)
 
 
 def optimizer_tensors(optimizer: Optimizer, weights: Tensors) -> Tensors:

@@ -61,9 +61,11 @@ class _Source:
 
     def pieces(self) -> Iterator[memoryview]:
         """Holds the last back until the state is found intact. The peer keeps nothing of a file that is cut short."""
-        last = memoryview(self.file.header)
+        last, unsent = memoryview(self.file.header), self.file.size_bytes
         for tensor in filter(torch.numel, self.file.tensors):
             for index, _ in enumerate(devices.pieces(self._copies.get(tensor, tensor).detach())):
+                if (unsent := unsent - len(last)) <= 0:
+                    raise _Changed
                 yield last
                 last = self._read(tensor, index)
         with self._switching:
