@@ -84,6 +84,7 @@ func (d *Dealer) takeCensus(now time.Time, stages [][]Peer) (news []uint64) {
 	// A step that waits for some repeats may as well have those that come to rest meanwhile.
 	c, isDealing := &d.census, d.hasMore() || (d.open == d.stages && (d.unsure || d.Repeated() > 0))
 	d.findGone(now, stages, isDealing)
+	d.barStrangers(stages)
 	if len(c.barred) == 0 || d.unsure || (!isDealing && !c.isAwaited(now)) {
 		c.number = 0
 		return nil
@@ -145,6 +146,21 @@ func (d *Dealer) findGone(now time.Time, stages [][]Peer, isDealing bool) {
 	}
 }
 
+// barStrangers is for the resting peers that are too new to vouch for an inherited step. They have nothing to lose,
+// and in a large run some such would spoil every census.
+func (d *Dealer) barStrangers(stages [][]Peer) {
+	c := &d.census
+	if !d.Inherited || len(c.gone)+len(c.barred) == 0 {
+		return
+	}
+	for _, p := range slices.Concat(stages...) {
+		isStranger := p.Idled && !p.HasHandedIn && !d.shift(p).GetRemembers()
+		if isStranger && !p.Barred && !slices.Contains(c.gone, p.ID) {
+			c.gone = append(c.gone, p.ID)
+		}
+	}
+}
+
 // replaceable lists the peers of a kind whose microbatches could be dealt again, and have yet to be.
 func (d *Dealer) replaceable(stages [][]Peer, is func(Peer) bool) (found []Peer) {
 	neverRepeats := func(p Peer) bool { return d.shift(p) != nil && p.Shift.Repeats != nil && !*p.Shift.Repeats }
@@ -166,23 +182,23 @@ func (d *Dealer) replaceable(stages [][]Peer, is func(Peer) bool) (found []Peer)
 }
 
 // isCrippling reports whether some peers may have had so much that the step should deal once more without them, and it still can.
-// Their own last word may be old, so it goes by what the others have taken. The stages add up, as each strands microbatches of the first.
+// Their own last word may be old, so it goes by what the others have taken. What they held is lost to the earlier stages too.
 func (d *Dealer) isCrippling(stages [][]Peer, lost []Peer) bool {
-	lacking := 0
-	for _, peers := range stages {
-		unaccounted, isHit := int(d.next)+d.Repeated(), false
+	most, stranded := 0, 0
+	for _, peers := range slices.Backward(stages) {
+		lacking, isHit := int(d.next)+d.Repeated()+stranded, false
 		for _, p := range peers {
-			if slices.ContainsFunc(lost, func(other Peer) bool { return other.ID == p.ID }) {
-				isHit = true
+			if load := d.shift(p).GetLoad(); slices.ContainsFunc(lost, func(other Peer) bool { return other.ID == p.ID }) {
+				stranded, isHit = stranded+int(load.GetHeld()), true
 			} else {
-				unaccounted -= int(d.shift(p).GetLoad().GetTaken())
+				lacking -= int(load.GetTaken())
 			}
 		}
 		if isHit {
-			lacking += max(0, unaccounted)
+			most = max(most, lacking)
 		}
 	}
-	return d.open == d.stages && float64(lacking) > crippling*float64(d.Pipeline.Microbatches)
+	return d.open == d.stages && float64(most) > crippling*float64(d.Pipeline.Microbatches)
 }
 
 // count reports whether all have answered the census. If so, it finds the microbatches that some stage lacks.
