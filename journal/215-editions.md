@@ -46,6 +46,8 @@ With overlap the first step aborts, as no new trainer has the state of two steps
 Real trainers showed one more. The sketch has the learning rate, so a new trainer was unlike the archive's old one at the same step, and
 the step aborted. Until its first update, a trainer now sketches and saves the settings that it has loaded.
 
+The audit found that the archive thinned the checkpoint of a change away like any other, so a late rewind to it failed. The last three are now pinned.
+
 Code that fails takes every peer down with it, so no plan can halt the run for the take-back. A deserted run needs none.
 
 Just before `b7fe3e25`, 710 of 710 seeds pass with editions: 350 of `training`, 200 of `states`, 100 of `archive` and 60 of `ties`.

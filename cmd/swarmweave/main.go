@@ -46,7 +46,7 @@ type commands struct {
 	Pause         pauseCommand         `cmd:"" help:"Hold a run before its next step. Trainers wait."`
 	Resume        resumeCommand        `cmd:"" help:"Let a paused or stopped run go on."`
 	Stop          stopCommand          `cmd:"" help:"End a run before its next step. Trainers exit."`
-	Set           setCommand           `cmd:"" help:"Change a run's deadline, learning rate or guard, from its next step on."`
+	Set           setCommand           `cmd:"" help:"Change a run's settings or its edition, from its next step on."`
 	Rollback      rollbackCommand      `cmd:"" help:"Show the steps that a stalled stage has lost, and with --yes give them up."`
 	Rewind        rewindCommand        `cmd:"" help:"Show what going back to a checkpoint would give up, and with --yes go back."`
 	Revoke        revokeCommand        `cmd:"" help:"Put a peer out of the run, within seconds and for good."`

@@ -14,6 +14,9 @@ import (
 // Every plan lists them all.
 const mostEditions = 1000
 
+// Each costs an archive a whole model beside its budget.
+const mostBoundaries = 3
+
 // An Edition is published code, or else the last one's code with the recipe that one peer's trainer is about to give.
 type Edition struct {
 	Code []byte `json:"code,omitempty"`
@@ -57,6 +60,8 @@ func (c Change) changeEdition(next *pb.Controls) {
 	// The organiser may have named another since the leader looked.
 	if coming := next.Coming; c.Begins != nil && coming != nil && coming.Number == c.Begins.Number {
 		next.Edition, next.Coming = c.Begins, nil
+		all := slices.Compact(append(slices.Clone(next.Boundaries), c.Begins.FirstStep-1))
+		next.Boundaries = all[max(0, len(all)-mostBoundaries):]
 	}
 }
 

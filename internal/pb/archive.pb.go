@@ -283,6 +283,8 @@ type ArchiveAdvice struct {
 	BackedUp *Span `protobuf:"bytes,10,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	// So does each that is being made, or whose steps no archive had when it was made.
 	BackingUp []*Span `protobuf:"bytes,140,rep,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
+	// As in the controls.
+	Boundaries []uint64 `protobuf:"varint,590,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
 	// The result of the step after the goal, and who holds it. Its commit waits for an archive. It has no history yet.
 	Deposit *Source `protobuf:"bytes,141,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	// The stages are a pipeline, so only their states of one step make a model.
@@ -351,6 +353,13 @@ func (x *ArchiveAdvice) GetBackedUp() *Span {
 func (x *ArchiveAdvice) GetBackingUp() []*Span {
 	if x != nil {
 		return x.BackingUp
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetBoundaries() []uint64 {
+	if x != nil {
+		return x.Boundaries
 	}
 	return nil
 }
@@ -987,14 +996,17 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
 	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\x12\"\n" +
 	"\flacks_result\x18\x96\x01 \x01(\x04R\vlacksResult\x12\"\n" +
-	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xb8\x03\n" +
+	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xd9\x03\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x122\n" +
 	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x120\n" +
 	"\tbacked_up\x18\n" +
 	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\x123\n" +
 	"\n" +
-	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x120\n" +
+	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x12\x1f\n" +
+	"\n" +
+	"boundaries\x18\xce\x04 \x03(\x04R\n" +
+	"boundaries\x120\n" +
 	"\adeposit\x18\x8d\x01 \x01(\v2\x15.swarmweave.v1.SourceR\adeposit\x12\x1d\n" +
 	"\tpipelined\x18\x8f\x01 \x01(\bR\tpipelined\x12 \n" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +

@@ -613,7 +613,9 @@ type Controls struct {
 	TargetMs     uint32  `protobuf:"varint,594,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
 	Noise        float64 `protobuf:"fixed64,595,opt,name=noise,proto3" json:"noise,omitempty"`
 	// Peers of an older release end.
-	LeastVersion  string `protobuf:"bytes,596,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
+	LeastVersion string `protobuf:"bytes,596,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
+	// The steps after which the last few editions began. Archives keep their checkpoints.
+	Boundaries    []uint64 `protobuf:"varint,597,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +767,13 @@ func (x *Controls) GetLeastVersion() string {
 		return x.LeastVersion
 	}
 	return ""
+}
+
+func (x *Controls) GetBoundaries() []uint64 {
+	if x != nil {
+		return x.Boundaries
+	}
+	return nil
 }
 
 // A Plan places peers. It is in force from its first step until a newer plan's.
@@ -2508,7 +2517,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04code\x18\x02 \x01(\fR\x04code\x12\x16\n" +
 	"\x06author\x18\x03 \x01(\x06R\x06author\x12\x1d\n" +
 	"\n" +
-	"first_step\x18\x04 \x01(\x04R\tfirstStep\"\xb2\x06\n" +
+	"first_step\x18\x04 \x01(\x04R\tfirstStep\"\xd3\x06\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -2533,7 +2542,10 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\fmicrobatches\x18\xd1\x04 \x01(\rR\fmicrobatches\x12\x1c\n" +
 	"\ttarget_ms\x18\xd2\x04 \x01(\rR\btargetMs\x12\x15\n" +
 	"\x05noise\x18\xd3\x04 \x01(\x01R\x05noise\x12$\n" +
-	"\rleast_version\x18\xd4\x04 \x01(\tR\fleastVersion\"?\n" +
+	"\rleast_version\x18\xd4\x04 \x01(\tR\fleastVersion\x12\x1f\n" +
+	"\n" +
+	"boundaries\x18\xd5\x04 \x03(\x04R\n" +
+	"boundaries\"?\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +

@@ -79,6 +79,7 @@ type model struct {
 	step               uint64
 	files              []*shelf.Item
 	isWhole, isSettled bool
+	isBoundary         bool // an edition began on it
 }
 
 // models are in order of step. First weights are none.
@@ -132,6 +133,9 @@ func covers(ways []*pb.Span, from, to uint64) bool {
 // review marks what a line can spare, and returns what its older checkpoints take. A shelf still keeps what the run needs.
 func (a *Archive) review(line []*Stage, budgetBytes uint64, disk Disk) uint64 {
 	models := a.models(line)
+	for _, m := range models {
+		m.isBoundary = !disk.Full && slices.ContainsFunc(line[0].advice.Boundaries, func(step uint64) bool { return lastWhole(models, step, false) == m.step })
+	}
 	base := lastWhole(models, max(lastWhole(models, math.MaxUint64, true), 1)-1, true)
 	pins := []*pb.Span{{FromStep: base, ToStep: math.MaxUint64}}
 	if len(a.records) == 0 { // only a checkpoint lets an older release's states go
@@ -175,7 +179,7 @@ func choose(models []*model, pins []*pb.Span, budgetBytes uint64, disk Disk) (ke
 	for _, isSound := range []bool{true, false} {
 		var all []keepsake
 		for _, m := range models {
-			isOfPass, isPinned := isSound == (m.isSettled && (m.isWhole || disk.Unread)), m.step == newest || isSound && covers(pins, m.step, m.step)
+			isOfPass, isPinned := isSound == (m.isSettled && (m.isWhole || disk.Unread)), m.step == newest || m.isBoundary || isSound && covers(pins, m.step, m.step)
 			if isOfPass || slices.Contains(kept, m) {
 				all = append(all, keepsake{model: m, pinned: isPinned || !isOfPass})
 			}

@@ -34,6 +34,7 @@ func (c *Conductor) orderArchive(id uint64) {
 	for _, s := range c.stages {
 		advice := c.registrar.AdviseArchive(id, cmp.Or(standingIn(c.archives[id].Report, s.index), &pb.Standing{}), s.index)
 		advice.BackedUp, advice.BackingUp = controls.Pins(c.controls, uint32(s.index))
+		advice.Boundaries = c.controls.GetBoundaries()
 		advice.Deposit, advice.MakesFirst = s.offer(), advice.MakesFirst || s.makesFirst()
 		order.ArchiveAdvice = append(order.ArchiveAdvice, advice)
 	}
