@@ -50,7 +50,8 @@ def build(flags: argparse.Namespace, stage: int) -> Part:
         module = torch.nn.Sequential(OrderedDict({f"stage{stage}": narrow}))  # names must differ between stages
     if not flags.local_every:
         return Part(module, *job.optimizer(module, flags.rate))
-    local = variants.LocalSteps(module, flags.local_every, flags.rate, job.WARM_UP_STEPS, job.MICROBATCH_TOKENS)
+    tokens = flags.sequences * (job.CONTEXT - 1)
+    local = variants.LocalSteps(module, flags.local_every, flags.rate, job.WARM_UP_STEPS, tokens)
     outer = torch.optim.SGD(local.parameters(), lr=0.7, momentum=flags.outer_momentum, nesterov=True)
     return Part(local, outer)
 
@@ -58,13 +59,14 @@ def build(flags: argparse.Namespace, stage: int) -> Part:
 def volunteer(flags: argparse.Namespace) -> None:
     (OUT / f"up-{NAME}").touch()
     with swarmweave.Peer.start(wait_for("invite")[0].read_text(), OUT / NAME, name=NAME, ask_router=False) as peer:
-        batch = functools.partial(job.batch, flags.seed)
+        batch = functools.partial(job.batch, flags.seed, flags.sequences)
         options = {"max_grad_norm": None if flags.local_every else 1.0, "most_graphs": flags.microbatches} | flags.stage
         stage = Stage(peer, functools.partial(build, flags), batch, causal_lm.loss, **options)
         while stage.steps < flags.steps:
             if isinstance(stage.part.module, variants.LocalSteps):
                 stage.part.module.set_out()
-            work = stage.step()
+            with torch.autocast("cpu", enabled=flags.autocast):
+                work = stage.step()
             with (OUT / f"{NAME}.steps").open("a") as record:
                 print(time.time(), work.step, work.stage, len(work.microbatches), bool(work.receipt), file=record)
             if work.receipt and stage.steps % flags.judge_every == 0:
@@ -83,7 +85,7 @@ def organise(flags: argparse.Namespace) -> None:
     run, parts = OUT / "coordinator", [build(flags, stage) for stage in range(job.STAGES)]
     whole = torch.nn.Sequential(*(part.module for part in parts))
     tensors = {name: weight.detach() for part in parts for name, weight in part.parameters().items()}
-    first = whole[0](job.batch(0, 0, 0)[0])
+    first = whole[0](job.batch(0, flags.sequences, 0, 0)[0])
     pipeline = {"stages": job.STAGES, "microbatches": flags.microbatches, "deadline": "120s"}
     pipeline["activation_bytes"] = activation_bytes(first, flags.stage.get("codec"))
     safetensors.torch.save_file(tensors, weights := OUT / "first.safetensors")
@@ -113,6 +115,8 @@ def main() -> None:
     parser.add_argument("--local-every", type=int, default=0, help="a peer's microbatches in a local step")
     parser.add_argument("--outer-momentum", type=float, default=0.6, help="with local steps")
     parser.add_argument("--microbatches", type=int, default=64)
+    parser.add_argument("--sequences", type=int, default=2, help="in a microbatch")
+    parser.add_argument("--autocast", action="store_true", help="compute in bfloat16")
     parser.add_argument("--judge-every", type=int, default=10, help="steps")
     parser.add_argument("--steps", type=int, default=120)
     parser.add_argument("--rate", type=float, default=1e-3)

@@ -10,8 +10,7 @@ import transformers
 
 from swarmweave.torch import causal_lm
 
-STAGES, WIDTH, SEQUENCES, CONTEXT = 4, 384, 2, 128
-MICROBATCH_TOKENS = SEQUENCES * (CONTEXT - 1)
+STAGES, WIDTH, CONTEXT = 4, 384, 128
 HELD_OUT_SEQUENCES, WARM_UP_STEPS = 96, 20
 
 
@@ -36,8 +35,8 @@ def optimizer(module: torch.nn.Module, rate: float) -> tuple[torch.optim.AdamW, 
     return adamw, torch.optim.lr_scheduler.LinearLR(adamw, 1 / WARM_UP_STEPS, total_iters=WARM_UP_STEPS - 1)
 
 
-def batch(seed: int, step: int, microbatch: int) -> tuple[dict[str, torch.Tensor], torch.Tensor]:
-    drawn = random.Random(f"{seed} {step} {microbatch}").sample(range(HELD_OUT_SEQUENCES, len(_windows())), SEQUENCES)
+def batch(seed: int, sequences: int, step: int, microbatch: int) -> tuple[dict[str, torch.Tensor], torch.Tensor]:
+    drawn = random.Random(f"{seed} {step} {microbatch}").sample(range(HELD_OUT_SEQUENCES, len(_windows())), sequences)
     ids = _windows()[drawn].long()
     return {"input_ids": ids}, ids
 
