@@ -36,7 +36,7 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 	if err := m.work.fits(previous); err != nil {
 		return Plan{}, err
 	}
-	crews, gain := m.crews(previous), 0.0
+	crews, gain := m.crews(), 0.0
 	if standing := m.standingCrew(previous); standing.isEnough() {
 		crews = slices.DeleteFunc(crews, func(crew *model) bool { return slices.Equal(crew.idled, standing.idled) })
 		crews, gain = slices.Insert(crews, 0, standing), replanGain
@@ -49,7 +49,14 @@ func Replan(previous Plan, swarm Swarm, work Work, seed uint64) (Plan, error) {
 		}
 		return layout, m.price(layout, home, previous)
 	})
-	return m.seatIdled(best.regrouped(best.groupsOf(previous), best.layout), previous), nil
+	plan, needed := m.seatIdled(best.regrouped(best.groupsOf(previous), best.layout), previous), m.mainstays(previous)
+	plan.Idled = nil
+	for _, id := range best.idled {
+		if !needed[id] {
+			plan.Idled = append(plan.Idled, id)
+		}
+	}
+	return plan, nil
 }
 
 // price is what a layout costs, with its moves and with the states that those must fetch whom it wakes.
@@ -169,7 +176,7 @@ func smallest(layout search.Layout, count int) []int {
 // rebalance returns a better layout if there is one that is worth its moves, or else the same.
 func (m *model) rebalance(layout search.Layout, home []int, seed uint64) search.Layout {
 	if m.work.MovesAreFree {
-		return worthIt(exact{m}, layout, m.fresh(replanEffort, seed, layout), freeGain)
+		return worthIt(exact{m}, layout, m.fresh(m.freeEffort(), seed, layout), freeGain)
 	}
 	judge := m.tolled(exact{m}, home)
 	guide, effort := m.tolled(rough{m}, home), m.roughEffort(replanEffort)
@@ -189,6 +196,15 @@ func (m *model) rebalance(layout search.Layout, home []int, seed uint64) search.
 		best = worthIt(judge, best, found.Layout, replanGain)
 	}
 	return best
+}
+
+// freeEffort is that of a replan before the first step. A few peers are soon sorted out, and many are near the best from the start.
+func (m *model) freeEffort() float64 {
+	const few, many = 16, 150
+	if n := len(m.peers); m.work.Microbatches > 0 && n > few && n < many {
+		return 1
+	}
+	return replanEffort
 }
 
 // worthIt returns the found layout if it has fewer flaws or saves the given share, and else the present one.
