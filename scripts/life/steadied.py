@@ -1,5 +1,6 @@
 """The run's second code: the ready trainer, with PaLM's z-loss added to the model's own."""
 
+import contextlib
 import logging
 from pathlib import Path
 
@@ -21,5 +22,5 @@ class Steadied(Job):
 if __name__ == "__main__":
     logging.basicConfig(format="%(message)s")
     loops.log.setLevel(logging.DEBUG)
-    with swarmweave.Peer.start() as peer:
+    with contextlib.suppress(KeyboardInterrupt), swarmweave.Peer.start() as peer:
         loops.train(Steadied(settings.read(Path("train.toml"))), peer)

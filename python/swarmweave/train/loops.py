@@ -17,6 +17,7 @@ from ..torch import Optimizer, Sampler, Stage, export_with
 from .job import Job, best_device
 
 log = logging.getLogger("swarmweave.train")
+_warn_once = functools.cache(log.warning)
 
 # The first stage of a ring needs a microbatch's tokens again for its loss, after as many others as are under way.
 KEPT_MICROBATCHES = 512
@@ -99,6 +100,8 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
             work = stage.step()
         log.debug("step %d in stage %d had the microbatches %s", work.step, work.stage, work.microbatches)
         _report(work.receipt)
+        if work.receipt and (count := work.receipt.microbatches) != settings.microbatches:
+            _warn_once(f"the run has {count} microbatches, whatever the settings say: `swarmweave set` changes them")
 
 
 def _report(receipt: Receipt | None) -> None:
