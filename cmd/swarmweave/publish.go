@@ -94,12 +94,16 @@ func (c publishCommand) gather(ctx context.Context) (code bundle.Code, leftOut [
 	if err := bundle.CheckPublic("the command", []byte(strings.Join(code.Command, " "))); err != nil {
 		return code, nil, err
 	}
-	if code.Files, leftOut, err = bundle.Gather(os.DirFS(c.Folder), c.Exclude); err != nil {
+	ignored, err := bundle.IgnoredAbove(c.Folder)
+	if err != nil {
+		return code, nil, err
+	}
+	if code.Files, leftOut, err = bundle.Gather(os.DirFS(c.Folder), c.Exclude, ignored); err != nil {
 		return code, nil, err
 	}
 	if err := code.CheckCommand(); err != nil {
 		return code, nil, err
 	}
 	code.Requirements, err = python.Lock(ctx, c.Folder, c.Python)
-	return code, leftOut, err
+	return code, leftOut, cmp.Or(err, code.CheckWheels())
 }

@@ -92,10 +92,31 @@ func TestPrivateFilesAreLeftOut(t *testing.T) {
 		out/run/coordinator.json out/run/pulse ada/identity.json venv/pyvenv.cfg venv/bin/python data/a.bin lib/b.csv`) {
 		folder[name] = &fstest.MapFile{}
 	}
-	files, leftOut, err := Gather(folder, []string{"./data/", "*.csv"})
+	files, leftOut, err := Gather(folder, []string{"./data/", "*.csv"}, Ignored{})
 	if got := slices.Sorted(maps.Keys(files)); err != nil || !slices.Equal(got, []string{"lib/model.py", "train.py"}) || !slices.Contains(leftOut, "out/run") {
 		t.Errorf("it takes %q and leaves %q (%v)", got, leftOut, err)
 	}
+}
+
+func TestWhatGitIgnoresIsLeftOut(t *testing.T) {
+	repository := fstest.MapFS{
+		".git/info/exclude":       {Data: []byte("mine")},
+		".gitignore":              {Data: []byte("\ufeff*.log\r\n# train.py\r\n/out/\r\n/train.py\r\n*.whl\r\n")},
+		"out/.gitignore":          {Data: []byte("code/wandb/")},
+		"out/code/.gitignore":     {Data: []byte("/local.toml\n!kept.log\n!lib/\n")},
+		"out/code/lib/.gitignore": {Data: []byte("train.py")},
+	}
+	for name := range strings.FieldsSeq("train.py mine a.log kept.log local.toml own.whl wandb/run lib/local.toml lib/train.py lib/b.log") {
+		repository["out/code/"+name] = &fstest.MapFile{}
+	}
+	root := t.TempDir()
+	testkit.Check(t, os.CopyFS(root, repository))
+	folder := filepath.Join(root, "out", "code")
+	files, _, err := Gather(os.DirFS(folder), nil, testkit.Must(IgnoredAbove(folder)))
+	if got := slices.Sorted(maps.Keys(files)); err != nil || !slices.Equal(got, []string{"kept.log", "lib/local.toml", "train.py"}) {
+		t.Errorf("it takes %q (%v)", got, err)
+	}
+	wantError(t, Code{Manifest{Requirements: "./own.whl \\\n --hash=sha256:00\n"}, files}.CheckWheels(), "own.whl")
 }
 
 func TestAFileWithASecretIsRefused(t *testing.T) {
@@ -109,10 +130,10 @@ func TestAFileWithASecretIsRefused(t *testing.T) {
 		"Hugging Face": "token = 'hf_" + strings.Repeat("a", 34) + "'",
 		"password":     "--index-url https://ada:hunter2@example.org/simple",
 	} {
-		_, _, err := Gather(fstest.MapFS{"notes": {Data: []byte(text)}}, nil)
+		_, _, err := Gather(fstest.MapFS{"notes": {Data: []byte(text)}}, nil, Ignored{})
 		wantError(t, err, what)
 	}
-	_, _, err := Gather(fstest.MapFS{"notes": {Data: []byte(".env"), Mode: fs.ModeSymlink}, ".env": {}}, nil)
+	_, _, err := Gather(fstest.MapFS{"notes": {Data: []byte(".env"), Mode: fs.ModeSymlink}, ".env": {}}, nil, Ignored{})
 	wantError(t, err, "is a link")
 }
 
@@ -121,9 +142,9 @@ func TestWhatIsPastALimitIsNotPublished(t *testing.T) {
 	for i := range MostFiles + 1 {
 		many[fmt.Sprint(i)] = &fstest.MapFile{}
 	}
-	_, _, err := Gather(many, nil)
+	_, _, err := Gather(many, nil, Ignored{})
 	wantError(t, err, "more than 2000 files")
-	_, _, err = Gather(fstest.MapFS{"weights": {Data: make([]byte, MostUnpackedBytes+1)}}, nil)
+	_, _, err = Gather(fstest.MapFS{"weights": {Data: make([]byte, MostUnpackedBytes+1)}}, nil, Ignored{})
 	wantError(t, err, `with "weights" the code has more than 64 MB`)
 	noise := make([]byte, MostBytes)
 	testkit.Must(rand.Read(noise))

@@ -42,7 +42,7 @@ func CheckPublic(name string, data []byte) error {
 }
 
 // Gather reads what may be published of a folder, and names the rest. A pattern to exclude matches a name or a whole path.
-func Gather(folder fs.FS, exclude []string) (files map[string]File, leftOut []string, err error) {
+func Gather(folder fs.FS, exclude []string, ignored Ignored) (files map[string]File, leftOut []string, err error) {
 	patterns := slices.Clone(private)
 	for _, pattern := range exclude {
 		if _, err := path.Match(pattern, ""); err != nil {
@@ -53,12 +53,14 @@ func Gather(folder fs.FS, exclude []string) (files map[string]File, leftOut []st
 	files, total := map[string]File{}, tally{}
 	err = fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
-		case err != nil || name == ".":
-		case matches(patterns, name) || isMarked(folder, name):
+		case err != nil:
+		case name != "." && (matches(patterns, name) || isMarked(folder, name) || ignored.has(name, entry.IsDir())):
 			if leftOut = append(leftOut, name); entry.IsDir() {
 				return fs.SkipDir
 			}
-		case !entry.IsDir():
+		case entry.IsDir():
+			err = ignored.enter(folder, name)
+		default:
 			files[name], err = readPublic(folder, name, &total)
 		}
 		return err
@@ -109,7 +111,19 @@ func (c Code) CheckCommand() error {
 	}
 	for _, word := range c.Command[:min(2, len(c.Command))] {
 		if _, isThere := c.Files[path.Clean(word)]; !isThere && (path.Ext(word) == ".py" || strings.HasPrefix(word, "./")) {
-			return fmt.Errorf("the command needs %q, which is not among the published files: name it by its path in the folder", word)
+			return fmt.Errorf("the command needs %q, which is not among the published files: name it by its path in the folder, and see that no .gitignore has it", word)
+		}
+	}
+	return nil
+}
+
+var ownWheel = regexp.MustCompile(`(?m)^\./\S+`)
+
+// CheckWheels finds a requirement that was pinned from the folder, but left out of it.
+func (c Code) CheckWheels() error {
+	for _, wheel := range ownWheel.FindAllString(c.Requirements, -1) {
+		if _, isThere := c.Files[path.Clean(wheel)]; !isThere {
+			return fmt.Errorf("the requirements need %q, which is not among the published files: see that neither --exclude nor a .gitignore has it", wheel)
 		}
 	}
 	return nil
