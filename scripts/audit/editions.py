@@ -5,6 +5,8 @@ from typing import Any, ClassVar
 from learner import FollowsRecipe
 from settings import FIRST_RATE
 
+PRINTED_DIGITS = 12  # of a digest, by `publish`
+
 
 class FollowsEditions(FollowsRecipe):
     rates: ClassVar[list[str]] = [FIRST_RATE]  # of the scripts that the organiser has handed out, in order
@@ -41,11 +43,11 @@ class Launched(FollowsEditions):
 
     def prepare(self) -> bool:
         wanted = self.status().get("edition", {"code": self.code}).get("code", "")
-        if wanted not in self.rate_of:
+        if wanted[:PRINTED_DIGITS] not in self.rate_of:
             return False
         if wanted != self.code or self.checked != (self.peer.life, self.rate):
             self.exit()
-            self.code, self.rate, self.checked = wanted, self.rate_of[wanted], None
+            self.code, self.rate, self.checked = wanted, self.rate_of[wanted[:PRINTED_DIGITS]], None
         return FollowsRecipe.prepare(self)
 
     def call(self, request: dict[str, Any], sent: dict[str, Any], *rest: Any) -> dict[str, Any]:

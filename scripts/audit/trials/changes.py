@@ -17,6 +17,8 @@ from trials.controls import order
 from trials.door import bar
 from trials.plans import any_fault
 
+UV = '#!/bin/sh\nfor word; do case $word in --output-file=*) : >"${word#*=}" ;; esac; done\n'
+
 
 def set_to(s: Swarm, setting: str, value: float, flag: str = "") -> int:
     step = order(s, "set", flag or f"--{setting}={value}")
@@ -43,13 +45,13 @@ def new_edition(s: Swarm, author: FollowsEditions) -> int:
 def publish(s: Swarm, edition: int, rate: str) -> int:
     """No index of packages can be reached here, so a stand-in for uv pins none."""
     folder, tools = s.disks / f"code-{edition}", s.out / f"tools-{edition}"
-    for path, text in {folder / "train.py": rate, folder / "requirements.txt": "", tools / "uv": "#!/bin/sh"}.items():
+    for path, text in {folder / "train.py": rate, folder / "requirements.txt": "", tools / "uv": UV}.items():
         path.parent.mkdir(exist_ok=True)
         path.write_text(text)
         path.chmod(0o755)
     os.environ["PATH"] = f"{tools}:{os.environ['PATH']}"
     said = sh(*s.leader().enter, s.binary, "publish", "--dir", s.leader().dir, "--by=Ada", folder, "python", "train.py")
-    Launched.rate_of[re.findall(r"\b[0-9a-f]{64}\b", said)[0]] = rate
+    Launched.rate_of[re.findall(r"Code +(\w+)", said)[0]] = rate
     step = int(re.findall(r"step (\d+)", said)[-1])
     s.note("order", {"setting": "edition", "value": edition, "step": step})
     return step

@@ -20,15 +20,20 @@ def one_hands_in_nothing_at_once(s: Swarm) -> None:
     def aborts() -> list[int]:
         return [r["step"] for r in s.receipts() if r["step"] > since and r.get("aborted")]
 
+    def change_the_others(name: str, value: object) -> None:
+        s.just_after_commit(hasty, lambda _: None)
+        for trainer in s.others(hasty):
+            setattr(trainer, name, value)
+
     hasty.habit = lambda trainer, step: trainer.average(step, early=bool(aborts()))
-    s.just_after_commit(hasty, lambda _: [setattr(t, "delay_s", DEADLINE_S + 2) for t in s.others(hasty)])
+    change_the_others("delay_s", DEADLINE_S + 2)
     s.await_steps(4)
     with s.during("election"):
         s.leader().kill()
         s.await_steps(3)
     if len(aborts()) != 1:
         raise Stuck(f"the steps {aborts()} aborted, where just one should")
-    s.just_after_commit(hasty, lambda _: [setattr(t, "habit", Trainer.idles) for t in s.others(hasty)])
+    change_the_others("habit", Trainer.idles)
     wait_for("an abort beside trainers that hang", lambda: aborts()[1:], 2 * DEADLINE_S + HARD_END_S)
 
 
