@@ -9,20 +9,23 @@ const (
 	// crowding is how far a step is from the best order of its two halves, as a share of it.
 	crowding = 0.25
 	// roundsShare is the speed of a round beside microbatches, as a share of its speed alone.
-	roundsShare = 0.6
-	// fullest is how busy the busiest stage can be kept. The others' rounds hold it up, and flows that meet lose packets.
+	roundsShare = 0.5
+	// fullest is how busy the busiest stage can be kept. Flows that meet lose packets, and queues run empty.
 	fullest = 0.88
-	// queueing is how much longer it takes to drain and to average beside the next step's microbatches.
-	queueing = 1.45
+	// queueing is how much longer it takes to drain beside the next step's microbatches.
+	queueing = 1.6
 )
 
 // overlappedS is the step, given how long it would be if its halves took turns.
 func overlappedS(stages []load, inTurnS float64) float64 {
-	var carryS, busiestS float64
+	var carryS, busiestS, setbackS, roundS float64
 	for i := range stages {
-		carryS, busiestS = max(carryS, stages[i].carryS/fullest, stages[i].roundS/roundsShare), max(busiestS, stages[i].busyS)
+		l := &stages[i]
+		carryS, busiestS, setbackS, roundS = max(carryS, l.carryS), max(busiestS, l.busyS), max(setbackS, l.carryS-l.busyS), max(roundS, l.roundS)
 	}
-	halfS := (carryS + queueing*(inTurnS-busiestS)) / 2
+	// Queues bridge only a few seconds, so the stage that its round sets back most holds up the busiest too.
+	carryS = max((carryS+busiestS+setbackS)/2/fullest, roundS/roundsShare)
+	halfS := (carryS + queueing*(inTurnS-busiestS-roundS) + roundS/roundsShare) / 2
 	return min(inTurnS, later(carryS, halfS, crowding*halfS))
 }
 
