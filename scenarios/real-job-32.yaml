@@ -1,0 +1,53 @@
+# The 32 peers of real-job-160 that work, with small states. A fast one dies while a step drains, when all its microbatches have been dealt.
+name: real-job-32
+seed: 31
+network:
+  # Measured between cloud regions by Yuan et al., "Decentralized Training of Foundation Models in Heterogeneous
+  # Environments", NeurIPS 2022. The diagonals are their assumption.
+  sites: [oregon, virginia, ohio, tokyo, seoul, singapore, london, frankfurt, ireland]
+  rtt_ms:
+    - [5, 67, 49, 96, 124, 163, 136, 143, 124]
+    - [67, 5, 11, 143, 172, 230, 76, 90, 67]
+    - [49, 11, 5, 130, 159, 197, 86, 99, 77]
+    - [96, 143, 130, 5, 34, 73, 210, 223, 199]
+    - [124, 172, 159, 34, 5, 74, 238, 235, 228]
+    - [163, 230, 197, 73, 74, 5, 169, 155, 179]
+    - [136, 76, 86, 210, 238, 169, 5, 14, 12]
+    - [143, 90, 99, 223, 235, 155, 14, 5, 24]
+    - [124, 67, 77, 199, 228, 179, 12, 24, 5]
+  path_mbit:
+    - [200, 79, 110, 52.3, 46, 34.1, 42, 40.4, 48.2]
+    - [79, 200, 112, 52.4, 50, 36.4, 116, 102, 105]
+    - [110, 112, 200, 69.4, 52.9, 45.2, 105, 79.9, 114]
+    - [52.3, 52.4, 69.4, 200, 110, 101, 36.6, 36, 46.5]
+    - [46, 50, 52.9, 110, 200, 114, 34.2, 35.8, 33.5]
+    - [34.1, 36.4, 45.2, 101, 114, 200, 50, 53.5, 49.2]
+    - [42, 116, 105, 36.6, 34.2, 50, 200, 114, 109]
+    - [40.4, 102, 79.9, 36, 35.8, 53.5, 114, 200, 108]
+    - [48.2, 105, 114, 46.5, 33.5, 49.2, 109, 108, 200]
+coordinators: [virginia, frankfurt, tokyo]
+archive: {site: virginia, up_mbit: 100, down_mbit: 100}
+peers:
+  - {name: fibre-oregon, count: 1, site: oregon, up_mbit: 40, down_mbit: 40, access_ms: 3, compute: 1}
+  - {name: fibre-virginia, count: 4, site: virginia, up_mbit: 40, down_mbit: 40, access_ms: 3, compute: 1.5}
+  - {name: fibre-ohio, count: 2, site: ohio, up_mbit: 40, down_mbit: 40, access_ms: 3, compute: 0.3}
+  - {name: fibre-london, count: 3, site: london, up_mbit: 40, down_mbit: 40, access_ms: 3, compute: 0.5}
+  - {name: fibre-frankfurt, count: 2, site: frankfurt, up_mbit: 40, down_mbit: 40, access_ms: 3, compute: 2}
+  - {name: fibre-ireland, count: 1, site: ireland, up_mbit: 40, down_mbit: 40, access_ms: 3, compute: 0.5}
+  - {name: fibre-tokyo, count: 2, site: tokyo, up_mbit: 40, down_mbit: 40, access_ms: 3, compute: 1.5}
+  - {name: fibre-seoul, count: 2, site: seoul, up_mbit: 40, down_mbit: 40, access_ms: 3, compute: 2}
+  - {name: fibre-singapore, count: 3, site: singapore, up_mbit: 40, down_mbit: 40, access_ms: 3, compute: 0.3}
+  - {name: uni-oregon, count: 1, site: oregon, up_mbit: 100, down_mbit: 100, access_ms: 0, compute: 3}
+  - {name: uni-virginia, count: 2, site: virginia, up_mbit: 100, down_mbit: 100, access_ms: 0, compute: 2}
+  - {name: uni-ohio, count: 2, site: ohio, up_mbit: 100, down_mbit: 100, access_ms: 0, compute: 1.5}
+  - {name: uni-london, count: 1, site: london, up_mbit: 100, down_mbit: 100, access_ms: 0, compute: 3}
+  - {name: uni-frankfurt, count: 2, site: frankfurt, up_mbit: 100, down_mbit: 100, access_ms: 0, compute: 2}
+  - {name: uni-ireland, count: 1, site: ireland, up_mbit: 100, down_mbit: 100, access_ms: 0, compute: 3}
+  - {name: uni-tokyo, count: 1, site: tokyo, up_mbit: 100, down_mbit: 100, access_ms: 0, compute: 1.5}
+  - {name: uni-seoul, count: 1, site: seoul, up_mbit: 100, down_mbit: 100, access_ms: 0, compute: 2}
+  - {name: uni-singapore, count: 1, site: singapore, up_mbit: 100, down_mbit: 100, access_ms: 0, compute: 3}
+work:
+  {stages: 8, vector_mb: 65, state_mb: 20, values: gradients, noise: 0.05, overlap: true, deadline_s: 60, rounds: 9,
+   microbatches: 500, microbatch_tokens: 2048, activation_values: 419328, compute_s: 0.05}
+faults:
+  - {round: 5, at: commit, after_s: 5, do: kill, who: uni-london-0}
