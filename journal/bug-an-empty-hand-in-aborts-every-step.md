@@ -15,11 +15,12 @@ A step without weight now stays open until its deadline for the trainers that mi
 
 **Fix.** Such an abort's receipt names the keys that handed in during the first half of the deadline, if none of them brought a gradient that counted. For 1,024 steps their hand-ins start no round
 while a less hasty member has yet to hand in, or until they have waited two deadlines. Each further such abort doubles that. Those who missed the deadline are expected again.
+A gradient that counts clears a key. Without that, a member that had only been cut off waited past the hard end two steps later (`states --heavy --target` 8105351).
 
 **Tests.** `TestAnEarlyHandInAbortsStepsOnlyUntilTheOthersHaveTheirTime`, `TestTrainersThatHaveMissedOneDeadlineGetBackInBesideAnEmptyHandIn`, `TestAnAbortForLackOfWeightNamesWhoHandedInBeforeTheOthers`.
 The marked test asked that not even the first step abort. That one still does, so the new test is weaker there.
 
-**Cost.** One abort for each doubling of the deadline that the computing needs, in every 1,024 steps. Beside trainers that hang, a member of weight 0 hears of its aborts ever later.
+**Cost.** One abort for each doubling of the deadline that the computing needs, in every 1,024 steps and after each gradient that the key does give. Beside trainers that hang, a member of weight 0 hears of its aborts ever later.
 The judges of the simulator, the lab and the audit are unchanged, so they would report a held hand-in that waits past the hard end.
 
 **What failed.** A weight of 0 was made to start the round but not its clock, while a contributor was heard and had not handed in. The test then passed.

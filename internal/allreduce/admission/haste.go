@@ -18,8 +18,11 @@ const (
 // Hasty is for the step's receipt.
 func (s Stage) Hasty(aborted bool) []*pb.Haste {
 	step := s.Last.GetStep() + 1
-	hasty := slices.DeleteFunc(slices.Clone(s.Last.GetHasty()), func(h *pb.Haste) bool { return h.Step+hasteLastsSteps < step })
-	gave := func(seat Seat) bool { return seat.Prompt && seat.isMember() && seat.Weight > 0 }
+	hasty := slices.DeleteFunc(slices.Clone(s.Last.GetHasty()), func(h *pb.Haste) bool {
+		hasCounted := !aborted && slices.ContainsFunc(s.Seats, func(seat Seat) bool { return seat.ID == h.Id && seat.gives() })
+		return hasCounted || h.Step+hasteLastsSteps < step
+	})
+	gave := func(seat Seat) bool { return seat.Prompt && seat.gives() }
 	if !aborted || slices.ContainsFunc(s.Seats, gave) || !slices.ContainsFunc(s.Seats, Seat.wasRushed) {
 		return hasty
 	}
@@ -31,6 +34,8 @@ func (s Stage) Hasty(aborted bool) []*pb.Haste {
 	}
 	return hasty
 }
+
+func (s Seat) gives() bool { return s.isMember() && s.Weight > 0 }
 
 func (s Seat) wasRushed() bool { return s.Absent || (s.Weight > 0 && !s.Prompt) }
 
