@@ -54,10 +54,7 @@ func (m *microbatch) isUnsent() bool {
 //
 // Parcels leave one after another, since two that share a link both arrive late.
 func (s *Station) Next(now time.Time, hasRoom func(hop uint64) bool) (w Write, wake time.Time) {
-	if s.uplink.isIdle && s.uplink.readyAt.Before(now) {
-		s.uplink.readyAt = now // two small parcels at once overflow a slow line's buffer
-	}
-	if s.uplink.isIdle = !s.HasParcel(); s.uplink.isIdle {
+	if !s.HasParcel() {
 		return w, wake
 	}
 	if s.uplink.readyAt.After(now) {
@@ -97,9 +94,9 @@ func (s *Shift) send(now time.Time, m *microbatch, n *neighbour) Write {
 	if m.parcel.sent == 0 {
 		m.parcel.probe = s.access.wantsProbe(m, s.isLinkBound(now))
 	}
-	rate := s.paceBesideRound(now)
+	rate := s.access.pace()
 	if m.parcel.probe {
-		rate = probeSpeed * s.access.pace()
+		rate *= probeSpeed
 	}
 	w := s.pack(now, m, n, rate)
 	if m.parcel.probe && m.isAllSent() {

@@ -31,7 +31,7 @@ func (s *Station) Yield(now time.Time, bytes int, isFetch bool) {
 	if isFetch {
 		share = shareBesideFetches
 	} else if s.trainer.step > 0 { // or it is a rehearsal
-		u.roundBytes[0], u.roundAt = u.roundBytes[0]+float64(bytes), now
+		u.roundBytes[0] += float64(bytes)
 	}
 	exchange := share / (1 - share)
 	waits := Write{bytes: min(bytes, int(u.turns.parcels/exchange))}
@@ -50,15 +50,6 @@ func (s *Shift) spareLink() float64 {
 	roundS := max(s.uplink.roundBytes[0], s.uplink.roundBytes[1]) / s.access.pace()
 	flowS := float64(s.course.Pipeline.Microbatches) / s.usualRate
 	return s.access.link() * max(least, 1-margin*roundS/flowS)
-}
-
-// paceBesideRound holds parcels to the spare link while the peer uploads. If they took all that a round's flow
-// leaves when it has lost packets, it would go on losing them.
-func (s *Shift) paceBesideRound(now time.Time) float64 {
-	if now.Sub(s.uplink.roundAt) > time.Second {
-		return s.access.pace()
-	}
-	return s.access.pace() * max(shareBesideRound, s.spareLink()/s.access.link())
 }
 
 // noteRate follows the pipeline's rate slowly. That rests on the links that stations offer, so the two would chase each other.

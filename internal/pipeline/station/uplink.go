@@ -21,8 +21,6 @@ const (
 // An uplink paces all that the station sends.
 type uplink struct {
 	readyAt time.Time
-	isIdle  bool
-	roundAt time.Time // when the peer last sent for a round
 	// roundBytes is what the peer has sent for the open step's round, and for the last.
 	roundBytes [2]float64
 	turns      turns
