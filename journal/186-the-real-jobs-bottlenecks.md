@@ -1,0 +1,48 @@
+# The real job's bottlenecks
+
+**The problem.** `real-job-160` took 12.3 to 12.7 s a step where the cost model had 7.9, and the death of 5% spoilt a step and slowed the next three to 35 to 62 s.
+Unless they are called quiet, the figures here are of single runs at a load of 100 to 350 on 32 cores. They cannot tell changes of under a second apart.
+
+## Why four work in a stage
+
+A line of 10 Mbit/s needs 4.5 s for its own gradient, and costs the owners as much again. In a step of 10 s it then did 10 to 16 of 500 microbatches, and three such lines made the step 13.5 s.
+So only the 32 fastest work, and the best of a stage does 35 to 60% of it. A cap of 20% on a share would need those lines, and by arithmetic gives 14 to 15 s. It was not built.
+
+## Where a step goes
+
+Two steps are open, so two steps' time holds one's dealing, its drain and its round. Those were about 10.5, 6 and 5.5 s, on links that were 60 to 85% busy.
+A trace of every microbatch gave 5.9 s there and back: 2.5 in the network, of which about 1 is distance, 1.6 at the GPUs, 1.4 waiting for an uplink, and 0.4 leaving.
+Senders lost 4 to 6% of their bytes, as nothing shares a downlink out. A round takes 2.5 s alone, and 4 to 7 s beside microbatches.
+
+| Change | What it gained by itself |
+| --- | --- |
+| The Go client takes tasks ahead, as Python's does, and the lab makes activations faster | The second took a microbatch on the fastest GPUs from 31 ms to 20, of a true 17. Neither showed in the step. |
+| The model knows that coded activations are larger forth than back | The first stage was the bottleneck: 75% busy, where the others were 55 to 65%. It now mostly gets a fast link. |
+| The second plan from rehearsals moves peers for free too | The first had 35 to 45 at work, as it cannot yet tell the links apart. With 32, the model has 10.5 s for 12.6. |
+| A slow third replica is left out of the search, and kept awake only until it is relieved | Before, no plan ever sent a faster one, and steps stayed at 15 s after the deaths. Now they came back to 12.4. |
+| Waking resting peers is charged their states | In the model, three of five hard-hit swarms woke all 10 Mbit/s lines, for 11.3 to 12 s. They now move four peers, for 10.9. |
+| A pipeline's moves have 40 steps to pay, not 20 | In the model, two of ten swarms with deaths get 0.7 and 1.2 s faster. |
+| A station hands nothing back for one slow pass | On a starved machine, one activation in seven had been sent twice. Otherwise it is under 2%. |
+| A station rides out dips in its uplink's estimate | Dealing took 9.3 to 10.6 s, against 10.5 to 11.5 in the three steps before. |
+| Spares | Only modelled. They are for small swarms, whose slow links may not rest. |
+
+## The cost model
+
+It now prices a boundary by all the pairs that microbatches cross, and not only the matched ones. The stage that its round sets back most also holds up the busiest.
+Four constants were fitted to these runs: the busiest stage is 88% busy, a drain takes 1.6 times as long beside the next step, a round twice, and `crowding` is 0.25. So the real job is no test of the model.
+Ordering the stages took 40% of a plan's processor time, and now gets no more tries than the search after it.
+
+## Pricing deaths
+
+The work that a stage loses is linear in a share, so its expectation is the same for every layout. What differs is the longest step. A plan is charged each stage's time without its strongest peer, for five minutes after each such death.
+Squaring that took the worst 2% of random kills from 21 to 29 s down to 17 to 19, but cost up to 1 s in every calm step. It was dropped.
+
+## What did not help
+
+- Less of a neighbour's downlink for each sender, more of an uplink for the round, BBR on every path, and gradients before activations. Three steps of each showed nothing beyond the noise.
+- A window of 1.5 in place of 2.3. Dealing took 14 s in place of 11, and the drain was no shorter: its end is one straggler.
+
+## Left open
+
+- A peer that dies between its step's last microbatch and the upload of its gradient takes its share with it. That is about 2 s of each step, and one run had 328 of 500 so. To deal those again, every stage would have to keep that step's weights through its round.
+- Seed 32 kills two of the twelve fastest. When both were in one stage, four steps took 27 to 29 s. Nobody moves until the dead have been silent for 30 s, and the plan begins two steps later.
