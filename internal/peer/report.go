@@ -70,7 +70,7 @@ func (p *Peer) report(ctx context.Context) {
 		if s := p.member.Schedule(); p.member.IsBusy() || p.station.IsBusy() || (s != nil && p.member.HandedIn(s.Step) != 0) {
 			every, p.busyAt = reportBusy, now
 		}
-		if p.pace.GetCrowded() {
+		if p.pace.GetCrowded() || p.sender.Uplink.IsCruising() {
 			every = reportIdle
 		}
 		report := p.newReport(now)

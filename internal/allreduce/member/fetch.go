@@ -163,11 +163,23 @@ func (m *Member) Holders(receipt *pb.Receipt) []uint64 {
 	if len(first) == 0 && len(rest) < len(members) {
 		first = heard
 	}
-	ids := union(first, rest)
+	ids := union(m.dialableFirst(first), rest)
 	if len(ids) == 0 {
 		return members
 	}
 	return ids
+}
+
+// dialableFirst spares the homes of a large stage, whose few owners do not fill the front of the line.
+func (m *Member) dialableFirst(ids []uint64) []uint64 {
+	s := m.Schedule()
+	if s == nil || s.Excerpt == nil {
+		return ids
+	}
+	return union(slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool {
+		seat, _ := s.Seat(id)
+		return s.Seats[seat].Address == ""
+	}), ids)
 }
 
 // othersIn lists a receipt's other members: first the keepers, then the owners, whose links are good and open.

@@ -17,6 +17,8 @@ const (
 	fillerLease = 1500 * time.Millisecond
 	// Peers that fetch get the uplink that the round leaves, and at least this part.
 	fetchShare = 0.15
+	// Among so many members, that is for the owners to give. The round may be waiting for any other's uplink.
+	manyMembers, sparedShare = 32, 0.01
 	// A drip keeps the pace itself, and is given frames this much faster until it has enough in hand.
 	dripHaste = 4
 )
@@ -31,6 +33,7 @@ type Sender struct {
 
 	planned   []Flow
 	fetchers  []uint64
+	spared    bool // see sparedShare
 	filling   map[uint64]bool
 	fillUntil time.Time
 	clogged   map[uint64]bool // the flows that are too far behind to be given filler
@@ -41,8 +44,11 @@ type Sender struct {
 // Follow takes the conductor's paces: one for each stage in which the peer with this ID has flows.
 func (s *Sender) Follow(now time.Time, id uint64, paces iter.Seq2[*allreduce.Schedule, *pb.Pace]) {
 	s.planned, s.filling, s.fillUntil, s.Uplink.Least = s.planned[:0], map[uint64]bool{}, now.Add(fillerLease), 0
+	s.spared = false
 	for schedule, pace := range paces {
 		mine, _ := schedule.Seat(id)
+		owns := slices.ContainsFunc(schedule.Slices, func(slice *pb.Slice) bool { return slice.Owner == id })
+		s.spared = schedule.CountMembers() > manyMembers && !owns && !pace.Keeper
 		earlier := len(s.planned)
 		for _, flow := range pace.Flows {
 			if int(flow.Seat) >= len(schedule.Seats) {
@@ -100,8 +106,12 @@ func (s *Sender) set(now time.Time) {
 		s.Uplink.Raise(bandwidth.FirstGuess)
 	}
 	budget, flows := s.Budget(), slices.Clip(s.planned)
+	share := fetchShare
+	if s.spared {
+		share = sparedShare
+	}
 	for _, id := range s.fetchers {
-		flows = append(flows, Flow{To: id, Fetch: true, Rate: fetchShare * budget / float64(len(s.fetchers)), Ceiling: budget})
+		flows = append(flows, Flow{To: id, Fetch: true, Rate: share * budget / float64(len(s.fetchers)), Ceiling: budget})
 	}
 	if s.DripRate() > 0 {
 		budget *= dripHaste
@@ -111,8 +121,7 @@ func (s *Sender) set(now time.Time) {
 
 // DripRate is the budget if that is too low for a frame to be sent at once, or else 0.
 func (s *Sender) DripRate() float64 {
-	const longestFrameS = 0.03
-	if budget := s.Budget(); s.Uplink.CanDrip && budget*longestFrameS < float64(s.Uplink.FrameBytes) {
+	if budget := s.Budget(); s.Uplink.drips(budget) {
 		return budget
 	}
 	return 0

@@ -73,6 +73,7 @@ type Uplink struct {
 	window    []Sample // the last few, while the line is busy
 	fullAt    time.Time
 	household household
+	cruise    cruise
 }
 
 // Raise has the rate begin at no less than the line is known to carry.
@@ -110,8 +111,8 @@ func (u *Uplink) LogValue() slog.Value {
 	if len(u.window) > 0 {
 		last = u.window[len(u.window)-1]
 	}
-	return slog.StringValue(fmt.Sprintf("delivered %.1f of %.1f, lost %.1f, waited %.0f, lag %.0f over %.0f±%.0f, budget %.1f of %.1f, usually %.1f, shared %v",
-		8e-6*last.Delivered, 8e-6*last.Offered, 8e-6*last.Lost, 1e3*last.Waited, 1e3*last.Queue, 1e3*u.base, 1e3*u.noise, 8e-6*u.budget, 8e-6*u.rate, 8e-6*u.usual, u.IsShared()))
+	return slog.StringValue(fmt.Sprintf("delivered %.3g of %.3g, lost %.3g, waited %.0f, lag %.0f over %.0f±%.0f, budget %.3g of %.3g, usually %.3g, shared %v, cruising %v",
+		8e-6*last.Delivered, 8e-6*last.Offered, 8e-6*last.Lost, 1e3*last.Waited, 1e3*last.Queue, 1e3*u.base, 1e3*u.noise, 8e-6*u.budget, 8e-6*u.rate, 8e-6*u.usual, u.IsShared(), u.cruise.isOn))
 }
 
 // mean is over the latest samples.
@@ -125,6 +126,7 @@ func (u *Uplink) mean(samples int) (offered, delivered float64) {
 
 // Observe takes the next sample.
 func (u *Uplink) Observe(now time.Time, s Sample) {
+	u.cruise.isOn = false
 	u.steer(now, s)
 	if isClear := s.Waited < u.base+lossWait && s.Spent > busy; isClear && u.Budget() < u.boldUpTo() {
 		u.budget = min(u.boldUpTo(), 2*u.Budget())
@@ -171,6 +173,11 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 		offered, delivered := u.mean(windowSamples)
 		u.rate, u.usual = max(u.rate, caution*delivered), max(u.usual*(1-forget), min(offered, delivered))
 	}
+	if u.cruise.isOn = u.mayCruise(s); u.cruise.isOn {
+		u.holdCourse(now, s)
+		return
+	}
+	u.cruise.carried = 0
 	// Connections that are gathering speed fall behind too, but they lose nothing and make no queue.
 	atLimit := math.Abs(delivered-u.limit) < (1-keepingUp)*u.limit
 	surelyFull := losing || s.Queue-u.base > target+mostJitter || (atLimit && delivered < keepingUp*offered && s.Queue-u.base > shortQueue)
@@ -202,8 +209,14 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 	u.budget = u.rate * max(1-2*testTrim, 1-u.trim+target+u.base-s.Queue)
 }
 
-// frameRate is by how much one frame more or less changes a sample.
-func (u *Uplink) frameRate(s Sample) float64 { return float64(u.FrameBytes) / s.Interval.Seconds() }
+// frameRate is by how much one frame more or less changes a sample. Of frames that drip, that is a few packets.
+func (u *Uplink) frameRate(s Sample) float64 {
+	bytes := float64(u.FrameBytes)
+	if u.drips(u.rate) {
+		bytes /= 6
+	}
+	return bytes / s.Interval.Seconds()
+}
 
 // isLosing reports whether this line drops packets for being full. A burst of noise is soon over, and the losses
 // of other links hold up only some flows.

@@ -55,6 +55,9 @@ func (l line) drive(u *pacing.Uplink) (got, left, queued float64) {
 	return got / room, left / room, queued
 }
 
+// A frame takes it as long as at 1 Mbit/s.
+var dripping = pacing.Uplink{CanDrip: true, FrameBytes: 128 << 10}
+
 func from(began, value float64) func(float64) float64 {
 	return func(at float64) float64 { return map[bool]float64{true: value}[at > began] }
 }
@@ -71,16 +74,21 @@ func TestASenderFillsItsOwnLineAndKeepsItsQueueShort(t *testing.T) {
 		"wandering": {line{speed: func(at float64) float64 { return []float64{1, 0.6, 0.8, 0.45}[int(at/8)%4] }}, 0.9, 0.08},
 		"fallen":    {line{speed: func(at float64) float64 { return 1 - from(20, 0.95)(at) }}, 0.95, 0.02},
 	} {
-		if got, _, queued := c.drive(&pacing.Uplink{}); got < c.least || queued > c.mostQueued {
-			t.Errorf("%s: it got %.3f of the line, and kept %.3f s in its queue", name, got, queued)
+		for _, u := range []pacing.Uplink{{}, dripping} {
+			followsSlowly := u.CanDrip && c.speed != nil
+			if got, _, queued := c.drive(&u); got < c.least || (queued > c.mostQueued && !followsSlowly) {
+				t.Errorf("%s, dripping %v: it got %.3f of the line, and kept %.3f s in its queue", name, u.CanDrip, got, queued)
+			}
 		}
 	}
 }
 
 func TestASenderSharesItsLineWithAHouseholdOrGivesWay(t *testing.T) {
 	household := line{others: from(20, 0.4)}
-	if got, left, _ := household.drive(&pacing.Uplink{}); got < 0.45 || left < 0.35 {
-		t.Errorf("it got %.2f of the line, and left %.2f", got, left)
+	for _, u := range []pacing.Uplink{{}, dripping} {
+		if got, left, _ := household.drive(&u); got < 0.45 || left < 0.35 {
+			t.Errorf("dripping %v: it got %.2f of the line, and left %.2f", u.CanDrip, got, left)
+		}
 	}
 	if _, left, _ := household.drive(&pacing.Uplink{Yields: true}); left < 0.75 {
 		t.Errorf("it was to give way, and left %.2f", left)
@@ -115,5 +123,19 @@ func TestADeepFallThatWasOnlyAStallIsUndoneDespiteJitter(t *testing.T) {
 	}.drive(u)
 	if soon < 0.2e6 {
 		t.Errorf("three seconds later its budget is %.0f", soon)
+	}
+}
+
+func TestASlowLineIsNotOverrunInSearchOfItsLimit(t *testing.T) {
+	u, most := dripping, 0.0
+	line{
+		delay: func(_ float64, r *rand.Rand) float64 { return 0.012 * r.Float64() }, // a packet's time
+		speed: func(at float64) float64 {
+			most = max(most, from(40, u.Budget())(at))
+			return 1
+		},
+	}.drive(&u)
+	if most > 1.05e6 || !u.IsCruising() {
+		t.Errorf("its budget rose to %.0f, and it cruises: %v", most, u.IsCruising())
 	}
 }
