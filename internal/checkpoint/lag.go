@@ -115,6 +115,12 @@ func (l Lag) Expected(deadline time.Duration) bool {
 	return (hadTime || l.RolledBack) && (float64(l.Bytes)/l.pace()+l.uploadS() < deadline.Seconds() || isStalled)
 }
 
+// IsAheadOfTime reports whether the peer lacks something, and came too lately for this step to owe it a wait.
+func (l Lag) IsAheadOfTime() bool {
+	stateS := float64(l.WholeBytes) / (l.Down * benefitOfDoubt)
+	return l.Bytes > 0 && !l.RolledBack && (l.HeadStart+noticeTakes).Seconds() < stateS
+}
+
 // gainsAlone reports whether the peer can fetch results so much faster than they come that no step need wait for it.
 // That is believed for a few times as long as it should take.
 func (l Lag) gainsAlone() bool {

@@ -63,6 +63,8 @@ func (s *stage) callAttendants(now time.Time) {
 			role, seat.wasReserve = reserve, true
 		case members == 1 && inGroup[seat.group] < mostWitnesses && s.mayWitness(seat): // only the member's own group is sent the result
 			role = witness
+		case seat.listens && !seat.pursuit.behind && s.isFitToWitness(seat):
+			role = witness
 		}
 		if role != noRole {
 			attending, seat.keeper = attending+1, seat.keeper || members == 1
@@ -84,7 +86,7 @@ func (s *stage) mayAttend(now time.Time, seat *seat) bool {
 	switch seat.drop.GetReason() {
 	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_DIVERGED, pb.Drop_REASON_RESTING:
 	case pb.Drop_REASON_CATCHING_UP:
-		if !s.wasLeftOut(seat) { // one step waits for it: see awaitsOwner
+		if !s.wasLeftOut(seat) && !seat.listens { // one step waits for it: see awaitsOwner
 			return false
 		}
 	case pb.Drop_REASON_BAD_INPUT:
@@ -97,11 +99,16 @@ func (s *stage) mayAttend(now time.Time, seat *seat) bool {
 	return seat.isHome() && seat.cutOff == nil && seat.absence(now) == nil
 }
 
-// mayWitness leaves out a peer that needs its link to catch up, or to which the result could not get in time.
-// And one that keeps contradicting the others: it cannot be dropped, as it is no member, and would abort every step.
+// mayWitness leaves out a peer that needs its link to catch up.
 func (s *stage) mayWitness(peer *seat) bool {
+	return !peer.pursuit.behind && peer.drop.Reason != pb.Drop_REASON_CATCHING_UP && s.isFitToWitness(peer)
+}
+
+// isFitToWitness leaves out a peer to which the result could not get in time.
+// And one that keeps contradicting the others: it cannot be dropped, as it is no member, and would abort every step.
+func (s *stage) isFitToWitness(peer *seat) bool {
 	isCut := func(other *seat) bool { return other.works() && s.areCut(peer, other) }
-	return peer.Disputes() < mostDisputes && !peer.pursuit.behind && peer.drop.Reason != pb.Drop_REASON_CATCHING_UP && !s.isHopeless(peer, inbound) && !slices.ContainsFunc(s.peers, isCut)
+	return peer.Disputes() < mostDisputes && !s.isHopeless(peer, inbound) && !slices.ContainsFunc(s.peers, isCut)
 }
 
 // isUnwitnessed reports whether the result is on one machine only, which is the only member's.

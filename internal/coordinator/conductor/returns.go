@@ -42,7 +42,7 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 		return false
 	case !s.round.IsTimed():
 		return true
-	case s.hasMissedDeadline(now, seat):
+	case s.hasMissedDeadline(now, seat), reason == pb.Drop_REASON_CATCHING_UP && s.keepsListening(seat):
 		return false
 	case seat.hadHiccup():
 		return s.elapsed(now) <= s.deadline || !seat.trailedAt.After(s.round.StartedAt()) // a straggler's time is up

@@ -18,6 +18,7 @@ type seat struct {
 	guest        bool // see guests.go
 	role         role // see attendants.go
 	wasReserve   bool
+	listens      bool // see listeners.go
 
 	flows []*flow // from it, in the order of their other ends
 

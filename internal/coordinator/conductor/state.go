@@ -119,8 +119,9 @@ func (s *stage) isCatchingUp(seat *seat) bool {
 	if p.life == seat.last.Life && p.goal != nil && int(p.goal.Stage) == s.index {
 		lag.Moved = p.movedIn > 0 && s.step == p.movedIn+1
 		lag.HeadStart = s.openedAt.Sub(p.since) - time.Duration(s.last.ElapsedMs)*time.Millisecond
+		seat.listens = seat.listens || (lag.IsAheadOfTime() && s.mayListen(seat))
 	}
-	return !lag.Expected(s.deadline)
+	return (seat.listens && lag.Bytes > 0) || !lag.Expected(s.deadline)
 }
 
 // noteGain ends a step for a peer that may be catching up. One that gains is expected again, though it was late.

@@ -22,7 +22,7 @@ func (c *Conductor) callsForPlan(now time.Time, t turnover) bool {
 	case !c.hasBegun() || turnoverShare*(t.arrivals+t.departures) >= len(c.stageByID):
 		return true
 	case t.arrivals > 0:
-		return now.Sub(c.plannedAt) >= c.batchEvery()
+		return now.Sub(c.plannedAt) >= c.batchEvery() || c.isLastCall(now)
 	default:
 		return age >= tidyEvery
 	}
