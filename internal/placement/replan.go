@@ -186,9 +186,24 @@ func (m *model) rebalance(layout search.Layout, home []int, seed uint64) search.
 	effort.Downhill = true
 	best := layout
 	for _, found := range search.Anneal(guide, starts, effort, seed) {
-		best = worthIt(judge, best, found.Layout, replanGain)
+		best = worthIt(judge, best, found.Layout, replanGain+m.upheaval(found.Layout, home))
 	}
 	return best
+}
+
+// upheaval is the share of a step that a layout's moves must save besides. Without microbatches a round waits for each
+// mover that could have fetched its state, and hundreds that fetch at once take several rounds.
+func (m *model) upheaval(layout search.Layout, home []int) float64 {
+	if m.work.Microbatches > 0 || m.work.StateBytes == 0 || m.stageSize() <= 4*smallStage {
+		return 0
+	}
+	moves := 0
+	for stage, peers := range layout {
+		for _, i := range peers {
+			moves += count(home[i] != stage && home[i] != joiner)
+		}
+	}
+	return float64(moves) / float64(m.stageSize())
 }
 
 // worthIt returns the found layout if it has fewer flaws or saves the given share, and else the present one.
