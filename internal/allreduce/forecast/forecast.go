@@ -71,6 +71,17 @@ func (f *Forecast) Answered() float64 {
 	return f.End + storeAndRead + f.round.RoundTrip
 }
 
+// ResultsCanWait reports whether a death is likely to void any result that is sent now, and there is ample time to send it
+// later. Each void one costs the owners their uplinks, and the slowest members its acknowledgements.
+func (f *Forecast) ResultsCanWait() bool {
+	const likely, ample, noticeS = 0.5, 2, 2
+	deaths := 0.0
+	for i, m := range f.Members {
+		deaths += f.round.Peers[i].Hazard * m.Arrives
+	}
+	return deaths > likely && f.round.Spared == 0 && f.Uploaded > ample*f.Again+noticeS
+}
+
 // Floor is when the round would end if its owners' links were boundless.
 func (f *Forecast) Floor() float64 { return f.round.Forecast(f.layout.Unowned()).End }
 

@@ -124,3 +124,16 @@ func TestTheRiskOfOnePeerIsItsChanceOfDyingTimesTheRepair(t *testing.T) {
 		t.Errorf("the risk is %v, not %v", risk, want)
 	}
 }
+
+func TestResultsWaitWhileADeathIsLikelyAndThereIsTime(t *testing.T) {
+	for _, c := range []struct {
+		hazard, left float64
+		wait         bool
+	}{{0.02, 1, true}, {0.001, 1, false}, {0.2, 0.2, false}} {
+		r, layout := roundOf(100, 0.25), Layout{piece(0, Nobody, 0, chunks)}
+		r.Rates[Uplink(1)], r.Peers[1].Hazard = 0.025, c.hazard
+		if f := progressed(r, layout, c.left).Forecast(layout); f.ResultsCanWait() != c.wait {
+			t.Errorf("%+v: the uploads take %.1f s, and a result %.1f", c, f.Uploaded, f.Again)
+		}
+	}
+}

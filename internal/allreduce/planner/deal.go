@@ -36,6 +36,9 @@ func (s *Situation) bestDeal(layout forecast.Layout) Plan {
 		return s.best(layout)
 	}
 	takers := s.takers()
+	if s.Large && s.Begun { // each adds a flow to every member, just when the coordinator has most to do
+		takers = takers[:min(len(takers), 2*firstTakers)]
+	}
 	few := min(firstTakers, len(takers))
 	for few > 2 && s.strength(takers[few-1]) < weak*s.strength(takers[0]) {
 		few--

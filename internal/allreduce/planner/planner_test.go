@@ -91,6 +91,14 @@ func TestALargeStageHasAsFewOwnersAsWillDo(t *testing.T) {
 	}
 }
 
+func TestALargeStageTakesNoMoreOwnersOnAGuess(t *testing.T) {
+	s := situationOf(calm, repeat(slow, 40)...)
+	s.Large, s.Guessed = true, slices.Repeat([]bool{true}, len(s.Rates))
+	if got := owners(s.Cut().Layout); len(got) != 4 {
+		t.Errorf("there are %d owners", len(got))
+	}
+}
+
 func TestAPeerThatFetchesAMissedResultOwnsNothingUnlessItIsNeeded(t *testing.T) {
 	for name, c := range map[string]struct {
 		fasterBy float64

@@ -43,7 +43,7 @@ func (c *Conductor) HasHolder(now time.Time, file *pb.Snapshot) bool {
 
 // tendStates moves the checkpoints on, and tells at once those for whom one waits. A run without state has no standings, and pays one loop.
 func (c *Conductor) tendStates(now time.Time) {
-	if now.Sub(c.viewedAt) < viewEvery {
+	if now.Sub(c.viewedAt) < c.lookEvery() {
 		return
 	}
 	c.viewedAt = now

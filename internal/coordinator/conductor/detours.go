@@ -26,7 +26,7 @@ type detours struct {
 
 // openDetours lets peers behind NAT own where that costs the others nothing, or where nobody else can.
 func (c *Conductor) openDetours(now time.Time) {
-	if c.relayRate == 0 {
+	if c.relayRate == 0 || (c.crowded && c.estimatedAt.Before(now)) {
 		return
 	}
 	var direct, relayed []*volunteer

@@ -22,7 +22,7 @@ func (c *Conductor) invite(now time.Time, stages []*stage) {
 		if !s.wantsGuests || len(c.stages) == 1 || len(s.seats) == 0 || s.recovering || s.decided || s.round.IsSettled() || now.Sub(s.invitedAt) < reviseEvery {
 			continue
 		}
-		if s.invitedAt = now; s.isLarge() && s.count(s.mayOwn) > mostOwners {
+		if s.invitedAt = now; s.isCostly() && s.count(s.mayOwn) > mostOwners {
 			continue // a dozen more would not show
 		}
 		if pool == nil {

@@ -14,6 +14,9 @@ import (
 
 func (s *stage) isLarge() bool { return len(s.seats) > s.largeStage }
 
+// isCostly reports whether the stage is planned as a large one. Its flows burden the conductor sooner than its schedules do the peers.
+func (s *stage) isCostly() bool { return s.isLarge() || len(s.seats) > 2*mostOwners }
+
 // excerpts are those that a large stage has made in this step.
 type excerpts struct {
 	ofSchedule *allreduce.Excerpts // nil in a stage that is not large
@@ -104,7 +107,7 @@ func (s *stage) level(now time.Time, p *pacing, demand []bandwidth.Flow) (needs 
 }
 
 // hasten raises each sender's level as far as the fullest link of its flows allows, were all others to do the same.
-func (p *pacing) hasten(flows []*flow, part func(link int) float64) {
+func (p *pacing) hasten(flows []*flow, part func(link int) float64, resultsToo bool) {
 	haste, room := make([]float64, len(p.levels)), new([forecast.MostCrossed]int)
 	for i := range haste {
 		haste[i] = float64(p.levels[i].RestS) / paceEvery.Seconds()
@@ -130,6 +133,8 @@ func (p *pacing) hasten(flows []*flow, part func(link int) float64) {
 	}
 	for i := range p.levels {
 		p.levels[i].UrgentS /= float32(max(1, haste[i]))
-		p.levels[i].RestS /= float32(max(1, haste[i]))
+		if resultsToo {
+			p.levels[i].RestS /= float32(max(1, haste[i]))
+		}
 	}
 }

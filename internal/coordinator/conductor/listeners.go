@@ -26,5 +26,5 @@ func (s *stage) keepsListening(seat *seat) bool {
 // isLastCall reports whether a newcomer that is not seated now would miss the next step, and so have none in which to listen.
 func (c *Conductor) isLastCall(now time.Time) bool {
 	isEnding := func(s *stage) bool { return s.last.GetStateful() && s.started() && s.uploadsTake < endingWithin }
-	return !c.isPipelined() && now.Sub(c.plannedAt) > 2*endingWithin && slices.ContainsFunc(c.stages, isEnding)
+	return now.Sub(c.plannedAt) > 2*endingWithin && slices.ContainsFunc(c.stages, isEnding) && !c.isPipelined()
 }

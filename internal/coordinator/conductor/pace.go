@@ -69,6 +69,7 @@ func (s *stage) timeFlows(now time.Time, links links) {
 	f := round.Forecast(round.Layout)
 	rest, all := f.Busy()
 	s.restTakes, s.seconds = max(seconds(rest), paceEvery), max(all, paceEvery.Seconds())
+	s.resultsWait = s.started() && f.Uploaded < (s.deadline-s.elapsed(now)).Seconds() && f.ResultsCanWait()
 	s.uploadsTake, s.repairTakes = max(seconds(f.Uploaded), paceEvery), seconds(f.Again)
 }
 

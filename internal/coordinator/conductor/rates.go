@@ -83,7 +83,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	if s.isLarge() && !s.rehearsing() {
 		p.give(s.level(now, p, demand), whole, 0)
 		p.give(extras, eager, sliver)
-		p.hasten(s.flows, eager)
+		p.hasten(s.flows, eager, !s.resultsWait)
 	} else {
 		if s.rehearsing() {
 			p.give(fillers, func(int) float64 { return 0.2 }, 0) // the rest is filler too, and would leave nothing
@@ -146,7 +146,7 @@ func (s *stage) classes(now time.Time, links links, demand []bandwidth.Flow, hur
 		}
 		if early > 0 {
 			urgent = append(urgent, want{f, early, min(most, eagerness*early/paceEvery.Seconds())})
-		} else {
+		} else if !s.resultsWait {
 			results = append(results, want{f, left, min(most, size/paceEvery.Seconds())})
 		}
 	}
@@ -156,7 +156,14 @@ func (s *stage) classes(now time.Time, links links, demand []bandwidth.Flow, hur
 // roundWithin is the seconds for which a whole round is paced. One link that has come to seem very slow must not hold the others back.
 func (s *stage) roundWithin() float64 { return min(s.seconds, s.deadline.Seconds()/2) }
 
-func (s *stage) restWithin() float64 { return min(s.restTakes.Seconds(), s.roundWithin()) }
+// restWithin is the seconds for which all that is left is paced. Results that wait keep a trickle.
+func (s *stage) restWithin() float64 {
+	rest := min(s.restTakes.Seconds(), s.roundWithin())
+	if s.resultsWait {
+		return rest / sliver
+	}
+	return rest
+}
 
 // allowances says how much may be put on each link. No member's estimate can make it late: its links are offered
 // what the deadline needs, unless they have just been found not to carry that.

@@ -20,7 +20,7 @@ func (s *stage) situation(now time.Time) planner.Situation {
 			Network: links.Network, Chunks: s.layout.Chunks(), ChunkBytes: s.resultsBytes(1), Notice: commit.SilentAfter.Seconds(),
 			Spared: s.spared(), Layout: allreduce.Overlay(s.slices, s.mirrors), Retrying: s.round.IsRetrying(),
 		},
-		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices, Large: s.isLarge() || len(s.seats) > 2*mostOwners,
+		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices, Large: s.isCostly(),
 		Begun: s.hasBytesMoving(), LastCall: boundless, Deadline: boundless,
 	}
 	for _, link := range links.all {

@@ -45,7 +45,7 @@ func (s *stage) reslice(now time.Time, due bool) {
 	switch begun := s.hasBytesMoving(); {
 	case !begun && (broken || s.changed || (due && (s.rehearsing() || s.isCut()))):
 		plan = s.situation(now).Cut()
-	case begun && !settled && (broken || ((due || s.changed) && now.Sub(s.revisedAt) >= reviseEvery)) && s.hasTimeToMove(now):
+	case begun && !settled && (broken || s.isRevisionDue(now, due)) && s.hasTimeToMove(now):
 		plan, s.revisedAt = s.withoutTheDoomed(s.situation(now)).Revise(), now
 	case broken:
 		plan = s.situation(now).Mend()
@@ -61,6 +61,14 @@ func (s *stage) reslice(now time.Time, due bool) {
 		s.adoptCopies(plan)
 	}
 	s.setLayout(now, plan.Layout)
+}
+
+// isRevisionDue has a crowd look less often for gains where nothing has happened.
+func (s *stage) isRevisionDue(now time.Time, due bool) bool {
+	if s.crowded && !s.changed {
+		return due && now.Sub(s.revisedAt) >= idlePaceEvery
+	}
+	return (due || s.changed) && now.Sub(s.revisedAt) >= reviseEvery
 }
 
 // adoptCopies has the mirrors get the parts that a plan asks for. No seat is taken off again within a round.

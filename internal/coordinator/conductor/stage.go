@@ -97,6 +97,7 @@ type attempt struct {
 	mirroredAll            bool // owners have been told to copy everybody's parts
 	wasSettled             bool // at the last tick
 	cutsAreRipe            bool
+	resultsWait            bool      // see forecast.Forecast.ResultsCanWait
 	ownerlessAt, ownedAt   time.Time // since when it has had no owners, or has had some
 	pacedAt                time.Time
 	foretold               time.Duration // how long the round was to take in all, when foretoldAfter members had died

@@ -9,10 +9,10 @@ const (
 	// Pacing a stage takes time in proportion to its flows, and the commits of all stages wait meanwhile. So a tick
 	// paces only so many flows, and other stages wait their turn. Up to 1,000 peers none ever does.
 	flowsPerTick = 64_000
-	// Beyond this, or 5,000 peers, stages cannot be paced four times a second, so peers need not report that often.
-	crowdedFlows = flowsPerTick * int(paceEvery/TickEvery)
-	// A crowded conductor paces an idle stage this seldom.
-	idlePaceEvery = 1500 * time.Millisecond
+	// Beyond this, or 2,000 peers, four reports and paces a second would take three cores. So there are two.
+	crowdedFlows = 2 * flowsPerTick
+	// A crowded conductor paces a busy stage, and an idle one, this seldom.
+	crowdedPaceEvery, idlePaceEvery = 400 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // turns is how a conductor spreads its work over its ticks.
@@ -56,6 +56,9 @@ func (s *stage) flowsToPace() int {
 
 func (s *stage) isDue(now time.Time) bool {
 	every := paceEvery
+	if s.crowded {
+		every = crowdedPaceEvery
+	}
 	if s.crowded && !s.started() && !s.rehearsing() && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.quarantined }) {
 		every = idlePaceEvery
 	}
@@ -86,4 +89,12 @@ func (c *Conductor) reportEvery() time.Duration {
 		return heartbeatEvery
 	}
 	return paceEvery
+}
+
+// lookEvery is how often the peers' states are looked at.
+func (c *Conductor) lookEvery() time.Duration {
+	if c.crowded {
+		return heartbeatEvery
+	}
+	return viewEvery
 }
