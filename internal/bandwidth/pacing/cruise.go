@@ -11,13 +11,13 @@ import (
 
 const (
 	// The queue to hold, in seconds: some, and room for two more packets.
-	cruiseQueue = 0.007
+	cruiseQueue = 0.004
 	// Each second, the rate changes by this much of the seconds by which the queue is off.
 	cruiseGain = 0.6
 	// A sample with a loss, and a queue to explain it, takes this much off the rate.
 	cruiseCut = 0.01
 	// Each second without a queue adds this much to the next second's growth. After so many, the limit has gone.
-	cruiseHaste, longestLull = 0.01, 5 * time.Second
+	cruiseHaste, longestLull = 0.006, 5 * time.Second
 	// A queue that will not go may be a longer route, or other traffic.
 	longestJam = 2 * time.Second
 	// What is lost at the line's own buffer wastes none of it, and a cut does. So the rate stays above this part of
@@ -42,7 +42,7 @@ func (u *Uplink) drips(rate float64) bool {
 	return u.CanDrip && rate*longestFrameS < float64(u.FrameBytes)
 }
 
-func (u *Uplink) cruiseQueue() float64 { return max(cruiseQueue, 3*u.noise) }
+func (u *Uplink) cruiseQueue() float64 { return max(cruiseQueue, 1.5*u.noise) }
 
 func (u *Uplink) mayCruise(s Sample) bool {
 	isKnown := u.Confirmed && u.drips(u.rate) && u.rate > keepingUp*u.usual && keepingUp*u.rate < u.usual
@@ -69,6 +69,7 @@ func (u *Uplink) holdCourse(now time.Time, s Sample) {
 		change -= cruiseCut
 	}
 	u.rate = max(u.rate*(1+change), min(u.rate, cruiseFloor*c.carried))
-	u.budget, u.limit, u.fullAt = u.rate*(1+off), u.rate, now
+	resent := min(s.Lost, u.rate/5) // by TCP, which does not wait for the drip
+	u.budget, u.limit, u.fullAt = u.rate*(1+off)-resent, u.rate, now
 	u.step, u.trim, u.trimmed = 0, 0, 0
 }
