@@ -23,8 +23,12 @@ func (s *stage) keepsListening(seat *seat) bool {
 	return seat.listens && !s.lacksQuorum && !s.isWeightless() && s.ownerlessAt.IsZero()
 }
 
-// isLastCall reports whether a newcomer that is not seated now would miss the next step, and so have none in which to listen.
+// isLastCall reports whether steps are ending, so that a newcomer cannot wait for its batch. It would miss the next, and have
+// none in which to listen. And only once it has a stage can its trainer be told that this one went without it.
 func (c *Conductor) isLastCall(now time.Time) bool {
-	isEnding := func(s *stage) bool { return s.last.GetStateful() && s.started() && s.uploadsTake < endingWithin }
-	return now.Sub(c.plannedAt) > 2*endingWithin && slices.ContainsFunc(c.stages, isEnding) && !c.isPipelined()
+	isTurning := func(s *stage) bool {
+		isEnding := s.uploadsTake > 0 && s.uploadsTake < endingWithin
+		return isEnding || s.step != c.stages[0].step || now.Sub(s.openedAt) < 2*endingWithin
+	}
+	return now.Sub(c.plannedAt) > endingWithin && slices.ContainsFunc(c.stages, isTurning) && !c.isPipelined()
 }

@@ -33,3 +33,14 @@ func TestAmongManyMembersAJoinerListensToItsFirstStep(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerIsSeatedSoonAfterAStepThatItHasMissed(t *testing.T) {
+	now := time.Unix(1e6, 0)
+	c := &Conductor{settings: &pb.Settings{}, plannedAt: now.Add(-5 * time.Second)}
+	for age, want := range map[time.Duration]bool{time.Second: true, 20 * time.Second: false} {
+		c.stages = []*stage{{attempt: attempt{openedAt: now.Add(-age), uploadsTake: time.Minute}}}
+		if got := c.isLastCall(now); got != want {
+			t.Errorf("%v into the next step: got %v", age, got)
+		}
+	}
+}
