@@ -49,6 +49,8 @@ type Pacer struct {
 	turn    float64
 	charged float64 // bytes, since the last sample
 	idle    bool    // it had budget, and no flow that could use it
+	isHeld  bool    // only the budget has kept the next frame waiting
+	held    float64 // the bytes of such frames, since the last sample
 }
 
 // Set replaces the flows and the budget. Flows that go on keep their places in line.
@@ -112,7 +114,7 @@ func (p *Pacer) Next(now time.Time, able func(*Flow) bool) (*Flow, time.Time) {
 			wake = f.readyAt
 		}
 	}
-	p.idle = next == nil
+	p.isHeld, p.idle = !p.idle, next == nil
 	return next, wake
 }
 
@@ -124,6 +126,9 @@ func (p *Pacer) Sent(now time.Time, f *Flow, bytes int) {
 	gap := time.Duration(float64(bytes) / f.Ceiling * float64(time.Second))
 	f.readyAt = later(f.readyAt, now.Add(-max(burst, gap/2))).Add(gap)
 	p.Charge(now, float64(bytes))
+	if p.isHeld {
+		p.held += float64(bytes)
+	}
 	if f.Fetch {
 		p.matchFetch(f.To, bytes)
 	}

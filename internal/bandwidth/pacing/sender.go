@@ -36,6 +36,8 @@ type Sender struct {
 	clogged   map[uint64]bool // the flows that are too far behind to be given filler
 	proven    float64         // what the conductor has seen the uplink carry
 	ackShare  float64         // of each byte received, what acknowledging it costs the uplink
+
+	clearSamples int // in a row, with no queue and no loss
 }
 
 // Follow takes the conductor's paces: one for each stage in which the peer with this ID has flows.
@@ -157,7 +159,10 @@ func (s *Sender) Observe(now time.Time, t *pb.Traffic, seen Seen) {
 	ahead := float64(seen.BacklogBytes)
 	sample.Spent = (s.charged - ahead) / s.Budget() / sample.Interval.Seconds()
 	s.charged = ahead
+	held := s.held / s.Budget() / sample.Interval.Seconds()
+	s.held = 0
 	s.Uplink.Observe(now, sample)
+	s.heedSpurt(sample, held)
 	s.set(now)
 	t.Uplink = &pb.Traffic_Uplink{Budget: float32(s.Budget()), Full: s.Uplink.IsFull(now), Shared: s.Uplink.IsShared()}
 }

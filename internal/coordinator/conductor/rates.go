@@ -63,7 +63,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	added := addedFlows{byEnds: map[ends]*flow{}}
 	fillers, seeders := s.fillers(now, links, &added), s.seeders(now, links)
 	p := &pacing{links: links, Division: bandwidth.Division{Capacities: s.allowances(now, links), Used: make([]float64, len(links.all))}}
-	hurried := s.round.Attempt() > 1 || (s.rehearsing() && !s.isPipelined())
+	hurried := s.round.Attempt() > 1 || ((s.rehearsing() || s.isGuessed(links)) && !s.isPipelined())
 	eager := func(link int) float64 {
 		// Only by being filled can a link show that it has more.
 		switch l := links.all[link]; {
@@ -102,6 +102,11 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	}
 	p.give(fillers, eager, sliver)
 	return p, slices.Concat(s.flows, added.all)
+}
+
+// isGuessed reports whether a round is too short to prove any rate, and no link has ever been full.
+func (s *stage) isGuessed(links links) bool {
+	return s.seconds < probeFor.Seconds() && !slices.ContainsFunc(links.all, func(link bandwidth.Link) bool { return link.Limited })
 }
 
 // whole lets a class fill every link.
