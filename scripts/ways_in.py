@@ -9,12 +9,13 @@ The number is millions of parameters. `real_size.py` takes a training step apart
 
 import argparse
 import functools
+import multiprocessing
 import os
 import statistics
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import torch
@@ -43,20 +44,21 @@ def write_through(data: memoryview) -> None:
         os.fsync(file.fileno())
 
 
+def average_in_turn(shape: tuple[int, int], rounds: int, folder: Path) -> list[float]:
+    peer, vector, times = swarmweave.Peer.attach(folder), list(np.ones(shape, "f")), []
+    while peer.status().step <= rounds:
+        times.append(timed(lambda: peer.average(vector, out=vector)))
+    return times
+
+
 def time_averages(values: int, tensors: int, mbit: float) -> None:
     """Nobody calls `wait_for`, so no link is measured beforehand."""
     floor_s = 2 * 32 * values * (PEERS - 1) / PEERS / (mbit * 1e6)
     rounds = 6 if floor_s > 1 else 20
-
-    def run(name: str) -> list[float]:
-        peer = swarm.add_peer(name, up_limit_mbit=mbit, down_limit_mbit=mbit)
-        vector, times = list(np.ones((tensors, values // tensors), "f")), []
-        while peer.status().step <= rounds:
-            times.append(timed(lambda: peer.average(vector, out=vector)))
-        return times
-
-    with swarmweave.LocalSwarm(values) as swarm, ThreadPoolExecutor(PEERS) as pool:
-        times = max(pool.map(run, map(str, range(PEERS))), key=len)
+    run = functools.partial(average_in_turn, (tensors, values // tensors), rounds)
+    with swarmweave.LocalSwarm(values) as swarm, multiprocessing.get_context("fork").Pool(PEERS) as pool:
+        peers = [swarm.add_peer(f"peer-{i}", up_limit_mbit=mbit, down_limit_mbit=mbit) for i in range(PEERS)]
+        times = max(pool.map(run, [peer.dir for peer in peers]), key=len)
     show("Peer.average", statistics.median(times[rounds // 2 :]), floor_s, "the links")
 
 

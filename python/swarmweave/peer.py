@@ -61,7 +61,7 @@ class Peer:
         self.finish_save: Callable[[], None] = lambda: None
         self._last_duty: tuple[int, Callable[[], None]] | None = None  # with the process that has it
         self._spare_inputs: list[vectors.Input] = []
-        self._checked_shapes: Json | None = None
+        self._checked_shapes: tuple[int, vectors.Shapes] | None = None  # with their stage
         self._awaited_peers = 0  # by a `wait_for` that came before the recipe
         self._values = 0
         self._stages = 1  # the run's
@@ -246,10 +246,10 @@ class Peer:
         """Copies the tensors, and returns the rest of an `average`."""
         given = vectors.named(tensors)
         result = vectors.empty_like(tensors) if out is None else out
-        into = vectors.named(result)
-        if vectors.shapes(into) != vectors.shapes(given):
+        into, shapes = given if result is tensors else vectors.named(result), vectors.shapes(given)
+        if into is not given and vectors.shapes(into) != shapes:
             raise ValueError("out must have the same names and shapes as the tensors")
-        stage = self._check_shapes(given)
+        stage = self._check_shapes(shapes)
         status, earlier = self.status(), self._pending
         holding = contextlib.ExitStack()
         hand_in = holding.enter_context(self.packed(given, weight))
@@ -265,7 +265,7 @@ class Peer:
 
         return finish
 
-    def _check_shapes(self, tensors: vectors.Named) -> int:
+    def _check_shapes(self, shapes: vectors.Shapes) -> int:
         """The recipe of a trainer that only averages is its tensors' shapes. Returns the stage that they are for."""
         meant = self._stage
         if self._has_moved:
@@ -273,13 +273,12 @@ class Peer:
         if not self.status().joined and not (run := self.check_recipe()).values:
             if run.stages > 1:
                 raise WrongRecipe("a run of several stages that only averages must be created with --values")
-            self.check_recipe({"stage": 0, "tensors": vectors.shapes(tensors)})
+            self.check_recipe(_recipe(0, shapes))
         if (stage := self._placed().stage) != meant and meant is not None:
             raise self._moved()
-        recipe = {"stage": stage, "tensors": vectors.shapes(tensors)}
-        if recipe != self._checked_shapes:
-            self.check_recipe(recipe)
-            self._checked_shapes = recipe
+        if (stage, shapes) != self._checked_shapes:
+            self.check_recipe(_recipe(stage, shapes))
+            self._checked_shapes = stage, shapes
         return stage
 
     def _moved(self) -> Stale:
@@ -343,6 +342,10 @@ def in_background(call: Callable[[], Result]) -> futures.Future[Result]:
 
     threading.Thread(target=run, daemon=True).start()  # an executor's thread would hold up the exit after Ctrl-C
     return future
+
+
+def _recipe(stage: int, shapes: vectors.Shapes) -> Json:
+    return {"stage": stage, "tensors": [{"name": name, "shape": shape} for name, shape in zip(*shapes, strict=True)]}
 
 
 def _hash(hand_in: Json) -> bytes:

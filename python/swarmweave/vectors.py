@@ -19,6 +19,8 @@ from .errors import Unavailable
 
 # Named tensors: numpy arrays or torch tensors, by the name that an error should give them.
 Named = Mapping[str, Any]
+# Their names, and their shapes.
+Shapes = tuple[list[str], list[tuple[int, ...]]]
 # A result's sum weighs its values by blocks of this length.
 SUM_BLOCK_VALUES = 1024
 
@@ -46,8 +48,8 @@ def empty_like(tensors: Any) -> Any:
     return tensors.new_empty(tensors.shape) if _is_torch(tensors) else np.empty(tensors.shape, tensors.dtype)
 
 
-def shapes(tensors: Named) -> list[dict[str, Any]]:
-    return [{"name": name, "shape": list(tensor.shape)} for name, tensor in tensors.items()]
+def shapes(tensors: Named) -> Shapes:
+    return list(tensors), [tensor.shape for tensor in tensors.values()]
 
 
 def memory_file() -> tuple[IO[bytes], str]:
