@@ -41,6 +41,7 @@ type Replica struct {
 	journey    journey
 	duty       duty
 	footing    footing
+	editions   editions
 	binding
 	parting
 	origins map[uint32]*origin // by stage
@@ -151,7 +152,7 @@ func (r *Replica) pin(now time.Time) {
 	if now.Sub(r.heardAt) < pinnedFor {
 		after, files = r.journey.from, append(files, r.lineage.loaded, r.journey.file)
 	}
-	r.shelf.Pin(after, files...)
+	r.shelf.Pin(after, append(files, r.handedOver()...)...)
 }
 
 // Standing is what the peer reports of its state: nothing, in a run that has none.
@@ -165,6 +166,7 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.IsParting(), KnowsArchive: r.knowsArchive,
 		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(), LoadedIn: r.lineage.loadedIn,
 		Verdict: r.duty.verdict, Objection: r.duty.objection, UnauditedStep: r.unauditedStep(),
+		Unattended: now.Sub(r.heardAt) > r.patience(),
 	}
 	if r.isArchive && standing.Trainer == r.trainer.At { // in a replay it is of an earlier step than the one that is reported
 		standing.Sketch = r.trainer.Sketch
