@@ -4,7 +4,8 @@
     python scripts/ways_in.py 300 --mbit 4000
     python scripts/ways_in.py 1 --tensors 50000
 
-The number is millions of parameters. `real_size.py` takes a training step apart.
+The number is millions of parameters. The step is the quickest of a lone trainer, which saves each state.
+`real_size.py` takes one apart.
 """
 
 import argparse
@@ -83,7 +84,7 @@ def time_training(values: int, tensors: int, mbit: float) -> None:
     with swarmweave.LocalSwarm() as swarm:
         swarm.add_archive()
         first = join("first", disk_s, "the disk")
-        show("step", statistics.median(step(first.part.module, first) for _ in range(STEPS)), plain_s, "AdamW alone")
+        show("step", min(step(first.part.module, first) for _ in range(STEPS)), plain_s, "AdamW alone")
         join("late", 3 * 32 * values / (mbit * 1e6), "the link")
         swarm.export(swarm.dir / "awaited", STEPS)
         export = functools.partial(daemon.run, "export", str(swarm.dir / "export"), dir=swarm.dir / "archive")
@@ -91,7 +92,9 @@ def time_training(values: int, tensors: int, mbit: float) -> None:
         written = sum(file.stat().st_size for file in (swarm.dir / "export").iterdir())
         show("export", took_s, disk_s * written / (4 * values), "the disk")
         took_s = timed(lambda: swarm.control("backup", str(swarm.dir / "backup")))
-        show("backup", took_s, timed(lambda: write_through(memoryview((swarm.dir / "backup").read_bytes()))), "the disk")
+        show(
+            "backup", took_s, timed(lambda: write_through(memoryview((swarm.dir / "backup").read_bytes()))), "the disk"
+        )
 
 
 if __name__ == "__main__":

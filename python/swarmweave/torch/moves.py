@@ -2,10 +2,13 @@
 
 import collections
 import contextlib
+import itertools
+import math
 from collections.abc import Callable, Iterator, Mapping
 
 import numpy as np
 import torch
+from torch._utils import _flatten_dense_tensors
 
 from .checkpoint import raw_bytes
 
@@ -18,13 +21,18 @@ def measuring(tensors: Callable[[], Mapping[str, torch.Tensor]], moves: dict[str
     """Surrounds an update, and then adds the root mean square of each tensor's change to `moves`."""
     before = _samples(tensors())
     yield
-    for name, after in _samples(tensors()).items():
-        was = before.get(name, np.zeros_like(after))  # an optimizer makes its state in its first step
-        if was.shape == after.shape:
-            with np.errstate(all="ignore"):
-                move = np.sqrt(np.square(after - was).mean())
-            if np.isfinite(move):
-                moves[name] = float(f"{move:.2g}")  # so replicas with equal tensors save equal bytes
+    after = _samples(tensors())
+    by_length = collections.defaultdict(list)
+    for name, sample in after.items():
+        if len(before.get(name, sample)) == len(sample):
+            by_length[len(sample)].append(name)
+    for length, names in by_length.items():
+        zeros = np.zeros(length)  # an optimizer makes its state in its first step
+        with np.errstate(all="ignore"):
+            changes = np.subtract([after[name] for name in names], [before.get(name, zeros) for name in names])
+            found = np.sqrt(np.square(changes).mean(axis=1)).tolist()
+        # They are rounded so that replicas with equal tensors save equal bytes.
+        moves |= {name: float(f"{move:.2g}") for name, move in zip(names, found, strict=True) if math.isfinite(move)}
 
 
 @torch.no_grad()
@@ -34,10 +42,11 @@ def _samples(tensors: Mapping[str, torch.Tensor]) -> dict[str, np.ndarray]:
     for name, tensor in tensors.items():
         if tensor.is_floating_point() and (size := tensor.numel()):
             # An odd stride does not fall into step with rows whose length is a power of two.
-            by_device[tensor.device][name] = tensor.reshape(-1)[:: size // SAMPLED | 1].float()
+            stride = size // SAMPLED | 1
+            by_device[tensor.device][name] = (tensor.reshape(-1)[::stride] if stride > 1 else tensor).float()
     samples: dict[str, np.ndarray] = {}
     for pieces in by_device.values():
-        values = np.frombuffer(raw_bytes(torch.cat(list(pieces.values()))), np.float32).astype(np.float64)
-        ends = np.cumsum([len(piece) for piece in pieces.values()])
-        samples |= dict(zip(pieces, np.split(values, ends[:-1]), strict=True))
+        values = np.frombuffer(raw_bytes(_flatten_dense_tensors(list(pieces.values()))), np.float32).astype(np.float64)
+        spans = itertools.pairwise(itertools.accumulate(map(torch.Tensor.numel, pieces.values()), initial=0))
+        samples |= {name: values[start:end] for name, (start, end) in zip(pieces, spans, strict=True)}
     return samples

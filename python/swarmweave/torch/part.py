@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+from collections.abc import Iterator
 from dataclasses import InitVar, dataclass
 from typing import IO, Any, Protocol
 
@@ -89,10 +90,14 @@ class Part:
 
     def weights(self) -> dict[str, torch.Tensor]:
         """Names all parameters, frozen ones too, and persistent buffers. The optimizer's come first, in its order."""
-        own = {id(tensor): (self._names.get(name, name), tensor) for name, tensor in _tensors(self.module)}
-        optimized = [p for group in self.optimizer.param_groups for p in group["params"]]
-        first = [own.pop(id(p), (self._in_model.get(id(p), f"parameter {i}"), p)) for i, p in enumerate(optimized)]
-        return {self._plainly(name): weight for name, weight in [*first, *own.values()]}
+        # It is called often, and lists of pairs would keep Python's collector busy for a model of many tensors.
+        tensors = dict(_tensors(self.module))
+        own, found = {id(tensor): name for name, tensor in tensors.items()}, {}
+        for i, p in enumerate(checkpoint.parameters_of(self.optimizer)):
+            name = own.pop(id(p), None)
+            found[self._names.get(name, name) if name else self._in_model.get(id(p), f"parameter {i}")] = p
+        found |= {self._names.get(name, name): tensors[name] for name in own.values()}
+        return {self._plainly(name): weight for name, weight in found.items()} if self._plain else found
 
     def _plainly(self, name: str) -> str:
         return self._plain.get(name, name)
@@ -305,14 +310,14 @@ class Part:
         self.arithmetic, self.updates, self.idle_updates, self._places = None, 0, 0, _places(self.optimizer)
 
 
-def _tensors(module: torch.nn.Module) -> list[tuple[str, torch.Tensor]]:
+def _tensors(module: torch.nn.Module) -> Iterator[tuple[str, torch.Tensor]]:
     """Lists the tensors of a module's `state_dict`, each under its first name."""
-    found: dict[int, tuple[str, torch.Tensor]] = {}
+    seen = set()
     for prefix, owner in module.named_modules():
         for name, tensor in (owner._parameters | owner._buffers).items():
-            if tensor is not None and name not in owner._non_persistent_buffers_set:
-                found.setdefault(id(tensor), (f"{prefix}.{name}" if prefix else name, tensor))
-    return list(found.values())
+            if tensor is not None and name not in owner._non_persistent_buffers_set and id(tensor) not in seen:
+                seen.add(id(tensor))
+                yield f"{prefix}.{name}" if prefix else name, tensor
 
 
 def _places(optimizer: torch.optim.Optimizer) -> list[tuple[torch.device, tuple[int, ...]]]:

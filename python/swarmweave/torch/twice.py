@@ -41,7 +41,10 @@ def state_of(part: Part, of: list[Bucket]) -> list[Bucket]:
     """Lists each bucket's trained weights, and then what the optimizer keeps for it."""
     found = []
     for bucket in of:
-        kept = tree_leaves([[v for _, v in sorted(part.optimizer.state.get(w, {}).items(), key=_key)] for w in bucket])
+        kept = []
+        for weight in bucket:
+            for _, value in sorted(part.optimizer.state.get(weight, {}).items(), key=_key):
+                kept += [value] if isinstance(value, torch.Tensor) else tree_leaves(value)
         found += [[weight for weight in bucket if weight.requires_grad], sketch.as_tensors(kept)]
     return found
 

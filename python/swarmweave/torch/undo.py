@@ -29,7 +29,7 @@ class Undo:
         self._others: list[tuple[torch.Tensor, torch.Tensor]] = []
         self._note(roots)
         homes = _homes(self._tensors)
-        self._copies = [tensor.to(homes[tensor.device], copy=True) for tensor in self._tensors]
+        self._copies = [t.clone() if t.is_cpu else t.to(homes[t.device], copy=True) for t in self._tensors]
 
     @torch.no_grad()
     def __call__(self) -> None:
