@@ -106,7 +106,8 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 
 // isGuessed reports whether a round is too short to prove any rate, and no link has ever been full.
 func (s *stage) isGuessed(links links) bool {
-	return s.seconds < probeFor.Seconds() && !slices.ContainsFunc(links.all, func(link bandwidth.Link) bool { return link.Limited })
+	isShort := s.seconds > paceEvery.Seconds() && s.seconds < probeFor.Seconds() // none is paced for less than a tick
+	return isShort && !slices.ContainsFunc(links.all, func(link bandwidth.Link) bool { return link.Limited })
 }
 
 // whole lets a class fill every link.
