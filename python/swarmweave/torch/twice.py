@@ -41,7 +41,7 @@ def state_of(part: Part, of: list[Bucket]) -> list[Bucket]:
     """Lists each bucket's trained weights, and then what the optimizer keeps for it."""
     found = []
     for bucket in of:
-        kept = []
+        kept: list[Any] = []
         for weight in bucket:
             for _, value in sorted(part.optimizer.state.get(weight, {}).items(), key=_key):
                 kept += [value] if isinstance(value, torch.Tensor) else tree_leaves(value)
