@@ -13,7 +13,7 @@ from torch import nn
 
 import swarmweave
 import swarmweave.transformers
-from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes, causal_lm, seal
+from swarmweave.torch import DiLoCo, Optimizer, Part, Stage, activation_bytes, causal_lm, seal, sketch
 from swarmweave.torch.method import nesterov
 
 
@@ -217,13 +217,13 @@ def accelerator(monkeypatch):
     """The meta device stands in for a GPU. A move then keeps the parameters the same objects, and their fingerprint."""
     monkeypatch.setenv("ACCELERATE_TORCH_DEVICE", "meta")
     monkeypatch.setattr(torch.__future__, "_swap_module_params_on_conversion", True)
-    monkeypatch.setattr(seal, "fingerprint", lambda *_: bytes(32))
+    monkeypatch.setattr(sketch, "join_small", lambda _: [])
     AcceleratorState._reset_state(reset_partial_state=True)
     yield accelerate.Accelerator()
     AcceleratorState._reset_state(reset_partial_state=True)
 
 
-def test_a_joiners_state_goes_where_accelerate_puts_the_model(swarm_of, accelerator):
+def test_a_joiners_state_goes_where_accelerate_puts_the_model(accelerator, swarm_of):
     _, ada = swarm_of(None, "ada")
     train(model := new_model(), Optimizer(ada, model, torch.optim.AdamW(model.parameters())), 1)
     ada.finish_save()
@@ -233,7 +233,7 @@ def test_a_joiners_state_goes_where_accelerate_puts_the_model(swarm_of, accelera
     assert optimizer.state[model.weight]["exp_avg"].device == accelerator.device
 
 
-def test_accelerate_can_move_a_model_with_local_steps(swarm_of, accelerator):
+def test_accelerate_can_move_a_model_with_local_steps(accelerator, swarm_of):
     _, ada = swarm_of(None, "ada")
     optimizer = DiLoCo(ada, model := new_model(), sgd(model), nesterov(list(model.parameters())), local_steps=2)
     ada.finish_save()
