@@ -7,18 +7,26 @@ const (
 	// ackShare of a download goes up again.
 	ackShare = 0.018
 	// crowding is how far a step is from the best order of its two halves, as a share of it.
-	crowding = 0.3
+	crowding = 0.25
 	// roundsShare is the speed of a round beside microbatches, as a share of its speed alone.
-	roundsShare = 0.6
+	roundsShare = 0.5
+	// fullest is how busy the busiest stage can be kept. Flows that meet lose packets, and queues run empty.
+	fullest = 0.88
+	// queueing is how much longer it takes to drain beside the next step's microbatches.
+	queueing = 1.6
 )
 
 // overlappedS is the step, given how long it would be if its halves took turns.
 func overlappedS(stages []load, inTurnS float64) float64 {
-	carryS := 0.0
+	var carryS, busiestS, setbackS, roundS float64
 	for i := range stages {
-		carryS = max(carryS, stages[i].carryS, stages[i].roundS/roundsShare)
+		l := &stages[i]
+		carryS, busiestS, setbackS, roundS = max(carryS, l.carryS), max(busiestS, l.busyS), max(setbackS, l.carryS-l.busyS), max(roundS, l.roundS)
 	}
-	return min(inTurnS, later(carryS, inTurnS/2, crowding*inTurnS/2))
+	// Queues bridge only a few seconds, so the stage that its round sets back most holds up the busiest too.
+	carryS = max((carryS+busiestS+setbackS)/2/fullest, roundS/roundsShare)
+	halfS := (carryS + queueing*(inTurnS-busiestS-roundS) + roundS/roundsShare) / 2
+	return min(inTurnS, later(carryS, halfS, crowding*halfS))
 }
 
 // carryS is the least time in which a stage's computers and links get through a step's microbatches and its round together.

@@ -5,6 +5,7 @@ import functools
 import itertools
 import logging
 from collections.abc import Iterator
+from concurrent.futures import Future
 
 import torch
 from transformers import GenerationConfig
@@ -16,6 +17,7 @@ from ..torch import Optimizer, Sampler, Stage, export_with
 from .job import Job, best_device
 
 log = logging.getLogger("swarmweave.train")
+_warn_once = functools.cache(log.warning)
 
 # The first stage of a ring needs a microbatch's tokens again for its loss, after as many others as are under way.
 KEPT_MICROBATCHES = 512
@@ -73,10 +75,14 @@ def _dealt(job: Job, peer: Peer) -> Iterator[torch.Tensor]:
 
 
 def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
-    settings, fetch = job.settings, functools.lru_cache(KEPT_MICROBATCHES)(job.microbatch)
+    settings = job.settings
+
+    @functools.lru_cache(KEPT_MICROBATCHES)
+    def fetch(number: int) -> Future[torch.Tensor]:
+        return in_background(lambda: job.microbatch(number))
 
     def batch(step: int, microbatch: int) -> tuple[dict[str, torch.Tensor], torch.Tensor]:
-        tokens = fetch((step - 1) * settings.microbatches + microbatch)
+        tokens = fetch(stage.microbatches_before(step) + microbatch).result()
         return {"input_ids": tokens}, tokens
 
     stage = Stage(
@@ -87,12 +93,15 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         max_grad_norm=settings.max_grad_norm or None,
         codec=job.codec,
         overlap=settings.overlap,
+        prefetch=fetch,
     )
     while stage.steps < settings.steps:
         with job.precision(device):
             work = stage.step()
         log.debug("step %d in stage %d had the microbatches %s", work.step, work.stage, work.microbatches)
         _report(work.receipt)
+        if work.receipt and (count := work.receipt.microbatches) != settings.microbatches:
+            _warn_once(f"the run has {count} microbatches, whatever the settings say: `swarmweave set` changes them")
 
 
 def _report(receipt: Receipt | None) -> None:
