@@ -286,5 +286,8 @@ func (u *Uplink) drain(now time.Time, s Sample, target, carried float64) {
 	if u.trimmed < 4 || offered > (1-testTrim)*u.rate || delivered > offered+(u.rate-offered)/3 {
 		return
 	}
+	if u.drips(u.rate) {
+		target = cruiseQueue / 2 // or what is left would pass for its own queue
+	}
 	u.base, u.trim, u.trimmed = s.Queue-target/2, 0, 0
 }
