@@ -51,7 +51,7 @@ func (r *Replica) NoteEdition(present *pb.Edition) {
 // A trainer that is at work keeps its own until it has come to the other's first step.
 func (r *Replica) Edition(now time.Time) *pb.Edition {
 	e := &r.editions
-	isAtWork := e.own != nil && r.IsOf(e.wanted) && r.trainer.At != nil && !r.sleeps && now.Sub(r.heardAt) < r.patience()
+	isAtWork := e.own != nil && e.wanted != nil && r.IsOf(e.wanted) && r.trainer.At != nil && !r.sleeps && now.Sub(r.heardAt) < r.patience()
 	if e.isOvertaken && !isAtWork {
 		e.wanted, e.isOvertaken = e.present, false
 	}
@@ -72,9 +72,17 @@ func (r *Replica) Admit(edition *pb.Edition, isLaunched bool) {
 }
 
 // IsOf reports whether the trainer may compute an edition's steps, and apply their results. In a run without recipes any may.
+// One that has outlived its peer may be of any that the run has had, until it gives its recipe again.
 func (r *Replica) IsOf(edition *pb.Edition) bool {
-	own := r.editions.own
-	return own.GetNumber() == edition.GetNumber() || own == nil && r.goalOrigin().GetUnrecorded()
+	if own := r.editions.own; own != nil {
+		return own.Number == edition.GetNumber()
+	}
+	return isOriginal(edition) && isOriginal(r.editions.present) || r.goalOrigin().GetUnrecorded()
+}
+
+// isOriginal is false of edition 0 once the run has gone back to it.
+func isOriginal(edition *pb.Edition) bool {
+	return edition.GetNumber() == 0 && edition.GetFirstStep() == 0
 }
 
 // MayCompute reports whether the trainer is the one for a step, as far as the peer knows. While an edition is coming
