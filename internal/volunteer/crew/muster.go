@@ -52,12 +52,14 @@ type muster struct {
 	present  map[int]bool
 	waiting  []*call // in the trainers' order
 	lastStep uint64  // whose microbatches the crew has asked for
-	doubted  bool    // the trainers' sketches have differed
-	reloads  int     // for that reason, since they last agreed
+	// sharers counts, by step, the trainers among which its microbatches were shared out. Two steps may be open.
+	sharers map[uint64]int
+	doubted bool // the trainers' sketches have differed
+	reloads int  // for that reason, since they last agreed
 }
 
 func newMuster(trainers int) *muster {
-	m := &muster{present: map[int]bool{}}
+	m := &muster{present: map[int]bool{}, sharers: map[uint64]int{}}
 	for i := range trainers {
 		m.present[i] = true
 	}
@@ -140,11 +142,18 @@ func (m *muster) join(calls []*call) []verdict {
 		// A call that is still waiting was made on the state before, and the others will make none like it.
 		return []verdict{m.catchUp(joint), outOfStep(m.take((*call).isAhead))}
 	}
+	if joint.request.Op == trainer.OpAverage && len(calls) < m.sharers[joint.request.Step] { // the peer would count them all as done
+		return []verdict{outOfStep(calls)}
+	}
 	for _, c := range calls {
 		if !agree(calls[0].Sketch, c.Sketch) {
 			return []verdict{m.doubt(calls, c.trainer)}
 		}
 		joint.request.Repeats = joint.request.Repeats && c.Repeats
+	}
+	if joint.request.Op == trainer.OpPipeline {
+		m.sharers[joint.request.Step] = len(calls)
+		delete(m.sharers, joint.request.Step-2)
 	}
 	if m.reloads = 0; joint.request.Op == trainer.OpPipeline && !joint.request.Idle {
 		m.lastStep, joint.request.Trainers = max(m.lastStep, joint.request.Step), uint8(len(calls))

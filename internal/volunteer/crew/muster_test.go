@@ -51,6 +51,16 @@ func TestCallsOfTwoStepsAreGatheredInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestNoHandInLacksTheMicrobatchesOfATrainerThatHasEnded(t *testing.T) {
+	m := newMuster(2)
+	asks(t, m, 0, on(3, "pipeline", 4), "")
+	asks(t, m, 1, on(3, "pipeline", 4), "0: pipeline 4, 1: pipeline 4")
+	asks(t, m, 0, on(3, "average", 4), "")
+	asks(t, m, 1, trainer.Request{Op: "catch_up", Last: true}, "0: stale, 1: current")
+	asks(t, m, 0, on(3, "pipeline", 4), "0: pipeline 4")
+	asks(t, m, 0, on(3, "average", 4), "0: average 4")
+}
+
 func TestAllLoadAStateIfOneHasLostItsOwn(t *testing.T) {
 	m := newMuster(2)
 	asks(t, m, 0, on(3, "average", 4), "")
