@@ -104,6 +104,6 @@ func (c publishCommand) gather(ctx context.Context) (code bundle.Code, leftOut [
 	if err := code.CheckCommand(); err != nil {
 		return code, nil, err
 	}
-	code.Requirements, err = python.Lock(ctx, c.Folder, c.Python)
+	code.Requirements, err = python.Lock(ctx, c.Folder, c.Python, code.Files)
 	return code, leftOut, cmp.Or(err, code.CheckWheels())
 }

@@ -124,6 +124,8 @@ func TestAFileWithASecretIsRefused(t *testing.T) {
 	testkit.Check(t, testkit.Must(run.NewPeer("ada")).Save(peer))
 	for what, text := range map[string]string{
 		"secret token": "join: " + identity.Token{Coordinators: []string{"a:1"}, Authority: run}.Encode(),
+		"run's secret": strings.Join(strings.Split(identity.Token{Coordinators: []string{"a:1"}, Authority: run}.Encode(), ""), "\x00"),
+		"in a URL":     "postgresql://ada:pa$$word@example.org/runs",
 		"peer's key":   string(testkit.Must(os.ReadFile(filepath.Join(peer, "identity.json")))),
 		"backup":       "PK\x03\x04\xff\n ledger.db",
 		"private key":  "-----BEGIN OPENSSH PRIVATE KEY-----",

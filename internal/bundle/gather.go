@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"path"
@@ -28,11 +29,12 @@ var secrets = map[string]*regexp.Regexp{
 	"a Hugging Face token": regexp.MustCompile(`hf_[A-Za-z0-9]{34}`),
 	"a GitHub token":       regexp.MustCompile(`g(h[pous]|ithub_pat)_\w{36}`),
 	"an AWS key":           regexp.MustCompile(`AKIA[A-Z0-9]{16}\b`),
-	"a password in a URL":  regexp.MustCompile(`https?://[\w.%~-]*:[\w.%~!*+=-]+@`),
+	"a password in a URL":  regexp.MustCompile(`://[\w.%~-]*:[\w.%~!*+=-][\w.%~!*+=$&-]*@`),
 }
 
 // CheckPublic refuses text that has a secret of a well-known form.
 func CheckPublic(name string, data []byte) error {
+	data = bytes.ReplaceAll(data, []byte{0}, nil) // PowerShell writes UTF-16
 	for what, form := range secrets {
 		if form.Match(data) {
 			return fmt.Errorf("%q has %s, which every volunteer would get: take that out, or leave the file out with --exclude", name, what)

@@ -27,11 +27,12 @@ var (
 	extraName = regexp.MustCompile(`[\w-]+`)
 	// A requirement's hashes follow it on further lines.
 	unhashed = regexp.MustCompile(`(?m)^(-e |[^-\s#]).*[^\\\n]$|^\.$`)
+	index    = regexp.MustCompile(`(?m)^--[\w-]+ https?://.*\n`)
 	local    = regexp.MustCompile(`(?m)^(.*file:|(--find-links )?(/|\.\.|\w:[/\\])).*`)
 )
 
 // Lock pins all that a folder's requirements.txt and swarmweave need, for every system, and for Pythons from version on.
-func Lock(ctx context.Context, folder, version string) (string, error) {
+func Lock(ctx context.Context, folder, version string, published map[string]bundle.File) (string, error) {
 	extras, err := extrasIn(filepath.Join(folder, requirementsFile))
 	if err != nil {
 		return "", fmt.Errorf("the folder needs a %s, with a line such as swarmweave[torch]: %w", requirementsFile, err)
@@ -58,7 +59,20 @@ func Lock(ctx context.Context, folder, version string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return forOthers(string(lock))
+	return forOthers(withoutOwnIndexes(string(lock), published))
+}
+
+// withoutOwnIndexes drops those that no published file names. They are from this machine's settings of uv, and may hold a token.
+func withoutOwnIndexes(lock string, published map[string]bundle.File) string {
+	return index.ReplaceAllStringFunc(lock, func(line string) string {
+		for _, file := range published {
+			text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), file.Data) // any other file names none
+			if strings.Contains(string(text), strings.Fields(line)[1]) {
+				return line
+			}
+		}
+		return ""
+	})
 }
 
 // extrasIn returns uv's flags for the extras of swarmweave that a file asks for.

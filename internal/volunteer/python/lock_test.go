@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/commonweal/swarmweave/internal/bundle"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
@@ -27,6 +28,14 @@ func TestALockMustHoldOnOtherMachines(t *testing.T) {
 		if got, err := forOthers("--index-url https://pypi.org/simple\n" + lock); (err == nil) != holds || (holds && got != lock) {
 			t.Errorf("%q gives %q (%v)", lock, got, err)
 		}
+	}
+}
+
+func TestALockNamesNoIndexFromTheOrganisersOwnSettings(t *testing.T) {
+	const named = "--extra-index-url https://example.org/cpu\n"
+	const own = "--index-url https://TOKEN@example.org/simple\n--find-links https://example.org/TOKEN/\n"
+	if got := withoutOwnIndexes(own+named, map[string]bundle.File{requirementsFile: {Data: []byte(named)}}); got != named {
+		t.Errorf("volunteers get %q", got)
 	}
 }
 
