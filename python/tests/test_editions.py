@@ -1,8 +1,10 @@
 """A run whose recipe changes makes the model that one process makes from the same receipts."""
 
 import copy
+import functools
 import io
 import threading
+import time
 
 import pytest
 import test_overlap
@@ -148,3 +150,71 @@ def test_a_pipeline_with_overlap_changes_its_recipe_and_its_microbatches(swarm_o
         return second if receipt.edition else first
 
     assert_same(found, test_overlap.one_process(swarm.receipts(), works, 12, (6, 4), settings))
+
+
+def await_edition(peers, number):
+    while any(peer.client.call("status")["status"].get("edition", {}).get("number") != number for peer in peers):
+        time.sleep(0.1)
+
+
+def test_a_trainer_that_outlives_its_peer_is_not_taken_for_one_of_the_first_edition(swarm_of, together):
+    swarm, *peers = swarm_of(None, "ada", "ben")
+    together(lambda peer: train(wrap(peer, FIRST), 2), peers)
+    swarm.control("set", recipe_from="ada")
+    await_edition(peers, 1)
+    optimizers = together(lambda peer: wrap(swarmweave.Peer.attach(peer.dir), SECOND), peers)
+    together(lambda optimizer: train(optimizer, 4), optimizers)
+    swarm.control("set", edition=0)
+    await_edition(peers, 0)
+    for peer in peers:
+        peer.daemon.kill()
+    await_edition([swarm.add_peer(name) for name in ("ada", "ben")], 0)
+
+    def give_way(optimizer):
+        with pytest.raises(swarmweave.WrongRecipe):
+            train(optimizer, 6)
+
+    together(give_way, optimizers)
+    assert [receipt.edition for receipt in swarm.receipts() if not receipt.aborted] == [0, 0, 1, 1]
+
+
+def test_settings_that_the_saved_state_does_not_fit_commit_nothing(swarm_of):
+    swarm, ada = swarm_of(None, "ada")
+    train(optimizer := wrap(ada, PLAIN), 2)
+    swarm.control("set", recipe_from="ada")
+    with pytest.raises(swarmweave.WrongRecipe):
+        train(optimizer, 3)
+    with pytest.raises(swarmweave.Error, match=r'needs "max_exp_avg_sq".*set --edition 0'):
+        train(wrap(ada, PLAIN, kind=functools.partial(torch.optim.AdamW, amsgrad=True)), 3)
+    assert len(swarm.receipts()) == 2
+
+
+def test_a_schedule_that_differs_only_between_the_recipes_samples_holds_from_the_first_step(swarm_of):
+    def falling_at(first):
+        return 0.01, 0.05, lambda optimizer: LambdaLR(optimizer, lambda step: 1 if step < first else 0.1)
+
+    late, early = falling_at(4), falling_at(3)
+    swarm, ada = swarm_of(None, "ada")
+    train(optimizer := wrap(ada, late), 3)
+    swarm.control("set", recipe_from="ada")
+    with pytest.raises(swarmweave.WrongRecipe):
+        train(optimizer, 4)
+    old, optimizer = optimizer, wrap(ada, early)
+    assert saved(optimizer) == saved(old)
+    train(optimizer, 5)
+    assert optimizer.part.digest() == one_process([late] * 3 + [early] * 2)
+
+
+def test_no_edition_changes_a_fixed_setting(swarm_of):
+    swarm, ada = swarm_of(None, "ada")
+
+    def with_rows(rows):
+        part = new_part(PLAIN)
+        return Optimizer(ada, part.module, part.optimizer, settings={"fixed.rows": rows})
+
+    train(optimizer := with_rows(2), 1)
+    swarm.control("set", recipe_from="ada")
+    with pytest.raises(swarmweave.WrongRecipe):
+        train(optimizer, 2)
+    with pytest.raises(swarmweave.WrongRecipe, match="rows is 1 in place of 2"):
+        with_rows(1)

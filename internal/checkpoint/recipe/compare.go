@@ -38,7 +38,7 @@ func compare(theirs, first *pb.Recipe_Stage, file *pb.WeightsFile) error {
 		author = "an earlier trainer of that name"
 	}
 	return fmt.Errorf("%s has another recipe than %s, who came first in stage %d: %s. "+
-		"Train with the run's model and settings. The organiser can change settings, but other tensors or another optimizer take a new run",
+		"Train with the run's model and settings. The organiser can change settings that are not fixed, but other tensors or another optimizer take a new run",
 		theirs.Author, author, first.Stage, list(differences))
 }
 

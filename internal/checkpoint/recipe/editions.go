@@ -11,8 +11,8 @@ import (
 
 // The run's recipe has the tensors, and the settings that it began with. A later edition's has only settings.
 
-// lasting names the settings that decide what a saved state holds, and that no edition may therefore change.
-var lasting = regexp.MustCompile(`^(inner\.)?optimizer(\.\d+\.params)?$`)
+// lasting names the settings that no edition may change: those that decide what a saved state holds, and any that a script marks.
+var lasting = regexp.MustCompile(`^(inner\.)?optimizer(\.\d+\.params)?$|^fixed\.`)
 
 // Lasting returns a trainer's recipe with the run's own words for all that its edition may have changed.
 func Lasting(theirs, run *pb.Recipe) *pb.Recipe {

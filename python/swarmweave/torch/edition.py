@@ -3,8 +3,9 @@
 import copy
 import warnings
 
+from ..errors import Error
 from ..peer import Peer
-from . import checkpoint, recipe
+from . import checkpoint, recipe, rehearsal
 from .part import Part
 
 # What torch's schedulers set.
@@ -19,10 +20,14 @@ def load(peer: Peer, part: Part, stage: int, path: str) -> None:
     if saved.get("edition", 0) == peer.edition or "groups" not in saved:
         part.load(path)
         return
-    changed = recipe.check(peer, recipe.describe(part, stage), since=saved.get("edition", 0)).changed
-    if not changed:  # a trainer that has gone on without a restart must have the same
+    described = recipe.describe(part, stage)
+    changed = recipe.check(peer, described, since=saved.get("edition", 0)).changed
+    may_differ_unseen = any(".lr_lambda." in name for name in described["settings"])  # a recipe has only some values
+    if not changed and not may_differ_unseen:  # a trainer that has gone on without a restart must have the same
         part.load(path)
         return
+    part.optimizer.state.clear()
+    can_rehearse = rehearsal.missed_state(part) is None  # some optimizers need all their tensors
     scheduled = _wind(part, saved.get("updates", part.updates)) | (SCHEDULED if "scheduler" in training else set())
     ours = [
         {key: copy.deepcopy(group[key]) for key in group.keys() - {"params"}} for group in part.optimizer.param_groups
@@ -39,6 +44,12 @@ def load(peer: Peer, part: Part, stage: int, path: str) -> None:
             else:
                 del group[key]
     part.inherited = training
+    # Such a step would commit, and no trainer could apply it.
+    if can_rehearse and isinstance(missed := rehearsal.missed_state(part), str):
+        raise Error(
+            f'with these settings {type(part.optimizer).__name__} needs "{missed}", which the run\'s state lacks: the '
+            f"organiser can take them back with `swarmweave set --edition {saved.get('edition', 0)}`"
+        )
 
 
 def _wind(part: Part, updates: int) -> set[str]:

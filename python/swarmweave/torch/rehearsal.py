@@ -65,16 +65,22 @@ def check_first_state(part: Part) -> None:
     keys = part.beginning().state_keys
     if all(part.optimizer.state.get(weight) for weight in part.parameters().values()) or not keys:
         return
-    try:
-        with warnings.catch_warnings(action="ignore"):
+    if (missed := missed_state(part)) in keys:
+        raise Error(
+            f'{type(part.optimizer).__name__} needs the "{missed}" that it was built with, but beside the '
+            "organiser's weights a state can begin only as constants and copies of them: wrap a new optimizer, "
+            "and have it make any other values in its first step, from a seed that is the same for all"
+        )
+
+
+def missed_state(part: Part) -> object:
+    """Gives the key that the next steps would look for in vain, or None."""
+    with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"):
+        try:
             _rehearse(part)
-    except Exception as error:
-        if isinstance(error, KeyError) and (missed := keys.intersection(error.args)):
-            raise Error(
-                f'{type(part.optimizer).__name__} needs the "{missed.pop()}" that it was built with, but beside the '
-                "organiser's weights a state can begin only as constants and copies of them: wrap a new optimizer, "
-                "and have it make any other values in its first step, from a seed that is the same for all"
-            ) from error
+        except KeyError as error:
+            return error.args[0]
+    return None
 
 
 def unread_rates(part: Part) -> set[int]:

@@ -32,8 +32,10 @@ class Job:
             raise self._other_tokens()
         if index.length > (most := getattr(limits, "max_position_embeddings", index.length)):
             raise Error(f"the samples have {index.length} tokens, and the model takes {most}: shard with that --length")
+        # A pipeline's place in the data is its microbatches times its rows, so with fewer it would go back.
+        rows = "fixed.rows" if settings.stages > 1 else "rows"
         # What all trainers must agree on, beside what any recipe has.
-        self.agreed: dict[str, object] = {"data": index.digest(), "seed": settings.seed, "rows": settings.rows}
+        self.agreed: dict[str, object] = {"data": index.digest(), "seed": settings.seed, rows: settings.rows}
 
     def fetch(self, kind: Any, **options: Any) -> Any:
         return fetch(kind, self.settings.model, revision=self.settings.revision, **options)
