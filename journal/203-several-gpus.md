@@ -34,6 +34,9 @@ so it turns away only what cannot fit at all. A CPU trainer on a machine with a 
 An input was named as `/proc/PID/fd/N`, which means nothing in another PID namespace. The peer could have asked the socket for the caller's PID, but that fails between two containers.
 So the descriptor travels with the request. That also ended an old trick, by which a trainer kept a descriptor's number taken in case a paused peer opened it late.
 
-## Not measured
+## Measured
+
+Two stages on loopback, whose passes were sleeps of 40 and 80 ms, with activations of 262 kB: one trainer a stage did 40 microbatches in 5.4 s, and four did 160 in 5.5 to 5.8 s.
+A global batch with overlap, and DiLoCo, each ended with equal weights on two machines of two trainers, of which one was killed. Full-size activations were not tried.
 
 Nothing here has run on a GPU. The tests use a made-up `nvidia-smi`, and compare the weights with those of one process.

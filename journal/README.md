@@ -78,6 +78,8 @@ The bugs have [a list of their own](bugs.md).
 - [The activations' coder moves into the peer](169-the-activations-coder.md)
 - [A bound on an activation's error](201-a-bound-on-an-activations-error.md)
 - [Several GPUs under one name, and trainers in containers](203-several-gpus.md)
+- [A peer's processor time for a coded vector](202-a-peers-processor-time.md)
+- [Short rounds, and the ways in](204-the-ways-in.md)
 - [A look-ahead that needs no state](170-the-look-ahead.md)
 - [A stage's thread only computes](171-beside-the-computing.md)
 - [A stage's state](16-stage-state.md)

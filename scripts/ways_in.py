@@ -5,7 +5,7 @@
     python scripts/ways_in.py 1 --tensors 50000
 
 The number is millions of parameters. The step is the quickest of a lone trainer, which saves each state.
-`real_size.py` takes one apart.
+`real_size.py` takes one apart. Joining first includes the coordinator's start.
 """
 
 import argparse
