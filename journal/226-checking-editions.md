@@ -33,8 +33,6 @@ A stand-in's update now depends on its script's rate, so a result that the wrong
 | --- | --- | --- |
 | A call is hung after 100 s. | After 100 s in which no trial had paused its peer. | `absent` pauses one for as long as two restores take. |
 | `borrowers` waits for a receipt with every seated peer. | With every one that does not rest. | It struck nobody in `guests-pipeline`. |
-| A reserve is out for its trainer's sake. | Or it rests, and the ledger's plan idles it. **Looser.** | The mended trial was the first to make a sleeper own. The protocol and the simulator's judge allowed that before. |
-| A microbatch is dealt twice at most. | Once more for each change of leader, and afresh once every machine has died at once. **Looser.** | See below. |
+| A microbatch is dealt twice at most. | The count begins afresh once every machine has died at once. | [A blackout](207-power-cuts-with-checkpoints.md) takes all sums with it, so the step must be done anew. The promise was wrong, and the rule followed it. |
 
-**The promise was wrong, and the rule followed it.** The ledger does not record deals. So a new leader may deal again what the old one had, and [after a blackout](207-power-cuts-with-checkpoints.md) nobody knows of any.
-To keep the old words, each deal would need a write to the ledger, and the step would then go without samples that no gradient has. That they *count* once is another rule, and is unchanged.
+Two more changes were tried, and taken back on a second reading, as they were looser: one more deal for each new leader, and a resting peer as a reserve.

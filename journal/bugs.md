@@ -5,6 +5,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
+- [A new leader deals a microbatch a third time](bug-a-new-leader-deals-a-third-time.md)
 - [The simulator's judge expects too much of a stage whose state was lost](bug-the-judge-misreads-lost-states.md)
 - [A joiner on a very slow line trails a lone member for minutes](bug-a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](bug-a-lone-coordinator-waits-for-the-organiser.md)

@@ -85,7 +85,7 @@ OF_MICROBATCHES = {
     changes.samples_are_numbered_once: lambda e, call, r: backward(e, call).update(microbatches_before=1),
     overlap.one_base: lambda e, call, r: [c["state"].update(step=r["step"] - 3) for c in e["call"] if c["id"] == call["passes"]],
     overlap.true_repeats: lambda e, call, r: e["task"][0].update(repeat=True),
-    overlap.dealt_again_once: lambda e, call, r: e.update(task=e["task"] * (2 + e["settings"][0]["repeats"]), took_the_lead=[]),
+    overlap.dealt_again_once: lambda e, call, r: e.update(task=e["task"] * (2 + e["settings"][0]["repeats"])),
     overlap.true_losses: lambda e, call, r: r.update(lost_microbatches=r.get("lost_microbatches", 0) + 1),
     overlap.activations_within_their_error: lambda e, call, r: backward(e, call).update(error=1),
 }

@@ -160,8 +160,6 @@ class Reader:
         while True:
             leads = self.read() and (self.coordinator.get("/status") or {}).get("peers")
             now = time.time()
-            if leads and not led_at:
-                self.note("took_the_lead", now)
             if leads and now - led_at < 1.5:
                 self.note("led", {"from": led_at, "to": now})
             led_at = now if leads else 0

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 import activations
 from record import Record, claimed, key
 from rules import outage
-from rules.rounds import NEWS_S
 from rules.training import tasks_by_call, true_digests
 from stages import Json
 
@@ -50,7 +49,7 @@ def true_repeats(record: Record) -> Iterator[str]:
 
 
 def dealt_again_once(record: Record) -> Iterator[str]:
-    """Each leader may, if the trainers take repeats. A step begins afresh only if every machine has died at once."""
+    """And only if the trainers take repeats. A step begins afresh only if every machine has died at once."""
     bases = {call["id"]: call["state"]["step"] for call in record.calls if call.get("state")}
     blackouts = record.entries["blackout"] + [min(s["at"] for s in stocks) for stocks in outage.blackouts(record)]
     deals = collections.defaultdict(list)
@@ -58,8 +57,7 @@ def dealt_again_once(record: Record) -> Iterator[str]:
         era = sum(at < task["at"] for at in blackouts)
         deals[task["step"], task["microbatch"], bases[task["call"]], era].append(task["at"])
     for (step, microbatch, *_), times in deals.items():
-        leaders = 1 + sum(min(times) < at < max(times) + NEWS_S for at in record.entries["took_the_lead"])
-        if len(times) > 1 + leaders * record.settings.repeats:
+        if len(times) > 1 + record.settings.repeats:
             yield f"microbatch {microbatch} of step {step} was dealt {len(times)} times"
 
 

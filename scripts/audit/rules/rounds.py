@@ -93,8 +93,7 @@ def told_the_truth(record):
 def slices_cover(record):
     for r in record.commits:
         reserves = [d for d in r.get("dropped", []) if d.get("reserve")]
-        awake = [d for d in reserves if d["reason"] != "resting" or d["id"] not in record.resting(r["plan"])]
-        if any(d["reason"] not in ("no_hand_in", "catching_up", "diverged", "bad_input") for d in awake):
+        if any(d["reason"] not in ("no_hand_in", "catching_up", "diverged", "bad_input") for d in reserves):
             yield f"{key(r)}: a reserve is out for more than its trainer's sake"
         names = {m["id"]: m["name"] for m in r["members"] + r.get("guests", []) + reserves}
         for group in {m["group"] for m in r["members"] if m["weight"] > 0} | {s["group"] for s in r["slices"]}:

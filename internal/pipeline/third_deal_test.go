@@ -1,0 +1,27 @@
+package pipeline_test
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+func TestANewLeaderDealsNoMicrobatchAThirdTime(t *testing.T) {
+	testkit.KnownBug(t, "a-new-leader-deals-a-third-time", "was dealt a third time")
+	s := uneven(t)
+	s.repeats = true
+	var first, second map[[3]uint64]uint64
+	s.after(3*time.Second, func() { first, s.stages[0][1].dead = maps.Clone(s.counted), true })
+	s.after(14*time.Second, func() {
+		second, s.stages[0][0].dead = maps.Clone(s.counted), true
+		s.replaceDealer(1)
+	})
+	s.run()
+	for key, id := range first {
+		if second[key] != id && s.counted[key] != second[key] {
+			t.Fatalf("microbatch %d was dealt a third time", key[2])
+		}
+	}
+}
