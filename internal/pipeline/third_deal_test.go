@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
@@ -12,11 +13,14 @@ func TestANewLeaderDealsNoMicrobatchAThirdTime(t *testing.T) {
 	testkit.KnownBug(t, "a-new-leader-deals-a-third-time", "was dealt a third time")
 	s := uneven(t)
 	s.repeats = true
+	for _, p := range s.peers {
+		p.lie = func(shift *pb.Shift) { shift.Remembers = true } // as in any step but the first
+	}
 	var first, second map[[3]uint64]uint64
 	s.after(3*time.Second, func() { first, s.stages[0][1].dead = maps.Clone(s.counted), true })
-	s.after(14*time.Second, func() {
+	s.after(11*time.Second, func() {
 		second, s.stages[0][0].dead = maps.Clone(s.counted), true
-		s.replaceDealer(1)
+		s.after(4*time.Second, func() { s.replaceDealer(1) })
 	})
 	s.run()
 	for key, id := range first {
