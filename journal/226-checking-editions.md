@@ -5,7 +5,7 @@ A model that wrote none of them listed what the documents have promised since [t
 
 ## The promises
 
-The first 132 stand, but for 121. In 117, a trainer now looks ahead from that state by its own guess.
+The first 132 stand, but 121 yields to a blackout, and 125 to a stage without an owner. In 117, a trainer now looks ahead from that state by its own guess.
 
 133. An edition holds in every stage from the step that the organiser was told, and begins on a settled checkpoint.
 134. Only a trainer of a step's edition computes it or applies its result, also after sleeping through several.
@@ -34,5 +34,6 @@ A stand-in's update now depends on its script's rate, so a result that the wrong
 | A call is hung after 100 s. | After 100 s in which no trial had paused its peer. | `absent` pauses one for as long as two restores take. |
 | `borrowers` waits for a receipt with every seated peer. | With every one that does not rest. | It struck nobody in `guests-pipeline`. |
 | A microbatch is dealt twice at most. | The count begins afresh once every machine has died at once. | [A blackout](207-power-cuts-with-checkpoints.md) takes all sums with it, so the step must be done anew. The promise was wrong, and the rule followed it. |
+| A reserve is out for its trainer's sake. | Or the plan idles it, and it had no weight and no microbatch. **This is looser.** | The mended `guests-pipeline` was the first to make a sleeper own. The code meant that, and no document said it. |
 
-Two more changes were tried, and taken back on a second reading, as they were looser: one more deal for each new leader, and a resting peer as a reserve.
+Another model read these four. It refused a fifth as looser than the promise: one more deal for each new leader.

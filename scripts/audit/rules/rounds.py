@@ -90,10 +90,16 @@ def told_the_truth(record):
                 yield f"{name}, step {step}: the first hand-in did not stand"
 
 
+def has_rested(record, receipt, drop):
+    calls = [c for c in record.calls if (c["name"], c["step"]) == (drop["name"], receipt["step"])]
+    has_worked = any(c.get("weight") for c in calls) or {c["id"] for c in calls} & {t["call"] for t in record.entries["task"]}
+    return drop["reason"] == "resting" and drop["id"] in record.resting(receipt["plan"]) and not has_worked
+
+
 def slices_cover(record):
     for r in record.commits:
         reserves = [d for d in r.get("dropped", []) if d.get("reserve")]
-        if any(d["reason"] not in ("no_hand_in", "catching_up", "diverged", "bad_input") for d in reserves):
+        if any(d["reason"] not in ("no_hand_in", "catching_up", "diverged", "bad_input") and not has_rested(record, r, d) for d in reserves):
             yield f"{key(r)}: a reserve is out for more than its trainer's sake"
         names = {m["id"]: m["name"] for m in r["members"] + r.get("guests", []) + reserves}
         for group in {m["group"] for m in r["members"] if m["weight"] > 0} | {s["group"] for s in r["slices"]}:
