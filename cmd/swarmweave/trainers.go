@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 
-	"github.com/commonweal/swarmweave/internal/volunteer/crew"
 	"github.com/commonweal/swarmweave/internal/volunteer/gpus"
+	"github.com/commonweal/swarmweave/internal/volunteer/team"
 )
 
 type trainersFlag struct {
@@ -21,14 +21,14 @@ type training func(ctx context.Context, dir string, env ...string) error
 func (f trainersFlag) onEachGPU(ctx context.Context, dir string, train training, log *slog.Logger) (func(context.Context) error, error) {
 	found := gpus.Find(ctx)
 	trainers := cmp.Or(f.Trainers, len(found), 1)
-	if err := crew.Check(trainers); err != nil {
+	if err := team.Check(trainers); err != nil {
 		return nil, fmt.Errorf("%w: choose another --trainers", err)
 	}
 	if trainers > 1 {
 		log.Info("several trainers share this peer", "trainers", trainers, "gpus", len(found))
 	}
 	return func(ctx context.Context) error {
-		return crew.Run(ctx, dir, trainers, func(ctx context.Context, index int, dir string) error {
+		return team.Run(ctx, dir, trainers, func(ctx context.Context, index int, dir string) error {
 			return train(ctx, dir, append(gpus.Env(found, index, trainers), fmt.Sprint("SWARMWEAVE_TRAINER_INDEX=", index))...)
 		})
 	}, nil

@@ -1,8 +1,8 @@
-// Package crew shows several trainers of one machine, such as one on each GPU, to their peer as a single one.
+// Package team shows several trainers of one machine, such as one on each GPU, to their peer as a single one.
 //
 // Each runs the whole script against a socket of its own, and holds the whole state. Their requests are made as one: the
 // microbatches are shared out, their vectors averaged here, and every reply goes to all. journal/203-several-gpus.md says why.
-package crew
+package team
 
 import (
 	"context"
@@ -21,10 +21,10 @@ import (
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// MostTrainers bounds a crew.
+// MostTrainers bounds a team.
 const MostTrainers = 64
 
-// Check says why there can be no crew of so many, or is nil.
+// Check says why there can be no team of so many, or is nil.
 func Check(trainers int) error {
 	if trainers < 1 || trainers > MostTrainers {
 		return fmt.Errorf("a machine can have 1 to %d trainers", MostTrainers)
@@ -35,7 +35,7 @@ func Check(trainers int) error {
 	return nil
 }
 
-type crew struct {
+type team struct {
 	peer    string // its socket
 	running sync.WaitGroup
 	spare   atomic.Pointer[os.File] // the last vector. Trainers read a result there until they all ask again.
@@ -50,7 +50,7 @@ func Run(ctx context.Context, dir string, trainers int, train func(ctx context.C
 	if trainers == 1 {
 		return train(ctx, 0, dir)
 	}
-	c := &crew{peer: filepath.Join(dir, trainer.SocketName), muster: newMuster(trainers)}
+	c := &team{peer: filepath.Join(dir, trainer.SocketName), muster: newMuster(trainers)}
 	defer c.keep(nil)
 	defer c.running.Wait()
 	group, ctx := errgroup.WithContext(ctx)
@@ -74,8 +74,8 @@ func Run(ctx context.Context, dir string, trainers int, train func(ctx context.C
 	return group.Wait()
 }
 
-// serve outlasts the crew's context, since an interrupted trainer may still save.
-func (c *crew) serve(listener net.Listener, index int) {
+// serve outlasts the team's context, since an interrupted trainer may still save.
+func (c *team) serve(listener net.Listener, index int) {
 	defer listener.Close()
 	ctx, hangUp := context.WithCancel(context.Background())
 	defer hangUp()
@@ -88,7 +88,7 @@ func (c *crew) serve(listener net.Listener, index int) {
 	}
 }
 
-func (c *crew) answer(one *call) {
+func (c *team) answer(one *call) {
 	defer one.close()
 	var err error
 	if one.Request, err = one.Accept(); err != nil {
@@ -114,7 +114,7 @@ func (c *crew) answer(one *call) {
 }
 
 // settle tells the muster something, and carries its verdicts out.
-func (c *crew) settle(event func(*muster) []verdict) {
+func (c *team) settle(event func(*muster) []verdict) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, v := range event(c.muster) {
@@ -128,7 +128,7 @@ func (c *crew) settle(event func(*muster) []verdict) {
 }
 
 // conclude asks only the first trainer to save. Without a reply it hangs up, as the peer has.
-func (c *crew) conclude(v verdict) {
+func (c *team) conclude(v verdict) {
 	for i, one := range v.calls {
 		switch {
 		case v.reply == nil:

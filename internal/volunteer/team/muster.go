@@ -1,4 +1,4 @@
-package crew
+package team
 
 import (
 	"cmp"
@@ -51,7 +51,7 @@ type verdict struct {
 type muster struct {
 	present  map[int]bool
 	waiting  []*call // in the trainers' order
-	lastStep uint64  // whose microbatches the crew has asked for
+	lastStep uint64  // whose microbatches the team has asked for
 	// sharers counts, by step, the trainers among which its microbatches were shared out. Two steps may be open.
 	sharers map[uint64]int
 	doubted bool // the trainers' sketches have differed

@@ -1,4 +1,4 @@
-package crew
+package team
 
 import (
 	"bytes"
@@ -19,7 +19,7 @@ import (
 )
 
 // combine gives a joint request one file in place of the trainers', with the weighted mean of their inputs. It may need none.
-func (c *crew) combine(request *trainer.Request, calls []*call) (*os.File, *trainer.Error) {
+func (c *team) combine(request *trainer.Request, calls []*call) (*os.File, *trainer.Error) {
 	givers := slices.DeleteFunc(slices.Clone(calls), func(one *call) bool { return one.Op != trainer.OpAverage || one.Weight == 0 })
 	inputs, sizeBytes, err := openInputs(givers)
 	for _, input := range inputs {
@@ -77,17 +77,17 @@ func totals(givers []*call) (weight float64, loss *float32) {
 }
 
 // vectorOf uses the last file again if it can, since new pages are slow to fill. It is nil if the system gives none.
-func (c *crew) vectorOf(sizeBytes int64) *os.File {
+func (c *team) vectorOf(sizeBytes int64) *os.File {
 	if spare := c.spare.Swap(nil); spare != nil {
 		if info, err := spare.Stat(); err == nil && info.Size() == sizeBytes {
 			return spare
 		}
 		spare.Close()
 	}
-	return quick.MemoryFile("crew", sizeBytes)
+	return quick.MemoryFile("team", sizeBytes)
 }
 
-func (c *crew) keep(file *os.File) {
+func (c *team) keep(file *os.File) {
 	if old := c.spare.Swap(file); old != nil {
 		old.Close()
 	}

@@ -1,4 +1,4 @@
-package crew
+package team
 
 import (
 	"bufio"
@@ -77,7 +77,7 @@ type upstream struct {
 }
 
 // ask sends a request, with any file that it names. The connection is closed when ctx ends.
-func (c *crew) ask(ctx context.Context, request trainer.Request, file *os.File) (upstream, error) {
+func (c *team) ask(ctx context.Context, request trainer.Request, file *os.File) (upstream, error) {
 	conn, err := local.Dial(ctx, c.peer)
 	if err != nil {
 		return upstream{}, err
@@ -100,7 +100,7 @@ func (u upstream) await(onEvent func(trainer.Reply) error) *trainer.Reply {
 }
 
 // passOn makes a request that concerns no other trainer.
-func (c *crew) passOn(one *call) {
+func (c *team) passOn(one *call) {
 	peer, err := c.ask(one.ctx, one.Request, one.File())
 	if err != nil {
 		return
@@ -120,7 +120,7 @@ func (c *crew) passOn(one *call) {
 }
 
 // askForAll returns nil if the peer has gone, or all the trainers have.
-func (c *crew) askForAll(v verdict) (reply *trainer.Reply) {
+func (c *team) askForAll(v verdict) (reply *trainer.Reply) {
 	ctx, giveUp := context.WithCancel(context.Background())
 	defer giveUp()
 	c.running.Go(func() {
