@@ -84,6 +84,7 @@ The bugs have [a list of their own](bugs.md).
 - [Short rounds, and the ways in](204-the-ways-in.md)
 - [A look-ahead that needs no state](170-the-look-ahead.md)
 - [A stage's thread only computes](171-beside-the-computing.md)
+- [Why three real stages are slow](197-three-real-stages.md)
 - [A stage's state](16-stage-state.md)
 - [Drift: each hand-in shows its weights](42-drift.md)
 - [Checking all that a state holds](51-all-that-a-state-holds.md)
@@ -161,6 +162,7 @@ The bugs have [a list of their own](bugs.md).
 - [When two computations of a state agree](134-agreement.md)
 - [Each update twice](141-twice.md)
 - [A step at real size](142-a-step-at-real-size.md)
+- [Saves stream](196-saves-stream.md)
 - [Racing real training](179-racing-real-training.md)
 - [Frames on slow uplinks](174-frames-on-slow-uplinks.md)
 - [The leader's memory](175-the-leaders-memory.md)
