@@ -63,7 +63,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	added := addedFlows{byEnds: map[ends]*flow{}}
 	fillers, seeders := s.fillers(now, links, &added), s.seeders(now, links)
 	p := &pacing{links: links, Division: bandwidth.Division{Capacities: s.allowances(now, links), Used: make([]float64, len(links.all))}}
-	hurried := s.round.Attempt() > 1 || (s.rehearsing() && !s.isPipelined())
+	hurried := s.round.Attempt() > 1 || ((s.rehearsing() || s.isGuessed(links)) && !s.isPipelined())
 	eager := func(link int) float64 {
 		// Only by being filled can a link show that it has more.
 		switch l := links.all[link]; {
@@ -83,7 +83,7 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	if s.isLarge() && !s.rehearsing() {
 		p.give(s.level(now, p, demand), whole, 0)
 		p.give(extras, eager, sliver)
-		p.hasten(s.flows, eager)
+		p.hasten(s.flows, eager, !s.resultsWait)
 	} else {
 		if s.rehearsing() {
 			p.give(fillers, func(int) float64 { return 0.2 }, 0) // the rest is filler too, and would leave nothing
@@ -102,6 +102,12 @@ func (s *stage) setRates(now time.Time, links links, demand []bandwidth.Flow) (*
 	}
 	p.give(fillers, eager, sliver)
 	return p, slices.Concat(s.flows, added.all)
+}
+
+// isGuessed reports whether a round is too short to prove any rate, and no link has ever been full.
+func (s *stage) isGuessed(links links) bool {
+	isShort := s.seconds > paceEvery.Seconds() && s.seconds < probeFor.Seconds() // none is paced for less than a tick
+	return isShort && !slices.ContainsFunc(links.all, func(link bandwidth.Link) bool { return link.Limited })
 }
 
 // whole lets a class fill every link.
@@ -146,7 +152,7 @@ func (s *stage) classes(now time.Time, links links, demand []bandwidth.Flow, hur
 		}
 		if early > 0 {
 			urgent = append(urgent, want{f, early, min(most, eagerness*early/paceEvery.Seconds())})
-		} else {
+		} else if !s.resultsWait {
 			results = append(results, want{f, left, min(most, size/paceEvery.Seconds())})
 		}
 	}
@@ -156,7 +162,14 @@ func (s *stage) classes(now time.Time, links links, demand []bandwidth.Flow, hur
 // roundWithin is the seconds for which a whole round is paced. One link that has come to seem very slow must not hold the others back.
 func (s *stage) roundWithin() float64 { return min(s.seconds, s.deadline.Seconds()/2) }
 
-func (s *stage) restWithin() float64 { return min(s.restTakes.Seconds(), s.roundWithin()) }
+// restWithin is the seconds for which all that is left is paced. Results that wait keep a trickle.
+func (s *stage) restWithin() float64 {
+	rest := min(s.restTakes.Seconds(), s.roundWithin())
+	if s.resultsWait {
+		return rest / sliver
+	}
+	return rest
+}
 
 // allowances says how much may be put on each link. No member's estimate can make it late: its links are offered
 // what the deadline needs, unless they have just been found not to carry that.

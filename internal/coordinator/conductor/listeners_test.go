@@ -1,0 +1,46 @@
+package conductor
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func TestAmongManyMembersAJoinerListensToItsFirstStep(t *testing.T) {
+	for members, listens := range map[int]bool{4: false, 40: true} {
+		s := newScript(t, slices.Repeat([]float32{fastLink}, members+1)...)
+		last := &pb.Receipt{Step: 5, Plan: 1, Digest: make([]byte, 32), Values: s.config.Settings.Values, ElapsedMs: 10_000}
+		for i, p := range s.peers[:members] {
+			last.Members = append(last.Members, &pb.Receipt_Member{Id: uint64(i + 1), Weight: 1, OnDisk: true})
+			p.standing = &pb.Standing{Trainer: &pb.Position{Step: 5}}
+		}
+		joiner := s.peers[members]
+		s.config.LastReceipts, joiner.standing = []*pb.Receipt{last}, &pb.Standing{Trainer: &pb.Position{Step: 4}}
+		s.takeOver()
+		for _, idle := range []bool{true, false} {
+			for _, p := range s.peers {
+				p.idle = idle || p == joiner
+			}
+			s.play(time.Second, waiting)
+		}
+		joiner.idle, joiner.standing = false, s.peers[0].standing
+		s.play(time.Second, waiting)
+		attends := s.schedule.Seats[members].Attends
+		if s.play(3*time.Second, s.holding); !s.hasMember(0) || s.hasMember(members) == listens || attends != listens {
+			t.Errorf("among %d it attends: %v, and the outcome is %v", members, attends, s.outcome)
+		}
+	}
+}
+
+func TestANewcomerIsSeatedSoonAfterAStepThatItHasMissed(t *testing.T) {
+	now := time.Unix(1e6, 0)
+	c := &Conductor{settings: &pb.Settings{}, plannedAt: now.Add(-5 * time.Second)}
+	for age, want := range map[time.Duration]bool{time.Second: true, 20 * time.Second: false} {
+		c.stages = []*stage{{attempt: attempt{openedAt: now.Add(-age), uploadsTake: time.Minute}}}
+		if got := c.isLastCall(now); got != want {
+			t.Errorf("%v into the next step: got %v", age, got)
+		}
+	}
+}
