@@ -13,6 +13,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [Two kinds of seed fail with overlap or a bound on the noise](bug-seeds-with-overlap-or-noise-fail.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](bug-a-second-hang-is-waited-for-longer.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](bug-a-wiped-stage-waits-for-the-organiser.md)
+- [One early hand-in aborts every step, if the others compute for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
 - [A stage has no owner once the run's only one has been moved far ahead](bug-an-only-owner-moves-on-early.md)
 - [A member of three that fakes its progress aborts one step in 65](bug-faked-progress-aborts-a-step-of-three.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
@@ -568,7 +569,6 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A straggler that is dropped as silent and let back in could hold a round past its deadline](bug-trickling-uplink-holds-a-round.md)
 - [Peers that started at once shared a folder](bug-two-peers-one-folder.md)
 - [A peer of unknown speed was dealt a whole step](bug-untimed-newcomer-takes-the-whole-step.md)
-- [One early hand-in aborted every step, if the others computed for longer than the deadline](bug-an-empty-hand-in-aborts-every-step.md)
 - [A stage whose trainers hung for good was mended, and then left to them again](bug-overlap-mends-hung-stages-slowly.md)
 - [With the organiser's weights, a recipe that named no types was refused](bug-untyped-recipe-is-refused.md)
 

@@ -1167,7 +1167,6 @@ type Receipt struct {
 	Norm float64 `protobuf:"fixed64,90,opt,name=norm,proto3" json:"norm,omitempty"`
 	// Only in a pipeline: the keys that have spoilt steps, with the longest sentences first, so that the next leader knows them.
 	Conducts []*Conduct `protobuf:"bytes,191,rep,name=conducts,proto3" json:"conducts,omitempty"`
-	Hasty    []*Haste   `protobuf:"bytes,540,rep,name=hasty,proto3" json:"hasty,omitempty"`
 	// The stage's last step that a release without checkpoints has decided, or 0. Those releases leave it out.
 	InheritedStep *uint64 `protobuf:"varint,300,opt,name=inherited_step,json=inheritedStep,proto3,oneof" json:"inherited_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1470,79 +1469,9 @@ func (x *Receipt) GetConducts() []*Conduct {
 	return nil
 }
 
-func (x *Receipt) GetHasty() []*Haste {
-	if x != nil {
-		return x.Hasty
-	}
-	return nil
-}
-
 func (x *Receipt) GetInheritedStep() uint64 {
 	if x != nil && x.InheritedStep != nil {
 		return *x.InheritedStep
-	}
-	return 0
-}
-
-// A Haste names a key whose early hand-in gave an aborted step nothing, and left the others too little time.
-type Haste struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The last such step.
-	Step uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
-	// How long its hand-ins wait for the others' before they start a round.
-	Deadlines     uint32 `protobuf:"varint,3,opt,name=deadlines,proto3" json:"deadlines,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Haste) Reset() {
-	*x = Haste{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Haste) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Haste) ProtoMessage() {}
-
-func (x *Haste) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Haste.ProtoReflect.Descriptor instead.
-func (*Haste) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Haste) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Haste) GetStep() uint64 {
-	if x != nil {
-		return x.Step
-	}
-	return 0
-}
-
-func (x *Haste) GetDeadlines() uint32 {
-	if x != nil {
-		return x.Deadlines
 	}
 	return 0
 }
@@ -1560,7 +1489,7 @@ type Conduct struct {
 
 func (x *Conduct) Reset() {
 	*x = Conduct{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1501,7 @@ func (x *Conduct) String() string {
 func (*Conduct) ProtoMessage() {}
 
 func (x *Conduct) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1514,7 @@ func (x *Conduct) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conduct.ProtoReflect.Descriptor instead.
 func (*Conduct) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Conduct) GetId() uint64 {
@@ -1627,7 +1556,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1568,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1581,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Account) GetLastStep() uint64 {
@@ -1680,7 +1609,7 @@ type DealRequest struct {
 
 func (x *DealRequest) Reset() {
 	*x = DealRequest{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1621,7 @@ func (x *DealRequest) String() string {
 func (*DealRequest) ProtoMessage() {}
 
 func (x *DealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1634,7 @@ func (x *DealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealRequest.ProtoReflect.Descriptor instead.
 func (*DealRequest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DealRequest) GetCount() uint32 {
@@ -1740,7 +1669,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1681,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1694,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Dataset) GetName() string {
@@ -1796,7 +1725,7 @@ type Dealt struct {
 
 func (x *Dealt) Reset() {
 	*x = Dealt{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1737,7 @@ func (x *Dealt) String() string {
 func (*Dealt) ProtoMessage() {}
 
 func (x *Dealt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1750,7 @@ func (x *Dealt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealt.ProtoReflect.Descriptor instead.
 func (*Dealt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Dealt) GetEnd() uint64 {
@@ -1866,7 +1795,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1807,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1820,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Testimony) GetEpoch() uint64 {
@@ -1967,7 +1896,7 @@ type Dossier struct {
 
 func (x *Dossier) Reset() {
 	*x = Dossier{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +1908,7 @@ func (x *Dossier) String() string {
 func (*Dossier) ProtoMessage() {}
 
 func (x *Dossier) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +1921,7 @@ func (x *Dossier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dossier.ProtoReflect.Descriptor instead.
 func (*Dossier) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Dossier) GetPlan() *Testimony {
@@ -2045,7 +1974,7 @@ type Credence struct {
 
 func (x *Credence) Reset() {
 	*x = Credence{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +1986,7 @@ func (x *Credence) String() string {
 func (*Credence) ProtoMessage() {}
 
 func (x *Credence) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +1999,7 @@ func (x *Credence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credence.ProtoReflect.Descriptor instead.
 func (*Credence) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Credence) GetPardonedBelow() uint64 {
@@ -2103,7 +2032,7 @@ type Plan_Group struct {
 
 func (x *Plan_Group) Reset() {
 	*x = Plan_Group{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2044,7 @@ func (x *Plan_Group) String() string {
 func (*Plan_Group) ProtoMessage() {}
 
 func (x *Plan_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2076,7 @@ type Plan_Stage struct {
 
 func (x *Plan_Stage) Reset() {
 	*x = Plan_Stage{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2088,7 @@ func (x *Plan_Stage) String() string {
 func (*Plan_Stage) ProtoMessage() {}
 
 func (x *Plan_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2137,7 @@ type Receipt_Member struct {
 
 func (x *Receipt_Member) Reset() {
 	*x = Receipt_Member{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2149,7 @@ func (x *Receipt_Member) String() string {
 func (*Receipt_Member) ProtoMessage() {}
 
 func (x *Receipt_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2261,7 @@ type Receipt_Totals struct {
 
 func (x *Receipt_Totals) Reset() {
 	*x = Receipt_Totals{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2273,7 @@ func (x *Receipt_Totals) String() string {
 func (*Receipt_Totals) ProtoMessage() {}
 
 func (x *Receipt_Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2329,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2341,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2354,7 @@ func (x *Account_Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account_Line.ProtoReflect.Descriptor instead.
 func (*Account_Line) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{13, 0}
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Account_Line) GetId() uint64 {
@@ -2595,7 +2524,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\x92\x10\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xed\x0f\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2640,7 +2569,6 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05guard\x18\xd2\x01 \x01(\v2\x14.swarmweave.v1.GuardR\x05guard\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
 	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x12+\n" +
-	"\x05hasty\x18\x9c\x04 \x03(\v2\x14.swarmweave.v1.HasteR\x05hasty\x12+\n" +
 	"\x0einherited_step\x18\xac\x02 \x01(\x04H\x00R\rinheritedStep\x88\x01\x01\x1a\xed\x02\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -2663,11 +2591,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x17\n" +
 	"\x04loss\x18\x03 \x01(\x01H\x00R\x04loss\x88\x01\x01B\a\n" +
 	"\x05_lossB\x11\n" +
-	"\x0f_inherited_stepJ\x04\b=\x10>J\x04\b@\x10AJ\x04\bA\x10BJ\x04\bB\x10CJ\x04\bE\x10FJ\x06\b\xa9\x01\x10\xaa\x01J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"I\n" +
-	"\x05Haste\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x1c\n" +
-	"\tdeadlines\x18\x03 \x01(\rR\tdeadlines\"p\n" +
+	"\x0f_inherited_stepJ\x06\b\x9c\x04\x10\x9d\x04J\x04\b=\x10>J\x04\b@\x10AJ\x04\bA\x10BJ\x04\bB\x10CJ\x04\bE\x10FJ\x06\b\xa9\x01\x10\xaa\x01J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"p\n" +
 	"\aConduct\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tprobation\x18\x02 \x01(\rR\tprobation\x12\x1a\n" +
@@ -2731,7 +2655,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -2746,81 +2670,79 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Drop)(nil),           // 10: swarmweave.v1.Drop
 	(*Scale)(nil),          // 11: swarmweave.v1.Scale
 	(*Receipt)(nil),        // 12: swarmweave.v1.Receipt
-	(*Haste)(nil),          // 13: swarmweave.v1.Haste
-	(*Conduct)(nil),        // 14: swarmweave.v1.Conduct
-	(*Account)(nil),        // 15: swarmweave.v1.Account
-	(*DealRequest)(nil),    // 16: swarmweave.v1.DealRequest
-	(*Dataset)(nil),        // 17: swarmweave.v1.Dataset
-	(*Dealt)(nil),          // 18: swarmweave.v1.Dealt
-	(*Testimony)(nil),      // 19: swarmweave.v1.Testimony
-	(*Dossier)(nil),        // 20: swarmweave.v1.Dossier
-	(*Credence)(nil),       // 21: swarmweave.v1.Credence
-	(*Plan_Group)(nil),     // 22: swarmweave.v1.Plan.Group
-	(*Plan_Stage)(nil),     // 23: swarmweave.v1.Plan.Stage
-	(*Receipt_Member)(nil), // 24: swarmweave.v1.Receipt.Member
-	(*Receipt_Totals)(nil), // 25: swarmweave.v1.Receipt.Totals
-	(*Account_Line)(nil),   // 26: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 27: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 28: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 29: swarmweave.v1.Suspension
-	(*Waiver)(nil),         // 30: swarmweave.v1.Waiver
-	(*Span)(nil),           // 31: swarmweave.v1.Span
-	(*Verdict)(nil),        // 32: swarmweave.v1.Verdict
-	(*Rollback)(nil),       // 33: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 34: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 35: swarmweave.v1.Guard
-	(*Mark)(nil),           // 36: swarmweave.v1.Mark
+	(*Conduct)(nil),        // 13: swarmweave.v1.Conduct
+	(*Account)(nil),        // 14: swarmweave.v1.Account
+	(*DealRequest)(nil),    // 15: swarmweave.v1.DealRequest
+	(*Dataset)(nil),        // 16: swarmweave.v1.Dataset
+	(*Dealt)(nil),          // 17: swarmweave.v1.Dealt
+	(*Testimony)(nil),      // 18: swarmweave.v1.Testimony
+	(*Dossier)(nil),        // 19: swarmweave.v1.Dossier
+	(*Credence)(nil),       // 20: swarmweave.v1.Credence
+	(*Plan_Group)(nil),     // 21: swarmweave.v1.Plan.Group
+	(*Plan_Stage)(nil),     // 22: swarmweave.v1.Plan.Stage
+	(*Receipt_Member)(nil), // 23: swarmweave.v1.Receipt.Member
+	(*Receipt_Totals)(nil), // 24: swarmweave.v1.Receipt.Totals
+	(*Account_Line)(nil),   // 25: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 26: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 27: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 28: swarmweave.v1.Suspension
+	(*Waiver)(nil),         // 29: swarmweave.v1.Waiver
+	(*Span)(nil),           // 30: swarmweave.v1.Span
+	(*Verdict)(nil),        // 31: swarmweave.v1.Verdict
+	(*Rollback)(nil),       // 32: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 33: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 34: swarmweave.v1.Guard
+	(*Mark)(nil),           // 35: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	27, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	28, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	26, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	27, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	29, // 4: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	30, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	31, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	31, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	32, // 8: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	28, // 4: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	29, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	30, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	30, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	31, // 8: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
 	6,  // 9: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
 	6,  // 10: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
 	6,  // 11: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
-	23, // 12: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	22, // 12: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
 	7,  // 13: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
 	1,  // 14: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	24, // 15: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	23, // 15: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
 	9,  // 16: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
 	9,  // 17: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
 	10, // 18: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	24, // 19: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	25, // 20: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	23, // 19: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	24, // 20: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
 	6,  // 21: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	33, // 22: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	34, // 23: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	34, // 24: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	32, // 22: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	33, // 23: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	33, // 24: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 25: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
 	11, // 26: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	35, // 27: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	14, // 28: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	13, // 29: swarmweave.v1.Receipt.hasty:type_name -> swarmweave.v1.Haste
-	26, // 30: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	19, // 31: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	17, // 32: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	19, // 33: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	17, // 34: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	36, // 35: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	19, // 36: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	19, // 37: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	19, // 38: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	36, // 39: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	19, // 40: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	19, // 41: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	22, // 42: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 43: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	34, // 27: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	13, // 28: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	25, // 29: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	18, // 30: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	16, // 31: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	18, // 32: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	16, // 33: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	35, // 34: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	18, // 35: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	18, // 36: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	18, // 37: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	35, // 38: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	18, // 39: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	18, // 40: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	21, // 41: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 42: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2834,16 +2756,16 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
 	file_swarmweave_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,8 +23,6 @@ type Seat struct {
 	Drop         *pb.Drop // nil for a member
 	HandedIn     bool
 	Weight, Norm float64
-	// Prompt says that it has handed in within half of the deadline, and Absent that it has missed one and not handed in since.
-	Prompt, Absent bool
 }
 
 func (s Seat) isMember() bool { return s.Drop == nil }

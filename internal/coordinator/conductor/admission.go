@@ -12,7 +12,6 @@ func (s *stage) admission() admission.Stage {
 	for i, seat := range s.seats {
 		seats[i] = admission.Seat{
 			ID: seat.id, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
-			Prompt: seat.isPrompt(), Absent: seat.absent,
 		}
 	}
 	return admission.Stage{Seats: seats, Last: s.last}

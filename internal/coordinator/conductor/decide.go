@@ -153,7 +153,7 @@ func (s *stage) describeHaste() string {
 	if s.count(func(seat *seat) bool { return seat.absent && seat.drop.GetReason() == pb.Drop_REASON_NO_HAND_IN }) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(". The deadline ran from the weight of 0 of %s, and others missed it: the next steps give them longer",
+	return fmt.Sprintf(". The deadline ran from the weight of 0 of %s, and others missed it: set a longer one, or consider `swarmweave revoke`",
 		s.nameSome((*seat).isMember))
 }
 
@@ -198,7 +198,6 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 	receipt.AbortsBefore, receipt.InheritedStep = s.last.Aborts(), new(s.last.LastInherited())
 	s.noteSketches(receipt)
 	s.noteConducts(receipt)
-	receipt.Hasty = s.admission().Hasty(receipt.Aborted != "")
 	receipt.Stateful = s.last.GetStateful() || slices.ContainsFunc(s.seats, s.hasFile)
 	s.noteGuard(receipt)
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)

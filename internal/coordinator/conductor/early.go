@@ -1,10 +1,6 @@
 package conductor
 
-import (
-	"time"
-
-	"github.com/commonweal/swarmweave/internal/allreduce/admission"
-)
+import "time"
 
 // In a pipeline, peers on slow uplinks are released early, and upload while the others compute. Their hand-ins start the
 // round, so that bytes move and deaths are repaired, but not its clock: that runs from the last planned hand-in.
@@ -38,25 +34,16 @@ func (s *stage) isEarly() bool { return s.started() && !s.round.IsTimed() }
 
 // startFor takes a member's hand-in as the start of the round, or of its clock.
 func (s *stage) startFor(now time.Time, seat *seat) {
-	switch held := time.Duration(admission.HeldFor(s.last, seat.id)) * s.deadline; {
+	switch {
 	case s.round.IsTimed():
 	case seat.isEarly():
 		s.start(now, time.Time{})
 	case seat.wasReleased():
 		s.start(now, now)
-	case held > 0 && s.admission().AwaitsOthers(seat.id):
-		if now.Sub(latest(seat.handedInAt, s.openedAt)) >= held {
-			s.start(now, now)
-		}
 	default:
 		// Neither a trainer that runs ahead nor a time without a conductor counts, nor news that was long in coming.
 		s.start(now, latest(seat.handedInAt, s.openedAt, now.Add(-s.deadline/2)))
 	}
-}
-
-// isPrompt is false in a pipeline, where no hand-in starts the clock while others compute.
-func (s *seat) isPrompt() bool {
-	return s.Known() && !s.stage.isPipelined() && s.stage.elapsed(s.handedInAt) < s.stage.deadline/2
 }
 
 // plannedElapsed is the time on the round's clock. Until that runs, it is less than nothing by what is left of the longest lead.

@@ -343,41 +343,31 @@ func TestAnAbortForLackOfDisksNamesWhoHasNotKeptTheResult(t *testing.T) {
 	}
 }
 
-// besideAnEarlyHandIn has one peer hand in at once, while the others compute. It returns the receipts up to the first commit.
-func besideAnEarlyHandIn(t *testing.T, computing time.Duration) (receipts []*pb.Receipt) {
+// besideAnEmptyHandIn has one peer hand in a weight of 0 at once, while the others compute for longer than the deadline.
+func besideAnEmptyHandIn(t *testing.T) *pb.Receipt {
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
-	s.peers[1].name, s.peers[1].weightless = "mallory", true
-	for range 4 {
-		for i, p := range s.peers {
-			p.idle, p.handedInAt = i != 1, s.now
-		}
-		s.play(computing, waiting)
-		for _, p := range s.peers {
-			if p.idle {
-				p.idle, p.handedInAt = false, s.now
-			}
-		}
-		s.play(time.Second, waiting)
-		s.play(scriptedHardEnd, s.holding)
-		if receipts = append(receipts, s.outcome); s.outcome.GetAborted() == "" {
-			break
-		}
-		s.nextStep()
+	for i, p := range s.peers {
+		p.weightless, p.idle = i == 1, i != 1
 	}
-	return receipts
+	s.peers[1].name = "mallory"
+	s.play(scriptedDeadline*3/2, waiting)
+	for _, p := range s.peers {
+		p.idle, p.handedInAt = false, s.now
+	}
+	s.play(time.Second, waiting)
+	s.play(scriptedHardEnd, s.holding)
+	return s.outcome
 }
 
-func TestAnEarlyHandInAbortsStepsOnlyUntilTheOthersHaveTheirTime(t *testing.T) {
-	for computing, aborts := range map[time.Duration]int{scriptedDeadline * 3 / 2: 1, 4 * scriptedDeadline: 2} {
-		receipts := besideAnEarlyHandIn(t, computing)
-		if last := receipts[len(receipts)-1]; len(receipts) != aborts+1 || len(last.GetMembers()) != 4 || len(last.Hasty) != 1 {
-			t.Errorf("with %v of computing, step %d ends with %v", computing, len(receipts), last)
-		}
+func TestAnEmptyHandInAbortsNoStepThatOthersStillCompute(t *testing.T) {
+	testkit.KnownBug(t, "an-empty-hand-in-aborts-every-step", "the step is aborted")
+	if r := besideAnEmptyHandIn(t); r.GetAborted() != "" {
+		t.Errorf("the step is aborted: %s", r.Aborted)
 	}
 }
 
 func TestAnAbortForLackOfWeightNamesWhoHandedInBeforeTheOthers(t *testing.T) {
-	if r := besideAnEarlyHandIn(t, 2*scriptedDeadline)[0]; !strings.Contains(r.GetAborted(), "weight of 0 of mallory,") {
+	if r := besideAnEmptyHandIn(t); !strings.Contains(r.GetAborted(), "weight of 0 of mallory,") {
 		t.Errorf("the outcome is %v", r)
 	}
 }
@@ -406,8 +396,8 @@ func TestAMemberIsNotBlamedForItsDownloadInAStepWithoutWeight(t *testing.T) {
 	for i, p := range s.peers {
 		p.weightless, p.idle = i == 1, i != 1
 	}
-	for _, held := range []time.Duration{0, 2 * scriptedDeadline, 4 * scriptedDeadline} {
-		s.play(held+scriptedHardEnd, waiting)
+	for range 3 {
+		s.play(scriptedHardEnd, waiting)
 		if r := s.nextStep(); !strings.HasPrefix(r.Aborted, "every weight was 0") || len(r.Dropped) != 2 {
 			t.Fatalf("the outcome is %v", r)
 		}

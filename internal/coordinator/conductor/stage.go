@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
-	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
@@ -157,12 +156,10 @@ func (s *stage) open(now time.Time) {
 	}
 	s.peers, s.round = slices.Clip(s.seats), commit.New(s.plan.Version, step, s.deadline, seats)
 	s.seatOf = make(map[uint64]*seat, len(s.seats))
-	wasRushed := admission.WasRushed(s.last)
 	for i, seat := range s.seats {
 		s.seatOf[seat.id] = seat
 		seat.Peer = s.round.Peer(i)
 		s.round.Distrust(i, seat.disputed)
-		seat.absent = seat.absent && !wasRushed
 		if seat.hello != nil && now.Sub(latest(seat.ReportedAt, seat.OverheardAt)) < commit.SilentAfter-heartbeatEvery {
 			seat.SparedAt = now
 		}
