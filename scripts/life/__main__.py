@@ -27,6 +27,7 @@ def main() -> None:
             cap_gb=6,
             deadline="60s",
             export_every="30s",
+            most_distance=2e-3,
             requirements=requirements,
         )
         with Run(folder) as run:

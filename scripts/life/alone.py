@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping, Sequence
 from itertools import groupby
 from operator import itemgetter
+from typing import Any
 
 import torch
 from transformers import AutoModelForCausalLM
@@ -11,9 +12,11 @@ from swarmweave.messages import Json
 from swarmweave.train.job import Job
 
 Weights = Mapping[str, torch.Tensor]
+Worked = Callable[[Json, str], list[list[int]]]
+Shares = dict[int, float]
 
 
-def replay(receipts: Sequence[Json], jobs: Mapping[int, Job], worked: Callable[[Json], list[int]]) -> Weights:
+def replay(receipts: Sequence[Json], jobs: Mapping[int, Job], worked: Worked) -> Weights:
     """`jobs` are by edition. A receipt only counts the microbatches that it has lost: `worked` then names the rest."""
     first = jobs[min(jobs)]
     model = first.fetch(AutoModelForCausalLM, dtype=torch.float32).train()
@@ -28,8 +31,7 @@ def replay(receipts: Sequence[Json], jobs: Mapping[int, Job], worked: Callable[[
         elif receipt["edition"] != edition:
             moments, optimizer = optimizer.state, job.optimize(model)[0]
             optimizer.state = moments
-        counted = [worked(r) if r.get("lost_microbatches") else range(r["microbatches"]) for r in of_step]
-        _give_gradients(model, job, stages, [tuple(receipt["microbatches_before"] + m for m in ms) for ms in counted])
+        _give_gradients(model, job, stages, of_step, worked)
         torch.nn.utils.clip_grad_norm_(model.parameters(), job.settings.max_grad_norm)
         for weights in optimizer.param_groups:
             weights["lr"] = job.settings.learning_rate * job.settings.rate_share(updates)
@@ -38,14 +40,42 @@ def replay(receipts: Sequence[Json], jobs: Mapping[int, Job], worked: Callable[[
     return dict(model.named_parameters())
 
 
-def _give_gradients(model: torch.nn.Module, job: Job, stages: list[list[str]], counted: list[tuple[int, ...]]) -> None:
-    """Gives each stage's weights the mean gradient of the microbatches that it has counted."""
-    model.zero_grad()
-    for numbers in set(counted):
-        names = [name for stage, own in zip(stages, counted, strict=True) if own == numbers for name in stage]
-        for tokens in map(job.microbatch, numbers):
-            mean = job.loss(model(input_ids=tokens, use_cache=False).logits, tokens)[0] / len(numbers)
-            mean.backward(inputs=[model.get_parameter(name) for name in names])
+def _shares(receipt: Json, tokens: int, worked: Worked) -> list[Shares]:
+    """Gives each microbatch's share of a stage's average, and likewise for a ring's ends."""
+    if not receipt.get("lost_microbatches") and not any("claimed_weight" in member for member in receipt["members"]):
+        return [dict.fromkeys(range(receipt["microbatches"]), 1 / receipt["microbatches"])] * 2
+    both: list[Shares] = [{}, {}]
+    for member in filter(itemgetter("weight"), receipt["members"]):
+        share = tokens / receipt["weight"] * member["weight"] / member.get("claimed_weight", member["weight"])
+        for shares, numbers in zip(both, worked(receipt, member["name"]), strict=True):
+            shares |= dict.fromkeys(numbers, share)
+    return both
+
+
+def _give_gradients(model: Any, job: Job, stages: list[list[str]], receipts: list[Json], worked: Worked) -> None:
+    """Takes a Llama with a tied head, whose end is therefore in the first stage."""
+    counted = [_shares(receipt, job.step_tokens // job.settings.microbatches, worked) for receipt in receipts]
+    weights = [model.get_parameter(name) for names in stages for name in names]
+    in_body = [shares for names, (shares, _) in zip(stages, counted, strict=True) for _ in names]
+    in_end = [counted[0][1]] * len(weights)
+    sums = [torch.zeros_like(weight) for weight in weights]
+    cut: list[torch.Tensor] = []
+
+    def detach(_: torch.nn.Module, __: Any, hidden: torch.Tensor) -> torch.Tensor:
+        cut[:] = hidden, hidden.detach().requires_grad_()
+        return cut[1]
+
+    with model.model.layers[-1].register_forward_hook(detach):
+        for number in range(receipts[0]["microbatches"]):
+            tokens = job.microbatch(receipts[0].get("microbatches_before", 0) + number)
+            loss = job.loss(model(input_ids=tokens, use_cache=False).logits, tokens)[0]
+            back, *of_end = torch.autograd.grad(loss, [cut[1], *weights], allow_unused=True)
+            of_body = torch.autograd.grad(cut[0], weights, back, allow_unused=True)
+            for total, gradient, shares in zip(sums * 2, [*of_end, *of_body], in_end + in_body, strict=True):
+                if gradient is not None:
+                    total.add_(gradient, alpha=shares.get(number, 0))
+    for weight, total in zip(weights, sums, strict=True):
+        weight.grad = total
 
 
 @torch.no_grad()

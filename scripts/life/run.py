@@ -53,11 +53,12 @@ class Run(contextlib.ExitStack):
     def log(self, machine: str) -> str:
         return self.daemons[machine].log.read_text(errors="replace")
 
-    def worked(self, receipt: Json) -> list[int]:
-        """The microbatches that a receipt's members have logged for its step."""
-        line = rf"step {receipt['step']} in stage {receipt['stage']} had the microbatches (\[.*\])"
-        logs = (self.log(member["name"]) for member in receipt["members"] if member["weight"])
-        return sorted(number for log in logs for numbers in re.findall(line, log) for number in json.loads(numbers))
+    def worked(self, receipt: Json, name: str) -> list[list[int]]:
+        """The microbatches, and a ring's ends, that a member has logged for a receipt's step."""
+        line = rf"step {receipt['step']} in stage {receipt['stage']}: microbatches \[(.*)\], ends \[(.*)\]"
+        logged = re.findall(line, self.log(name))
+        assert logged, f"{name} has counted in step {receipt['step']}, but did not live to say with what"
+        return [[int(number) for lists in logged for number in re.findall(r"\d+", lists[kind])] for kind in (0, 1)]
 
     def until(self, news: str, find: Callable[[], Found | None]) -> Found:
         deadline = time.monotonic() + PATIENCE_S

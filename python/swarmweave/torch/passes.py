@@ -42,6 +42,7 @@ class Work:
 
     Only the last stage has `losses`, of the `microbatches` that it trained on, and those of the `held_out` ones.
     With overlap, its weights were `guessed_from` these microbatches of the step before.
+    A ring's first stage has trained the model's start on its `microbatches`, and the model's end on its `ends`.
     """
 
     stage: int
@@ -51,6 +52,7 @@ class Work:
     held_out: list[Loss] = field(default_factory=list)
     receipt: Receipt | None = None
     guessed_from: list[int] = field(default_factory=list)
+    ends: list[int] = field(default_factory=list)
 
 
 def mean_loss(losses: list[Loss]) -> float | None:
@@ -307,7 +309,10 @@ class Passes:
         labels = self._labels(microbatch)
         with _trusting_nothing():
             loss = self._loss(_call(self._ends.end, _tracked(inputs)), labels)
-        return self._back(inputs, loss, {})
+        answer = self._back(inputs, loss, {})
+        if torch.is_grad_enabled():
+            self.work.ends.append(microbatch)
+        return answer
 
     def _labels(self, microbatch: int) -> torch.Tensor:
         return self._job.batch(self.work.step, microbatch)[1].to(self.device)

@@ -98,7 +98,7 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
     while stage.steps < settings.steps:
         with job.precision(device):
             work = stage.step()
-        log.debug("step %d in stage %d had the microbatches %s", work.step, work.stage, work.microbatches)
+        log.debug("step %d in stage %d: microbatches %s, ends %s", work.step, work.stage, work.microbatches, work.ends)
         _report(work.receipt)
         if work.receipt and (count := work.receipt.microbatches) != settings.microbatches:
             _warn_once(f"the run has {count} microbatches, whatever the settings say: `swarmweave set` changes them")
