@@ -137,6 +137,7 @@ class Life:
         run.tell(run.order("stop"))
         run.until("the volunteers have ended", lambda: all(run.daemons[n].process.poll() == 0 for n in ("ada", "ben")))
         steps, receipts = self._committed("stage", 0), run.receipts()
+        (self.folder / "receipts.json").write_text(json.dumps(receipts))  # for whoever looks into a failure
         assert max(run.steps_with("cy") + run.steps_with("dee")) < min(self._committed("edition", 2))
         assert not run.steps_with("dee-again")
         run.until(f"step {max(steps)} is published", lambda: self._published().get("step") == max(steps))
