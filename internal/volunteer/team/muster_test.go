@@ -1,4 +1,4 @@
-package crew
+package team
 
 import (
 	"fmt"
@@ -49,6 +49,16 @@ func TestCallsOfTwoStepsAreGatheredInAnyOrder(t *testing.T) {
 	if m.gathers(trainer.Request{Op: "pipeline", Step: 4, Idle: true}) {
 		t.Error("a trainer cannot disown its microbatches")
 	}
+}
+
+func TestNoHandInLacksTheMicrobatchesOfATrainerThatHasEnded(t *testing.T) {
+	m := newMuster(2)
+	asks(t, m, 0, on(3, "pipeline", 4), "")
+	asks(t, m, 1, on(3, "pipeline", 4), "0: pipeline 4, 1: pipeline 4")
+	asks(t, m, 0, on(3, "average", 4), "")
+	asks(t, m, 1, trainer.Request{Op: "catch_up", Last: true}, "0: stale, 1: current")
+	asks(t, m, 0, on(3, "pipeline", 4), "0: pipeline 4")
+	asks(t, m, 0, on(3, "average", 4), "0: average 4")
 }
 
 func TestAllLoadAStateIfOneHasLostItsOwn(t *testing.T) {
