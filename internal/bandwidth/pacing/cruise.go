@@ -46,7 +46,7 @@ func (u *Uplink) cruiseQueue() float64 { return max(cruiseQueue, 1.5*u.noise) }
 
 func (u *Uplink) mayCruise(s Sample) bool {
 	isKnown := u.Confirmed && u.drips(u.rate) && u.rate > keepingUp*u.usual && keepingUp*u.rate < u.usual
-	isCalm := s.Queue-u.base < lossWait && s.Waited < 5*lossWait && u.noise < shortQueue/2
+	isCalm := s.Queue-u.base < shortQueue+mostJitter && s.Waited < 5*lossWait && u.noise < shortQueue/2
 	if u.cruise.lull += s.Interval; s.Queue-u.base > u.cruiseQueue()/2 || s.Lost > 0 {
 		u.cruise.lull = 0
 	}

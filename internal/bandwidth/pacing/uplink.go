@@ -18,7 +18,7 @@ import (
 
 const (
 	// The budget is at least so many frames or packets a second, or most samples would have none. Below that, TCP must do.
-	leastFrames, leastPackets = 8, 40
+	leastFrames, leastPackets = 8, 20
 	packetBytes               = 1500
 	// The queue to hold, in seconds, on a line whose delay is steady. It is longer than a busy receiver's delays.
 	shortQueue = 0.012
@@ -209,11 +209,11 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 	u.budget = u.rate * max(1-2*testTrim, 1-u.trim+target+u.base-s.Queue)
 }
 
-// frameRate is by how much one frame more or less changes a sample. Of frames that drip, that is a few packets.
+// frameRate is by how much one frame more or less changes a sample. Of frames that drip, that is one packet.
 func (u *Uplink) frameRate(s Sample) float64 {
 	bytes := float64(u.FrameBytes)
 	if u.drips(u.rate) {
-		bytes /= 6
+		bytes = packetBytes
 	}
 	return bytes / s.Interval.Seconds()
 }

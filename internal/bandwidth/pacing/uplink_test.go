@@ -75,8 +75,7 @@ func TestASenderFillsItsOwnLineAndKeepsItsQueueShort(t *testing.T) {
 		"fallen":    {line{speed: func(at float64) float64 { return 1 - from(20, 0.95)(at) }}, 0.95, 0.02},
 	} {
 		for _, u := range []pacing.Uplink{{}, dripping} {
-			followsSlowly := u.CanDrip && c.speed != nil
-			if got, _, queued := c.drive(&u); got < c.least || (queued > c.mostQueued && !followsSlowly) {
+			if got, _, queued := c.drive(&u); got < c.least || queued > c.mostQueued {
 				t.Errorf("%s, dripping %v: it got %.3f of the line, and kept %.3f s in its queue", name, u.CanDrip, got, queued)
 			}
 		}
