@@ -111,7 +111,7 @@ func (s *stage) teams(step uint64) (teams []team) {
 			lastResort = append(lastResort, team{p.id(), p.id(), pb.Checkpoint_BASIS_ONCE})
 		}
 	}
-	if len(members) > 1 {
+	if len(members) > 1 && gradeOf(pb.Checkpoint_BASIS_TWO_KEYS) > s.recorded(step) { // a draw is slow, and each finishing trainer's order asks
 		teams = append(teams, s.pair(members, step))
 	} else if len(members) == 1 && s.hasTrained(members[0], step) {
 		teams = append(teams, s.alone(members[0], step))
