@@ -3,6 +3,8 @@ package conductor
 import (
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 )
 
 // Only those who are in a round get its result while it is made. So a joiner would begin its first one a whole download late,
@@ -12,15 +14,16 @@ import (
 // A round whose parts are in within this time is about to end.
 const endingWithin = 4 * time.Second
 
-// mayListen reports whether a seat is better left out of a step that has yet to begin. A pipeline's plan decides that itself.
+// mayListen reports whether a seat is better left out of a step. A pipeline's plan decides that itself.
 func (s *stage) mayListen(seat *seat) bool {
 	isDispensable := !s.isPipelined() && len(s.last.GetMembers()) > max(3, s.largeStage/8)
-	return isDispensable && !s.started() && s.isNewToStage(seat)
+	return isDispensable && s.isNewToStage(seat)
 }
 
-// keepsListening is false once the step needs everybody.
+// keepsListening is false once the step needs everybody, and for a joiner that was not late after all.
 func (s *stage) keepsListening(seat *seat) bool {
-	return seat.listens && !s.lacksQuorum && !s.isWeightless() && s.ownerlessAt.IsZero()
+	isPrompt := seat.Known() && s.elapsed(seat.handedInAt) < commit.RoundTrips
+	return seat.listens && !isPrompt && !s.lacksQuorum && !s.isWeightless() && s.ownerlessAt.IsZero()
 }
 
 // isLastCall reports whether steps are ending, so that a newcomer cannot wait for its batch. It would miss the next, and have

@@ -9,7 +9,12 @@ import (
 )
 
 func TestAmongManyMembersAJoinerListensToItsFirstStep(t *testing.T) {
-	for members, listens := range map[int]bool{4: false, 40: true} {
+	for _, c := range []struct {
+		members int
+		late    time.Duration
+		listens bool
+	}{{4, 3 * time.Second, false}, {40, time.Second, false}, {40, 3 * time.Second, true}} {
+		members, listens := c.members, c.listens
 		s := newScript(t, slices.Repeat([]float32{fastLink}, members+1)...)
 		last := &pb.Receipt{Step: 5, Plan: 1, Digest: make([]byte, 32), Values: s.config.Settings.Values, ElapsedMs: 10_000}
 		for i, p := range s.peers[:members] {
@@ -21,11 +26,13 @@ func TestAmongManyMembersAJoinerListensToItsFirstStep(t *testing.T) {
 		s.takeOver()
 		for _, idle := range []bool{true, false} {
 			for _, p := range s.peers {
-				p.idle = idle || p == joiner
+				p.idle, p.handedInAt = idle || p == joiner, time.Time{}
 			}
-			s.play(time.Second, waiting)
+			s.play(c.late, waiting)
 		}
-		joiner.idle, joiner.standing = false, s.peers[0].standing
+		joiner.idle, joiner.handedInAt, joiner.standing = false, time.Time{}, s.peers[0].standing
+		s.play(time.Second, waiting)
+		s.takeOver()
 		s.play(time.Second, waiting)
 		attends := s.schedule.Seats[members].Attends
 		if s.play(3*time.Second, s.holding); !s.hasMember(0) || s.hasMember(members) == listens || attends != listens {

@@ -119,7 +119,7 @@ func (s *stage) isCatchingUp(seat *seat) bool {
 	if p.life == seat.last.Life && p.goal != nil && int(p.goal.Stage) == s.index {
 		lag.Moved = p.movedIn > 0 && s.step == p.movedIn+1
 		lag.HeadStart = s.openedAt.Sub(p.since) - time.Duration(s.last.ElapsedMs)*time.Millisecond
-		seat.listens = seat.listens || (lag.IsAheadOfTime() && s.mayListen(seat))
+		seat.listens = seat.listens || (lag.IsAheadOfTime() && !s.started() && s.mayListen(seat))
 	}
 	return (seat.listens && lag.Bytes > 0) || !lag.Expected(s.deadline)
 }

@@ -191,6 +191,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 				seat.role, seat.wasReserve = reserve, true
 			}
 		}
+		seat.listens = was.Drop.GetReason() == pb.Drop_REASON_CATCHING_UP && s.mayListen(seat)
 		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN
 		seat.quarantined = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW
 		seat.hasDetour = was.Address != "" // if it turns out to need one
