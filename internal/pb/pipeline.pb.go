@@ -431,7 +431,7 @@ type Shift struct {
 	// The serial of the last repeat that has arrived.
 	Repeated uint32  `protobuf:"varint,453,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	Census   *Census `protobuf:"bytes,454,opt,name=census,proto3" json:"census,omitempty"`
-	// The microbatches in the sum of the last trainer that sat down.
+	// The microbatches in the sum of the last trainer that sat down. In a ring's first stage, each visit counts.
 	Finished      uint32 `protobuf:"varint,455,opt,name=finished,proto3" json:"finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

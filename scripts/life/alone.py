@@ -42,7 +42,10 @@ def replay(receipts: Sequence[Json], jobs: Mapping[int, Job], worked: Worked) ->
 
 def _shares(receipt: Json, tokens: int, worked: Worked) -> list[Shares]:
     """Gives each microbatch's share of a stage's average, and likewise for a ring's ends."""
-    if not receipt.get("lost_microbatches") and not any("claimed_weight" in member for member in receipt["members"]):
+    claimed = sum(member.get("claimed_weight", member["weight"]) for member in receipt["members"])
+    lost = receipt.get("lost_microbatches", 0)
+    assert lost == receipt["microbatches"] - claimed // tokens, receipt
+    if not lost and claimed == receipt["weight"]:
         return [dict.fromkeys(range(receipt["microbatches"]), 1 / receipt["microbatches"])] * 2
     both: list[Shares] = [{}, {}]
     for member in filter(itemgetter("weight"), receipt["members"]):

@@ -34,14 +34,18 @@ func (c *Conductor) refuseSplit(now time.Time) {
 	}
 }
 
-// lostMicrobatches counts those that the stage's average lacks.
+// lostMicrobatches counts those that the stage's average lacks. Each visits a ring's first stage twice, and halves round up.
 func (s *stage) lostMicrobatches() uint32 {
-	lost := controls.Pipeline(s.settings, s.plan).GetMicrobatches()
+	visits := uint32(1)
+	if s.index == 0 && s.settings.Pipeline.GetRing() {
+		visits = 2
+	}
+	lost := visits * controls.Pipeline(s.settings, s.plan).GetMicrobatches()
 	for _, seat := range s.seats {
 		if seat.isMember() && seat.Weight() > 0 {
 			// A member that died before this conductor's time has only its weight to go by.
-			lost -= min(lost, cmp.Or(seat.stint().Finished, uint32(min(seat.Weight(), float64(lost)))))
+			lost -= min(lost, cmp.Or(seat.stint().Finished, uint32(min(float64(visits)*seat.Weight(), float64(lost)))))
 		}
 	}
-	return lost
+	return (lost + visits - 1) / visits
 }

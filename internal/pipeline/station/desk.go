@@ -67,6 +67,7 @@ type sitting struct {
 	stoodS    float64    // the longest of its tasks that took far longer than usual
 	forgotten []uint64
 	tally     Tally
+	visits    uint32 // the tally's finished microbatches, and a ring's losses
 }
 
 func (d *sitting) serves() bool { return d.satAt != nil && !d.void }
@@ -304,8 +305,8 @@ func (s *Shift) count(task *given) {
 		tally.Finished++
 		tally.Lost = slices.DeleteFunc(tally.Lost, func(lost uint64) bool { return lost == number })
 	}
-	if !s.desk.void {
-		s.hasCounted, s.finished = true, uint32(tally.Finished)
+	if s.desk.visits++; !s.desk.void {
+		s.hasCounted, s.finished = true, s.desk.visits
 		s.enter(&s.counted[task.pass], number)
 	}
 }
