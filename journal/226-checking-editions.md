@@ -35,5 +35,6 @@ A stand-in's update now depends on its script's rate, so a result that the wrong
 | `borrowers` waits for a receipt with every seated peer. | With every one that does not rest. | It struck nobody in `guests-pipeline`. |
 | A microbatch is dealt twice at most. | The count begins afresh once every machine has died at once. | [A blackout](207-power-cuts-with-checkpoints.md) takes all sums with it, so the step must be done anew. The promise was wrong, and the rule followed it. |
 | A reserve is out for its trainer's sake. | Or the plan idles it, and it had no weight and no microbatch. **This is looser.** | The mended `guests-pipeline` was the first to make a sleeper own. The code meant that, and no document said it. |
+| Only a move voids a hand-in. | So does a new edition, if the trainer is told `stale`. The step's clock then starts anew. | No swarm without editions is judged otherwise. |
 
-Another model read these four. It refused a fifth as looser than the promise: one more deal for each new leader.
+Another model read the first four. It refused one more as looser than the promise: one more deal for each new leader.

@@ -70,9 +70,9 @@ def same_bytes(record):
 
 
 def is_void(call, calls):
-    """A move to another stage voids a hand-in. Its trainer is told so, and hands in again on another state."""
+    """A move or a new edition voids a hand-in. Its trainer is told so, and hands in again on another state or edition."""
     is_stale = call.get("reply", {}).get("error", {}).get("code") == "stale"
-    return is_stale and any((c.get("state"), c.get("weights")) != (call.get("state"), call.get("weights")) for c in calls)
+    return is_stale and any(c.get(of) != call.get(of) for c in calls for of in ("state", "weights", "edition"))
 
 
 def told_the_truth(record):
@@ -124,8 +124,9 @@ def overruns(record, timed, allowed_s):
 
 
 def clock_starts(calls):
-    """The clock does not run from the hand-in of a released peer, as the others compute on."""
-    calls = [c for c in calls if "accepted_at" in c]
+    """The clock does not run from the hand-in of a released peer, as the others compute on, nor from an earlier edition's."""
+    calls = sorted((c for c in calls if "accepted_at" in c), key=lambda c: c["accepted_at"])
+    calls = [c for c in calls if c.get("edition") == calls[-1].get("edition")]
     return [c["accepted_at"] for c in calls if not c.get("early")] or sorted(c["accepted_at"] for c in calls)[-1:]
 
 
