@@ -18,7 +18,7 @@ The first 132 stand, but 121 yields to a blackout, and 125 to a stage without an
 141. A spare gets every result and no microbatch, and works once its stage's other peers are gone.
 142. With overlap, a restarted trainer counts as dead, and aborts no step.
 143. A death is mended though the leader dies too.
-144. A key that hands in nothing at once does not abort step after step.
+144. A key that hands in nothing at once does not abort step after step. **Withdrawn**, as its fix broke the hard end. `haste` now checks that end.
 145. Only signed code runs, and only with the volunteer's consent.
 146. A volunteer keeps to its monthly cap.
 147. A machine's GPUs count as one peer, and a trainer may be in a container.

@@ -68,7 +68,7 @@ SWARMS = {
     "published-overlap": (Settings(**EDITIONS | OVERLAP | {"editions": "published", "stages": 2, "peers": 6}), NEW_RECIPES[:2]),
     "dials": (Settings(**OVERLAP, **NOISE, link_share=0.25, streams=True), [changes.dials_turn_amid_faults, plans.mayhem]),
     "bans": (Settings(peers=4), [changes.a_person_is_banned]),
-    "haste": (Settings(peers=5), [stalls.one_hands_in_nothing_at_once]),
+    "haste": (Settings(peers=5), [stalls.an_empty_hand_in_is_answered_in_time]),
     "spares": (Settings(**OVERLAP | {"stages": 2, "peers": 2}, noise=0.001, task_s=0.02), [stalls.spares_stand_in, plans.mayhem]),
     "restarts": (Settings(**DEALING), [stalls.a_restarted_trainer_costs_no_step, stalls.everything_dies_while_dealing]),
     "overlap": (

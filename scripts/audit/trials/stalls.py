@@ -2,8 +2,7 @@
 
 import time
 
-from programs import Stuck, wait_for
-from settings import DEADLINE_S, HARD_END_S
+from programs import wait_for
 from stages import Stage
 from swarm import Swarm
 from trainer import Trainer
@@ -12,29 +11,19 @@ from trials.archive import last_step
 from trials.overlap import has_counted_some
 
 
-def one_hands_in_nothing_at_once(s: Swarm) -> None:
-    """The others compute for longer than the deadline. That may cost one step, also across a change of leader.
-    When they then hang, the hasty one must still hear of an outcome."""
-    hasty, since = s.trainers[2], last_step(s)
+def an_empty_hand_in_is_answered_in_time(s: Swarm) -> None:
+    """The others hang, also across a change of leader. Step after step must abort by its hard end."""
+    empty, since = s.trainers[2], last_step(s)
 
-    def aborts() -> list[int]:
-        return [r["step"] for r in s.receipts() if r["step"] > since and r.get("aborted")]
+    def await_aborts(count: int) -> None:
+        wait_for("aborts", lambda: sum(r["step"] > since and "aborted" in r for r in s.receipts()) >= count)
 
-    def change_the_others(name: str, value: object) -> None:
-        s.just_after_commit(hasty, lambda _: None)
-        for trainer in s.others(hasty):
-            setattr(trainer, name, value)
-
-    hasty.habit = lambda trainer, step: trainer.average(step, early=bool(aborts()))
-    change_the_others("delay_s", DEADLINE_S + 2)
-    s.await_steps(4)
+    for trainer in s.others(empty):
+        trainer.habit = Trainer.idles
+    await_aborts(3)
     with s.during("election"):
         s.leader().kill()
-        s.await_steps(3)
-    if len(aborts()) != 1:
-        raise Stuck(f"the steps {aborts()} aborted, where just one should")
-    change_the_others("habit", Trainer.idles)
-    wait_for("an abort beside trainers that hang", lambda: aborts()[1:], 2 * DEADLINE_S + HARD_END_S)
+        await_aborts(6)
 
 
 def spares_stand_in(s: Swarm) -> None:
