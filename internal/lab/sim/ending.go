@@ -83,6 +83,8 @@ func (p *peer) finish(saysSo bool) {
 		return
 	case t.call == nil && t.model.at.GetStep() >= p.w.round:
 		t.isLast, t.isDone = saysSo, !saysSo
+	case t.call == nil && p.isToldOfEnd && !t.isLast: // package peer ends its wait with an error
+		t.isDone = true
 	}
 	p.soon(10*time.Millisecond, func() { p.finish(saysSo) })
 }

@@ -36,6 +36,7 @@ type peer struct {
 	life, reports uint64
 	address       string
 	leaving       bool
+	isToldOfEnd   bool // that the run has ended while it rested
 	reportDue     bool
 	restored      bool
 	stationTicks  bool
@@ -193,6 +194,9 @@ func (p *peer) obey(from *term, order *pb.Order, basis hearsay) {
 	}
 	if p.archivist != nil {
 		p.archivist.heed(order)
+	}
+	if order.Epoch != 0 && !order.Introduce {
+		p.isToldOfEnd = order.Rest.GetRunIsOver()
 	}
 	if p.trainer.replica.Heed(order) {
 		p.noteAdvice(p.advice, order.Advice)
