@@ -51,12 +51,5 @@ The audit found that the archive thinned the checkpoint of a change away like an
 Code that fails takes every peer down with it, so no plan can halt the run for the take-back. A deserted run needs none.
 
 Just before `b7fe3e25`, 710 of 710 seeds pass with editions: 350 of `training`, 200 of `states`, 100 of `archive` and 60 of `ties`.
-Other changes have shifted what each seed tells, so that does not show that the two rare failures below are gone.
 
-## What is left
-
-- Two replicas that disagree on the last step hold a change up, and while it waits no tie makes them replay. `status` says to call it off.
-- A member that is moved to another stage just then no longer checks its old one. The other waits 30 s, and computes alone. The simulator objects to that checkpoint, which is not settled (1 of 400 seeds, in an early sweep).
-- In 1 of 200 archive stories of an early sweep, two peers that had rested never left a run that had ended. The cause was not found.
-- Any member can claim to run the new code, and so be first with its settings, as at a run's beginning.
-- Own scripts cannot replay across a change. Beside a lone member, a joiner with one waits until that member's checkpoint is settled.
+[A second reading](228-breaking-editions.md) has what was found later, and what is left.

@@ -124,6 +124,7 @@ The bugs have [a list of their own](bugs.md).
 - [Checking owners, and a pipeline's neighbours](118-owners-and-neighbours.md)
 - [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)
 - [Editions: changing a run's code and recipe](215-editions.md)
+- [A second reading of editions and published code](228-breaking-editions.md)
 - [Credit and bans for a person](216-persons.md)
 - [Published code](212-published-code.md)
 - [A monthly cap](213-a-monthly-cap.md)

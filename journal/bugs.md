@@ -18,6 +18,9 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](bug-lagging-stage-skips-steps.md)
 - [A lone member waits for a slow archive past the deadline](bug-lone-member-waits-past-the-deadline.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](bug-repairs-run-past-the-deadline.md)
+- [Any member can be first with published code's settings](bug-a-member-gives-an-editions-settings.md)
+- [With overlap, an edition's first step aborts](bug-an-editions-first-step-aborts-with-overlap.md)
+- [Nobody can replay the steps of an earlier edition that had no published code](bug-own-scripts-cannot-replay-across-an-edition.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
 - [While one of three coordinators is away, a second that restarts waits](bug-two-of-three-wait-after-a-restart.md)
 

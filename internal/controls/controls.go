@@ -32,6 +32,8 @@ type Change struct {
 	BackTo  *uint64  `json:"back_to,omitempty"`
 	// Begins is the leader's word that the edition which is coming has its checkpoint.
 	Begins *pb.Edition `json:"-"`
+	// Later is the leader's word on whether that edition must wait for another step.
+	Later *bool `json:"-"`
 	// Waivers let stages roll back. The next change withdraws any that has not been used.
 	Waivers []Waiver `json:"waivers,omitempty"`
 	// Objection is an archive's, and pauses a run that is running.
@@ -104,7 +106,7 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 		next.Objections = append(slices.DeleteFunc(slices.Clone(next.Objections), isReplaced), c.Objection)
 		next.State = cmp.Or(next.State, pb.Controls_STATE_PAUSED)
 	}
-	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Begins != nil {
+	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Begins != nil || c.Later != nil {
 		next.Waivers = old.GetWaivers() // these are not the organiser's doing, and withdraw nothing
 	}
 	return next
@@ -138,7 +140,7 @@ func Halts(plan *pb.Plan) bool { return Halt(plan.GetControls()) }
 
 // Halt is the same for the controls themselves, which may be nil.
 func Halt(controls *pb.Controls) bool {
-	return controls.GetState() != pb.Controls_STATE_RUNNING || controls.GetComing() != nil
+	return controls.GetState() != pb.Controls_STATE_RUNNING || IsChanging(controls)
 }
 
 // Deadline is that of the steps under a plan.

@@ -63,12 +63,20 @@ func (c Change) changeEdition(next *pb.Controls) {
 		all := slices.Compact(append(slices.Clone(next.Boundaries), c.Begins.FirstStep-1))
 		next.Boundaries = all[max(0, len(all)-mostBoundaries):]
 	}
+	next.ComingLater = next.Coming != nil && *cmp.Or(c.Later, &next.ComingLater)
+}
+
+// IsChanging reports whether the run halts for an edition. The controls may be nil.
+func IsChanging(controls *pb.Controls) bool {
+	return controls.GetComing() != nil && !controls.ComingLater
 }
 
 // Beginning is the change by which the edition that is coming holds from a step.
-func Beginning(coming *pb.Edition, firstStep uint64) Change {
-	edition := pb.ShallowCopy(coming)
-	edition.FirstStep = firstStep
+func Beginning(controls *pb.Controls, firstStep uint64) Change {
+	edition := pb.ShallowCopy(controls.Coming)
+	if edition.FirstStep, edition.PublishedFrom = firstStep, firstStep; len(controls.Edition.GetCode()) > 0 {
+		edition.PublishedFrom = controls.Edition.PublishedFrom
+	}
 	return Change{Begins: edition}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/controls"
@@ -53,17 +54,17 @@ func (c *Coordinator) checkEdition(ctx context.Context, who identity.Party, run,
 	return nil, err
 }
 
-// beginEdition brings the one that is coming into force, if it is due.
+// beginEdition brings the one that is coming into force, or puts it off by a step, if that is due.
 func (c *Coordinator) beginEdition(t *term) {
 	c.mu.Lock()
-	change, isDue := t.conductor.Beginning()
+	change, isDue := t.conductor.EditionChange(time.Now())
 	c.mu.Unlock()
 	if !isDue {
 		return
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, ledgerTimeout)
 	defer cancel()
-	if _, err := c.ledger.ChangeControls(ctx, change.After); err == nil { // or else the next try may do better
+	if _, err := c.ledger.ChangeControls(ctx, change.After); err == nil && change.Begins != nil { // or else the next try may do better
 		c.log.Info("an edition begins", "number", change.Begins.Number, "first_step", change.Begins.FirstStep)
 	}
 }

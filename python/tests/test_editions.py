@@ -218,3 +218,29 @@ def test_no_edition_changes_a_fixed_setting(swarm_of):
         train(optimizer, 2)
     with pytest.raises(swarmweave.WrongRecipe, match="rows is 1 in place of 2"):
         with_rows(1)
+
+
+def test_with_overlap_an_edition_that_never_ran_is_taken_back(swarm_of, together):
+    swarm, *_ = swarm_of(None, **RUN | {"deadline": "5s"}, placement="random", sharing="equal")
+    peers = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")]
+
+    def start(peer):
+        peer.wait_for(peers=1)
+        return stage_of(peer, lambda stage: new_part(FIRST, (model := copy.deepcopy(MODEL))[stage], model=model))
+
+    def commit_two(stage):
+        until = stage.steps + 2
+        while stage.steps < until:
+            stage.step()
+
+    def give_way(stage):
+        with pytest.raises(swarmweave.WrongRecipe):
+            list(iter(stage.step, None))
+
+    together(commit_two, stages := together(start, peers))
+    swarm.control("set", recipe_from="ada")
+    together(give_way, stages)
+    swarm.control("set", edition=0)
+    await_edition(peers, 0)
+    together(commit_two, together(start, peers))
+    assert {receipt.edition for receipt in swarm.receipts() if not receipt.aborted} == {0}

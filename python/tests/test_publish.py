@@ -170,6 +170,19 @@ def test_broken_code_is_taken_back_and_a_late_archive_replays_each_step_with_its
     assert safetensors.torch.load_file(model)["weight"][0, 0] == sum(receipt.edition for receipt in committed)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=swarmweave.WrongRecipe, reason="journal/bug-a-member-gives-an-editions-settings.md"
+)
+def test_a_member_cannot_give_published_code_other_settings(run, code, monkeypatch):
+    publish(run, code, "")
+    eve, ada = run.add_peer("eve"), run.add_peer("ada")
+    while not (edition := eve.client.call("status")["status"].get("edition")):
+        time.sleep(0.1)
+    monkeypatch.setenv("SWARMWEAVE_CODE", edition["code"])
+    for peer, rate in (eve, "1000"), (ada, "0.001"):
+        peer.check_recipe({"stage": 0, "tensors": [{"name": "w", "shape": [4]}], "settings": {"lr": rate}})
+
+
 def test_a_volunteer_leaves_before_its_cap_and_stays_away_after_a_restart(run, code):
     publish(run, code, TRAINS.format(lr=1))
     with volunteering(run, "--monthly-gb=0.002") as log_until:

@@ -40,6 +40,14 @@ type handover struct {
 
 var firstEdition = &pb.Edition{}
 
+// replayableFrom is the first step whose script this peer can have started. Nobody can start a volunteer's own earlier one.
+func (e *editions) replayableFrom() uint64 {
+	if e.isLaunched {
+		return e.present.GetPublishedFrom()
+	}
+	return e.present.GetFirstStep()
+}
+
 // NoteEdition takes the run's.
 func (r *Replica) NoteEdition(present *pb.Edition) {
 	if e, present := &r.editions, cmp.Or(present, firstEdition); !proto.Equal(present, e.present) {
@@ -98,7 +106,7 @@ func (r *Replica) suits(s *pb.Schedule) bool { return !s.Changing && r.IsOf(s.Ed
 func (r *Replica) giveWay(now time.Time, step uint64, next *pb.Edition) (Leg, error) {
 	e := &r.editions
 	switch {
-	case !e.isLaunched && r.IsOf(e.present) && next.GetFirstStep() < e.present.GetFirstStep():
+	case (e.isLaunched || r.IsOf(e.present)) && next.GetFirstStep() < e.replayableFrom():
 		return Leg{}, r.endure(now, fmt.Errorf("this script cannot replay the steps of edition %d, so a later state is needed, and %w", next.GetNumber(), shelf.ErrStuck))
 	case r.isSaving(now):
 		return Leg{}, nil

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestAPeerKnowsItsEditionThoughItIsFirstAskedAmidTraining(t *testing.T) {
@@ -25,4 +26,30 @@ func TestATrainerWithoutARecipeIsOfNoEditionOnceTheRunHasChanged(t *testing.T) {
 	if r.NoteEdition(back); r.IsOf(nil) || r.IsOf(back) {
 		t.Error("it passes for one of edition 0")
 	}
+}
+
+// joinAfterOwnScripts has a trainer of edition 1 find only a way through the steps of edition 0, which had no published code.
+func joinAfterOwnScripts(t *testing.T, isLaunched bool) (*rig, error) {
+	r, present := newRig(t, false), &pb.Edition{Number: 1, Code: []byte{1}, FirstStep: 5, PublishedFrom: 5}
+	r.commit(4)
+	r.NoteEdition(present)
+	r.Admit(r.EditionFor(r.now, isLaunched), isLaunched)
+	return r, r.tryToCatchUp()
+}
+
+func TestPublishedCodeGivesNoWayToAScriptThatNobodyCanStart(t *testing.T) {
+	r, _ := joinAfterOwnScripts(t, true)
+	if wanted := r.Edition(r.now); wanted.Number != 1 {
+		t.Errorf("the launcher is told to start %v", wanted)
+	}
+	r.name(4)
+	if _ = r.tryToCatchUp(); r.at.GetStep() != 4 {
+		t.Errorf("beside a checkpoint of step 4, the trainer stands at %v", r.at)
+	}
+}
+
+func TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled(t *testing.T) {
+	testkit.KnownBug(t, "own-scripts-cannot-replay-across-an-edition", "cannot replay the steps of edition 0")
+	_, err := joinAfterOwnScripts(t, false)
+	testkit.Check(t, err)
 }

@@ -147,7 +147,7 @@ func (r *Replica) bases(e errand) []way {
 		// An unsettled checkpoint may have the very fault that a replay is to undo, or to find.
 		isUnsettled := w.isUnsettled()
 		wasChecked := e.why == again && w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE && w.step > r.duty.wrongUpTo
-		if !r.editions.isLaunched && w.step < r.editions.present.GetFirstStep() { // nobody can start its earlier script
+		if w.step < r.editions.replayableFrom() {
 			if wasChecked = w.named.GetBasis() == pb.Checkpoint_BASIS_SINGLE; r.crossesEdition(w) {
 				return true
 			}

@@ -1,19 +1,40 @@
 package conductor
 
-import "github.com/commonweal/swarmweave/internal/controls"
+import (
+	"time"
 
-// Beginning returns the change that brings the coming edition into force, once all stages stand still at a checkpoint.
+	"github.com/commonweal/swarmweave/internal/controls"
+)
+
+// EditionChange returns what the leader is to do about an edition that is coming, if anything is due.
+func (c *Conductor) EditionChange(now time.Time) (_ controls.Change, isDue bool) {
+	if c.controls.GetComing() == nil {
+		return controls.Change{}, false
+	}
+	if later := c.registrar.NeedsAnotherStep(now); later != c.controls.ComingLater {
+		return controls.Change{Later: &later}, true
+	}
+	return c.beginning()
+}
+
+// beginning returns the change that brings the coming edition into force, once all stages stand still at a checkpoint.
 // Code that fails takes all peers with it, and no plan can then halt the run.
-func (c *Conductor) Beginning() (_ controls.Change, isDue bool) {
-	if c.controls.GetComing() == nil || !c.registrar.IsAtCheckpoint() {
+func (c *Conductor) beginning() (_ controls.Change, isDue bool) {
+	if !c.registrar.IsAtCheckpoint() {
 		return controls.Change{}, false
 	}
 	var firstStep uint64
 	for _, s := range c.stages {
 		isHalted := controls.Halts(s.plan) && !controls.Lacks(c.newestPlan(), c.controls)
-		if firstStep = max(firstStep, s.step); s.decided || !isHalted && (s.started() || !c.registrar.IsDeserted(s.index)) {
+		if firstStep = max(firstStep, s.step); s.decided || !isHalted && (s.started() || s.holdsEditionUp() || !c.registrar.IsDeserted(s.index)) {
 			return controls.Change{}, false
 		}
 	}
-	return controls.Beginning(c.controls.Coming, firstStep), true
+	return controls.Beginning(c.controls, firstStep), true
+}
+
+// holdsEditionUp reports whether a pipeline's open step must end before the organiser's change can hold. Its own code may never hand in.
+func (s *stage) holdsEditionUp() bool {
+	isOutgoing := controls.IsChanging(s.controls) || s.controls.GetEdition().GetNumber() != s.plan.GetControls().GetEdition().GetNumber()
+	return s.isPipelined() && isOutgoing && !controls.Halts(s.plan) && (s.isPiping() || s.step < s.newestPlan().GetFirstStep())
 }

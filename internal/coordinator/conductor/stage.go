@@ -304,13 +304,18 @@ func (s *stage) startForOutsiders(now time.Time) {
 // since the other stages wait for this one. One that does starts the clock as usual, so that it has all its time to upload.
 // The others wait without a clock only while nobody has a way to this stage's state.
 func (s *stage) startForDealer(now time.Time) {
-	if s.round.IsTimed() || s.dealer() == nil || !s.dealer().HasEnded(s.index) || s.isForsaken {
+	if s.round.IsTimed() || s.dealer() == nil {
+		return
+	}
+	mustEnd := s.holdsEditionUp() && !s.dealer().IsRunning()
+	if !mustEnd && (!s.dealer().HasEnded(s.index) || s.isForsaken) {
+		s.closedAt = time.Time{}
 		return
 	}
 	hasWay := func(seat *seat) bool {
 		return seat.absence(now) == nil && (s.hasWayToState(seat) || s.lacksOnlyATrainer(seat))
 	}
-	if s.closedAt.IsZero() || !slices.ContainsFunc(s.seats, hasWay) {
+	if s.closedAt.IsZero() || !mustEnd && !slices.ContainsFunc(s.seats, hasWay) {
 		s.closedAt = now
 	} else if now.Sub(s.closedAt) > s.deadline {
 		s.start(now, s.closedAt)
@@ -351,7 +356,7 @@ func (s *stage) announce(now time.Time) {
 		Bounds: s.settings.Bounds, MovedChunks: s.moved(cut), Mirrors: s.messages(s.mirrors),
 		Epoch: s.epoch, Plan: s.plan.Version, Stage: uint32(s.index), Step: s.step,
 		Attempt: s.round.Attempt(), Values: uint64(s.layout.Values), Slices: cut, Pipelined: s.isPipelined(),
-		Edition: s.plan.Controls.GetEdition(), Changing: s.plan.Controls.GetComing() != nil,
+		Edition: s.plan.Controls.GetEdition(), Changing: controls.IsChanging(s.plan.Controls),
 		RunState: s.plan.Controls.GetState(), ResultBits: uint32(s.round.ResultBits()), Guarded: s.last.GetGuard() != nil && !s.isGuardOff(),
 	}
 	s.share(func(all *shared) {

@@ -35,9 +35,13 @@ func (w *world) changeEdition() {
 
 // beginEdition does what package coordinator does.
 func (w *world) beginEdition(t *term) {
-	change, isDue := t.conductor.Beginning()
+	change, isDue := t.conductor.EditionChange(t.clock())
 	if !isDue {
-		w.callOffIfDisputed(t)
+		return
+	}
+	if change.Later != nil {
+		w.say(t.name, "has the edition wait for another step: %v", *change.Later)
+		w.controls = change.After(w.controls)
 		return
 	}
 	w.say(t.name, "has edition %d begin with step %d", change.Begins.Number, change.Begins.FirstStep)
@@ -47,18 +51,10 @@ func (w *world) beginEdition(t *term) {
 			w.judge.violate(lastStepKept, "edition %d begins, and step %d of stage %d has no checkpoint", change.Begins.Number, last.Step, stage)
 		}
 	}
+	change.Begins.PublishedFrom = 0 // here a trainer of edition 0 can be launched too
 	w.controls = change.After(w.controls)
 	w.tally.Editions++
 	w.strikeAt(writingCheckpoint)
-}
-
-// callOffIfDisputed does what `status` says of an edition whose checkpoint the replicas cannot agree on.
-func (w *world) callOffIfDisputed(t *term) {
-	isDisputed := func(s *pb.ArchiveGlance_Stage) bool { return len(s.Disagreeing) > 1 }
-	if w.controls.GetComing() != nil && w.now > w.calmAt+2*w.deadline() && slices.ContainsFunc(t.conductor.Glance(t.clock()).GetArchive().GetStages(), isDisputed) {
-		w.say("world", "the organiser calls the edition off")
-		w.controls = controls.Change{BackTo: new(w.controls.Edition.GetNumber())}.After(w.controls)
-	}
 }
 
 // launch replaces a trainer that is not of the edition which its peer wants, and reports whether it is of that one already.

@@ -1,6 +1,12 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
 
 func TestEditionSeeds(t *testing.T) {
 	t.Parallel()
@@ -14,4 +20,36 @@ func TestPlantedEditionBugs(t *testing.T) {
 	plantAll(t, []plantedBug{{"a replay takes no heed of editions", []edit{
 		{inReplica + "next.go", `receipt.Aborted == "" && !r.IsOf(receipt.Edition)`, "false"},
 	}}}, Training.LookingAhead().WithEditions(), "^TestEditionSeeds$", onlyResults)
+}
+
+// firstOfEdition has an edition come once a run's third step is decided, and returns that edition's first receipt.
+func firstOfEdition(t *testing.T, settings *pb.Settings) *pb.Receipt {
+	w := newScripted(Training, stormy, 0, settings)
+	w.stateBytes, w.hasEditions, w.judge.disturbances = 3*int(w.layout.Bytes()), true, []span{{0, w.calmAt}}
+	for range 2 {
+		m := w.newMachine()
+		m.open, m.declared, m.habits = true, nil, habits{}
+		m.boot()
+	}
+	await := func(isDone func() bool) {
+		for until := w.now + 2*time.Minute; !isDone(); w.advance() {
+			if w.now > until {
+				t.Fatalf("the run stands at step %d, with %v", w.ledger.openStep(0), w.controls)
+			}
+		}
+	}
+	w.after(warmUp, w.openRound)
+	await(func() bool { return w.ledger.lastStep(0) >= 3 })
+	w.changeEdition()
+	await(func() bool { return w.controls.Coming == nil && w.ledger.lastStep(0) >= w.controls.Edition.FirstStep })
+	return w.ledger.receipt(0, w.controls.Edition.FirstStep)
+}
+
+func TestWithOverlapAnEditionsFirstStepCommits(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "an-editions-first-step-aborts-with-overlap", "was aborted")
+	pipeline := &pb.Pipeline{Microbatches: 8, ActivationBytes: 2560, Overlap: true}
+	if r := firstOfEdition(t, &pb.Settings{Stages: 2, DeadlineMs: 6000, Pipeline: pipeline}); r.Aborted != "" {
+		t.Errorf("step %d was aborted: %s", r.Step, r.Aborted)
+	}
 }
