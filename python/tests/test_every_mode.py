@@ -209,9 +209,9 @@ def test_in_a_pipeline_nor_does_a_move(swarm_of, together):
     ends = together(train, list(peers))
     states = [(first := new_model(), adam(first))]
     for receipt in swarm.receipts():
-        if receipt.stage == 0:
+        if receipt.stage == 0 and not receipt.aborted:  # `steps` counts only those
             whole = backward(copy.deepcopy(states[-1][0]), "all", receipt.step)
-            states.append(states[-1] if receipt.aborted else stepped(states[-1], whole))
+            states.append(stepped(states[-1], whole))
     for steps, weights in ends:
         for name, weight in weights.items():
             torch.testing.assert_close(weight, states[steps][0].get_parameter(name), rtol=0, atol=1e-4)
