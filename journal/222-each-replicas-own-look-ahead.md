@@ -49,3 +49,24 @@ That replaces the step with a gradient of zero, and costs one more reading of th
 What it gives up: one process can no longer repeat a run from the receipts and the data alone. It needs each replica's `Work` too, as in `test_overlap.py`, or the results.
 
 In the swarm of 16, the loss after 30 steps went from 2.86 to 2.63. The release has 2.65.
+
+## The race again
+
+The aim is the release's loss in a third of its time. **It takes about half.** Each figure is of one run on a shared machine, and times include the start.
+
+| Scenario | Build | A step, s | Loss, and when |
+| --- | --- | --- | --- |
+| `pipeline-race` | `6bd6e28e`, int8, target 18 s | 38 | 2.65 at 1,618 s; 2.23 at 2,414 s |
+| | `cf8daf43`, compact, noise 0.05, overlap | 19 | 2.63 at 820 s; 2.24 at 1,313 s |
+| `pipeline-race-workers` | `6bd6e28e`, int8, target 10 s | 62 | 2.92 at 1,072 s; 2.80 at 1,516 s |
+| | `2ebaabae`, as above | 31 | 2.93 at 618 s; 2.83 at 782 s |
+| The same at 2.5 times the rates | `6bd6e28e`, int8, target 4 s | 26 | 2.89 at 526 s; 2.67 at 786 s |
+| | `2ebaabae` | 12.8, and 18 once the machine was busy | 2.93 at 247 s; 2.62 at 507 s |
+
+The second scenario was run with `--sequences 4 --microbatches 212 --autocast`. Overload cost the release about 150 s in its steps 14 to 17. A target of 8 s was a tenth slower than 4.
+
+- Slower links left the ratio as it was, so the processors are not the cause. The bytes are: a step sends 1,600 Mbit where the release sends 2,900, and the middle stages' fast downlinks are 83% full or more.
+  The lab's fourfold gain on the real job also comes from resting slow lines, which this scenario lacks.
+- Forty volunteers with the real job's whole mix were tried for the release. It committed nothing for 560 s, and then took 100 s a step, with one slow peer as a whole stage.
+  An organiser would turn the slow lines away, so that is not its best, and it was not raced.
+- In the first scenario, slow peers did 2 to 6 of 64 microbatches, and their uploads set the round. That led to spares, with which it has not been run again.
