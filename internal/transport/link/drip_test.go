@@ -44,9 +44,10 @@ func TestALaneThatClosesLeavesNoBacklog(t *testing.T) {
 	a.Drip(10_000)
 	a.drip.charge(time.Now(), 10_000)
 	a.sendTo(b.id, part(0))
-	if _, enough := a.Backlog(); enough <= 0 {
-		t.Fatal("the frame does not wait")
-	}
+	testkit.Eventually(t, "the frame wait", func() bool { // a ping that is being written hides it for a moment
+		_, enough := a.Backlog()
+		return enough > 0
+	})
 	a.Reset(b.id)
 	testkit.Eventually(t, "no backlog", func() bool {
 		bytes, _ := a.Backlog()
