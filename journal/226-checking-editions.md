@@ -7,7 +7,7 @@ A model that wrote none of them listed what the documents have promised since [t
 
 The first 132 stand, but 121 yields to a blackout, and 125 to a stage without an owner. In 117, a trainer now looks ahead from that state by its own guess.
 
-133. An edition holds in every stage from the step that the organiser was told, and begins on a settled checkpoint.
+133. An edition holds in every stage from the step that the organiser was told, and begins on a settled checkpoint. It is later only if the replicas cannot agree on that.
 134. Only a trainer of a step's edition computes it or applies its result, also after sleeping through several.
 135. An edition has one recipe: its author's, or its code's.
 136. An edition that never runs commits nothing, and `set --edition` takes it back.

@@ -11,6 +11,10 @@ A model that wrote none of them read the changes to old tests, judges, limits an
 | The marked test of an early hand-in allowed aborts, and another test waited up to four deadlines longer. | **Looser**, and so was the third promise. [Taken back](bug-an-empty-hand-in-aborts-every-step.md), with the change. |
 | The limit on an uplink's queue is waived for a dripping sender whose line changes speed. | **Looser**: every real peer may drip. The model's queue was 0.28 s on a wandering line and 22 s on a fallen one, for limits of 0.08 and 0.02. The pacing was then fixed, and the waiver is gone. |
 | The simulator's judge takes a save's lineage from the very file that was loaded. | As strict. It admits no other load. |
+| The simulator ends a resting trainer that is told that the run is over. Its organiser calls no disputed edition off. | The first is what a real peer does, on the same condition. The second is stricter. |
+| `test_every_mode.py` keeps no reference state for an abort. | Right, and as strict: `steps` counts only commits. |
+| `drip_test.go` waits for the backlog that it presumes. | As strict. It must still see one, and then none. |
+| A joiner listens to its first step only after 3 s, where the test had 1 s. | The rule changed. The test now has both sides of it, and a new leader. |
 | A planted bug of editions is sought in another story. | Sound. Only the pipeline's story is known to catch it. |
 | A given-up hand-in is read through its descriptor, and an oversized activation is refused. | Stricter |
 | The lab waits 50 ms more for each peer to join. | Looser, but it is no judge's limit, and ends before the first round. |

@@ -20,6 +20,7 @@ class Seat:
 
     life = property(lambda self: self.archive.life)
     process = property(lambda self: self.archive.process)
+    awake_s = property(lambda self: self.archive.awake_s)
     connect = Program.connect
 
 
