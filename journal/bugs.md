@@ -22,6 +22,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [Any member can be first with published code's settings](bug-a-member-gives-an-editions-settings.md)
 - [With overlap, an edition's first step aborts](bug-an-editions-first-step-aborts-with-overlap.md)
 - [Nobody can replay the steps of an earlier edition that had no published code](bug-own-scripts-cannot-replay-across-an-edition.md)
+- [A member that is moved amid a change leaves its checkpoint unsettled](bug-a-move-leaves-a-changes-checkpoint-unsettled.md)
 - [A sound peer can still be left out of a step](bug-sound-peers-are-dropped.md)
 - [While one of three coordinators is away, a second that restarts waits](bug-two-of-three-wait-after-a-restart.md)
 

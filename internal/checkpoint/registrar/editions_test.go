@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestAHaltWaitsOnlyForACheckpointThatCanBeHad(t *testing.T) {
@@ -30,4 +31,13 @@ func TestAHaltWaitsOnlyForACheckpointThatCanBeHad(t *testing.T) {
 			t.Errorf("if %s, another step is needed: %v", name, !c.needsStep)
 		}
 	}
+}
+
+func TestAMemberThatIsMovedAmidAChangeStillChecksItsOldStage(t *testing.T) {
+	testkit.KnownBug(t, "a-move-leaves-a-changes-checkpoint-unsettled", "3 SINGLE?")
+	s := newSwarm(t, 2, 2)
+	s.train(3)
+	s.controls, s.peers[1].Stage = &pb.Controls{Coming: &pb.Edition{Number: 1}}, 1
+	s.pass(2 * time.Minute)
+	s.expect("3 TWO_KEYS")
 }
