@@ -30,12 +30,25 @@ Senders lost 4 to 6% of their bytes, as nothing shares a downlink out. A round t
 
 It now prices a boundary by all the pairs that microbatches cross, and not only the matched ones. The stage that its round sets back most also holds up the busiest.
 Four constants were fitted to these runs: the busiest stage is 88% busy, a drain takes 1.6 times as long beside the next step, a round twice, and `crowding` is 0.25. So the real job is no test of the model.
-Ordering the stages took 40% of a plan's processor time, and now gets no more tries than the search after it.
+Ordering the stages took 40% of a plan's processor time, and now gets no more tries than the search after it. A plan for the real job's 640 takes 1.3 s, and a replan 0.8. For 640 who all work it is 1.9 s, and 2.01 at worst.
+
+Ten new swarms of `lab draw --pipeline` are a test, as nothing was tuned on them. They have 8 to 47 peers, and ran five at a time. This is the median of steps 3 to 6:
+
+| Seed | 101 | 102 | 103 | 104 | 105 | 106 | 107 | 108 | 109 | 110 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `plan`, s | 12.5 | 9.3 | 14.4 | 12.0 | 17.9 | 13.7 | 13.7 | 13.2 | 23.5 | 10.2 |
+| The model, for the plan in force | 14.0 | 9.5 | 14.6 | 13.2 | 18.0 | 13.7 | 14.0 | 13.2 | 23.9 | 10.3 |
+| Measured, s | 12.8 | 9.7 | 16.3 | 13.2 | 18.8 | 13.5 | 13.4 | 13.0 | 24.3 | 9.8 |
 
 ## Pricing deaths
 
 The work that a stage loses is linear in a share, so its expectation is the same for every layout. What differs is the longest step. A plan is charged each stage's time without its strongest peer, for five minutes after each such death.
 Squaring that took the worst 2% of random kills from 21 to 29 s down to 17 to 19, but cost up to 1 s in every calm step. It was dropped.
+
+## When the kill comes
+
+With overlap, the lab timed `at: pipeline` from the decision of the step before, by when the step had been dealing for about 10 s. It is now the step's first microbatch, as the format has it.
+That is no easier: the kill then comes about when the step before hands in. `real-job-32` keeps a death in the drain, where the old moment fell. In one run all 500 counted, after 191 had been dealt again, and the step took 23.7 s.
 
 ## What did not help
 
