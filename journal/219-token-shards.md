@@ -35,7 +35,8 @@ A microbatch's samples were first found at `step * microbatches + microbatch`. O
 A fixed stride or a hash needs no count, but draws with replacement: one epoch's worth then has only 63% of the samples.
 So each plan now says how many microbatches all steps before its first had, and a task carries its *serial* number. An aborted step's samples are skipped.
 
-## What is left
+## Fetching ahead
 
-A pipeline's stage learns of a microbatch only as it is to compute it, and so waits one round trip to the server. That matters on a GPU whose passes take about as long.
-The thread that receives tasks could begin the fetch. The data-parallel loop does fetch ahead.
+A stage first waited one round trip to the server for each microbatch. Now the thread that receives a task begins the fetch.
+With a server that took 50 ms, forward passes of 50 ms, and two stages, a step of 40 microbatches took 5.1 to 5.4 s in place of 5.8 to 6.8 s.
+Those are four steps each, by turns, at a load of over 100. It was not measured on a GPU.

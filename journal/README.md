@@ -133,6 +133,9 @@ The bugs have [a list of their own](bugs.md).
 - [Credit and bans for a person](216-persons.md)
 - [Published code](212-published-code.md)
 - [A monthly cap](213-a-monthly-cap.md)
+- [Token shards](219-token-shards.md)
+- [The model comes out ready](220-the-model-comes-out.md)
+- [A run's life, played](221-a-runs-life.md)
 - [Seeing it](30-seeing-it.md)
 
 ## Testing

@@ -21,7 +21,6 @@ def test_a_run_lives_from_an_invite_to_a_published_model(code, tmp_path, monkeyp
         cap_gb=0.03,
         deadline="20s",
         export_every="15s",
-        most_distance=1e-4,
         requirements=code,
         own_python=sys.executable,
     )

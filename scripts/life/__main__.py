@@ -27,7 +27,6 @@ def main() -> None:
             cap_gb=5,  # of which measuring the link takes up to half
             deadline="60s",
             export_every="30s",
-            most_distance=2e-3,
             requirements=requirements,
         )
         with Run(folder) as run:

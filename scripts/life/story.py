@@ -26,6 +26,8 @@ from . import alone, serving, steadied, tiny
 from .run import Run
 
 FIRST_MICROBATCHES, LATER_MICROBATCHES = 4, 6
+# From the export to the model of one process, over how far that has come. Sums in another order round differently.
+MOST_DISTANCE = 1e-4
 
 
 @dataclass(frozen=True)
@@ -37,9 +39,6 @@ class Size:
     cap_gb: float  # enough for a few steps
     deadline: str
     export_every: str
-    # From the export to the model of one process, over how far that has come. Sums in another order round differently,
-    # and Adam makes much of the smallest gradients.
-    most_distance: float
     requirements: Path  # a folder with the code's
     own_python: str | None = None  # with one, volunteers install nothing
 
@@ -169,7 +168,7 @@ class Life:
         made = alone.replay(receipts, self.jobs, run.worked)
         apart, come = (alone.distance(made, dict(other.named_parameters())) for other in (model, first))
         run.tell(f"one process makes the same model, to {apart / come:.1e} of the way that it has come")
-        assert apart < self.size.most_distance * come
+        assert apart < MOST_DISTANCE * come
         self._export_offline(published)
 
     def _export_offline(self, published: Path) -> None:
