@@ -25,7 +25,7 @@ In the short form, with a Llama of 0.1M parameters, the bound is 1e-4.
 - One run ended at 1.4e-2. The ban had cost a ring's first stage a member in mid-round. A microbatch visits that stage twice, at any two peers, and the replay knew only of the first visits.
   Of the four sets of second visits that the receipt's weight allowed, one gave 2.0e-6. So the run was right, and `Work` now has `ends`.
 - With two volunteers killed in mid-round, a run then ended at 6.5e-2. The dead one had had only second visits, and the receipt said that nothing was lost. It now counts both.
-- A third ended at 6.9e-2. The guard had cut an honest member's weight from 126 to 4.7 in one step, and the replay had taken no weights from the receipts. It does now.
+- A third ended at 6.9e-2. The guard had cut an honest member's weight from 126 to 4.7 in one step, and the replay had taken no weights from the receipts. With them it gave 1.7e-6.
 - A receipt counts what a stage has lost, but does not name it. For such a step the replay needs the members' logs too.
 - Measuring a link is dear for a small cap. A volunteer with 2 Gbit/s and 6 GB had used 5.2 GB before its first step, and left. That ended the first full run, which now has 1 Gbit/s and 5 GB.
 
