@@ -90,10 +90,11 @@ func (u *Uplink) Raise(rate float64) {
 func (u *Uplink) Budget() float64 { return max(u.leastRate(), u.budget) }
 
 func (u *Uplink) leastRate() float64 {
-	if u.CanDrip {
-		return leastPackets * packetBytes
+	frames := float64(leastFrames * u.FrameBytes)
+	if u.CanDrip { // but not below what the deadline needs: behind other traffic's queue, the rate would only spiral down
+		return max(leastPackets*packetBytes, min(frames, u.Least))
 	}
-	return float64(leastFrames * u.FrameBytes)
+	return frames
 }
 
 // IsShared reports whether other traffic takes its share of the line.
@@ -209,10 +210,10 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 	u.budget = u.rate * max(1-2*testTrim, 1-u.trim+target+u.base-s.Queue)
 }
 
-// frameRate is by how much one frame more or less changes a sample. Of frames that drip, that is one packet.
+// frameRate is by how much one frame more or less changes a sample. On a line that always drips, that is one packet.
 func (u *Uplink) frameRate(s Sample) float64 {
 	bytes := float64(u.FrameBytes)
-	if u.drips(u.rate) {
+	if u.drips(max(u.rate, u.usual, u.Best)) {
 		bytes = packetBytes
 	}
 	return bytes / s.Interval.Seconds()

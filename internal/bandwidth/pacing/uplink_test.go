@@ -138,3 +138,14 @@ func TestASlowLineIsNotOverrunInSearchOfItsLimit(t *testing.T) {
 		t.Errorf("its budget rose to %.0f, and it cruises: %v", most, u.IsCruising())
 	}
 }
+
+func TestABudgetDoesNotFallToATrickleThatTheDeadlineCannotAfford(t *testing.T) {
+	u := pacing.Uplink{CanDrip: true, FrameBytes: 16 << 10, Least: 100e3}
+	u.Raise(1e6)
+	for i := range 8 {
+		u.Observe(time.Unix(int64(i), 0), pacing.Sample{Interval: time.Second, Offered: u.Budget(), Delivered: u.Budget() / 3, Queue: 0.5, Waited: 0.3, Spent: 1})
+	}
+	if got := u.Budget(); got != u.Least {
+		t.Errorf("its budget is %.0f", got)
+	}
+}
