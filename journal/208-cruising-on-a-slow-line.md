@@ -46,8 +46,20 @@ A machine of 32 cores ran the first two rounds of `commonweal-640-tenth`, on eac
 Of those plans, 13 or 14 came before the first round. **All three new runs broke a promise**: a newcomer that handed in while it waited for its batch was not told within 10 s that the step had gone without it.
 That had come with the batches. Newcomers are now seated within 4 s while steps end.
 
+`2ebaabae` then ran all 38 rounds once, on 13 machines of 8 cores: **a median of 1.16 and a p99 of 1.73**, with no promise broken and 136 plans after the first round. The lab marked the run as overloaded.
+Twice a plan moved nearly all peers out of one stage, which left it 2 and 5 members. Its floor fell with them, so that one round has a ratio of 46. The other stages' worst rounds took 1.72, 1.44 and 1.41.
+
+## Lines that change
+
+In the fluid model, a dripping line whose speed wanders or falls kept 6 and 22 s in its queue, even without cruising. It allowed for an error of a frame in each sample, and so missed the fall.
+With one packet's, and a least budget of 20 packets a second, it keeps the limits of other lines. None of the runs above had that.
+
+The short soak on rough lines then omitted a peer once. Behind a household's upload, its budget had probably spiralled down, as we saw it do to 0.4 Mbit/s on a line of 50. With six soaks on four cores, three omitted somebody on that build,
+two without cruising, and three on `73664b74`. So the spiral is older. Its bottom is again eight frames a second where the deadline needs that, and a fast line keeps the old allowance. One of twelve such soaks then omitted somebody. The spiral itself is not mended.
+
 ## What is left
 
 - The drip costs the lab a fifth more processor time.
-- In the fluid model, a slow line whose speed keeps changing is 96% full with a queue of 0.4 s. It was 6 s. A fast line's is under 0.08.
+- A slow newcomer's first round takes 1.35 to 1.45. It begins at a guessed rate, its sockets never empty, and filler probes its downlink. Halving the drip while they are full, and sparing it that probe,
+  took such a round from 41.1 and 36.1 s to 39.2 and 34.6, on an overloaded machine. That is too little evidence, so it is not in.
 - `fast-16` drips nothing, and is as it was. Its floor is 2.23 s. Headers and acknowledgements add 0.12, and a report, the ledger's write and the receipt about 0.25 between its three continents. That is 1.17 by arithmetic, so its bar of 1.15 needs another kind of commit.

@@ -170,6 +170,9 @@ The bugs have [a list of their own](bugs.md).
 - [Racing real training](179-racing-real-training.md)
 - [Frames on slow uplinks](174-frames-on-slow-uplinks.md)
 - [The leader's memory](175-the-leaders-memory.md)
+- [Four times the volunteers](206-four-times-the-volunteers.md)
+- [Power cuts, with checkpoints and an archive](207-power-cuts-with-checkpoints.md)
+- [Cruising on a slow line](208-cruising-on-a-slow-line.md)
 - [Trying to break overlap, the coders and resting](184-breaking-overlap-and-the-coders.md)
 - [Judging the hard end, and many deaths in a round](45-judging-the-hard-end.md)
 - [What the soaks found](18-what-the-soaks-found.md)
