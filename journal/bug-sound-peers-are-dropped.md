@@ -55,3 +55,5 @@ The step must end without them, or break the hard end. Copies cannot prevent tha
 `TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost` is expected to fail.
 
 Seed 5600124 of `attrition` shows this on `d910f5b7`. It has passed since [downlinks are probed less](174-frames-on-slow-uplinks.md), so its test is no longer marked. That is not shown to mend the cause.
+
+Behind a household's upload, [a sender's rate can spiral down](208-cruising-on-a-slow-line.md) until its peer misses the deadline. With six rough soaks on four cores, that omitted a peer in 1 of 12. No marked test has this cause.
