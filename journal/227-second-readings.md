@@ -15,6 +15,8 @@ A model that wrote none of them read the changes to old tests, judges, limits an
 | `test_every_mode.py` keeps no reference state for an abort. | Right, and as strict: `steps` counts only commits. |
 | `drip_test.go` waits for the backlog that it presumes. | As strict. It must still see one, and then none. |
 | A joiner listens to its first step only after 3 s, where the test had 1 s. | The rule changed. The test now has both sides of it, and a new leader. |
+| `power.py` takes stock of disks, for four new rules. | Stricter. They have no planted lies. A build without syncs tripped the two on results, but nothing shows that the two on checkpoints can fail. |
+| The life script replays a run in one process, with a deadline of 20 s in its test. | Sound: its bound was tightened, and that deadline never changed. It shares the trainer's data, loss and optimizer, so it cannot see their faults. Where microbatches were lost, it takes the trainers' word for which. |
 | A planted bug of editions is sought in another story. | Sound. Only the pipeline's story is known to catch it. |
 | A given-up hand-in is read through its descriptor, and an oversized activation is refused. | Stricter |
 | The lab waits 50 ms more for each peer to join. | Looser, but it is no judge's limit, and ends before the first round. |
