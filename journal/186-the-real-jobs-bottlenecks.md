@@ -55,6 +55,12 @@ That is no easier: the kill then comes about when the step before hands in. `rea
 - Less of a neighbour's downlink for each sender, more of an uplink for the round, BBR on every path, and gradients before activations. Three steps of each showed nothing beyond the noise.
 - A window of 1.5 in place of 2.3. Dealing took 14 s in place of 11, and the drain was no shorter: its end is one straggler.
 
+## The outcome
+
+[The final timing](../docs/overlap.md#the-real-job) has medians of 12.1 to 13.1 s, so **the changes together gained nothing in the median** that it can show. It has nine steps from the kill on, where the earlier one had five.
+On the two quiet runs, steps 4 to 10 took 12.0 and 10.9 s in the median, where the model has 10.8 and 10.7. Seed 32 went from 44,500 tokens a second to 68,900, and its longest step after the kill from 62 s to 25.
+Seed 33 took 42 and 45 s in steps 14 and 15, where the model has 15 and 24. Why is not known.
+
 ## Left open
 
 - A peer that dies between its step's last microbatch and the upload of its gradient takes its share with it. That is about 2 s of each step, and one run had 328 of 500 so. To deal those again, every stage would have to keep that step's weights through its round.
