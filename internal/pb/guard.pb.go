@@ -574,8 +574,10 @@ type Guard_Record struct {
 	Charges uint32         `protobuf:"varint,421,opt,name=charges,proto3" json:"charges,omitempty"`
 	Causes  []*Guard_Cause `protobuf:"bytes,422,rep,name=causes,proto3" json:"causes,omitempty"`
 	// The logarithm of how much likelier a wrong sign has made its agreements than the right one would, since a step.
-	Evidence      float32 `protobuf:"fixed32,424,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	EvidenceStep  uint64  `protobuf:"varint,425,opt,name=evidence_step,json=evidenceStep,proto3" json:"evidence_step,omitempty"`
+	Evidence     float32 `protobuf:"fixed32,424,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	EvidenceStep uint64  `protobuf:"varint,425,opt,name=evidence_step,json=evidenceStep,proto3" json:"evidence_step,omitempty"`
+	// The only neighbour that it sent to in this step, if that one found its values wild.
+	Accuser       uint64 `protobuf:"fixed64,625,opt,name=accuser,proto3" json:"accuser,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +724,13 @@ func (x *Guard_Record) GetEvidenceStep() uint64 {
 	return 0
 }
 
+func (x *Guard_Record) GetAccuser() uint64 {
+	if x != nil {
+		return x.Accuser
+	}
+	return 0
+}
+
 type Guard_Cause struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -854,7 +863,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xb2\b\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xcd\b\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -864,7 +873,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\aforward\x18\x05 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\aforward\x126\n" +
 	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x12%\n" +
 	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x12)\n" +
-	"\x10spoilt_sums_step\x18\xa7\x03 \x01(\x04R\x0espoiltSumsStep\x1a\xfd\x03\n" +
+	"\x10spoilt_sums_step\x18\xa7\x03 \x01(\x04R\x0espoiltSumsStep\x1a\x98\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
@@ -884,7 +893,8 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\acharges\x18\xa5\x03 \x01(\rR\acharges\x123\n" +
 	"\x06causes\x18\xa6\x03 \x03(\v2\x1a.swarmweave.v1.Guard.CauseR\x06causes\x12\x1b\n" +
 	"\bevidence\x18\xa8\x03 \x01(\x02R\bevidence\x12$\n" +
-	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStep\x1a1\n" +
+	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStep\x12\x19\n" +
+	"\aaccuser\x18\xf1\x04 \x01(\x06R\aaccuser\x1a1\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acharges\x18\x02 \x01(\rR\acharges\x1aT\n" +

@@ -33,6 +33,7 @@ type Peer struct {
 	Norms    *pb.Norms
 	// Sightings are what its neighbours in a pipeline say of it.
 	Sightings []*pb.Sighting
+	WitnessOf map[*pb.Sighting]uint64
 	// Sources is what MainSources gives.
 	Sources []uint64
 }

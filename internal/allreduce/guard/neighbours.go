@@ -90,7 +90,8 @@ func Sight(s *pb.Sighting, size float64) {
 // their neighbours, and two at least, have had wild ones from. Those that were refused count, so the usual follows a true spike.
 //
 // Once two have, one is enough, as a step's microbatches often go to one neighbour. Nor does such a suspect set the standard.
-func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_Usual, wild []int) {
+// For that reason too, the two may be of steps in a row. So it notes each seat's lone accuser.
+func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool, accusers []uint64) (usual *pb.Guard_Usual, wild []int) {
 	isSuspect := func(p Peer) bool {
 		return last != nil && s.records[p.ID].GetOffence() == pb.Offence_OFFENCE_ACTIVATIONS
 	}
@@ -117,8 +118,14 @@ func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual 
 	middle, sound, sum := median(sizes), 0.0, 0.0
 	for seat, p := range peers {
 		size := median(words[seat])
-		isWitnessed := len(words[seat]) >= 2 || (len(words[seat]) == 1 && isSuspect(p))
-		if isWitnessed && lowerMedian(words[seat]) > middle+tolerance(last) {
+		isWild := len(words[seat]) > 0 && lowerMedian(words[seat]) > middle+tolerance(last)
+		isWitnessed := len(words[seat]) >= 2 || isSuspect(p)
+		if isWild && !isWitnessed {
+			earlier := s.records[p.ID].GetAccuser()
+			accusers[seat] = p.WitnessOf[sightingsOf(p, backward)[0]]
+			isWitnessed = earlier != 0 && earlier != accusers[seat]
+		}
+		if isWild && isWitnessed {
 			wild = append(wild, seat)
 		}
 		if len(words[seat]) == 0 || math.Abs(size-middle) > tolerance(last) {

@@ -133,3 +133,30 @@ func TestANewcomerHasTheWeightOfItsMicrobatches(t *testing.T) {
 		t.Errorf("the limits are %v", limits)
 	}
 }
+
+func TestTwoNeighboursMayAccuseInStepsInARow(t *testing.T) {
+	for name, c := range map[string]struct {
+		witnesses []uint64
+		sizes     [2]float64 // by turns
+		suspended int
+	}{
+		"two in a row":          {[]uint64{7, 8, 8, 8}, [2]float64{20, 20}, 1},
+		"one again and again":   {[]uint64{7, 7, 7, 7, 7, 7}, [2]float64{20, 20}, 0},
+		"two with a step apart": {[]uint64{7, 7, 8, 8, 7, 7, 8, 8, 7, 7, 8, 8, 7, 7, 8, 8}, [2]float64{20, 2}, 0},
+	} {
+		g := after(10, nil, all(2))
+		for step, witness := range c.witnesses {
+			sighting, sound := &pb.Sighting{Microbatches: 1}, &pb.Sighting{Microbatches: 1}
+			guard.Sight(sighting, c.sizes[step%2])
+			guard.Sight(sound, 2)
+			peers := []guard.Peer{
+				{ID: 1, IsMember: true, Sightings: []*pb.Sighting{sighting}, WitnessOf: map[*pb.Sighting]uint64{sighting: witness}},
+				{ID: 2, IsMember: true, Sightings: []*pb.Sighting{sound}},
+			}
+			g, _ = guard.New(300+uint64(step), g).Close(peers, guard.Outcome{Lifted: func(*pb.Suspension) bool { return false }})
+		}
+		if len(g.Suspensions) != c.suspended {
+			t.Errorf("%s: the suspensions are %v", name, g.Suspensions)
+		}
+	}
+}

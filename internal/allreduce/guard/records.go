@@ -50,10 +50,12 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 	if next.SpoiltSumsStep = s.last.GetSpoiltSumsStep(); s.isSpoilt {
 		next.SpoiltSumsStep = s.number
 	}
-	offences, causes := s.offences(peers, w, outcome.Digest, next)
+	accusers := make([]uint64, len(peers))
+	offences, causes := s.offences(peers, w, outcome.Digest, next, accusers)
 	records := make([]*pb.Guard_Record, len(peers))
 	for seat, p := range peers {
 		found, record := w.members[seat], proto.CloneOf(cmp.Or(s.records[p.ID], &pb.Guard_Record{Id: p.ID}))
+		record.Accuser = accusers[seat]
 		if records[seat], measures[seat].Agreement = record, agreed[seat].cosine; found.hasSize && w.hasStandard {
 			measures[seat].Size = float32(min(math.Exp(found.logSize), math.MaxFloat32))
 		}
@@ -78,7 +80,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 
 // offences are by seat, as are the other keys that may have caused them.
 // It notes in the next guard what the stage now passes on as a rule.
-func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard) (offences []pb.Offence, causes [][]uint64) {
+func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard, accusers []uint64) (offences []pb.Offence, causes [][]uint64) {
 	offences, causes = make([]pb.Offence, len(peers)), make([][]uint64, len(peers))
 	for seat, found := range w.members {
 		if causes[seat] = peers[seat].Sources; !found.isHearsay {
@@ -86,8 +88,8 @@ func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard)
 		}
 	}
 	var forward, backward []int
-	next.Forward, forward = s.screen(peers, s.last.GetForward(), false)
-	next.Backward, backward = s.screen(peers, s.last.GetBackward(), true)
+	next.Forward, forward = s.screen(peers, s.last.GetForward(), false, accusers)
+	next.Backward, backward = s.screen(peers, s.last.GetBackward(), true, accusers)
 	for _, seat := range slices.Concat(forward, backward) {
 		offences[seat] = pb.Offence_OFFENCE_ACTIVATIONS
 	}
@@ -138,7 +140,7 @@ func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
 	case slices.ContainsFunc(next.Suspensions, func(other *pb.Suspension) bool { return other.Id == p.ID }):
 	case (float64(record.Alarms) >= most || record.Doubted >= doubtedSteps) && MainCause(record) == 0:
 		next.Suspensions = append(next.Suspensions, &pb.Suspension{Id: p.ID, Name: p.Name, Step: s.number, Offence: record.Offence, SinceStep: record.SinceStep})
-	case record.Steps > 0 || record.AlarmStep > 0:
+	case record.Steps > 0 || record.AlarmStep > 0 || record.Accuser != 0:
 		next.Records = append(next.Records, record)
 	}
 }

@@ -25,10 +25,11 @@ func (s *stage) isGuarded() bool {
 
 func (s *stage) guarded() []guard.Peer {
 	peers := make([]guard.Peer, len(s.peers))
+	witnessOf := map[*pb.Sighting]uint64{}
 	for i, seat := range s.peers {
 		peers[i] = guard.Peer{
 			ID: seat.id, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm), Ceiling: seat.Ceiling(),
-			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(),
+			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(), WitnessOf: witnessOf,
 		}
 		if !seat.guest {
 			peers[i].Group, peers[i].Sources = seat.group, guard.MainSources(seat.shift())
@@ -40,6 +41,7 @@ func (s *stage) guarded() []guard.Peer {
 			for _, sighting := range guard.SightingsBy(witness.shift(), backward) {
 				if seat := s.seatOf[sighting.Id]; seat != nil && !seat.guest {
 					peers[seat.index].Sightings = append(peers[seat.index].Sightings, sighting)
+					witnessOf[sighting] = witness.id
 				}
 			}
 		}
