@@ -547,4 +547,4 @@ made a tie with a sound newcomer. Nothing had been elected meanwhile, so the sys
 A late vote now outlasts an aborted step without a sketch, a tie or a rollback, if a lone replica was heard in its own step. The seed is pinned, and the ten planted bugs of drift and ties are still caught.
 `training` 88300 then failed in the same way, after a step in which the lone replica had elected itself while the follower restarted. Somebody else checked both changes. The first stands.
 The second was too loose, and has the reviewer's conditions: no two replicas were heard since, the follower was not outvoted, and it had not reloaded while it saved.
-The review also found that **a dissenter does not reload when it is refused**, but only after its next vote. That cost one more tied step, and was [mended later](bug-refused-dissenter-reloads-late.md).
+The review also found that **a dissenter does not reload when it is refused**, but only after its next vote. That cost one more tied step, and was [mended later](bugs/refused-dissenter-reloads-late.md).

@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each of [the bugs](bugs.md) has its own cost in its file. This page has those that a user will notice. No fix was undone for its cost.
+Each of [the bugs](bugs/README.md) has its own cost in its file. This page has those that a user will notice. No fix was undone for its cost.
 
 ## Time
 
@@ -24,59 +24,59 @@ The earlier pairs had shown 3 to 6%, and the earliest 8 and 20%; in the worse of
 Two runs were cut off by the measurement's own limit of five minutes, and have no figure.
 In every run that ended, every round committed, and every average was right to the bit.
 
-- [The leader of 10,000](bug-a-crowd-is-never-placed.md) takes 6.2 to 6.6 GB, where it once took 4.5.
-- [Coding and decoding](bug-coder-is-biased-beside-a-spike.md) take about a quarter longer, and a [heavy newcomer](bug-heavy-newcomer-adds-noise.md) uploads its first bits twice.
-- A pipeline's step [waits for one more write to the ledger](bug-an-unheard-replica-taints-a-pipeline.md), an estimated 0.1 s.
+- [The leader of 10,000](bugs/a-crowd-is-never-placed.md) takes 6.2 to 6.6 GB, where it once took 4.5.
+- [Coding and decoding](bugs/coder-is-biased-beside-a-spike.md) take about a quarter longer, and a [heavy newcomer](bugs/heavy-newcomer-adds-noise.md) uploads its first bits twice.
+- A pipeline's step [waits for one more write to the ledger](bugs/an-unheard-replica-taints-a-pipeline.md), an estimated 0.1 s.
 - The PyTorch client's checks, whose fingerprint now reads its tensors twice, have not been timed again.
-- A pipeline's stage [reads its weights twice for each microbatch](bug-changed-replica-dies-unchecked.md): on one core, 8% of the passes at 128 tokens, and 1.3% at 1,024.
-- Some layers' [buffers are read twice more](bug-a-hooks-buffer-is-saved-one-step-behind.md) in each step, and [master weights are compared](bug-a-starting-point-passes-for-master-weights.md) in each local step. Neither has been timed.
+- A pipeline's stage [reads its weights twice for each microbatch](bugs/changed-replica-dies-unchecked.md): on one core, 8% of the passes at 128 tokens, and 1.3% at 1,024.
+- Some layers' [buffers are read twice more](bugs/a-hooks-buffer-is-saved-one-step-behind.md) in each step, and [master weights are compared](bugs/a-starting-point-passes-for-master-weights.md) in each local step. Neither has been timed.
 
 ## Availability
 
-- A stage whose holders are really gone [waits for the organiser](bug-away-holders-lose-steps.md), and a pipeline waits with it.
-- A ledger that a peer shows to be old [decides nothing](bug-lone-old-disk-carries-on.md) until it has the right disk, or the organiser says `--force`.
-  After an outage the coordinators first wait up to 10 s for their peers, and [a copied folder](bug-a-copied-folder-passes-for-the-original.md) waits for all of them.
-  A lone one that [has been off for over a minute](bug-a-folder-left-behind-carries-on.md) needs `--force` if half of its peers are gone.
-- A stage whose only state is a newcomer's [waits until its silent members are revoked](bug-a-stranger-outwaits-a-sleeping-member.md).
-- A peer that has restarted [can take a minute to stop](bug-restarted-peer-leaves-in-a-roll-call.md).
-- Steps of one or two members [wait for the archive](bug-steps-wait-for-the-archive.md), and [`backup` waits for it](bug-backup-the-archive-cannot-serve.md) too.
-- `backup` [fails](bug-backup-passes-on-one-word.md), and `export` with no coordinator [needs `--trust`](bug-export-misses-a-tie.md), where the weights rest on one volunteer's word.
-- [The deadline is kept](bug-straggler-past-deadline.md), so more slow peers are dropped: 30 in place of 24 in 40 `dips` stories, on an early version of the fix.
-- A pipeline loses a step for each replica that diverges or [stands still for a deadline](bug-paused-trainer-splits-the-stages.md), and a run that restarts with under half of a stage [loses one](bug-new-leader-commits-a-remnant.md).
-  It also loses one when [its stages have counted different microbatches](bug-paused-machine-splits-the-stages.md) though nobody died.
-- A lagging stage that is down to one peer, with no archive and no newcomer, [aborts its steps up to the next plan](bug-lagging-stage-skips-steps.md).
-  And a plan [no longer always begins at one step](bug-a-receipt-counts-a-peer-that-its-plan-does-not-place.md) in all stages.
-- Those who return to a lone replica, or join it, [recompute up to 96 steps](bug-lone-replica-is-believed.md), where they used to copy one state. A tie [waits for them](bug-a-dissent-from-far-behind-is-ignored.md).
-- A faulty replica that has recomputed [ties with the copies of a lost one](bug-copies-outvote-a-recomputed-replica.md), and a step aborts, where it was outvoted.
-- If a seat is silent when the leader changes, a pipeline's [step can be short, or abort](bug-microbatch-numbers-jump.md): 5,302 aborts in place of 5,253 in 500 simulated seeds.
-- Beside trainers that hang, [a step without weight](bug-an-empty-hand-in-aborts-every-step.md) takes a deadline to abort.
-- A stage of three [commits on two disks](bug-an-owner-of-three-stops-a-stage-unnamed.md) where an owner used to stop it.
-- The offer of a rollback [can come 20 s later](bug-a-second-rollback-goes-too-far.md).
-- An archive that is killed while it compares its first state [sets it aside, even the last copy](bug-a-restarted-archive-sets-the-last-copy-aside.md), and somebody must put it back.
+- A stage whose holders are really gone [waits for the organiser](bugs/away-holders-lose-steps.md), and a pipeline waits with it.
+- A ledger that a peer shows to be old [decides nothing](bugs/lone-old-disk-carries-on.md) until it has the right disk, or the organiser says `--force`.
+  After an outage the coordinators first wait up to 10 s for their peers, and [a copied folder](bugs/a-copied-folder-passes-for-the-original.md) waits for all of them.
+  A lone one that [has been off for over a minute](bugs/a-folder-left-behind-carries-on.md) needs `--force` if half of its peers are gone.
+- A stage whose only state is a newcomer's [waits until its silent members are revoked](bugs/a-stranger-outwaits-a-sleeping-member.md).
+- A peer that has restarted [can take a minute to stop](bugs/restarted-peer-leaves-in-a-roll-call.md).
+- Steps of one or two members [wait for the archive](bugs/steps-wait-for-the-archive.md), and [`backup` waits for it](bugs/backup-the-archive-cannot-serve.md) too.
+- `backup` [fails](bugs/backup-passes-on-one-word.md), and `export` with no coordinator [needs `--trust`](bugs/export-misses-a-tie.md), where the weights rest on one volunteer's word.
+- [The deadline is kept](bugs/straggler-past-deadline.md), so more slow peers are dropped: 30 in place of 24 in 40 `dips` stories, on an early version of the fix.
+- A pipeline loses a step for each replica that diverges or [stands still for a deadline](bugs/paused-trainer-splits-the-stages.md), and a run that restarts with under half of a stage [loses one](bugs/new-leader-commits-a-remnant.md).
+  It also loses one when [its stages have counted different microbatches](bugs/paused-machine-splits-the-stages.md) though nobody died.
+- A lagging stage that is down to one peer, with no archive and no newcomer, [aborts its steps up to the next plan](bugs/lagging-stage-skips-steps.md).
+  And a plan [no longer always begins at one step](bugs/a-receipt-counts-a-peer-that-its-plan-does-not-place.md) in all stages.
+- Those who return to a lone replica, or join it, [recompute up to 96 steps](bugs/lone-replica-is-believed.md), where they used to copy one state. A tie [waits for them](bugs/a-dissent-from-far-behind-is-ignored.md).
+- A faulty replica that has recomputed [ties with the copies of a lost one](bugs/copies-outvote-a-recomputed-replica.md), and a step aborts, where it was outvoted.
+- If a seat is silent when the leader changes, a pipeline's [step can be short, or abort](bugs/microbatch-numbers-jump.md): 5,302 aborts in place of 5,253 in 500 simulated seeds.
+- Beside trainers that hang, [a step without weight](bugs/an-empty-hand-in-aborts-every-step.md) takes a deadline to abort.
+- A stage of three [commits on two disks](bugs/an-owner-of-three-stops-a-stage-unnamed.md) where an owner used to stop it.
+- The offer of a rollback [can come 20 s later](bugs/a-second-rollback-goes-too-far.md).
+- An archive that is killed while it compares its first state [sets it aside, even the last copy](bugs/a-restarted-archive-sets-the-last-copy-aside.md), and somebody must put it back.
 
 ## Trainers
 
-Some things that trained wrongly are now errors: [a hook that is added after the wrapping](bug-late-post-hook-is-not-replayed.md), [a relative `input`](bug-relative-input-is-another-file.md),
-and [stages that share a name](bug-stages-with-one-name-share-first-weights.md) in a run with `--weights`. `Peer.average` can raise `Stale` after a move. A stage in 16 bits [takes four more bytes a value](bug-bfloat16-stage-loses-microbatches-in-its-sum.md).
-A run whose model has [enums or objects in its configuration](bug-a-configs-objects-compare-equal.md) goes on with a newer client, which does not compare them; one that a newer client begins refuses the older. With a factor, [some stages](bug-a-factor-undoes-a-hooks-rate.md) need all their trainers on one release.
+Some things that trained wrongly are now errors: [a hook that is added after the wrapping](bugs/late-post-hook-is-not-replayed.md), [a relative `input`](bugs/relative-input-is-another-file.md),
+and [stages that share a name](bugs/stages-with-one-name-share-first-weights.md) in a run with `--weights`. `Peer.average` can raise `Stale` after a move. A stage in 16 bits [takes four more bytes a value](bugs/bfloat16-stage-loses-microbatches-in-its-sum.md).
+A run whose model has [enums or objects in its configuration](bugs/a-configs-objects-compare-equal.md) goes on with a newer client, which does not compare them; one that a newer client begins refuses the older. With a factor, [some stages](bugs/a-factor-undoes-a-hooks-rate.md) need all their trainers on one release.
 
-Beside several workers, [an idle peer saves its own, stale buffers](bug-idle-peers-own-buffers-are-taken.md) of a home-made layer. Once the workers had died, a newcomer evaluated to a loss of 34.5, where the workers' means had given 0.004.
-A follower that computes again [can lose one batch](bug-a-liar-taints-a-followers-first-gradient.md). To count a batch, 8 samples are [read once on trial](bug-a-batchs-shape-has-two-counts.md), and a stream that cannot begin again [loses them](bug-the-collators-trial-eats-samples.md).
+Beside several workers, [an idle peer saves its own, stale buffers](bugs/idle-peers-own-buffers-are-taken.md) of a home-made layer. Once the workers had died, a newcomer evaluated to a loss of 34.5, where the workers' means had given 0.004.
+A follower that computes again [can lose one batch](bugs/a-liar-taints-a-followers-first-gradient.md). To count a batch, 8 samples are [read once on trial](bugs/a-batchs-shape-has-two-counts.md), and a stream that cannot begin again [loses them](bugs/the-collators-trial-eats-samples.md).
 
 ## Disks
 
 What used to be deleted is now set aside, on peers, archives and coordinators, and stays until somebody deletes it. On a peer it counts against `--disk-mb`.
-The archive keeps a few more states of each stage, and [more results beside a lone replica](bug-archive-drops-the-way-back.md). A peer syncs one small file more for each step and each deal, and needs a file system that has locks.
-After a member has died, keepers [hold its results for up to 1,000 steps](bug-missed-commit-is-lost.md), while there is room. On Linux a lone coordinator keeps [a small file in memory](bug-an-old-disk-is-put-under-a-running-machine.md), outside its folder.
-A lone replica keeps [one more large state for 16 steps](bug-lone-replica-is-believed.md), and the savers of a leading stage [a third small one](bug-a-stage-ahead-is-archived-unchecked.md) for a while.
-A small disk [keeps fewer results](bug-old-results-fill-a-small-disk.md), so a peer that was away may have to fetch the state, and a slow joiner [a second one](bug-light-results-leave-no-room-for-a-state.md).
+The archive keeps a few more states of each stage, and [more results beside a lone replica](bugs/archive-drops-the-way-back.md). A peer syncs one small file more for each step and each deal, and needs a file system that has locks.
+After a member has died, keepers [hold its results for up to 1,000 steps](bugs/missed-commit-is-lost.md), while there is room. On Linux a lone coordinator keeps [a small file in memory](bugs/an-old-disk-is-put-under-a-running-machine.md), outside its folder.
+A lone replica keeps [one more large state for 16 steps](bugs/lone-replica-is-believed.md), and the savers of a leading stage [a third small one](bugs/a-stage-ahead-is-archived-unchecked.md) for a while.
+A small disk [keeps fewer results](bugs/old-results-fill-a-small-disk.md), so a peer that was away may have to fetch the state, and a slow joiner [a second one](bugs/light-results-leave-no-room-for-a-state.md).
 
 ## Protocol and formats
 
-The protocol is version 7, and no earlier one is spoken, so [a run is upgraded all at once](bug-upgrade-from-6-waits-for-ever.md). Receipts, reports, orders, shifts and the local API have new fields, and
+The protocol is version 7, and no earlier one is spoken, so [a run is upgraded all at once](bugs/upgrade-from-6-waits-for-ever.md). Receipts, reports, orders, shifts and the local API have new fields, and
 the local API has the new error `gone`. Coded bytes are others, though old ones still decode. Folders have new files, and states have new names.
 
-Folders of `394f3b0` and `4ce75f1` are read. Of 17 runs that were upgraded from them, 13 went on, and four waited for holders that had been killed while the archive was behind. That found [one bug](bug-upgrade-then-tie-voids-all-states.md).
+Folders of `394f3b0` and `4ce75f1` are read. Of 17 runs that were upgraded from them, 13 went on, and four waited for holders that had been killed while the archive was behind. That found [one bug](bugs/upgrade-then-tie-voids-all-states.md).
 Going back to an earlier build on folders that the new program has written has not been tried.
 
 ## Protocol 8

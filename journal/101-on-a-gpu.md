@@ -10,6 +10,6 @@ They cover torch's optimizers and their kernels, mixed precision, CPUs beside GP
 | `2f43f4e8` | 92 | 85 passed. Five of `Trainer` failed with transformers 5.17, which is older than the package allows. Two were bugs. |
 | `5c0b6cdb` | the seven that failed, and three like them | All passed, with transformers 5.23. |
 
-The bugs: [a fused kernel tied sound replicas](bug-a-fused-kernel-ties-sound-replicas.md), and [a save broke a graph's capture](bug-a-save-breaks-a-graphs-capture.md).
+The bugs: [a fused kernel tied sound replicas](bugs/a-fused-kernel-ties-sound-replicas.md), and [a save broke a graph's capture](bugs/a-save-breaks-a-graphs-capture.md).
 
 Later changes to the package have not run on a GPU. Not tried: GPUs of different kinds in one stage, any other maker's, and a model of real size.

@@ -29,7 +29,7 @@ The whole took 407 s in a fresh clone, with warm caches of Go and uv.
   And a run has one history, so tests could not share one without depending on each other.
 - **`testing/synctest`.** The guess was that many tests only wait for clocks. The long waits are on real sockets, etcd and other processes, which a bubble cannot hold.
   No other test that waits takes over 3 s, and none is on the longest path. So none was moved.
-- **Running the cores beside the swarms** would save 100 s, and [has starved them before](bug-test-script-starves.md).
+- **Running the cores beside the swarms** would save 100 s, and [has starved them before](bugs/test-script-starves.md).
 
 ## A test that was wrong
 

@@ -28,6 +28,6 @@ In the first, a round in which an address changed took some 8 s, where a quiet o
 ## The abort with seed 2
 
 An earlier soak with two stages aborted one step after a cut of 3.1 s, and its control without NAT one after a pause of 9.7 s. Both are
-[the rule for stages that have counted different microbatches](bug-paused-machine-splits-the-stages.md), which the protocol's page states. The lab exits with 1 for any abort, also one that is allowed.
+[the rule for stages that have counted different microbatches](bugs/paused-machine-splits-the-stages.md), which the protocol's page states. The lab exits with 1 for any abort, also one that is allowed.
 Whether a fault splits a step depends on where the microbatches are at that moment, so a seed does not fix it.
 The release `6bd6e28e` passed that soak in one run. With six peers and three cuts of 4.5 s amid the microbatches, it aborted one step of five with the same words, and exited with 1.

@@ -49,7 +49,7 @@ So `noise: 0.05` needs either a coder that knows where runs end, or that change 
 
 `bad-volunteers-48` was run without overlap, with a target of 4 s and uncoded activations. Scale, weight, owner and activations were each out in their third step.
 **But that run failed: false means were committed in stage 0, in steps 24 and 26.** The liar sat in stage 2, where it was caught each time. In stage 0 it was a guest, with 7% of
-the vector, which it did not have in the first slices. Those lossless rounds committed in their first attempt. Members did not check chunks that had changed hands, [and now do](bug-moved-chunks-are-not-checked.md).
+the vector, which it did not have in the first slices. Those lossless rounds committed in their first attempt. Members did not check chunks that had changed hands, [and now do](bugs/moved-chunks-are-not-checked.md).
 With a tenth of its vectors and states, an eighth of its activations and compute, and no loss, 118 steps put out the same four after 3 bad steps each, the flipped sign after 66, and nobody else.
 The archive lacked 1 step as each ended, 13 after a minute's death, and 1 again a step later.
 

@@ -64,7 +64,7 @@ not build that. The price is real: when 5% died 8 s into the simulated step, the
 last 3,760, in 35.5 s.
 
 Tickets belong to one life of each end, so a restarted peer is never sent what it may already have passed on. A new
-coordinator cannot know what the old one dealt to a silent peer, so it dealt from a range of numbers of its own. It now [asks, or deals no more](bug-microbatch-numbers-jump.md).
+coordinator cannot know what the old one dealt to a silent peer, so it dealt from a range of numbers of its own. It now [asks, or deals no more](bugs/microbatch-numbers-jump.md).
 And no plan may replace one whose microbatches have begun.
 
 1,000 seeded stories of twelve faults each passed. Of five bugs that we planted, the tests missed one: taking a

@@ -68,7 +68,7 @@ Seeds 1 to 300 of the simulator's story `states`, with one rule taken out at a t
 
 ## Costs
 
-- A replica whose mishap is within the sketches' tolerance was refused at once if it had been exactly the others' equal. Now it counts until it [reloads after the next checkpoint](bug-small-mishap-passes-for-rounding.md).
+- A replica whose mishap is within the sketches' tolerance was refused at once if it had been exactly the others' equal. Now it counts until it [reloads after the next checkpoint](bugs/small-mishap-passes-for-rounding.md).
 - A follower no longer holds up a lone member's step. It finds a fault at the next checkpoint.
 - Two members of which one always disagrees, or reports saves and never gives a verdict, make no checkpoint. Results pile up, and `status` names both, until a third comes or one is revoked.
 - No stage rolls back unasked, even if all who had its steps are revoked.

@@ -130,7 +130,7 @@ In none of the last eight does a trainer load a wrong state, or is a wrong check
 | `states` 1450492, and 1470260 `--heavy` | A lone forger kept its state from the archive, which so had no copy. The step waited for its deposit until the last call. | An archive that has no copy, and stands still for 3 s, is waited for only until the deadline. |
 
 1430132 had been taken for the limit of trainers that end without saying so, which was wrong. For 1450164, the first try went by the last receipt's word that it was deposited.
-That had a step wait 32 s for an archive which had since lost that result. 1470260 now runs on, and meets [another bug](bug-an-ended-round-misses-a-new-archive.md).
+That had a step wait 32 s for an archive which had since lost that result. 1470260 now runs on, and meets [another bug](bugs/an-ended-round-misses-a-new-archive.md).
 With these rules, 120 seeds from 1,500,000 on ran in each of `states` (plain and heavy), `lies`, `disks`, `ties` and `archive`. One of the 720 failed, by that bug, as it does without them.
 
 All 24 breaks of the invariants and of liveness were caught, each against its own promise, within 220 seeds. That was on builds before `ca9b88ce`.
@@ -138,4 +138,4 @@ Of the older planted bugs that moved to the new code, "a trainer keeps first wei
 and those of the archive's results and of rounding in `long` were not run to the end.
 
 The last sweep was of `21699c38`, from seeds 7,000,000 and 7,100,000 on, over `states` (plain, heavy and with a target), `lies`, `ties`, `archive` and `disks`.
-**4 of 8,400 failed**: [an archive's mishap](bug-an-archives-mishap-pauses-the-run.md), and [three that are not diagnosed](bug-three-seeds-with-states-fail.md). On 24 cores, 6,000 seeds took under three minutes.
+**4 of 8,400 failed**: [an archive's mishap](bugs/an-archives-mishap-pauses-the-run.md), and [three that are not diagnosed](bugs/three-seeds-with-states-fail.md). On 24 cores, 6,000 seeds took under three minutes.

@@ -12,7 +12,7 @@ Three lost cases hid faults of the product. Three more faults were found by read
 | Fault | Found by | Test now |
 | --- | --- | --- |
 | A lone member left once the archive had its unsettled checkpoint, but not the results that lead there. No newcomer could then go on without `rollback --accept`. | a lost case of `TestALeaverStaysUntilTheArchiveHasWhatItCannotGetElsewhere` | `TestALoneMemberStaysUntilTheArchiveHasTheResultsSinceASettledCheckpoint` |
-| The last holder left while an archive still reported a failed write, [as once before](bug-a-leaver-misses-an-archive-with-room-again.md). It now waits its minute. | the lost `TestALeaverWaitsUntilAnArchivesFailedWriteWouldBeOver` | `TestTheLastHolderStaysForAnArchiveThatHasJustBeenFull` |
+| The last holder left while an archive still reported a failed write, [as once before](bugs/a-leaver-misses-an-archive-with-room-again.md). It now waits its minute. | the lost `TestALeaverWaitsUntilAnArchivesFailedWriteWouldBeOver` | `TestTheLastHolderStaysForAnArchiveThatHasJustBeenFull` |
 | Half a surrogate pair in a liar's notes passed the comparison, and the format's own library refuses such a file. No joiner could have loaded that checkpoint. | a new case of the lost `TestAFileThatATrainerCouldNotLoadIsLikeNoSoundOne` | `TestAFileThatATrainerCouldNotLoadAgreesWithNoSoundOne` |
 | A liar's save with `result_bits` was checked under those, and named without them, so nobody could fetch it. | reading | `TestASaveThatIsCutLikeAResultIsNeitherCheckedNorNamed` |
 | A key that took over from a lone member had its first checkpoint settled at once. | reading | `TestAKeyThatTakesOverFromALoneMemberIsNotBelievedSoonerForThat` |

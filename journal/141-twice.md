@@ -1,7 +1,7 @@
 # Each update twice
 
 **The problem.** The seal finds any change between updates, and replicas that round alike find each other's mishaps inside one. Nothing found a one-off mishap inside the update of
-[a replica that is alone](bug-lone-replica-is-believed.md), or of [one that rounds unlike the others](bug-small-mishap-passes-for-rounding.md). Its gradients counted until the next checkpoint.
+[a replica that is alone](bugs/lone-replica-is-believed.md), or of [one that rounds unlike the others](bugs/small-mishap-passes-for-rounding.md). Its gradients counted until the next checkpoint.
 
 **Who does it.** The first plan was that the conductor tells the unchecked ones. But whether a like machine hands in beside a replica is known only after the hand-in, so every replica does. That needs no protocol.
 

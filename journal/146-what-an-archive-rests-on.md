@@ -2,7 +2,7 @@
 
 **The problem.** An archive that runs the script goes on from a checkpoint of volunteers if it starts late, or if the results since its own are gone. It cannot audit that file.
 Its later checkpoints still had the basis *archive*, which the documents call free of volunteers. `status` said nothing, and the thinning could delete the last one that really was.
-It also forgot at each restart which checkpoint it trusted, so [its own mishap paused the run](bug-an-archives-mishap-pauses-the-run.md).
+It also forgot at each restart which checkpoint it trusted, so [its own mishap paused the run](bugs/an-archives-mishap-pauses-the-run.md).
 
 **The rule.** For each stage the archive keeps a *footing* on its disk: the checkpoint of others that it trusts, the first that it took unaudited, and the last that it audited before that.
 It writes that before its trainer is given the file. Each checkpoint that it computes carries the unaudited step into the ledger, and whichever archive loads that one inherits it.

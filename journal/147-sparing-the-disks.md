@@ -60,8 +60,8 @@ In a run of `real-job-160` before these last changes the archive fetched eight s
 
 ## Sweeps
 
-Two sweeps of 5,000 fresh seeds had 5 and 4 failures. Two were faults of a new rule of the judge, and three faults of the product that are fixed. [One is open](bug-a-slow-joiner-trails-a-lone-member.md).
-Two more, and one of a later sweep, [concern the judge](bug-the-judge-misreads-lost-states.md). The last follows.
+Two sweeps of 5,000 fresh seeds had 5 and 4 failures. Two were faults of a new rule of the judge, and three faults of the product that are fixed. [One is open](bugs/a-slow-joiner-trails-a-lone-member.md).
+Two more, and one of a later sweep, [concern the judge](bugs/the-judge-misreads-lost-states.md). The last follows.
 
 ## A step on one disk
 
@@ -73,4 +73,4 @@ The cost: if an archive really cannot get one stage's results, and is busy with 
 Only the real archive had reported its work. Once the simulated one did, seed 1450492 of `states` showed that a garbled state, fetched over and over, passed for progress.
 Both now report one count, which leaves out fetches that have started over.
 
-With the fix that seed's step waits until the last call, and the judge is content, but [the deposit is still too late](bug-old-files-delay-a-deposit.md).
+With the fix that seed's step waits until the last call, and the judge is content, but [the deposit is still too late](bugs/old-files-delay-a-deposit.md).

@@ -15,7 +15,7 @@ A review of the changes from `d910f5b7` to `18348979`, by a reader that wrote no
 | Workers that closed their peers at one step in mid-run ended the script of every resting volunteer. | By reading, and a real run of six fast peers and four slow ones | Fixed: woken peers must confirm the end. |
 | `--story rogues --ahead` computed nothing ahead, so the guard had never met overlap. | By its tally | Fixed. 120 of 120 seeds pass. |
 
-Seeds that only lose time are open: [hung stages](bug-overlap-mends-hung-stages-slowly.md), and [two other kinds](bug-seeds-with-overlap-or-noise-fail.md).
+Seeds that only lose time are open: [hung stages](bugs/overlap-mends-hung-stages-slowly.md), and [two other kinds](bugs/seeds-with-overlap-or-noise-fail.md).
 
 With overlap a trainer is always amid some step. So its restart, while its peer stays up and nobody dies, aborted a step four times of four.
 

@@ -51,7 +51,7 @@ No run had a wrong average or export, gave a trainer another's wrong state, or l
 | --- | --- | --- |
 | A peer is struck while a step is dealing, and the leader is killed about 3 s later. Nothing is dealt again, and every stage lacks 13 to 15 of 90 microbatches. With the leader alive, none was lost. | `repeats` on b4cf8c09, both times | [Fixed](191-deaths-near-a-steps-end.md) |
 | A woken peer on 1.5 Mbit/s is the only owner, beside a sound peer of zero throughput that has 18 of 24 microbatches. The sound one is dropped for its download, and the step commits after 12 s, on one disk. | `idling` on 1da1e8c4, seed 2, step 19 | Fixed, as far as a script repeats it: the round waits for the only owner's slow uplink until its last call. |
-| A woken peer errs once as it replays, and is then its stage's only member. Its gradient counts. | Storm 304 | [Assumed](bug-lone-replica-is-believed.md), as that trainer makes no update twice |
+| A woken peer errs once as it replays, and is then its stage's only member. Its gradient counts. | Storm 304 | [Assumed](bugs/lone-replica-is-believed.md), as that trainer makes no update twice |
 | Up to one coded activation in 1,000 has more than the named error, by 11% at most. | `overlap-coded`, in all three runs | The document now calls the error an aim. The rule was left as it is, so that swarm fails. |
 | The set of resting peers changed in six plans within 41 steps, under faults. | `target-pipeline` on b4cf8c09 | No promise forbids it. |
 

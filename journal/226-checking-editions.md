@@ -48,8 +48,8 @@ No run had a wrong average, state or export, or lost a receipt.
 | A peer panics at its first `status`, if its script has given a recipe and loaded a state before. | A storm, `recipe…` | Fixed |
 | With overlap, `set --edition` cannot take back code that never runs, and the run hangs. | `editions-overlap` | Fixed |
 | The archive thins away the checkpoint on which an edition began, so the rewind fails. | `editions-archive` | Fixed, for the last three changes |
-| An early hand-in aborts a step again after a change of leader. | `haste`, as it then was | That whole fix was withdrawn, so [its bug is open](bug-an-empty-hand-in-aborts-every-step.md). |
-| A new leader deals microbatches a third time. | `repeats-anew` | [Open](bug-a-new-leader-deals-a-third-time.md) |
+| An early hand-in aborts a step again after a change of leader. | `haste`, as it then was | That whole fix was withdrawn, so [its bug is open](bugs/an-empty-hand-in-aborts-every-step.md). |
+| A new leader deals microbatches a third time. | `repeats-anew` | [Open](bugs/a-new-leader-deals-a-third-time.md) |
 | With `--noise 0.001` and lines of 1 Mbit/s, a result went from 7 bits to 32, back, and to 32 again within 0.6 s. A sound peer then missed the deadline. | `spares` on 637cf64c, step 10 | Not looked into |
 
 Two rules are stricter than the design, and were left so: an edition may wait for a checkpoint beyond the printed step, and a silent peer may abort a pipeline's step.

@@ -8,7 +8,7 @@ A model that wrote none of them read the changes to old tests, judges, limits an
 | The lab's trainees get tasks ahead. | Sound. One lock keeps a trainee's passes in turn, and each takes as long as before. Part of the lab's gain is thus its client's. |
 | Three limits on an activation's bits rose: 8 to 9.1, 4.9 to 5.4 and 3.3 to 3.6. | **Looser**, and kept. It is the price of [a true bound](201-a-bound-on-an-activations-error.md) on 2 and 51 rows. They measure 9.06, 5.33 and 3.54, and no limit on the error moved. |
 | `test_overlap.py` replays each replica's own look-ahead. | The tolerance and the counts are the same. But it took the trainer's word for `guessed_from`. Its helper `train_until` now asserts that those are the replica's first microbatches of the step before. |
-| The marked test of an early hand-in allowed aborts, and another test waited up to four deadlines longer. | **Looser**, and so was the third promise. [Taken back](bug-an-empty-hand-in-aborts-every-step.md), with the change. |
+| The marked test of an early hand-in allowed aborts, and another test waited up to four deadlines longer. | **Looser**, and so was the third promise. [Taken back](bugs/an-empty-hand-in-aborts-every-step.md), with the change. |
 | The limit on an uplink's queue is waived for a dripping sender whose line changes speed. | **Looser**: every real peer may drip. The model's queue was 0.28 s on a wandering line and 22 s on a fallen one, for limits of 0.08 and 0.02. The pacing was then fixed, and the waiver is gone. |
 | The simulator's judge takes a save's lineage from the very file that was loaded. | As strict. It admits no other load. |
 | The simulator ends a resting trainer that is told that the run is over. Its organiser calls no disputed edition off. | The first is what a real peer does, on the same condition. The second is stricter. |

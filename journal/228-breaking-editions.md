@@ -36,14 +36,14 @@ It was found by reading. An edition now says since which step all code is publis
 These were of `states`, `archive` and `disks`, with mixes of `--heavy`, `--target`, `--noise`, `--ahead` and `--editions`. None showed a loss or a wrong result.
 
 Before the stalls were mended, 9 of 1,540 failed: five for the resting peers, and three for a checkpoint that could not be had. Those eight pass with the fixes.
-Afterwards 2 of 590 failed, as they do without the fixes. The three that are left are on [the page of such seeds](bug-seeds-with-overlap-or-noise-fail.md).
+Afterwards 2 of 590 failed, as they do without the fixes. The three that are left are on [the page of such seeds](bugs/seeds-with-overlap-or-noise-fail.md).
 
 A trial in which no simulated peer could start edition 0 again failed 4 of 330. Three were stuck at that edition's steps, and one was not traced.
 One of the three also showed an edition beginning in a deserted pipeline, a step before its plan could. That now waits for the step. The simulator still launches edition 0, so it does not test own scripts.
 
 ## What is left
 
-- [A move amid a change can leave its checkpoint unsettled](bug-a-move-leaves-a-changes-checkpoint-unsettled.md).
-- [With overlap, an edition's first step aborts](bug-an-editions-first-step-aborts-with-overlap.md).
-- [Own scripts cannot replay across a change](bug-own-scripts-cannot-replay-across-an-edition.md).
-- [Any member can be first with published code's settings](bug-a-member-gives-an-editions-settings.md).
+- [A move amid a change can leave its checkpoint unsettled](bugs/a-move-leaves-a-changes-checkpoint-unsettled.md).
+- [With overlap, an edition's first step aborts](bugs/an-editions-first-step-aborts-with-overlap.md).
+- [Own scripts cannot replay across a change](bugs/own-scripts-cannot-replay-across-an-edition.md).
+- [Any member can be first with published code's settings](bugs/a-member-gives-an-editions-settings.md).

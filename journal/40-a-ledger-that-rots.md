@@ -113,7 +113,7 @@ What that costs:
 - A killed coordinator's worker holds the ports for a moment after the parent is gone. So a worker first waits for a
   lock in the folder.
 - A stuck process does not crash. So an overdue scrub reads the file without etcd, and a member in quarantine that does
-  not stop within eight seconds ([now 40](bug-a-slow-stop-passes-for-a-stuck-one.md)) panics on purpose. No test has produced either case.
+  not stop within eight seconds ([now 40](bugs/a-slow-stop-passes-for-a-stuck-one.md)) panics on purpose. No test has produced either case.
 
 The first strict run of `scripts/corrupt-ledger -live` failed at the 14th corruption, with two damaged disks at once.
 The scrub rested fifty times as long as it had taken, and the machine's load was in the hundreds. So a damaged log went
@@ -146,7 +146,7 @@ Each was a failing test first.
 ## What is still assumed
 
 - A damaged disk is the one bad disk that the ledger allows for. With two of three, it waits and says so.
-- The leader's manifest was believed, and two kinds of copy needed no majority's word. [What is left of that](bug-leader-outvotes-sound-copies.md) is small.
-- A database could lose its last transactions unnoticed. [That is mended](bug-lost-last-transaction.md).
+- The leader's manifest was believed, and two kinds of copy needed no majority's word. [What is left of that](bugs/leader-outvotes-sound-copies.md) is small.
+- A database could lose its last transactions unnoticed. [That is mended](bugs/lost-last-transaction.md).
 - A lone coordinator cannot tell a log that has lost its last 100 ms from one that never had them.
 - The checksums are against accidents. Whoever can write the files has the run's key anyway.

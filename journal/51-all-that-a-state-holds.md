@@ -47,7 +47,7 @@ is checked like any other. A matrix that each peer moves, such as a codebook, wo
 Averaging the statistics with the gradient was the tempting design, as they would then be the same everywhere and follow from
 the results. It was not built. The int8 codec rounds 126 values to one scale, so a small variance beside a large one could turn
 negative, and the export would give NaN. The price is that an export has one peer's statistics, and that
-a peer which has only replayed steps has those of the state that it loaded. [A later fix](bug-idle-peers-statistics-are-taken.md) gives such a peer an estimate.
+a peer which has only replayed steps has those of the state that it loaded. [A later fix](bugs/idle-peers-statistics-are-taken.md) gives such a peer an estimate.
 
 ## The tolerance
 

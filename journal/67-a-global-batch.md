@@ -26,7 +26,7 @@ Each peer takes its own upload's time off the span, and starts no batch that wou
 such as whole batches or the work that overlap adds, shows in the weight and is corrected in the next step.
 
 The figures follow the marks of [unused parameters](41-one-recipe.md), as tiny as those and each in an `int8` block of its
-own. A peer that lies about them can shrink a step to one batch a peer, or stretch it until one peer has the whole batch. That [no longer outlasts the lie](bug-a-pause-winds-up-the-global-batch.md).
+own. A peer that lies about them can shrink a step to one batch a peer, or stretch it until one peer has the whole batch. That [no longer outlasts the lie](bugs/a-pause-winds-up-the-global-batch.md).
 
 **A newcomer must not go first.** It does not know when the step began, and an early hand-in would start the deadline for
 everybody. So it gathers until its peer says that the round has begun. That one bit is all that the conductor adds.

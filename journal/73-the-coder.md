@@ -40,7 +40,7 @@ The squared bias at 1 bit, over the block's squared norm, from 200,000 rotations
 **So the coder is not exactly unbiased.** Where one value is hundreds of times its neighbours, two transforms leave a
 squared bias of up to 0.8% of that block's noise. The rotated values then lie almost on a lattice, and the neighbours
 decide the signs of those at zero, so they come out too large. A third transform would only move that to more extreme blocks, and its
-sums would not fit 32 bits without giving up 3 of the 20. We did not build it. Later, [a turn between the transforms](bug-coder-is-biased-beside-a-spike.md) ended this bias.
+sums would not fit 32 bits without giving up 3 of the 20. We did not build it. Later, [a turn between the transforms](bugs/coder-is-biased-beside-a-spike.md) ended this bias.
 
 ## The test of bias found one
 

@@ -99,7 +99,7 @@ fifth of the generator's time. A line that is not needed now backs off, to five 
 ## What is left
 
 - One leader still hears every report, and forecasts every flow.
-- The ledger keeps whole receipts and memberships, and takes 8 MB in one write. [20,000 seats fit](bug-seats-fill-a-write.md).
+- The ledger keeps whole receipts and memberships, and takes 8 MB in one write. [20,000 seats fit](bugs/seats-fill-a-write.md).
 - A rehearsal is paced flow by flow.
 - `lab sim --story averaging --target --large --seed 873` drops a sound peer from a first step on unmeasured links. It passes without `--large`.
 - No real peers have averaged in a stage of more than 256. They have done so in a smaller one that counted as large.

@@ -114,5 +114,5 @@ Each of these was seen once or twice, in some 170,000 seeds of all builds. None 
 - **A run ends while a stage has had no peers for its last steps.** The archive has that stage's weights, but under an older step, so it has no whole model of the last.
 - **A mover waits for a dead witness.** If a result is lost too, it has no other way in, and misses more steps than the judge allows.
 - **A tie in a story without saves**, as above, if the party whose replay fails is also the one that rounds. It never votes, so the organiser does not revoke it either.
-- **A tie just after a wipe-out** (`archive` 930062 and 7103712 at `acdec18`). Its parties cannot recompute, as a result is lost too, and one replica's word settles nothing. The stage waits for the organiser or a rollback for longer than the judge allows. (That understates it: played on, 930062 [never recovered](bug-revoking-ends-the-run.md).)
+- **A tie just after a wipe-out** (`archive` 930062 and 7103712 at `acdec18`). Its parties cannot recompute, as a result is lost too, and one replica's word settles nothing. The stage waits for the organiser or a rollback for longer than the judge allows. (That understates it: played on, 930062 [never recovered](bugs/revoking-ends-the-run.md).)
 - **With large states, a pipeline may have to roll back twice.** Peers thin their files by how far the archive has come. If a stage is wiped and the archive's copy of it then rots, the others no longer have the step that it goes back to.

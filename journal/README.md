@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 Files are numbered as they were begun, and their figures are those of the day.
-The bugs have [a list of their own](bugs.md).
+The bugs have [a list of their own](bugs/README.md).
 
 ## The averaging
 

@@ -24,7 +24,7 @@ type backupCommand struct {
 	File string `arg:"" type:"path" help:"The file to create."`
 	Dir  string `required:"" type:"path" help:"A coordinator's folder. It may be running."`
 	// Off by default, as a job that runs by the clock reads no warnings. Give it in a run that has no archive,
-	// and keep weights of your own (journal/bug-backup-passes-without-its-weights.md).
+	// and keep weights of your own (journal/bugs/backup-passes-without-its-weights.md).
 	BestEffort bool `help:"Succeed, with a warning, even if no archive has the weights of its last step."`
 
 	reserved map[uint32][2]uint64
@@ -233,7 +233,7 @@ type restoreCommand struct {
 	Coordinators uint32 `default:"1" help:"How many the run will have. It serves once most have joined. With 1, no other can ever join."`
 	// Off by default, as the run's peers and archive cannot follow a ledger under a new key. Turn it on to try a backup while
 	// the run is live, which a real restore could stop. The gain was not measured
-	// (journal/bug-a-trial-passes-for-a-restore.md).
+	// (journal/bugs/a-trial-passes-for-a-restore.md).
 	Trial bool `help:"Only try the backup out, under a new key, so that the live run is not affected. Without this, the live ledger is given up."`
 }
 

@@ -22,7 +22,7 @@ type coordinatorCommand struct {
 	Join    string `placeholder:"TOKEN" help:"Join a run, with the token from 'invite --coordinator'. Ignored once it has joined."`
 	// Off by default, as it can lose confirmed receipts. It ends a wait for disks that will not return, which has no other end,
 	// so there is no figure for its gain. Give it once, and only when they are gone for good (journal/06-the-ledger.md,
-	// journal/bug-lone-old-disk-carries-on.md).
+	// journal/bugs/lone-old-disk-carries-on.md).
 	Force     bool    `help:"After an outage, start from a bare majority's disks without waiting for the rest, and give up whatever the peers have seen that they lack. May lose receipts."`
 	Page      string  `placeholder:"HOST:PORT" help:"Where to serve the read-only page, /metrics, /healthz and /readyz, or 'off'. The default is PORT+2, on 127.0.0.1."`
 	RelayMbit float32 `default:"200" help:"The most that it passes on between peers that cannot connect directly. With 0 it helps no two peers to connect."`

@@ -17,7 +17,7 @@ type exportCommand struct {
 	archiveFlags
 	Step *uint64 `placeholder:"N" help:"Take the checkpoint of this step, from 1 on. The default is the newest."`
 	// Off by default, as the model is then of no one step. Turn it on when stages have ended apart, to have all that each has
-	// learnt. The gain was not measured (journal/bug-last-step-needs-two.md).
+	// learnt. The gain was not measured (journal/bugs/last-step-needs-two.md).
 	Latest bool `help:"Take each stage's newest state, up to --step if that is given, though their steps differ. Not for a pipeline."`
 	// Off by default, as only the ledger knows of steps that were given up while the archive was off. Turn it on for a copy of
 	// the folder, whose coordinators' addresses may be others' by now. It saves the wait for them (journal/220-the-model-comes-out.md).

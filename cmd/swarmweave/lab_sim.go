@@ -25,7 +25,7 @@ type labSimCommand struct {
 	// few peers. Its gain was not measured (journal/80-large-stages.md).
 	Large bool `help:"Treat stages of five peers as large ones, whose peers get excerpts of schedules and receipts, and work out their own rates."`
 	// Off by default, as the stories' states are small. Turn it on after a change to what is kept or deleted, to take the real
-	// job's path. Its gain was not measured (journal/bug-large-state-needs-two-disks.md).
+	// job's path. Its gain was not measured (journal/bugs/large-state-needs-two-disks.md).
 	Heavy bool `help:"Treat every state as one of 128 MiB or more, of which peers keep fewer, with fewer results."`
 	// Off by default, as overlap is. Turn it on after a change to the pipeline. Its gain was not measured (journal/159-overlap.md).
 	Ahead bool `help:"Give each training story a pipeline that deals a dead peer's microbatches again, and in three seeds of four has overlap."`

@@ -25,7 +25,7 @@ type rollbackCommand struct {
 	controlFlags
 	// Off by default, as it gives up committed steps. It ends a stall that has no other end, so there is no figure for its
 	// gain. Give it once you have read what would go, and the holders are gone for good
-	// (journal/bug-away-holders-lose-steps.md).
+	// (journal/bugs/away-holders-lose-steps.md).
 	Yes bool    `env:"-" help:"Give the steps up. Without this, nothing changes."`
 	To  *uint64 `env:"-" placeholder:"STEP" help:"Do so only for a stage that would go on from this step."`
 	// Off by default, as nothing has checked that state. It saves the steps since a lost result, so there is no figure for its

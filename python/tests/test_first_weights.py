@@ -449,7 +449,7 @@ def with_a_head(_):
 
 
 UNCHECKED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-first-trainer-picks-other-new-tensors.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/first-trainer-picks-other-new-tensors.md"
 )
 
 

@@ -171,7 +171,7 @@ def test_broken_code_is_taken_back_and_a_late_archive_replays_each_step_with_its
 
 
 @pytest.mark.xfail(
-    strict=True, raises=swarmweave.WrongRecipe, reason="journal/bug-a-member-gives-an-editions-settings.md"
+    strict=True, raises=swarmweave.WrongRecipe, reason="journal/bugs/a-member-gives-an-editions-settings.md"
 )
 def test_a_member_cannot_give_published_code_other_settings(run, code, monkeypatch):
     publish(run, code, "")

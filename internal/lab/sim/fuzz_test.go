@@ -15,7 +15,7 @@ import (
 )
 
 // Off by default, as it prints much. Turn it on to read an input that fails. There is no gain to measure
-// (journal/bug-stale-fuzzers.md).
+// (journal/bugs/stale-fuzzers.md).
 var tellLies = flag.Bool("tell", false, "print the stories of FuzzLies")
 
 // A garbler is one machine that damages its reports and frames. It keeps up each kind of damage for a while.

@@ -12,7 +12,7 @@ import (
 // showingBug is set in the process in which a test of an open bug really runs.
 const showingBug = "SWARMWEAVE_SHOW_BUGS"
 
-// KnownBug marks a test as expected to fail, because the bug of journal/bug-NAME.md is open. Call it first, after
+// KnownBug marks a test as expected to fail, because the bug of journal/bugs/NAME.md is open. Call it first, after
 // t.Parallel. The test runs in a process of its own, and must fail there with symptom in its output. If it passes, or
 // fails in another way, the suite fails. To see the failure itself, set SWARMWEAVE_SHOW_BUGS=1.
 func KnownBug(t *testing.T, name, symptom string) {
@@ -30,7 +30,7 @@ func KnownBug(t *testing.T, name, symptom string) {
 	if surprise := surprise(err != nil, string(output), symptom); surprise != nil {
 		t.Fatalf("the known bug %s: %v", name, surprise)
 	}
-	t.Skipf("failed as expected: see journal/bug-%s.md", name)
+	t.Skipf("failed as expected: see journal/bugs/%s.md", name)
 }
 
 // surprise says how the outcome of a test differs from the failure that was expected.

@@ -1,9 +1,0 @@
-# A restart before the first save deleted results
-
-**Fixed.** LOSS
-
-**Found by** the review of `394f3b0`.
-
-It is the same bug as [restart-prunes-unsaved-results](bug-restart-prunes-unsaved-results.md), which has the cause, the fix and the test.
-
-**Attacked** by somebody else: the fix was read for kills, full disks and older folders, and its first proof passes.

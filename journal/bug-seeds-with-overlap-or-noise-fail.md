@@ -1,25 +1,0 @@
-# Two kinds of seed fail with overlap or a bound on the noise
-
-**Open.** MINOR
-
-**Found by** the simulator, in [a review](184-breaking-overlap-and-the-coders.md). None shows a wrong result or a loss.
-
-| Seeds | How it shows | Cause |
-| --- | --- | --- |
-| `ties --ahead` 5046 | A replica that rounds differently is refused, and steps abort. | Another stage's replica gets every update wrong, so no checkpoint is made for some 50 steps, and nothing has the first reload. |
-| `ties --ahead` 5033, `states --ahead --noise --heavy` 6133 | No checkpoint comes within the judge's 90 s. | Steps are so slow that the run has only reached step 8 by then. The judge's limit may be at fault. |
-
-Two more have no test. In `idling --ahead --noise` 406, a woken peer is paused as it catches up, and is left out as overlap's rule has it, which the judge does not know. In `training --ahead --noise` 345, the first step's microbatches take over 30 s, which was not traced.
-Nor were `hangs --ahead` 7075 and 7188, `ties --ahead` 7035, 7085, 7097, 7145 and 7173, or `states --heavy --target` 8105160 and 8105175. In 7188 the judge seems to count on a trainer that is lost for good. The others only lose time.
-
-Three from [a later sweep](228-breaking-editions.md#fresh-seeds) have no test either, and all have `--heavy --ahead`:
-
-- In `disks --noise` 91001744, the judge counts on a peer that is woken after the run's last step.
-- In `states --editions` 92000408, it blames a plan for taking over microbatches that an abort had voided.
-- In `disks --editions` 92000448, an archive that lags gets a step wrong, cannot replay it, and pauses the run twice. The judge excuses only the first.
-
-Another kind, in which a member sent a part again (`averaging --noise` 5031, 5088, 5110 and 5196), [is fixed](154-the-shortest-round.md#what-went-wrong).
-
-**What failed.** Nothing was built for these two.
-
-**Test.** `TestSeedsWithOverlapOrNoiseThatStillFail` is expected to fail.

@@ -1,0 +1,15 @@
+# A member of three that fakes its progress aborts one step in 65
+
+**Open.** MINOR
+
+**Found by** an attack on [the fix for an owner that reports no progress](an-owner-of-three-stops-a-stage-unnamed.md).
+
+**How it shows.** One member of three tells of a download that gets on, and never ends. The step aborts at its hard end, and names it. It can do so again after 64 steps, or under a new leader.
+
+**Cause.** The commit waits for a third disk. Until the hard end, nothing tells that lie from a slow line.
+
+**Why it stays.** To drop every third member that is late would leave each step of a stage with one slow line on two disks, where three are promised.
+
+**What failed.** Nothing more was built.
+
+**Test.** `TestAMemberWhoseDownloadNeverEndsAbortsNoStep` is expected to fail.

@@ -1,0 +1,15 @@
+# A change in place amid the microbatches spoilt the later stages' gradients
+
+**Fixed.** WRONG
+
+**Found by** a tester of pipelines, on real processes. It is what [that fix](weights-changed-amid-microbatches-taint-a-pipeline.md) missed.
+
+**How it showed.** A replica's weight was changed in place amid its microbatches. Its backward pass raised an error, its trainer ended, and the next stage committed what it had passed on.
+
+**Cause.** The weights were checked only after the swarm's own errors.
+
+**Fix.** They are checked after any error of the passes. If they have changed, the step aborts, and the trainer loads them again and goes on.
+
+**Test.** Python: `test_a_step_aborts_if_a_change_amid_its_microbatches_makes_a_backward_pass_fail`.
+
+**Cost.** None.
