@@ -7,12 +7,15 @@ package sim
 
 import (
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
@@ -349,6 +352,14 @@ func (w *world) deadline() time.Duration {
 func (w *world) say(who, format string, args ...any) {
 	if w.transcript != nil {
 		fmt.Fprintf(w.transcript, "%8.3f %-7s %s\n", w.now.Seconds(), who, fmt.Sprintf(format, args...))
+	}
+}
+
+// imprint makes the fingerprint of a transcript depend on every field of a message, even one that no simulated peer reads.
+func (w *world) imprint(m proto.Message) {
+	if w.transcript != nil {
+		encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(m)
+		w.fingerprint ^= uint64(crc32.ChecksumIEEE(encoded))
 	}
 }
 

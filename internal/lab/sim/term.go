@@ -125,6 +125,7 @@ func (t *term) drain() {
 	for _, verdict := range out.Receipts {
 		w.say(t.name, "ends the round of step %d in stage %d", verdict.Step, verdict.Stage)
 		w.judge.roundEnded(t, proto.CloneOf(verdict))
+		w.imprint(verdict)
 		if receipts := t.barrier.Pass(verdict); receipts != nil {
 			t.commit(receipts)
 		}
@@ -216,6 +217,7 @@ func (t *term) plan() {
 		}
 		w.say(t.name, "writes plan %d", plan.Version)
 		w.judge.proposed(t, plan)
+		w.imprint(plan)
 		written := proto.CloneOf(plan)
 		w.ledger.write(t, w.dice, func() { w.ledger.storePlan(written) }, func() {
 			t.conductor.PlanStored(t.clock())
@@ -245,6 +247,7 @@ func (t *term) sendOrder(to *peer, order *pb.Order) {
 		return
 	}
 	t.w.judge.ordered(to.id, order)
+	t.w.imprint(order)
 	sent, basis := proto.CloneOf(order), hearsay{t.knownRollbacks, t.ledUntil()}
 	t.w.reduce(sent.Schedule, sent.Receipt)
 	t.w.travel(to.held()+to.delay+t.w.extraDelay(&to.down), func() { to.soon(0, func() { to.obey(t, sent, basis) }) })
