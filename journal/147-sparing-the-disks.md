@@ -29,7 +29,7 @@ By the sum, for a peer that has no duty:
 | Only two drawn replicas save an announced step | 122 |
 | Coded results stay in memory unless they are kept | 81 |
 
-For the stage, making the custodians the keepers saves up to 243 MB a step. [The footprint](../docs/footprint.md#disk) has the counts of a day.
+For the stage, making the custodians the keepers saves up to 243 MB a step. [The footprint](../docs/volunteering.md#memory-and-disk) has the counts of a day.
 
 ## Tried, and left
 

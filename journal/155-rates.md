@@ -29,7 +29,7 @@ Bits over that bound, on normal values. The first two rows are the product's, wi
 - **Sending some chunks** wins by 0.1 bits at half a bit, and ties at 0.75. But a member whose noise is over 1 adds more variance than its samples take away. So
   rates stop at 0.75, whose noise is 1.4, and there is one mechanism.
 - **Segments** find their own edges, to the value. Their level is a median of three groups, so an outlying column costs its own few bits and no more.
-  Real gradients have such tails, and get 2.5 to 20 times less error than normal values. [The manual](../docs/coding.md#what-a-rate-costs) has the table.
+  Real gradients have such tails, and get 2.5 to 20 times less error than normal values. [The manual](../docs/coding.md#the-error) has the table.
 - **A chunk's size is fixed**, and its steps give way. So files, offsets, flows and forecasts are as they were.
 - **Corrections** code each number less what the old value would get. At 3 bits, after a death that moves the mean by 3% of its squared norm, they are 0.38 of a chunk.
 

@@ -19,7 +19,7 @@ Hurrying also the rounds that already take one tick gained nothing, and changed 
 
 ## The ways in
 
-[The manual](../docs/footprint.md#times) has the table. The worst gap by far was a step of 50,000 tensors: 74 s, as the median of three at a load of 140.
+The tables are [below](#times). The worst gap by far was a step of 50,000 tensors: 74 s, as the median of three at a load of 140.
 It is no one thing. Each tensor passes through some twenty loops in Python, and a lone trainer also saves every state and replays it for its checkpoints.
 
 | In a profile of 3,000 tensors | Share | Change |
@@ -33,3 +33,34 @@ These were not timed one by one. At 10,000 tensors, the trainer's thread took 2.
 Closing it needs one flat buffer for all small tensors, whose views the model and the optimizer would have to keep.
 
 300M parameters were not timed, for want of 40 GB of disk: `python scripts/ways_in.py 300 --mbit 4000`.
+
+## Times
+
+Seconds by `scripts/ways_in.py`, in one run each on a busy AMD EPYC. In brackets is what the links, the disk or AdamW alone would take.
+
+| Parameters, tensors, links | `Peer.average` of four | Joining first | A lone trainer's step | Joining late | `export` | `backup` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1M, 100, 200 Mbit/s | 0.37 (0.24) | 3.2 | 0.33 (0.003) | 1.1 (0.48) | 0.12 (0.02) | 0.21 |
+| 30M, 100, 1 Gbit/s | 1.8 (1.4) | 2.9 (0.39) | 3.4 (0.02) | 9.2 (2.9) | 0.97 (1.2) | 0.28 |
+| 1M, 50,000, 200 Mbit/s | 0.86 (0.24) | 22 | 25 (0.47) | 77 (0.48) | 5.5 (0.06) | 0.22 |
+
+`OMP_NUM_THREADS=4 python examples/real_size.py 369 cpu` times the parts of `step` for 369M parameters, and takes `cuda` too. Medians of three steps in one run, on a busy machine of 32 cores:
+
+| Part | Seconds |
+| --- | --- |
+| One copy of the vector, for comparison | 0.07 |
+| The gradient's copy | 0.09 |
+| The result's copy and its sum | 0.42 |
+| The copy for a save | 0.07 |
+| Seals, sketches and the rest | 1.28 |
+| The update of fused AdamW, made twice | 1.78 |
+| The lossless round of a lone peer | 5.9 |
+
+Beside the trainer's own memory, that took one vector, and 0.4 GB in the peer.
+
+`python examples/ways_in.py 300` times a whole step without its round. These are the quickest steps of one run on that machine, at a load of over 140:
+
+| Parameters | PyTorch alone | `Optimizer` | `DiLoCo` | `Stage` | Trainer | Lightning |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1M, on one thread | 7 ms | 64 | 72 | 218 | 83 | 58 |
+| 300M, on four | 1.2 s | 6.9 | 7.7 | 6.5 | 5.9 | 5.6 |

@@ -31,7 +31,7 @@ path by which a restarting member is removed and added, without the adding.
 
 ## Trying the guide
 
-[The guide](../docs/operating.md#what-was-tried) has the figures. Two things were not as I had written them.
+The figures are [below](#what-was-tried). Two things were not as I had written them.
 
 - **An old token stranded a coordinator.** After the restore, two came back in 2 s and the third never did. Its disk
   was empty, and its token was the first one, which named only the founder, which had been retired. It had survived an
@@ -42,3 +42,22 @@ path by which a restarting member is removed and added, without the adding.
 
 My first rolling upgrade passed with no load at all: the trainers had been started with a wrong path. I saw it only
 because the backup had no receipts, and ran it again.
+
+## What was tried
+
+Installing, upgrading, replacing a coordinator and restoring, with a build before checkpoints, on four Debian 12 virtual machines. The archive and the way back have trials of their own. Eight real peers averaged 4 MB about once a
+second throughout, and a round took 0.67 s. All got the same bytes for each of the 330 steps before the restore.
+
+| Step | Ready again after | What the trainers saw |
+| --- | --- | --- |
+| Back one build and forward again: six restarts, each of the leader | 0.5 to 0.7 s | no round over 1 s, nobody dropped |
+| Four peers upgraded | | each missed one round |
+| The leader killed, and restarted by systemd | 2.7 s | one round of 2.2 s |
+| The leader stopped, and started on an empty disk | 0.7 s | no round over 1 s |
+| One replaced under a new address, and the old one retired | 0.6 s | the same |
+| All three erased at step 330, and restored from step 89 | 2.4 s | stalled until the peers restarted; then step 90 |
+
+The machines did not boot with systemd. A real systemd 252, with its journal, ran as process 1 of a namespace on each,
+with this unit and empty targets. So starting at boot, and waiting for the network, were not tried, and the machines
+capped the unit's limit on open files at 20,000. The two builds spoke the same protocol version, the ledger was small,
+and the trainers had no weights to go back to.

@@ -7,7 +7,7 @@ member's 3e38, or a weight of 1e15, became the average. And with every uplink th
 conductor dropped peers until one was left, which has nothing to send. That step committed after 8 s, and the next after
 0.08 s, with one member of six.
 
-The rules are in [`admission`](../internal/allreduce/admission), and [the protocol](../docs/protocol.md#what-a-step-refuses) states them.
+The rules are in [`admission`](../internal/allreduce/admission), and [the protocol](../docs/protocol.md#who-counts) states them.
 
 ## Absurd beside what?
 

@@ -4,7 +4,7 @@ The pacer had only ever met this emulator's steady links and 50 ms queues. Over 
 volunteer's house made every round 4 to 11 times its floor, and our lab could not show it. Before the estimator is
 rebuilt, the lab needs deep buffers, jitter, wandering rates, stalls, bursts of loss, policers, changing routes and
 other people's flows, and a judge that knows what each of them allows. This entry records how they were built, and how
-the system did on them **before any change**. [The lab's page](../docs/lab.md#rough-lines-and-households) says how to use them.
+the system did on them **before any change**. [The lab's page](271-how-the-lab-judges.md#rough-lines-and-households) says how to use them.
 
 All runs were on one machine of 32 cores that other work kept 50 to 65% busy, and 100% at peaks. None was `overloaded`.
 Each figure is from one run.

@@ -69,7 +69,7 @@ The global batch, overlap and local steps worked only in a loop of one's own. `D
 | What is a framework's step under DiLoCo? | An outer step, or a local one. | A local one. The schedule, the warm-up and `save_steps` then mean what they meant, and only one option changes. |
 | What does `Trainer`'s global batch count? | Samples, with a second figure to average, or the weight. | The weight, which is tokens for a language model. A batch that outweighs the whole of it gives a warning, as that is how the mistake shows. |
 | A global batch of local steps | Each peer takes as many as its time allows. | Declined. The changes would be of different lengths, and their mean is no longer DiLoCo. |
-| Any of them in a pipeline | | Declined, each with [its reason](../docs/slow-lines.md#in-a-pipeline). |
+| Any of them in a pipeline | | Declined, each with [its reason](../docs/pipeline.md#overlap). |
 
 `Trainer` had two habits that a global batch breaks. It works out a number of epochs from `max_steps`, and would have ended a fast peer's training
 early. And it would have evaluated and saved after every batch for as long as `global_step` stood at a multiple.

@@ -96,6 +96,9 @@ The bugs have [a list of their own](bugs/README.md).
 - [Checkpoints that the ledger names](130-checkpoints-that-the-ledger-names.md)
 - [The archive as a custodian](132-the-archive-as-a-custodian.md)
 - [The last step of a run, and an archive whose disk goes bad](53-the-last-step.md)
+- [Deaths near a step's end](191-deaths-near-a-steps-end.md)
+- [A narrow boundary](192-a-narrow-boundary.md)
+- [Each replica's own look-ahead](222-each-replicas-own-look-ahead.md)
 
 ## Coordinators
 
@@ -137,6 +140,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [The model comes out ready](220-the-model-comes-out.md)
 - [A run's life, played](221-a-runs-life.md)
 - [Seeing it](30-seeing-it.md)
+- [A shorter manual, and the protocol's finer rules](269-waits-repairs-and-moves.md)
 
 ## Testing
 
@@ -178,3 +182,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [What the soaks found](18-what-the-soaks-found.md)
 - [The long runs after the fixes](102-the-long-runs.md)
 - [As a new user](39-as-a-new-user.md)
+- [Checking editions](226-checking-editions.md)
+- [Second readings](227-second-readings.md)
+- [What checks each promise](270-what-checks-each-promise.md)
+- [How the lab judges](271-how-the-lab-judges.md)

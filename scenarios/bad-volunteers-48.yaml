@@ -1,4 +1,4 @@
-# Five volunteers turn bad, one in each way, and the honest ones' computers differ tenfold. docs/lab.md has the flags that it needs.
+# Five volunteers turn bad, one in each way, and the honest ones' computers differ tenfold.
 name: bad-volunteers-48
 seed: 34
 network:

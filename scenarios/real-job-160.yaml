@@ -1,5 +1,5 @@
 # A model of 1.3B parameters in eight stages, with a quarter of its 640 volunteers and of its microbatches.
-# Sizes and rates are divided by ten, so times are true. docs/lab.md has the flags that it needs, and its memory.
+# Sizes and rates are divided by ten, so times are true. docs/lab.md has the disk that it needs.
 name: real-job-160
 seed: 31
 network:

@@ -79,7 +79,7 @@ type Member struct {
 func (m Member) Claim() float64 { return max(m.Weight, m.ClaimedWeight) }
 
 // A Range is the chunks whose turns are from its own to the next range's, and the bits a value in which they were sent.
-// docs/protocol.md says what a chunk's turn is.
+// docs/coding.md says what a chunk's turn is.
 type Range struct {
 	FromTurn uint32 `json:"from_turn"`
 	Bits     int    `json:"bits"`

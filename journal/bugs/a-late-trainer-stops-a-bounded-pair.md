@@ -8,7 +8,7 @@
 
 **Cause.** [One member may not commit alone](max-norm-lone-member.md) while another replica is at work. Each late hand-in shows anew that it is.
 
-**Fix.** The late trainer's peer [attends](../../docs/protocol.md#attendants): it is sent the result and measures it, so the other can commit alone.
+**Fix.** The late trainer's peer [attends](../269-waits-repairs-and-moves.md#attendants): it is sent the result and measures it, so the other can commit alone.
 If the result does not reach it, or the two are cut apart, steps abort until the path is mended or one of them is stopped. That is the bound's price: it looks just like a liar that keeps its result to itself.
 
 **What failed.** Giving up on the late one after some steps, with nobody to measure: a liar can make an honest trainer late by handing in at once.

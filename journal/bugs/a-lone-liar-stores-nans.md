@@ -11,7 +11,7 @@
 **What failed.** Demanding a second member in every run. An honest stage of two then aborts whenever one of them is late.
 
 **Fix.**
-- A late peer [attends](../../docs/protocol.md#attendants), and measures the result before the commit: `TestALoneLiarsAverageIsNotCommittedWithoutABound`.
+- A late peer [attends](../269-waits-repairs-and-moves.md#attendants), and measures the result before the commit: `TestALoneLiarsAverageIsNotCommittedWithoutABound`.
 - The liar may be alone in its stage, or, in a run without a bound, keep the result from that peer. Its receipt is then stored. But the average of a step
   whose bytes are not finite, or over the bound, is all zeros for every trainer, with a notice. That follows from the bytes alone, so replicas stay equal, and the liar could as well have handed in zeros:
   `TestAStageGetsPastTheResultOfALiarThatWasAloneInIt`.

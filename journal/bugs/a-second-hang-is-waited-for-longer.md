@@ -6,7 +6,7 @@
 
 **How it shows.** One stage's trainers wake after 48 s, and a second later the other's hang. The step's microbatches go on for 39.65 s, with a deadline of 4 s. The judge allows 30 s.
 
-**Cause.** A hung task that ends counts as a slow one. One peer's backlog then asks for 45 s, and the dealer grants [ten deadlines](../../docs/protocol.md#microbatches-that-stand-still) on one peer's word. That bound holds.
+**Cause.** A hung task that ends counts as a slow one. One peer's backlog then asks for 45 s, and the dealer grants [ten deadlines](../269-waits-repairs-and-moves.md#microbatches-that-stand-still) on one peer's word. That bound holds.
 
 **What failed.** Nothing was built. Until its next task ends, nothing tells a trainer that has hung once from one that has become slow, and a shorter wait would throw that one's microbatches away.
 

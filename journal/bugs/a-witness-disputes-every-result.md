@@ -4,7 +4,7 @@
 
 **Found by** a developer, while fixing or reviewing other bugs. Which one was not recorded.
 
-**How it showed.** A step had one member, and two late peers [attended](../../docs/protocol.md#attendants). One of them, hostile or with bad memory, contradicted both others. Every step aborted after 16 attempts.
+**How it showed.** A step had one member, and two late peers [attended](../269-waits-repairs-and-moves.md#attendants). One of them, hostile or with bad memory, contradicted both others. Every step aborted after 16 attempts.
 
 **Cause.** A disputer is put out by dropping it, and an attendant is dropped already.
 

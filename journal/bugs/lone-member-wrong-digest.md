@@ -8,7 +8,7 @@
 
 **What is fixed.**
 - A second machine's digest must agree wherever the stage has one: a guest's that has reduced the whole vector (`TestALoneMembersDigestIsHeldAgainstItsGuests`),
-  or that of a dropped seat's peer, which [attends](../../docs/protocol.md#attendants) the round (`TestALoneLiarsAverageIsNotCommittedWithoutABound`).
+  or that of a dropped seat's peer, which [attends](../269-waits-repairs-and-moves.md#attendants) the round (`TestALoneLiarsAverageIsNotCommittedWithoutABound`).
 - A lone member makes each chunk of its result a second time, from its trainer's file, and hashes it anew. If the two differ, it reduces again. So a bit that flips once
   is caught in a stage of one too, and so is a guest's wrong slice: `TestALoneMemberNoticesABitThatFlipsInItsResult`.
 

@@ -8,7 +8,7 @@
 
 **Cause.** A new leader did not know which numbers the old one had dealt, and kept its own apart by adding a multiple of `--microbatches`.
 
-**Fix.** It [asks first](../../docs/protocol.md#a-new-leaders-microbatches), and goes on after the highest. If it cannot be sure, it deals no more in that step.
+**Fix.** It [asks first](../269-waits-repairs-and-moves.md#a-new-leaders-microbatches), and goes on after the highest. If it cannot be sure, it deals no more in that step.
 The numbers are chosen by the coordinator alone, so volunteers of any release see the same ones.
 
 **Tests.** `TestANewDealerGoesOnAfterTheLastNumberThatWasDealt`, `TestANewDealerWaitsForAPeerThatMayHaveTheLastNumbers`, `TestANewDealerRepeatsNoNumberThatARestartedPeerHasForgotten`,

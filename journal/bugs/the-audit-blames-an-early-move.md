@@ -6,7 +6,7 @@
 
 **How it showed.** Fourteen steps of a lagging stage went without a sound peer, which their receipts list as having left.
 
-**Cause.** The judge was wrong. A peer whose new stage is over 20 steps ahead [goes there at once](empty-stage-waits-for-a-laggard.md), as [the protocol](../../docs/protocol.md#moves) says.
+**Cause.** The judge was wrong. A peer whose new stage is over 20 steps ahead [goes there at once](empty-stage-waits-for-a-laggard.md), as [the protocol](../../docs/protocol.md#placement) says.
 It can only be in one of the two. The rule excused it in the new stage while it was in the old, but not the other way round.
 
 **Fix.** The rule excuses a peer that the receipt lists as having left, if a newer plan has it in another stage, and that one was over 20 steps ahead when it was first missed.

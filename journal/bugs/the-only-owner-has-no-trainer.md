@@ -8,7 +8,7 @@
 
 **Cause.** Only a member or a guest may own. A peer that does not hand in is no member, and it cannot be a guest in the stage where it has a seat.
 
-**Fix.** If nobody else can own, such a peer [attends](../../docs/protocol.md#attendants), and keeps or gets the slices. So does one whose trainer's input is refused, has diverged, or is catching up for a second step.
+**Fix.** If nobody else can own, such a peer [attends](../269-waits-repairs-and-moves.md#attendants), and keeps or gets the slices. So does one whose trainer's input is refused, has diverged, or is catching up for a second step.
 At first the abort only named the peer whose trainer had to be started.
 
 The first fix wrote a schedule that peers refuse if an attendant fell silent with its work done: `TestTheScheduleStaysSoundWhenAnAttendantIsLostWithItsWorkDone`.

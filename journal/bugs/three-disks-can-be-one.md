@@ -8,7 +8,7 @@
 
 **Fix, where the stage has a second peer or the run an archive.** A step with one or two members *deposits* its result with the archives before it commits. An archive confirms that only once it is synced,
 together with a state and every result that lead to it. It keeps it in `deposits` until a receipt names its digest. Two members wait for that until the deadline, and one alone until the round's last call,
-also for an archive that is behind, is reading its disk after a start, or has yet to fetch the first state that the member has saved. A lone member also waits for the disk of [a dropped seat that attends](../../docs/protocol.md#attendants).
+also for an archive that is behind, is reading its disk after a start, or has yet to fetch the first state that the member has saved. A lone member also waits for the disk of [a dropped seat that attends](../269-waits-repairs-and-moves.md#attendants).
 [The steps before a stage's first saved state](first-steps-are-on-one-disk.md) are deposited too. Earlier, [silence stopped giving a step up](away-holders-lose-steps.md), and [the last holder began to hand over](last-holder-leaves.md).
 
 **Tests.** `TestAConfirmedStepOutlivesTheDiskOfItsOnlyMember`, `TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult`, `TestNoCommitWaitsForAnArchiveThatCannotTakeItsResult`,

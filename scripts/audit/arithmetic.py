@@ -1,4 +1,4 @@
-"""What a receipt fixes without a target, written from docs/local-api.md alone."""
+"""What a receipt fixes without a target, written from docs/coding.md alone."""
 
 import json
 

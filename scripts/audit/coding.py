@@ -1,4 +1,4 @@
-"""Rounds with a target, written from docs/coding.md and docs/protocol.md alone. The rotation is a plain matrix product."""
+"""Rounds with a target, written from docs/coding.md alone. The rotation is a plain matrix product."""
 
 import functools
 import re

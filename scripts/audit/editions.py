@@ -1,4 +1,4 @@
-"""Volunteers who start the organiser's newest script whenever the old one ends, as docs/changing.md says."""
+"""Volunteers who start the organiser's newest script whenever the old one ends, as docs/publishing.md says."""
 
 from typing import Any, ClassVar
 

@@ -2,7 +2,7 @@
 
 `train` is one machine's part: a coordinator, an archive, peers and their trainers. It runs until it is killed. At each
 start it takes stock of the disk, and asks again for the results that its record has. `judge` takes all the records.
-docs/promises.md has the steps.
+docs/audit.md has the steps.
 """
 
 import argparse

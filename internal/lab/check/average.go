@@ -15,7 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/lab/history"
 )
 
-// This file follows "What a receipt fixes" in docs/local-api.md, and nothing else. No vector is ever
+// This file follows "What a receipt fixes" in docs/coding.md, and nothing else. No vector is ever
 // whole in memory: each block is made from its seed, used and forgotten.
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A Cost is what one peer took of its machine. docs/footprint.md says what is counted.
+// A Cost is what one peer took of its machine. docs/lab.md says what is counted.
 type Cost struct {
 	Name         string  `json:"name"`
 	PeakMemoryMB float64 `json:"peak_memory_mb"`

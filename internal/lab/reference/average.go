@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// This file follows "From a receipt to its bytes" in docs/protocol.md.
+// This file follows "What a receipt fixes" in docs/coding.md.
 
 // ChunkValues is the length of a chunk in a run with a target.
 const ChunkValues = 16384

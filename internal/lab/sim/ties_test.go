@@ -8,7 +8,7 @@ import (
 )
 
 // tieAndRevoke has two replicas. The sound one is cut off for some steps, and catches up. The other then gets every update
-// wrong, and the organiser revokes it as docs/operating.md says. A new volunteer joins too. It reports whether a step commits after that.
+// wrong, and the organiser revokes it as docs/recovery.md says. A new volunteer joins too. It reports whether a step commits after that.
 func tieAndRevoke(t *testing.T, missedSteps uint64) bool {
 	w := newScripted(Training, stormy, 0, &pb.Settings{Stages: 1, DeadlineMs: 6000})
 	w.stateBytes = 3 * int(w.layout.Bytes()) // as with AdamW

@@ -1,4 +1,4 @@
-"""What docs/changing.md promises of editions, and docs/local-api.md of streamed saves and the samples' numbers."""
+"""What docs/publishing.md promises of editions, and docs/local-api.md of streamed saves and the samples' numbers."""
 
 import itertools
 from collections.abc import Iterator

@@ -90,7 +90,7 @@ def come_back(s, absent, last_step, stubborn):
 
 @contextlib.contextmanager
 def losing_steps(s, loss):
-    """Loses the body's steps, and goes on as docs/operating.md says. It then sets `last_step` in what it yields."""
+    """Loses the body's steps, and goes on as docs/recovery.md says. It then sets `last_step` in what it yields."""
     known_step, known_plans = s.trainers[0].status()["step"] - 1, list(s.record["plan"])
     go_back, kept = loss(s), types.SimpleNamespace()
     copied_at = time.time()
