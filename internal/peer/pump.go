@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/bandwidth/pacing"
@@ -25,11 +24,7 @@ func (p *Peer) pump(ctx context.Context) {
 		sent, wake := p.sendAll(now)
 		p.member.Stirred() // by the pump itself, which is awake
 		p.settle()
-		givesWay := worked && p.station.IsBusy()
 		p.mu.Unlock()
-		if givesWay { // or a connection would get the lock for only one frame in a millisecond
-			runtime.Gosched()
-		}
 		if worked || sent {
 			continue
 		}
