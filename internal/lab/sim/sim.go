@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -356,11 +357,22 @@ func (w *world) say(who, format string, args ...any) {
 }
 
 // imprint makes the fingerprint of a transcript depend on every field of a message, even one that no simulated peer reads.
+// Only the keys that seal parcels are left out, which no seed fixes.
 func (w *world) imprint(m proto.Message) {
-	if w.transcript != nil {
-		encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(m)
-		w.fingerprint ^= uint64(crc32.ChecksumIEEE(encoded))
+	if w.transcript == nil {
+		return
 	}
+	if order, ok := m.(*pb.Order); ok {
+		order = proto.CloneOf(order)
+		for _, course := range []*pb.Course{order.Course, order.NextCourse} {
+			for _, neighbour := range slices.Concat(course.GetBefore(), course.GetAfter()) {
+				neighbour.SealKey = nil
+			}
+		}
+		m = order
+	}
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	w.fingerprint ^= uint64(crc32.ChecksumIEEE(encoded))
 }
 
 // dice make every choice.
