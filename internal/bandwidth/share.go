@@ -41,10 +41,10 @@ type Division struct {
 }
 
 // Give shares what earlier classes have left of a part of each link. The class may have the least part in any case.
-func (d *Division) Give(flows []Flow, part func(link int) float64, least float64) []float64 {
+func (d *Division) Give(flows []Flow, parts []float64, least float64) []float64 {
 	left := make([]float64, len(d.Capacities))
 	for link, capacity := range d.Capacities {
-		left[link] = max(part(link)*capacity-d.Used[link], least*capacity)
+		left[link] = max(parts[link]*capacity-d.Used[link], least*capacity)
 	}
 	rates := Share(left, flows)
 	for i, rate := range rates {

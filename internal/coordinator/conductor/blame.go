@@ -82,20 +82,20 @@ func (s *stage) blameIntakes(now time.Time) {
 	for _, slice := range s.slices {
 		owns[slice.Owner] = true
 	}
-	for _, f := range s.flows {
-		hasDelivered[f.from] = hasDelivered[f.from] || (owns[f.to] && f.parts > 0 && f.partsLeft() == 0 && s.peers[f.to].progress != nil)
+	for _, f := range s.pacer.Flows {
+		hasDelivered[f.From] = hasDelivered[f.From] || (owns[f.To] && f.Parts > 0 && f.PartsLeft() == 0 && s.peers[f.To].progress != nil)
 	}
 	left := s.deadline - s.elapsed(now)
 	for _, owner := range s.peers {
 		missing, senders, waiting, isPlain := 0, 0, 0, hasJustFallen(s.down(owner))
 		for _, out := range owner.flows {
-			f, from := out.back, s.peers[out.to]
-			if f.parts == 0 || !from.isActive() || !from.Known() {
+			f, from := out.Back, s.peers[out.To]
+			if f.Parts == 0 || !from.isActive() || !from.Known() {
 				continue
 			}
-			missing, senders = missing+f.partsMissing, senders+1
-			isFree := f.partsSent == f.parts || s.down(owner).Full || f.rate*s.deadline.Seconds() > s.partsBytes(f, f.parts)
-			if f.partsMissing > 0 && hasDelivered[f.from] && isFree && !from.IsQuiet(now) {
+			missing, senders = missing+f.PartsMissing, senders+1
+			isFree := f.PartsSent == f.Parts || s.down(owner).Full || f.Rate*s.deadline.Seconds() > s.partsBytes(f, f.Parts)
+			if f.PartsMissing > 0 && hasDelivered[f.From] && isFree && !from.IsQuiet(now) {
 				waiting, isPlain = waiting+1, isPlain || (left < 0 && from.forOthers > -left && s.elapsed(s.disturbedAt) < s.deadline/2)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -97,7 +98,7 @@ func (s *stage) isCut() bool {
 		return false
 	}
 	network := s.links()
-	return slices.ContainsFunc(s.flows, func(f *flow) bool {
-		return network.IsCut(f.from, f.to) && s.peers[f.from].works() && s.peers[f.to].works()
+	return slices.ContainsFunc(s.pacer.Flows, func(f *pacer.Flow) bool {
+		return network.IsCut(f.From, f.To) && s.peers[f.From].works() && s.peers[f.To].works()
 	})
 }

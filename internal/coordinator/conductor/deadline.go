@@ -34,7 +34,7 @@ func (s *stage) allowTime(now time.Time) {
 		times := s.outlook.Members[seat.index]
 		owed, serves, held := 0, 0, times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2
 		for _, f := range seat.flows {
-			owed, serves, held = owed+f.partsLeft(), serves+f.resultsLeft(), held || (f.partsLeft() > 0 && unfit[f.to])
+			owed, serves, held = owed+f.PartsLeft(), serves+f.ResultsLeft(), held || (f.PartsLeft() > 0 && unfit[f.To])
 		}
 		if owed > 0 {
 			owed, held = owed+serves, held || !seat.contributes() // the owners may have to hear of that from a schedule
@@ -218,7 +218,7 @@ func (s *stage) reviewSlowLinks(now time.Time) {
 		if seat.quarantined = seat.quarantined && !trial && slow; seat.quarantined || (slow && !seat.isMember() && s.up(seat).Limited) {
 			s.probe(now, seat, outbound, provenMargin*s.neededRate(outbound))
 		}
-		if s.isAppealing(now, seat) && seat.probes[outbound].isRising(now) {
+		if s.isAppealing(now, seat) && seat.probes.IsRising(now) {
 			seat.appealUntil = latest(seat.appealUntil, now.Add(paceEvery))
 		}
 	}

@@ -62,7 +62,7 @@ func TestAnOwnerThatIsRelievedLosesWhatWaitsInAllItsSockets(t *testing.T) {
 	s.relieve(fallen)
 	fallen.traffic = &pb.Traffic{Neighbours: []*pb.Traffic_Neighbour{{Id: member.id, WaitedMs: 5000}}}
 	s.play(time.Second, waiting)
-	if flushes := func(f *pb.Pace_Flow) bool { return f.Seat == 0 && f.Flush }; member.flowTo(0) != nil || !slices.ContainsFunc(member.pace.Flows, flushes) {
+	if flushes := func(f *pb.Pace_Flow) bool { return f.Seat == 0 && f.Flush }; s.pacer.Between(member.index, 0) != nil || !slices.ContainsFunc(member.pace.Flows, flushes) {
 		t.Errorf("a member to which it owes nothing more has the pace %v", member.pace)
 	}
 }
@@ -78,7 +78,7 @@ func TestThePartsThatWaitForARelievedOwnerAreFlushed(t *testing.T) {
 	s.play(time.Second, waiting)
 	s.relieve(s.seats[fallen])
 	s.seats[member].traffic = &pb.Traffic{Neighbours: []*pb.Traffic_Neighbour{{Id: s.seats[fallen].id, WaitedMs: 5000}}}
-	if s.play(time.Second, waiting); s.seats[member].flowTo(fallen) != nil || !s.flushes(member, fallen) {
+	if s.play(time.Second, waiting); s.pacer.Between(member, fallen) != nil || !s.flushes(member, fallen) {
 		t.Errorf("a member that owes it nothing more has the pace %v", s.seats[member].pace)
 	}
 }
@@ -640,7 +640,7 @@ func TestAnOwnerWhoseDownlinkAloneFallsKeepsItsPlace(t *testing.T) {
 		s.play(paceEvery, lacking(fallen))
 		offered := 0.0
 		for _, f := range s.seats[fallen].flows {
-			offered += f.back.rate
+			offered += f.Back.Rate
 		}
 		if offered > left/10 {
 			emptyFor = -paceEvery
@@ -704,10 +704,10 @@ func TestAnOldLimitOfASharedLinkMakesNobodyLate(t *testing.T) {
 	s.peers[behind].address = ""
 	s.play(time.Second, waiting)
 	for _, isFull := range []bool{false, true} {
-		links, slow := s.links(), bandwidth.Link{Likely: 100, Pace: 100, Limited: true, Full: isFull, Cause: bandwidth.Shared}
-		links.Shared[behind] = links.add(slow, slow)
-		s.setRates(s.now, links, s.demand(s.now, links, s.flows))
-		if rate := s.seats[behind].flowTo(0).rate; (rate >= s.neededRate(outbound)) == isFull {
+		round, slow := s.toPace(s.now), bandwidth.Link{Likely: 100, Pace: 100, Limited: true, Full: isFull, Cause: bandwidth.Shared}
+		round.Links.Shared[behind] = round.Links.Add(slow, slow)
+		s.pacer.Pace(s.now, round)
+		if rate := s.pacer.Between(behind, 0).Rate; (rate >= s.neededRate(outbound)) == isFull {
 			t.Errorf("if being full is %v, it may send %.0f bytes a second, and needs %.0f", isFull, rate, s.neededRate(outbound))
 		}
 	}
@@ -759,10 +759,10 @@ func TestNoFlowOfALargeStageStandsStillBetweenTwoFullLinks(t *testing.T) {
 	s.config.LargeStage = 5
 	s.takeOver()
 	s.play(time.Second, lacking(from))
-	links, full := s.links(), bandwidth.Link{Likely: 1000, Pace: 1000, Limited: true, Full: true}
-	links.all[forecast.Uplink(from)], links.all[forecast.Downlink(to)] = full, full
-	s.setRates(s.now, links, s.demand(s.now, links, s.flows))
-	if f := s.seats[from].flowTo(to); !f.named || f.rate < full.Pace/100 {
+	round, full := s.toPace(s.now), bandwidth.Link{Likely: 1000, Pace: 1000, Limited: true, Full: true}
+	round.Links.All[forecast.Uplink(from)], round.Links.All[forecast.Downlink(to)] = full, full
+	named := slices.ContainsFunc(s.pacer.Pace(s.now, round)[from].Flows, func(f *pb.Pace_Flow) bool { return f.Seat == to })
+	if f := s.pacer.Between(from, to); !named || f.Rate < full.Pace/100 {
 		t.Errorf("the flow is %+v", f)
 	}
 }

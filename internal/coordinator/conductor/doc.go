@@ -9,13 +9,13 @@
 //
 // Start with Conductor, and then with stage.tick, which does these things in order:
 //
-//  1. Measure: give the estimator traffic to go by (model, rehearsal, probes).
+//  1. Measure: give the estimator traffic to go by (model, rehearsal).
 //  2. Call the roll: find who is gone and who is back (roll, churn, returns, state, cuts, guests).
 //  3. Keep time: a late sender is dropped, a stuck owner loses its slices, and a slow download is not
 //     waited for (deadline, blame, downloads). Then the round reviews its members (membership).
 //  4. Slice: show the planner the situation, and follow its plan (situation, links, slices, flows, precision).
 //  5. Decide: check the hand-ins, and commit or abort (admission, sketches, bounds, decide, keepers, record).
-//  6. Pace: give every flow its rate (pace, rates, headstarts, standins, large).
+//  6. Pace: show package pacer the round, and pass on its rates (pace, large).
 //
 // Around the rounds are the plans (plans, survey), the microbatches (pipeline), the checkpoints and archives, the start of an epoch
 // (takeover), and the sharing of the conductor's own time among stages (turns, abreast).

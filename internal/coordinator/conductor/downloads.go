@@ -16,8 +16,6 @@ import (
 type download struct {
 	transfer
 	advancedAt time.Time
-	standIn    *seat
-	standInAt  time.Time
 	givenUp    bool // see blameLastKeeper
 }
 
@@ -97,7 +95,7 @@ func (s *stage) relievePlainCulprits(now time.Time, waits []wait) {
 	for _, owner := range s.peers {
 		served := 0
 		for _, f := range owner.flows {
-			served += min(1, f.results-f.means)
+			served += min(1, f.Results-f.Means)
 		}
 		if owners += min(1, served); served > 0 && 2*waiting[owner.index] > max(2, served) {
 			culprits = append(culprits, owner)

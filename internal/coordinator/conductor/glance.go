@@ -83,15 +83,16 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	if s.started() {
 		glance.ElapsedMs, glance.Early, glance.Unheard = new(intoRound(now)), s.isEarly(), s.recovering && s.legacy.reachedAt.IsZero()
 	}
-	portOf := map[int]uint32{}
+	links, portOf := s.links(), map[int]uint32{}
 	for _, seat := range s.peers {
-		if up, down, ok := s.sharedLink(seat); ok && portOf[s.port(seat)] == 0 {
-			glance.Ports = append(glance.Ports, &pb.Glance_Port{Up: glanceAt(up, ""), Down: glanceAt(down, "")})
-			portOf[s.port(seat)] = uint32(len(glance.Ports))
+		shared := links.Shared[seat.index]
+		if shared > 0 && portOf[shared] == 0 {
+			glance.Ports = append(glance.Ports, &pb.Glance_Port{Up: glanceAt(links.All[shared], ""), Down: glanceAt(links.All[shared+1], "")})
+			portOf[shared] = uint32(len(glance.Ports))
 		}
 		g := s.glanceAtPeer(now, seat.volunteer)
 		g.Idled = seat.rests()
-		g.Group, g.Port, g.Contributes, g.Drop = uint32(seat.group), portOf[s.port(seat)], seat.contributes(), seat.drop
+		g.Group, g.Port, g.Contributes, g.Drop = uint32(seat.group), portOf[shared], seat.contributes(), seat.drop
 		if g.Guest = seat.guest; s.started() && seat.Known() {
 			g.HandedInMs = new(intoRound(seat.handedInAt))
 		}
@@ -103,13 +104,13 @@ func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	if s.round.ResultBits() != 0 {
 		s.glanceAtPrecision(now, glance)
 	}
-	for _, f := range s.flows {
-		from, to := glance.Seats[f.from], glance.Seats[f.to]
-		bytes, left := uint64(s.flowBytes(f)), uint64(s.left(f))
+	for _, f := range s.pacer.Flows {
+		from, to, size := glance.Seats[f.From], glance.Seats[f.To], s.bytesOf(f)
+		bytes, left := uint64(size.All), uint64(size.Left(f.Rate))
 		carry := func(link *pb.Glance_Link) { link.Bytes, link.BytesLeft = link.Bytes+bytes, link.BytesLeft+left }
 		carry(from.Up)
 		carry(to.Down)
-		for id, path := range s.paths(s.peers[f.from]) {
+		for id, path := range s.paths(s.peers[f.From]) {
 			if id == to.Id && path.Likely >= 1 && float64(bytes)*float64(from.Path.GetRate()) >= float64(from.Path.GetBytes())*path.Likely {
 				from.Path = &pb.Glance_Link{Rate: uint64(path.Likely), Bytes: bytes, BytesLeft: left, Cause: "has a thin path to " + to.Name}
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -129,8 +130,8 @@ type burden [2]float64
 
 func (s *stage) burdenOf(seat *seat) (b burden) {
 	for _, f := range seat.flows {
-		for way, f := range [2]*flow{outbound: f, inbound: f.back} {
-			b[way] += s.partsBytes(f, f.partsLeft()) + s.resultsBytes(f.resultsLeft())
+		for way, f := range [2]*pacer.Flow{outbound: f, inbound: f.Back} {
+			b[way] += s.partsBytes(f, f.PartsLeft()) + s.resultsBytes(f.ResultsLeft())
 		}
 	}
 	return b
@@ -144,7 +145,7 @@ func (s *stage) burdenElsewhere(peer *seat, coming bool) (sum burden) {
 			continue
 		}
 		b := place.stage.burdenOf(place)
-		if coming && (place.stage.step < s.step || place.stage.flows == nil) {
+		if coming && (place.stage.step < s.step || place.stage.pacer.Flows == nil) {
 			b = place.stage.firstBurdens[peer.id]
 		}
 		sum[outbound], sum[inbound] = sum[outbound]+b[outbound], sum[inbound]+b[inbound]

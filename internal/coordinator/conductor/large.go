@@ -1,16 +1,11 @@
 package conductor
 
 import (
-	"time"
-
 	"github.com/commonweal/swarmweave/internal/allreduce"
-	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
-	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// What a large stage tells a peer does not grow with the stage. Schedules and receipts come as excerpts, and a pace is a
-// level, from which the sender works out its flows' rates.
+// What a large stage tells a peer does not grow with the stage. Schedules and receipts come as excerpts.
 
 func (s *stage) isLarge() bool { return len(s.seats) > s.largeStage }
 
@@ -66,75 +61,4 @@ func (s *stage) receiptFor(to *seat, receipt *pb.Receipt) *pb.Receipt {
 		})
 	}
 	return s.excerpts.ofReceipts[key]
-}
-
-// areAcquainted reports whether two peers are sure to be in each other's schedules.
-func (s *stage) areAcquainted(a, b *seat) bool {
-	return !s.isLarge() || a.group == b.group || a.guest || b.guest || a.flowTo(b.index) != nil
-}
-
-// level gives every sender the level at which its flows end with the round. It returns the flows that would then overfill
-// a link which their sender cannot see, as those need rates of their own.
-func (s *stage) level(now time.Time, p *pacing, demand []bandwidth.Flow) (needs []want) {
-	const overfull = 1.1
-	p.levels = make([]pb.Pace_Level, len(s.peers))
-	for i := range p.levels {
-		p.levels[i].UrgentS, p.levels[i].RestS = float32(s.urgentWithin(now, i)), float32(s.restWithin())
-	}
-	wanted := make([]float64, len(p.Used))
-	for i, f := range s.flows {
-		f.rate = p.levels[f.from].Rate(min(demand[i].Bytes, s.urgentBytes(f)), max(demand[i].Bytes, s.resultsBytes(1)))
-		for _, link := range demand[i].Links {
-			wanted[link] += f.rate
-		}
-	}
-	for i, f := range s.flows {
-		for _, link := range demand[i].Links[1:] {
-			f.named = f.named || wanted[link] > overfull*p.Capacities[link]
-		}
-		if f.named {
-			needs, f.rate = append(needs, want{f, f.rate, f.rate}), 0
-			continue
-		}
-		// Of an overfull uplink it takes only its part, or nothing would be left for the named flows.
-		up := demand[i].Links[0]
-		p.Used[up] += f.rate * min(1, p.Capacities[up]/max(1, wanted[up]))
-		for _, link := range demand[i].Links[1:] {
-			p.Used[link] += f.rate
-		}
-	}
-	return needs
-}
-
-// hasten raises each sender's level as far as the fullest link of its flows allows, were all others to do the same.
-func (p *pacing) hasten(flows []*flow, part func(link int) float64, resultsToo bool) {
-	haste, room := make([]float64, len(p.levels)), new([forecast.MostCrossed]int)
-	for i := range haste {
-		haste[i] = float64(p.levels[i].RestS) / paceEvery.Seconds()
-	}
-	spare := make([]float64, len(p.Used))
-	for link, used := range p.Used {
-		spare[link] = part(link) * p.Capacities[link] / max(1, used)
-	}
-	for _, f := range flows {
-		for _, link := range p.links.Crossed(room, f.from, f.to) {
-			if !f.named || link == forecast.Uplink(f.from) {
-				haste[f.from] = min(haste[f.from], spare[link])
-			}
-		}
-	}
-	for _, f := range flows {
-		if more := f.rate * (haste[f.from] - 1); more > 0 && !f.named {
-			f.rate += more
-			for _, link := range p.links.Crossed(room, f.from, f.to) {
-				p.Used[link] += more
-			}
-		}
-	}
-	for i := range p.levels {
-		p.levels[i].UrgentS /= float32(max(1, haste[i]))
-		if resultsToo {
-			p.levels[i].RestS /= float32(max(1, haste[i]))
-		}
-	}
 }

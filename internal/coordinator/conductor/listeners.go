@@ -30,7 +30,7 @@ func (s *stage) keepsListening(seat *seat) bool {
 // none in which to listen. And only once it has a stage can its trainer be told that this one went without it.
 func (c *Conductor) isLastCall(now time.Time) bool {
 	isTurning := func(s *stage) bool {
-		isEnding := s.uploadsTake > 0 && s.uploadsTake < endingWithin
+		isEnding := s.pacer.Takes.Uploads > 0 && s.pacer.Takes.Uploads < endingWithin
 		return isEnding || s.step != c.stages[0].step || now.Sub(s.openedAt) < 2*endingWithin
 	}
 	return now.Sub(c.plannedAt) > endingWithin && slices.ContainsFunc(c.stages, isTurning) && !c.isPipelined()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -45,7 +46,7 @@ func TestANewcomerIsSeatedSoonAfterAStepThatItHasMissed(t *testing.T) {
 	now := time.Unix(1e6, 0)
 	c := &Conductor{settings: &pb.Settings{}, plannedAt: now.Add(-5 * time.Second)}
 	for age, want := range map[time.Duration]bool{time.Second: true, 20 * time.Second: false} {
-		c.stages = []*stage{{attempt: attempt{openedAt: now.Add(-age), uploadsTake: time.Minute}}}
+		c.stages = []*stage{{attempt: attempt{openedAt: now.Add(-age), pacer: pacer.Pacer{Takes: pacer.Times{Uploads: time.Minute}}}}}
 		if got := c.isLastCall(now); got != want {
 			t.Errorf("%v into the next step: got %v", age, got)
 		}

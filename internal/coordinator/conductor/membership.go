@@ -158,5 +158,6 @@ func (s *stage) admit(now time.Time, seat *seat) bool {
 		return false
 	}
 	seat.drop, seat.gone, seat.role, seat.download = nil, nil, noRole, download{}
+	s.pacer.RestartDownload(seat.index)
 	return true
 }

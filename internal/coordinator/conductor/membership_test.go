@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -128,8 +129,12 @@ func TestAReportThatRepeatsASeatIsNotPassedOn(t *testing.T) {
 	s.play(time.Second, func(int) *pb.Progress {
 		return &pb.Progress{ResultsMissing: 1, Flows: slices.Repeat(waitingFor(1).Flows, 1000)}
 	})
-	if seats := s.standIn(s.stage.peers[0].flowTo(2), fastLink).standsInFor; len(seats) != 1 {
-		t.Errorf("it stands in for %d seats", len(seats))
+	s.seats[0].progress = s.holding(0)
+	s.seats[2].trafficAt, s.seats[2].traffic = s.now, &pb.Traffic{}
+	s.setPace(s.now.Add(-pacer.StandInAfter))
+	s.setPace(s.now)
+	if !slices.ContainsFunc(s.seats[0].pace.Flows, func(f *pb.Pace_Flow) bool { return f.Seat == 2 && len(f.StandInFor) == 1 }) {
+		t.Errorf("the holder's pace is %v", s.seats[0].pace)
 	}
 }
 

@@ -17,28 +17,6 @@ import (
 func (s *stage) up(seat *seat) bandwidth.Link   { return s.estimator.Up(seat.id) }
 func (s *stage) down(seat *seat) bandwidth.Link { return s.estimator.Down(seat.id) }
 
-// port is the same for peers that may share a link, and negative for those that cannot.
-func (s *stage) port(seat *seat) int { return s.estimator.PortOf(seat.id) }
-
-// sharedLink returns the stage's part of the link that a peer shares with others, if one has been found.
-func (s *stage) sharedLink(seat *seat) (up, down bandwidth.Link, ok bool) {
-	up, down, peers := s.estimator.Shared(seat.id)
-	if !up.Limited && !down.Limited {
-		return up, down, false
-	}
-	here := 0
-	for _, other := range s.peers {
-		if s.port(other) == s.port(seat) {
-			here++
-		}
-	}
-	part := float64(here) / float64(max(here, peers))
-	for _, link := range [...]*bandwidth.Link{&up, &down} {
-		link.Proven, link.Likely, link.Pace = part*link.Proven, part*link.Likely, part*link.Pace
-	}
-	return up, down, true
-}
-
 // paths lists the paths from a peer that have a limit of their own, by the ID at their other end.
 func (s *stage) paths(seat *seat) iter.Seq2[uint64, bandwidth.Link] {
 	return s.estimator.Paths(seat.id)

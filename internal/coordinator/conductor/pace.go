@@ -1,107 +1,93 @@
 package conductor
 
 import (
-	"cmp"
-	"math"
+	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
-	"github.com/commonweal/swarmweave/internal/bandwidth"
-	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 )
 
-const (
-	// One connection carries this much per round trip with stock socket buffers.
-	laneBytes = 1.5e6
-	mostLanes = 8
-)
+// A downlink that has fallen is left empty for this long at most. It may have recovered meanwhile.
+const quietFor = 5 * time.Second
 
-// demand is what the flows have left to move. Nothing is set aside for peers that nobody hears.
-func (s *stage) demand(now time.Time, links links, flows []*flow) []bandwidth.Flow {
-	idle, done := make([]bool, len(s.peers)), make([]bool, len(s.peers))
-	for i, seat := range s.peers {
-		idle[i], done[i] = seat.gone != nil || seat.IsUnheard(now), seat.holds() && !s.round.IsRetrying()
-	}
-	demand, room := make([]bandwidth.Flow, len(flows)), make([][forecast.MostCrossed]int, len(flows))
-	for i, f := range flows {
-		demand[i].Links = links.Crossed(&room[i], f.from, f.to)
-		if !idle[f.from] && !idle[f.to] && !done[f.to] {
-			demand[i].Bytes = s.left(f)
-		}
-	}
-	return demand
-}
-
-// setPace shares the links among the flows, and tells every peer its rates.
+// setPace has the pacer share the links, and tells every peer its rates.
 func (s *stage) setPace(now time.Time) {
 	if s.started() {
 		s.churn.pass(min(now.Sub(s.pacedAt), time.Second), len(s.peers))
 	}
 	s.pacedAt = now
 	s.appointKeepers(now)
-	links := s.links()
-	demand := s.demand(now, links, s.flows)
-	s.timeFlows(now, links)
-	pacing, flows := s.setRates(now, links, demand)
-	s.writePaces(now, flows, pacing)
+	round := s.toPace(now)
+	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
+	mirrored := s.mirroredSeats(now)
+	for i, pace := range s.pacer.Pace(now, round) {
+		seat := s.peers[i]
+		pace.Serial, pace.Begun, pace.Ready, pace.Crowded = s.schedule.Serial, s.started(), ready, s.crowded
+		pace.MirroredSeats, pace.MirrorAll = mirrored, s.mirroredAll
+		pace.Keeper, pace.Estimate = seat.keeper, s.remember(seat.volunteer)
+		if seat.pace = pace; !seat.guest && seat.contributes() {
+			pace.LeastUp, pace.PartsFirst = float32(round.LeastRate(outbound)), s.isOverloaded(now, seat)
+		}
+	}
 	for _, seat := range s.peers {
-		if (seat.isHome() || seat.guest) && seat.hello != nil && (seat.pace.Busy || seat.sent != s.schedule.Serial) {
+		hasNews := seat.pace.Busy || seat.sent != s.schedule.Serial
+		if follows := seat.isHome() || seat.guest; follows && seat.hello != nil && hasNews {
 			s.order(seat.volunteer, now, seat.reminder(now))
 		}
 	}
 }
 
-// timeFlows notes how long the flows take that can move: nothing is paced by a cut, or by a peer that nobody hears.
-func (s *stage) timeFlows(now time.Time, links links) {
-	round := s.situation(now).Round
-	for i, link := range links.all {
-		if link.Limited {
-			round.Rates[i] = max(link.Likely, link.Pace) // or no trial would ever be put to the test
-		}
-		round.Rates[i] = cmp.Or(round.Rates[i], boundless)
+// toPace is the stage as the pacer sees it.
+func (s *stage) toPace(now time.Time) pacer.Round {
+	round := pacer.Round{
+		Peers: make([]pacer.Peer, len(s.peers)), Bytes: make([]pacer.Bytes, len(s.pacer.Flows)),
+		Links: s.links(), Model: s.situation(now).Round, Loads: s.outlook.Loads, Needs: [2]float64{s.leastBytes(outbound), s.leastBytes(inbound)},
+		Started: s.started(), Timed: s.round.IsTimed(), Deadline: s.deadline, TimeLeft: s.deadline - s.elapsed(now),
+		Retried: s.round.Attempt() > 1, Settled: s.round.IsSettled(), Disputed: s.isInDispute(),
+		WantsOwners: s.wantsGuests, MayRetryLate: s.mayRetryAtDeadline(now),
+		Large: s.isLarge(), Pipelined: s.isPipelined(), Rehearsing: s.rehearsing(),
 	}
 	for i, seat := range s.peers {
-		if seat.gone != nil || seat.IsUnheard(now) {
-			round.Rates[forecast.Uplink(i)], round.Rates[forecast.Downlink(i)], round.Peers[i].Gone = boundless, boundless, false
-		}
+		round.Peers[i] = s.peerToPace(now, seat)
 	}
-	round.Busy = nil
-	f := round.Forecast(round.Layout)
-	rest, all := f.Busy()
-	s.restTakes, s.seconds = max(seconds(rest), paceEvery), max(all, paceEvery.Seconds())
-	s.resultsWait = s.started() && f.Uploaded < (s.deadline-s.elapsed(now)).Seconds() && f.ResultsCanWait()
-	s.uploadsTake, s.repairTakes = max(seconds(f.Uploaded), paceEvery), seconds(f.Again)
+	for i, f := range s.pacer.Flows {
+		round.Bytes[i] = s.bytesOf(f)
+	}
+	return round
 }
 
-func (s *stage) writePaces(now time.Time, flows []*flow, p *pacing) {
-	busy := s.started() || s.rehearsing() || len(flows) > len(s.flows)
-	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
-	mirrored, all := s.mirroredSeats(now), s.mirroredAll
-	for _, seat := range s.peers {
-		seat.pace = &pb.Pace{
-			MirroredSeats: mirrored, MirrorAll: all, Serial: s.schedule.Serial, Keeper: seat.keeper, Busy: busy, Ready: ready, Crowded: s.crowded,
-			Begun: s.started(), Estimate: s.remember(seat.volunteer),
-		}
-		if !seat.guest && seat.contributes() {
-			seat.pace.LeastUp, seat.pace.PartsFirst = float32(s.leastRate(outbound)), s.isOverloaded(now, seat)
-		}
+func (s *stage) peerToPace(now time.Time, seat *seat) pacer.Peer {
+	peer := pacer.Peer{
+		ID: seat.id, Probes: &seat.probes, Group: seat.group, Guest: seat.guest, Works: seat.works(), Active: seat.isActive(),
+		Reachable: seat.address() != "", Aggregates: seat.aggregates(), Sited: seat.site >= 0,
+		Quiet: seat.IsQuiet(now), Unheard: seat.IsUnheard(now), Idle: seat.gone != nil || seat.IsUnheard(now),
+		HandedIn: seat.Known(), Holds: seat.holds(), Lagging: seat.download.lagging, Fetching: seat.mayBeFetching(), DueIn: s.deadline,
+		Measured: seat.measured, Auditions: !seat.measured && !seat.probingAt.IsZero(), Quarantined: seat.quarantined,
+		Flush: seat.flush, Part: [2]float64{s.partOf(seat, outbound), s.partOf(seat, inbound)},
+		Progress: seat.progress, AdvancedAt: seat.download.advancedAt,
+		Traffic: seat.traffic, Stale: now.Sub(seat.trafficAt) > 2*s.reportEvery(), RoundTrips: seat.roundTrip,
 	}
-	for i := range p.levels {
-		p.levels[i].Boost, s.peers[i].pace.Level = mostBoost, &p.levels[i]
+	if s.started() {
+		peer.DueIn = s.round.Due(seat.index).Sub(now)
 	}
-	lanes, ceilings := s.lanes(flows), p.ceilings(flows)
-	for i, f := range flows {
-		pace, flush, lanes := s.peers[f.from].pace, f.flush || s.peers[f.to].flush, lanes[f.sorted()]
-		standsIn := f.back.standsInFor != nil
-		if pace.Level != nil && f.size()+f.back.size() > 0 && !f.named && !flush && !standsIn && lanes == 0 {
-			pace.Level.Boost = min(pace.Level.Boost, float32(ceilings[i]/f.rate))
-			continue
-		}
-		pace.Flows = append(pace.Flows, &pb.Pace_Flow{
-			Seat: uint32(f.to), Rate: float32(f.rate), Ceiling: float32(ceilings[i]), Flush: flush,
-			Filler: f.filler, Lanes: lanes, StandInFor: f.standsInFor, StandsIn: standsIn,
-		})
+	if seat.owed > 0 {
+		wasJustLightened := seat.wasLightened && now.Sub(s.disturbedAt) < quietFor
+		peer.HasShed, peer.Lightened = now.Sub(seat.shedAt) < commit.RoundTrips, wasJustLightened && seat.isActive() && !s.owns(seat)
 	}
+	return peer
+}
+
+// mayBeFetching reports whether a member may still lack the last result, without which it cannot hand in.
+func (s *seat) mayBeFetching() bool { return s.returning && s.isMember() && !s.Known() }
+
+// mayRetryAtDeadline reports whether the round has long waited for a trainer. Its links are idle, and it will have
+// no time to find out which owners are slow. A peer that is catching up may need those links.
+func (s *stage) mayRetryAtDeadline(now time.Time) bool {
+	isAwaited := func(seat *seat) bool { return seat.State() == commit.Expected }
+	isFetching := func(seat *seat) bool { return isAwaited(seat) && (seat.pursuit.behind || seat.mayBeFetching()) }
+	return s.elapsed(now) > s.deadline/2 && slices.ContainsFunc(s.seats, isAwaited) && !slices.ContainsFunc(s.seats, isFetching)
 }
 
 // isOverloaded reports whether a member with parts left could not send those and its results by the deadline.
@@ -114,26 +100,9 @@ func (s *stage) isOverloaded(now time.Time, seat *seat) bool {
 	return s.burdenOf(seat)[outbound] > min(up.Likely, up.Pace)*(s.deadline-s.elapsed(now)).Seconds()
 }
 
-// lanes counts the connections that each pair of seats needs, where one will not do. More are tried on a slow path,
-// whose limit may be that of one connection.
-func (s *stage) lanes(flows []*flow) map[ends]uint32 {
-	lanes := map[ends]uint32{}
-	for _, seat := range s.peers {
-		for id := range s.estimator.Troubles(seat.id) {
-			if to := s.seatOf[id]; to != nil {
-				lanes[ends{seat.index, to.index}.sorted()] = 3
-			}
-		}
-	}
-	for _, f := range flows {
-		if needed := math.Ceil(f.rate * s.peers[f.from].roundTrip[s.peers[f.to].id].Seconds() / laneBytes); needed > 1 {
-			lanes[f.sorted()] = max(lanes[f.sorted()], uint32(min(needed, mostLanes)))
-		}
-	}
-	return lanes
+// probe asks whether a link can carry a rate. Ask at every tick, for as long as the answer matters.
+func (s *stage) probe(now time.Time, seat *seat, way way, rate float64) {
+	s.pacer.Probe(now, &seat.probes, way, s.access(seat, way), rate)
 }
 
-func seconds(s float64) time.Duration {
-	const longest = 1e6
-	return time.Duration(min(s, longest) * float64(time.Second))
-}
+func seconds(s float64) time.Duration { return forecast.Duration(s) }

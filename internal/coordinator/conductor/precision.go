@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/allreduce/precision"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
@@ -96,11 +97,11 @@ func (s *stage) noteCoding(now time.Time, seat *seat, was allreduce.Coding) {
 // flushStale drops the connections of a peer whose links would spend long on bytes in the codings that were given up.
 func (s *stage) flushStale(was precision.Choice) {
 	up, down := make([]float64, len(s.peers)), make([]float64, len(s.peers))
-	for _, f := range s.flows {
-		parts := max(0, f.partsMissing-(f.parts-f.partsSent))
-		results := max(0, f.missing-f.partsMissing-(f.results-f.resultsSent))
-		bytes := float64(parts)*s.frameBytes(was.Codings[f.from].At(0)) + float64(results)*s.frameBytes(was.Result)
-		up[f.from], down[f.to] = up[f.from]+bytes, down[f.to]+bytes
+	for _, f := range s.pacer.Flows {
+		parts := max(0, f.PartsMissing-(f.Parts-f.PartsSent))
+		results := max(0, f.Missing-f.PartsMissing-(f.Results-f.ResultsSent))
+		bytes := float64(parts)*s.frameBytes(was.Codings[f.From].At(0)) + float64(results)*s.frameBytes(was.Result)
+		up[f.From], down[f.To] = up[f.From]+bytes, down[f.To]+bytes
 	}
 	for i, seat := range s.peers {
 		seat.flush = seat.flush || max(up[i]/s.up(seat).Likely, down[i]/s.down(seat).Likely) > commit.RoundTrips.Seconds()
@@ -115,7 +116,7 @@ func (s *stage) precisions(now time.Time) precision.Situation {
 	if p.Period = s.period().Seconds(); s.last.GetAttempt() == 1 && s.last.ForecastMs > 0 {
 		p.Overrun = max(0, float64(s.last.ElapsedMs)-float64(s.last.ForecastMs)) / 1000
 	}
-	for _, link := range s.links().all {
+	for _, link := range s.links().All {
 		if p.Proven = append(p.Proven, link.Likely); !link.Limited {
 			p.Proven[len(p.Proven)-1] = max(1, link.Proven)
 		}
@@ -201,8 +202,8 @@ func (s *stage) uploads(now time.Time) precision.Progress {
 			upload.Age = now.Sub(latest(seat.handedInAt, s.ownedAt)).Seconds()
 		}
 		for _, f := range seat.flows {
-			if f.parts > 0 {
-				upload.Flows = append(upload.Flows, precision.Flow{Chunks: float64(f.parts), Turn: 1 - min(1, float64(f.partsLeft())/float64(f.parts))})
+			if f.Parts > 0 {
+				upload.Flows = append(upload.Flows, precision.Flow{Chunks: float64(f.Parts), Turn: 1 - min(1, float64(f.PartsLeft())/float64(f.Parts))})
 			}
 		}
 		switch p.Uploads = append(p.Uploads, upload); {
@@ -231,30 +232,25 @@ func (s *stage) resultsBytes(chunks int) float64 {
 }
 
 // partsBytes is the size of the last of a flow's parts.
-func (s *stage) partsBytes(f *flow, last int) float64 {
-	coding := s.peers[f.from].Coding()
-	if coding == nil || f.parts == 0 {
+func (s *stage) partsBytes(f *pacer.Flow, last int) float64 {
+	coding := s.peers[f.From].Coding()
+	if coding == nil || f.Parts == 0 {
 		return s.resultsBytes(last)
 	}
-	return float64(max(last, f.parts)) * coding.Sum(1-float64(last)/float64(f.parts), s.frameBytes)
+	return float64(max(last, f.Parts)) * coding.Sum(1-float64(last)/float64(f.Parts), s.frameBytes)
 }
 
 // repliesBytes is the size of the last of a flow's results or means, some of which may travel as corrections.
-func (s *stage) repliesBytes(f *flow, last int) float64 {
-	replies := forecast.Amount{All: s.resultsBytes(max(last, f.results)), Left: s.resultsBytes(last)}
-	if f.means > 0 {
+func (s *stage) repliesBytes(f *pacer.Flow, last int) float64 {
+	replies := forecast.Amount{All: s.resultsBytes(max(last, f.Results)), Left: s.resultsBytes(last)}
+	if f.Means > 0 {
 		return replies.Left
 	}
-	return replies.LeftBeside(s.peers[f.to].drafted, s.spared())
+	return replies.LeftBeside(s.peers[f.To].drafted, s.spared())
 }
 
 // spared is the share of a second result that corrections save.
 func (s *stage) spared() float64 { return precision.Spared(s.round.ResultBits(), len(s.seats)) }
-
-// flowBytes is the size of all that a flow carries.
-func (s *stage) flowBytes(f *flow) float64 {
-	return s.partsBytes(f, f.parts) + s.resultsBytes(f.results)
-}
 
 // leastBytes is the size of the vector at its coarsest: as a contribution, or as the result.
 func (s *stage) leastBytes(way way) float64 {

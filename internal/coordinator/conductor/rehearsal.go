@@ -74,8 +74,8 @@ func (s *seat) usesLink() bool { return len(s.flows) > 0 || s.stage.isPipelined(
 // peer could carry for others. The rounds find out the rest.
 func (s *stage) isSteady(now time.Time) bool {
 	const much = 0.1
-	if math.Abs(s.seconds-s.steadySeconds) > much*s.seconds {
-		s.steadySeconds, s.steadySince = s.seconds, now
+	if math.Abs(s.pacer.Takes.Seconds-s.steadySeconds) > much*s.pacer.Takes.Seconds {
+		s.steadySeconds, s.steadySince = s.pacer.Takes.Seconds, now
 	}
 	learning := s.count(func(seat *seat) bool {
 		return (seat.aggregates() || s.isPipelined()) && now.Sub(s.estimator.LearntAt(seat.id)) < steadyFor

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
@@ -17,7 +18,7 @@ const (
 	// A sleeper's uplink is probed after this long, and then four times as seldom each time.
 	firstNap, longestNap = time.Minute, 30 * time.Minute
 	// A probe that has yet to find the link's limit ends after this long.
-	longestAudition = 3 * probeFor
+	longestAudition = 3 * pacer.ProbeFor
 )
 
 // A repose is a volunteer's rest.
@@ -117,31 +118,16 @@ func (s *stage) audition(now time.Time) {
 			seat.probingAt, seat.probedAt, seat.nap = time.Time{}, now, 0
 		case seat.probingAt.IsZero():
 			isDue := probing == 0 && now.Sub(seat.probedAt) > max(firstNap, seat.nap)
-			if s.begun && (isDue || (!seat.measured && probing < probesAtOnce)) {
+			if s.begun && (isDue || (!seat.measured && probing < pacer.ProbesAtOnce)) {
 				seat.probingAt, probing = now, probing+1
 			}
-		case age > longestAudition || (age > probeFor && s.up(seat).Full) || (!seat.measured && s.outdoesWorkers(seat)):
+		case age > longestAudition || (age > pacer.ProbeFor && s.up(seat).Full) || (!seat.measured && s.outdoesWorkers(seat)):
 			s.workersChanged = s.workersChanged || (!seat.measured && (s.outdoesWorkers(seat) || !s.up(seat).Limited))
 			seat.probingAt, seat.probedAt, seat.nap, seat.measured = time.Time{}, now, min(4*max(firstNap, seat.nap), longestNap), true
 		default:
-			seat.probes[outbound].ask(now, s.up(seat), s.up(seat).Pace, probeFor/2)
+			seat.probes.Audition(now, s.up(seat))
 		}
 	}
-}
-
-// giveAuditions lets resting newcomers' filler go first. A few busy workers have nothing to spare, and any link would seem slow.
-func (s *stage) giveAuditions(p *pacing, fillers []want) {
-	const othersPart = 0.35
-	isNewcomer := func(seat int) bool { return !s.peers[seat].measured && !s.peers[seat].probingAt.IsZero() }
-	if fillers = slices.DeleteFunc(slices.Clone(fillers), func(w want) bool { return !isNewcomer(w.from) }); len(fillers) == 0 {
-		return
-	}
-	p.give(fillers, func(link int) float64 {
-		if link < 2*len(s.peers) && isNewcomer(link/2) {
-			return 1
-		}
-		return othersPart
-	}, 0)
 }
 
 // outdoesWorkers reports whether a seat's uplink has proven nearly as fast as a quarter of those at work in its stage, and so is worth a plan at once.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -20,7 +21,7 @@ type seat struct {
 	wasReserve   bool
 	listens      bool // see listeners.go
 
-	flows []*flow // from it, in the order of their other ends
+	flows []*pacer.Flow // from it, in the order of their other ends
 
 	drop       *pb.Drop // why it is not a member
 	droppedAt  time.Time

@@ -23,7 +23,7 @@ func (s *stage) situation(now time.Time) planner.Situation {
 		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices, Large: s.isCostly(),
 		Begun: s.hasBytesMoving(), LastCall: boundless, Deadline: boundless,
 	}
-	for _, link := range links.all {
+	for _, link := range links.All {
 		situation.Guessed = append(situation.Guessed, !link.Limited)
 	}
 	elapsed := s.plannedElapsed(now)
@@ -44,12 +44,12 @@ func (s *stage) situation(now time.Time) planner.Situation {
 		}
 		situation.Peers, situation.Owning = append(situation.Peers, peer), append(situation.Owning, s.owning(now, seat))
 	}
-	situation.Flows = make([]forecast.Flow, len(s.flows))
-	for i, f := range s.flows {
+	situation.Flows = make([]forecast.Flow, len(s.pacer.Flows))
+	for i, f := range s.pacer.Flows {
 		situation.Flows[i] = forecast.Flow{
-			Path:    forecast.Path{From: f.from, To: f.to},
-			Parts:   forecast.Amount{All: s.partsBytes(f, f.parts), Left: s.partsBytes(f, min(f.parts, f.partsLeft()))},
-			Replies: forecast.Amount{All: s.resultsBytes(f.results), Left: s.resultsBytes(min(f.results, f.resultsLeft()))},
+			Path:    forecast.Path{From: f.From, To: f.To},
+			Parts:   forecast.Amount{All: s.partsBytes(f, f.Parts), Left: s.partsBytes(f, min(f.Parts, f.PartsLeft()))},
+			Replies: forecast.Amount{All: s.resultsBytes(f.Results), Left: s.resultsBytes(min(f.Results, f.ResultsLeft()))},
 		}
 	}
 	return situation

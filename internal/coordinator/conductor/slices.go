@@ -37,7 +37,7 @@ func (s *stage) hasOrphans(list []allreduce.Slice) bool {
 // reslice asks the planner who should own what: afresh before the first hand-in, and after it from how far the bytes have come.
 func (s *stage) reslice(now time.Time, due bool) {
 	settled, orphaned := s.round.IsSettled() && len(s.slices) > 0, s.hasOrphans(s.slices)
-	if settled && (!orphaned || s.restTakes <= commit.RoundTrips || !s.hasTimeToMove(now)) {
+	if settled && (!orphaned || s.pacer.Takes.Rest <= commit.RoundTrips || !s.hasTimeToMove(now)) {
 		return // stand-ins will do for what is left
 	}
 	broken := s.round.IsRetrying() || orphaned || s.hasOrphans(s.mirrors) || (len(s.slices) == 0 && (due || s.changed || s.ownerlessAt.IsZero()))

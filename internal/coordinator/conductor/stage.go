@@ -9,13 +9,14 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
-const paceEvery = 250 * time.Millisecond
+const paceEvery = pacer.Every
 
 // A stage is one pipeline stage at its open step.
 type stage struct {
@@ -71,14 +72,13 @@ type attempt struct {
 	slices      []allreduce.Slice // by group, then by chunk
 	mirrors     []allreduce.Slice // likewise, with the mirror as owner
 	firstSlices []*pb.Slice
-	flows       []*flow      // by sender
+	pacer       pacer.Pacer
 	schedule    *pb.Schedule // as last announced
 	excerpts    excerpts
 	announcedAt time.Time
 
 	closedAt      time.Time // since when its microbatches have been over, and some peer has had a way to its state
 	firstHandInAt time.Time // when it was heard of
-	firstHeldAt   time.Time // since when some member has held the whole result
 	oneShortAt    time.Time // since when the attempt has lacked one disk only
 	retriedAt     time.Time
 	reprievedAt   time.Time
@@ -96,7 +96,6 @@ type attempt struct {
 	mirroredAll            bool // owners have been told to copy everybody's parts
 	wasSettled             bool // at the last tick
 	cutsAreRipe            bool
-	resultsWait            bool      // see forecast.Forecast.ResultsCanWait
 	ownerlessAt, ownedAt   time.Time // since when it has had no owners, or has had some
 	pacedAt                time.Time
 	foretold               time.Duration // how long the round was to take in all, when foretoldAfter members had died
@@ -107,9 +106,6 @@ type attempt struct {
 	recodedAt              time.Time
 	leastTarget            float64 // in seconds, as the precisions were planned
 	revisedAt              time.Time
-	uploadsTake            time.Duration // how long the parts that are left take
-	restTakes, repairTakes time.Duration // how long the rest takes, and how long sending the result again would
-	seconds                float64       // how long the whole step takes, by the estimates
 }
 
 func (s *stage) started() bool { return s.round.IsStarted() }
@@ -139,7 +135,7 @@ func (s *stage) open(now time.Time) {
 		shown = s.ballot.Unbound()
 	}
 	s.wantsGuests = s.wantsGuests || len(s.guests()) > 0
-	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown}
+	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown, pacer: pacer.New(now)}
 	s.deadline, s.guard = controls.Deadline(s.settings, s.plan), guard.New(step, guard.Of(s.last))
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
 	if s.turnPassages(); s.plan == nil || s.index >= len(s.plan.Stages) {
@@ -373,9 +369,7 @@ func (s *stage) announce(now time.Time) {
 // beginRetry forgets the last attempt's results.
 func (s *stage) beginRetry(now time.Time) {
 	s.retriedAt, s.ripeAt, s.oneShortAt, s.disturbedAt = now, time.Time{}, time.Time{}, now
-	for _, f := range s.flows {
-		f.resultsSent = 0
-	}
+	s.pacer.Retry()
 	for _, seat := range s.seats {
 		seat.download, seat.syncingAt = download{}, time.Time{}
 	}

@@ -147,7 +147,7 @@ func (c *Conductor) hasFirstFigures(now time.Time) bool {
 	if !c.isPipelined() || s.last != nil || !s.started() {
 		return false
 	}
-	mostlyOver := s.round.StartedAt().Add(seconds(s.seconds * 2 / 3))
+	mostlyOver := s.round.StartedAt().Add(seconds(s.pacer.Takes.Seconds * 2 / 3))
 	return now.After(mostlyOver) && c.surveyedAt.Before(mostlyOver)
 }
 

@@ -32,7 +32,7 @@ func (c *Conductor) callsForPlan(now time.Time, t turnover) bool {
 func (c *Conductor) batchEvery() time.Duration {
 	every := surveyEvery
 	for _, s := range c.stages {
-		every = min(every, max(s.period(), seconds(s.seconds))*2/3)
+		every = min(every, max(s.period(), seconds(s.pacer.Takes.Seconds))*2/3)
 	}
 	return every
 }

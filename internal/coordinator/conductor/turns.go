@@ -49,7 +49,7 @@ func (s *stage) mostFlows() int { return len(s.seats) * min(len(s.seats), int(s.
 func (s *stage) flowsToPace() int {
 	const usual = 12 // for each seat, before there are slices
 	if s.isLarge() {
-		return max(len(s.flows), usual*len(s.seats))
+		return max(len(s.pacer.Flows), usual*len(s.seats))
 	}
 	return s.mostFlows()
 }

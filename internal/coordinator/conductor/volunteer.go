@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -45,7 +46,7 @@ type volunteer struct {
 	hasDetour bool   // it is open
 	detourIn  uint64 // the last step in which it was needed
 	measured  bool
-	probes    [2]probe    // by way: the link's last
+	probes    pacer.Probes
 	traffic   *pb.Traffic // its latest
 	trafficAt time.Time
 	site      int
