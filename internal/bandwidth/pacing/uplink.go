@@ -151,6 +151,9 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 		u.window, u.trimmed = u.window[:0], 0 // a stall, or a sender with little to send, says nothing of the line
 		return
 	}
+	if len(u.window) == 1 && s.Queue > lossWait && s.Delivered > 3*u.window[0].Delivered {
+		u.window = nil // its first bytes were still in the queue then
+	}
 	u.window = append(u.window[max(0, len(u.window)+1-windowSamples):], s)
 	if len(u.window) == 1 {
 		return // connections that have been idle are still gathering speed
@@ -182,14 +185,15 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 	// Connections that are gathering speed fall behind too, but they lose nothing and make no queue.
 	atLimit := math.Abs(delivered-u.limit) < (1-keepingUp)*u.limit
 	surelyFull := losing || s.Queue-u.base > target+mostJitter || (atLimit && delivered < keepingUp*offered && s.Queue-u.base > shortQueue)
-	fallsBehind := surelyFull && delivered+u.frameRate(s) < keepingUp*min(offered, s.Offered)
+	carried := u.carried()
+	fallsBehind := surelyFull && carried+u.frameRate(s) < keepingUp*min(offered, s.Offered)
 	if surelyFull && !atLimit {
 		u.hope = 1
 	} else if (fallsBehind || losing) && u.step > 0 {
 		u.hope = max(u.hope/3, leastHope)
 	}
 	if fallsBehind {
-		u.rate, u.step, u.trim, u.trimmed, u.fullAt = min(u.rate, delivered), 0, max(u.trim, testTrim/3), 0, now
+		u.rate, u.step, u.trim, u.trimmed, u.fullAt = min(u.rate, carried), 0, max(u.trim, testTrim/3), 0, now
 	}
 	if surelyFull {
 		_, steady := u.mean(windowSamples)
@@ -201,13 +205,26 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 	case losing: // a queue that can grow no longer, or a policer's none, does not say by how much the rate is too high
 		u.rate, u.step, u.trim, u.fullAt = min(u.rate, max(u.limit, keepingUp*u.rate)), 0, max(u.trim, testTrim/3), now
 	case s.Queue-u.base > target:
-		u.drain(now, s, target, delivered)
+		u.drain(now, s, target, carried)
 	default:
 		u.grow(s, target)
 	}
 	u.listen(now, s, target)
 	// What is too much or too little in the queue is made up within a second.
 	u.budget = u.rate * max(1-2*testTrim, 1-u.trim+target+u.base-s.Queue)
+}
+
+// carried is what the line has moved of late. Behind a long queue acknowledgements come late and in heaps, and each lull
+// would pass for a fall. But a line that really falls behind adds as much to the delay. See journal/262-behind-a-household.md.
+func (u *Uplink) carried() float64 {
+	offered, delivered := u.mean(2)
+	latest := u.window[max(0, len(u.window)-3):]
+	first, s := latest[0], latest[len(latest)-1]
+	if first.Queue < lossWait {
+		return delivered
+	}
+	growth := (max(s.Queue, s.Waited) - first.Queue) / (float64(len(latest)-1) * s.Interval.Seconds())
+	return max(delivered, offered*(1-max(0, growth)))
 }
 
 // frameRate is by how much one frame more or less changes a sample. On a line that always drips, that is one packet.

@@ -143,9 +143,29 @@ func TestABudgetDoesNotFallToATrickleThatTheDeadlineCannotAfford(t *testing.T) {
 	u := pacing.Uplink{CanDrip: true, FrameBytes: 16 << 10, Least: 100e3}
 	u.Raise(1e6)
 	for i := range 8 {
-		u.Observe(time.Unix(int64(i), 0), pacing.Sample{Interval: time.Second, Offered: u.Budget(), Delivered: u.Budget() / 3, Queue: 0.5, Waited: 0.3, Spent: 1})
+		u.Observe(time.Unix(int64(i), 0), pacing.Sample{Interval: time.Second, Offered: u.Budget(), Delivered: u.Budget() / 3, Queue: 0.5, Waited: 0.7 * float64(i+1), Spent: 1})
 	}
 	if got := u.Budget(); got != u.Least {
 		t.Errorf("its budget is %.0f", got)
+	}
+}
+
+// The samples are of a line of 50 Mbit/s, whose household had begun an upload. It had 10 s for 2 MB.
+func TestLateAcknowledgementsBehindAHouseholdsQueueAreNoFall(t *testing.T) {
+	const mbit, needed = 1e6 / 8, 0.2e6
+	for name, samples := range map[string][]struct{ delivered, offered, waited, queue float64 }{
+		"a spurt begins": {{0.017, 7.44, 0.088, 0}, {1.56, 16.9, 0.265, 0.47}, {11.5, 15.1, 0.303, 0.404}},
+		"a lull":         {{6.12, 11.4, 0.372, 0.448}, {6.87, 5.58, 0.377, 0.532}, {1.13, 3.4, 0.459, 0.576}, {2.1, 2.7, 0.403, 0.557}},
+	} {
+		var u pacing.Uplink
+		u.Raise(25 * mbit)
+		for i, s := range samples {
+			u.Observe(time.UnixMilli(int64(250*i)), pacing.Sample{
+				Interval: time.Second / 4, Offered: s.offered * mbit, Delivered: s.delivered * mbit, Queue: s.queue, Waited: s.waited, Spent: 1,
+			})
+			if u.Budget() < needed {
+				t.Errorf("%s: after sample %d, its budget is %.2f Mbit/s", name, i, u.Budget()/mbit)
+			}
+		}
 	}
 }
