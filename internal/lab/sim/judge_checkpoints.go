@@ -217,7 +217,7 @@ func (j *judge) checkAlone(id, step uint64, stage uint32) {
 // isAtWork reports whether a key's trainer runs, and no fault has ever touched it.
 func (j *judge) isAtWork(id uint64) bool {
 	p := j.w.running(id)
-	return p != nil && !p.struck && !p.isForger() && !j.w.isEnding && j.isQuiet(j.w.deadline())
+	return p != nil && !p.struck && p.habits.hungUntil != never && !p.isForger() && !j.w.isEnding && j.isQuiet(j.w.deadline())
 }
 
 // isQuiet reports whether there has been no fault for some time.
