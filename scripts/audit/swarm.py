@@ -23,7 +23,7 @@ OWNER_MBIT = 60  # where few can be dialled, one of them must carry the whole ru
 
 class Swarm:
     def __init__(self, binary, disks, out, seed, settings, liar):
-        self.liar = liar  # made by build-liar
+        self.true_binary, self.liar = binary, liar  # build-liar makes the second
         self.binary, self.disks, self.out, self.seed, self.settings = binary, disks, out, seed, settings
         self.random, self.numbers, self.peer_numbers = random.Random(seed), itertools.count(1), itertools.count()
         if settings.build:

@@ -29,6 +29,7 @@ from trials import (
     ties,
     trainers,
     training,
+    volunteers,
 )
 
 RESTARTS = [
@@ -66,6 +67,8 @@ SWARMS = {
     ),
     "published": (Settings(**EDITIONS | {"editions": "published"}, peers=4), [*NEW_RECIPES[:2], plans.mayhem]),
     "published-overlap": (Settings(**EDITIONS | OVERLAP | {"editions": "published", "stages": 2, "peers": 6}), NEW_RECIPES[:2]),
+    "signatures": (Settings(**EDITIONS | {"editions": "published"}, peers=5, build="forger"), [volunteers.only_signed_code_runs]),
+    "cap": (Settings(peers=5), [volunteers.the_monthly_cap_holds]),
     "dials": (Settings(**OVERLAP, **NOISE, link_share=0.25, streams=True), [changes.dials_turn_amid_faults, plans.mayhem]),
     "bans": (Settings(peers=4), [changes.a_person_is_banned]),
     "haste": (Settings(peers=5), [stalls.an_empty_hand_in_is_answered_in_time]),

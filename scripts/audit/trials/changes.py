@@ -18,6 +18,7 @@ from trials.door import bar
 from trials.plans import any_fault
 
 UV = '#!/bin/sh\nfor word; do case $word in --output-file=*) : >"${word#*=}" ;; esac; done\n'
+SCRIPT = 'import signal\nprint("the script\'s rate is {rate}", flush=True)\nsignal.pause()\n'
 
 
 def set_to(s: Swarm, setting: str, value: float, flag: str = "") -> int:
@@ -45,7 +46,8 @@ def new_edition(s: Swarm, author: FollowsEditions) -> int:
 def publish(s: Swarm, edition: int, rate: str) -> int:
     """No index of packages can be reached here, so a stand-in for uv pins none."""
     folder, tools = s.disks / f"code-{edition}", s.out / f"tools-{edition}"
-    for path, text in {folder / "train.py": rate, folder / "requirements.txt": "", tools / "uv": UV}.items():
+    script = SCRIPT.format(rate=rate)
+    for path, text in {folder / "train.py": script, folder / "requirements.txt": "", tools / "uv": UV}.items():
         path.parent.mkdir(exist_ok=True)
         path.write_text(text)
         path.chmod(0o755)
