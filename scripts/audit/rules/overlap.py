@@ -1,4 +1,4 @@
-"""What docs/protocol.md promises of the weights that a step is computed on, and of microbatches that are dealt again."""
+"""What docs/protocol.md promises of the weights that a step is computed on, and of microbatches dealt again."""
 
 import collections
 from collections.abc import Iterator

@@ -55,6 +55,7 @@ HASHING = [early.inputs_go_wrong_while_hashed, early.peers_die_while_they_hash, 
 FALSE_DEATHS = [drafts.the_presumed_dead_return, drafts.one_returns_and_another_goes, drafts.the_leader_dies_with_a_receipt_out]
 OVERLAP = {"stateful": True, "stages": 3, "peers": 9, "microbatches": 24, "overlap": True, "repeats": True}
 DEALING = OVERLAP | {"microbatches": 90, "task_s": 0.1}
+TWO_FAST_PEERS = OVERLAP | {"stages": 2, "peers": 2, "noise": 0.001}
 NOISE = {"noise": 0.05, "outputs": True}
 EDITIONS = {"stateful": True, "names_history": True, "recipe": True, "editions": "own", "streams": True}
 NEW_RECIPES = [changes.recipes_change_amid_faults, changes.one_sleeps_through_two_editions, changes.an_edition_never_runs]
@@ -72,7 +73,8 @@ SWARMS = {
     "dials": (Settings(**OVERLAP, **NOISE, link_share=0.25, streams=True), [changes.dials_turn_amid_faults, plans.mayhem]),
     "bans": (Settings(peers=4), [changes.a_person_is_banned]),
     "haste": (Settings(peers=5), [stalls.an_empty_hand_in_is_answered_in_time]),
-    "spares": (Settings(**OVERLAP | {"stages": 2, "peers": 2}, noise=0.001, task_s=0.02), [stalls.spares_stand_in, plans.mayhem]),
+    "slow-joiners": (Settings(**TWO_FAST_PEERS, task_s=0.02), [stalls.slow_joiners_lose_nothing, plans.mayhem]),
+    "spares": (Settings(**TWO_FAST_PEERS, values=450_001), [stalls.spares_stand_in, plans.mayhem]),
     "restarts": (Settings(**DEALING), [stalls.a_restarted_trainer_costs_no_step, stalls.everything_dies_while_dealing]),
     "overlap": (
         Settings(**OVERLAP, task_s=0.03),

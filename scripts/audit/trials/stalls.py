@@ -26,9 +26,20 @@ def an_empty_hand_in_is_answered_in_time(s: Swarm) -> None:
         await_aborts(6)
 
 
+def add_one_fast_and_three_slow(s: Swarm) -> None:
+    s.await_commit([s.add_peer(up_mbit=mbit) for mbit in (50, 1, 1, 1)])
+
+
+def slow_joiners_lose_nothing(s: Swarm) -> None:
+    """Computing sets the pace, so they are mostly given microbatches."""
+    add_one_fast_and_three_slow(s)
+    with s.during("calm"):
+        time.sleep(120)
+
+
 def spares_stand_in(s: Swarm) -> None:
     """Each stage has one fast peer. Slow ones that get every result and no microbatch must work once it is dead."""
-    s.await_commit([s.add_peer(up_mbit=mbit) for mbit in (50, 1, 1, 1)])
+    add_one_fast_and_three_slow(s)
 
     def find() -> list[Stage] | None:
         for stage in range(s.settings.stages):

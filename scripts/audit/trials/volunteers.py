@@ -61,7 +61,7 @@ def alter_the_code(peer: Machine) -> None:
 
 
 def only_signed_code_runs(s: Swarm) -> None:
-    """And only with consent. The copy on disk is altered, the leader dies amid a change, and at last all coordinators give forged code."""
+    """And only with consent. The copy on disk is altered, the leader dies, and then the coordinators forge code."""
     trainer: Launched = s.trainers[3]
     peer = trainer.peer
     await_edition(s, new_edition(s, trainer))
@@ -97,7 +97,7 @@ def moved_bytes(machine: Machine) -> int:
 
 
 def the_monthly_cap_holds(s: Swarm) -> None:
-    """The volunteer averages, its script downloads, and it is killed every few seconds. It must also use most of its cap."""
+    """The volunteer averages and downloads, and is killed every few seconds. It must also use most of its cap."""
     for machine in s.machines:  # or packets would be of 64 kB, with one header each
         sh(*machine.enter, "ip", "link", "set", "eth0", "gso_max_segs", 1)
     peer, server = s.trainers[3].peer, s.add_machine("data", 10)
@@ -105,7 +105,9 @@ def the_monthly_cap_holds(s: Swarm) -> None:
     server.command = [sys.executable, "-m", "http.server", "--directory", server.disk, "8000"]
     sh(*server.enter, "ip", "link", "set", "eth0", "gso_max_segs", 1)
     server.start()
-    become_volunteer(s, peer, f"--monthly-gb={CAP_BYTES / 1e9}", sys.executable, "-c", DOWNLOADER, f"http://{server.ip}:8000/shard")
+    become_volunteer(
+        s, peer, f"--monthly-gb={CAP_BYTES / 1e9}", sys.executable, "-c", DOWNLOADER, f"http://{server.ip}:8000/shard"
+    )
     before = moved_bytes(peer)
 
     def rests_after_restarts() -> bool:
