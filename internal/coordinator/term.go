@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
@@ -277,7 +278,7 @@ func (c *Coordinator) plan(t *term) {
 		if c.ledger.Settings() != t.settings {
 			t.end(errors.New("the recipe was replaced"))
 		}
-		var survey *conductor.Survey
+		var survey *survey.Survey
 		latest := c.controls(t.ctx)
 		c.tendCheckpoints(t)
 		c.drive(t, func(now time.Time) {

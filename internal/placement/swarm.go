@@ -53,6 +53,11 @@ type Swarm struct {
 	Steps []uint64
 }
 
+// HasLaggard reports whether some stage is far behind another.
+func (s Swarm) HasLaggard() bool {
+	return len(s.Steps) > 0 && IsFarBehind(slices.Min(s.Steps), slices.Max(s.Steps))
+}
+
 // Filter returns the swarm of those peers that keep accepts.
 func (s Swarm) Filter(keep func(Peer) bool) Swarm {
 	kept := Swarm{Ports: s.Ports, Holders: s.Holders, Steps: s.Steps}

@@ -92,7 +92,7 @@ func (c *Conductor) view(now time.Time) registrar.View {
 		if standing := v.standing(); standing != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
 			view.Peers = append(view.Peers, &registrar.Peer{
 				Standing: standing, Holder: &pb.Source_Holder{Id: v.id, Address: v.address(), Relay: v.relay()}, Name: v.name, Stage: c.advisedStage(v),
-				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely, Unheard: now.Sub(v.ReportedAt), Moving: c.stageByID[v.id] != c.advisedStage(v),
+				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely, Unheard: now.Sub(v.ReportedAt), Moving: max(0, c.plans.StageOf(v.id)) != c.advisedStage(v),
 			})
 		}
 	}
@@ -117,7 +117,7 @@ func (c *Conductor) advisedStage(v *volunteer) int {
 	if v.seat != nil {
 		return v.seat.stage.index
 	}
-	if stage, isPlaced := c.stageByID[v.id]; isPlaced {
+	if stage := c.plans.StageOf(v.id); stage >= 0 {
 		return stage
 	}
 	if standing := v.last.GetStanding(); standing.GetParting() && len(standing.Saves) > 0 {

@@ -11,6 +11,9 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth/estimator"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
+	"github.com/commonweal/swarmweave/internal/coordinator/churn"
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -89,24 +92,17 @@ type Conductor struct {
 	suspensions  map[uint64]string  // why, by ID
 	conducts     map[uint64]conduct // of those that it has forgotten, or has yet to meet
 	stages       []*stage
-	plans        []*pb.Plan
-	stageByID    map[uint64]int // in the newest plan, which need not be in force yet
-	proposal     *pb.Plan       // on its way into the ledger
-	controls     *pb.Controls   // the organiser's latest, which the next plan is to have
-	skipsTo      []uint64       // by stage: it aborts its steps before this one
-	plannedAt    time.Time
-	departed     int // of the newest plan's peers, at the last survey
-	surveyedAt   time.Time
-	trials       int       // plans made from rehearsals, before the first step
-	settled      bool      // the rehearsed plan is the one to start with
-	begun        bool      // hasBegun, as the stages last saw it
-	bornAt       time.Time // put off by its pauses
+	plans        *plans.Book
+	surveyor     *survey.Surveyor
+	controls     *pb.Controls // the organiser's latest, which the next plan is to have
+	begun        bool         // hasBegun, as the stages last saw it
+	bornAt       time.Time    // put off by its pauses
 	tickedAt     time.Time
 	introducedAt time.Time // when a peer with a seat last said hello
 	heardAt      time.Time // the last report from anyone
 	abreast      func(count int, do func(int))
 	shared       shared
-	mortality    mortality // of all stages
+	allChurn     churn.Tally // as of the last tick
 	detours
 	ending
 	recorder
@@ -123,15 +119,15 @@ type Conductor struct {
 // New takes over the run.
 func New(now time.Time, config Config) *Conductor {
 	c := &Conductor{
-		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans, chunkValues: config.ChunkValues,
+		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: plans.Open(config.Plans), surveyor: survey.NewSurveyor(), chunkValues: config.ChunkValues,
 		layout:    allreduce.LayoutOf(config.Settings, config.ChunkValues),
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
 	c.relayRate = config.RelayRate
-	c.stageByID, c.conducts = placementOf(c.newestPlan()).StageOf(), inheritConducts(config.LastReceipts)
+	c.conducts = inheritConducts(config.LastReceipts)
 	c.deposits = make([]deposit, config.Settings.Stages)
-	c.controls, c.skipsTo = c.newestPlan().GetControls(), make([]uint64, config.Settings.Stages)
+	c.controls = c.plans.Newest().GetControls()
 	for index := range int(config.Settings.Stages) {
 		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}}
 		if s.layout = c.layout; index < len(c.settings.StageValues) {
@@ -282,7 +278,7 @@ func (c *Conductor) Tick(now time.Time) {
 	c.beginTick(now)
 	c.estimate(now)
 	c.openDetours(now)
-	c.poolMortality()
+	c.allChurn = c.pooledChurn()
 	c.invite(now, c.stages)
 	for _, s := range c.stages {
 		s.recover(now)
@@ -403,9 +399,7 @@ func (c *Conductor) rehome() {
 		}
 	}
 	for _, s := range c.stages {
-		if s.entangled && s.step >= c.newestPlan().GetFirstStep() {
-			s.callLaggards()
-		}
+		s.callLaggards()
 	}
 }
 
@@ -418,4 +412,13 @@ func (c *Conductor) Connected(now time.Time) int {
 		}
 	}
 	return count
+}
+
+// each lists what a function makes of each item.
+func each[T, U any](items []T, of func(T) U) []U {
+	list := make([]U, len(items))
+	for i, item := range items {
+		list[i] = of(item)
+	}
+	return list
 }

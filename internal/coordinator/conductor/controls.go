@@ -25,7 +25,7 @@ func (c *Conductor) beginning() (_ controls.Change, isDue bool) {
 	}
 	var firstStep uint64
 	for _, s := range c.stages {
-		isHalted := controls.Halts(s.plan) && !controls.Lacks(c.newestPlan(), c.controls)
+		isHalted := controls.Halts(s.plan) && !controls.Lacks(c.plans.Newest(), c.controls)
 		if firstStep = max(firstStep, s.step); s.decided || !isHalted && (s.started() || s.holdsEditionUp() || !c.registrar.IsDeserted(s.index)) {
 			return controls.Change{}, false
 		}
@@ -36,5 +36,5 @@ func (c *Conductor) beginning() (_ controls.Change, isDue bool) {
 // holdsEditionUp reports whether a pipeline's open step must end before the organiser's change can hold. Its own code may never hand in.
 func (s *stage) holdsEditionUp() bool {
 	isOutgoing := controls.IsChanging(s.controls) || s.controls.GetEdition().GetNumber() != s.plan.GetControls().GetEdition().GetNumber()
-	return s.isPipelined() && isOutgoing && !controls.Halts(s.plan) && (s.isPiping() || s.step < s.newestPlan().GetFirstStep())
+	return s.isPipelined() && isOutgoing && !controls.Halts(s.plan) && (s.isPiping() || s.step < s.plans.Newest().GetFirstStep())
 }

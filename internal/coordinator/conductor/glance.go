@@ -12,7 +12,7 @@ import (
 // Glance shows the run to those who watch it. It changes nothing, and leaves all reckoning to them.
 func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	glance := &pb.Glance{
-		Epoch: c.epoch, AgeMs: uint64(now.Sub(c.bornAt).Milliseconds()), NewestPlan: c.newestPlan().GetVersion(),
+		Epoch: c.epoch, AgeMs: uint64(now.Sub(c.bornAt).Milliseconds()), NewestPlan: c.plans.Newest().GetVersion(),
 		VectorBytes: uint64(c.stages[0].resultsBytes(c.layout.Chunks())), Archive: c.glanceAtStates(now),
 	}
 	glance.Relay = c.glanceAtRelay(now)

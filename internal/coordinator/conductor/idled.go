@@ -46,7 +46,10 @@ func (c *Conductor) watchTrainers(now time.Time) {
 			}
 			isLeftBehind := len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost) && !seat.mayHaveTheOnlyWeights()
 			offWork := out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || isLeftBehind) || seat.hasDeserted(now)
-			out.stage, out.offWork, c.workersChanged = s, offWork, c.workersChanged || offWork != out.offWork
+			if offWork != out.offWork {
+				c.surveyor.NoteWorkers()
+			}
+			out.stage, out.offWork = s, offWork
 		}
 	}
 }

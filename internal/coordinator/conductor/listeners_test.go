@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -38,17 +37,6 @@ func TestAmongManyMembersAJoinerListensToItsFirstStep(t *testing.T) {
 		attends := s.schedule.Seats[members].Attends
 		if s.play(3*time.Second, s.holding); !s.hasMember(0) || s.hasMember(members) == listens || attends != listens {
 			t.Errorf("among %d it attends: %v, and the outcome is %v", members, attends, s.outcome)
-		}
-	}
-}
-
-func TestANewcomerIsSeatedSoonAfterAStepThatItHasMissed(t *testing.T) {
-	now := time.Unix(1e6, 0)
-	c := &Conductor{settings: &pb.Settings{}, plannedAt: now.Add(-5 * time.Second)}
-	for age, want := range map[time.Duration]bool{time.Second: true, 20 * time.Second: false} {
-		c.stages = []*stage{{attempt: attempt{openedAt: now.Add(-age), pacer: pacer.Pacer{Takes: pacer.Times{Uploads: time.Minute}}}}}
-		if got := c.isLastCall(now); got != want {
-			t.Errorf("%v into the next step: got %v", age, got)
 		}
 	}
 }

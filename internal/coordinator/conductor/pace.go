@@ -15,12 +15,12 @@ const quietFor = 5 * time.Second
 // setPace has the pacer share the links, and tells every peer its rates.
 func (s *stage) setPace(now time.Time) {
 	if s.started() {
-		s.churn.pass(min(now.Sub(s.pacedAt), time.Second), len(s.peers))
+		s.churn.Pass(min(now.Sub(s.pacedAt), time.Second), len(s.peers))
 	}
 	s.pacedAt = now
 	s.appointKeepers(now)
 	round := s.toPace(now)
-	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.settled || s.begun)
+	ready := s.isRehearsed() && now.Sub(s.rehearsedAt) > drainFor && (s.surveyor.IsSettled() || s.begun)
 	mirrored := s.mirroredSeats(now)
 	for i, pace := range s.pacer.Pace(now, round) {
 		seat := s.peers[i]

@@ -3,6 +3,7 @@ package conductor
 import (
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
@@ -28,7 +29,7 @@ func (s *stage) turnPassages() {
 	overlaps := s.settings.Pipeline.Overlap
 	keys := []pipeline.Key{{Plan: s.plan.Version, Step: s.step, Ahead: overlaps && s.last != nil && s.last.Aborted == ""}}
 	if overlaps {
-		keys = append(keys, pipeline.Key{Plan: s.planFor(s.step + 1).Version, Step: s.step + 1, Ahead: true})
+		keys = append(keys, pipeline.Key{Plan: s.plans.For(s.index, s.step+1).Version, Step: s.step + 1, Ahead: true})
 	}
 	passages := make([]*passage, len(keys))
 	for i, key := range keys {
@@ -52,7 +53,7 @@ func (c *Conductor) passageOf(key pipeline.Key) *passage {
 func (c *Conductor) newPassage(key pipeline.Key) *passage {
 	p := &passage{Key: key}
 	for _, s := range c.stages {
-		p.crews = append(p.crews, crew.New(key, s.peersIn(s.planFor(key.Step)), recordedCamps))
+		p.crews = append(p.crews, crew.New(key, plans.PeersIn(s.plans.For(s.index, key.Step), s.index), recordedCamps))
 	}
 	return p
 }

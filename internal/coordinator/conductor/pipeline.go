@@ -20,11 +20,10 @@ type piping struct {
 	passages   []*passage     // of the open step and, with overlap, the next
 	lastDealer *dealer.Dealer // whose wiring is warm
 	// inheritedStep is the last step whose microbatches an earlier conductor may have dealt, or 0. It knew no plan after inheritedPlan.
-	inheritedStep  uint64
-	inheritedPlan  uint64
-	isForsaken     bool // see noteForsaken
-	watchedAt      time.Time
-	workersChanged bool // since the last survey, a peer has gone off work or is back
+	inheritedStep uint64
+	inheritedPlan uint64
+	isForsaken    bool // see noteForsaken
+	watchedAt     time.Time
 	// These are of the latest survey.
 	matched  [][2]uint64
 	leadsS   map[uint64]float64
@@ -35,13 +34,13 @@ func (c *Conductor) isPipelined() bool { return c.settings.Pipeline.GetMicrobatc
 
 func (c *Conductor) inheritPipeline() {
 	if len(c.passages) > 0 {
-		c.inheritedStep, c.inheritedPlan = c.passages[len(c.passages)-1].Step, c.newestPlan().Version
+		c.inheritedStep, c.inheritedPlan = c.passages[len(c.passages)-1].Step, c.plans.Newest().Version
 	}
 }
 
 // runPipeline shows the dealers the swarm, and sends the courses that have changed.
 func (c *Conductor) runPipeline(now time.Time) {
-	if len(c.passages) == 0 || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.recovering }) {
+	if len(c.passages) == 0 || c.isRecovering() {
 		return
 	}
 	c.endStepForRollback(now)
@@ -70,7 +69,7 @@ func (c *Conductor) noteForsaken() {
 // runPassage takes the dealer of the step before, if that is open. It returns the peers whose courses have changed.
 func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer) (news []uint64) {
 	step := p.Step
-	plan := c.stages[0].planFor(step)
+	plan := c.plans.For(0, step)
 	if p.dealer == nil {
 		config := dealer.Config{Key: p.Key, Pipeline: controls.Pipeline(c.settings, plan), Deadline: controls.Deadline(c.settings, plan), Previous: c.lastDealer, Matched: c.matched}
 		config.Inherited = step <= c.inheritedStep && plan.Version <= c.inheritedPlan
@@ -86,7 +85,7 @@ func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer)
 		}
 		stages[i] = s.describeCrew(now, p, plan)
 	}
-	news = d.Tick(now, stages, !controls.Halts(plan) && (c.proposal == nil || c.proposal.FirstStep > step))
+	news = d.Tick(now, stages, !controls.Halts(plan) && !c.plans.MayChange(0, step))
 	for _, crew := range p.crews {
 		news = append(news, crew.ClearShowings()...)
 		c.bar(p, crew)

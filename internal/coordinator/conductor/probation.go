@@ -93,4 +93,5 @@ func (c *Conductor) forget(v *volunteer) {
 	}
 	delete(c.volunteers, v.id)
 	c.estimator.Forget(v.id)
+	c.surveyor.Forget(v.id)
 }

@@ -58,7 +58,7 @@ func (s *seat) resting() *pb.Drop {
 func (c *Conductor) tendRests(now time.Time) {
 	c.isOver = c.hasEnded(now)
 	for _, s := range c.stages {
-		if len(s.plan.GetIdled())+len(c.newestPlan().GetIdled()) > 0 && !s.recovering {
+		if len(s.plan.GetIdled())+len(c.plans.Newest().GetIdled()) > 0 && !s.recovering {
 			s.wakeWanted()
 			s.wakeNeeded(now)
 			s.audition(now)
@@ -73,11 +73,10 @@ func (s *stage) wakeWanted() {
 			continue
 		}
 		seat.restedIn = s.step
-		stage, isPlaced := s.stageByID[seat.id]
 		shift := seat.last.GetShift()
 		hasWorked := seat.offer().GetWeight() > 0 || (shift.GetPlan() == s.plan.Version && shift.GetLoad().GetTaken() > 0)
-		if hasWorked || (s.last.GetPlan() == s.plan.Version && s.isNamed(seat)) || (isPlaced && stage == s.index && !seat.restsUnder(s.newestPlan())) {
-			seat.wokenUpTo = s.newestPlan().Version
+		if hasWorked || (s.last.GetPlan() == s.plan.Version && s.isNamed(seat)) || (s.plans.StageOf(seat.id) == s.index && !seat.restsUnder(s.plans.Newest())) {
+			seat.wokenUpTo = s.plans.Newest().Version
 		}
 	}
 }
@@ -89,7 +88,7 @@ func (s *stage) wakeNeeded(now time.Time) {
 	for _, seat := range s.seats {
 		switch {
 		case seat.absence(now) != nil || seat.quarantined || seat.isAway() || seat.onlyAggregates() || !s.hasMemory(seat.volunteer):
-		case seat.rests() || seat.restsUnder(s.newestPlan()):
+		case seat.rests() || seat.restsUnder(s.plans.Newest()):
 			resting = append(resting, seat)
 		case !seat.last.GetShift().GetIdle():
 			lacking--
@@ -103,7 +102,7 @@ func (s *stage) wakeNeeded(now time.Time) {
 		return cmp.Or(cmp.Compare(reached(b), reached(a)), cmp.Compare(s.up(b).Likely, s.up(a).Likely))
 	})
 	for _, seat := range resting[:min(lacking, len(resting))] {
-		seat.wokenUpTo = s.newestPlan().Version
+		seat.wokenUpTo = s.plans.Newest().Version
 		s.log.Info("woken, as its stage is short of replicas", "stage", s.index, "step", s.step, "peer", seat.name)
 	}
 }
@@ -122,7 +121,9 @@ func (s *stage) audition(now time.Time) {
 				seat.probingAt, probing = now, probing+1
 			}
 		case age > longestAudition || (age > pacer.ProbeFor && s.up(seat).Full) || (!seat.measured && s.outdoesWorkers(seat)):
-			s.workersChanged = s.workersChanged || (!seat.measured && (s.outdoesWorkers(seat) || !s.up(seat).Limited))
+			if !seat.measured && (s.outdoesWorkers(seat) || !s.up(seat).Limited) {
+				s.surveyor.NoteWorkers()
+			}
 			seat.probingAt, seat.probedAt, seat.nap, seat.measured = time.Time{}, now, min(4*max(firstNap, seat.nap), longestNap), true
 		default:
 			seat.probes.Audition(now, s.up(seat))

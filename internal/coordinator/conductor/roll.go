@@ -7,6 +7,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/coordinator/churn"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -25,7 +26,7 @@ func (s *stage) callRoll(now time.Time) {
 	running := s.isRunning(now)
 	s.reviewSlowLinks(now)
 	for _, seat := range s.seats {
-		s.churn.watch(now, seat.volunteer, s.seats)
+		s.churn.Watch(now, &seat.life, seat.sign(now), s.lives)
 		if s.schedule != nil && s.schedule.Seats[seat.index].Address != seat.address() {
 			s.changed = true
 		}
@@ -60,6 +61,35 @@ func (s *stage) callRoll(now time.Time) {
 			seat.gone, seat.flush = why, seat.flush || (seat.IsQuiet(now) && !seat.IsUnheard(now))
 		}
 	}
+}
+
+func (v *volunteer) sign(now time.Time) churn.Sign {
+	if v.silence(now) != nil {
+		if v.hello == nil {
+			return churn.Unmet
+		}
+		return churn.Dead
+	}
+	if v.Unheard(now) > presumeAfter {
+		return churn.Doubtful
+	}
+	return churn.Alive
+}
+
+func (s *stage) lives(yield func(*churn.Life) bool) {
+	for _, seat := range s.seats {
+		if !yield(&seat.life) {
+			return
+		}
+	}
+}
+
+// pooledChurn is that of all stages. None may be at work meanwhile.
+func (c *Conductor) pooledChurn() (all churn.Tally) {
+	for _, s := range c.stages {
+		all.Add(&s.churn)
+	}
+	return all
 }
 
 // awaitReports gives an appeal to a member that only other peers hear, as its reports may be in a queue. So it does if
@@ -154,7 +184,7 @@ type suspect struct{ owns, isLikelyDead bool }
 
 // isWorthPresuming asks the planner at the stage's beat. A crowd's is slow, so there it asks at once too.
 func (s *stage) isWorthPresuming(now time.Time, seat *seat) bool {
-	unheard, fatality := seat.Unheard(now), s.churn.fatality(now, seat.volunteer)
+	unheard, fatality := seat.Unheard(now), s.churn.Fatality(now, &seat.life)
 	if !s.isDue(now) && (!s.crowded || now.Sub(seat.doubtedAt) < unheard) {
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -176,4 +177,9 @@ func (s *script) owners() (seats []int) {
 		seats = append(seats, slice.Owner)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(seats)))
+}
+
+// propose has a plan with the same seats on its way into the ledger.
+func (s *script) propose(firstStep uint64, wanted *pb.Controls) *pb.Plan {
+	return s.plans.Propose(plans.Placement(s.plan), s.settings, wanted, []plans.Front{{Step: s.step, Unbegun: firstStep}}, nil)
 }

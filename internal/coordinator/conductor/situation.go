@@ -31,11 +31,11 @@ func (s *stage) situation(now time.Time) planner.Situation {
 		situation.LastCall, situation.Deadline = s.round.LastCall().Sub(now).Seconds(), (s.deadline - s.elapsed(now)).Seconds()
 		situation.Overdue = s.isDisturbed() && situation.Deadline < 0
 	}
-	hazard := s.churn.hazard()
+	hazard := s.churn.Hazard()
 	for _, seat := range s.peers {
 		peer := forecast.Peer{
 			Group: seat.group, Sends: seat.isMember() && seat.contributes(), Receives: seat.receives(), Gone: seat.gone != nil,
-			Lagging: s.isHopeless(seat, inbound), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard * s.frailty(now, seat.volunteer),
+			Lagging: s.isHopeless(seat, inbound), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard * s.allChurn.Frailty(now, &seat.life),
 			PartBytes: seat.Coding().Sum(0, s.frameBytes), Drafted: seat.drafted,
 		}
 		if seat.isMember() && !seat.Known() {

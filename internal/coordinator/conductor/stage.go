@@ -12,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator/churn"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -27,12 +28,13 @@ type stage struct {
 	lastSeatOf     map[uint64]*seat     // of that receipt's step, if this conductor decided it
 	recentStarts   map[uint64]time.Time // by step
 	recovering     bool
+	skipsTo        uint64              // it aborts its steps before this one
 	postponed      bool                // others are paced first
 	entangled      bool                // one of its volunteers has a seat in another stage too
 	heard          []*seat             // whose reports it has yet to take in
 	reported       []*pb.Progress_Flow // by seat: scratch for noteProgress
 	silentFor      time.Duration       // since all its peers have counted as gone
-	churn          churn
+	churn          churn.Tally
 	hardness       hardness
 	wantsGuests    bool              // more owners would gain it time, or did in its last step
 	firstBurdens   map[uint64]burden // by ID, as its last round began
@@ -135,7 +137,7 @@ func (s *stage) open(now time.Time) {
 		shown = s.ballot.Unbound()
 	}
 	s.wantsGuests = s.wantsGuests || len(s.guests()) > 0
-	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown, pacer: pacer.New(now)}
+	s.attempt = attempt{step: step, plan: s.plans.For(s.index, step), openedAt: now, changed: true, ballot: shown, pacer: pacer.New(now)}
 	s.deadline, s.guard = controls.Deadline(s.settings, s.plan), guard.New(step, guard.Of(s.last))
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
 	if s.turnPassages(); s.plan == nil || s.index >= len(s.plan.Stages) {
@@ -392,7 +394,7 @@ func (s *stage) isSilent(now time.Time) bool {
 // one step in all stages.
 func (s *stage) catchUp(now time.Time) bool {
 	mayTrain := func(seat *seat) bool { return s.mayTrain(now, seat) }
-	if s.plan == nil || s.step >= s.newestPlan().FirstStep || slices.ContainsFunc(s.seats, mayTrain) {
+	if s.plan == nil || s.step >= s.plans.Newest().FirstStep || slices.ContainsFunc(s.seats, mayTrain) {
 		return false
 	}
 	s.abort(now, "the stage had no peers that could train")

@@ -2,7 +2,6 @@ package conductor
 
 import (
 	"log/slog"
-	"testing"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -18,16 +17,4 @@ func stageOf(peers uint64) *stage {
 		Settings: &pb.Settings{Values: 4, Stages: 1, DeadlineMs: 10_000}, ChunkValues: 1, Log: slog.New(slog.DiscardHandler),
 		Plans: []*pb.Plan{{Version: 1, FirstStep: 1, Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{group}}}}},
 	}).stages[0]
-}
-
-func TestAPeerCountsAsJustMovedBeforeItSaysThatItHasItsNewState(t *testing.T) {
-	s := newScript(t, fastLink, fastLink)
-	s.peers[0].standing, s.peers[1].standing = &pb.Standing{Trainer: &pb.Position{}}, &pb.Standing{Trainer: &pb.Position{Stage: 1}}
-	s.play(time.Second, waiting)
-	survey := &Survey{}
-	for i, seat := range s.seats {
-		if survey.add(s.now, seat.volunteer, figures{}, s.estimator, 0); survey.swarm.Peers[i].JustMoved != (i == 1) {
-			t.Errorf("with the state %v, the planner is shown %+v", seat.last.Standing.Trainer, survey.swarm.Peers[i])
-		}
-	}
 }

@@ -152,7 +152,7 @@ func TestTheTimeForWhichAReceiptWaitedDoesNotCountUnderASuccessor(t *testing.T) 
 
 func TestARoundThatBeganWhileItsPlanWasReplacedStillEnds(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink)
-	s.proposal = &pb.Plan{Version: 2, FirstStep: 1, Stages: s.plan.Stages}
+	s.propose(1, nil)
 	s.play(time.Second, waiting)
 	for _, p := range s.peers {
 		p.idle = true

@@ -8,13 +8,14 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
+	"github.com/commonweal/swarmweave/internal/coordinator/churn"
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 const (
 	heartbeatEvery = 500 * time.Millisecond
-	// After this a peer loses its place in the plan.
-	forgetAfter = 30 * time.Second
+	forgetAfter    = survey.SeatKeptFor
 )
 
 // A volunteer is what the conductor knows of one peer, across steps and plans.
@@ -33,15 +34,11 @@ type volunteer struct {
 	commit.Detector
 	conduct
 	repose
-	health    health
-	presentAt time.Time // since when it has been there without a break
-	hiccupAt  time.Time // when it last came back from a silence that might have been a death
+	life      churn.Life
 	backAt    time.Time // when its last quiet spell ended
 	behindAt  time.Time // since when it has reported one and the same old schedule; zero if it does not
 	leftAt    time.Time
 	orderedAt time.Time
-
-	placingsPaidAt time.Time // when it will have its whole allowance of placings back
 
 	hasDetour bool   // it is open
 	detourIn  uint64 // the last step in which it was needed
@@ -57,8 +54,6 @@ type volunteer struct {
 	calls     []*pb.Source_Holder // for those that seek it
 	sitsOut   sittingOut
 
-	surveyedLandmarks int // how many landmarks its site was inferred from
-
 	overdue       bool          // it was dropped as slow, and has not finished a step since
 	handedInFor   uint64        // the last step that had its hand-in
 	missedStep    uint64        // the last for which it handed in too late
@@ -70,7 +65,6 @@ type volunteer struct {
 	hardness      hardness      // of its parts
 	weightless    bool          // its last weight was 0
 	absent        bool          // it let a deadline pass, and has not handed in on time since
-	form          form          // its figures at earlier surveys
 	disputed      int           // how often it has disputed results, since a step last committed without that
 	slowToSync    bool          // its disk has held a round up, and has kept no result since
 	onNoticeUntil uint64        // a step: see blameLastKeeper
@@ -83,7 +77,7 @@ func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
 	v := c.volunteers[id]
 	if v == nil {
 		// After a takeover, peers need a moment to find the new conductor.
-		v = &volunteer{id: id, revoked: c.revoked[id], suspended: c.suspensions[id], conduct: c.conducts[id], site: -1, presentAt: now, roundTrip: map[uint64]time.Duration{}}
+		v = &volunteer{id: id, revoked: c.revoked[id], suspended: c.suspensions[id], conduct: c.conducts[id], site: -1, life: churn.Begin(now), roundTrip: map[uint64]time.Duration{}}
 		v.ExcusedAt, v.ReportedAt = now.Add(commit.QuietAfter), now
 		c.volunteers[id] = v
 	}
@@ -164,6 +158,9 @@ func (v *volunteer) silence(now time.Time) *pb.Drop {
 	}
 	return nil
 }
+
+// isPresent reports whether the peer has introduced itself, and does not count as gone.
+func (v *volunteer) isPresent(now time.Time) bool { return v.hello != nil && v.silence(now) == nil }
 
 // lastThereAt is when a peer that is absent became so. One that has left, or hears no orders, may go on reporting.
 func (v *volunteer) lastThereAt() time.Time {

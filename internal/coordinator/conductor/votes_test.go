@@ -56,8 +56,8 @@ func TestASoundReplicasVoteCountsThoughItCameDuringAPause(t *testing.T) {
 		s.play(5*time.Second, waiting)
 		sound.dead = true
 		s.play(5*time.Second, waiting)
-		s.proposal = &pb.Plan{Version: 2, FirstStep: 2, Stages: s.plan.Stages, Controls: &pb.Controls{Version: 2}}
-		if s.config.Plans = append(s.config.Plans, s.proposal); leaderChanges {
+		proposal := s.propose(2, &pb.Controls{Version: 2})
+		if s.config.Plans = append(s.config.Plans, proposal); leaderChanges {
 			s.takeOver()
 		} else {
 			s.PlanStored(s.now)

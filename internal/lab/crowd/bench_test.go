@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -123,7 +124,7 @@ func (b *bench) drive(event func()) {
 
 // plan does not time the search, which runs beside the conductor.
 func (b *bench) plan() {
-	var survey *conductor.Survey
+	var survey *survey.Survey
 	if b.drive(func() { survey = b.conductor.Survey(b.now) }); survey == nil {
 		return
 	}

@@ -145,7 +145,7 @@ var plantedTrainingBugs = []plantedBug{
 		{"../coordinator/conductor/pipeline.go", "(p.Step <= s.inheritedStep &&", "(false &&"},
 	}},
 	{"microbatches are dealt while a plan for their step is being stored", []edit{
-		{"../coordinator/conductor/pipeline.go", "c.proposal == nil || c.proposal.FirstStep > step", "true"},
+		{"../coordinator/conductor/pipeline.go", "!c.plans.MayChange(0, step)", "true"},
 	}},
 	{"a new conductor deals the old one's numbers again", []edit{
 		{"../coordinator/conductor/pipeline.go", "config.Inherited = step <=", "config.Inherited = false && step <="},

@@ -1,8 +1,9 @@
-package conductor
+package survey
 
 import (
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/bandwidth/estimator"
 	"github.com/commonweal/swarmweave/internal/pipeline"
 )
 
@@ -24,9 +25,9 @@ type form struct {
 	notedAt           time.Time
 }
 
-func (c *Conductor) figuresOf(v *volunteer) figures {
-	f := figures{up: c.estimator.Up(v.id).Likely, down: c.estimator.Down(v.id).Likely, measured: v.measured}
-	if computeS := v.last.GetShift().GetComputeS(); pipeline.IsPositive(computeS) {
+func (p Peer) figures(links *estimator.Estimator) figures {
+	f := figures{up: links.Up(p.ID).Likely, down: links.Down(p.ID).Likely, measured: p.Measured}
+	if computeS := p.Report.GetShift().GetComputeS(); pipeline.IsPositive(computeS) {
 		f.speed = 1 / float64(computeS)
 	}
 	return f
@@ -34,7 +35,7 @@ func (c *Conductor) figuresOf(v *volunteer) figures {
 
 // steadied takes the figures of now, and returns the better of those and of ones that are at least a routine survey old.
 func (f *form) steadied(now time.Time, latest figures) figures {
-	if now.Sub(f.notedAt) >= surveyEvery {
+	if now.Sub(f.notedAt) >= routineEvery {
 		f.older, f.old, f.notedAt = f.old, latest, now
 	}
 	if latest.speed = max(latest.speed, f.older.speed); f.older.measured {

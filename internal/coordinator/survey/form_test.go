@@ -1,4 +1,4 @@
-package conductor
+package survey
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ func TestPlacementBelievesASlowdownOnlyAfterItHasLasted(t *testing.T) {
 	for i, survey := range []struct{ seen, want figures }{
 		{guess, guess}, {fast, fast}, {slow, fast}, {fast, fast}, {slow, fast}, {slow, slow}, {fast, fast}, {figures{104, 103, 5.2, true}, fast},
 	} {
-		now := time.Unix(1e6, 0).Add(time.Duration(i) * surveyEvery)
+		now := time.Unix(1e6, 0).Add(time.Duration(i) * routineEvery)
 		for _, at := range []time.Time{now, now.Add(time.Second)} { // somebody comes or goes, and calls for another survey
 			if got := f.steadied(at, survey.seen); got != survey.want {
 				t.Errorf("survey %d sees %v, not %v", i, got, survey.want)

@@ -1,0 +1,157 @@
+// Package survey decides when a run needs a new plan, and puts the swarm into the terms of package placement for it.
+package survey
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+const (
+	// SeatKeptFor is how long a peer that nobody hears keeps its place in the plan.
+	SeatKeptFor = 30 * time.Second
+	// With nobody coming or going, the plan is held against the measurements this often.
+	routineEvery = 30 * time.Second
+	// A plan sends every peer a new schedule, and the more peers there are, the more often one comes or goes.
+	// So surveys are spaced by this much for each.
+	gapPerPeer = time.Millisecond
+	// Before the first step, a rehearsal may lead to a better plan, which is rehearsed in turn.
+	mostTrials = 2
+	// Every plan is stored, and sent to all. So a key that keeps leaving and coming back is placed at once only so many times.
+	placingsAtFirst, placingEvery = 8, 5 * time.Second
+)
+
+// A Surveyor remembers one leader's surveys and plans.
+type Surveyor struct {
+	surveyedAt, plannedAt time.Time
+	departed              int  // of the newest plan's peers, at the last roll
+	workersChanged        bool // since the last survey
+	trials                int  // plans made from rehearsals, before the first step
+	settled               bool // the rehearsed plan is the one to start with
+
+	forms     map[uint64]form
+	landmarks map[uint64]int       // how many a peer's site was inferred from
+	paidAt    map[uint64]time.Time // when a peer will have its whole allowance of placings back
+}
+
+// NewSurveyor has seen nothing yet.
+func NewSurveyor() *Surveyor {
+	return &Surveyor{forms: map[uint64]form{}, landmarks: map[uint64]int{}, paidAt: map[uint64]time.Time{}}
+}
+
+// A Run is how far the work has come.
+type Run struct {
+	Plans     *plans.Book
+	Controls  *pb.Controls // the organiser's latest
+	Stages    []Stage
+	LedSince  time.Time
+	Begun     bool // somebody has handed in
+	Pipelined bool
+}
+
+// A Stage is one of them at its open step.
+type Stage struct {
+	plans.Front
+	Last                *pb.Receipt
+	OpenedAt, StartedAt time.Time
+	Started             bool
+	Rehearsing          bool // it has peers, and has yet to measure them
+	Skipping            bool // it aborts its steps up to the newest plan
+	// By the estimates: its whole round, and the parts that are left.
+	RoundTakes, UploadsTake time.Duration
+	Period                  time.Duration // of its last step
+}
+
+// An Answer is one peer's to the roll call.
+type Answer struct {
+	ID        uint64
+	Present   bool // it has introduced itself, and does not count as gone
+	Unheard   time.Duration
+	Barred    bool // revoked or suspended
+	Leaving   bool
+	Missed    bool // a step has committed without it
+	Landmarks int  // how many it has timed
+}
+
+// NoteWorkers calls for a survey, as a peer has gone off work or could be put to it.
+func (s *Surveyor) NoteWorkers() { s.workersChanged = true }
+
+// IsSettled reports whether the rehearsed plan is the one to start with.
+func (s *Surveyor) IsSettled() bool { return s.settled }
+
+// Forget drops what is known of a peer.
+func (s *Surveyor) Forget(id uint64) {
+	delete(s.forms, id)
+	delete(s.landmarks, id)
+	delete(s.paidAt, id)
+}
+
+// IsReady reports whether the last survey is old enough for a roll of so many to be called.
+func (s *Surveyor) IsReady(now time.Time, peers int) bool {
+	return now.Sub(s.surveyedAt) >= time.Duration(peers)*gapPerPeer
+}
+
+// Begin returns a survey if a new plan may be called for, or nil. Give it to Describe.
+func (s *Surveyor) Begin(now time.Time, run Run, answers []Answer) *Survey {
+	roll := s.callRoll(now, run.Plans, answers)
+	s.workersChanged, s.departed = s.workersChanged || roll.departures > s.departed, roll.departures
+	survey := &Survey{Present: roll.present}
+	switch {
+	case len(roll.present) == 0:
+		return nil
+	case roll.hasBarred || controls.Lacks(run.Plans.Newest(), run.Controls) || s.callsForPlan(now, run, roll.turnover):
+		survey.tidies, s.trials, s.settled = true, 0, false
+	case run.Begun:
+		if !s.isRoutineDue(now, run) {
+			return nil
+		}
+	case !s.settled && !slices.ContainsFunc(run.Stages, func(stage Stage) bool { return stage.Rehearsing }):
+		survey.trial = true
+	case !roll.hasSighted: // a newcomer may be placed before it has timed every coordinator, and a rehearsal finds no port of a wrong site
+		return nil
+	}
+	s.surveyedAt, s.workersChanged = now, false
+	return survey
+}
+
+func (s *Surveyor) isRoutineDue(now time.Time, run Run) bool {
+	if now.Sub(run.LedSince) <= commit.SilentAfter {
+		return false
+	}
+	isNewlyTied := func(stage Stage) bool { return len(stage.Last.GetTie()) > 0 && stage.OpenedAt.After(s.surveyedAt) }
+	hasNews := s.workersChanged || s.hasFirstFigures(now, run) || slices.ContainsFunc(run.Stages, isNewlyTied)
+	return hasNews || now.Sub(s.surveyedAt) > routineEvery
+}
+
+// hasFirstFigures reports whether a pipeline's first round has just shown what the rehearsals could only hint at.
+// The next step begins with its receipt, so a plan that waited for that would come a step late.
+func (s *Surveyor) hasFirstFigures(now time.Time, run Run) bool {
+	first := run.Stages[0]
+	if !run.Pipelined || first.Last != nil || !first.Started {
+		return false
+	}
+	mostlyOver := first.StartedAt.Add(first.RoundTakes * 2 / 3)
+	return now.After(mostlyOver) && s.surveyedAt.Before(mostlyOver)
+}
+
+// Conclude takes a placed survey, and reports whether it calls for a plan. The run may have begun during the search.
+func (s *Surveyor) Conclude(survey *Survey, begun bool) bool {
+	if !survey.trial {
+		return !survey.changesNothing()
+	}
+	s.trials++
+	s.settled = survey.changesNothing() || s.trials > mostTrials || begun
+	return !s.settled
+}
+
+// Planned says that a plan has been stored.
+func (s *Surveyor) Planned(now time.Time, newcomers []uint64) {
+	s.plannedAt, s.departed = now, 0
+	for _, id := range newcomers {
+		s.paidAt[id] = now.Add(max(0, s.paidAt[id].Sub(now)) + placingEvery)
+	}
+}
