@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
@@ -17,7 +18,7 @@ const (
 	// A sleeper's uplink is probed after this long, and then four times as seldom each time.
 	firstNap, longestNap = time.Minute, 30 * time.Minute
 	// A probe that has yet to find the link's limit ends after this long.
-	longestAudition = 3 * probeFor
+	longestAudition = 3 * pacer.ProbeFor
 )
 
 // A repose is a volunteer's rest.
@@ -57,7 +58,7 @@ func (s *seat) resting() *pb.Drop {
 func (c *Conductor) tendRests(now time.Time) {
 	c.isOver = c.hasEnded(now)
 	for _, s := range c.stages {
-		if len(s.plan.GetIdled())+len(c.newestPlan().GetIdled()) > 0 && !s.recovering {
+		if len(s.plan.GetIdled())+len(c.plans.Newest().GetIdled()) > 0 && !s.recovering {
 			s.wakeWanted()
 			s.wakeNeeded(now)
 			s.audition(now)
@@ -72,11 +73,10 @@ func (s *stage) wakeWanted() {
 			continue
 		}
 		seat.restedIn = s.step
-		stage, isPlaced := s.stageByID[seat.id]
 		shift := seat.last.GetShift()
 		hasWorked := seat.offer().GetWeight() > 0 || (shift.GetPlan() == s.plan.Version && shift.GetLoad().GetTaken() > 0)
-		if hasWorked || (s.last.GetPlan() == s.plan.Version && s.isNamed(seat)) || (isPlaced && stage == s.index && !seat.restsUnder(s.newestPlan())) {
-			seat.wokenUpTo = s.newestPlan().Version
+		if hasWorked || (s.last.GetPlan() == s.plan.Version && s.isNamed(seat)) || (s.plans.StageOf(seat.id) == s.index && !seat.restsUnder(s.plans.Newest())) {
+			seat.wokenUpTo = s.plans.Newest().Version
 		}
 	}
 }
@@ -88,7 +88,7 @@ func (s *stage) wakeNeeded(now time.Time) {
 	for _, seat := range s.seats {
 		switch {
 		case seat.absence(now) != nil || seat.quarantined || seat.isAway() || seat.onlyAggregates() || !s.hasMemory(seat.volunteer):
-		case seat.rests() || seat.restsUnder(s.newestPlan()):
+		case seat.rests() || seat.restsUnder(s.plans.Newest()):
 			resting = append(resting, seat)
 		case !seat.last.GetShift().GetIdle():
 			lacking--
@@ -102,7 +102,7 @@ func (s *stage) wakeNeeded(now time.Time) {
 		return cmp.Or(cmp.Compare(reached(b), reached(a)), cmp.Compare(s.up(b).Likely, s.up(a).Likely))
 	})
 	for _, seat := range resting[:min(lacking, len(resting))] {
-		seat.wokenUpTo = s.newestPlan().Version
+		seat.wokenUpTo = s.plans.Newest().Version
 		s.log.Info("woken, as its stage is short of replicas", "stage", s.index, "step", s.step, "peer", seat.name)
 	}
 }
@@ -117,31 +117,18 @@ func (s *stage) audition(now time.Time) {
 			seat.probingAt, seat.probedAt, seat.nap = time.Time{}, now, 0
 		case seat.probingAt.IsZero():
 			isDue := probing == 0 && now.Sub(seat.probedAt) > max(firstNap, seat.nap)
-			if s.begun && (isDue || (!seat.measured && probing < probesAtOnce)) {
+			if s.begun && (isDue || (!seat.measured && probing < pacer.ProbesAtOnce)) {
 				seat.probingAt, probing = now, probing+1
 			}
-		case age > longestAudition || (age > probeFor && s.up(seat).Full) || (!seat.measured && s.outdoesWorkers(seat)):
-			s.workersChanged = s.workersChanged || (!seat.measured && (s.outdoesWorkers(seat) || !s.up(seat).Limited))
+		case age > longestAudition || (age > pacer.ProbeFor && s.up(seat).Full) || (!seat.measured && s.outdoesWorkers(seat)):
+			if !seat.measured && (s.outdoesWorkers(seat) || !s.up(seat).Limited) {
+				s.surveyor.NoteWorkers()
+			}
 			seat.probingAt, seat.probedAt, seat.nap, seat.measured = time.Time{}, now, min(4*max(firstNap, seat.nap), longestNap), true
 		default:
-			seat.probes[outbound].ask(now, s.up(seat), s.up(seat).Pace, probeFor/2)
+			seat.probes.Audition(now, s.up(seat))
 		}
 	}
-}
-
-// giveAuditions lets resting newcomers' filler go first. A few busy workers have nothing to spare, and any link would seem slow.
-func (s *stage) giveAuditions(p *pacing, fillers []want) {
-	const othersPart = 0.35
-	isNewcomer := func(seat int) bool { return !s.peers[seat].measured && !s.peers[seat].probingAt.IsZero() }
-	if fillers = slices.DeleteFunc(slices.Clone(fillers), func(w want) bool { return !isNewcomer(w.from) }); len(fillers) == 0 {
-		return
-	}
-	p.give(fillers, func(link int) float64 {
-		if link < 2*len(s.peers) && isNewcomer(link/2) {
-			return 1
-		}
-		return othersPart
-	}, 0)
 }
 
 // outdoesWorkers reports whether a seat's uplink has proven nearly as fast as a quarter of those at work in its stage, and so is worth a plan at once.
