@@ -1,6 +1,9 @@
 package pb
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // Rollback returns the rollback that this very step made, or nil.
 func (r *Receipt) Rollback() *Rollback {
@@ -61,4 +64,17 @@ func (r *Receipt) LastInherited() uint64 {
 		return *r.InheritedStep
 	}
 	return r.GetStep()
+}
+
+// DropOf says why a peer was left out of the step, or is nil.
+func (r *Receipt) DropOf(id uint64) *Drop {
+	if i := slices.IndexFunc(r.GetDropped(), func(d *Drop) bool { return d.Id == id }); i >= 0 {
+		return r.Dropped[i]
+	}
+	return nil
+}
+
+// Names reports whether a peer was a member, or was dropped.
+func (r *Receipt) Names(id uint64) bool {
+	return r.DropOf(id) != nil || slices.ContainsFunc(r.GetMembers(), func(m *Receipt_Member) bool { return m.Id == id })
 }

@@ -63,7 +63,7 @@ func (s *stage) callAttendants(now time.Time) {
 			role, seat.wasReserve = reserve, true
 		case members == 1 && inGroup[seat.group] < mostWitnesses && s.mayWitness(seat): // only the member's own group is sent the result
 			role = witness
-		case seat.listens && !seat.pursuit.behind && s.isFitToWitness(seat):
+		case seat.listens && !seat.pursuit.Behind && s.isFitToWitness(seat):
 			role = witness
 		}
 		if role != noRole {
@@ -101,7 +101,7 @@ func (s *stage) mayAttend(now time.Time, seat *seat) bool {
 
 // mayWitness leaves out a peer that needs its link to catch up.
 func (s *stage) mayWitness(peer *seat) bool {
-	return !peer.pursuit.behind && peer.drop.Reason != pb.Drop_REASON_CATCHING_UP && s.isFitToWitness(peer)
+	return !peer.pursuit.Behind && peer.drop.Reason != pb.Drop_REASON_CATCHING_UP && s.isFitToWitness(peer)
 }
 
 // isFitToWitness leaves out a peer to which the result could not get in time.

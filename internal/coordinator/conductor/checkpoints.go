@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
+	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -84,19 +85,19 @@ func (c *Conductor) withStandings() (ids []uint64) {
 const unheardAfter = 10 * time.Second
 
 func (c *Conductor) view(now time.Time) registrar.View {
-	view := registrar.View{Controls: c.controls, Incomplete: now.Sub(c.bornAt) < archiveSilentAfter}
+	view := registrar.View{Controls: c.controls, Incomplete: now.Sub(c.bornAt) < keepers.SilentAfter}
 	for _, s := range c.stages {
 		view.ResultBytes = append(view.ResultBytes, s.resultBytes())
 	}
 	for _, v := range c.volunteers {
 		if standing := v.standing(); standing != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
 			view.Peers = append(view.Peers, &registrar.Peer{
-				Standing: standing, Holder: &pb.Source_Holder{Id: v.id, Address: v.address(), Relay: v.relay()}, Name: v.name, Stage: c.advisedStage(v),
+				Standing: standing, Holder: v.way(), Name: v.name, Stage: c.advisedStage(v),
 				Up: c.estimator.Up(v.id).Likely, Down: c.estimator.Down(v.id).Likely, Unheard: now.Sub(v.ReportedAt), Moving: max(0, c.plans.StageOf(v.id)) != c.advisedStage(v),
 			})
 		}
 	}
-	for id, report := range c.archivesHeard(now, archiveSilentAfter) {
+	for id, report := range c.archives.Heard(now, keepers.SilentAfter) {
 		holder := &pb.Source_Holder{Id: id, Address: report.Address}
 		view.Incomplete = view.Incomplete || len(report.Archive.Stages) < len(c.stages)
 		for stage, standing := range report.Archive.Stages[:min(len(report.Archive.Stages), len(c.stages))] {
@@ -132,14 +133,14 @@ func (c *Conductor) advisedStage(v *volunteer) int {
 func (c *Conductor) advise(now time.Time, v *volunteer) (_ *pb.Advice, stay *bool) {
 	standing, stage := v.last.GetStanding(), c.advisedStage(v)
 	switch {
-	case standing == nil || v.pursuit.life != v.last.Life: // no view has had it
+	case standing == nil || v.pursuit.Life != v.last.Life: // no view has had it
 		return nil, nil
 	case stage < 0:
 		return nil, new(!standing.Parting)
 	case v.sleeps():
 		return nil, new(!standing.Parting || (v.standing() != nil && c.registrar.Needs(v.id, stage)))
 	}
-	if needs := !standing.Parting || c.registrar.Needs(v.id, stage); needs || len(c.archives) > 0 || now.Sub(c.bornAt) > archiveSilentAfter {
+	if needs := !standing.Parting || c.registrar.Needs(v.id, stage); needs || c.archives.Any() || now.Sub(c.bornAt) > keepers.SilentAfter {
 		stay = &needs
 	}
 	return c.registrar.Advise(v.id, standing, stage), stay

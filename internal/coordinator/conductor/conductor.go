@@ -12,7 +12,10 @@ import (
 	"github.com/commonweal/swarmweave/internal/bandwidth/estimator"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/coordinator/churn"
+	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
 	"github.com/commonweal/swarmweave/internal/coordinator/plans"
+	"github.com/commonweal/swarmweave/internal/coordinator/rest"
+	"github.com/commonweal/swarmweave/internal/coordinator/routes"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -103,17 +106,15 @@ type Conductor struct {
 	abreast      func(count int, do func(int))
 	shared       shared
 	allChurn     churn.Tally // as of the last tick
-	detours
-	ending
+	relay        routes.Relay
+	ending       rest.Ending
 	recorder
 	turns
 	piping
 
-	registrar  *registrar.Registrar
-	viewedAt   time.Time
-	archives   map[uint64]heardArchive
-	archivedAt time.Time // see watchArchives
-	deposits   []deposit // by stage
+	registrar *registrar.Registrar
+	viewedAt  time.Time
+	archives  *keepers.Archives
 }
 
 // New takes over the run.
@@ -124,9 +125,8 @@ func New(now time.Time, config Config) *Conductor {
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
-	c.relayRate = config.RelayRate
+	c.relay.Rate = config.RelayRate
 	c.conducts = inheritConducts(config.LastReceipts)
-	c.deposits = make([]deposit, config.Settings.Stages)
 	c.controls = c.plans.Newest().GetControls()
 	for index := range int(config.Settings.Stages) {
 		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}}
@@ -140,7 +140,7 @@ func New(now time.Time, config Config) *Conductor {
 	}
 	last := make([]*pb.Receipt, len(c.stages))
 	copy(last, config.LastReceipts)
-	c.archives, c.registrar = map[uint64]heardArchive{}, registrar.New(now, registrar.Config{
+	c.archives, c.registrar = keepers.NewArchives(last), registrar.New(now, registrar.Config{
 		Last: last, Checkpoints: config.Checkpoints, Pipelined: c.isPipelined(), Seed: config.Seed,
 		Interval: config.Interval, SettleAfter: config.SettleAfter, LargeBytes: config.LargeStateBytes,
 	})
@@ -186,8 +186,8 @@ func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Course, order.NextCourse = c.coursesOf(v)
 	order.Duties, order.Suspended = v.duties(now), v.suspended
 	order.Advice, order.Stay = c.advise(now, v)
-	order.Unarchived = v.last.GetStanding() != nil && !c.isArchived(now)
-	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.ways, v.calls
+	order.Unarchived = v.last.GetStanding() != nil && !c.archives.Work(now)
+	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.directions.Ways, v.directions.Calls
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
 }
 
@@ -208,7 +208,8 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 			continue
 		}
 		if a.Report.Archive != nil {
-			c.hearArchive(now, a)
+			c.archives.Hear(now, a.ID, a.Report)
+			c.orderArchive(a.ID)
 			deposited = deposited || len(a.Report.Archive.Deposits) > 0
 			continue
 		}
@@ -263,6 +264,7 @@ func (c *Conductor) Revoke(id uint64) {
 		v.revoked = true
 	}
 	c.registrar.Revoke(id)
+	c.archives.Revoke(id)
 	for _, s := range c.stages {
 		s.ballot.Strike(id)
 		s.hasRevoked = s.hasRevoked || s.seatOf[id] != nil
@@ -274,7 +276,7 @@ func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
 	c.reconsider(now)
 	c.tendStates(now)
-	c.watchArchives(now)
+	c.archives.Tick(now)
 	c.beginTick(now)
 	c.estimate(now)
 	c.openDetours(now)
@@ -369,7 +371,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 			s.order(seat.volunteer, now, &pb.Order{Receipt: s.receiptFor(seat, receipt)})
 		}
 	}
-	s.closeInquiry(receipt)
+	s.court.EndStep(s.step, receipt.Aborted == "", idsOf(s.peers, func(seat *seat) bool { return seat.disputed > 0 }))
 	const startsKept = 4
 	s.last, s.lastSeatOf, s.recentStarts[s.step] = receipt, s.seatOf, s.round.StartedAt()
 	delete(s.recentStarts, s.step-startsKept)

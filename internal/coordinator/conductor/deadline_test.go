@@ -302,7 +302,7 @@ func TestANewcomerThatFetchesItsStateUntilTheDeadlineIsSaidToBeCatchingUp(t *tes
 	s.takeOver()
 	s.peers[newcomer].idle = true
 	s.play(time.Second, waiting)
-	s.seats[newcomer].pursuit.behind = true
+	s.seats[newcomer].pursuit.Behind = true
 	if s.play(scriptedDeadline, waiting); s.seats[newcomer].drop.GetReason() != pb.Drop_REASON_CATCHING_UP {
 		t.Errorf("its drop is %v", s.seats[newcomer].drop)
 	}

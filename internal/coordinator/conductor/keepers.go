@@ -3,69 +3,26 @@ package conductor
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
 )
 
-// lastKeepers are asked again for as long as their turns last, so that a joiner finds a run of results on the same few disks.
-// The custodians come first, as they write each result anyway.
-func (s *stage) lastKeepers() map[uint64]bool {
-	keepers, fewest := map[uint64]bool{}, math.MaxInt
-	for _, id := range s.registrar.Custodians(s.index) {
-		keepers[id] = true
-	}
-	for _, member := range s.last.GetMembers() {
-		fewest = min(fewest, s.registrar.Turns(member.Id, member.OnDisk))
-	}
-	for _, member := range s.last.GetMembers() {
-		if member.OnDisk && len(keepers) <= commit.Copies && s.registrar.Turns(member.Id, true) == fewest {
-			keepers[member.Id] = true
-		}
-	}
-	return keepers
-}
-
-// appointKeepers asks enough members to put the result on disk: ones that others can fetch from, at
-// several sites, and one more than a commit needs, so that the slowest does not count. While the round waits for
-// disks alone, one more that holds the result is asked at each call.
 func (s *stage) appointKeepers(now time.Time) {
-	var able []*seat
-	keepers, onDisk, sites := 0, 0, map[int]bool{}
+	members := make([]keepers.Member, 0, len(s.seats))
 	for _, seat := range s.seats {
-		switch {
-		case !seat.isActive() || seat.IsQuiet(now) || seat.progress.GetDiskFailed():
-			continue
-		case seat.keeper:
-			keepers, sites[seat.site] = keepers+1, true
-		default:
-			able = append(able, seat)
-		}
-		if seat.progress.GetOnDisk() {
-			onDisk++
+		if seat.isActive() && !seat.IsQuiet(now) && !seat.progress.GetDiskFailed() {
+			members = append(members, keepers.Member{
+				Seat: seat.index, Site: seat.site, Up: s.up(seat).Likely, Turns: s.registrar.Turns(seat.id, false), Reachable: seat.address() != "",
+				Asked: seat.keeper, Holds: seat.holds(), OnDisk: seat.progress.GetOnDisk(),
+			})
 		}
 	}
-	worth := func(seat *seat) float64 {
-		worth := math.Ldexp(s.up(seat).Likely, -5*s.registrar.Turns(seat.id, false)) // a turn outweighs most differences of links
-		if seat.address() == "" {
-			worth /= 1000
-		}
-		if sites[seat.site] {
-			worth /= 4
-		}
-		return worth
-	}
-	wanted := commit.Copies + 1
-	if s.round.IsSettled() && onDisk < commit.Copies {
-		wanted, able = keepers+1, slices.DeleteFunc(able, func(seat *seat) bool { return !seat.holds() })
-	}
-	for ; keepers < wanted && len(able) > 0; keepers++ {
-		best := slices.MaxFunc(able, func(a, b *seat) int { return cmp.Compare(worth(a), worth(b)) })
-		best.keeper, sites[best.site] = true, true
-		able = slices.DeleteFunc(able, func(other *seat) bool { return other == best })
+	for _, i := range keepers.Appoint(members, s.round.IsSettled()) {
+		s.seats[i].keeper = true
 	}
 }
 

@@ -32,21 +32,6 @@ func (s *stage) callLaggards() {
 	}
 }
 
-// An archive that is silent for less than this may only be restarting, with its machine.
-const archiveAwaitedFor = 5 * time.Minute
-
-// watchArchives notes when there last was an archive that could keep a stage's state.
-func (c *Conductor) watchArchives(now time.Time) {
-	hadOne := func(s *stage) bool { return s.lastBeforeTerm.GetDeposited() }
-	if c.isArchived(now) || (c.archivedAt.IsZero() && slices.ContainsFunc(c.stages, hadOne)) {
-		c.archivedAt = now
-	}
-}
-
-func (c *Conductor) countsOnArchive(now time.Time) bool {
-	return now.Sub(c.archivedAt) < archiveAwaitedFor
-}
-
 // skipToPlan is the last resort of a stage that no newcomer comes to, and that has nobody at work with any weight, or its
 // state with one peer only. It aborts its steps up to the plan that moves others there, while they can still get that state.
 func (s *stage) skipToPlan(now time.Time) {
@@ -84,6 +69,6 @@ func (s *stage) needsSkip(now time.Time) bool {
 	case slices.ContainsFunc(coming, func(id uint64) bool { return s.plans.SeatsSoon(s.front(), id) }):
 		return false
 	}
-	isExposed := staying == 0 || (staying == 1 && !s.countsOnArchive(now))
+	isExposed := staying == 0 || (staying == 1 && !s.archives.AreCountedOn(now))
 	return isExposed || !slices.ContainsFunc(present, func(seat *seat) bool { return !seat.sitsOut.offWork && !seat.weightless })
 }

@@ -106,14 +106,14 @@ const mostDisputes = 3
 // of the stage does, the fault is rather with an owner that they share, which must not get to choose a few to commit with.
 func (s *stage) blameDisputes(now time.Time) {
 	s.inquire()
-	isDisputer := func(seat *seat) bool { return seat.Disputes() >= mostDisputes && s.isAtFault(seat) }
+	isDisputer := func(seat *seat) bool { return seat.Disputes() >= mostDisputes && s.court.IsAtFault(seat.id) }
 	disputers, others := s.count(isDisputer), s.count(func(seat *seat) bool { return !isDisputer(seat) && seat.isActive() })
 	for _, odd := range s.peers {
 		switch {
 		case odd.Disputes() < mostDisputes || !odd.works() || !s.round.IsRetrying() || others <= max(1, disputers):
 		case odd.guest:
 			s.relieve(odd)
-		case s.isAtFault(odd):
+		case s.court.IsAtFault(odd.id):
 			s.reject(now, odd, "its results kept differing from the others': check its memory and version")
 		}
 	}

@@ -51,9 +51,7 @@ func (c *Conductor) logEstimates() {
 // noteTraffic passes on what a peer has seen of its neighbours.
 func (c *Conductor) noteTraffic(now time.Time, v *volunteer, traffic *pb.Traffic) {
 	c.estimator.Hear(now, v.id, traffic)
-	if traffic != nil && v.pursuit.behind {
-		v.pursuit.fetch.Observe(1e6 * float64(traffic.ReceivedBytes) / float64(max(1, traffic.IntervalUs)))
-	}
+	v.pursuit.Receive(traffic)
 	for _, n := range traffic.GetNeighbours() {
 		if n.GetReceivedBytes() == 0 && n.GetRoundTripUs() == 0 {
 			continue

@@ -64,7 +64,7 @@ func (s *stage) peerToPace(now time.Time, seat *seat) pacer.Peer {
 		Reachable: seat.address() != "", Aggregates: seat.aggregates(), Sited: seat.site >= 0,
 		Quiet: seat.IsQuiet(now), Unheard: seat.IsUnheard(now), Idle: seat.gone != nil || seat.IsUnheard(now),
 		HandedIn: seat.Known(), Holds: seat.holds(), Lagging: seat.download.lagging, Fetching: seat.mayBeFetching(), DueIn: s.deadline,
-		Measured: seat.measured, Auditions: !seat.measured && !seat.probingAt.IsZero(), Quarantined: seat.quarantined,
+		Measured: seat.measured, Auditions: !seat.measured && seat.repose.IsProbed(), Quarantined: seat.quarantined,
 		Flush: seat.flush, Part: [2]float64{s.partOf(seat, outbound), s.partOf(seat, inbound)},
 		Progress: seat.progress, AdvancedAt: seat.download.advancedAt,
 		Traffic: seat.traffic, Stale: now.Sub(seat.trafficAt) > 2*s.reportEvery(), RoundTrips: seat.roundTrip,
@@ -86,7 +86,7 @@ func (s *seat) mayBeFetching() bool { return s.returning && s.isMember() && !s.K
 // no time to find out which owners are slow. A peer that is catching up may need those links.
 func (s *stage) mayRetryAtDeadline(now time.Time) bool {
 	isAwaited := func(seat *seat) bool { return seat.State() == commit.Expected }
-	isFetching := func(seat *seat) bool { return isAwaited(seat) && (seat.pursuit.behind || seat.mayBeFetching()) }
+	isFetching := func(seat *seat) bool { return isAwaited(seat) && (seat.pursuit.Behind || seat.mayBeFetching()) }
 	return s.elapsed(now) > s.deadline/2 && slices.ContainsFunc(s.seats, isAwaited) && !slices.ContainsFunc(s.seats, isFetching)
 }
 

@@ -122,7 +122,7 @@ func (s *stage) precisions(now time.Time) precision.Situation {
 		}
 	}
 	for i, seat := range s.seats {
-		if seat.pursuit.behind && seat.absence(now) == nil {
+		if seat.pursuit.Behind && seat.absence(now) == nil {
 			p.Followers = append(p.Followers, i)
 		}
 		p.Archived = p.Archived || seat.last.GetStanding().GetKnowsArchive()

@@ -1,41 +1,16 @@
 package conductor
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
+	"github.com/commonweal/swarmweave/internal/coordinator/rest"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/placement"
 )
 
-// A peer that a plan idles rests. It keeps its seat, so that it can be measured, relay and be woken without a new plan.
-// But it is no member, and no receipt names it. Once its link is known it also sleeps: it fetches nothing, and is told little.
-
-const (
-	// A sleeper's uplink is probed after this long, and then four times as seldom each time.
-	firstNap, longestNap = time.Minute, 30 * time.Minute
-	// A probe that has yet to find the link's limit ends after this long.
-	longestAudition = 3 * pacer.ProbeFor
-)
-
-// A repose is a volunteer's rest.
-type repose struct {
-	wokenUpTo  uint64 // it works under the plans up to this version, whatever they say
-	finishedAt uint64 // the step that its trainer has called its last, or 0
-	restedIn   uint64 // the last step of its rest
-	nap        time.Duration
-	probedAt   time.Time // when its last probe ended
-	probingAt  time.Time // when the present one began
-}
+// Package rest looks after the peers that a plan idles. This file shows it the seats, and spares sleepers what they do not need.
 
 // restsUnder reports whether the volunteer has no part in the steps of a plan.
-func (v *volunteer) restsUnder(plan *pb.Plan) bool {
-	_, idled := slices.BinarySearch(plan.GetIdled(), v.id)
-	return idled && v.wokenUpTo < plan.Version
-}
+func (v *volunteer) restsUnder(plan *pb.Plan) bool { return v.repose.IsUnder(plan, v.id) }
 
 func (s *seat) rests() bool { return !s.guest && s.restsUnder(s.stage.plan) }
 
@@ -44,11 +19,11 @@ func (v *volunteer) sleeps() bool { return v.measured && v.seat != nil && v.seat
 
 // isDormant reports whether a sleeper has nothing to send either, so that it need not follow the step's schedules.
 func (v *volunteer) isDormant() bool {
-	return v.sleeps() && v.seat.stage.begun && v.probingAt.IsZero() && len(v.visits) == 0 && !v.seat.attends()
+	return v.sleeps() && v.seat.stage.begun && !v.repose.IsProbed() && len(v.visits) == 0 && !v.seat.attends()
 }
 
 // hasOnlyRested reports whether the volunteer has not worked since its last rest.
-func (v *volunteer) hasOnlyRested() bool { return v.restedIn > v.handedInFor }
+func (v *volunteer) hasOnlyRested() bool { return v.repose.Outlasts(v.handedInFor) }
 
 func (s *seat) resting() *pb.Drop {
 	return s.dropped(pb.Drop_REASON_RESTING, "it rests")
@@ -56,129 +31,51 @@ func (s *seat) resting() *pb.Drop {
 
 // tendRests comes before the stages' ticks.
 func (c *Conductor) tendRests(now time.Time) {
-	c.isOver = c.hasEnded(now)
+	if c.isPipelined() {
+		c.ending.Watch(len(c.stages), c.stages[0].last, each(c.everybody(), func(v *volunteer) rest.Trainer { return v.trainer(now) }))
+	}
 	for _, s := range c.stages {
 		if len(s.plan.GetIdled())+len(c.plans.Newest().GetIdled()) > 0 && !s.recovering {
-			s.wakeWanted()
-			s.wakeNeeded(now)
-			s.audition(now)
+			s.tendRest(now)
 		}
 	}
 }
 
-// wakeWanted lets those prepare whom a coming plan has at work here. It also finds those that an earlier conductor woke.
-func (s *stage) wakeWanted() {
-	for _, seat := range s.seats {
-		if !seat.rests() {
-			continue
-		}
-		seat.restedIn = s.step
-		shift := seat.last.GetShift()
-		hasWorked := seat.offer().GetWeight() > 0 || (shift.GetPlan() == s.plan.Version && shift.GetLoad().GetTaken() > 0)
-		if hasWorked || (s.last.GetPlan() == s.plan.Version && s.isNamed(seat)) || (s.plans.StageOf(seat.id) == s.index && !seat.restsUnder(s.plans.Newest())) {
-			seat.wokenUpTo = s.plans.Newest().Version
-		}
+func (v *volunteer) trainer(now time.Time) rest.Trainer {
+	t := rest.Trainer{Repose: &v.repose, Report: v.last, Member: v.isInRound(), OnlyRested: v.hasOnlyRested()}
+	if t.OnlyRested && v.seat != nil {
+		t.Stranded = v.silence(now) == nil && !v.seat.stage.mayTrain(now, v.seat)
 	}
+	return t
 }
 
-// wakeNeeded keeps as many replicas at work as a result needs disks. Those that have a state come first.
-func (s *stage) wakeNeeded(now time.Time) {
-	var resting []*seat
-	lacking := commit.Copies
-	for _, seat := range s.seats {
-		switch {
-		case seat.absence(now) != nil || seat.quarantined || seat.isAway() || seat.onlyAggregates() || !s.hasMemory(seat.volunteer):
-		case seat.rests() || seat.restsUnder(s.plans.Newest()):
-			resting = append(resting, seat)
-		case !seat.last.GetShift().GetIdle():
-			lacking--
+func (s *stage) tendRest(now time.Time) {
+	seats := each(s.seats, func(seat *seat) rest.Seat {
+		isUnfit := seat.quarantined || seat.onlyAggregates() || !s.hasMemory(seat.volunteer)
+		return rest.Seat{
+			Repose: &seat.repose, ID: seat.id, Up: s.up(seat), Shift: seat.last.GetShift(), Weight: seat.offer().GetWeight(),
+			Reached: seat.last.GetStanding().GetTrainer().GetStep(), Home: seat.isHome(), Stays: s.plans.StageOf(seat.id) == s.index,
+			Present: seat.isPresent(now), Able: seat.absence(now) == nil && !seat.isAway() && !isUnfit, Member: seat.isMember(), Measured: seat.measured,
 		}
-	}
-	if lacking <= 0 || s.isOver {
-		return
-	}
-	reached := func(seat *seat) uint64 { return seat.last.GetStanding().GetTrainer().GetStep() }
-	slices.SortStableFunc(resting, func(a, b *seat) int {
-		return cmp.Or(cmp.Compare(reached(b), reached(a)), cmp.Compare(s.up(b).Likely, s.up(a).Likely))
 	})
-	for _, seat := range resting[:min(lacking, len(resting))] {
-		seat.wokenUpTo = s.plans.Newest().Version
-		s.log.Info("woken, as its stage is short of replicas", "stage", s.index, "step", s.step, "peer", seat.name)
+	news := rest.Stage{Step: s.step, Plan: s.plan, Newest: s.plans.Newest(), Last: s.last, Seats: seats, Begun: s.begun, Over: s.ending.IsOver()}.Tend(now)
+	for _, i := range news.Woken {
+		s.log.Info("woken, as its stage is short of replicas", "stage", s.index, "step", s.step, "peer", s.seats[i].name)
 	}
-}
-
-// audition probes the uplinks of resting newcomers, and now and then a sleeper's.
-func (s *stage) audition(now time.Time) {
-	probing := s.count(func(seat *seat) bool { return !seat.probingAt.IsZero() })
-	for _, seat := range s.seats {
-		switch age := now.Sub(seat.probingAt); {
-		case !seat.isHome():
-		case !seat.rests() || seat.hello == nil || seat.silence(now) != nil:
-			seat.probingAt, seat.probedAt, seat.nap = time.Time{}, now, 0
-		case seat.probingAt.IsZero():
-			isDue := probing == 0 && now.Sub(seat.probedAt) > max(firstNap, seat.nap)
-			if s.begun && (isDue || (!seat.measured && probing < pacer.ProbesAtOnce)) {
-				seat.probingAt, probing = now, probing+1
-			}
-		case age > longestAudition || (age > pacer.ProbeFor && s.up(seat).Full) || (!seat.measured && s.outdoesWorkers(seat)):
-			if !seat.measured && (s.outdoesWorkers(seat) || !s.up(seat).Limited) {
-				s.surveyor.NoteWorkers()
-			}
-			seat.probingAt, seat.probedAt, seat.nap, seat.measured = time.Time{}, now, min(4*max(firstNap, seat.nap), longestNap), true
-		default:
-			seat.probes.Audition(now, s.up(seat))
-		}
+	for _, i := range news.ToProbe {
+		s.seats[i].probes.Audition(now, seats[i].Up)
 	}
-}
-
-// outdoesWorkers reports whether a seat's uplink has proven nearly as fast as a quarter of those at work in its stage, and so is worth a plan at once.
-func (s *stage) outdoesWorkers(newcomer *seat) bool {
-	slower := s.count(func(seat *seat) bool {
-		return seat.isMember() && placement.NearlyAsFast*s.up(seat).Likely < s.up(newcomer).Proven
-	})
-	return 4*slower > s.count((*seat).isMember)
-}
-
-// hasEnded reports whether the run is over, which nobody announces. Most trainers calling one step their last may only be a site's
-// closing time. So resting peers are woken in their place, and it is over once one of those ends there too, or finds no state.
-func (c *Conductor) hasEnded(now time.Time) bool {
-	if !c.isPipelined() {
-		return false
+	for _, i := range news.Measured {
+		s.seats[i].measured = true
 	}
-	if last := c.stages[0].last; last.GetAborted() == "" && last.GetStep() != c.committed {
-		c.ending = ending{committed: last.GetStep()}
+	if news.WantsPlan {
+		s.surveyor.NoteWorkers()
 	}
-	finished, others, isConfirmed := 0, 0, c.isOver
-	for _, v := range c.volunteers {
-		if standing := v.last.GetStanding(); standing.GetFinishing() {
-			v.finishedAt = max(v.finishedAt, standing.Trainer.GetStep())
-		} else if !v.last.GetLeaving() {
-			v.finishedAt = 0
-		}
-		switch hasFinished := v.finishedAt >= max(1, c.committed); {
-		case v.hasOnlyRested():
-			isStranded := v.seat != nil && v.silence(now) == nil && !v.seat.stage.mayTrain(now, v.seat)
-			isConfirmed = isConfirmed || hasFinished || isStranded
-		case hasFinished:
-			finished++
-		case v.seat != nil && v.seat.isMember():
-			others++
-		}
-	}
-	c.finishers = max(c.finishers, finished)
-	return isConfirmed && c.finishers > others && c.finishers >= len(c.stages)
-}
-
-// An ending is what has been seen of the run's end since its last committed step.
-type ending struct {
-	committed uint64
-	finishers int // those that have left are soon forgotten
-	isOver    bool
 }
 
 // restOf is what a volunteer is told of its rest, or nil.
 func (c *Conductor) restOf(v *volunteer) *pb.Rest {
-	if c.isOver && v.hasOnlyRested() {
+	if c.ending.IsOver() && v.hasOnlyRested() {
 		return &pb.Rest{Sleeps: true, RunIsOver: true}
 	}
 	if v.seat == nil || !v.seat.rests() {

@@ -127,7 +127,7 @@ func (s *stage) awaitsReturn(now time.Time, seat *seat) bool {
 
 // lastDropped reports whether the last step went without a peer for a reason.
 func (s *stage) lastDropped(seat *seat, reason pb.Drop_Reason) bool {
-	return slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id && d.Reason == reason })
+	return s.last.DropOf(seat.id).GetReason() == reason
 }
 
 // noteMiss expects an absent peer again if it has missed a step only because nobody waited for it.

@@ -2,7 +2,6 @@ package conductor
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -31,7 +30,7 @@ func (s *stage) callRoll(now time.Time) {
 			s.changed = true
 		}
 		wasMember := seat.isMember()
-		seat.wasBehind = seat.wasBehind || (s.started() && seat.pursuit.behind)
+		seat.wasBehind = seat.wasBehind || (s.started() && seat.pursuit.Behind)
 		if seat.revoked {
 			s.round.Revoke(seat.index)
 		}
@@ -109,17 +108,11 @@ func (s *stage) awaitReports(now time.Time, seat *seat) {
 }
 
 // wasLeftOut reports whether the last step went without a seat.
-func (s *stage) wasLeftOut(seat *seat) bool {
-	return slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id })
-}
+func (s *stage) wasLeftOut(seat *seat) bool { return s.last.DropOf(seat.id) != nil }
 
 // isNewToStage reports whether the last step's receipt has no word of a seat.
 func (s *stage) isNewToStage(seat *seat) bool {
-	return s.last.GetDigest() != nil && !s.isNamed(seat)
-}
-
-func (s *stage) isNamed(seat *seat) bool {
-	return s.wasLeftOut(seat) || slices.ContainsFunc(s.last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == seat.id })
+	return s.last.GetDigest() != nil && !s.last.Names(seat.id)
 }
 
 // isRunning reports whether most peers have trainers. Until then one without is waited for. Later it must show one first.

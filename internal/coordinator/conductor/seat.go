@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
@@ -87,6 +88,10 @@ func (s *seat) isActive() bool { return s.isMember() && s.gone == nil }
 
 // works reports whether the seat is such a member, or a guest or an attendant that does.
 func (s *seat) works() bool { return (s.guest || s.attends() || s.isMember()) && s.gone == nil }
+
+func (s *seat) isOutFor(reasons ...pb.Drop_Reason) bool {
+	return slices.Contains(reasons, s.drop.GetReason())
+}
 
 func (s *seat) isHome() bool { return s.seat == s }
 

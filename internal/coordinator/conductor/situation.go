@@ -70,11 +70,19 @@ func (s *stage) owning(now time.Time, seat *seat) planner.Owning {
 
 // mayOwn reports whether a seat can keep the slices that it has.
 func (s *stage) mayOwn(seat *seat) bool {
-	return seat.works() && seat.isFitToOwn() && seat.role != witness
+	return seat.isAbleToOwn() && !seat.isBenched()
 }
 
-func (s *seat) isFitToOwn() bool {
-	return !s.full && !s.relieved && !s.isBenched() && !s.isElsewhere() && (s.aggregates() || s.hello == nil)
+func (s *seat) isAbleToOwn() bool { return s.works() && s.role != witness && s.isSoundOwner() }
+
+// isFitToOwn reports whether a seat could own if it were let in.
+func (s *seat) isFitToOwn() bool { return s.isSoundOwner() && !s.isBenched() }
+
+func (s *seat) isSoundOwner() bool {
+	if s.full || s.relieved || s.isKeptApart() {
+		return false
+	}
+	return !s.isElsewhere() && (s.aggregates() || s.hello == nil)
 }
 
 // neededRate is the slowest link that moves the vector within the deadline.

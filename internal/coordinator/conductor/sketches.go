@@ -8,6 +8,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
+	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
@@ -44,8 +45,8 @@ func (s *stage) countVotes() {
 		Unsketched: s.count(func(seat *seat) bool { return !s.last.GetSketched() && seat.Weight() > 0 && seat.withholdsSketch() }),
 	}
 	s.auditor = 0
-	for id, report := range s.archivesHeard(s.tickedAt, archiveSilentAfter) {
-		if standing := standingIn(report, s.index); standing.GetTrainer().GetStep()+1 == s.step && drift.Check(standing.GetSketch()) == nil {
+	for id, report := range s.archives.Heard(s.tickedAt, keepers.SilentAfter) {
+		if standing := keepers.StandingIn(report, s.index); standing.GetTrainer().GetStep()+1 == s.step && drift.Check(standing.GetSketch()) == nil {
 			s.auditor, others.Archive = id, standing.Sketch
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/churn"
+	"github.com/commonweal/swarmweave/internal/coordinator/inquiry"
+	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -39,8 +41,7 @@ type stage struct {
 	wantsGuests    bool              // more owners would gain it time, or did in its last step
 	firstBurdens   map[uint64]burden // by ID, as its last round began
 	lastBeforeTerm *pb.Receipt       // all that this conductor knows of a peer that it has yet to hear
-	inquiry        *inquiry
-	culprits       []uint64    // those whom inquiries have found at fault
+	court          inquiry.Court
 	contradiction  *pb.Verdict // see noteSketches
 	rehearsal
 
@@ -143,12 +144,12 @@ func (s *stage) open(now time.Time) {
 	if s.turnPassages(); s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
 	}
-	groups, keepers := s.plan.Stages[s.index].Groups, s.lastKeepers()
+	groups, asked := s.plan.Stages[s.index].Groups, keepers.Again(s.registrar.Custodians(s.index), s.last, s.registrar.Turns)
 	s.groups = len(groups)
 	var seats []commit.Seat
 	for group, peers := range groups {
 		for _, id := range peers.Peers {
-			s.seats = append(s.seats, &seat{volunteer: s.volunteer(now, id), stage: s, index: len(s.seats), group: group, keeper: keepers[id]})
+			s.seats = append(s.seats, &seat{volunteer: s.volunteer(now, id), stage: s, index: len(s.seats), group: group, keeper: asked[id]})
 			seats = append(seats, commit.Seat{ID: id, Group: group})
 		}
 	}

@@ -9,61 +9,20 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
 	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/coordinator/pursuit"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// A peer that was cut off may have had its link back for this long when it is first heard.
-const redialWithin = 4 * time.Second
-
-// A pursuit is a volunteer's progress towards its stage's state.
-type pursuit struct {
-	life     uint64
-	goal     *pb.Position
-	fetch    checkpoint.FetchTiming
-	behind   bool      // by more than one result
-	since    time.Time // when it fell behind, or became able to do something about it
-	attempts checkpoint.Attempts
-	// reached is its trainer's step and its fetch's bytes when the last step ended, and expectedAt when the last began that expected it.
-	reached    [2]uint64
-	expectedAt time.Time
-	movedIn    uint64 // the first step of its stage since it was last moved, or 0
-	chances    int    // see earnsChance
-}
-
-// pursue keeps the time from which a volunteer has been catching up, and tells it as soon as it must.
+// pursue follows a volunteer that has a state, and advises it as soon as it must.
 func (c *Conductor) pursue(now time.Time, v *volunteer) {
-	p, was := &v.pursuit, v.pursuit
-	p.life, p.goal = v.last.Life, c.goalOf(v)
-	if p.behind = false; p.goal != nil {
-		lag := c.lag(v, p.goal)
-		if p.life != was.life || was.goal == nil || was.goal.Stage != p.goal.Stage {
-			p.attempts = checkpoint.SetOut(lag)
-		}
-		if was.goal != nil && was.goal.Stage != p.goal.Stage {
-			p.movedIn = p.goal.Step + 1
-		}
-		p.behind = lag.Bytes > lag.ResultBytes
-		p.attempts.Observe(lag.Bytes, now.Sub(c.stages[p.goal.Stage].openedAt))
+	sight := pursuit.Sight{
+		Life: v.last.Life, BeganAt: v.ReportedAt.Add(-time.Duration(v.last.Standing.AgeMs) * time.Millisecond), Goal: c.goalOf(v),
+		Sleeps: v.sleeps(), Silent: v.silence(now) != nil, Member: v.isInRound(),
 	}
-	switch {
-	case p.life != was.life:
-		p.since = v.ReportedAt.Add(-time.Duration(v.last.Standing.AgeMs) * time.Millisecond)
-	case v.sleeps():
-		p.since = now
-		return
-	case p.goal == nil:
-		return
-	case v.silence(now) != nil:
-		p.since, p.fetch = now.Add(-redialWithin), checkpoint.FetchTiming{}
-		return
-	case was.goal != nil && was.goal.Stage != p.goal.Stage, !p.behind && v.seat != nil && v.seat.isMember():
-		p.since, p.fetch = now, checkpoint.FetchTiming{}
-		return
-	case !p.behind:
-		p.fetch = checkpoint.FetchTiming{} // it keeps its head start until it is back in a step, which may leave it behind again
-		return
+	if sight.Goal != nil {
+		sight.Lag, sight.OpenFor = c.lag(v, sight.Goal), now.Sub(c.stages[sight.Goal.Stage].openedAt)
 	}
-	if now.Sub(v.orderedAt) >= viewEvery {
+	if v.pursuit.Follow(now, sight) && now.Sub(v.orderedAt) >= viewEvery {
 		c.order(v, now, v.reminder(now))
 	}
 }
@@ -100,10 +59,8 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 		lag.HandInBytes, lag.Period = uint64(c.stages[goal.Stage].leastBytes(outbound)), c.stages[goal.Stage].period()
 		lag.Dispensable = c.isPipelined() && len(c.stages[goal.Stage].last.GetMembers()) >= commit.Copies
 	}
-	lag.Up, lag.Down, lag.Attempts = limit(c.estimator.Up(v.id)), limit(c.estimator.Down(v.id)), v.pursuit.attempts
-	if lag.StateBytes > 0 {
-		lag.Got = v.pursuit.fetch.Got()
-	}
+	lag.Up, lag.Down = limit(c.estimator.Up(v.id)), limit(c.estimator.Down(v.id))
+	v.pursuit.Complete(&lag)
 	return lag
 }
 
@@ -112,55 +69,31 @@ func (s *stage) isCatchingUp(seat *seat) bool {
 	if seat.last.GetStanding() == nil || seat.Known() || s.last == nil {
 		return false
 	}
-	lag, p := s.lag(seat.volunteer, s.position()), seat.pursuit
+	lag := s.lag(seat.volunteer, s.position())
 	if lag.Bytes > lag.ResultBytes && s.isDoneWithout(seat) {
 		return true
 	}
-	if p.life == seat.last.Life && p.goal != nil && int(p.goal.Stage) == s.index {
-		lag.Moved = p.movedIn > 0 && s.step == p.movedIn+1
-		lag.HeadStart = s.openedAt.Sub(p.since) - time.Duration(s.last.ElapsedMs)*time.Millisecond
+	lastBeganAt := s.openedAt.Add(-time.Duration(s.last.ElapsedMs) * time.Millisecond)
+	if seat.pursuit.Credit(&lag, seat.last.Life, s.index, s.step, lastBeganAt) {
 		seat.listens = seat.listens || (lag.IsAheadOfTime() && !s.started() && s.mayListen(seat))
 	}
 	return (seat.listens && lag.Bytes > 0) || !lag.Expected(s.deadline)
 }
 
-// noteGain ends a step for a peer that may be catching up. One that gains is expected again, though it was late.
+// noteGain ends a step for a peer that may be catching up.
 func (s *stage) noteGain(seat *seat) {
 	if seat.last.GetStanding() == nil || !seat.isHome() {
 		return
 	}
-	p, reason := &seat.pursuit, seat.drop.GetReason()
-	waited := seat.wasDroppedInRound() && (reason == pb.Drop_REASON_NO_HAND_IN || reason == pb.Drop_REASON_TOO_SLOW)
-	wasOut := s.wasLeftOut(seat)
-	if seat.isMember() {
-		p.attempts, p.chances = checkpoint.Attempts{}, 0
-	} else if p.attempts.EndStep(s.lag(seat.volunteer, s.position()), waited && wasOut, s.deadline) {
+	step := pursuit.Step{
+		Standing: seat.last.Standing, Lag: s.lag(seat.volunteer, s.position()), OpenedAt: s.openedAt, Deadline: s.deadline,
+		Member: seat.isMember(), Absent: seat.absent, WasOut: s.wasLeftOut(seat),
+		Waited: seat.wasDroppedInRound() && seat.isOutFor(pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW),
+	}
+	if seat.pursuit.EndStep(step) {
 		seat.absent = false
 	}
-	if s.earnsChance(seat, waited) {
-		seat.absent = false
-	}
-	seat.returning = seat.returning || (waited && wasOut) // slices would take the link that it needs to get in
-}
-
-// earnsChance reports whether a peer that has missed a deadline is expected again, as it is at work on catching up. A link that is
-// slower than the steps come gains only in one that waits. Each chance takes twice as long to earn, so few steps wait in vain.
-func (s *stage) earnsChance(seat *seat, waited bool) bool {
-	const mostDoublings = 8
-	p, standing := &seat.pursuit, seat.last.Standing
-	was := p.reached
-	if p.reached = [2]uint64{standing.Trainer.GetStep(), standing.FetchedBytes}; waited || !seat.absent {
-		p.expectedAt = s.openedAt
-		return false
-	}
-	if p.reached == was || s.openedAt.Sub(p.expectedAt) < 2*s.deadline<<min(p.chances, mostDoublings) {
-		return false
-	}
-	if !p.behind && s.lag(seat.volunteer, s.position()).StateBytes == 0 { // a state may weigh less than a result
-		return false
-	}
-	p.chances++
-	return true
+	seat.returning = seat.returning || (step.Waited && step.WasOut) // slices would take the link that it needs to get in
 }
 
 func (s *stage) catchingUp(seat *seat) *pb.Drop {

@@ -104,7 +104,7 @@ func TestAJoinerThatHasMissedADeadlineIsExpectedAgainNowAndThenWhileItFetches(t 
 		seat, chances := s.seats[joiner], 0
 		seat.droppedAt = time.Time{} // the later steps go on without it
 		for range steps {
-			if s.openedAt, seat.pursuit.behind = s.openedAt.Add(time.Second), true; fetches {
+			if s.openedAt, seat.pursuit.Behind = s.openedAt.Add(time.Second), true; fetches {
 				seat.last.Standing.FetchedBytes++
 			}
 			if s.noteGain(seat); !seat.absent {

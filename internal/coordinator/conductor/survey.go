@@ -27,9 +27,9 @@ func (c *Conductor) Survey(now time.Time) *survey.Survey {
 	}
 	newest, churn := c.plans.Newest(), c.pooledChurn() // of the whole run, as a peer would take its risk to another stage
 	swarm := survey.Swarm{
-		Links: c.estimator, Holders: c.registrar.Holders(), Work: c.work(), Pipeline: controls.Pipeline(c.settings, newest), CountsOnArchive: c.countsOnArchive(now),
+		Links: c.estimator, Holders: c.registrar.Holders(), Work: c.work(), Pipeline: controls.Pipeline(c.settings, newest), CountsOnArchive: c.archives.AreCountedOn(now),
 	}
-	swarm.Work.Archived = c.isArchived(now)
+	swarm.Work.Archived = c.archives.Work(now)
 	swarm.Peers = each(begun.Present, func(id uint64) survey.Peer {
 		v := c.volunteers[id]
 		return v.surveyed(now, churn.Hazard()*c.allChurn.Frailty(now, &v.life))
@@ -78,8 +78,8 @@ func (v *volunteer) surveyed(now time.Time, hazard float64) survey.Peer {
 	if v.seat != nil {
 		peer.Stage = v.seat.stage.index
 	}
-	if v.pursuit.behind {
-		peer.Pursued = v.pursuit.goal
+	if v.pursuit.Behind {
+		peer.Pursued = v.pursuit.Goal
 	}
 	return peer
 }

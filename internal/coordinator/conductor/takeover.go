@@ -194,7 +194,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		seat.listens = was.Drop.GetReason() == pb.Drop_REASON_CATCHING_UP && s.mayListen(seat)
 		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN
 		seat.quarantined = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW
-		seat.hasDetour = was.Address != "" // if it turns out to need one
+		seat.detour.Open = was.Address != "" // if it turns out to need one
 		if seat.last == nil {
 			seat.name = was.Name
 			seat.last = &pb.Report{Address: was.Address}
@@ -203,7 +203,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	s.round.Resume(handover)
 	for _, guest := range schedule.Seats[len(s.seats):] {
 		v := s.volunteer(now, guest.Id)
-		if v.hasDetour = guest.Address != ""; v.last == nil {
+		if v.detour.Open = guest.Address != ""; v.last == nil {
 			v.name, v.last = guest.Name, &pb.Report{Address: guest.Address}
 		}
 		s.enlist(now, v)

@@ -3,12 +3,16 @@ package conductor
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/coordinator/churn"
+	"github.com/commonweal/swarmweave/internal/coordinator/pursuit"
+	"github.com/commonweal/swarmweave/internal/coordinator/rest"
+	"github.com/commonweal/swarmweave/internal/coordinator/routes"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -33,26 +37,24 @@ type volunteer struct {
 
 	commit.Detector
 	conduct
-	repose
+	repose    rest.Repose
 	life      churn.Life
 	backAt    time.Time // when its last quiet spell ended
 	behindAt  time.Time // since when it has reported one and the same old schedule; zero if it does not
 	leftAt    time.Time
 	orderedAt time.Time
 
-	hasDetour bool   // it is open
-	detourIn  uint64 // the last step in which it was needed
-	measured  bool
-	probes    pacer.Probes
-	traffic   *pb.Traffic // its latest
-	trafficAt time.Time
-	site      int
-	roundTrip map[uint64]time.Duration
-	landmarks map[string]uint32
-	pursuit   pursuit
-	ways      []*pb.Source_Holder // to the peers that it seeks
-	calls     []*pb.Source_Holder // for those that seek it
-	sitsOut   sittingOut
+	detour     routes.Detour
+	directions routes.Directions
+	measured   bool
+	probes     pacer.Probes
+	traffic    *pb.Traffic // its latest
+	trafficAt  time.Time
+	site       int
+	roundTrip  map[uint64]time.Duration
+	landmarks  map[string]uint32
+	pursuit    pursuit.Pursuit
+	sitsOut    sittingOut
 
 	overdue       bool          // it was dropped as slow, and has not finished a step since
 	handedInFor   uint64        // the last step that had its hand-in
@@ -83,6 +85,9 @@ func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
 	}
 	return v
 }
+
+// everybody lists the volunteers, in no order.
+func (c *Conductor) everybody() []*volunteer { return slices.Collect(maps.Values(c.volunteers)) }
 
 // hear takes a report, unless a later one has overtaken it.
 func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
@@ -122,7 +127,7 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 }
 
 func (v *volunteer) address() string {
-	if v.hasDetour {
+	if v.detour.Open {
 		return cmp.Or(v.last.GetAddress(), v.last.GetDetour())
 	}
 	return v.last.GetAddress()
@@ -161,6 +166,8 @@ func (v *volunteer) silence(now time.Time) *pb.Drop {
 
 // isPresent reports whether the peer has introduced itself, and does not count as gone.
 func (v *volunteer) isPresent(now time.Time) bool { return v.hello != nil && v.silence(now) == nil }
+
+func (v *volunteer) isInRound() bool { return v.seat != nil && v.seat.isMember() }
 
 // lastThereAt is when a peer that is absent became so. One that has left, or hears no orders, may go on reporting.
 func (v *volunteer) lastThereAt() time.Time {

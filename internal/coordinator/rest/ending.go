@@ -1,0 +1,52 @@
+package rest
+
+import (
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// An Ending is what has been seen of a pipeline's end since its last committed step.
+//
+// Nobody announces that end. Most trainers calling one step their last may only be a site's closing time. So resting peers
+// are woken in their place, and the run is over once one of those ends there too, or finds no state.
+type Ending struct {
+	committed uint64
+	finishers int // those that have left are soon forgotten
+	isOver    bool
+}
+
+// A Trainer is one volunteer's.
+type Trainer struct {
+	*Repose
+	Report     *pb.Report
+	Member     bool
+	OnlyRested bool // it has not worked since its last rest
+	Stranded   bool // such a one finds no state
+}
+
+// IsOver reports whether the run is.
+func (e *Ending) IsOver() bool { return e.isOver }
+
+// Watch takes the number of stages, one's last receipt, and all the trainers.
+func (e *Ending) Watch(stages int, last *pb.Receipt, trainers []Trainer) {
+	if last.GetAborted() == "" && last.GetStep() != e.committed {
+		*e = Ending{committed: last.GetStep()}
+	}
+	finished, others, isConfirmed := 0, 0, e.isOver
+	for _, t := range trainers {
+		if standing := t.Report.GetStanding(); standing.GetFinishing() {
+			t.finishedAt = max(t.finishedAt, standing.Trainer.GetStep())
+		} else if !t.Report.GetLeaving() {
+			t.finishedAt = 0
+		}
+		switch hasFinished := t.finishedAt >= max(1, e.committed); {
+		case t.OnlyRested:
+			isConfirmed = isConfirmed || hasFinished || t.Stranded
+		case hasFinished:
+			finished++
+		case t.Member:
+			others++
+		}
+	}
+	e.finishers = max(e.finishers, finished)
+	e.isOver = isConfirmed && e.finishers >= max(others+1, stages)
+}

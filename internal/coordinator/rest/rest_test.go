@@ -1,0 +1,41 @@
+package rest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// stageOf has five peers, of which the last three rest.
+func stageOf() Stage {
+	plan := &pb.Plan{Version: 1, Idled: []uint64{2, 3, 4}}
+	s := Stage{Step: 8, Plan: plan, Newest: plan, Begun: true}
+	for id := range uint64(5) {
+		s.Seats = append(s.Seats, Seat{Repose: &Repose{}, ID: id, Home: true, Stays: true, Present: true, Able: true, Measured: true, Member: id < 2})
+	}
+	return s
+}
+
+func TestAStageThatIsShortOfReplicasWakesThePeerWithTheNewestState(t *testing.T) {
+	s, now := stageOf(), time.Unix(1e9, 0)
+	s.Seats[2].Up.Likely, s.Seats[3].Reached = 1e9, 7
+	if first, second := s.Tend(now).Woken, s.Tend(now).Woken; !slices.Equal(first, []int{3}) || len(second) > 0 {
+		t.Errorf("it wakes %v, and then %v", first, second)
+	}
+}
+
+func TestSleepersAreProbedOneAtATimeAndEverMoreSeldom(t *testing.T) {
+	s, probes := stageOf(), 0
+	s.Over = true // so nobody is woken
+	for second := range int64(3600) {
+		news := s.Tend(time.Unix(1e9+second, 0))
+		if probes += len(news.Measured); len(news.ToProbe) > 1 {
+			t.Fatalf("it probes %v at once", news.ToProbe)
+		}
+	}
+	if probes != 3*4 { // after 0, 4, 20 and 50 minutes
+		t.Errorf("three sleepers had %d probes in an hour", probes)
+	}
+}
