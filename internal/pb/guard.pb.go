@@ -574,10 +574,8 @@ type Guard_Record struct {
 	Charges uint32         `protobuf:"varint,421,opt,name=charges,proto3" json:"charges,omitempty"`
 	Causes  []*Guard_Cause `protobuf:"bytes,422,rep,name=causes,proto3" json:"causes,omitempty"`
 	// The logarithm of how much likelier a wrong sign has made its agreements than the right one would, since a step.
-	Evidence     float32 `protobuf:"fixed32,424,opt,name=evidence,proto3" json:"evidence,omitempty"`
-	EvidenceStep uint64  `protobuf:"varint,425,opt,name=evidence_step,json=evidenceStep,proto3" json:"evidence_step,omitempty"`
-	// The only neighbour that it sent to in this step, if that one found its values wild.
-	Accuser       uint64 `protobuf:"fixed64,625,opt,name=accuser,proto3" json:"accuser,omitempty"`
+	Evidence      float32 `protobuf:"fixed32,424,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	EvidenceStep  uint64  `protobuf:"varint,425,opt,name=evidence_step,json=evidenceStep,proto3" json:"evidence_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,13 +722,6 @@ func (x *Guard_Record) GetEvidenceStep() uint64 {
 	return 0
 }
 
-func (x *Guard_Record) GetAccuser() uint64 {
-	if x != nil {
-		return x.Accuser
-	}
-	return 0
-}
-
 type Guard_Cause struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -788,8 +779,10 @@ type Guard_Usual struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	LogSize float32                `protobuf:"fixed32,1,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
 	// How far the logarithm of one is from that as a rule, and how many that rests on.
-	Spread        float32 `protobuf:"fixed32,2,opt,name=spread,proto3" json:"spread,omitempty"`
-	Samples       uint32  `protobuf:"varint,3,opt,name=samples,proto3" json:"samples,omitempty"`
+	Spread  float32 `protobuf:"fixed32,2,opt,name=spread,proto3" json:"spread,omitempty"`
+	Samples uint32  `protobuf:"varint,3,opt,name=samples,proto3" json:"samples,omitempty"`
+	// Only of what is passed to a neighbouring stage.
+	Complaints    []*Guard_Complaint `protobuf:"bytes,630,rep,name=complaints,proto3" json:"complaints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +838,74 @@ func (x *Guard_Usual) GetSamples() uint32 {
 	return 0
 }
 
+func (x *Guard_Usual) GetComplaints() []*Guard_Complaint {
+	if x != nil {
+		return x.Complaints
+	}
+	return nil
+}
+
+// A Complaint is a finding that a peer has sent wild values, which each of some witnesses could have made up.
+type Guard_Complaint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sender        uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Witnesses     []uint64               `protobuf:"fixed64,2,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Step          uint64                 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guard_Complaint) Reset() {
+	*x = Guard_Complaint{}
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guard_Complaint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guard_Complaint) ProtoMessage() {}
+
+func (x *Guard_Complaint) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_guard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guard_Complaint.ProtoReflect.Descriptor instead.
+func (*Guard_Complaint) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_guard_proto_rawDescGZIP(), []int{1, 3}
+}
+
+func (x *Guard_Complaint) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *Guard_Complaint) GetWitnesses() []uint64 {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *Guard_Complaint) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
 var File_swarmweave_v1_guard_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_guard_proto_rawDesc = "" +
@@ -863,7 +924,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xcd\b\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xd3\t\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -873,7 +934,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\aforward\x18\x05 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\aforward\x126\n" +
 	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x12%\n" +
 	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x12)\n" +
-	"\x10spoilt_sums_step\x18\xa7\x03 \x01(\x04R\x0espoiltSumsStep\x1a\x98\x04\n" +
+	"\x10spoilt_sums_step\x18\xa7\x03 \x01(\x04R\x0espoiltSumsStep\x1a\x85\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
@@ -893,15 +954,21 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\acharges\x18\xa5\x03 \x01(\rR\acharges\x123\n" +
 	"\x06causes\x18\xa6\x03 \x03(\v2\x1a.swarmweave.v1.Guard.CauseR\x06causes\x12\x1b\n" +
 	"\bevidence\x18\xa8\x03 \x01(\x02R\bevidence\x12$\n" +
-	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStep\x12\x19\n" +
-	"\aaccuser\x18\xf1\x04 \x01(\x06R\aaccuser\x1a1\n" +
+	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStepJ\x06\b\xf1\x04\x10\xf2\x04\x1a1\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\acharges\x18\x02 \x01(\rR\acharges\x1aT\n" +
+	"\acharges\x18\x02 \x01(\rR\acharges\x1a\x95\x01\n" +
 	"\x05Usual\x12\x19\n" +
 	"\blog_size\x18\x01 \x01(\x02R\alogSize\x12\x16\n" +
 	"\x06spread\x18\x02 \x01(\x02R\x06spread\x12\x18\n" +
-	"\asamples\x18\x03 \x01(\rR\asamples\"\xbf\x01\n" +
+	"\asamples\x18\x03 \x01(\rR\asamples\x12?\n" +
+	"\n" +
+	"complaints\x18\xf6\x04 \x03(\v2\x1e.swarmweave.v1.Guard.ComplaintR\n" +
+	"complaints\x1aU\n" +
+	"\tComplaint\x12\x16\n" +
+	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x1c\n" +
+	"\twitnesses\x18\x02 \x03(\x06R\twitnesses\x12\x12\n" +
+	"\x04step\x18\x03 \x01(\x04R\x04step\"\xbf\x01\n" +
 	"\bSighting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bbackward\x18\x02 \x01(\bR\bbackward\x12\"\n" +
@@ -938,18 +1005,19 @@ func file_swarmweave_v1_guard_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_guard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_swarmweave_v1_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_swarmweave_v1_guard_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_swarmweave_v1_guard_proto_goTypes = []any{
-	(Offence)(0),           // 0: swarmweave.v1.Offence
-	(*Measures)(nil),       // 1: swarmweave.v1.Measures
-	(*Guard)(nil),          // 2: swarmweave.v1.Guard
-	(*Sighting)(nil),       // 3: swarmweave.v1.Sighting
-	(*Suspension)(nil),     // 4: swarmweave.v1.Suspension
-	(*Measures_Part)(nil),  // 5: swarmweave.v1.Measures.Part
-	(*Measures_Slice)(nil), // 6: swarmweave.v1.Measures.Slice
-	(*Guard_Record)(nil),   // 7: swarmweave.v1.Guard.Record
-	(*Guard_Cause)(nil),    // 8: swarmweave.v1.Guard.Cause
-	(*Guard_Usual)(nil),    // 9: swarmweave.v1.Guard.Usual
+	(Offence)(0),            // 0: swarmweave.v1.Offence
+	(*Measures)(nil),        // 1: swarmweave.v1.Measures
+	(*Guard)(nil),           // 2: swarmweave.v1.Guard
+	(*Sighting)(nil),        // 3: swarmweave.v1.Sighting
+	(*Suspension)(nil),      // 4: swarmweave.v1.Suspension
+	(*Measures_Part)(nil),   // 5: swarmweave.v1.Measures.Part
+	(*Measures_Slice)(nil),  // 6: swarmweave.v1.Measures.Slice
+	(*Guard_Record)(nil),    // 7: swarmweave.v1.Guard.Record
+	(*Guard_Cause)(nil),     // 8: swarmweave.v1.Guard.Cause
+	(*Guard_Usual)(nil),     // 9: swarmweave.v1.Guard.Usual
+	(*Guard_Complaint)(nil), // 10: swarmweave.v1.Guard.Complaint
 }
 var file_swarmweave_v1_guard_proto_depIdxs = []int32{
 	5,  // 0: swarmweave.v1.Measures.parts:type_name -> swarmweave.v1.Measures.Part
@@ -963,11 +1031,12 @@ var file_swarmweave_v1_guard_proto_depIdxs = []int32{
 	0,  // 8: swarmweave.v1.Suspension.offence:type_name -> swarmweave.v1.Offence
 	0,  // 9: swarmweave.v1.Guard.Record.offence:type_name -> swarmweave.v1.Offence
 	8,  // 10: swarmweave.v1.Guard.Record.causes:type_name -> swarmweave.v1.Guard.Cause
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 11: swarmweave.v1.Guard.Usual.complaints:type_name -> swarmweave.v1.Guard.Complaint
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_guard_proto_init() }
@@ -982,7 +1051,7 @@ func file_swarmweave_v1_guard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_guard_proto_rawDesc), len(file_swarmweave_v1_guard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -157,6 +157,8 @@ type Course struct {
 	// An activation or a gradient of a larger size is wild, and is refused. With 0, none is.
 	MostForward  float32 `protobuf:"fixed32,210,opt,name=most_forward,json=mostForward,proto3" json:"most_forward,omitempty"`
 	MostBackward float32 `protobuf:"fixed32,211,opt,name=most_backward,json=mostBackward,proto3" json:"most_backward,omitempty"`
+	// Neighbours after that are to get a microbatch only if no other has room: see guard.Shunned.
+	Shunned []uint64 `protobuf:"fixed64,630,rep,packed,name=shunned,proto3" json:"shunned,omitempty"`
 	// The step is computed ahead: on the state of two steps before. With the plan and the step, this names the work.
 	Ahead bool `protobuf:"varint,450,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// The step before is undecided. If that aborts, this work is void.
@@ -339,6 +341,13 @@ func (x *Course) GetMostBackward() float32 {
 		return x.MostBackward
 	}
 	return 0
+}
+
+func (x *Course) GetShunned() []uint64 {
+	if x != nil {
+		return x.Shunned
+	}
+	return nil
 }
 
 func (x *Course) GetAhead() bool {
@@ -1263,7 +1272,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
 	"\x04ring\x18\x05 \x01(\bR\x04ring\x12\x19\n" +
 	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\x12\x19\n" +
-	"\asurplus\x18\xce\x04 \x01(\x12R\asurplus\"\x8c\t\n" +
+	"\asurplus\x18\xce\x04 \x01(\x12R\asurplus\"\xa7\t\n" +
 	"\x06Course\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1285,7 +1294,8 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\bsketched\x18\x11 \x01(\bR\bsketched\x127\n" +
 	"\x05lives\x18\xc8\x01 \x03(\v2 .swarmweave.v1.Course.LivesEntryR\x05lives\x12\"\n" +
 	"\fmost_forward\x18\xd2\x01 \x01(\x02R\vmostForward\x12$\n" +
-	"\rmost_backward\x18\xd3\x01 \x01(\x02R\fmostBackward\x12\x15\n" +
+	"\rmost_backward\x18\xd3\x01 \x01(\x02R\fmostBackward\x12\x19\n" +
+	"\ashunned\x18\xf6\x04 \x03(\x06R\ashunned\x12\x15\n" +
 	"\x05ahead\x18\xc2\x03 \x01(\bR\x05ahead\x12!\n" +
 	"\vprovisional\x18\xc3\x03 \x01(\bR\vprovisional\x12\x17\n" +
 	"\x06barred\x18\xc4\x03 \x03(\x06R\x06barred\x12\x17\n" +

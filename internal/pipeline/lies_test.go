@@ -178,3 +178,15 @@ func TestOnePeersWordForItsSpeedIsNotTakenForThatOfTheUntimed(t *testing.T) {
 		t.Errorf("the step took %.0f s", tookS)
 	}
 }
+
+func TestAShunnedNeighbourIsTheLastResort(t *testing.T) {
+	for _, isAlone := range []bool{false, true} {
+		one := peer{up: 1e7, down: 1e7, computeS: 0.1}
+		s := newSwarm(t, &pb.Pipeline{Microbatches: 6, ActivationBytes: 1000, EqualMicrobatches: true}, [][]*peer{{new(one)}, {new(one), new(one)}})
+		shunned := s.stages[1][0]
+		s.shunned, s.stages[1][1].excused = []uint64{shunned.id}, isAlone
+		if s.run(); slices.Min(s.finished()) != 6 || (shunned.finished > 0) != isAlone {
+			t.Errorf("alone %v: it has finished %d of %v", isAlone, shunned.finished, s.finished())
+		}
+	}
+}

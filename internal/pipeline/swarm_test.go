@@ -46,6 +46,7 @@ type swarm struct {
 	// With repeats, a dead peer's microbatches are dealt again. The barred are as the ledger has them.
 	repeats bool
 	barred  []uint64
+	shunned []uint64
 }
 
 type peer struct {
@@ -208,6 +209,7 @@ func (s *swarm) replaceDealer(epoch uint64) {
 		}
 		for _, id := range news {
 			p, course := s.peers[id], d.Course(id)
+			course.Shunned = s.shunned
 			s.at(p, toDealer, func() {
 				if epoch >= p.epoch {
 					p.epoch = epoch

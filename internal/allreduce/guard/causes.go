@@ -15,7 +15,8 @@ const mostCauses = 16
 
 func charge(record *pb.Guard_Record, causes []uint64) {
 	record.Charges++
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(causes))) {
+	causes = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(causes))), func(id uint64) bool { return id == 0 })
+	for _, id := range causes {
 		i := slices.IndexFunc(record.Causes, func(c *pb.Guard_Cause) bool { return c.Id == id })
 		if i < 0 {
 			i, record.Causes = len(record.Causes), append(record.Causes, &pb.Guard_Cause{Id: id})
@@ -34,18 +35,46 @@ func MainCause(record *pb.Guard_Record) uint64 {
 	return record.Causes[0].Id
 }
 
-// MainSources lists the neighbours that have sent a peer most of its activations, or most of its gradients, by its own word.
-func MainSources(shift *pb.Shift) (ids []uint64) {
-	for _, backward := range []bool{false, true} {
-		sightings, all := SightingsBy(shift, backward), uint64(0)
-		for _, s := range sightings {
-			all += uint64(s.Microbatches)
-		}
-		if i := slices.IndexFunc(sightings, func(s *pb.Sighting) bool { return 2*uint64(s.Microbatches) > all }); i >= 0 {
-			ids = append(ids, sightings[i].Id)
+// Sources are the neighbours that have sent a peer most of its activations, and most of its gradients. Either may be 0.
+type Sources struct{ Forward, Backward uint64 }
+
+func (s Sources) both() []uint64 { return []uint64{s.Forward, s.Backward} }
+
+// MainSources goes by the peer's own word.
+func MainSources(shift *pb.Shift) Sources {
+	return Sources{mainSource(SightingsBy(shift, false)), mainSource(SightingsBy(shift, true))}
+}
+
+func mainSource(sightings []*pb.Sighting) uint64 {
+	var all uint64
+	for _, s := range sightings {
+		all += uint64(s.Microbatches)
+	}
+	if i := slices.IndexFunc(sightings, func(s *pb.Sighting) bool { return 2*uint64(s.Microbatches) > all }); i >= 0 {
+		return sightings[i].Id
+	}
+	return 0
+}
+
+// Shunned lists the keys with which a peer is at odds in a stage's guard: one of the two is at fault, and only a third can tell which.
+// Microbatches keep to a few ways, so a pipeline's peer sends its next ones elsewhere.
+func Shunned(id uint64, g *pb.Guard) (others []uint64) {
+	between := func(a, b uint64) {
+		if b != 0 && (a == id || b == id) {
+			others = append(others, a^b^id)
 		}
 	}
-	return ids
+	for _, c := range slices.Concat(g.GetForward().GetComplaints(), g.GetBackward().GetComplaints()) {
+		for _, witness := range c.Witnesses {
+			between(c.Sender, witness)
+		}
+	}
+	for _, record := range g.GetRecords() {
+		if IsSuspect(record) {
+			between(record.Id, MainCause(record))
+		}
+	}
+	return others
 }
 
 // ApartFrom returns an owner whose fresh alarm may have been caused by a key, or 0. If that key owns nothing meanwhile, the next

@@ -32,10 +32,11 @@ type Peer struct {
 	Measures *pb.Measures
 	Norms    *pb.Norms
 	// Sightings are what its neighbours in a pipeline say of it.
-	Sightings []*pb.Sighting
-	WitnessOf map[*pb.Sighting]uint64
+	Sightings []Sighting
 	// Sources is what MainSources gives.
-	Sources []uint64
+	Sources Sources
+	// IsIdle says that it has had no microbatch, by its own word.
+	IsIdle bool
 }
 
 func (p Peer) contributes() bool { return p.IsMember && p.Weight > 0 }

@@ -28,7 +28,7 @@ type volunteer struct {
 	norm            func(norm float64) float64
 	mean            func(values []float32)
 	measures        func(*pb.Measures)
-	sources         []uint64
+	sources         guard.Sources
 	isOut           bool
 }
 

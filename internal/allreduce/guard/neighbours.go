@@ -9,6 +9,12 @@ import (
 
 // In a pipeline, a member's neighbours count its microbatches, and their trainers measure what it sends them.
 
+// A Sighting is one neighbour's word.
+type Sighting struct {
+	*pb.Sighting
+	Witness uint64
+}
+
 // microbatchesOf goes by the side that has seen more, as witnesses may have died or may keep silent. Of that, sure is
 // what no one of them can have made up.
 func microbatchesOf(p Peer) (seen, sure float64) {
@@ -84,80 +90,4 @@ func Sight(s *pb.Sighting, size float64) {
 		logSize := math.Log(min(size, math.MaxFloat32))
 		s.Measured, s.LogSizes, s.LogSizesSquared = s.Measured+1, s.LogSizes+float32(logSize), s.LogSizesSquared+float32(logSize*logSize)
 	}
-}
-
-// screen looks at all that the stage's peers have sent one way. It returns what is now usual, and the seats that most of
-// their neighbours, and two at least, have had wild ones from. Those that were refused count, so the usual follows a true spike.
-//
-// Once two have, one is enough, as a step's microbatches often go to one neighbour. Nor does such a suspect set the standard.
-// For that reason too, the two may be of steps in a row. So it notes each seat's lone accuser.
-func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool, accusers []uint64) (usual *pb.Guard_Usual, wild []int) {
-	isSuspect := func(p Peer) bool {
-		return last != nil && s.records[p.ID].GetOffence() == pb.Offence_OFFENCE_ACTIVATIONS
-	}
-	words := make([][]float64, len(peers))
-	var sizes, spreads []float64
-	for seat, p := range peers {
-		for _, s := range sightingsOf(p, backward) {
-			words[seat] = append(words[seat], meanLogSize(s))
-		}
-		switch {
-		case len(words[seat]) == 0:
-		case isSuspect(p):
-			sizes = append(sizes, float64(last.LogSize))
-		default:
-			sizes = append(sizes, median(words[seat])) // so that one witness can lower no limit
-		}
-	}
-	if len(sizes) == 0 {
-		return last, nil
-	}
-	if len(sizes) == 2 && last != nil { // the step before breaks the tie
-		sizes = append(sizes, float64(last.LogSize))
-	}
-	middle, sound, sum := median(sizes), 0.0, 0.0
-	for seat, p := range peers {
-		size := median(words[seat])
-		isWild := len(words[seat]) > 0 && lowerMedian(words[seat]) > middle+tolerance(last)
-		isWitnessed := len(words[seat]) >= 2 || isSuspect(p)
-		if isWild && !isWitnessed {
-			earlier := s.records[p.ID].GetAccuser()
-			accusers[seat] = p.WitnessOf[sightingsOf(p, backward)[0]]
-			isWitnessed = earlier != 0 && earlier != accusers[seat]
-		}
-		if isWild && isWitnessed {
-			wild = append(wild, seat)
-		}
-		if len(words[seat]) == 0 || math.Abs(size-middle) > tolerance(last) {
-			continue
-		}
-		sound, sum = sound+1, sum+size
-		for _, s := range sightingsOf(p, backward) {
-			squares := float64(s.LogSizesSquared)/float64(s.Measured) - 2*middle*meanLogSize(s) + middle*middle
-			spreads = append(spreads, math.Sqrt(max(0, squares)))
-		}
-	}
-	if len(sizes) <= 3 && sound > 0 {
-		middle = sum / sound // or the step before could stay the middle for good
-	}
-	spread := median(spreads)
-	if last != nil { // a limit is for the next step, so how far the steps are apart counts too
-		spread = math.Hypot(spread, middle-float64(last.LogSize))
-	}
-	const medianOfNormal = 0.67
-	return usualAfter(last, middle, min(medianOfNormal*spread, wildSpreads), len(spreads)), wild
-}
-
-func sightingsOf(p Peer, backward bool) (sightings []*pb.Sighting) {
-	for _, s := range p.Sightings {
-		if s.Backward == backward && s.Measured > 0 {
-			sightings = append(sightings, s)
-		}
-	}
-	return sightings
-}
-
-func meanLogSize(s *pb.Sighting) float64 {
-	const most = 89 // of any float32
-	return max(-most, min(float64(s.LogSizes)/float64(s.Measured), most))
 }

@@ -134,7 +134,7 @@ func TestNobodyIsSuspendedForWhatOneSourceOfMicrobatchesMayHaveCaused(t *testing
 			s.run(30, nil)
 			s.volunteers[0].gradient = times(factor)
 			for range 100 {
-				s.volunteers[0].sources = []uint64{100 + s.step%sources}
+				s.volunteers[0].sources = guard.Sources{Forward: 100 + s.step%sources}
 				s.round()
 			}
 			if s.wantSuspended(offence, want...); want == nil && (!guard.IsSuspect(s.last.Records[0]) || s.used[0] > 0.25) {

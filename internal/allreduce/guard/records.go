@@ -50,12 +50,10 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 	if next.SpoiltSumsStep = s.last.GetSpoiltSumsStep(); s.isSpoilt {
 		next.SpoiltSumsStep = s.number
 	}
-	accusers := make([]uint64, len(peers))
-	offences, causes := s.offences(peers, w, outcome.Digest, next, accusers)
+	offences, causes := s.offences(peers, w, outcome.Digest, next)
 	records := make([]*pb.Guard_Record, len(peers))
 	for seat, p := range peers {
 		found, record := w.members[seat], proto.CloneOf(cmp.Or(s.records[p.ID], &pb.Guard_Record{Id: p.ID}))
-		record.Accuser = accusers[seat]
 		if records[seat], measures[seat].Agreement = record, agreed[seat].cosine; found.hasSize && w.hasStandard {
 			measures[seat].Size = float32(min(math.Exp(found.logSize), math.MaxFloat32))
 		}
@@ -63,7 +61,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 			s.alarm(record, offences[seat])
 			record.Alarms++
 			charge(record, causes[seat])
-		} else if p.contributes() && outcome.Digest != nil {
+		} else if p.contributes() && outcome.Digest != nil && !s.isComplainedOf(next, p.ID) {
 			noteSound(record, p.Weight, found.logSize)
 		}
 	}
@@ -80,18 +78,20 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 
 // offences are by seat, as are the other keys that may have caused them.
 // It notes in the next guard what the stage now passes on as a rule.
-func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard, accusers []uint64) (offences []pb.Offence, causes [][]uint64) {
+func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard) (offences []pb.Offence, causes [][]uint64) {
 	offences, causes = make([]pb.Offence, len(peers)), make([][]uint64, len(peers))
 	for seat, found := range w.members {
-		if causes[seat] = peers[seat].Sources; !found.isHearsay {
+		if causes[seat] = peers[seat].Sources.both(); !found.isHearsay {
 			offences[seat] = found.offence
 		}
 	}
-	var forward, backward []int
-	next.Forward, forward = s.screen(peers, s.last.GetForward(), false, accusers)
-	next.Backward, backward = s.screen(peers, s.last.GetBackward(), true, accusers)
-	for _, seat := range slices.Concat(forward, backward) {
-		offences[seat] = pb.Offence_OFFENCE_ACTIVATIONS
+	var forward, backward []wildSender
+	next.Forward, forward = s.screen(peers, s.last.GetForward(), false)
+	next.Backward, backward = s.screen(peers, s.last.GetBackward(), true)
+	for _, wild := range slices.Concat(backward, forward) { // the latter have fewer causes
+		offences[wild.seat], causes[wild.seat] = pb.Offence_OFFENCE_ACTIVATIONS, wild.causes
+		takeComplaint(next.Forward, peers[wild.seat].ID) // or one spike that goes both ways could raise two alarms
+		takeComplaint(next.Backward, peers[wild.seat].ID)
 	}
 	for _, a := range s.accused {
 		if a.isAnswerable && digest != nil && vector.Digest(digest) != a.digest {
@@ -126,7 +126,7 @@ func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
 		record.SinceStep = cmp.Or(record.SinceStep, s.number-min(s.number-1, 2*memorySteps))
 		s.alarm(record, pb.Offence_OFFENCE_DIRECTION)
 		if p.contributes() {
-			charge(record, p.Sources)
+			charge(record, p.Sources.both())
 		}
 	case record.Doubted == 0 && record.Alarms == 0:
 		record.Offence, record.AlarmStep, record.SinceStep = pb.Offence_OFFENCE_UNSPECIFIED, 0, 0
@@ -140,7 +140,7 @@ func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
 	case slices.ContainsFunc(next.Suspensions, func(other *pb.Suspension) bool { return other.Id == p.ID }):
 	case (float64(record.Alarms) >= most || record.Doubted >= doubtedSteps) && MainCause(record) == 0:
 		next.Suspensions = append(next.Suspensions, &pb.Suspension{Id: p.ID, Name: p.Name, Step: s.number, Offence: record.Offence, SinceStep: record.SinceStep})
-	case record.Steps > 0 || record.AlarmStep > 0 || record.Accuser != 0:
+	case record.Steps > 0 || record.AlarmStep > 0:
 		next.Records = append(next.Records, record)
 	}
 }

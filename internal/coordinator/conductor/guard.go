@@ -25,23 +25,22 @@ func (s *stage) isGuarded() bool {
 
 func (s *stage) guarded() []guard.Peer {
 	peers := make([]guard.Peer, len(s.peers))
-	witnessOf := map[*pb.Sighting]uint64{}
 	for i, seat := range s.peers {
 		peers[i] = guard.Peer{
 			ID: seat.id, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm), Ceiling: seat.Ceiling(),
-			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(), WitnessOf: witnessOf,
+			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(),
 		}
 		if !seat.guest {
 			peers[i].Group, peers[i].Sources = seat.group, guard.MainSources(seat.shift())
+			peers[i].IsIdle = seat.shift().GetLoad().GetTaken() == 0 && seat.shift().GetSightings() == nil
 		}
 	}
 	s.adoptRecords()
 	for _, backward := range []bool{false, true} {
-		for _, witness := range s.receivers(backward).seats {
+		for _, witness := range s.witnesses(backward) {
 			for _, sighting := range guard.SightingsBy(witness.shift(), backward) {
 				if seat := s.seatOf[sighting.Id]; seat != nil && !seat.guest {
-					peers[seat.index].Sightings = append(peers[seat.index].Sightings, sighting)
-					witnessOf[sighting] = witness.id
+					peers[seat.index].Sightings = append(peers[seat.index].Sightings, guard.Sighting{Sighting: sighting, Witness: witness.id})
 				}
 			}
 		}
@@ -88,6 +87,18 @@ func (s *stage) receivers(backward bool) *stage {
 		return s.stages[(s.index+len(s.stages)-1)%len(s.stages)]
 	}
 	return s.stages[(s.index+1)%len(s.stages)]
+}
+
+// witnesses are those to whom the stage can have passed activations, or gradients.
+func (s *stage) witnesses(backward bool) []*seat {
+	isEnd := s.index == len(s.stages)-1
+	if backward {
+		isEnd = s.index == 0
+	}
+	if isEnd && !s.settings.Pipeline.GetRing() {
+		return nil
+	}
+	return s.receivers(backward).seats
 }
 
 // weigh is for a step whose members have all handed in. It reports whether that has begun a new attempt.

@@ -188,6 +188,7 @@ func (c *Conductor) coursesOf(v *volunteer) (open, next *pb.Course) {
 			s := c.stages[course.Stage]
 			course.Cleared, course.Sketched = p.crews[s.index].Stints[v.id].Cleared(), s.last.GetSketched()
 			course.MostForward, course.MostBackward = guard.MostSizes(guard.Of(s.receivers(true).last), guard.Of(s.receivers(false).last))
+			course.Shunned = append(guard.Shunned(v.id, guard.Of(s.last)), guard.Shunned(v.id, guard.Of(s.receivers(false).last))...)
 			courses[i] = course
 		}
 	}

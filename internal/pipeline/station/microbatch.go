@@ -1,6 +1,7 @@
 package station
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -193,7 +194,11 @@ func (s *Shift) route(now time.Time, m *microbatch) bool {
 				candidate.Unseen++
 			}
 		}
-		if cost := candidate.Cost(s.course, m.number); candidate.HasRoom() && (best == nil || cost < least) {
+		cost := candidate.Cost(s.course, m.number)
+		if slices.Contains(s.course.Shunned, n.id) {
+			cost = math.Inf(1)
+		}
+		if candidate.HasRoom() && (best == nil || cost < least) {
 			best, bestUnseen, least = n, candidate.Unseen, cost
 		}
 	}

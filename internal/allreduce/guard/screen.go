@@ -1,0 +1,168 @@
+package guard
+
+import (
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// A neighbour can make any sighting up. So each alarm for wild values takes the words of two neighbours on the same side, and no word
+// counts twice. Whichever key lies, an honest one has then seen wild values in as many steps as there are alarms (journal 231).
+
+const (
+	// A complaint lapses after so many steps. A slow peer may have no microbatch for nearly as long.
+	complaintSteps = 8
+	// One witness's word lowers the logarithm of the usual size by at most this in a step, as suspects are held against that.
+	loneFall = 0.02
+)
+
+// A sender is a peer that neighbours on one side say they have had values from.
+type sender struct {
+	Peer
+	seat  int
+	words []Sighting
+	// The medians of their logarithms. No one witness of several can raise the lower, or lower the upper.
+	lower, upper float64
+}
+
+type wildSender struct {
+	seat   int
+	causes []uint64
+}
+
+// screen looks at all that the stage's peers have sent one way. It returns what is now usual, and those that raise an alarm.
+// Values that were refused count, so the usual follows a true spike.
+func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_Usual, wild []wildSender) {
+	senders := sendersOf(peers, backward)
+	sizes := s.standardSizes(senders, last)
+	if len(sizes) == 0 {
+		return proto.CloneOf(last), nil
+	}
+	middle, tolerated := median(sizes), tolerance(last)
+	usual = passedOn(senders, sizes, last)
+	usual.Complaints = slices.DeleteFunc(slices.Clone(last.GetComplaints()), func(c *pb.Guard_Complaint) bool { return c.Step+complaintSteps < s.number })
+	standardsAuthor := loneWitness(wordsUpTo(senders, middle+tolerated/2))
+	if standardsAuthor != nil && last != nil {
+		usual.LogSize = max(usual.LogSize, last.LogSize-loneFall)
+	}
+	for _, one := range senders {
+		earlier := takeComplaint(usual, one.ID)
+		if one.lower <= middle+tolerated {
+			continue
+		}
+		complaint := &pb.Guard_Complaint{Sender: one.ID, Witnesses: slices.Concat(standardsAuthor, loneWitness(one.words)), Step: s.number}
+		if !isBorneOut(complaint, earlier) {
+			usual.Complaints = append(usual.Complaints, complaint)
+			continue
+		}
+		causes := []uint64{one.Sources.Forward}
+		if backward {
+			causes = append(causes, one.Sources.Backward)
+		}
+		wild = append(wild, wildSender{one.seat, causes})
+	}
+	return usual, wild
+}
+
+// isBorneOut reports whether no one key can have made up both a complaint and an earlier one, which may be nil.
+func isBorneOut(complaint, earlier *pb.Guard_Complaint) bool {
+	return !slices.ContainsFunc(complaint.Witnesses, func(id uint64) bool { return earlier == nil || slices.Contains(earlier.Witnesses, id) })
+}
+
+// takeComplaint removes that of a sender, and returns it or nil.
+func takeComplaint(usual *pb.Guard_Usual, sender uint64) (complaint *pb.Guard_Complaint) {
+	if i := slices.IndexFunc(usual.GetComplaints(), func(c *pb.Guard_Complaint) bool { return c.Sender == sender }); i >= 0 {
+		complaint = usual.Complaints[i]
+		usual.Complaints = slices.Delete(usual.Complaints, i, i+1)
+	}
+	return complaint
+}
+
+// isComplainedOf reports whether this step, though it has raised no alarm, is no sign that a key is sound.
+func (s *Step) isComplainedOf(next *pb.Guard, id uint64) bool {
+	isNew := func(c *pb.Guard_Complaint) bool { return c.Sender == id && c.Step == s.number }
+	return slices.ContainsFunc(next.Forward.GetComplaints(), isNew) || slices.ContainsFunc(next.Backward.GetComplaints(), isNew)
+}
+
+func sendersOf(peers []Peer, backward bool) (senders []sender) {
+	for seat, p := range peers {
+		one := sender{Peer: p, seat: seat}
+		var sizes []float64
+		for _, word := range p.Sightings {
+			if word.Backward == backward && word.Measured > 0 {
+				one.words, sizes = append(one.words, word), append(sizes, meanLogSize(word))
+			}
+		}
+		if one.lower, one.upper = lowerMedian(sizes), median(sizes); sizes != nil {
+			senders = append(senders, one)
+		}
+	}
+	return senders
+}
+
+// standardSizes are those whose median is the standard. A suspect does not set it. Nor does a peer that says it was idle, as one
+// witness could make up a majority of those. It is still judged, as it may be the liar.
+func (s *Step) standardSizes(senders []sender, last *pb.Guard_Usual) (sizes []float64) {
+	for _, one := range senders {
+		if last != nil && s.records[one.ID].GetOffence() == pb.Offence_OFFENCE_ACTIVATIONS {
+			sizes = append(sizes, float64(last.LogSize))
+		} else if !one.IsIdle {
+			sizes = append(sizes, one.upper)
+		}
+	}
+	if len(sizes) == 2 && last != nil { // the step before breaks the tie
+		sizes = append(sizes, float64(last.LogSize))
+	}
+	return sizes
+}
+
+// wordsUpTo are those on the busy senders of at most a size. If all are one key's, it can make the other senders look wild.
+func wordsUpTo(senders []sender, logSize float64) (words []Sighting) {
+	for _, one := range senders {
+		if !one.IsIdle && one.upper <= logSize {
+			words = append(words, one.words...)
+		}
+	}
+	return words
+}
+
+// loneWitness has the key that some words are all from, if there is one.
+func loneWitness(words []Sighting) []uint64 {
+	if len(words) == 0 || slices.ContainsFunc(words, func(word Sighting) bool { return word.Witness != words[0].Witness }) {
+		return nil
+	}
+	return []uint64{words[0].Witness}
+}
+
+// passedOn is what is usual after a step, by the senders that are near the standard.
+func passedOn(senders []sender, sizes []float64, last *pb.Guard_Usual) *pb.Guard_Usual {
+	middle, sound, sum := median(sizes), 0.0, 0.0
+	var spreads []float64
+	for _, one := range senders {
+		if one.IsIdle || math.Abs(one.upper-middle) > tolerance(last) {
+			continue
+		}
+		sound, sum = sound+1, sum+one.upper
+		for _, word := range one.words {
+			squares := float64(word.LogSizesSquared)/float64(word.Measured) - 2*middle*meanLogSize(word) + middle*middle
+			spreads = append(spreads, math.Sqrt(max(0, squares)))
+		}
+	}
+	if len(sizes) <= 3 && sound > 0 {
+		middle = sum / sound // or the step before could stay the middle for good
+	}
+	spread := median(spreads)
+	if last != nil { // a limit is for the next step, so how far the steps are apart counts too
+		spread = math.Hypot(spread, middle-float64(last.LogSize))
+	}
+	const medianOfNormal = 0.67
+	return usualAfter(last, middle, min(medianOfNormal*spread, wildSpreads), len(spreads))
+}
+
+func meanLogSize(s Sighting) float64 {
+	const most = 89 // of any float32
+	return max(-most, min(float64(s.LogSizes)/float64(s.Measured), most))
+}
