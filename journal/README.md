@@ -132,6 +132,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [Checking owners, and a pipeline's neighbours](118-owners-and-neighbours.md)
 - [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)
 - [Editions: changing a run's code and recipe](215-editions.md)
+- [Who says what published code's settings are](232-published-codes-settings.md)
 - [A second reading of editions and published code](228-breaking-editions.md)
 - [Credit and bans for a person](216-persons.md)
 - [Published code](212-published-code.md)
@@ -164,6 +165,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [Checking overlap, repeats and resting peers from outside](185-checking-overlap.md)
 - [Adding up an owner's means](151-adding-up-an-owners-means.md)
 - [Who could have caused an alarm, and naming a wrong sign](152-framing-and-naming.md)
+- [Two neighbours' words for each alarm](231-two-words-for-an-alarm.md)
 - [What the fixes cost](100-what-the-fixes-cost.md)
 - [A peer's side of checkpoints](131-a-peers-side.md)
 - [Simulating checkpoints](133-simulating-checkpoints.md)
