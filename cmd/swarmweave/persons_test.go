@@ -23,7 +23,7 @@ func TestCreditAndBansAreForAPerson(t *testing.T) {
 	must("init", "--values=10", "--address="+testkit.CoordinatorAddress(t))
 	shared := must("invite")
 	start(t, dir, "run", "coordinator")
-	first, second := must("invite", "--person=Zoë @ home"), must("invite", "--person= zoe\u0308\u00a0@ HOME\r")
+	first, second := must("invite", "--uses=1", "--person=Zoë @ home"), must("invite", "--uses=1", "--person= zoe\u0308\u00a0@ HOME\r")
 	joining := func(invite, name string) []string {
 		return []string{"peer", invite, "--name=" + name, "--port=0", "--no-ask-router", "--up-limit-mbit=8"}
 	}
@@ -32,6 +32,7 @@ func TestCreditAndBansAreForAPerson(t *testing.T) {
 		start(t, dir, folder, arguments...)
 	}
 	eventuallyPrints(t, dir, "Peers: 3 at work", "status", "--dir=run")
+	wantAdvice(t, dir, "uses are spent", "organiser", append(joining(first, "one more"), "--dir=spent")...)
 	input := filepath.Join(dir, "input")
 	testkit.Check(t, os.WriteFile(input, make([]byte, 40), 0o600))
 	var trainers sync.WaitGroup

@@ -40,9 +40,9 @@ func (b *Book) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.Vol
 	}
 	conditions := []clientv3.Cmp{unwritten(volunteerKey(volunteer.Id)), unwritten(revokedKey(volunteer.Id)), unwritten(withdrawnKey(ticket.ID))}
 	if ticket.MaxUses > 0 {
-		conditions = append(conditions, clientv3.Compare(clientv3.Version(usesKey(ticket.ID)), "<", int64(ticket.MaxUses)))
+		conditions = append(conditions, clientv3.Compare(clientv3.Version(usesKey(ticket.Serial)), "<", int64(ticket.MaxUses)))
 	}
-	enrol := []clientv3.Op{clientv3.OpPut(volunteerKey(volunteer.Id), encoded), clientv3.OpPut(usesKey(ticket.ID), "")}
+	enrol := []clientv3.Op{clientv3.OpPut(volunteerKey(volunteer.Id), encoded), clientv3.OpPut(usesKey(ticket.Serial), "")}
 	look := []clientv3.Op{clientv3.OpGet(volunteerKey(volunteer.Id)), clientv3.OpGet(revokedKey(volunteer.Id)), clientv3.OpGet(withdrawnKey(ticket.ID))}
 	expired := !ticket.Expires.IsZero() && time.Now().After(ticket.Expires)
 	if expired {

@@ -11,6 +11,7 @@ import (
 // A Ticket is the authority's permission to enrol. The coordinator judges its limits, by its own clock and count.
 type Ticket struct {
 	ID      uint64
+	Serial  uint64    // Uses are counted by this, as all of a person's tickets have one ID.
 	Expires time.Time // Zero means never.
 	MaxUses uint32    // Zero means any number.
 }
@@ -18,6 +19,8 @@ type Ticket struct {
 const (
 	ticketFieldsBytes = 8 + 8 + 4
 	ticketBytes       = ticketFieldsBytes + ed25519.SignatureSize
+	// The expiry takes so many bits of its field. The rest are random, or zeros in an older release's ticket.
+	expiryBits = 40
 	// ticketDomain keeps a ticket's signature from ever passing for a certificate's.
 	ticketDomain = "swarmweave ticket\x00"
 )
@@ -36,6 +39,7 @@ func (a *Authority) SignTicketWithID(id uint64, expires time.Time, maxUses uint3
 	if !expires.IsZero() {
 		binary.BigEndian.PutUint64(fields[8:], uint64(max(1, expires.Unix())))
 	}
+	_, _ = rand.Read(fields[8 : 16-expiryBits/8])
 	binary.BigEndian.PutUint32(fields[16:], maxUses)
 	return append(fields, ed25519.Sign(a.key, append([]byte(ticketDomain), fields...))...)
 }
@@ -46,8 +50,9 @@ func (p Pin) ReadTicket(signed []byte) (Ticket, error) {
 		!ed25519.Verify(p[:], append([]byte(ticketDomain), signed[:ticketFieldsBytes]...), signed[ticketFieldsBytes:]) {
 		return Ticket{}, errors.New("the invite was not made by this run: ask its organiser for a new one")
 	}
-	ticket := Ticket{ID: binary.BigEndian.Uint64(signed), MaxUses: binary.BigEndian.Uint32(signed[16:])}
-	if seconds := binary.BigEndian.Uint64(signed[8:]); seconds != 0 {
+	id, expiry := binary.BigEndian.Uint64(signed), binary.BigEndian.Uint64(signed[8:])
+	ticket := Ticket{ID: id, Serial: id ^ expiry>>expiryBits, MaxUses: binary.BigEndian.Uint32(signed[16:])}
+	if seconds := expiry % (1 << expiryBits); seconds != 0 {
 		ticket.Expires = time.Unix(int64(seconds), 0)
 	}
 	return ticket, nil
