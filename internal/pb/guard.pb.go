@@ -781,8 +781,9 @@ type Guard_Usual struct {
 	// How far the logarithm of one is from that as a rule, and how many that rests on.
 	Spread  float32 `protobuf:"fixed32,2,opt,name=spread,proto3" json:"spread,omitempty"`
 	Samples uint32  `protobuf:"varint,3,opt,name=samples,proto3" json:"samples,omitempty"`
-	// Only of what is passed to a neighbouring stage.
+	// Only of what is passed to a neighbouring stage: the open complaints, and the step that the size is of.
 	Complaints    []*Guard_Complaint `protobuf:"bytes,630,rep,name=complaints,proto3" json:"complaints,omitempty"`
+	Step          uint64             `protobuf:"varint,631,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,11 +846,18 @@ func (x *Guard_Usual) GetComplaints() []*Guard_Complaint {
 	return nil
 }
 
-// A Complaint is a finding that a peer has sent wild values, which each of some witnesses could have made up.
+func (x *Guard_Usual) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+// A Complaint is one neighbour's word that a peer has sent it wild values. It waits for another's.
 type Guard_Complaint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sender        uint64                 `protobuf:"fixed64,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Witnesses     []uint64               `protobuf:"fixed64,2,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witness       uint64                 `protobuf:"fixed64,2,opt,name=witness,proto3" json:"witness,omitempty"`
 	Step          uint64                 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -892,11 +900,11 @@ func (x *Guard_Complaint) GetSender() uint64 {
 	return 0
 }
 
-func (x *Guard_Complaint) GetWitnesses() []uint64 {
+func (x *Guard_Complaint) GetWitness() uint64 {
 	if x != nil {
-		return x.Witnesses
+		return x.Witness
 	}
-	return nil
+	return 0
 }
 
 func (x *Guard_Complaint) GetStep() uint64 {
@@ -924,7 +932,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xd3\t\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xe4\t\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -957,17 +965,18 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStepJ\x06\b\xf1\x04\x10\xf2\x04\x1a1\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\acharges\x18\x02 \x01(\rR\acharges\x1a\x95\x01\n" +
+	"\acharges\x18\x02 \x01(\rR\acharges\x1a\xaa\x01\n" +
 	"\x05Usual\x12\x19\n" +
 	"\blog_size\x18\x01 \x01(\x02R\alogSize\x12\x16\n" +
 	"\x06spread\x18\x02 \x01(\x02R\x06spread\x12\x18\n" +
 	"\asamples\x18\x03 \x01(\rR\asamples\x12?\n" +
 	"\n" +
 	"complaints\x18\xf6\x04 \x03(\v2\x1e.swarmweave.v1.Guard.ComplaintR\n" +
-	"complaints\x1aU\n" +
+	"complaints\x12\x13\n" +
+	"\x04step\x18\xf7\x04 \x01(\x04R\x04step\x1aQ\n" +
 	"\tComplaint\x12\x16\n" +
-	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x1c\n" +
-	"\twitnesses\x18\x02 \x03(\x06R\twitnesses\x12\x12\n" +
+	"\x06sender\x18\x01 \x01(\x06R\x06sender\x12\x18\n" +
+	"\awitness\x18\x02 \x01(\x06R\awitness\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\x04R\x04step\"\xbf\x01\n" +
 	"\bSighting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +

@@ -157,7 +157,7 @@ type Course struct {
 	// An activation or a gradient of a larger size is wild, and is refused. With 0, none is.
 	MostForward  float32 `protobuf:"fixed32,210,opt,name=most_forward,json=mostForward,proto3" json:"most_forward,omitempty"`
 	MostBackward float32 `protobuf:"fixed32,211,opt,name=most_backward,json=mostBackward,proto3" json:"most_backward,omitempty"`
-	// Neighbours after that are to get a microbatch only if no other has room: see guard.Shunned.
+	// Neighbours after that are to get a microbatch only as a last resort: see guard.Shunned.
 	Shunned []uint64 `protobuf:"fixed64,630,rep,packed,name=shunned,proto3" json:"shunned,omitempty"`
 	// The step is computed ahead: on the state of two steps before. With the plan and the step, this names the work.
 	Ahead bool `protobuf:"varint,450,opt,name=ahead,proto3" json:"ahead,omitempty"`

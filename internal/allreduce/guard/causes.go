@@ -65,9 +65,7 @@ func Shunned(id uint64, g *pb.Guard) (others []uint64) {
 		}
 	}
 	for _, c := range slices.Concat(g.GetForward().GetComplaints(), g.GetBackward().GetComplaints()) {
-		for _, witness := range c.Witnesses {
-			between(c.Sender, witness)
-		}
+		between(c.Sender, c.Witness)
 	}
 	for _, record := range g.GetRecords() {
 		if IsSuspect(record) {

@@ -15,8 +15,10 @@ import (
 const (
 	// A complaint lapses after so many steps. A slow peer may have no microbatch for nearly as long.
 	complaintSteps = 8
-	// One witness's word lowers the logarithm of the usual size by at most this in a step, as suspects are held against that.
+	// One witness's word lowers the logarithm of the usual size by at most this in a step.
 	loneFall = 0.02
+	// A lone sender's leap is believed after so many steps, as the others may be hung.
+	leapSteps = 4
 )
 
 // A sender is a peer that neighbours on one side say they have had values from.
@@ -38,24 +40,22 @@ type wildSender struct {
 func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_Usual, wild []wildSender) {
 	senders := sendersOf(peers, backward)
 	sizes := s.standardSizes(senders, last)
-	if len(sizes) == 0 {
+	if len(sizes) == 0 || s.isLoneLeap(peers, sizes, last) {
 		return proto.CloneOf(last), nil
 	}
 	middle, tolerated := median(sizes), tolerance(last)
 	usual = passedOn(senders, sizes, last)
-	usual.Complaints = slices.DeleteFunc(slices.Clone(last.GetComplaints()), func(c *pb.Guard_Complaint) bool { return c.Step+complaintSteps < s.number })
-	standardsAuthor := loneWitness(wordsUpTo(senders, middle+tolerated/2))
-	if standardsAuthor != nil && last != nil {
-		usual.LogSize = max(usual.LogSize, last.LogSize-loneFall)
+	usual.Step, usual.Complaints = s.number, slices.DeleteFunc(slices.Clone(last.GetComplaints()), s.hasLapsed)
+	if last != nil && len(witnessesUpTo(senders, middle+tolerated/2)) == 1 {
+		middle, usual.LogSize = max(middle, float64(last.LogSize)), max(usual.LogSize, last.LogSize-loneFall)
 	}
 	for _, one := range senders {
-		earlier := takeComplaint(usual, one.ID)
+		earlier, witness := takeComplaint(usual, one.ID), one.words[0].Witness
 		if one.lower <= middle+tolerated {
 			continue
 		}
-		complaint := &pb.Guard_Complaint{Sender: one.ID, Witnesses: slices.Concat(standardsAuthor, loneWitness(one.words)), Step: s.number}
-		if !isBorneOut(complaint, earlier) {
-			usual.Complaints = append(usual.Complaints, complaint)
+		if len(one.words) == 1 && (earlier == nil || earlier.Witness == witness) {
+			usual.Complaints = append(usual.Complaints, &pb.Guard_Complaint{Sender: one.ID, Witness: witness, Step: s.number})
 			continue
 		}
 		causes := []uint64{one.Sources.Forward}
@@ -67,10 +67,17 @@ func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual 
 	return usual, wild
 }
 
-// isBorneOut reports whether no one key can have made up both a complaint and an earlier one, which may be nil.
-func isBorneOut(complaint, earlier *pb.Guard_Complaint) bool {
-	return !slices.ContainsFunc(complaint.Witnesses, func(id uint64) bool { return earlier == nil || slices.Contains(earlier.Witnesses, id) })
+// isLoneLeap reports whether one of several members has had all the microbatches, and has sent far more than was usual. Only another's
+// can show whether that is a true spike. If it became the standard, its like would be tolerated from then on.
+func (s *Step) isLoneLeap(peers []Peer, sizes []float64, last *pb.Guard_Usual) bool {
+	if len(sizes) > 1 || last == nil || last.Step+leapSteps < s.number {
+		return false
+	}
+	members := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.IsMember })
+	return len(members) > 1 && sizes[0] > float64(last.LogSize)+tolerance(last)
 }
+
+func (s *Step) hasLapsed(c *pb.Guard_Complaint) bool { return c.Step+complaintSteps < s.number }
 
 // takeComplaint removes that of a sender, and returns it or nil.
 func takeComplaint(usual *pb.Guard_Usual, sender uint64) (complaint *pb.Guard_Complaint) {
@@ -119,22 +126,17 @@ func (s *Step) standardSizes(senders []sender, last *pb.Guard_Usual) (sizes []fl
 	return sizes
 }
 
-// wordsUpTo are those on the busy senders of at most a size. If all are one key's, it can make the other senders look wild.
-func wordsUpTo(senders []sender, logSize float64) (words []Sighting) {
+// witnessesUpTo are those of the busy senders of at most a size. If there is only one, it could make all other senders look wild.
+func witnessesUpTo(senders []sender, logSize float64) map[uint64]bool {
+	witnesses := map[uint64]bool{}
 	for _, one := range senders {
 		if !one.IsIdle && one.upper <= logSize {
-			words = append(words, one.words...)
+			for _, word := range one.words {
+				witnesses[word.Witness] = true
+			}
 		}
 	}
-	return words
-}
-
-// loneWitness has the key that some words are all from, if there is one.
-func loneWitness(words []Sighting) []uint64 {
-	if len(words) == 0 || slices.ContainsFunc(words, func(word Sighting) bool { return word.Witness != words[0].Witness }) {
-		return nil
-	}
-	return []uint64{words[0].Witness}
+	return witnesses
 }
 
 // passedOn is what is usual after a step, by the senders that are near the standard.

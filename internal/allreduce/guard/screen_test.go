@@ -99,6 +99,16 @@ func TestASuspectThatSendsAloneDoesNotSetTheStandard(t *testing.T) {
 	}
 }
 
+func TestALoneSendersLeapIsBelievedOnlyAfterAWhile(t *testing.T) {
+	g := hear(0, settled(), 2, append(sound(1), sound(2)...)...)
+	for step := 1; step <= 5; step++ {
+		g = hear(step, g, 1, word{1, ada, 200, false}, word{1, ben, 200, false})
+		if most, _ := guard.MostSizes(g, nil); (most > 51) != (step == 5) || alarmsOf(g, 1) > 0 {
+			t.Errorf("after %d steps the limit is %g, in %v", step, most, g)
+		}
+	}
+}
+
 func TestOneWitnessOfTheStandardHasNobodySuspended(t *testing.T) {
 	for _, busy := range []int{2, 5} {
 		g := settled()

@@ -30,7 +30,7 @@ func TestOnlyARingHasWitnessesBeyondItsEnds(t *testing.T) {
 func TestAComplaintSendsMicrobatchesAnotherWay(t *testing.T) {
 	s := newSplitScript(t)
 	complaint := func(sender, witness uint64) *pb.Guard_Usual {
-		return &pb.Guard_Usual{Complaints: []*pb.Guard_Complaint{{Sender: sender, Witnesses: []uint64{witness}}}}
+		return &pb.Guard_Usual{Complaints: []*pb.Guard_Complaint{{Sender: sender, Witness: witness}}}
 	}
 	s.stages[0].last, s.stages[1].last = &pb.Receipt{Guard: &pb.Guard{Forward: complaint(1, 3)}}, &pb.Receipt{Guard: &pb.Guard{Backward: complaint(5, 2)}}
 	for id, want := range map[uint64]uint64{1: 3, 2: 5} {

@@ -176,6 +176,14 @@ func (s *Shift) shed(now time.Time, load *pb.Load) {
 	}
 }
 
+func (s *Shift) shuns(n *neighbour) bool { return slices.Contains(s.course.Shunned, n.id) }
+
+// waitsForAnother gives the other neighbours a moment to open. In a short step, the first to do so would get all.
+func (s *Shift) waitsForAnother(now time.Time, n *neighbour) bool {
+	isOther := func(other *neighbour) bool { return other.after && !s.shuns(other) }
+	return s.shuns(n) && now.Sub(s.begunAt) < quietAfter && slices.ContainsFunc(s.neighbours, isOther)
+}
+
 // route chooses a neighbour for a microbatch, and reports whether there was one. It is called as late as can be,
 // when the uplink is free.
 func (s *Shift) route(now time.Time, m *microbatch) bool {
@@ -185,7 +193,7 @@ func (s *Shift) route(now time.Time, m *microbatch) bool {
 	rate, _ := s.capacity(now)
 	rate = min(rate, float64(s.course.Rate))
 	for _, n := range s.neighbours {
-		if !n.isOpen(now) {
+		if !n.isOpen(now) || s.waitsForAnother(now, n) {
 			continue
 		}
 		candidate := pipeline.Candidate{Load: n.load, Owed: n.owed, OwedS: float64(n.owed) / rate}
@@ -195,7 +203,7 @@ func (s *Shift) route(now time.Time, m *microbatch) bool {
 			}
 		}
 		cost := candidate.Cost(s.course, m.number)
-		if slices.Contains(s.course.Shunned, n.id) {
+		if s.shuns(n) {
 			cost = math.Inf(1)
 		}
 		if candidate.HasRoom() && (best == nil || cost < least) {
