@@ -22,13 +22,14 @@ The conductor also heard the first stage on the last one's activations where the
 | Let any word raise an alarm, and charge a lone witness as its cause | Two spikes would do, or alarms of another kind. One key could also tighten the limit for a whole stage. |
 | **Each alarm takes two words, and no word counts twice** | Chosen. A liar adds no more than a second honest witness would. |
 
-Only the last was built. A finding that one key could have made up is a *complaint*: that key is the only witness of the sender, or of the senders that it is held against.
-The next finding on that side is an alarm if no key could have made both up. A complaint ends with sound values, an alarm, a rollback or 8 steps. It is kept with the stage's usual size, so it follows nobody to another stage.
+Only the last was built. A lone witness's word is a *complaint*, and another's on the same side makes it an alarm.
+A complaint ends with sound values, an alarm, a rollback or 8 steps. It is kept with the stage's usual size, so it follows nobody to another stage.
 
-That is stricter, so the second witness must not be left to chance. The two ends of a complaint *shun* each other: a microbatch goes between them only if no other neighbour has room.
+That is stricter, so the second witness must not be left to chance. The two ends of a complaint *shun* each other: a microbatch goes between them only if no other neighbour has room, and not in a step's first 1.5 s.
 So do a suspect and the key that could have caused most of its alarms, which is what made other suspensions slow in small pipelines.
 
 A peer that says it was idle sets no standard. It can still be accused, or a liar would always say so.
+A standard that rests on one witness is no lower than the step before's, and lowers the next by at most 2%.
 
 ## What went wrong
 
@@ -41,7 +42,11 @@ A property test gives an honest sender two true spikes, and a liar random words 
 | It lowers the usual size by at most 2% a step | about 30 of 30,000: one spike that went both ways raised two alarms |
 | An alarm ends the complaints of both sides | 0 of 16,000 |
 
+Real training on a busy machine then failed twice of twice. Its steps are so short that one peer often has all microbatches, and one neighbour gets them all.
+A wild sender that was alone in a step became the standard, and two such leaps widened the tolerance from 5 times to 50. That fault was older than the hasty fix.
+A lone sender's leap now waits 4 steps for another sender. Shunning was also of no use until it waited for the others to open.
+
 ## What is left
 
 Two hostile keys in one neighbouring stage can have a peer suspended that has at most one honest witness in each of three steps. A sender with a single neighbour raises no alarm of this kind,
-and its values are refused only from 25 times the usual size. A key that takes all the microbatches of most senders can raise the limit for a step.
+and its values are refused only from 25 times the usual size. A key that takes all the microbatches of most senders can widen the tolerance.
