@@ -56,10 +56,11 @@ func (s *stage) callAttendants(now time.Time) {
 	ownerless := members > 0 && !slices.ContainsFunc(s.peers, func(seat *seat) bool { return !seat.attends() && s.mayOwn(seat) })
 	attending, inGroup, changed := 0, make([]int, s.groups), false
 	for _, seat := range s.seats {
-		role := noRole
+		role, needsOwners := noRole, ownerless && attending < mostCandidates
+		isWanted := needsOwners || seat.role == reserve || seat.onlyAggregates()
 		switch {
 		case !s.mayAttend(now, seat):
-		case (seat.role == reserve || seat.onlyAggregates() || (ownerless && attending < mostCandidates)) && seat.isFitToOwn() && seat.drop.Reason != pb.Drop_REASON_TOO_SLOW:
+		case isWanted && seat.isFitToOwn() && !seat.isOutFor(pb.Drop_REASON_TOO_SLOW):
 			role, seat.wasReserve = reserve, true
 		case members == 1 && inGroup[seat.group] < mostWitnesses && s.mayWitness(seat): // only the member's own group is sent the result
 			role = witness
@@ -126,8 +127,7 @@ func (s *stage) awaitsWitness(now time.Time) bool {
 	}
 	var unserved *seat
 	for _, seat := range s.seats {
-		isSlow := seat.download.lagging || seat.unsynced || seat.progress.GetDiskFailed()
-		if seat.attends() && seat.receives() && !isSlow && now.Before(s.round.HardEnd()) {
+		if seat.willWitness() && now.Before(s.round.HardEnd()) {
 			return true
 		}
 		if s.isAtWork(now, seat) {
@@ -144,17 +144,21 @@ func (s *stage) awaitsWitness(now time.Time) bool {
 	return true
 }
 
+func (s *seat) willWitness() bool {
+	isSlow := s.download.lagging || s.unsynced || s.progress.GetDiskFailed()
+	return s.attends() && s.receives() && !isSlow
+}
+
 // A peer whose trainer has not handed in for so many steps is no longer taken for one that is merely late.
 const mostLateSteps = 8
 
 // isAtWork reports whether a replica is out only for being late or cut off. One whose own uplink keeps it out of step after step
 // is not, nor one that keeps contradicting the others: either would stop an honest run for good.
 func (s *stage) isAtWork(now time.Time, seat *seat) bool {
-	switch seat.drop.GetReason() {
-	case pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF:
-		lately := max(seat.handedInFor, seat.missedStep)
-		return seat.silence(now) == nil && !seat.quarantined && seat.Disputes() < mostDisputes && (seat.Known() || (lately > 0 && lately+mostLateSteps >= s.step))
-	default:
+	if !seat.isOutFor(pb.Drop_REASON_NO_HAND_IN, pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_CUT_OFF) || seat.silence(now) != nil {
 		return false
 	}
+	lately := max(seat.handedInFor, seat.missedStep)
+	trains := seat.Known() || (lately > 0 && lately+mostLateSteps >= s.step)
+	return trains && !seat.quarantined && seat.Disputes() < mostDisputes
 }

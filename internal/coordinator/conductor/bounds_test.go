@@ -57,7 +57,7 @@ func TestAnAverageOverTheBoundIsNeverCommitted(t *testing.T) {
 	s := boundedStage()
 	s.seats[0].progress.Norms.ResultSquares, s.seats[0].progress.Norms.LargestChunk = 101, 2
 	s.membersWithinBounds()
-	if receipts := s.Drain().Receipts; len(receipts) != 1 || !strings.Contains(receipts[0].Aborted, `a slice of ["c"]`) {
+	if receipts := s.shared.out.Receipts; len(receipts) != 1 || !strings.Contains(receipts[0].Aborted, `a slice of ["c"]`) {
 		t.Errorf("got %v", receipts)
 	}
 }

@@ -114,7 +114,7 @@ func (v *volunteer) serves(now time.Time) bool {
 }
 
 // advisedStage is the one that a volunteer is in or about to enter, or else the one from which it parts, or -1.
-func (c *Conductor) advisedStage(v *volunteer) int {
+func (c *commons) advisedStage(v *volunteer) int {
 	if v.seat != nil {
 		return v.seat.stage.index
 	}
@@ -130,7 +130,7 @@ func (c *Conductor) advisedStage(v *volunteer) int {
 
 // advise answers a volunteer's standing, and says whether it should wait if it wants to leave. That is nil while
 // an archive may only be unheard yet.
-func (c *Conductor) advise(now time.Time, v *volunteer) (_ *pb.Advice, stay *bool) {
+func (c *commons) advise(now time.Time, v *volunteer) (_ *pb.Advice, stay *bool) {
 	standing, stage := v.last.GetStanding(), c.advisedStage(v)
 	switch {
 	case standing == nil || v.pursuit.Life != v.last.Life: // no view has had it

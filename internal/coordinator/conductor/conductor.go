@@ -9,16 +9,15 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/bandwidth/estimator"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
-	"github.com/commonweal/swarmweave/internal/coordinator/churn"
 	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
 	"github.com/commonweal/swarmweave/internal/coordinator/plans"
-	"github.com/commonweal/swarmweave/internal/coordinator/rest"
+	"github.com/commonweal/swarmweave/internal/coordinator/probation"
 	"github.com/commonweal/swarmweave/internal/coordinator/routes"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // TickEvery is how often Tick should be called.
@@ -78,58 +77,29 @@ type Output struct {
 
 // A Conductor is not safe for concurrent use.
 type Conductor struct {
-	settings *pb.Settings
-	layout   vector.Layout
-	epoch    uint64
-	ordered  uint64 // the number of its last order
-	log      *slog.Logger
-	// chunkValues is in float32 values, unlike the layout's.
-	chunkValues int
-	largeStage  int
-
-	estimator   *estimator.Estimator
-	estimatedAt time.Time
-
-	volunteers   map[uint64]*volunteer
-	revoked      map[uint64]bool
-	suspensions  map[uint64]string  // why, by ID
-	conducts     map[uint64]conduct // of those that it has forgotten, or has yet to meet
-	stages       []*stage
-	plans        *plans.Book
-	surveyor     *survey.Surveyor
-	controls     *pb.Controls // the organiser's latest, which the next plan is to have
-	begun        bool         // hasBegun, as the stages last saw it
-	bornAt       time.Time    // put off by its pauses
-	tickedAt     time.Time
-	introducedAt time.Time // when a peer with a seat last said hello
-	heardAt      time.Time // the last report from anyone
-	abreast      func(count int, do func(int))
-	shared       shared
-	allChurn     churn.Tally // as of the last tick
-	relay        routes.Relay
-	ending       rest.Ending
+	*commons
+	abreast func(count int, do func(int))
+	ordered uint64 // the number of its last order
+	relay   routes.Relay
 	recorder
-	turns
-	piping
 
-	registrar *registrar.Registrar
-	viewedAt  time.Time
-	archives  *keepers.Archives
+	estimatedAt, viewedAt time.Time
+	heardAt               time.Time // the last report from anyone
 }
 
 // New takes over the run.
 func New(now time.Time, config Config) *Conductor {
-	c := &Conductor{
+	c := &Conductor{abreast: config.Abreast, relay: routes.Relay{Rate: config.RelayRate}}
+	c.commons = &commons{
 		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: plans.Open(config.Plans), surveyor: survey.NewSurveyor(), chunkValues: config.ChunkValues,
 		layout:    allreduce.LayoutOf(config.Settings, config.ChunkValues),
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
-		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
+		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now,
 	}
-	c.relay.Rate = config.RelayRate
-	c.conducts = inheritConducts(config.LastReceipts)
+	c.conducts = probation.Inherit(config.LastReceipts)
 	c.controls = c.plans.Newest().GetControls()
 	for index := range int(config.Settings.Stages) {
-		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}}
+		s := &stage{commons: c.commons, index: index, recentStarts: map[uint64]time.Time{}}
 		if s.layout = c.layout; index < len(c.settings.StageValues) {
 			s.layout.Values = int(c.settings.StageValues[index])
 		}
@@ -178,7 +148,7 @@ func (c *Conductor) Drain() Output {
 	return out
 }
 
-func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
+func (c *commons) order(v *volunteer, now time.Time, order *pb.Order) {
 	if order.Rest = c.restOf(v); c.spares(v, now, order) {
 		return
 	}
@@ -214,20 +184,9 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 			continue
 		}
 		v := c.volunteer(now, a.ID)
-		v.name = a.Name
-		v.testify(a.Report)
-		c.noteWorkings(a.ID, a.Report)
-		wentBack := a.Report.Step < v.last.GetStep() // it has restarted
-		if v.hello == nil && v.seat != nil && a.Report.Hello != nil {
-			c.introducedAt = now
-		}
-		if was := v.hello; v.hear(now, a.Report) {
-			if v.hello != nil && v.hello != was {
-				c.recall(now, v)
-			}
-			c.noteTraffic(now, v, a.Report.Traffic)
-			heard, c.heardAt = append(heard, v), now
-			moved = moved || (v.seat == nil && wentBack) || (v.seat != nil && v.seat.hasMovedOn())
+		wasAt := v.last.GetStep()
+		if c.hear(now, v, a) {
+			heard, moved = append(heard, v), moved || v.isMisseated(wasAt)
 		}
 	}
 	if moved {
@@ -252,6 +211,34 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 		c.hearDeposits(now)
 	}
 	c.offerDeposits(now)
+}
+
+// hear takes one volunteer's report, unless a later one has overtaken it.
+func (c *Conductor) hear(now time.Time, v *volunteer, a Arrival) bool {
+	v.name = a.Name
+	v.testify(a.Report)
+	c.noteWorkings(a.ID, a.Report)
+	was := v.hello
+	if was == nil && v.seat != nil && a.Report.Hello != nil {
+		c.introducedAt = now
+	}
+	if !v.hear(now, a.Report) {
+		return false
+	}
+	if v.hello != nil && v.hello != was {
+		c.recall(now, v)
+	}
+	c.noteTraffic(now, v, a.Report.Traffic)
+	c.heardAt = now
+	return true
+}
+
+// isMisseated reports whether a volunteer that was at some step has left its seat behind, or has restarted and may have one again.
+func (v *volunteer) isMisseated(wasAt uint64) bool {
+	if v.seat == nil {
+		return v.last.Step < wasAt
+	}
+	return v.seat.hasMovedOn()
 }
 
 // Revoke puts a peer out at the next tick. Unlike that of one that has died, its contribution no longer counts.
@@ -361,6 +348,7 @@ func (c *Conductor) Resume(now time.Time) {
 
 // close tells the stage's peers of its receipt, and opens the next step.
 func (s *stage) close(now time.Time, receipt *pb.Receipt) {
+	assert.That(receipt.Step >= s.step, "no step is decided twice")
 	for _, drop := range receipt.Dropped {
 		if seat := s.seatOf[drop.Id]; seat != nil {
 			seat.name = cmp.Or(seat.name, drop.Name) // the roster's

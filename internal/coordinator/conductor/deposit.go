@@ -75,7 +75,7 @@ func (c *Conductor) offerDeposits(now time.Time) {
 // hearDeposits ends the rounds that may only have waited for an archive's word.
 func (c *Conductor) hearDeposits(now time.Time) {
 	for _, s := range c.stages {
-		if s.offer() != nil && !s.decided && !s.recovering {
+		if s.offer() != nil && s.isOpen() {
 			s.decide(now)
 		}
 	}

@@ -10,7 +10,7 @@
 // Start with Conductor, and then with stage.tick, which does these things in order:
 //
 //  1. Measure: give the estimator traffic to go by (model, rehearsal).
-//  2. Call the roll: find who is gone and who is back (roll, churn, returns, state, cuts, guests).
+//  2. Call the roll: find who is gone and who is back (roll, returns, state, cuts, guests).
 //  3. Keep time: a late sender is dropped, a stuck owner loses its slices, and a slow download is not
 //     waited for (deadline, blame, downloads). Then the round reviews its members (membership).
 //  4. Slice: show the planner the situation, and follow its plan (situation, links, slices, flows, precision).
@@ -19,4 +19,7 @@
 //
 // Around the rounds are the plans (plans, survey), the microbatches (pipeline), the checkpoints and archives, the start of an epoch
 // (takeover), and the sharing of the conductor's own time among stages (turns, abreast).
+//
+// Its sibling packages each keep the state of one job, and know neither stages nor seats: plans, survey, churn, rest,
+// pursuit, probation, inquiry, keepers and routes.
 package conductor

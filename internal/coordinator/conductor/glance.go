@@ -39,7 +39,7 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	return glance
 }
 
-func (c *Conductor) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
+func (c *commons) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
 	up, down := c.estimator.Up(v.id), c.estimator.Down(v.id)
 	seat := &pb.Glance_Seat{
 		Version: v.hello.GetVersion(),

@@ -20,7 +20,7 @@ const mostCandidates = 12
 func (c *Conductor) invite(now time.Time, stages []*stage) {
 	var pool []*volunteer
 	for _, s := range stages {
-		if !s.wantsGuests || len(c.stages) == 1 || len(s.seats) == 0 || s.recovering || s.decided || s.round.IsSettled() || now.Sub(s.invitedAt) < reviseEvery {
+		if len(c.stages) == 1 || !s.couldUseGuests() || now.Sub(s.invitedAt) < reviseEvery {
 			continue
 		}
 		if s.invitedAt = now; s.isCostly() && s.count(s.mayOwn) > mostOwners {
@@ -45,10 +45,16 @@ func (c *Conductor) invite(now time.Time, stages []*stage) {
 	}
 }
 
+func (s *stage) couldUseGuests() bool {
+	hasPartsLeft := s.isOpen() && len(s.seats) > 0 && !s.round.IsSettled()
+	return s.wantsGuests && hasPartsLeft
+}
+
 // pool lists the peers that can own, the strongest first.
 func (c *Conductor) pool(now time.Time) (pool []*volunteer) {
 	for _, v := range c.volunteers {
-		if v.aggregates() && !v.quarantined && v.silence(now) == nil && !v.IsQuiet(now) {
+		isHeard := v.silence(now) == nil && !v.IsQuiet(now)
+		if isHeard && v.aggregates() && !v.quarantined {
 			pool = append(pool, v)
 		}
 	}
@@ -141,7 +147,8 @@ func (s *stage) burdenOf(seat *seat) (b burden) {
 // one runs. A stage that has yet to be sliced, or to reach this step, is taken to need what it did in its last.
 func (s *stage) burdenElsewhere(peer *seat, coming bool) (sum burden) {
 	for _, place := range peer.places() {
-		if place.stage == s || (!place.stage.started() && (!coming || place.stage.step > s.step)) {
+		overlaps := place.stage.started() || (coming && place.stage.step <= s.step)
+		if place.stage == s || !overlaps {
 			continue
 		}
 		b := place.stage.burdenOf(place)

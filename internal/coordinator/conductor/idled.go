@@ -93,5 +93,5 @@ func (s *seat) isAway() bool { return s.sitsOut.lasted > s.stage.deadline/2 }
 // Such a seat may never look for a way to it, as to the first weights.
 func (s *stage) lacksOnlyATrainer(seat *seat) bool {
 	isLost := func(loss *pb.ArchiveGlance_Loss) bool { return int(loss.At.Stage) == s.index }
-	return seat.isAway() && !slices.ContainsFunc(s.Losses(), isLost)
+	return seat.isAway() && !slices.ContainsFunc(s.registrar.Losses(), isLost)
 }

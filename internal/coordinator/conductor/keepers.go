@@ -52,7 +52,8 @@ func (s *stage) blameLastKeeper(now time.Time) {
 	}
 	s.oneShortAt = cmp.Or(s.oneShortAt, now)
 	saysNothing := !last.IsQuiet(now) && now.Sub(latest(last.progressAt, last.backAt, s.retriedAt, s.reprievedAt)) > commit.SilentAfter
-	if s.elapsed(now) > s.deadline && now.Sub(s.oneShortAt) > commit.RoundTrips && (saysNothing || s.step <= last.onNoticeUntil) {
+	isOverdue := s.elapsed(now) > s.deadline && now.Sub(s.oneShortAt) > commit.RoundTrips
+	if isOverdue && (saysNothing || s.step <= last.onNoticeUntil) {
 		last.download.givenUp = true
 	}
 }
@@ -72,7 +73,8 @@ const outOfFiles = "it has too many open files, and its volunteer must raise the
 // describeFullDisks goes after the reason for an abort. Nothing is deleted to make room, so only a person can end that.
 func (s *stage) describeFullDisks(now time.Time) string {
 	full := slices.DeleteFunc(slices.Clone(s.seats), func(seat *seat) bool {
-		return seat.last == nil || seat.silence(now) != nil || (seat.last.OverLimitWithAside == nil && !seat.full)
+		isGone := seat.last == nil || seat.silence(now) != nil
+		return isGone || (seat.last.OverLimitWithAside == nil && !seat.full)
 	})
 	if len(full) == 0 {
 		return ""

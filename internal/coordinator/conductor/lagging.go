@@ -24,7 +24,8 @@ func (s *stage) callLaggards() {
 		}
 		old := mover.seat.stage
 		stays := func(seat *seat) bool {
-			return s.plans.StageOf(seat.id) == old.index && seat.isHome() && seat.last.GetHasTrainer() && seat.absence(s.tickedAt) == nil
+			trains := seat.isHome() && seat.last.GetHasTrainer() && seat.absence(s.tickedAt) == nil
+			return trains && s.plans.StageOf(seat.id) == old.index
 		}
 		if placement.IsFarBehind(old.step, s.step) && !old.started() && slices.ContainsFunc(old.seats, stays) {
 			mover.seat = mover
@@ -37,10 +38,13 @@ func (s *stage) callLaggards() {
 func (s *stage) skipToPlan(now time.Time) {
 	next := s.plans.Newest()
 	s.skipsTo = min(s.skipsTo, next.FirstStepIn(s.index))
-	if s.plan == nil || s.step >= next.FirstStepIn(s.index) || s.recovering || s.decided || s.started() || controls.Halts(next) {
+	if s.plan == nil || s.step >= next.FirstStepIn(s.index) || controls.Halts(next) {
 		return
 	}
-	if s.skipsTo <= s.step && !s.isPipelined() && !s.isSilent(now) && s.needsSkip(now) {
+	if !s.isOpen() || s.started() {
+		return
+	}
+	if s.skipsTo <= s.step && s.needsSkip(now) {
 		s.skipsTo = next.FirstStepIn(s.index)
 	}
 	if s.step < s.skipsTo {
@@ -49,6 +53,9 @@ func (s *stage) skipToPlan(now time.Time) {
 }
 
 func (s *stage) needsSkip(now time.Time) bool {
+	if s.isPipelined() || s.isSilent(now) {
+		return false
+	}
 	var coming []uint64
 	staying := 0
 	for _, id := range plans.PeersIn(s.plans.Newest(), s.index) {

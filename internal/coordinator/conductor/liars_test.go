@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/probation"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
@@ -208,7 +209,7 @@ func TestAReplicaThatWasGivenNoMicrobatchesSpoilsNoStep(t *testing.T) {
 	for _, excused := range []bool{true, false} {
 		s := newPipelineScript(t, 3)
 		s.peers[0].sketch, s.peers[1].sketch, s.peers[2].sketch = sketchOf(1), sketchOf(1), sketchOf(2)
-		s.seats[2].probation = probationSteps
+		s.seats[2].conduct.Left = probation.Steps
 		for i, p := range s.peers {
 			p.idle, p.shift = true, &pb.Shift{Idle: !excused && i < 2} // then nobody else could do them
 		}
@@ -238,7 +239,7 @@ func sitOutProbation(t *testing.T, leadersChange bool) {
 		for _, p := range s.peers {
 			p.sketch, p.handedInAt = sketchOf(1), time.Time{}
 		}
-		if s.seats[liar].probation == 0 {
+		if s.seats[liar].conduct.Left == 0 {
 			s.peers[liar].sketch = sketchOf(2)
 		}
 		if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "" && !wasRefused(s.outcome, liar+1)) {
@@ -261,12 +262,12 @@ func sitOutProbation(t *testing.T, leadersChange bool) {
 func TestAKeysProbationOutlastsItsAbsence(t *testing.T) {
 	const liar = 77
 	s := newPipelineScript(t, 3)
-	s.volunteer(s.now, liar).conduct = conduct{probation: 60, sentence: 64}
+	s.volunteer(s.now, liar).conduct = probation.Conduct{Left: 60, Sentence: 64}
 	s.now = s.now.Add(2 * forgetAfter)
 	if s.Tick(s.now); s.volunteers[liar] != nil {
 		t.Fatal("it is not forgotten")
 	}
-	if left := s.volunteer(s.now, liar).probation; left != 60 {
+	if left := s.volunteer(s.now, liar).conduct.Left; left != 60 {
 		t.Errorf("it comes back with %d steps of probation", left)
 	}
 }

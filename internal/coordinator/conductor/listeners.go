@@ -17,5 +17,6 @@ func (s *stage) mayListen(seat *seat) bool {
 // keepsListening is false once the step needs everybody, and for a joiner that was not late after all.
 func (s *stage) keepsListening(seat *seat) bool {
 	isPrompt := seat.Known() && s.elapsed(seat.handedInAt) < commit.RoundTrips
-	return seat.listens && !isPrompt && !s.lacksQuorum && !s.isWeightless() && s.ownerlessAt.IsZero()
+	needsEverybody := s.lacksQuorum || s.isWeightless() || !s.ownerlessAt.IsZero()
+	return seat.listens && !isPrompt && !needsEverybody
 }

@@ -65,10 +65,10 @@ func (s *seat) presence(now time.Time) commit.Presence {
 // mayYetAbstain reports whether a member that counts as gone may still be heard to hand in its usual weight of 0, which is
 // all that it needs to do. An uplink that has fallen to a trickle can pass for a cut, and for some seconds for a death.
 func (s *seat) mayYetAbstain(now time.Time) bool {
-	if s.gone == nil || s.State() != commit.Expected || s.contributes() || s.IsMute(now) {
+	if s.State() != commit.Expected || s.contributes() || s.IsMute(now) {
 		return false
 	}
-	return s.gone.Reason == pb.Drop_REASON_CUT_OFF || (s.gone.Reason == pb.Drop_REASON_SILENT && s.stage.trickles(s))
+	return s.gone.GetReason() == pb.Drop_REASON_CUT_OFF || (s.gone.GetReason() == pb.Drop_REASON_SILENT && s.stage.trickles(s))
 }
 
 // terms are what the planning asks of the round for a seat.
@@ -108,9 +108,12 @@ func (s *stage) blameDisputes(now time.Time) {
 	s.inquire()
 	isDisputer := func(seat *seat) bool { return seat.Disputes() >= mostDisputes && s.court.IsAtFault(seat.id) }
 	disputers, others := s.count(isDisputer), s.count(func(seat *seat) bool { return !isDisputer(seat) && seat.isActive() })
+	if !s.round.IsRetrying() || others <= max(1, disputers) {
+		return
+	}
 	for _, odd := range s.peers {
 		switch {
-		case odd.Disputes() < mostDisputes || !odd.works() || !s.round.IsRetrying() || others <= max(1, disputers):
+		case odd.Disputes() < mostDisputes || !odd.works():
 		case odd.guest:
 			s.relieve(odd)
 		case s.court.IsAtFault(odd.id):

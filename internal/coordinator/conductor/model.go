@@ -76,7 +76,7 @@ func (c *Conductor) recall(now time.Time, v *volunteer) {
 }
 
 // remember returns what a peer is to keep for the next.
-func (c *Conductor) remember(v *volunteer) *pb.Estimate {
+func (c *commons) remember(v *volunteer) *pb.Estimate {
 	e := c.estimator.Remember(v.id)
 	if e.Measured = v.measured; v.site >= 0 {
 		e.Site = new(uint32(v.site))

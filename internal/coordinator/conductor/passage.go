@@ -43,14 +43,14 @@ func (s *stage) turnPassages() {
 	}
 }
 
-func (c *Conductor) passageOf(key pipeline.Key) *passage {
+func (c *commons) passageOf(key pipeline.Key) *passage {
 	if i := slices.IndexFunc(c.passages, func(p *passage) bool { return p.Key == key }); i >= 0 {
 		return c.passages[i]
 	}
 	return nil
 }
 
-func (c *Conductor) newPassage(key pipeline.Key) *passage {
+func (c *commons) newPassage(key pipeline.Key) *passage {
 	p := &passage{Key: key}
 	for _, s := range c.stages {
 		p.crews = append(p.crews, crew.New(key, plans.PeersIn(s.plans.For(s.index, key.Step), s.index), recordedCamps))
@@ -67,7 +67,7 @@ func (c *Conductor) noteWorkings(id uint64, report *pb.Report) {
 }
 
 // dealer is that of the open step, or nil.
-func (c *Conductor) dealer() *dealer.Dealer {
+func (c *commons) dealer() *dealer.Dealer {
 	if len(c.passages) == 0 {
 		return nil
 	}

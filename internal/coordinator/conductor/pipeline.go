@@ -30,7 +30,7 @@ type piping struct {
 	spareIDs map[uint64]bool
 }
 
-func (c *Conductor) isPipelined() bool { return c.settings.Pipeline.GetMicrobatches() > 0 }
+func (c *commons) isPipelined() bool { return c.settings.Pipeline.GetMicrobatches() > 0 }
 
 func (c *Conductor) inheritPipeline() {
 	if len(c.passages) > 0 {
@@ -149,7 +149,7 @@ func (c *Conductor) endStepForRollback(now time.Time) {
 	}
 }
 
-func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
+func (c *commons) describe(now time.Time, v *volunteer) dealer.Peer {
 	return dealer.Peer{
 		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely),
 		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), LeadS: c.leadsS[v.id], Shift: v.last.GetShift(),
@@ -163,22 +163,22 @@ func (s *stage) excuseStrays(crew *crew.Crew, peers []dealer.Peer) {
 	least := math.MaxInt
 	for _, peer := range peers {
 		if seat := s.seatOf[peer.ID]; seat != nil && seat.isMember() && peer.Present && peer.TakesMicrobatches() {
-			least = min(least, seat.probation)
+			least = min(least, seat.conduct.Left)
 		}
 	}
 	for i, peer := range peers {
-		probation := s.volunteers[peer.ID].probation
+		probation := s.volunteers[peer.ID].conduct.Left
 		peers[i].Excused = peer.Excused || probation > least
 		crew.Stints[peer.ID].NoteExcused(probation > 0 && peers[i].Excused)
 	}
 }
 
-func (c *Conductor) hasMemory(v *volunteer) bool {
+func (c *commons) hasMemory(v *volunteer) bool {
 	return placement.Peer{Contributes: true, MemoryBytes: float64(v.hello.GetStageMemoryBytes())}.Serves(c.work())
 }
 
 // coursesOf returns a volunteer's for the open step and for the next. Either may be nil.
-func (c *Conductor) coursesOf(v *volunteer) (open, next *pb.Course) {
+func (c *commons) coursesOf(v *volunteer) (open, next *pb.Course) {
 	var courses [2]*pb.Course
 	for i, p := range c.passages {
 		if p.dealer == nil {

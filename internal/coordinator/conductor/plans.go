@@ -12,7 +12,7 @@ import (
 )
 
 // waitingFor is where the stage stands in which a coming plan seats a volunteer, or nil.
-func (c *Conductor) waitingFor(v *volunteer) *pb.Position {
+func (c *commons) waitingFor(v *volunteer) *pb.Position {
 	if stage := c.plans.StageOf(v.id); stage >= 0 && v.seat == nil {
 		return c.stages[stage].position()
 	}

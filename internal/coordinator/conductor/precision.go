@@ -21,7 +21,7 @@ import (
 const replanBitsEvery = time.Second
 
 // hasTarget reports whether vectors are coded: for a time, or within a bound on the noise.
-func (c *Conductor) hasTarget() bool { return allreduce.IsLossy(c.settings) }
+func (c *commons) hasTarget() bool { return allreduce.IsLossy(c.settings) }
 
 // recode chooses the precisions: afresh before any bytes move, and after that from how far they have come.
 func (s *stage) recode(now time.Time, due bool) {

@@ -19,7 +19,10 @@ func (v *volunteer) sleeps() bool { return v.measured && v.seat != nil && v.seat
 
 // isDormant reports whether a sleeper has nothing to send either, so that it need not follow the step's schedules.
 func (v *volunteer) isDormant() bool {
-	return v.sleeps() && v.seat.stage.begun && !v.repose.IsProbed() && len(v.visits) == 0 && !v.seat.attends()
+	if !v.sleeps() || !v.seat.stage.begun {
+		return false
+	}
+	return !v.repose.IsProbed() && len(v.visits) == 0 && !v.seat.attends()
 }
 
 // hasOnlyRested reports whether the volunteer has not worked since its last rest.
@@ -74,7 +77,7 @@ func (s *stage) tendRest(now time.Time) {
 }
 
 // restOf is what a volunteer is told of its rest, or nil.
-func (c *Conductor) restOf(v *volunteer) *pb.Rest {
+func (c *commons) restOf(v *volunteer) *pb.Rest {
 	if c.ending.IsOver() && v.hasOnlyRested() {
 		return &pb.Rest{Sleeps: true, RunIsOver: true}
 	}
@@ -85,14 +88,16 @@ func (c *Conductor) restOf(v *volunteer) *pb.Rest {
 }
 
 // spares reports whether an order would tell a dormant volunteer nothing that cannot wait for the next heartbeat.
-func (c *Conductor) spares(v *volunteer, now time.Time, order *pb.Order) bool {
-	return order.Schedule == nil && order.Receipt == nil && v.hello != nil && now.Sub(v.orderedAt) < c.remindEvery() && v.isDormant()
+func (c *commons) spares(v *volunteer, now time.Time, order *pb.Order) bool {
+	isNews := order.Schedule != nil || order.Receipt != nil || v.hello == nil
+	return !isNews && now.Sub(v.orderedAt) < c.remindEvery() && v.isDormant()
 }
 
 // mayLag reports whether a dormant seat has some schedule of this step, and needs no newer one.
 func (s *seat) mayLag() bool {
 	r := s.last
-	return s.isHome() && s.isDormant() && r.GetEpoch() == s.stage.epoch && r.GetPlan() == s.stage.plan.Version && r.GetStep() == s.stage.step
+	isInStep := r.GetEpoch() == s.stage.epoch && r.GetPlan() == s.stage.plan.Version && r.GetStep() == s.stage.step
+	return s.isHome() && s.isDormant() && isInStep
 }
 
 // standing is a volunteer's as the registrar sees it. A sleeper serves the files that it has, and takes on nothing, like one that parts.

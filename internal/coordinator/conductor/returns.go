@@ -17,14 +17,14 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 	if seat.hello == nil {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
-	isOvertime := s.started() && s.elapsed(now) > s.deadline && seat.allowance > 0                                // or guesses could put it off again and again
-	wasLate := isOvertime || (!seat.trailedAt.IsZero() && seat.droppedAt.Sub(seat.trailedAt) < commit.RoundTrips) // then the guess is not why
-	if seat.presumed && seat.Known() && s.isInTime(now, seat) && !s.trickles(seat) && !wasLate {
+	wasLate := s.wasLateAnyway(now, seat)
+	wasWronged := seat.presumed && seat.Known() && !wasLate
+	if wasWronged && s.isInTime(now, seat) && !s.trickles(seat) {
 		s.putOff(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
 	}
-	wasSilent := seat.wasDroppedInRound() && seat.drop.Reason == pb.Drop_REASON_SILENT && (wasLate || seat.wasAwayFor > commit.SilentAfter)
+	wasSilent := seat.wasDroppedInRound() && seat.isOutFor(pb.Drop_REASON_SILENT)
 	if s.mayReturn(now, seat) && s.admit(now, seat) {
-		if wasSilent {
+		if wasSilent && (wasLate || seat.wasAwayFor > commit.SilentAfter) {
 			seat.returnedAt = now
 		}
 		s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
@@ -32,6 +32,12 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 		seat.doomedAt, seat.appealUntil = time.Time{}, time.Time{}
 	}
 	seat.presumed = false
+}
+
+// wasLateAnyway reports whether no guess that a seat was gone is why it is late, or guesses could put it off again and again.
+func (s *stage) wasLateAnyway(now time.Time, seat *seat) bool {
+	isOvertime := s.started() && s.elapsed(now) > s.deadline && seat.allowance > 0
+	return isOvertime || (!seat.trailedAt.IsZero() && seat.droppedAt.Sub(seat.trailedAt) < commit.RoundTrips)
 }
 
 // mayReturn is true before the round. In it, a return costs a retry, so that must be cheap, or the drop a mere hiccup.
@@ -47,10 +53,11 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	case seat.hadHiccup():
 		return s.elapsed(now) <= s.deadline || !seat.trailedAt.After(s.round.StartedAt()) // a straggler's time is up
 	case s.isAppealing(now, seat):
-		return s.canMeetDeadline(seat) && !seat.IsQuiet(now) && (seat.cuts == 0 || s.isCutOnlyFromOutsiders(seat))
+		reachesAll := seat.cuts == 0 || s.isCutOnlyFromOutsiders(seat)
+		return reachesAll && s.canMeetDeadline(seat) && !seat.IsQuiet(now)
 	case s.awaitsReturn(now, seat), reason == pb.Drop_REASON_CUT_OFF && s.isCutOnlyFromOutsiders(seat):
 		return true
-	case reason == pb.Drop_REASON_CUT_OFF || ((reason == pb.Drop_REASON_TOO_SLOW || reason == pb.Drop_REASON_DISK_FULL) && seat.wasDroppedInRound()):
+	case reason == pb.Drop_REASON_CUT_OFF, seat.isOutFor(pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_DISK_FULL) && seat.wasDroppedInRound():
 		return false // nothing has shown that the cause is gone
 	}
 	// One that handed in for the last step just before this one began is heard of a moment too late.
@@ -100,7 +107,9 @@ func (s *stage) awaitsVerdict(now time.Time) bool {
 		presumed := seat.presumed && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
 		alive := seat.silence(now) == nil
 		// Nobody hears one whose connections were flushed until it has dialled again.
-		awaited := (presumed && alive) || (s.isAppealing(now, seat) && (alive || seat.flush)) || s.awaitsReturn(now, seat)
+		appeals := s.isAppealing(now, seat) && (alive || seat.flush)
+		mayBeAlive := presumed && alive
+		awaited := mayBeAlive || appeals || s.awaitsReturn(now, seat)
 		return awaited && (!s.started() || s.isInTime(now, seat))
 	})
 }
@@ -121,7 +130,8 @@ func (s *stage) awaitsReturn(now time.Time, seat *seat) bool {
 	// A cut is known to be over only when all its lanes have been dialled again.
 	const hiccupAndRedial, hiccupAndLanes = 3500 * time.Millisecond, 5500 * time.Millisecond
 	reason, age := seat.drop.GetReason(), s.elapsed(now)
-	soon := (reason == pb.Drop_REASON_SILENT && age < hiccupAndRedial) || (reason == pb.Drop_REASON_CUT_OFF && age < min(hiccupAndLanes, s.deadline))
+	mayRedial := reason == pb.Drop_REASON_SILENT && age < hiccupAndRedial
+	soon := mayRedial || (reason == pb.Drop_REASON_CUT_OFF && age < min(hiccupAndLanes, s.deadline))
 	return s.isPipelined() && soon && !s.lastDropped(seat, reason)
 }
 

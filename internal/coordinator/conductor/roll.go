@@ -44,13 +44,7 @@ func (s *stage) callRoll(now time.Time) {
 		case why == nil:
 			seat.gone = nil
 		case !wasMember:
-			isBack := seat.presumed && seat.ReportedAt.After(seat.presumedAt) // and out for another reason
-			seat.presumed = seat.presumed && !isBack
-			// The receipt should name what its owner can mend, also if a hiccup came first.
-			isWoken := seat.drop.Reason == pb.Drop_REASON_RESTING
-			if (!s.started() || isBack || isWoken || why.Reason == pb.Drop_REASON_BAD_INPUT || seat.revoked) && why.Reason != seat.drop.Reason {
-				seat.drop = why
-			}
+			s.keepOut(seat, why)
 		case seat.revoked:
 			s.noteDrop(now, seat, why)
 		case why.Reason == pb.Drop_REASON_BAD_INPUT || why.Reason == pb.Drop_REASON_SUSPENDED || why == seat.rejected:
@@ -61,6 +55,22 @@ func (s *stage) callRoll(now time.Time) {
 		}
 	}
 }
+
+// keepOut takes the latest reason why a seat is out. In the round the first stands, unless it has lapsed, or the receipt should name
+// what the peer's owner can mend.
+func (s *stage) keepOut(seat *seat, why *pb.Drop) {
+	hasLapsed := seat.refutesPresumption() || seat.isOutFor(pb.Drop_REASON_RESTING)
+	isGraver := why.Reason == pb.Drop_REASON_BAD_INPUT || seat.revoked
+	stands := s.started() && !hasLapsed && !isGraver
+	if !stands && why.Reason != seat.drop.Reason {
+		seat.drop = why
+	}
+	seat.presumed = seat.isPresumedGone()
+}
+
+func (s *seat) refutesPresumption() bool { return s.presumed && s.ReportedAt.After(s.presumedAt) }
+
+func (s *seat) isPresumedGone() bool { return s.presumed && !s.ReportedAt.After(s.presumedAt) }
 
 func (v *volunteer) sign(now time.Time) churn.Sign {
 	if v.silence(now) != nil {
@@ -162,13 +172,14 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 // presumesGone runs the repair ahead of the verdict, where waiting for it would lengthen the round. Nothing
 // is decided on a presumption: a peer that only had a hiccup is back in before the step can end.
 func (s *stage) presumesGone(now time.Time, seat *seat) bool {
-	switch unheard := seat.Unheard(now); {
-	case !seat.presumed && unheard > presumeAfter && s.started() && (seat.isMember() || seat.guest) && s.isWorthPresuming(now, seat):
+	switch {
+	case !seat.isMember() && !seat.guest: // readmit must still see that it was only presumed gone
+	case seat.presumed:
+		seat.presumed = seat.isPresumedGone()
+	case seat.Unheard(now) > presumeAfter && s.started() && s.isWorthPresuming(now, seat):
 		seat.presumed, seat.presumedAt = true, now
-	case seat.presumed && (seat.isMember() || seat.guest) && seat.ReportedAt.After(seat.presumedAt):
-		seat.presumed = false
 	}
-	return seat.presumed && !seat.ReportedAt.After(seat.presumedAt)
+	return seat.isPresumedGone()
 }
 
 // A suspect is a kind of peer that nobody hears. In a large stage one answer serves for all of a kind, or a hundred
@@ -193,7 +204,8 @@ func (s *stage) isWorthPresuming(now time.Time, seat *seat) bool {
 // It may carry on unheard under a schedule that it has, but it cannot follow a new one.
 func (s *stage) isLeftBehind(now time.Time, seat *seat) bool {
 	mute := seat.Unreported(now) > commit.SilentAfter && !seat.patient
-	return mute && (seat.progress == nil || !seat.Known()) && !hasJustFallen(s.up(seat)) && !hasJustFallen(s.down(seat))
+	holdsUp := mute && (seat.progress == nil || !seat.Known())
+	return holdsUp && !hasJustFallen(s.up(seat)) && !hasJustFallen(s.down(seat))
 }
 
 // spareTheUnreached gives more time to a crowd that the conductor's orders do not reach: the trouble is not theirs.

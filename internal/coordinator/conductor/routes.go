@@ -68,7 +68,8 @@ func (c *Conductor) glanceAtRelay(now time.Time) *pb.Glance_Relay {
 	for _, v := range c.volunteers {
 		if v.last.GetRelayedNeighbours() > 0 && v.silence(now) == nil {
 			relay.Peers++
-			relay.CarriesAll = relay.CarriesAll || (v.detour.Open && v.last.Address == "" && !v.last.DetourIsDirect)
+			owns := v.detour.Open && v.last.Address == "" && !v.last.DetourIsDirect
+			relay.CarriesAll = relay.CarriesAll || owns
 		}
 	}
 	return relay

@@ -25,6 +25,7 @@ const (
 type script struct {
 	*testing.T
 	*stage
+	leader
 	now     time.Time
 	config  Config
 	peers   []*scriptedPeer // by seat
@@ -33,6 +34,9 @@ type script struct {
 	ledgerIsDown bool
 	drained      func(Output)
 }
+
+// A leader is embedded one level down, so that a script's names are its stage's first.
+type leader struct{ *Conductor }
 
 type scriptedPeer struct {
 	hello       *pb.Hello
@@ -85,7 +89,8 @@ func newPipelineScript(t *testing.T, peers int) *script {
 
 func (s *script) takeOver() {
 	s.config.Epoch++
-	s.stage = New(s.now, s.config).stages[0]
+	s.Conductor = New(s.now, s.config)
+	s.stage = s.Conductor.stages[0]
 }
 
 // play has each seat report its progress, until the time is over or the round is decided.

@@ -8,6 +8,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator/probation"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -78,7 +79,7 @@ type seat struct {
 	sentAt   time.Time
 	toldLife uint64 // the life in which it was sent the last receipt
 
-	atVerdict conduct // what the open step has earned it, until that is stored
+	atVerdict probation.Conduct // what the open step has earned it, until that is stored
 }
 
 func (s *seat) isMember() bool { return !s.guest && s.State() != commit.Dropped }
@@ -171,18 +172,19 @@ func (s *seat) message() *pb.Seat {
 // isOutForUnnamedInput reports whether the seat is dropped for an input that was refused before it had a name, as its own
 // peer does. That says nothing against the peer, nor against its trainer's next input.
 func (s *seat) isOutForUnnamedInput() bool {
-	return s.drop.GetReason() == pb.Drop_REASON_BAD_INPUT && s.rejected == nil && (!s.Known() || s.drop == s.firstRefusal)
+	isUnnamed := !s.Known() || s.drop == s.firstRefusal
+	return s.isOutFor(pb.Drop_REASON_BAD_INPUT) && s.rejected == nil && isUnnamed
 }
 
 // order returns the seat's pace, with the schedule and the last receipt if it may lack them.
 func (s *seat) order(now time.Time) *pb.Order {
 	order, schedule := &pb.Order{Pace: s.pace}, s.stage.schedule
 	behind := s.report().GetEpoch() != schedule.GetEpoch() || s.report().GetSerial() != schedule.GetSerial()
-	newLife := s.toldLife != s.last.GetLife()
+	isOnItsWay := s.toldLife == s.last.GetLife() && s.sent == schedule.GetSerial() && now.Sub(s.sentAt) <= 2*heartbeatEvery
 	if s.isHome() && s.isDormant() && s.pace != nil { // or it would report as often as a member
 		order.Pace = &pb.Pace{Serial: s.pace.Serial, Ready: s.pace.Ready, Estimate: s.pace.Estimate}
 	}
-	if behind && !s.mayLag() && (newLife || s.sent != schedule.GetSerial() || now.Sub(s.sentAt) > 2*heartbeatEvery) {
+	if behind && !s.mayLag() && !isOnItsWay {
 		order.Schedule = s.stage.scheduleFor(s)
 		if s.awaits(s.stage.last) && now.After(s.stage.openedAt) {
 			order.Receipt = s.stage.receiptFor(s, s.stage.last)
@@ -196,7 +198,10 @@ func (s *seat) order(now time.Time) *pb.Order {
 // awaits reports whether the peer is still in the round that a receipt decides. One that a plan has just
 // moved is at the same step of another stage.
 func (s *seat) awaits(receipt *pb.Receipt) bool {
-	return receipt != nil && s.last.GetProgress() != nil && s.last.Step == receipt.Step && s.last.Stage == receipt.Stage && s.last.Plan == receipt.Plan
+	if receipt == nil || s.last.GetProgress() == nil {
+		return false
+	}
+	return s.last.Step == receipt.Step && s.last.Stage == receipt.Stage && s.last.Plan == receipt.Plan
 }
 
 // learnFrom carries what a step showed about a peer into the next.
@@ -208,7 +213,8 @@ func (s *seat) learnFrom(receipt *pb.Receipt) {
 		s.weightless, s.lateBy = s.Weight() == 0, max(0, s.stage.elapsed(s.handedInAt))
 	}
 	// One that was too slow is not spared its slices, as only they can show that its link is back.
-	s.returning = (!s.isActive() || s.download.lagging) && receipt.Aborted == "" && s.drop.GetReason() != pb.Drop_REASON_TOO_SLOW
+	lacksResult := (!s.isActive() || s.download.lagging) && receipt.Aborted == ""
+	s.returning = lacksResult && !s.isOutFor(pb.Drop_REASON_TOO_SLOW)
 	s.serveProbation(receipt)
 	if disputes := s.Disputes(); disputes == s.disputed && s.isActive() && receipt.Aborted == "" {
 		s.disputed = 0

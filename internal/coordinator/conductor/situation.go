@@ -100,7 +100,8 @@ func (s *stage) isHopeless(seat *seat, way way) bool {
 // foretell keeps the forecast that the receipt will show, so that it can be held against the outcome.
 func (s *stage) foretell(now time.Time) {
 	dead := s.count(func(seat *seat) bool { return seat.gone != nil || (!seat.isMember() && seat.wasDroppedInRound()) })
-	if s.round.IsTimed() && len(s.slices) > 0 && (s.foretold == 0 || dead > s.foretoldAfter) {
+	isOutdated := s.foretold == 0 || dead > s.foretoldAfter
+	if isOutdated && s.round.IsTimed() && len(s.slices) > 0 {
 		situation := s.situation(now)
 		outlook := situation.Forecast(situation.Layout)
 		s.foretold, s.foretoldAfter = s.elapsed(now)+seconds(outlook.Answered()), dead

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/probation"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
 )
@@ -100,9 +101,9 @@ func TestAStepAbortsIfItsStagesCountDifferentMicrobatchesThoughNobodyHasDied(t *
 }
 
 func TestAKeyThatAlwaysClaimsALossAbortsFewSteps(t *testing.T) {
-	for _, othersProbation := range []int{0, probationSteps} {
+	for _, othersProbation := range []int{0, probation.Steps} {
 		s, aborts := newSplitScript(t), 0
-		s.volunteers[2].probation = othersProbation
+		s.volunteers[2].conduct.Left = othersProbation
 		for step := uint64(1); step <= 18; step++ {
 			for _, p := range s.peers {
 				p.idle, p.shift.Step = true, step

@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
+	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/churn"
@@ -23,7 +24,7 @@ const paceEvery = pacer.Every
 
 // A stage is one pipeline stage at its open step.
 type stage struct {
-	*Conductor
+	*commons
 	layout         vector.Layout // its own, where the conductor's is the longest stage's; with a target, the coarsest result's
 	index          int
 	last           *pb.Receipt
@@ -116,6 +117,9 @@ func (s *stage) started() bool { return s.round.IsStarted() }
 // elapsed is the time since the first hand-in.
 func (s *stage) elapsed(now time.Time) time.Duration { return now.Sub(s.round.StartedAt()) }
 
+// isOpen reports whether the conductor is at work on the step: it knows what its predecessor did, and has no verdict out.
+func (s *stage) isOpen() bool { return !s.recovering && !s.decided }
+
 func (s *stage) isDisturbed() bool { return !s.disturbedAt.IsZero() }
 
 // isStale reports whether the schedule that the peers follow is about to be replaced.
@@ -169,7 +173,10 @@ func (s *stage) tick(now time.Time) {
 	if s.isEarly() && !s.decided {
 		s.round.StartEarly(now)
 	}
-	if s.recovering || s.decided || s.canWait(now) || s.catchUp(now) || s.rollBack(now) || len(s.seats) == 0 {
+	if !s.isOpen() || s.canWait(now) {
+		return
+	}
+	if s.catchUp(now) || s.rollBack(now) || len(s.seats) == 0 {
 		return
 	}
 	due := s.isDue(now)
@@ -184,12 +191,12 @@ func (s *stage) tick(now time.Time) {
 	if s.startForDealer(now); due {
 		s.settleCuts(now)
 	}
-	if s.started() && (due || s.outlook.Members == nil) {
-		situation := s.situation(now)
-		s.outlook = situation.Forecast(situation.Layout)
-		s.dropTheDoomed(now)
-	}
 	if s.started() {
+		if due || s.outlook.Members == nil {
+			situation := s.situation(now)
+			s.outlook = situation.Forecast(situation.Layout)
+			s.dropTheDoomed(now)
+		}
 		s.allowTime(now)
 		s.dropTheAbsent(now)
 		s.blameIntakes(now)
@@ -231,7 +238,7 @@ func (s *stage) hearAll(now time.Time) {
 
 // hear takes in a seat's latest report.
 func (s *stage) hear(now time.Time, seat *seat) {
-	if s.recovering || s.decided {
+	if !s.isOpen() {
 		return
 	}
 	follows := s.schedule != nil && seat.report().GetEpoch() == s.epoch && seat.report().Serial == s.schedule.Serial
@@ -243,10 +250,11 @@ func (s *stage) hear(now time.Time, seat *seat) {
 	}
 	s.noteHandIn(now, seat)
 	s.noteMiss(now, seat)
+	isStuck := !seat.behindAt.IsZero() && seat.last.Serial == seat.followed // one that trails a changing schedule still hears
 	if seat.mayLag() {
 		seat.behindAt = time.Time{}
-	} else if !follows && s.schedule != nil && (seat.behindAt.IsZero() || seat.last.Serial != seat.followed) {
-		seat.behindAt = now // one that trails a changing schedule still hears
+	} else if !follows && s.schedule != nil && !isStuck {
+		seat.behindAt = now
 	}
 	seat.followed = seat.last.Serial
 	if follows && seat.last.Progress != nil {
@@ -290,7 +298,8 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 // and the members' may never come.
 func (s *stage) startForOutsiders(now time.Time) {
 	for _, seat := range s.seats {
-		if !s.round.IsTimed() && seat.Known() && !seat.isMember() && seat.absence(now) == nil && !seat.isEarly() {
+		isOutsider := seat.Known() && !seat.isMember()
+		if isOutsider && seat.absence(now) == nil && !seat.isEarly() {
 			s.startFor(now, seat)
 		}
 	}
@@ -324,8 +333,11 @@ func (s *stage) hasWayToState(seat *seat) bool {
 	if standing == nil {
 		return true
 	}
+	if standing.Stuck {
+		return false
+	}
 	inMemory := standing.Trainer != nil && int(standing.Trainer.Stage) == s.index
-	return !standing.Stuck && (inMemory || s.hasFile(seat) || s.lag(seat.volunteer, s.position()).StateBytes > 0)
+	return inMemory || s.hasFile(seat) || s.lag(seat.volunteer, s.position()).StateBytes > 0
 }
 
 // start gets the round under way, and sets its clock going at some time, unless that is zero.
@@ -342,6 +354,7 @@ func (s *stage) start(now, at time.Time) {
 
 // announce tells the stage's peers the current schedule.
 func (s *stage) announce(now time.Time) {
+	assert.That(!s.decided, "a step with a verdict gets no new schedule")
 	if s.round.IsRetrying() && s.started() {
 		s.beginRetry(now)
 	}

@@ -42,12 +42,12 @@ func (s *stage) position() *pb.Position {
 // resultBytes is the size of a result that is fetched. With a target, the last stands for them all.
 func (s *stage) resultBytes() uint64 {
 	if s.last.GetResultBits() == 0 {
-		return uint64(s.Conductor.layout.Bytes())
+		return uint64(s.commons.layout.Bytes())
 	}
 	return uint64(allreduce.LayoutOf(s.last, s.chunkValues).Bytes())
 }
 
-func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
+func (c *commons) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 	limit := func(link bandwidth.Link) float64 {
 		if link.Limited {
 			return link.Likely
@@ -74,8 +74,8 @@ func (s *stage) isCatchingUp(seat *seat) bool {
 		return true
 	}
 	lastBeganAt := s.openedAt.Add(-time.Duration(s.last.ElapsedMs) * time.Millisecond)
-	if seat.pursuit.Credit(&lag, seat.last.Life, s.index, s.step, lastBeganAt) {
-		seat.listens = seat.listens || (lag.IsAheadOfTime() && !s.started() && s.mayListen(seat))
+	if seat.pursuit.Credit(&lag, seat.last.Life, s.index, s.step, lastBeganAt) && !s.started() {
+		seat.listens = seat.listens || (lag.IsAheadOfTime() && s.mayListen(seat))
 	}
 	return (seat.listens && lag.Bytes > 0) || !lag.Expected(s.deadline)
 }
@@ -114,7 +114,8 @@ func (s *stage) catchingUp(seat *seat) *pb.Drop {
 func (s *stage) mayTrain(now time.Time, seat *seat) bool {
 	standing := seat.last.GetStanding()
 	if seat.absence(now) != nil {
-		return s.hasFile(seat) && !seat.revoked && !seat.isElsewhere() && !seat.hasMovedOn() && now.Sub(seat.lastThereAt()) < s.deadline
+		mayReturn := !seat.revoked && !seat.isElsewhere() && !seat.hasMovedOn()
+		return mayReturn && s.hasFile(seat) && now.Sub(seat.lastThereAt()) < s.deadline
 	}
 	return !standing.GetStuck() || !s.lag(seat.volunteer, s.position()).Sourceless
 }

@@ -46,7 +46,7 @@ func (c *Conductor) isRecovering() bool {
 	return slices.ContainsFunc(c.stages, func(s *stage) bool { return s.recovering })
 }
 
-func (c *Conductor) work() placement.Work {
+func (c *commons) work() placement.Work {
 	return placement.Work{
 		Stages: len(c.stages), GroupMin: int(c.settings.GroupMin), GroupMax: int(c.settings.GroupMax),
 		VectorBytes: float64(c.layout.Plain().Bytes()), TargetS: controls.TargetS(c.settings, c.plans.Newest()),

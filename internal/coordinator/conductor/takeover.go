@@ -146,7 +146,7 @@ func (s *stage) firstHandIn() (first time.Time) {
 	return first
 }
 
-func (c *Conductor) awaitsHellos(now time.Time) bool {
+func (c *commons) awaitsHellos(now time.Time) bool {
 	age, pouringIn := now.Sub(c.bornAt), now.Sub(c.introducedAt) < paceEvery
 	return age < recoverWithin || (pouringIn && age < time.Duration(len(c.volunteers))*recoverPerPeer)
 }

@@ -76,7 +76,7 @@ func (s *stage) canWait(now time.Time) bool {
 }
 
 // remindEvery is the longest that a peer goes without an order. A crowd's paces should come before it.
-func (c *Conductor) remindEvery() time.Duration {
+func (c *commons) remindEvery() time.Duration {
 	if c.crowded {
 		return heartbeatEvery * 3 / 2
 	}
@@ -84,7 +84,7 @@ func (c *Conductor) remindEvery() time.Duration {
 }
 
 // reportEvery is how often a busy peer reports.
-func (c *Conductor) reportEvery() time.Duration {
+func (c *commons) reportEvery() time.Duration {
 	if c.crowded {
 		return heartbeatEvery
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/coordinator/churn"
+	"github.com/commonweal/swarmweave/internal/coordinator/probation"
 	"github.com/commonweal/swarmweave/internal/coordinator/pursuit"
 	"github.com/commonweal/swarmweave/internal/coordinator/rest"
 	"github.com/commonweal/swarmweave/internal/coordinator/routes"
@@ -36,7 +37,7 @@ type volunteer struct {
 	seatedIn *stage
 
 	commit.Detector
-	conduct
+	conduct   probation.Conduct
 	repose    rest.Repose
 	life      churn.Life
 	backAt    time.Time // when its last quiet spell ended
@@ -75,7 +76,7 @@ type volunteer struct {
 	quarantined   bool // its link cannot meet the deadline
 }
 
-func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
+func (c *commons) volunteer(now time.Time, id uint64) *volunteer {
 	v := c.volunteers[id]
 	if v == nil {
 		// After a takeover, peers need a moment to find the new conductor.
@@ -109,7 +110,8 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 	if now.Sub(v.ReportedAt) > commit.QuietAfter {
 		v.backAt, v.wasAwayFor = now, v.Unreported(now)
 	}
-	if v.hello == nil || v.seat == nil || report.Epoch != v.last.GetEpoch() || report.Serial != v.last.GetSerial() {
+	hasNewSchedule := report.Epoch != v.last.GetEpoch() || report.Serial != v.last.GetSerial()
+	if v.hello == nil || v.seat == nil || hasNewSchedule {
 		v.behindAt = time.Time{}
 	}
 	if report.Leaving && !v.last.GetLeaving() {

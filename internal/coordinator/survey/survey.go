@@ -192,7 +192,9 @@ func (s *Survey) summon(stage int, tie []*pb.Volunteer) {
 	for i, peer := range s.swarm.Peers {
 		was, isPlaced := stageOf[peer.ID]
 		isParty := slices.ContainsFunc(tie, func(party *pb.Volunteer) bool { return party.Id == peer.ID })
-		if _, isHolder := s.swarm.Holders[peer.ID]; !isParty && (isPlaced || isHolder || hasNewcomer) {
+		_, isHolder := s.swarm.Holders[peer.ID]
+		isFirstNewcomer := !isPlaced && !isHolder && !hasNewcomer
+		if !isParty && !isFirstNewcomer {
 			continue
 		}
 		if s.swarm.Peers[i].JustMoved, hasNewcomer = true, hasNewcomer || !isPlaced; !isPlaced || was != stage {
