@@ -9,10 +9,15 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/bandwidth/estimator"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
+	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
+	"github.com/commonweal/swarmweave/internal/coordinator/probation"
+	"github.com/commonweal/swarmweave/internal/coordinator/routes"
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // TickEvery is how often Tick should be called.
@@ -72,68 +77,29 @@ type Output struct {
 
 // A Conductor is not safe for concurrent use.
 type Conductor struct {
-	settings *pb.Settings
-	layout   vector.Layout
-	epoch    uint64
-	ordered  uint64 // the number of its last order
-	log      *slog.Logger
-	// chunkValues is in float32 values, unlike the layout's.
-	chunkValues int
-	largeStage  int
-
-	estimator   *estimator.Estimator
-	estimatedAt time.Time
-
-	volunteers   map[uint64]*volunteer
-	revoked      map[uint64]bool
-	suspensions  map[uint64]string  // why, by ID
-	conducts     map[uint64]conduct // of those that it has forgotten, or has yet to meet
-	stages       []*stage
-	plans        []*pb.Plan
-	stageByID    map[uint64]int // in the newest plan, which need not be in force yet
-	proposal     *pb.Plan       // on its way into the ledger
-	controls     *pb.Controls   // the organiser's latest, which the next plan is to have
-	skipsTo      []uint64       // by stage: it aborts its steps before this one
-	plannedAt    time.Time
-	departed     int // of the newest plan's peers, at the last survey
-	surveyedAt   time.Time
-	trials       int       // plans made from rehearsals, before the first step
-	settled      bool      // the rehearsed plan is the one to start with
-	begun        bool      // hasBegun, as the stages last saw it
-	bornAt       time.Time // put off by its pauses
-	tickedAt     time.Time
-	introducedAt time.Time // when a peer with a seat last said hello
-	heardAt      time.Time // the last report from anyone
-	abreast      func(count int, do func(int))
-	shared       shared
-	mortality    mortality // of all stages
-	detours
-	ending
+	*commons
+	abreast func(count int, do func(int))
+	ordered uint64 // the number of its last order
+	relay   routes.Relay
 	recorder
-	turns
-	piping
 
-	registrar  *registrar.Registrar
-	viewedAt   time.Time
-	archives   map[uint64]heardArchive
-	archivedAt time.Time // see watchArchives
-	deposits   []deposit // by stage
+	estimatedAt, viewedAt time.Time
+	heardAt               time.Time // the last report from anyone
 }
 
 // New takes over the run.
 func New(now time.Time, config Config) *Conductor {
-	c := &Conductor{
-		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans, chunkValues: config.ChunkValues,
+	c := &Conductor{abreast: config.Abreast, relay: routes.Relay{Rate: config.RelayRate}}
+	c.commons = &commons{
+		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: plans.Open(config.Plans), surveyor: survey.NewSurveyor(), chunkValues: config.ChunkValues,
 		layout:    allreduce.LayoutOf(config.Settings, config.ChunkValues),
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
-		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
+		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now,
 	}
-	c.relayRate = config.RelayRate
-	c.stageByID, c.conducts = placementOf(c.newestPlan()).StageOf(), inheritConducts(config.LastReceipts)
-	c.deposits = make([]deposit, config.Settings.Stages)
-	c.controls, c.skipsTo = c.newestPlan().GetControls(), make([]uint64, config.Settings.Stages)
+	c.conducts = probation.Inherit(config.LastReceipts)
+	c.controls = c.plans.Newest().GetControls()
 	for index := range int(config.Settings.Stages) {
-		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}}
+		s := &stage{commons: c.commons, index: index, recentStarts: map[uint64]time.Time{}}
 		if s.layout = c.layout; index < len(c.settings.StageValues) {
 			s.layout.Values = int(c.settings.StageValues[index])
 		}
@@ -144,7 +110,7 @@ func New(now time.Time, config Config) *Conductor {
 	}
 	last := make([]*pb.Receipt, len(c.stages))
 	copy(last, config.LastReceipts)
-	c.archives, c.registrar = map[uint64]heardArchive{}, registrar.New(now, registrar.Config{
+	c.archives, c.registrar = keepers.NewArchives(last), registrar.New(now, registrar.Config{
 		Last: last, Checkpoints: config.Checkpoints, Pipelined: c.isPipelined(), Seed: config.Seed,
 		Interval: config.Interval, SettleAfter: config.SettleAfter, LargeBytes: config.LargeStateBytes,
 	})
@@ -182,7 +148,7 @@ func (c *Conductor) Drain() Output {
 	return out
 }
 
-func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
+func (c *commons) order(v *volunteer, now time.Time, order *pb.Order) {
 	if order.Rest = c.restOf(v); c.spares(v, now, order) {
 		return
 	}
@@ -190,8 +156,8 @@ func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Course, order.NextCourse = c.coursesOf(v)
 	order.Duties, order.Suspended = v.duties(now), v.suspended
 	order.Advice, order.Stay = c.advise(now, v)
-	order.Unarchived = v.last.GetStanding() != nil && !c.isArchived(now)
-	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.ways, v.calls
+	order.Unarchived = v.last.GetStanding() != nil && !c.archives.Work(now)
+	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.directions.Ways, v.directions.Calls
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
 }
 
@@ -212,25 +178,15 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 			continue
 		}
 		if a.Report.Archive != nil {
-			c.hearArchive(now, a)
+			c.archives.Hear(now, a.ID, a.Report)
+			c.orderArchive(a.ID)
 			deposited = deposited || len(a.Report.Archive.Deposits) > 0
 			continue
 		}
 		v := c.volunteer(now, a.ID)
-		v.name = a.Name
-		v.testify(a.Report)
-		c.noteWorkings(a.ID, a.Report)
-		wentBack := a.Report.Step < v.last.GetStep() // it has restarted
-		if v.hello == nil && v.seat != nil && a.Report.Hello != nil {
-			c.introducedAt = now
-		}
-		if was := v.hello; v.hear(now, a.Report) {
-			if v.hello != nil && v.hello != was {
-				c.recall(now, v)
-			}
-			c.noteTraffic(now, v, a.Report.Traffic)
-			heard, c.heardAt = append(heard, v), now
-			moved = moved || (v.seat == nil && wentBack) || (v.seat != nil && v.seat.hasMovedOn())
+		wasAt := v.last.GetStep()
+		if c.hear(now, v, a) {
+			heard, moved = append(heard, v), moved || v.isMisseated(wasAt)
 		}
 	}
 	if moved {
@@ -257,6 +213,34 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 	c.offerDeposits(now)
 }
 
+// hear takes one volunteer's report, unless a later one has overtaken it.
+func (c *Conductor) hear(now time.Time, v *volunteer, a Arrival) bool {
+	v.name = a.Name
+	v.testify(a.Report)
+	c.noteWorkings(a.ID, a.Report)
+	was := v.hello
+	if was == nil && v.seat != nil && a.Report.Hello != nil {
+		c.introducedAt = now
+	}
+	if !v.hear(now, a.Report) {
+		return false
+	}
+	if v.hello != nil && v.hello != was {
+		c.recall(now, v)
+	}
+	c.noteTraffic(now, v, a.Report.Traffic)
+	c.heardAt = now
+	return true
+}
+
+// isMisseated reports whether a volunteer that was at some step has left its seat behind, or has restarted and may have one again.
+func (v *volunteer) isMisseated(wasAt uint64) bool {
+	if v.seat == nil {
+		return v.last.Step < wasAt
+	}
+	return v.seat.hasMovedOn()
+}
+
 // Revoke puts a peer out at the next tick. Unlike that of one that has died, its contribution no longer counts.
 func (c *Conductor) Revoke(id uint64) {
 	if c.revoked[id] {
@@ -267,6 +251,7 @@ func (c *Conductor) Revoke(id uint64) {
 		v.revoked = true
 	}
 	c.registrar.Revoke(id)
+	c.archives.Revoke(id)
 	for _, s := range c.stages {
 		s.ballot.Strike(id)
 		s.hasRevoked = s.hasRevoked || s.seatOf[id] != nil
@@ -278,11 +263,11 @@ func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
 	c.reconsider(now)
 	c.tendStates(now)
-	c.watchArchives(now)
+	c.archives.Tick(now)
 	c.beginTick(now)
 	c.estimate(now)
 	c.openDetours(now)
-	c.poolMortality()
+	c.allChurn = c.pooledChurn()
 	c.invite(now, c.stages)
 	for _, s := range c.stages {
 		s.recover(now)
@@ -363,6 +348,7 @@ func (c *Conductor) Resume(now time.Time) {
 
 // close tells the stage's peers of its receipt, and opens the next step.
 func (s *stage) close(now time.Time, receipt *pb.Receipt) {
+	assert.That(receipt.Step >= s.step, "no step is decided twice")
 	for _, drop := range receipt.Dropped {
 		if seat := s.seatOf[drop.Id]; seat != nil {
 			seat.name = cmp.Or(seat.name, drop.Name) // the roster's
@@ -373,7 +359,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 			s.order(seat.volunteer, now, &pb.Order{Receipt: s.receiptFor(seat, receipt)})
 		}
 	}
-	s.closeInquiry(receipt)
+	s.court.EndStep(s.step, receipt.Aborted == "", idsOf(s.peers, func(seat *seat) bool { return seat.disputed > 0 }))
 	const startsKept = 4
 	s.last, s.lastSeatOf, s.recentStarts[s.step] = receipt, s.seatOf, s.round.StartedAt()
 	delete(s.recentStarts, s.step-startsKept)
@@ -403,9 +389,7 @@ func (c *Conductor) rehome() {
 		}
 	}
 	for _, s := range c.stages {
-		if s.entangled && s.step >= c.newestPlan().GetFirstStep() {
-			s.callLaggards()
-		}
+		s.callLaggards()
 	}
 }
 
@@ -418,4 +402,13 @@ func (c *Conductor) Connected(now time.Time) int {
 		}
 	}
 	return count
+}
+
+// each lists what a function makes of each item.
+func each[T, U any](items []T, of func(T) U) []U {
+	list := make([]U, len(items))
+	for i, item := range items {
+		list[i] = of(item)
+	}
+	return list
 }

@@ -12,7 +12,7 @@ import (
 // Glance shows the run to those who watch it. It changes nothing, and leaves all reckoning to them.
 func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	glance := &pb.Glance{
-		Epoch: c.epoch, AgeMs: uint64(now.Sub(c.bornAt).Milliseconds()), NewestPlan: c.newestPlan().GetVersion(),
+		Epoch: c.epoch, AgeMs: uint64(now.Sub(c.bornAt).Milliseconds()), NewestPlan: c.plans.Newest().GetVersion(),
 		VectorBytes: uint64(c.stages[0].resultsBytes(c.layout.Chunks())), Archive: c.glanceAtStates(now),
 	}
 	glance.Relay = c.glanceAtRelay(now)
@@ -39,7 +39,7 @@ func (c *Conductor) Glance(now time.Time) *pb.Glance {
 	return glance
 }
 
-func (c *Conductor) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
+func (c *commons) glanceAtPeer(now time.Time, v *volunteer) *pb.Glance_Seat {
 	up, down := c.estimator.Up(v.id), c.estimator.Down(v.id)
 	seat := &pb.Glance_Seat{
 		Version: v.hello.GetVersion(),

@@ -46,7 +46,10 @@ func (c *Conductor) watchTrainers(now time.Time) {
 			}
 			isLeftBehind := len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost) && !seat.mayHaveTheOnlyWeights()
 			offWork := out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || isLeftBehind) || seat.hasDeserted(now)
-			out.stage, out.offWork, c.workersChanged = s, offWork, c.workersChanged || offWork != out.offWork
+			if offWork != out.offWork {
+				c.surveyor.NoteWorkers()
+			}
+			out.stage, out.offWork = s, offWork
 		}
 	}
 }
@@ -90,5 +93,5 @@ func (s *seat) isAway() bool { return s.sitsOut.lasted > s.stage.deadline/2 }
 // Such a seat may never look for a way to it, as to the first weights.
 func (s *stage) lacksOnlyATrainer(seat *seat) bool {
 	isLost := func(loss *pb.ArchiveGlance_Loss) bool { return int(loss.At.Stage) == s.index }
-	return seat.isAway() && !slices.ContainsFunc(s.Losses(), isLost)
+	return seat.isAway() && !slices.ContainsFunc(s.registrar.Losses(), isLost)
 }

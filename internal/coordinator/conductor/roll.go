@@ -2,11 +2,11 @@ package conductor
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/coordinator/churn"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -25,12 +25,12 @@ func (s *stage) callRoll(now time.Time) {
 	running := s.isRunning(now)
 	s.reviewSlowLinks(now)
 	for _, seat := range s.seats {
-		s.churn.watch(now, seat.volunteer, s.seats)
+		s.churn.Watch(now, &seat.life, seat.sign(now), s.lives)
 		if s.schedule != nil && s.schedule.Seats[seat.index].Address != seat.address() {
 			s.changed = true
 		}
 		wasMember := seat.isMember()
-		seat.wasBehind = seat.wasBehind || (s.started() && seat.pursuit.behind)
+		seat.wasBehind = seat.wasBehind || (s.started() && seat.pursuit.Behind)
 		if seat.revoked {
 			s.round.Revoke(seat.index)
 		}
@@ -44,13 +44,7 @@ func (s *stage) callRoll(now time.Time) {
 		case why == nil:
 			seat.gone = nil
 		case !wasMember:
-			isBack := seat.presumed && seat.ReportedAt.After(seat.presumedAt) // and out for another reason
-			seat.presumed = seat.presumed && !isBack
-			// The receipt should name what its owner can mend, also if a hiccup came first.
-			isWoken := seat.drop.Reason == pb.Drop_REASON_RESTING
-			if (!s.started() || isBack || isWoken || why.Reason == pb.Drop_REASON_BAD_INPUT || seat.revoked) && why.Reason != seat.drop.Reason {
-				seat.drop = why
-			}
+			s.keepOut(seat, why)
 		case seat.revoked:
 			s.noteDrop(now, seat, why)
 		case why.Reason == pb.Drop_REASON_BAD_INPUT || why.Reason == pb.Drop_REASON_SUSPENDED || why == seat.rejected:
@@ -60,6 +54,51 @@ func (s *stage) callRoll(now time.Time) {
 			seat.gone, seat.flush = why, seat.flush || (seat.IsQuiet(now) && !seat.IsUnheard(now))
 		}
 	}
+}
+
+// keepOut takes the latest reason why a seat is out. In the round the first stands, unless it has lapsed, or the receipt should name
+// what the peer's owner can mend.
+func (s *stage) keepOut(seat *seat, why *pb.Drop) {
+	hasLapsed := seat.refutesPresumption() || seat.isOutFor(pb.Drop_REASON_RESTING)
+	isGraver := why.Reason == pb.Drop_REASON_BAD_INPUT || seat.revoked
+	stands := s.started() && !hasLapsed && !isGraver
+	if !stands && why.Reason != seat.drop.Reason {
+		seat.drop = why
+	}
+	seat.presumed = seat.isPresumedGone()
+}
+
+func (s *seat) refutesPresumption() bool { return s.presumed && s.ReportedAt.After(s.presumedAt) }
+
+func (s *seat) isPresumedGone() bool { return s.presumed && !s.ReportedAt.After(s.presumedAt) }
+
+func (v *volunteer) sign(now time.Time) churn.Sign {
+	if v.silence(now) != nil {
+		if v.hello == nil {
+			return churn.Unmet
+		}
+		return churn.Dead
+	}
+	if v.Unheard(now) > presumeAfter {
+		return churn.Doubtful
+	}
+	return churn.Alive
+}
+
+func (s *stage) lives(yield func(*churn.Life) bool) {
+	for _, seat := range s.seats {
+		if !yield(&seat.life) {
+			return
+		}
+	}
+}
+
+// pooledChurn is that of all stages. None may be at work meanwhile.
+func (c *Conductor) pooledChurn() (all churn.Tally) {
+	for _, s := range c.stages {
+		all.Add(&s.churn)
+	}
+	return all
 }
 
 // awaitReports gives an appeal to a member that only other peers hear, as its reports may be in a queue. So it does if
@@ -79,17 +118,11 @@ func (s *stage) awaitReports(now time.Time, seat *seat) {
 }
 
 // wasLeftOut reports whether the last step went without a seat.
-func (s *stage) wasLeftOut(seat *seat) bool {
-	return slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id })
-}
+func (s *stage) wasLeftOut(seat *seat) bool { return s.last.DropOf(seat.id) != nil }
 
 // isNewToStage reports whether the last step's receipt has no word of a seat.
 func (s *stage) isNewToStage(seat *seat) bool {
-	return s.last.GetDigest() != nil && !s.isNamed(seat)
-}
-
-func (s *stage) isNamed(seat *seat) bool {
-	return s.wasLeftOut(seat) || slices.ContainsFunc(s.last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == seat.id })
+	return s.last.GetDigest() != nil && !s.last.Names(seat.id)
 }
 
 // isRunning reports whether most peers have trainers. Until then one without is waited for. Later it must show one first.
@@ -139,13 +172,14 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 // presumesGone runs the repair ahead of the verdict, where waiting for it would lengthen the round. Nothing
 // is decided on a presumption: a peer that only had a hiccup is back in before the step can end.
 func (s *stage) presumesGone(now time.Time, seat *seat) bool {
-	switch unheard := seat.Unheard(now); {
-	case !seat.presumed && unheard > presumeAfter && s.started() && (seat.isMember() || seat.guest) && s.isWorthPresuming(now, seat):
+	switch {
+	case !seat.isMember() && !seat.guest: // readmit must still see that it was only presumed gone
+	case seat.presumed:
+		seat.presumed = seat.isPresumedGone()
+	case seat.Unheard(now) > presumeAfter && s.started() && s.isWorthPresuming(now, seat):
 		seat.presumed, seat.presumedAt = true, now
-	case seat.presumed && (seat.isMember() || seat.guest) && seat.ReportedAt.After(seat.presumedAt):
-		seat.presumed = false
 	}
-	return seat.presumed && !seat.ReportedAt.After(seat.presumedAt)
+	return seat.isPresumedGone()
 }
 
 // A suspect is a kind of peer that nobody hears. In a large stage one answer serves for all of a kind, or a hundred
@@ -154,7 +188,7 @@ type suspect struct{ owns, isLikelyDead bool }
 
 // isWorthPresuming asks the planner at the stage's beat. A crowd's is slow, so there it asks at once too.
 func (s *stage) isWorthPresuming(now time.Time, seat *seat) bool {
-	unheard, fatality := seat.Unheard(now), s.churn.fatality(now, seat.volunteer)
+	unheard, fatality := seat.Unheard(now), s.churn.Fatality(now, &seat.life)
 	if !s.isDue(now) && (!s.crowded || now.Sub(seat.doubtedAt) < unheard) {
 		return false
 	}
@@ -170,7 +204,8 @@ func (s *stage) isWorthPresuming(now time.Time, seat *seat) bool {
 // It may carry on unheard under a schedule that it has, but it cannot follow a new one.
 func (s *stage) isLeftBehind(now time.Time, seat *seat) bool {
 	mute := seat.Unreported(now) > commit.SilentAfter && !seat.patient
-	return mute && (seat.progress == nil || !seat.Known()) && !hasJustFallen(s.up(seat)) && !hasJustFallen(s.down(seat))
+	holdsUp := mute && (seat.progress == nil || !seat.Known())
+	return holdsUp && !hasJustFallen(s.up(seat)) && !hasJustFallen(s.down(seat))
 }
 
 // spareTheUnreached gives more time to a crowd that the conductor's orders do not reach: the trouble is not theirs.

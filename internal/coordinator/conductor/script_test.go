@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -24,6 +25,7 @@ const (
 type script struct {
 	*testing.T
 	*stage
+	leader
 	now     time.Time
 	config  Config
 	peers   []*scriptedPeer // by seat
@@ -32,6 +34,9 @@ type script struct {
 	ledgerIsDown bool
 	drained      func(Output)
 }
+
+// A leader is embedded one level down, so that a script's names are its stage's first.
+type leader struct{ *Conductor }
 
 type scriptedPeer struct {
 	hello       *pb.Hello
@@ -84,7 +89,8 @@ func newPipelineScript(t *testing.T, peers int) *script {
 
 func (s *script) takeOver() {
 	s.config.Epoch++
-	s.stage = New(s.now, s.config).stages[0]
+	s.Conductor = New(s.now, s.config)
+	s.stage = s.Conductor.stages[0]
 }
 
 // play has each seat report its progress, until the time is over or the round is decided.
@@ -176,4 +182,9 @@ func (s *script) owners() (seats []int) {
 		seats = append(seats, slice.Owner)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(seats)))
+}
+
+// propose has a plan with the same seats on its way into the ledger.
+func (s *script) propose(firstStep uint64, wanted *pb.Controls) *pb.Plan {
+	return s.plans.Propose(plans.Placement(s.plan), s.settings, wanted, []plans.Front{{Step: s.step, Unbegun: firstStep}}, nil)
 }

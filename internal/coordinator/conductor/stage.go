@@ -10,8 +10,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
+	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator/churn"
+	"github.com/commonweal/swarmweave/internal/coordinator/inquiry"
+	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -20,25 +24,25 @@ const paceEvery = pacer.Every
 
 // A stage is one pipeline stage at its open step.
 type stage struct {
-	*Conductor
+	*commons
 	layout         vector.Layout // its own, where the conductor's is the longest stage's; with a target, the coarsest result's
 	index          int
 	last           *pb.Receipt
 	lastSeatOf     map[uint64]*seat     // of that receipt's step, if this conductor decided it
 	recentStarts   map[uint64]time.Time // by step
 	recovering     bool
+	skipsTo        uint64              // it aborts its steps before this one
 	postponed      bool                // others are paced first
 	entangled      bool                // one of its volunteers has a seat in another stage too
 	heard          []*seat             // whose reports it has yet to take in
 	reported       []*pb.Progress_Flow // by seat: scratch for noteProgress
 	silentFor      time.Duration       // since all its peers have counted as gone
-	churn          churn
+	churn          churn.Tally
 	hardness       hardness
 	wantsGuests    bool              // more owners would gain it time, or did in its last step
 	firstBurdens   map[uint64]burden // by ID, as its last round began
 	lastBeforeTerm *pb.Receipt       // all that this conductor knows of a peer that it has yet to hear
-	inquiry        *inquiry
-	culprits       []uint64    // those whom inquiries have found at fault
+	court          inquiry.Court
 	contradiction  *pb.Verdict // see noteSketches
 	rehearsal
 
@@ -113,6 +117,9 @@ func (s *stage) started() bool { return s.round.IsStarted() }
 // elapsed is the time since the first hand-in.
 func (s *stage) elapsed(now time.Time) time.Duration { return now.Sub(s.round.StartedAt()) }
 
+// isOpen reports whether the conductor is at work on the step: it knows what its predecessor did, and has no verdict out.
+func (s *stage) isOpen() bool { return !s.recovering && !s.decided }
+
 func (s *stage) isDisturbed() bool { return !s.disturbedAt.IsZero() }
 
 // isStale reports whether the schedule that the peers follow is about to be replaced.
@@ -135,18 +142,18 @@ func (s *stage) open(now time.Time) {
 		shown = s.ballot.Unbound()
 	}
 	s.wantsGuests = s.wantsGuests || len(s.guests()) > 0
-	s.attempt = attempt{step: step, plan: s.planFor(step), openedAt: now, changed: true, ballot: shown, pacer: pacer.New(now)}
+	s.attempt = attempt{step: step, plan: s.plans.For(s.index, step), openedAt: now, changed: true, ballot: shown, pacer: pacer.New(now)}
 	s.deadline, s.guard = controls.Deadline(s.settings, s.plan), guard.New(step, guard.Of(s.last))
 	s.round = commit.New(s.plan.GetVersion(), step, s.deadline, nil)
 	if s.turnPassages(); s.plan == nil || s.index >= len(s.plan.Stages) {
 		return
 	}
-	groups, keepers := s.plan.Stages[s.index].Groups, s.lastKeepers()
+	groups, asked := s.plan.Stages[s.index].Groups, keepers.Again(s.registrar.Custodians(s.index), s.last, s.registrar.Turns)
 	s.groups = len(groups)
 	var seats []commit.Seat
 	for group, peers := range groups {
 		for _, id := range peers.Peers {
-			s.seats = append(s.seats, &seat{volunteer: s.volunteer(now, id), stage: s, index: len(s.seats), group: group, keeper: keepers[id]})
+			s.seats = append(s.seats, &seat{volunteer: s.volunteer(now, id), stage: s, index: len(s.seats), group: group, keeper: asked[id]})
 			seats = append(seats, commit.Seat{ID: id, Group: group})
 		}
 	}
@@ -166,7 +173,10 @@ func (s *stage) tick(now time.Time) {
 	if s.isEarly() && !s.decided {
 		s.round.StartEarly(now)
 	}
-	if s.recovering || s.decided || s.canWait(now) || s.catchUp(now) || s.rollBack(now) || len(s.seats) == 0 {
+	if !s.isOpen() || s.canWait(now) {
+		return
+	}
+	if s.catchUp(now) || s.rollBack(now) || len(s.seats) == 0 {
 		return
 	}
 	due := s.isDue(now)
@@ -181,12 +191,12 @@ func (s *stage) tick(now time.Time) {
 	if s.startForDealer(now); due {
 		s.settleCuts(now)
 	}
-	if s.started() && (due || s.outlook.Members == nil) {
-		situation := s.situation(now)
-		s.outlook = situation.Forecast(situation.Layout)
-		s.dropTheDoomed(now)
-	}
 	if s.started() {
+		if due || s.outlook.Members == nil {
+			situation := s.situation(now)
+			s.outlook = situation.Forecast(situation.Layout)
+			s.dropTheDoomed(now)
+		}
 		s.allowTime(now)
 		s.dropTheAbsent(now)
 		s.blameIntakes(now)
@@ -228,7 +238,7 @@ func (s *stage) hearAll(now time.Time) {
 
 // hear takes in a seat's latest report.
 func (s *stage) hear(now time.Time, seat *seat) {
-	if s.recovering || s.decided {
+	if !s.isOpen() {
 		return
 	}
 	follows := s.schedule != nil && seat.report().GetEpoch() == s.epoch && seat.report().Serial == s.schedule.Serial
@@ -240,10 +250,11 @@ func (s *stage) hear(now time.Time, seat *seat) {
 	}
 	s.noteHandIn(now, seat)
 	s.noteMiss(now, seat)
+	isStuck := !seat.behindAt.IsZero() && seat.last.Serial == seat.followed // one that trails a changing schedule still hears
 	if seat.mayLag() {
 		seat.behindAt = time.Time{}
-	} else if !follows && s.schedule != nil && (seat.behindAt.IsZero() || seat.last.Serial != seat.followed) {
-		seat.behindAt = now // one that trails a changing schedule still hears
+	} else if !follows && s.schedule != nil && !isStuck {
+		seat.behindAt = now
 	}
 	seat.followed = seat.last.Serial
 	if follows && seat.last.Progress != nil {
@@ -287,7 +298,8 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 // and the members' may never come.
 func (s *stage) startForOutsiders(now time.Time) {
 	for _, seat := range s.seats {
-		if !s.round.IsTimed() && seat.Known() && !seat.isMember() && seat.absence(now) == nil && !seat.isEarly() {
+		isOutsider := seat.Known() && !seat.isMember()
+		if isOutsider && seat.absence(now) == nil && !seat.isEarly() {
 			s.startFor(now, seat)
 		}
 	}
@@ -321,8 +333,11 @@ func (s *stage) hasWayToState(seat *seat) bool {
 	if standing == nil {
 		return true
 	}
+	if standing.Stuck {
+		return false
+	}
 	inMemory := standing.Trainer != nil && int(standing.Trainer.Stage) == s.index
-	return !standing.Stuck && (inMemory || s.hasFile(seat) || s.lag(seat.volunteer, s.position()).StateBytes > 0)
+	return inMemory || s.hasFile(seat) || s.lag(seat.volunteer, s.position()).StateBytes > 0
 }
 
 // start gets the round under way, and sets its clock going at some time, unless that is zero.
@@ -339,6 +354,7 @@ func (s *stage) start(now, at time.Time) {
 
 // announce tells the stage's peers the current schedule.
 func (s *stage) announce(now time.Time) {
+	assert.That(!s.decided, "a step with a verdict gets no new schedule")
 	if s.round.IsRetrying() && s.started() {
 		s.beginRetry(now)
 	}
@@ -392,7 +408,7 @@ func (s *stage) isSilent(now time.Time) bool {
 // one step in all stages.
 func (s *stage) catchUp(now time.Time) bool {
 	mayTrain := func(seat *seat) bool { return s.mayTrain(now, seat) }
-	if s.plan == nil || s.step >= s.newestPlan().FirstStep || slices.ContainsFunc(s.seats, mayTrain) {
+	if s.plan == nil || s.step >= s.plans.Newest().FirstStep || slices.ContainsFunc(s.seats, mayTrain) {
 		return false
 	}
 	s.abort(now, "the stage had no peers that could train")

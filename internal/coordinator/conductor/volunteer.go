@@ -3,18 +3,24 @@ package conductor
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
+	"github.com/commonweal/swarmweave/internal/coordinator/churn"
+	"github.com/commonweal/swarmweave/internal/coordinator/probation"
+	"github.com/commonweal/swarmweave/internal/coordinator/pursuit"
+	"github.com/commonweal/swarmweave/internal/coordinator/rest"
+	"github.com/commonweal/swarmweave/internal/coordinator/routes"
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 const (
 	heartbeatEvery = 500 * time.Millisecond
-	// After this a peer loses its place in the plan.
-	forgetAfter = 30 * time.Second
+	forgetAfter    = survey.SeatKeptFor
 )
 
 // A volunteer is what the conductor knows of one peer, across steps and plans.
@@ -31,33 +37,25 @@ type volunteer struct {
 	seatedIn *stage
 
 	commit.Detector
-	conduct
-	repose
-	health    health
-	presentAt time.Time // since when it has been there without a break
-	hiccupAt  time.Time // when it last came back from a silence that might have been a death
+	conduct   probation.Conduct
+	repose    rest.Repose
+	life      churn.Life
 	backAt    time.Time // when its last quiet spell ended
 	behindAt  time.Time // since when it has reported one and the same old schedule; zero if it does not
 	leftAt    time.Time
 	orderedAt time.Time
 
-	placingsPaidAt time.Time // when it will have its whole allowance of placings back
-
-	hasDetour bool   // it is open
-	detourIn  uint64 // the last step in which it was needed
-	measured  bool
-	probes    pacer.Probes
-	traffic   *pb.Traffic // its latest
-	trafficAt time.Time
-	site      int
-	roundTrip map[uint64]time.Duration
-	landmarks map[string]uint32
-	pursuit   pursuit
-	ways      []*pb.Source_Holder // to the peers that it seeks
-	calls     []*pb.Source_Holder // for those that seek it
-	sitsOut   sittingOut
-
-	surveyedLandmarks int // how many landmarks its site was inferred from
+	detour     routes.Detour
+	directions routes.Directions
+	measured   bool
+	probes     pacer.Probes
+	traffic    *pb.Traffic // its latest
+	trafficAt  time.Time
+	site       int
+	roundTrip  map[uint64]time.Duration
+	landmarks  map[string]uint32
+	pursuit    pursuit.Pursuit
+	sitsOut    sittingOut
 
 	overdue       bool          // it was dropped as slow, and has not finished a step since
 	handedInFor   uint64        // the last step that had its hand-in
@@ -70,7 +68,6 @@ type volunteer struct {
 	hardness      hardness      // of its parts
 	weightless    bool          // its last weight was 0
 	absent        bool          // it let a deadline pass, and has not handed in on time since
-	form          form          // its figures at earlier surveys
 	disputed      int           // how often it has disputed results, since a step last committed without that
 	slowToSync    bool          // its disk has held a round up, and has kept no result since
 	onNoticeUntil uint64        // a step: see blameLastKeeper
@@ -79,16 +76,19 @@ type volunteer struct {
 	quarantined   bool // its link cannot meet the deadline
 }
 
-func (c *Conductor) volunteer(now time.Time, id uint64) *volunteer {
+func (c *commons) volunteer(now time.Time, id uint64) *volunteer {
 	v := c.volunteers[id]
 	if v == nil {
 		// After a takeover, peers need a moment to find the new conductor.
-		v = &volunteer{id: id, revoked: c.revoked[id], suspended: c.suspensions[id], conduct: c.conducts[id], site: -1, presentAt: now, roundTrip: map[uint64]time.Duration{}}
+		v = &volunteer{id: id, revoked: c.revoked[id], suspended: c.suspensions[id], conduct: c.conducts[id], site: -1, life: churn.Begin(now), roundTrip: map[uint64]time.Duration{}}
 		v.ExcusedAt, v.ReportedAt = now.Add(commit.QuietAfter), now
 		c.volunteers[id] = v
 	}
 	return v
 }
+
+// everybody lists the volunteers, in no order.
+func (c *Conductor) everybody() []*volunteer { return slices.Collect(maps.Values(c.volunteers)) }
 
 // hear takes a report, unless a later one has overtaken it.
 func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
@@ -110,7 +110,8 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 	if now.Sub(v.ReportedAt) > commit.QuietAfter {
 		v.backAt, v.wasAwayFor = now, v.Unreported(now)
 	}
-	if v.hello == nil || v.seat == nil || report.Epoch != v.last.GetEpoch() || report.Serial != v.last.GetSerial() {
+	hasNewSchedule := report.Epoch != v.last.GetEpoch() || report.Serial != v.last.GetSerial()
+	if v.hello == nil || v.seat == nil || hasNewSchedule {
 		v.behindAt = time.Time{}
 	}
 	if report.Leaving && !v.last.GetLeaving() {
@@ -128,7 +129,7 @@ func (v *volunteer) hear(now time.Time, report *pb.Report) bool {
 }
 
 func (v *volunteer) address() string {
-	if v.hasDetour {
+	if v.detour.Open {
 		return cmp.Or(v.last.GetAddress(), v.last.GetDetour())
 	}
 	return v.last.GetAddress()
@@ -164,6 +165,11 @@ func (v *volunteer) silence(now time.Time) *pb.Drop {
 	}
 	return nil
 }
+
+// isPresent reports whether the peer has introduced itself, and does not count as gone.
+func (v *volunteer) isPresent(now time.Time) bool { return v.hello != nil && v.silence(now) == nil }
+
+func (v *volunteer) isInRound() bool { return v.seat != nil && v.seat.isMember() }
 
 // lastThereAt is when a peer that is absent became so. One that has left, or hears no orders, may go on reporting.
 func (v *volunteer) lastThereAt() time.Time {
