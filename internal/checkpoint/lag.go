@@ -40,6 +40,9 @@ type Lag struct {
 	Up, Down float64
 	// Got is the fastest that it has been fetching, or 0 if that has not been seen.
 	Got float64
+	// Supply is 0, or the rate that a stage's one or two members can spare it with overlap. Their links are never idle,
+	// so a fetch that stalls for some seconds shows nothing.
+	Supply float64
 	// HeadStart is how long it had been able to fetch when the stage's last step began. It may be negative.
 	HeadStart time.Duration
 	Attempts
@@ -77,7 +80,8 @@ func (l Lag) uploadS() float64 {
 // Only members get a result while it is made. So however long the steps wait, a peer comes no nearer than one result,
 // and must fetch that and hand in within one deadline. Estimates can say that it will not, and so can its attempts.
 func (l Lag) DeadlineNeeded(deadline time.Duration) time.Duration {
-	fetchS := benefitOfDoubt * float64(l.ResultBytes) / l.pace() // that benefit is worth one wait, but not the several that a state takes
+	rate := min(l.pace(), cmp.Or(l.Supply, math.Inf(1)))
+	fetchS := benefitOfDoubt * float64(l.ResultBytes) / rate // that benefit is worth one wait, but not the several that a state takes
 	isHopeless := l.Bytes > l.ResultBytes && !l.gaining && fetchS+benefitOfDoubt*l.uploadS() > deadline.Seconds()
 	if !isHopeless && (l.misses < missesToRuleOut || l.lost < deadline/2 || deadline > l.missedDeadline) {
 		return 0
@@ -95,7 +99,7 @@ func (l Lag) DeadlineNeeded(deadline time.Duration) time.Duration {
 // several steps must wait. They do so only for a peer that could get in afterwards, and that has had twice the
 // time for the state, which is enough for any link that would have gained on the steps at a useful rate.
 func (l Lag) Expected(deadline time.Duration) bool {
-	if l.Sourceless || l.DeadlineNeeded(deadline) > 0 {
+	if (l.Sourceless && l.Supply == 0) || l.DeadlineNeeded(deadline) > 0 {
 		return false
 	}
 	if l.Bytes <= l.ResultBytes {
@@ -114,6 +118,9 @@ func (l Lag) Expected(deadline time.Duration) bool {
 	isStalled := 2*float64(max(l.WholeBytes, l.Bytes))/l.pace() < l.HeadStart.Seconds()
 	return (hadTime || l.RolledBack) && (float64(l.Bytes)/l.pace()+l.uploadS() < deadline.Seconds() || isStalled)
 }
+
+// IsStarved reports whether the peer has long trailed a few busy members. It may then gain only in a step that waits.
+func (l Lag) IsStarved(deadline time.Duration) bool { return l.Supply > 0 && l.HeadStart > 2*deadline }
 
 // IsAheadOfTime reports whether the peer lacks something, and came too lately for this step to owe it a wait.
 func (l Lag) IsAheadOfTime() bool {

@@ -574,6 +574,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [Peers that started at once shared a folder](two-peers-one-folder.md)
 - [A peer of unknown speed was dealt a whole step](untimed-newcomer-takes-the-whole-step.md)
 - [A stage whose trainers hung for good was mended, and then left to them again](overlap-mends-hung-stages-slowly.md)
+- [With overlap, a joiner beside a slow holder never got in](overlap-keeps-a-joiner-out-for-good.md)
 - [With the organiser's weights, a recipe that named no types was refused](untyped-recipe-is-refused.md)
 
 ## Fixed: tests and scripts

@@ -60,6 +60,12 @@ func (c *Conductor) lag(v *volunteer, goal *pb.Position) checkpoint.Lag {
 		lag.Dispensable = c.isPipelined() && len(c.stages[goal.Stage].last.GetMembers()) >= commit.Copies
 	}
 	lag.Up, lag.Down = limit(c.estimator.Up(v.id)), limit(c.estimator.Down(v.id))
+	if s := c.stages[goal.Stage]; c.settings.Pipeline.GetOverlap() && len(s.last.GetMembers()) < commit.Copies {
+		for _, m := range s.last.GetMembers() {
+			shares := 2 + s.count(func(other *seat) bool { return other.pursuit.Behind }) // microbatches and rounds take one each
+			lag.Supply += limit(c.estimator.Up(m.Id)) / float64(shares)
+		}
+	}
 	v.pursuit.Complete(&lag)
 	return lag
 }
@@ -70,12 +76,12 @@ func (s *stage) isCatchingUp(seat *seat) bool {
 		return false
 	}
 	lag := s.lag(seat.volunteer, s.position())
-	if lag.Bytes > lag.ResultBytes && s.isDoneWithout(seat) {
-		return true
-	}
 	lastBeganAt := s.openedAt.Add(-time.Duration(s.last.ElapsedMs) * time.Millisecond)
 	if seat.pursuit.Credit(&lag, seat.last.Life, s.index, s.step, lastBeganAt) {
 		seat.listens = seat.listens || (lag.IsAheadOfTime() && !s.started() && s.mayListen(seat))
+	}
+	if lag.Bytes > lag.ResultBytes && s.isDoneWithout(seat) && !lag.IsStarved(s.deadline) {
+		return true
 	}
 	return (seat.listens && lag.Bytes > 0) || !lag.Expected(s.deadline)
 }

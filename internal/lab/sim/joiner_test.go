@@ -102,3 +102,45 @@ func TestAJoinerOnATrickleGetsInHoweverManyHoldTheState(t *testing.T) {
 		}
 	}
 }
+
+// enterPipeline gives each of two stages with overlap a founder whose uplink a step's microbatches fill, and then a fast joiner.
+func enterPipeline(t *testing.T, resultS float64, deadline time.Duration) (e entry) {
+	pipeline := &pb.Pipeline{Microbatches: 8, ActivationBytes: 8192, Overlap: true}
+	w := newScripted(Training, stormy, 0, &pb.Settings{Stages: 2, DeadlineMs: uint32(deadline.Milliseconds()), Values: 24576, Pipeline: pipeline})
+	w.stateBytes, w.judge.disturbances = int(w.layout.Bytes()), []span{{0, w.calmAt}}
+	startTwo := func(upS float64) {
+		for range 2 {
+			m := w.newMachine()
+			m.open, m.declared, m.habits, m.computeTakes = true, nil, habits{}, 10*time.Millisecond
+			m.up.rate, m.down.rate = float64(w.layout.Bytes())/upS, float64(w.layout.Bytes())/0.1
+			m.boot()
+		}
+	}
+	startTwo(resultS)
+	w.after(time.Second, w.openRound)
+	w.after(20*time.Second, func() { startTwo(0.1) })
+	for w.now < 5*time.Minute && !e.counted {
+		if broken := w.play(w.now + time.Second); broken != nil {
+			t.Fatal(broken)
+		}
+		last := w.ledger.receipt(0, w.ledger.openStep(0)-1)
+		e.counted, e.advised = len(last.GetMembers()) > 1, 0
+		for _, drop := range last.GetDropped() {
+			e.advised = time.Duration(drop.DeadlineNeededMs) * time.Millisecond
+		}
+	}
+	t.Logf("with a deadline of %v, it is %+v after %v", deadline, e, w.now)
+	return e
+}
+
+func TestWithOverlapAJoinerBesideOneSlowHolderGetsInOrIsToldWhichDeadlineWouldDo(t *testing.T) {
+	t.Parallel()
+	for _, resultS := range []float64{1, 2} {
+		t.Run(fmt.Sprint(resultS), func(t *testing.T) {
+			t.Parallel()
+			if e := enterPipeline(t, resultS, 6*time.Second); !e.counted && (e.advised == 0 || !enterPipeline(t, resultS, e.advised).counted) {
+				t.Errorf("it ends as %+v", e)
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 func newScripted(story Story, weather climate, peers int, settings *pb.Settings) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(1, 0))}, story: story, climate: weather, calmAt: time.Hour, chunkValues: 128, byID: map[uint64]*machine{}}
 	w.layout, w.settings = w.chunked(), settings
-	w.layout.Values = 24 * w.layout.ChunkValues
+	w.layout.Values = cmp.Or(int(settings.Values), 24*w.layout.ChunkValues)
 	settings.Values, settings.GroupMin, settings.GroupMax = uint64(w.layout.Values), 16, 64
 	w.found(1)
 	w.elect()
