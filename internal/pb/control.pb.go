@@ -478,7 +478,8 @@ type Seat struct {
 	// With a target: how finely it sends. It may change until the membership is fixed.
 	Coding []*Range `protobuf:"bytes,9,rep,name=coding,proto3" json:"coding,omitempty"`
 	// A seat that is dropped may attend: it sends no parts, but gets its group's result, and may own and mirror.
-	Attends       bool `protobuf:"varint,10,opt,name=attends,proto3" json:"attends,omitempty"`
+	Attends       bool  `protobuf:"varint,10,opt,name=attends,proto3" json:"attends,omitempty"`
+	Hold          *Hold `protobuf:"bytes,640,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +598,76 @@ func (x *Seat) GetAttends() bool {
 	return false
 }
 
+func (x *Seat) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+// A Hold says that a key may begin no round. Its peer takes no hand-in for this step until it is lifted, nor for the next.
+type Hold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Or else it is only about a weight of 0.
+	AnyWeight bool `protobuf:"varint,1,opt,name=any_weight,json=anyWeight,proto3" json:"any_weight,omitempty"`
+	Lifted    bool `protobuf:"varint,2,opt,name=lifted,proto3" json:"lifted,omitempty"`
+	// A trainer that has waited this long is told to ask again.
+	PatienceMs    uint32 `protobuf:"varint,3,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Hold) GetAnyWeight() bool {
+	if x != nil {
+		return x.AnyWeight
+	}
+	return false
+}
+
+func (x *Hold) GetLifted() bool {
+	if x != nil {
+		return x.Lifted
+	}
+	return false
+}
+
+func (x *Hold) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
+}
+
 // A Schedule says who is in a step's current attempt, and who owns what.
 type Schedule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -639,7 +710,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +722,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +735,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Schedule) GetEpoch() uint64 {
@@ -842,7 +913,7 @@ type Estimate struct {
 
 func (x *Estimate) Reset() {
 	*x = Estimate{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +925,7 @@ func (x *Estimate) String() string {
 func (*Estimate) ProtoMessage() {}
 
 func (x *Estimate) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +938,7 @@ func (x *Estimate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate.ProtoReflect.Descriptor instead.
 func (*Estimate) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Estimate) GetUp() float32 {
@@ -1001,7 +1072,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1084,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1097,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pace) GetSerial() uint64 {
@@ -1133,7 +1204,7 @@ type Duty struct {
 
 func (x *Duty) Reset() {
 	*x = Duty{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1216,7 @@ func (x *Duty) String() string {
 func (*Duty) ProtoMessage() {}
 
 func (x *Duty) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1229,7 @@ func (x *Duty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Duty.ProtoReflect.Descriptor instead.
 func (*Duty) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Duty) GetStage() uint32 {
@@ -1194,7 +1265,7 @@ type Ring struct {
 
 func (x *Ring) Reset() {
 	*x = Ring{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1277,7 @@ func (x *Ring) String() string {
 func (*Ring) ProtoMessage() {}
 
 func (x *Ring) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1290,7 @@ func (x *Ring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ring.ProtoReflect.Descriptor instead.
 func (*Ring) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ring) GetNumber() uint64 {
@@ -1249,7 +1320,7 @@ type Rest struct {
 
 func (x *Rest) Reset() {
 	*x = Rest{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1332,7 @@ func (x *Rest) String() string {
 func (*Rest) ProtoMessage() {}
 
 func (x *Rest) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1345,7 @@ func (x *Rest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rest.ProtoReflect.Descriptor instead.
 func (*Rest) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rest) GetSleeps() bool {
@@ -1349,7 +1420,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1432,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1445,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Order) GetEpoch() uint64 {
@@ -1609,7 +1680,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1692,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1705,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Hello) GetDeclared() float32 {
@@ -1719,7 +1790,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1802,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[16]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1815,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Progress) GetFlows() []*Progress_Flow {
@@ -1842,7 +1913,7 @@ type Norms struct {
 
 func (x *Norms) Reset() {
 	*x = Norms{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1925,7 @@ func (x *Norms) String() string {
 func (*Norms) ProtoMessage() {}
 
 func (x *Norms) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[17]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1938,7 @@ func (x *Norms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Norms.ProtoReflect.Descriptor instead.
 func (*Norms) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Norms) GetPartSquares() []float64 {
@@ -1920,7 +1991,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2003,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[18]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2016,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Traffic) GetIntervalUs() uint32 {
@@ -2005,7 +2076,7 @@ type HandIn struct {
 
 func (x *HandIn) Reset() {
 	*x = HandIn{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2088,7 @@ func (x *HandIn) String() string {
 func (*HandIn) ProtoMessage() {}
 
 func (x *HandIn) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[19]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2101,7 @@ func (x *HandIn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandIn.ProtoReflect.Descriptor instead.
 func (*HandIn) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HandIn) GetId() uint64 {
@@ -2100,7 +2171,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2183,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[20]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2196,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Miss) GetStep() uint64 {
@@ -2199,7 +2270,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2282,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[21]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2295,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Report) GetLife() uint64 {
@@ -2465,7 +2536,7 @@ type Schedule_Excerpt struct {
 
 func (x *Schedule_Excerpt) Reset() {
 	*x = Schedule_Excerpt{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2548,7 @@ func (x *Schedule_Excerpt) String() string {
 func (*Schedule_Excerpt) ProtoMessage() {}
 
 func (x *Schedule_Excerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[22]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2561,7 @@ func (x *Schedule_Excerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule_Excerpt.ProtoReflect.Descriptor instead.
 func (*Schedule_Excerpt) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Schedule_Excerpt) GetPlaces() []uint32 {
@@ -2525,7 +2596,7 @@ type Schedule_Span struct {
 
 func (x *Schedule_Span) Reset() {
 	*x = Schedule_Span{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2608,7 @@ func (x *Schedule_Span) String() string {
 func (*Schedule_Span) ProtoMessage() {}
 
 func (x *Schedule_Span) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2621,7 @@ func (x *Schedule_Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule_Span.ProtoReflect.Descriptor instead.
 func (*Schedule_Span) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *Schedule_Span) GetFrom() float64 {
@@ -2584,7 +2655,7 @@ type Schedule_Summary struct {
 
 func (x *Schedule_Summary) Reset() {
 	*x = Schedule_Summary{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2667,7 @@ func (x *Schedule_Summary) String() string {
 func (*Schedule_Summary) ProtoMessage() {}
 
 func (x *Schedule_Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[24]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2680,7 @@ func (x *Schedule_Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule_Summary.ProtoReflect.Descriptor instead.
 func (*Schedule_Summary) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{8, 2}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *Schedule_Summary) GetSeats() uint32 {
@@ -2657,7 +2728,7 @@ type Estimate_Path struct {
 
 func (x *Estimate_Path) Reset() {
 	*x = Estimate_Path{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2740,7 @@ func (x *Estimate_Path) String() string {
 func (*Estimate_Path) ProtoMessage() {}
 
 func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[25]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2753,7 @@ func (x *Estimate_Path) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimate_Path.ProtoReflect.Descriptor instead.
 func (*Estimate_Path) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{9, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Estimate_Path) GetTo() uint64 {
@@ -2721,7 +2792,7 @@ type Pace_Flow struct {
 
 func (x *Pace_Flow) Reset() {
 	*x = Pace_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2804,7 @@ func (x *Pace_Flow) String() string {
 func (*Pace_Flow) ProtoMessage() {}
 
 func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[26]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2817,7 @@ func (x *Pace_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace_Flow.ProtoReflect.Descriptor instead.
 func (*Pace_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Pace_Flow) GetSeat() uint32 {
@@ -2819,7 +2890,7 @@ type Pace_Level struct {
 
 func (x *Pace_Level) Reset() {
 	*x = Pace_Level{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2902,7 @@ func (x *Pace_Level) String() string {
 func (*Pace_Level) ProtoMessage() {}
 
 func (x *Pace_Level) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[27]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2915,7 @@ func (x *Pace_Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace_Level.ProtoReflect.Descriptor instead.
 func (*Pace_Level) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{10, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *Pace_Level) GetUrgentS() float32 {
@@ -2888,7 +2959,7 @@ type Progress_Flow struct {
 
 func (x *Progress_Flow) Reset() {
 	*x = Progress_Flow{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2971,7 @@ func (x *Progress_Flow) String() string {
 func (*Progress_Flow) ProtoMessage() {}
 
 func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[28]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2984,7 @@ func (x *Progress_Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress_Flow.ProtoReflect.Descriptor instead.
 func (*Progress_Flow) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{16, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Progress_Flow) GetSeat() uint32 {
@@ -2994,7 +3065,7 @@ type Traffic_Neighbour struct {
 
 func (x *Traffic_Neighbour) Reset() {
 	*x = Traffic_Neighbour{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3077,7 @@ func (x *Traffic_Neighbour) String() string {
 func (*Traffic_Neighbour) ProtoMessage() {}
 
 func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[29]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3090,7 @@ func (x *Traffic_Neighbour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Neighbour.ProtoReflect.Descriptor instead.
 func (*Traffic_Neighbour) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18, 0}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Traffic_Neighbour) GetId() uint64 {
@@ -3106,7 +3177,7 @@ type Traffic_Uplink struct {
 
 func (x *Traffic_Uplink) Reset() {
 	*x = Traffic_Uplink{}
-	mi := &file_swarmweave_v1_control_proto_msgTypes[30]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3189,7 @@ func (x *Traffic_Uplink) String() string {
 func (*Traffic_Uplink) ProtoMessage() {}
 
 func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_control_proto_msgTypes[30]
+	mi := &file_swarmweave_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3202,7 @@ func (x *Traffic_Uplink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic_Uplink.ProtoReflect.Descriptor instead.
 func (*Traffic_Uplink) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{18, 1}
+	return file_swarmweave_v1_control_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *Traffic_Uplink) GetBudget() float32 {
@@ -3188,7 +3259,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x17\n" +
 	"\x06person\x18\xce\x04 \x01(\bR\x06person\x12$\n" +
-	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc1\x02\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xeb\x02\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3202,7 +3273,14 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\aceiling\x18\xd2\x01 \x01(\x01R\aceiling\x12,\n" +
 	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x18\n" +
 	"\aattends\x18\n" +
-	" \x01(\bR\aattends\"\xad\b\n" +
+	" \x01(\bR\aattends\x12(\n" +
+	"\x04hold\x18\x80\x05 \x01(\v2\x13.swarmweave.v1.HoldR\x04hold\"^\n" +
+	"\x04Hold\x12\x1d\n" +
+	"\n" +
+	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
+	"\x06lifted\x18\x02 \x01(\bR\x06lifted\x12\x1f\n" +
+	"\vpatience_ms\x18\x03 \x01(\rR\n" +
+	"patienceMs\"\xad\b\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3490,7 +3568,7 @@ func file_swarmweave_v1_control_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_control_proto_rawDescData
 }
 
-var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_swarmweave_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*Bans)(nil),                // 0: swarmweave.v1.Bans
 	(*EnrolRequest)(nil),        // 1: swarmweave.v1.EnrolRequest
@@ -3500,145 +3578,147 @@ var file_swarmweave_v1_control_proto_goTypes = []any{
 	(*OutcomeRequest)(nil),      // 5: swarmweave.v1.OutcomeRequest
 	(*RevokeRequest)(nil),       // 6: swarmweave.v1.RevokeRequest
 	(*Seat)(nil),                // 7: swarmweave.v1.Seat
-	(*Schedule)(nil),            // 8: swarmweave.v1.Schedule
-	(*Estimate)(nil),            // 9: swarmweave.v1.Estimate
-	(*Pace)(nil),                // 10: swarmweave.v1.Pace
-	(*Duty)(nil),                // 11: swarmweave.v1.Duty
-	(*Ring)(nil),                // 12: swarmweave.v1.Ring
-	(*Rest)(nil),                // 13: swarmweave.v1.Rest
-	(*Order)(nil),               // 14: swarmweave.v1.Order
-	(*Hello)(nil),               // 15: swarmweave.v1.Hello
-	(*Progress)(nil),            // 16: swarmweave.v1.Progress
-	(*Norms)(nil),               // 17: swarmweave.v1.Norms
-	(*Traffic)(nil),             // 18: swarmweave.v1.Traffic
-	(*HandIn)(nil),              // 19: swarmweave.v1.HandIn
-	(*Miss)(nil),                // 20: swarmweave.v1.Miss
-	(*Report)(nil),              // 21: swarmweave.v1.Report
-	(*Schedule_Excerpt)(nil),    // 22: swarmweave.v1.Schedule.Excerpt
-	(*Schedule_Span)(nil),       // 23: swarmweave.v1.Schedule.Span
-	(*Schedule_Summary)(nil),    // 24: swarmweave.v1.Schedule.Summary
-	(*Estimate_Path)(nil),       // 25: swarmweave.v1.Estimate.Path
-	(*Pace_Flow)(nil),           // 26: swarmweave.v1.Pace.Flow
-	(*Pace_Level)(nil),          // 27: swarmweave.v1.Pace.Level
-	(*Progress_Flow)(nil),       // 28: swarmweave.v1.Progress.Flow
-	(*Traffic_Neighbour)(nil),   // 29: swarmweave.v1.Traffic.Neighbour
-	(*Traffic_Uplink)(nil),      // 30: swarmweave.v1.Traffic.Uplink
-	nil,                         // 31: swarmweave.v1.Report.LandmarksUsEntry
-	(*Mark)(nil),                // 32: swarmweave.v1.Mark
-	(*Testimony)(nil),           // 33: swarmweave.v1.Testimony
-	(*Drop)(nil),                // 34: swarmweave.v1.Drop
-	(*Range)(nil),               // 35: swarmweave.v1.Range
-	(*Slice)(nil),               // 36: swarmweave.v1.Slice
-	(Controls_State)(0),         // 37: swarmweave.v1.Controls.State
-	(*Edition)(nil),             // 38: swarmweave.v1.Edition
-	(*Bounds)(nil),              // 39: swarmweave.v1.Bounds
-	(*Receipt)(nil),             // 40: swarmweave.v1.Receipt
-	(*Course)(nil),              // 41: swarmweave.v1.Course
-	(*Source_Holder)(nil),       // 42: swarmweave.v1.Source.Holder
-	(*Advice)(nil),              // 43: swarmweave.v1.Advice
-	(*ArchiveAdvice)(nil),       // 44: swarmweave.v1.ArchiveAdvice
-	(*Position)(nil),            // 45: swarmweave.v1.Position
-	(*Controls)(nil),            // 46: swarmweave.v1.Controls
-	(*Measures)(nil),            // 47: swarmweave.v1.Measures
-	(*Sketch)(nil),              // 48: swarmweave.v1.Sketch
-	(*Shift)(nil),               // 49: swarmweave.v1.Shift
-	(*Standing)(nil),            // 50: swarmweave.v1.Standing
-	(*ArchiveReport)(nil),       // 51: swarmweave.v1.ArchiveReport
-	(*Recipe)(nil),              // 52: swarmweave.v1.Recipe
-	(*FirstWeightsRequest)(nil), // 53: swarmweave.v1.FirstWeightsRequest
-	(*WeightsRequest)(nil),      // 54: swarmweave.v1.WeightsRequest
-	(*DealRequest)(nil),         // 55: swarmweave.v1.DealRequest
-	(*CheckpointsRequest)(nil),  // 56: swarmweave.v1.CheckpointsRequest
-	(*RecipeReply)(nil),         // 57: swarmweave.v1.RecipeReply
-	(*FirstWeightsReply)(nil),   // 58: swarmweave.v1.FirstWeightsReply
-	(*WeightsPiece)(nil),        // 59: swarmweave.v1.WeightsPiece
-	(*Dealt)(nil),               // 60: swarmweave.v1.Dealt
-	(*Checkpoints)(nil),         // 61: swarmweave.v1.Checkpoints
-	(*Volunteer)(nil),           // 62: swarmweave.v1.Volunteer
+	(*Hold)(nil),                // 8: swarmweave.v1.Hold
+	(*Schedule)(nil),            // 9: swarmweave.v1.Schedule
+	(*Estimate)(nil),            // 10: swarmweave.v1.Estimate
+	(*Pace)(nil),                // 11: swarmweave.v1.Pace
+	(*Duty)(nil),                // 12: swarmweave.v1.Duty
+	(*Ring)(nil),                // 13: swarmweave.v1.Ring
+	(*Rest)(nil),                // 14: swarmweave.v1.Rest
+	(*Order)(nil),               // 15: swarmweave.v1.Order
+	(*Hello)(nil),               // 16: swarmweave.v1.Hello
+	(*Progress)(nil),            // 17: swarmweave.v1.Progress
+	(*Norms)(nil),               // 18: swarmweave.v1.Norms
+	(*Traffic)(nil),             // 19: swarmweave.v1.Traffic
+	(*HandIn)(nil),              // 20: swarmweave.v1.HandIn
+	(*Miss)(nil),                // 21: swarmweave.v1.Miss
+	(*Report)(nil),              // 22: swarmweave.v1.Report
+	(*Schedule_Excerpt)(nil),    // 23: swarmweave.v1.Schedule.Excerpt
+	(*Schedule_Span)(nil),       // 24: swarmweave.v1.Schedule.Span
+	(*Schedule_Summary)(nil),    // 25: swarmweave.v1.Schedule.Summary
+	(*Estimate_Path)(nil),       // 26: swarmweave.v1.Estimate.Path
+	(*Pace_Flow)(nil),           // 27: swarmweave.v1.Pace.Flow
+	(*Pace_Level)(nil),          // 28: swarmweave.v1.Pace.Level
+	(*Progress_Flow)(nil),       // 29: swarmweave.v1.Progress.Flow
+	(*Traffic_Neighbour)(nil),   // 30: swarmweave.v1.Traffic.Neighbour
+	(*Traffic_Uplink)(nil),      // 31: swarmweave.v1.Traffic.Uplink
+	nil,                         // 32: swarmweave.v1.Report.LandmarksUsEntry
+	(*Mark)(nil),                // 33: swarmweave.v1.Mark
+	(*Testimony)(nil),           // 34: swarmweave.v1.Testimony
+	(*Drop)(nil),                // 35: swarmweave.v1.Drop
+	(*Range)(nil),               // 36: swarmweave.v1.Range
+	(*Slice)(nil),               // 37: swarmweave.v1.Slice
+	(Controls_State)(0),         // 38: swarmweave.v1.Controls.State
+	(*Edition)(nil),             // 39: swarmweave.v1.Edition
+	(*Bounds)(nil),              // 40: swarmweave.v1.Bounds
+	(*Receipt)(nil),             // 41: swarmweave.v1.Receipt
+	(*Course)(nil),              // 42: swarmweave.v1.Course
+	(*Source_Holder)(nil),       // 43: swarmweave.v1.Source.Holder
+	(*Advice)(nil),              // 44: swarmweave.v1.Advice
+	(*ArchiveAdvice)(nil),       // 45: swarmweave.v1.ArchiveAdvice
+	(*Position)(nil),            // 46: swarmweave.v1.Position
+	(*Controls)(nil),            // 47: swarmweave.v1.Controls
+	(*Measures)(nil),            // 48: swarmweave.v1.Measures
+	(*Sketch)(nil),              // 49: swarmweave.v1.Sketch
+	(*Shift)(nil),               // 50: swarmweave.v1.Shift
+	(*Standing)(nil),            // 51: swarmweave.v1.Standing
+	(*ArchiveReport)(nil),       // 52: swarmweave.v1.ArchiveReport
+	(*Recipe)(nil),              // 53: swarmweave.v1.Recipe
+	(*FirstWeightsRequest)(nil), // 54: swarmweave.v1.FirstWeightsRequest
+	(*WeightsRequest)(nil),      // 55: swarmweave.v1.WeightsRequest
+	(*DealRequest)(nil),         // 56: swarmweave.v1.DealRequest
+	(*CheckpointsRequest)(nil),  // 57: swarmweave.v1.CheckpointsRequest
+	(*RecipeReply)(nil),         // 58: swarmweave.v1.RecipeReply
+	(*FirstWeightsReply)(nil),   // 59: swarmweave.v1.FirstWeightsReply
+	(*WeightsPiece)(nil),        // 60: swarmweave.v1.WeightsPiece
+	(*Dealt)(nil),               // 61: swarmweave.v1.Dealt
+	(*Checkpoints)(nil),         // 62: swarmweave.v1.Checkpoints
+	(*Volunteer)(nil),           // 63: swarmweave.v1.Volunteer
 }
 var file_swarmweave_v1_control_proto_depIdxs = []int32{
-	32, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
-	33, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	34, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
-	35, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
-	7,  // 4: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
-	36, // 5: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
-	36, // 6: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
-	37, // 7: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
-	38, // 8: swarmweave.v1.Schedule.edition:type_name -> swarmweave.v1.Edition
-	39, // 9: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
-	22, // 10: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
-	25, // 11: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
-	26, // 12: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
-	9,  // 13: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
-	27, // 14: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
-	8,  // 15: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
-	10, // 16: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
-	40, // 17: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
-	8,  // 18: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
-	41, // 19: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
-	41, // 20: swarmweave.v1.Order.next_course:type_name -> swarmweave.v1.Course
-	10, // 21: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
-	11, // 22: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
-	42, // 23: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
-	42, // 24: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
-	43, // 25: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
-	44, // 26: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
-	45, // 27: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
-	13, // 28: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
-	46, // 29: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
-	12, // 30: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
-	33, // 31: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
-	9,  // 32: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
-	8,  // 33: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
-	28, // 34: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
-	17, // 35: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
-	47, // 36: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
-	29, // 37: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
-	30, // 38: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
-	48, // 39: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
-	15, // 40: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
-	19, // 41: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
-	20, // 42: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
-	16, // 43: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
-	21, // 44: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
-	49, // 45: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
-	49, // 46: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
-	18, // 47: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
-	50, // 48: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
-	51, // 49: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
-	32, // 50: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	33, // 51: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	31, // 52: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	24, // 53: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	23, // 54: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 55: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 56: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	52, // 57: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	53, // 58: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	54, // 59: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	55, // 60: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	21, // 61: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 62: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	56, // 63: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 64: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 65: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 66: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 67: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	57, // 68: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	58, // 69: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	59, // 70: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	60, // 71: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	14, // 72: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	40, // 73: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	61, // 74: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	62, // 75: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 76: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	66, // [66:77] is the sub-list for method output_type
-	55, // [55:66] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	33, // 0: swarmweave.v1.OutcomeRequest.seen:type_name -> swarmweave.v1.Mark
+	34, // 1: swarmweave.v1.OutcomeRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	35, // 2: swarmweave.v1.Seat.drop:type_name -> swarmweave.v1.Drop
+	36, // 3: swarmweave.v1.Seat.coding:type_name -> swarmweave.v1.Range
+	8,  // 4: swarmweave.v1.Seat.hold:type_name -> swarmweave.v1.Hold
+	7,  // 5: swarmweave.v1.Schedule.seats:type_name -> swarmweave.v1.Seat
+	37, // 6: swarmweave.v1.Schedule.slices:type_name -> swarmweave.v1.Slice
+	37, // 7: swarmweave.v1.Schedule.mirrors:type_name -> swarmweave.v1.Slice
+	38, // 8: swarmweave.v1.Schedule.run_state:type_name -> swarmweave.v1.Controls.State
+	39, // 9: swarmweave.v1.Schedule.edition:type_name -> swarmweave.v1.Edition
+	40, // 10: swarmweave.v1.Schedule.bounds:type_name -> swarmweave.v1.Bounds
+	23, // 11: swarmweave.v1.Schedule.excerpt:type_name -> swarmweave.v1.Schedule.Excerpt
+	26, // 12: swarmweave.v1.Estimate.paths:type_name -> swarmweave.v1.Estimate.Path
+	27, // 13: swarmweave.v1.Pace.flows:type_name -> swarmweave.v1.Pace.Flow
+	10, // 14: swarmweave.v1.Pace.estimate:type_name -> swarmweave.v1.Estimate
+	28, // 15: swarmweave.v1.Pace.level:type_name -> swarmweave.v1.Pace.Level
+	9,  // 16: swarmweave.v1.Duty.schedule:type_name -> swarmweave.v1.Schedule
+	11, // 17: swarmweave.v1.Duty.pace:type_name -> swarmweave.v1.Pace
+	41, // 18: swarmweave.v1.Order.receipt:type_name -> swarmweave.v1.Receipt
+	9,  // 19: swarmweave.v1.Order.schedule:type_name -> swarmweave.v1.Schedule
+	42, // 20: swarmweave.v1.Order.course:type_name -> swarmweave.v1.Course
+	42, // 21: swarmweave.v1.Order.next_course:type_name -> swarmweave.v1.Course
+	11, // 22: swarmweave.v1.Order.pace:type_name -> swarmweave.v1.Pace
+	12, // 23: swarmweave.v1.Order.duties:type_name -> swarmweave.v1.Duty
+	43, // 24: swarmweave.v1.Order.ways:type_name -> swarmweave.v1.Source.Holder
+	43, // 25: swarmweave.v1.Order.calls:type_name -> swarmweave.v1.Source.Holder
+	44, // 26: swarmweave.v1.Order.advice:type_name -> swarmweave.v1.Advice
+	45, // 27: swarmweave.v1.Order.archive_advice:type_name -> swarmweave.v1.ArchiveAdvice
+	46, // 28: swarmweave.v1.Order.waiting:type_name -> swarmweave.v1.Position
+	14, // 29: swarmweave.v1.Order.rest:type_name -> swarmweave.v1.Rest
+	47, // 30: swarmweave.v1.Order.controls:type_name -> swarmweave.v1.Controls
+	13, // 31: swarmweave.v1.Order.rings:type_name -> swarmweave.v1.Ring
+	34, // 32: swarmweave.v1.Order.testimony:type_name -> swarmweave.v1.Testimony
+	10, // 33: swarmweave.v1.Hello.estimate:type_name -> swarmweave.v1.Estimate
+	9,  // 34: swarmweave.v1.Hello.schedule:type_name -> swarmweave.v1.Schedule
+	29, // 35: swarmweave.v1.Progress.flows:type_name -> swarmweave.v1.Progress.Flow
+	18, // 36: swarmweave.v1.Progress.norms:type_name -> swarmweave.v1.Norms
+	48, // 37: swarmweave.v1.Progress.measures:type_name -> swarmweave.v1.Measures
+	30, // 38: swarmweave.v1.Traffic.neighbours:type_name -> swarmweave.v1.Traffic.Neighbour
+	31, // 39: swarmweave.v1.Traffic.uplink:type_name -> swarmweave.v1.Traffic.Uplink
+	49, // 40: swarmweave.v1.HandIn.sketch:type_name -> swarmweave.v1.Sketch
+	16, // 41: swarmweave.v1.Report.hello:type_name -> swarmweave.v1.Hello
+	20, // 42: swarmweave.v1.Report.hand_in:type_name -> swarmweave.v1.HandIn
+	21, // 43: swarmweave.v1.Report.miss:type_name -> swarmweave.v1.Miss
+	17, // 44: swarmweave.v1.Report.progress:type_name -> swarmweave.v1.Progress
+	22, // 45: swarmweave.v1.Report.duties:type_name -> swarmweave.v1.Report
+	50, // 46: swarmweave.v1.Report.shift:type_name -> swarmweave.v1.Shift
+	50, // 47: swarmweave.v1.Report.next_shift:type_name -> swarmweave.v1.Shift
+	19, // 48: swarmweave.v1.Report.traffic:type_name -> swarmweave.v1.Traffic
+	51, // 49: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
+	52, // 50: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
+	33, // 51: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
+	34, // 52: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	32, // 53: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	25, // 54: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	24, // 55: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 56: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 57: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	53, // 58: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	54, // 59: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	55, // 60: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	56, // 61: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	22, // 62: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 63: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	57, // 64: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 65: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 66: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 67: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 68: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	58, // 69: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	59, // 70: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	60, // 71: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	61, // 72: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	15, // 73: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	41, // 74: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	62, // 75: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	63, // 76: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 77: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	67, // [67:78] is the sub-list for method output_type
+	56, // [56:67] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }
@@ -3654,19 +3734,19 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
-	file_swarmweave_v1_control_proto_msgTypes[9].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[14].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[15].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[19].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[21].OneofWrappers = []any{}
-	file_swarmweave_v1_control_proto_msgTypes[29].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[16].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[22].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_control_proto_rawDesc), len(file_swarmweave_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

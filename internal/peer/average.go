@@ -38,6 +38,9 @@ func (c *call) average() (trainer.Reply, error) {
 	if err := c.awaitPipeline(); err != nil {
 		return trainer.Reply{}, err
 	}
+	if err := c.awaitHold(); err != nil {
+		return trainer.Reply{}, err
+	}
 	handIn, err := c.handIn(layout)
 	if err != nil {
 		return trainer.Reply{}, err

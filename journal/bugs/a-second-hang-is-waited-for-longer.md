@@ -1,6 +1,6 @@
 # A trainer that has woken from a long hang makes a step wait ten deadlines
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** the simulator's sweep: `hangs` 91001143. In 9410254011 too a second hang follows a first.
 
@@ -8,6 +8,10 @@
 
 **Cause.** A hung task that ends counts as a slow one. One peer's backlog then asks for 45 s, and the dealer grants [ten deadlines](../../docs/protocol.md#microbatches-that-stand-still) on one peer's word. That bound holds.
 
-**What failed.** Nothing was built. Until its next task ends, nothing tells a trainer that has hung once from one that has become slow, and a shorter wait would throw that one's microbatches away.
+**Fix.** One task counts as at most ten microbatches at the trainer's speed so far. One that has really become slower shows it again with its next.
 
-**Test.** `TestASecondHangHoldsAStepUpNoLongerThanTheFirst` is expected to fail.
+**Cost.** A slowdown of over tenfold takes a task or two longer to be believed in full.
+
+**What failed.** Bounding only the moving average. A trainer that has sat out steps is timed afresh, and its hung task was that first timing.
+
+**Test.** `TestASecondHangHoldsAStepUpNoLongerThanTheFirst`.

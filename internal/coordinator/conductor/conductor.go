@@ -375,6 +375,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 	}
 	s.closeInquiry(receipt)
 	const startsKept = 4
+	s.noteHaste(now, receipt)
 	s.last, s.lastSeatOf, s.recentStarts[s.step] = receipt, s.seatOf, s.round.StartedAt()
 	delete(s.recentStarts, s.step-startsKept)
 	s.open(now)

@@ -153,7 +153,7 @@ func (s *stage) describeHaste() string {
 	if s.count(func(seat *seat) bool { return seat.absent && seat.drop.GetReason() == pb.Drop_REASON_NO_HAND_IN }) == 0 {
 		return ""
 	}
-	return fmt.Sprintf(". The deadline ran from the weight of 0 of %s, and others missed it: set a longer one, or consider `swarmweave revoke`",
+	return fmt.Sprintf(". The deadline ran from the weight of 0 of %s, and others missed it: if they were only computing, later steps wait for them",
 		s.nameSome((*seat).isMember))
 }
 

@@ -359,13 +359,6 @@ func besideAnEmptyHandIn(t *testing.T) *pb.Receipt {
 	return s.outcome
 }
 
-func TestAnEmptyHandInAbortsNoStepThatOthersStillCompute(t *testing.T) {
-	testkit.KnownBug(t, "an-empty-hand-in-aborts-every-step", "the step is aborted")
-	if r := besideAnEmptyHandIn(t); r.GetAborted() != "" {
-		t.Errorf("the step is aborted: %s", r.Aborted)
-	}
-}
-
 func TestAnAbortForLackOfWeightNamesWhoHandedInBeforeTheOthers(t *testing.T) {
 	if r := besideAnEmptyHandIn(t); !strings.Contains(r.GetAborted(), "weight of 0 of mallory,") {
 		t.Errorf("the outcome is %v", r)

@@ -111,8 +111,7 @@ func (s *stage) awaitsWeight(now time.Time) bool {
 	mayCome := func(seat *seat) bool {
 		return seat.drop.GetReason() == pb.Drop_REASON_NO_HAND_IN && seat.absent && seat.contributes() && seat.absence(now) == nil
 	}
-	return !s.isPipelined() && s.started() && s.elapsed(now) <= s.deadline && s.isWeightless() &&
-		slices.ContainsFunc(s.seats, (*seat).isMember) && slices.ContainsFunc(s.seats, mayCome)
+	return !s.isPipelined() && s.started() && s.elapsed(now) <= s.deadline && s.isWeightless() && slices.ContainsFunc(s.seats, mayCome)
 }
 
 // awaitsReturn reports whether a peer fell silent or was cut off during the microbatches, and may yet be back within
@@ -137,7 +136,8 @@ func (s *stage) noteMiss(now time.Time, seat *seat) {
 	if miss.GetStep() <= seat.missedStep || miss.Step >= s.step {
 		return
 	}
-	seat.missedStep = miss.Step
+	seat.missedStep, seat.awaitedUntil = miss.Step, s.step+stepsAwaited
+	s.haste.CameLate(seat.id)
 	startedAt, known := s.recentStarts[miss.Step]
 	if known && now.Sub(startedAt)-time.Duration(miss.AgeMs)*time.Millisecond < s.deadline {
 		seat.absent = false

@@ -71,6 +71,9 @@ type seat struct {
 	cuts         int       // from how many peers it is cut
 	cutAt        time.Time // since when it has been cut from others
 
+	hold    *pb.Hold // see haste.go
+	heldFor time.Duration
+
 	pace     *pb.Pace
 	sent     uint64 // the serial of the last schedule sent
 	sentAt   time.Time
@@ -132,12 +135,13 @@ func (s *seat) didMicrobatches() bool {
 
 func (s *seat) wasExcused() bool { return s.stint().WasExcused() }
 
-// handIn is the peer's offer, unless the step is paused.
+// handIn is the peer's offer, unless the step is paused or its key is held.
 func (s *seat) handIn() *pb.HandIn {
-	if controls.Halts(s.stage.plan) {
+	offer := s.offer()
+	if controls.Halts(s.stage.plan) || s.isHeld(offer) {
 		return nil
 	}
-	return s.offer()
+	return offer
 }
 
 // offer is what the peer's latest report says of this step, or nil.
@@ -154,7 +158,7 @@ func (s *seat) offer() *pb.HandIn {
 func (s *seat) message() *pb.Seat {
 	m := &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
-		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(), Ceiling: s.Ceiling(),
+		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(), Ceiling: s.Ceiling(), Hold: s.holdMessage(),
 	}
 	if s.isOutForUnnamedInput() {
 		m.HandIn, m.Weight, m.Norm = 0, 0, 0 // or a successor would take the drop for a finding against this one

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
@@ -39,6 +40,7 @@ type stage struct {
 	inquiry        *inquiry
 	culprits       []uint64    // those whom inquiries have found at fault
 	contradiction  *pb.Verdict // see noteSketches
+	haste          admission.Haste
 	rehearsal
 
 	attempt
@@ -160,6 +162,7 @@ func (s *stage) open(now time.Time) {
 		s.seatOf[seat.id] = seat
 		seat.Peer = s.round.Peer(i)
 		s.round.Distrust(i, seat.disputed)
+		seat.hold, seat.heldFor = s.haste.Hold(seat.id, s.deadline)
 		if seat.hello != nil && now.Sub(latest(seat.ReportedAt, seat.OverheardAt)) < commit.SilentAfter-heartbeatEvery {
 			seat.SparedAt = now
 		}
@@ -182,6 +185,7 @@ func (s *stage) tick(now time.Time) {
 	s.callAttendants(now)
 	s.hasRevoked = false
 	s.startForOutsiders(now)
+	s.liftHolds(now)
 	if s.startForDealer(now); due {
 		s.settleCuts(now)
 	}

@@ -38,7 +38,6 @@ func (w *world) play(until time.Duration) (broken any) {
 
 func TestASecondHangHoldsAStepUpNoLongerThanTheFirst(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-second-hang-is-waited-for-longer", "after a trainer asked for microbatches")
 	w := newScripted(Hangs, stormy, 4, &pb.Settings{Stages: 2, DeadlineMs: 4000, Pipeline: &pb.Pipeline{Microbatches: 20, ActivationBytes: 2560}})
 	for _, m := range w.machines {
 		m.computeTakes = 150 * time.Millisecond

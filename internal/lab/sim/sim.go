@@ -79,6 +79,7 @@ type world struct {
 	looksAhead bool
 	dealsLong  bool
 	isExodus   bool
+	isHasty    bool
 	isMixed    bool // the story of states
 	lag        *lag // mostly nil
 	// These make an archive story the one of disks.
@@ -155,6 +156,10 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isLong || isLagging {
 		story = Training
 	}
+	isHasty := story == Haste
+	if isHasty {
+		story = Averaging
+	}
 	isExodus := story == Exodus
 	if isExodus {
 		story = Hangs
@@ -166,7 +171,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	streams := map[Story]uint64{Averaging: 0, Training: 1, Attrition: 2, Rough: 3, Archiving: 4, Beginning: 5, Ties: 6, Guests: 7, Gigabytes: 8, Dips: 86, Ring: 90, Idling: 91, Overlap: 93, Hangs: 133, Hitches: 134, Rogues: 210}
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, streams[story]))}, story: story, hasNoise: hasNoise,
-		hasTarget: hasTarget || hasNoise || story == Gigabytes, isLarge: isLarge, isFickle: isFickle,
+		hasTarget: hasTarget || hasNoise || story == Gigabytes, isLarge: isLarge, isFickle: isFickle, isHasty: isHasty,
 		liar: liar, transcript: transcript, isHeavy: isHeavy, isLong: isLong, byID: map[uint64]*machine{},
 	}
 	defer func() {
@@ -193,6 +198,8 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 		w.brewLag()
 	}
 	switch {
+	case isHasty:
+		w.brewHaste()
 	case story == Rogues:
 		w.brewRogue()
 	case isMixed:
@@ -310,7 +317,7 @@ func (w *world) chooseRun(seed uint64) int {
 		DeadlineMs: pick[uint32](w.dice, 4000, 6000, 10000), EqualSlices: w.chance(0.1),
 	}
 	w.climate = stormy
-	if w.chance(0.45) {
+	if w.chance(0.45) && !w.isHasty {
 		w.climate = pick(w.dice, casualties, casualties, casualties, casualties, hiccups, stragglers, elections)
 	}
 	if w.isTraining() {

@@ -114,6 +114,9 @@ func (w *world) chooseLength() time.Duration {
 	if w.story == Ties {
 		length += 3 * w.deadline() // each step of a tie that recurs takes one
 	}
+	if w.isHasty {
+		length = hasteDeadlines * w.deadline()
+	}
 	if w.lag != nil {
 		length = laggingLasts
 	}

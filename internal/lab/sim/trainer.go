@@ -167,6 +167,9 @@ func (t *trainer) advance() bool {
 				return void
 			}
 		}
+		if t.isHeld(c) {
+			return false
+		}
 		c.handedIn = true
 		t.handIn(c)
 	}
@@ -251,6 +254,9 @@ func (m memory) WriteAt(b []byte, offset int64) (int, error) { return copy(m[off
 // handIn gives the member a fresh gradient.
 func (t *trainer) handIn(c *call) {
 	p, w, step := t.peer, t.peer.w, c.step
+	if t.isHeld(c) {
+		return // a second one
+	}
 	stage := p.member.Schedule().Stage
 	if c.model.at != nil {
 		stage = c.model.at.Stage

@@ -54,10 +54,15 @@ func (t *trainer) computeS(now time.Time) float64 {
 	return t.timedS() * max(1, (now.Sub(t.busyAt)-grace).Seconds()/t.passS[t.tasks[0].pass])
 }
 
+// One task counts as at most this many microbatches. A trainer that has become slower still shows that with its next, while
+// one that has only hung gains no patience for the step by it.
+const mostSlowdown = 10
+
 // time takes a task that has ended.
 func (t *trainer) time(now time.Time, task *given) {
 	const memory, longMemory = 0.5, 0.95
 	tookS := cmp.Or(task.took, max(0, now.Sub(t.busyAt))).Seconds()
+	tookS = min(tookS, mostSlowdown*cmp.Or(max(t.timedS(), t.steadyS), tookS))
 	if !t.known {
 		t.passS = guessPasses(task.pass, tookS)
 	}

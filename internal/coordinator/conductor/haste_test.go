@@ -1,0 +1,106 @@
+package conductor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+)
+
+const hasty = 1
+
+// A rush has one peer hand in as each step opens, whatever it is told. The others compute until some time.
+type rush struct {
+	*script
+	doneAt  time.Time
+	forStep uint64
+}
+
+func newRush(t *testing.T) *rush {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.peers[hasty].weightless = true
+	return &rush{script: s}
+}
+
+// decide plays a step, and returns its receipt and how long it took. Trainers that have had an outcome begin the open step.
+func (r *rush) decide(computing time.Duration) (*pb.Receipt, time.Duration) {
+	began := r.now
+	for r.peers[hasty].handedInAt = r.now; r.outcome == nil; r.play(paceEvery, r.holding) {
+		var miss *pb.Miss
+		if r.forStep < r.step && !r.now.Before(r.doneAt) {
+			if !r.peers[0].idle {
+				r.forStep = 0
+			}
+			miss, r.forStep, r.doneAt = &pb.Miss{Step: r.forStep}, r.step, r.now.Add(computing)
+		}
+		for i, p := range r.peers {
+			if i != hasty {
+				p.idle, p.handedInAt, p.miss = r.now.Before(r.doneAt), r.doneAt, miss
+			}
+		}
+	}
+	return r.nextStep(), r.now.Sub(began)
+}
+
+func (r *rush) untilACommit() {
+	for range 5 {
+		if receipt, _ := r.decide(scriptedDeadline * 3 / 2); receipt.Aborted == "" {
+			return
+		}
+	}
+	r.Fatal("every step is aborted")
+}
+
+func TestAKeyThatHandsInNothingAtOnceAbortsFewSteps(t *testing.T) {
+	for _, computing := range []time.Duration{scriptedDeadline * 3 / 2, 4 * scriptedDeadline} {
+		r, aborts := newRush(t), 0
+		for range 40 {
+			if receipt, _ := r.decide(computing); receipt.Aborted != "" {
+				aborts++
+			}
+		}
+		if t.Log(aborts); aborts > 10 {
+			t.Errorf("%d of 40 steps abort while the others compute for %v", aborts, computing)
+		}
+	}
+}
+
+func TestNoKeyIsHeldBesideTrainersThatHang(t *testing.T) {
+	r := newRush(t)
+	for range 8 {
+		if _, took := r.decide(time.Hour); took > scriptedDeadline+2*time.Second {
+			t.Fatalf("a step takes %v", took)
+		}
+	}
+}
+
+func TestAHoldWaitsOnlyOnceForTrainersThatThenHang(t *testing.T) {
+	r := newRush(t)
+	r.untilACommit()
+	r.decide(scriptedDeadline)
+	r.decide(scriptedDeadline)
+	for _, limit := range []time.Duration{5 * scriptedDeadline, scriptedDeadline, scriptedDeadline} {
+		if _, took := r.decide(time.Hour); took > limit+2*time.Second {
+			t.Fatalf("a step takes %v", took)
+		}
+	}
+}
+
+func TestAKeyThatIsHeldForEmptyHandInsBeginsARoundWithAWeight(t *testing.T) {
+	r := newRush(t)
+	r.untilACommit()
+	r.peers[hasty].weightless = false
+	if _, took := r.decide(time.Hour); took > scriptedDeadline+2*time.Second {
+		t.Errorf("it waits %v for stragglers", took)
+	}
+}
+
+func TestOneQuickKeyWithAWeightShutsNobodyOut(t *testing.T) {
+	testkit.KnownBug(t, "a-quick-key-shuts-the-others-out", "it commits alone")
+	r := newRush(t)
+	r.peers[hasty].weightless = false
+	if r.untilACommit(); len(r.last.Members) == 1 {
+		t.Error("it commits alone")
+	}
+}
