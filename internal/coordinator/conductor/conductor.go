@@ -11,6 +11,12 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth/estimator"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
+	"github.com/commonweal/swarmweave/internal/coordinator/churn"
+	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
+	"github.com/commonweal/swarmweave/internal/coordinator/rest"
+	"github.com/commonweal/swarmweave/internal/coordinator/routes"
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -89,49 +95,39 @@ type Conductor struct {
 	suspensions  map[uint64]string  // why, by ID
 	conducts     map[uint64]conduct // of those that it has forgotten, or has yet to meet
 	stages       []*stage
-	plans        []*pb.Plan
-	stageByID    map[uint64]int // in the newest plan, which need not be in force yet
-	proposal     *pb.Plan       // on its way into the ledger
-	controls     *pb.Controls   // the organiser's latest, which the next plan is to have
-	skipsTo      []uint64       // by stage: it aborts its steps before this one
-	plannedAt    time.Time
-	departed     int // of the newest plan's peers, at the last survey
-	surveyedAt   time.Time
-	trials       int       // plans made from rehearsals, before the first step
-	settled      bool      // the rehearsed plan is the one to start with
-	begun        bool      // hasBegun, as the stages last saw it
-	bornAt       time.Time // put off by its pauses
+	plans        *plans.Book
+	surveyor     *survey.Surveyor
+	controls     *pb.Controls // the organiser's latest, which the next plan is to have
+	begun        bool         // hasBegun, as the stages last saw it
+	bornAt       time.Time    // put off by its pauses
 	tickedAt     time.Time
 	introducedAt time.Time // when a peer with a seat last said hello
 	heardAt      time.Time // the last report from anyone
 	abreast      func(count int, do func(int))
 	shared       shared
-	mortality    mortality // of all stages
-	detours
-	ending
+	allChurn     churn.Tally // as of the last tick
+	relay        routes.Relay
+	ending       rest.Ending
 	recorder
 	turns
 	piping
 
-	registrar  *registrar.Registrar
-	viewedAt   time.Time
-	archives   map[uint64]heardArchive
-	archivedAt time.Time // see watchArchives
-	deposits   []deposit // by stage
+	registrar *registrar.Registrar
+	viewedAt  time.Time
+	archives  *keepers.Archives
 }
 
 // New takes over the run.
 func New(now time.Time, config Config) *Conductor {
 	c := &Conductor{
-		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: config.Plans, chunkValues: config.ChunkValues,
+		settings: config.Settings, epoch: config.Epoch, log: config.Log, plans: plans.Open(config.Plans), surveyor: survey.NewSurveyor(), chunkValues: config.ChunkValues,
 		layout:    allreduce.LayoutOf(config.Settings, config.ChunkValues),
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now, abreast: config.Abreast,
 	}
-	c.relayRate = config.RelayRate
-	c.stageByID, c.conducts = placementOf(c.newestPlan()).StageOf(), inheritConducts(config.LastReceipts)
-	c.deposits = make([]deposit, config.Settings.Stages)
-	c.controls, c.skipsTo = c.newestPlan().GetControls(), make([]uint64, config.Settings.Stages)
+	c.relay.Rate = config.RelayRate
+	c.conducts = inheritConducts(config.LastReceipts)
+	c.controls = c.plans.Newest().GetControls()
 	for index := range int(config.Settings.Stages) {
 		s := &stage{Conductor: c, index: index, recentStarts: map[uint64]time.Time{}}
 		if s.layout = c.layout; index < len(c.settings.StageValues) {
@@ -144,7 +140,7 @@ func New(now time.Time, config Config) *Conductor {
 	}
 	last := make([]*pb.Receipt, len(c.stages))
 	copy(last, config.LastReceipts)
-	c.archives, c.registrar = map[uint64]heardArchive{}, registrar.New(now, registrar.Config{
+	c.archives, c.registrar = keepers.NewArchives(last), registrar.New(now, registrar.Config{
 		Last: last, Checkpoints: config.Checkpoints, Pipelined: c.isPipelined(), Seed: config.Seed,
 		Interval: config.Interval, SettleAfter: config.SettleAfter, LargeBytes: config.LargeStateBytes,
 	})
@@ -190,8 +186,8 @@ func (c *Conductor) order(v *volunteer, now time.Time, order *pb.Order) {
 	order.Course, order.NextCourse = c.coursesOf(v)
 	order.Duties, order.Suspended = v.duties(now), v.suspended
 	order.Advice, order.Stay = c.advise(now, v)
-	order.Unarchived = v.last.GetStanding() != nil && !c.isArchived(now)
-	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.ways, v.calls
+	order.Unarchived = v.last.GetStanding() != nil && !c.archives.Work(now)
+	order.Waiting, order.Ways, order.Calls = c.waitingFor(v), v.directions.Ways, v.directions.Calls
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{v.id, order}) })
 }
 
@@ -212,7 +208,8 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 			continue
 		}
 		if a.Report.Archive != nil {
-			c.hearArchive(now, a)
+			c.archives.Hear(now, a.ID, a.Report)
+			c.orderArchive(a.ID)
 			deposited = deposited || len(a.Report.Archive.Deposits) > 0
 			continue
 		}
@@ -267,6 +264,7 @@ func (c *Conductor) Revoke(id uint64) {
 		v.revoked = true
 	}
 	c.registrar.Revoke(id)
+	c.archives.Revoke(id)
 	for _, s := range c.stages {
 		s.ballot.Strike(id)
 		s.hasRevoked = s.hasRevoked || s.seatOf[id] != nil
@@ -278,11 +276,11 @@ func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
 	c.reconsider(now)
 	c.tendStates(now)
-	c.watchArchives(now)
+	c.archives.Tick(now)
 	c.beginTick(now)
 	c.estimate(now)
 	c.openDetours(now)
-	c.poolMortality()
+	c.allChurn = c.pooledChurn()
 	c.invite(now, c.stages)
 	for _, s := range c.stages {
 		s.recover(now)
@@ -373,7 +371,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 			s.order(seat.volunteer, now, &pb.Order{Receipt: s.receiptFor(seat, receipt)})
 		}
 	}
-	s.closeInquiry(receipt)
+	s.court.EndStep(s.step, receipt.Aborted == "", idsOf(s.peers, func(seat *seat) bool { return seat.disputed > 0 }))
 	const startsKept = 4
 	s.noteHaste(now, receipt)
 	s.last, s.lastSeatOf, s.recentStarts[s.step] = receipt, s.seatOf, s.round.StartedAt()
@@ -404,9 +402,7 @@ func (c *Conductor) rehome() {
 		}
 	}
 	for _, s := range c.stages {
-		if s.entangled && s.step >= c.newestPlan().GetFirstStep() {
-			s.callLaggards()
-		}
+		s.callLaggards()
 	}
 }
 
@@ -419,4 +415,13 @@ func (c *Conductor) Connected(now time.Time) int {
 		}
 	}
 	return count
+}
+
+// each lists what a function makes of each item.
+func each[T, U any](items []T, of func(T) U) []U {
+	list := make([]U, len(items))
+	for i, item := range items {
+		list[i] = of(item)
+	}
+	return list
 }

@@ -2,11 +2,11 @@ package conductor
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/bandwidth"
+	"github.com/commonweal/swarmweave/internal/coordinator/churn"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -25,12 +25,12 @@ func (s *stage) callRoll(now time.Time) {
 	running := s.isRunning(now)
 	s.reviewSlowLinks(now)
 	for _, seat := range s.seats {
-		s.churn.watch(now, seat.volunteer, s.seats)
+		s.churn.Watch(now, &seat.life, seat.sign(now), s.lives)
 		if s.schedule != nil && s.schedule.Seats[seat.index].Address != seat.address() {
 			s.changed = true
 		}
 		wasMember := seat.isMember()
-		seat.wasBehind = seat.wasBehind || (s.started() && seat.pursuit.behind)
+		seat.wasBehind = seat.wasBehind || (s.started() && seat.pursuit.Behind)
 		if seat.revoked {
 			s.round.Revoke(seat.index)
 		}
@@ -62,6 +62,35 @@ func (s *stage) callRoll(now time.Time) {
 	}
 }
 
+func (v *volunteer) sign(now time.Time) churn.Sign {
+	if v.silence(now) != nil {
+		if v.hello == nil {
+			return churn.Unmet
+		}
+		return churn.Dead
+	}
+	if v.Unheard(now) > presumeAfter {
+		return churn.Doubtful
+	}
+	return churn.Alive
+}
+
+func (s *stage) lives(yield func(*churn.Life) bool) {
+	for _, seat := range s.seats {
+		if !yield(&seat.life) {
+			return
+		}
+	}
+}
+
+// pooledChurn is that of all stages. None may be at work meanwhile.
+func (c *Conductor) pooledChurn() (all churn.Tally) {
+	for _, s := range c.stages {
+		all.Add(&s.churn)
+	}
+	return all
+}
+
 // awaitReports gives an appeal to a member that only other peers hear, as its reports may be in a queue. So it does if
 // that began before the round, but not in step after step. One that has yet to reach this conductor may have to dial
 // through that queue, which takes several trips.
@@ -79,17 +108,11 @@ func (s *stage) awaitReports(now time.Time, seat *seat) {
 }
 
 // wasLeftOut reports whether the last step went without a seat.
-func (s *stage) wasLeftOut(seat *seat) bool {
-	return slices.ContainsFunc(s.last.GetDropped(), func(d *pb.Drop) bool { return d.Id == seat.id })
-}
+func (s *stage) wasLeftOut(seat *seat) bool { return s.last.DropOf(seat.id) != nil }
 
 // isNewToStage reports whether the last step's receipt has no word of a seat.
 func (s *stage) isNewToStage(seat *seat) bool {
-	return s.last.GetDigest() != nil && !s.isNamed(seat)
-}
-
-func (s *stage) isNamed(seat *seat) bool {
-	return s.wasLeftOut(seat) || slices.ContainsFunc(s.last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == seat.id })
+	return s.last.GetDigest() != nil && !s.last.Names(seat.id)
 }
 
 // isRunning reports whether most peers have trainers. Until then one without is waited for. Later it must show one first.
@@ -154,7 +177,7 @@ type suspect struct{ owns, isLikelyDead bool }
 
 // isWorthPresuming asks the planner at the stage's beat. A crowd's is slow, so there it asks at once too.
 func (s *stage) isWorthPresuming(now time.Time, seat *seat) bool {
-	unheard, fatality := seat.Unheard(now), s.churn.fatality(now, seat.volunteer)
+	unheard, fatality := seat.Unheard(now), s.churn.Fatality(now, &seat.life)
 	if !s.isDue(now) && (!s.crowded || now.Sub(seat.doubtedAt) < unheard) {
 		return false
 	}
