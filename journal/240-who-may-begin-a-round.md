@@ -8,7 +8,7 @@ its outcome by the hard end. So the step can stay open only if that hand-in is *
 
 ## The rule
 
-A key loses the right to begin rounds on proof: a step for which it handed in has aborted without trainers that were there, **and another trainer has then handed in late**.
+A key loses the right to begin rounds on proof: a step for which it handed in has aborted for lack of weight, without trainers that were there, **and another trainer has then handed in late for one of those aborts**.
 
 - Its seat in the schedule then has a `hold`. Its peer takes no hand-in until that is lifted, and after a deadline answers `unavailable`, which means "ask again". The conductor ignores a peer that does not comply.
 - The hold is lifted as soon as anybody else hands in, so the key still counts. It is also lifted if no other trainer is expected, or after 2 deadlines. Each further proof doubles that.
@@ -46,6 +46,7 @@ Holds are in the leader's memory. A new leader needs the proof again, which cost
 | Count a late gradient in the next step, as an abort changes no weights | Not built. The aborts would still use up the run's steps, and the sampler goes by the step. |
 | Suspend the key | Not built. An honest trainer would need the organiser to get back in. |
 | A strike for every abort that a late hand-in follows | Built. Steps in which the hold did not yet bind counted too, so 1.5 deadlines of computing earned a hold of 8. It is now at most 4. |
+| Any abort, and any late hand-in, as the proof | Built. A second reader found that ties could then have a sound member held. The simulator's judge now forbids that, and times each hold. |
 | Let the hold on a weight of 0 expire, as the others do | Built. 9 and 16 aborts of 80, for 3 and 8. |
 
 ## What is left

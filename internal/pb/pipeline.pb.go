@@ -694,7 +694,9 @@ type Census struct {
 	Moving  []byte `protobuf:"bytes,2,opt,name=moving,proto3" json:"moving,omitempty"`
 	Counted []byte `protobuf:"bytes,3,opt,name=counted,proto3" json:"counted,omitempty"`
 	// In the first stage of a ring.
-	Losses        []byte `protobuf:"bytes,4,opt,name=losses,proto3" json:"losses,omitempty"`
+	Losses []byte `protobuf:"bytes,4,opt,name=losses,proto3" json:"losses,omitempty"`
+	// Those that have come here when they were dealt again. It is all that a new dealer can know of that.
+	Repeated      []byte `protobuf:"bytes,640,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +755,13 @@ func (x *Census) GetCounted() []byte {
 func (x *Census) GetLosses() []byte {
 	if x != nil {
 		return x.Losses
+	}
+	return nil
+}
+
+func (x *Census) GetRepeated() []byte {
+	if x != nil {
+		return x.Repeated
 	}
 	return nil
 }
@@ -1358,12 +1367,13 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatchesB\n" +
 	"\n" +
-	"\b_repeats\"j\n" +
+	"\b_repeats\"\x87\x01\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x16\n" +
 	"\x06moving\x18\x02 \x01(\fR\x06moving\x12\x18\n" +
 	"\acounted\x18\x03 \x01(\fR\acounted\x12\x16\n" +
-	"\x06losses\x18\x04 \x01(\fR\x06losses\"\xbb\x01\n" +
+	"\x06losses\x18\x04 \x01(\fR\x06losses\x12\x1b\n" +
+	"\brepeated\x18\x80\x05 \x01(\fR\brepeated\"\xbb\x01\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x02R\x04rate\x12\x1b\n" +

@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestANewLeaderDealsNoMicrobatchAThirdTime(t *testing.T) {
-	testkit.KnownBug(t, "a-new-leader-deals-a-third-time", "was dealt a third time")
 	s := uneven(t)
 	s.repeats = true
 	for _, p := range s.peers {

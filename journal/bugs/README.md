@@ -5,8 +5,8 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
+- [A peer that is paused amid its microbatches aborts a pipeline's step](a-pause-aborts-a-pipelines-step.md)
 - [One quick key commits alone, if the others compute for longer than the deadline](a-quick-key-shuts-the-others-out.md)
-- [A new leader deals a microbatch a third time](a-new-leader-deals-a-third-time.md)
 - [The simulator's judge expects too much of a stage whose state was lost](the-judge-misreads-lost-states.md)
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](a-lone-coordinator-waits-for-the-organiser.md)
@@ -485,6 +485,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: other promises
 
+- [A new leader deals a microbatch a third time](a-new-leader-deals-a-third-time.md)
 - [A replica that two had borne out went on dissenting](a-borne-out-follower-still-dissents.md)
 - [One member could choose the state's size that the planner counts on](a-claimed-size-reaches-the-planner.md)
 - [A copy from a far holder crawled beside dead ones](a-copy-crawls-beside-dead-holders.md)

@@ -1,6 +1,6 @@
 # A new leader deals a microbatch a third time
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** [the audit](../226-checking-editions.md): `repeats-anew` on a086e717, step 15.
 
@@ -9,6 +9,8 @@ though [they are to be dealt again once at most](../../docs/protocol.md#microbat
 
 **Cause.** Only the dealer knows what it has dealt again, and the census does not ask the peers.
 
-**What failed.** Nothing was built. The audit's rule was eased for it, and made strict again.
+**Fix.** A repeat is marked as one on its way, and each peer's answer to a census lists those that it has seen. One that only the dead have seen can still be dealt once more.
 
-**Test.** `TestANewLeaderDealsNoMicrobatchAThirdTime` is expected to fail.
+**Cost.** Up to 9 bytes in each frame of a repeat. Repeats need at most 62 stages, where it was 63.
+
+**Test.** `TestANewLeaderDealsNoMicrobatchAThirdTime`.

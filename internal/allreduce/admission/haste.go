@@ -33,8 +33,8 @@ type bar struct {
 // Committed takes a step that has an average.
 func (h *Haste) Committed() { h.commits, h.suspects = h.commits+1, nil }
 
-// Aborted takes the weights that were offered for a step, by key, and how many trainers it went without. A weight is
-// suspect only once it has failed to make a step by itself, which it may in the second, and only in a minority.
+// Aborted takes a step in which no member had a weight, the weights that were offered for it, by key, and how many trainers
+// it went without. Anybody may be dropped once, so a weight is suspect only after another abort, and only in a minority.
 func (h *Haste) Aborted(receipt *pb.Receipt, offers map[uint64]float64, missing int) {
 	if h.suspects == nil {
 		h.suspects = map[uint64]bool{}
@@ -46,7 +46,7 @@ func (h *Haste) Aborted(receipt *pb.Receipt, offers map[uint64]float64, missing 
 	}
 }
 
-// CameLate takes the word of a key that its trainer has handed in for a step that was over.
+// CameLate takes the word of a key that its trainer has handed in for one of the steps that have aborted since the last commit.
 func (h *Haste) CameLate(witness uint64) {
 	if h.bars == nil {
 		h.bars = map[uint64]bar{}

@@ -22,6 +22,9 @@ func (s *stage) noteHaste(now time.Time, receipt *pb.Receipt) {
 		s.haste.Committed()
 		return
 	}
+	if !s.isWeightless() {
+		return
+	}
 	offers, missing := map[uint64]float64{}, 0
 	for _, seat := range s.seats {
 		weight := cmp.Or(seat.Weight(), seat.handIn().GetWeight())

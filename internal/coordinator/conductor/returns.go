@@ -147,7 +147,9 @@ func (s *stage) noteMiss(now time.Time, seat *seat) {
 		return
 	}
 	seat.missedStep, seat.awaitedUntil = miss.Step, s.step+stepsAwaited
-	s.haste.CameLate(seat.id)
+	if miss.Step+s.last.Aborts() >= s.step {
+		s.haste.CameLate(seat.id)
+	}
 	startedAt, known := s.recentStarts[miss.Step]
 	if known && now.Sub(startedAt)-time.Duration(miss.AgeMs)*time.Millisecond < s.deadline {
 		seat.absent = false

@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator/probation"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // newSplitScript has the keys 1 and 2 in the first stage, and 3 to 5 in the second, which so counts one more. All are amid their microbatches.
@@ -133,5 +134,17 @@ func TestAStepAbortsIfAReplicaDiesWithMicrobatchesAndHasShownNoSketch(t *testing
 		if r := s.finishStep()[1]; strings.Contains(r.Aborted, "nobody could check") != othersShow || (r.Aborted != "") != othersShow {
 			t.Errorf("the others send sketches: %v, and the step ends with %q", othersShow, r.Aborted)
 		}
+	}
+}
+
+func TestAPausedPeerCostsAPipelineWithoutRepeatsNoStep(t *testing.T) {
+	testkit.KnownBug(t, "a-pause-aborts-a-pipelines-step", "the step is aborted")
+	s := newSplitScript(t)
+	s.peers[2].dead = true
+	s.play(5*time.Second, waiting)
+	s.peers[2].dead, s.peers[0].shift.LostAt = false, 3
+	s.play(time.Second, waiting)
+	if r := s.finishStep()[0]; r.Aborted != "" {
+		t.Error("the step is aborted:", r.Aborted)
 	}
 }

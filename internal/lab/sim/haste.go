@@ -1,7 +1,11 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // Haste is an averaging story in which trainers compute for longer than the deadline while the faults last, but for one.
@@ -52,4 +56,33 @@ func (t *trainer) isHeld(c *call) bool {
 	}
 	_, held := t.peer.member.Held(c.step, weight)
 	return held
+}
+
+type heldKey struct{ epoch, plan, step, id uint64 }
+
+// checkHold goes by the ledger. Each abort for which a key handed in, and gave no weight, may double its hold once.
+// Its weight may be held only if one of those dropped it.
+func (j *judge) checkHold(t *term, p *peer, key stepKey) {
+	s := j.schedules[[2]uint64{t.epoch, uint64(key.stage)}]
+	i := slices.IndexFunc(s.GetSeats(), func(seat *pb.Seat) bool { return seat.Id == p.id && seat.Hold != nil && !seat.Hold.Lifted })
+	if i < 0 || s.Step != key.step {
+		return
+	}
+	aborts, wasDropped := 0, false
+	for _, r := range j.w.ledger.receipts[key.stage] {
+		isDropped := slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool { return d.Id == p.id })
+		isEmpty := slices.ContainsFunc(j.offersOf(p.id, r), func(o offer) bool { return o.Weight == 0 })
+		if r.Aborted != "" && (isDropped || isEmpty) {
+			aborts, wasDropped = aborts+1, wasDropped || isDropped
+		}
+	}
+	if aborts == 0 || (s.Seats[i].Hold.AnyWeight && !wasDropped) {
+		j.violate(deadlines, "%s is held in step %d, though it has had no step aborted in that way", p.name, key.step)
+	}
+	held := heldKey{t.epoch, s.Plan, s.Step, p.id}
+	j.heldAt[held] = cmp.Or(j.heldAt[held], j.w.now)
+	took := span{j.heldAt[held], j.w.now}.outside(slices.Concat(j.leaderless, j.outages))
+	if took > j.w.deadline()<<min(aborts, 10)+oneTick {
+		j.violate(deadlines, "%s has been held in step %d for %v, after %d aborts", p.name, key.step, took, aborts)
+	}
 }

@@ -66,6 +66,7 @@ type admissions struct {
 	schedules map[[2]uint64]*pb.Schedule // the newest, by epoch and stage
 	mostTotal [mostStages]float64
 	swamped   [mostStages]bool // an absurd majority has set the stage's scale
+	heldAt    map[heldKey]time.Duration
 }
 
 func (j *judge) offered(p *peer, step uint64, named allreduce.Contribution, a absurdity, at time.Duration) {

@@ -51,6 +51,7 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 		return
 	}
 	key := stepKey{report.Stage, report.Step}
+	j.checkHold(t, from, key)
 	if j.showsHandIn(t, from, report) {
 		if j.clocks[key] == nil {
 			j.clocks[key] = &roundClock{firstHeardAt: now}

@@ -26,8 +26,8 @@ const censusWithin = 3 * time.Second
 // A step that has dealt all goes without what a death takes, unless that is more than this share of its microbatches.
 const crippling = 0.15
 
-// A repeat has one bit for each stage, and one for a ring's loss.
-const mostStages = 63
+// A repeat has one bit for each stage, one for a ring's loss, and one that the stations set.
+const mostStages = 62
 
 type census struct {
 	lives  map[uint64]uint64 // of those who may have had microbatches, as first seen
@@ -43,6 +43,7 @@ type census struct {
 	resting vector.Set // by the one before
 
 	repeated vector.Set // none is repeated twice
+	seen     vector.Set // as repeats by the peers, so another dealer's too
 	due      []*pb.Course_Repeat
 }
 
@@ -208,6 +209,9 @@ func (d *Dealer) count(stages [][]Peer) bool {
 	if !ok {
 		return false
 	}
+	c.resting.RemoveAll(moving)
+	c.resting.RemoveAll(c.repeated)
+	c.resting.RemoveAll(c.seen)
 	for number := range c.resting.All() {
 		repeat := &pb.Course_Repeat{Microbatch: uint64(number)}
 		for position, set := range counted {
@@ -215,7 +219,7 @@ func (d *Dealer) count(stages [][]Peer) bool {
 				repeat.CountedIn |= 1 << position
 			}
 		}
-		if repeat.CountedIn != 1<<len(counted)-1 && !c.repeated.Has(number) && !moving.Has(number) {
+		if repeat.CountedIn != 1<<len(counted)-1 {
 			c.repeated.Add(number)
 			c.due = append(c.due, repeat)
 		}
@@ -248,6 +252,7 @@ func (d *Dealer) answers(stages [][]Peer) (moving vector.Set, counted []vector.S
 			if !add(&moving, answer.Moving) || !add(&counted[stage], answer.Counted) || !add(&counted[len(stages)], answer.Losses) {
 				return nil, nil, false
 			}
+			add(&d.census.seen, answer.Repeated)
 		}
 	}
 	if !d.Pipeline.Ring {

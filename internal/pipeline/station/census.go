@@ -10,6 +10,7 @@ import (
 // accounts are what the dealer needs to know to deal a microbatch again. See its census.go.
 type accounts struct {
 	counted  [passes]vector.Set // by the pass that counts them
+	repeats  vector.Set         // see pb.Census
 	doubts   []doubt
 	barred   []uint64 // all that its courses have named
 	finished uint32   // see pb.Shift
@@ -37,10 +38,13 @@ func (s *Shift) bar(ids []uint64) {
 	})
 }
 
+// dealtAgain is a bit of countedIn that no stage has, so that it also marks a repeat which none has counted.
+const dealtAgain = 1 << 63
+
 func (s *Shift) takeRepeats() {
 	for _, repeat := range s.course.Repeats {
 		if repeat.Serial > s.repeated && s.mayBeDealt() {
-			s.take(&microbatch{number: repeat.Microbatch, countedIn: repeat.CountedIn})
+			s.take(&microbatch{number: repeat.Microbatch, countedIn: repeat.CountedIn | dealtAgain})
 		}
 		s.repeated = max(s.repeated, repeat.Serial)
 	}
@@ -86,5 +90,8 @@ func (s *Shift) census() *pb.Census {
 			s.enter(&moving, d.number)
 		}
 	}
-	return &pb.Census{Number: s.course.Census, Moving: moving.Append(nil), Counted: s.counted[Backward].Append(nil), Losses: s.counted[Loss].Append(nil)}
+	return &pb.Census{
+		Number: s.course.Census, Moving: moving.Append(nil), Repeated: s.repeats.Append(nil),
+		Counted: s.counted[Backward].Append(nil), Losses: s.counted[Loss].Append(nil),
+	}
 }

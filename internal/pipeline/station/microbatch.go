@@ -81,6 +81,9 @@ func (m *microbatch) pass() Pass {
 func (s *Shift) take(m *microbatch) {
 	m.urgent = m.urgent || s.course.Leads
 	m.takenAt, _ = s.capacity(s.tickedAt)
+	if m.countedIn != 0 {
+		s.enter(&s.repeats, m.number)
+	}
 	if s.held = append(s.held, m); m.again {
 		s.takenAgain++
 	} else {
