@@ -1,6 +1,7 @@
 package station
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -80,6 +81,9 @@ func (m *microbatch) pass() Pass {
 func (s *Shift) take(m *microbatch) {
 	m.urgent = m.urgent || s.course.Leads
 	m.takenAt, _ = s.capacity(s.tickedAt)
+	if m.countedIn != 0 {
+		s.enter(&s.repeats, m.number)
+	}
 	if s.held = append(s.held, m); m.again {
 		s.takenAgain++
 	} else {
@@ -175,6 +179,14 @@ func (s *Shift) shed(now time.Time, load *pb.Load) {
 	}
 }
 
+func (s *Shift) shuns(n *neighbour) bool { return slices.Contains(s.course.Shunned, n.id) }
+
+// waitsForAnother gives the other neighbours a moment to open. In a short step, the first to do so would get all.
+func (s *Shift) waitsForAnother(now time.Time, n *neighbour) bool {
+	isOther := func(other *neighbour) bool { return other.after && !s.shuns(other) }
+	return s.shuns(n) && now.Sub(s.begunAt) < quietAfter && slices.ContainsFunc(s.neighbours, isOther)
+}
+
 // route chooses a neighbour for a microbatch, and reports whether there was one. It is called as late as can be,
 // when the uplink is free.
 func (s *Shift) route(now time.Time, m *microbatch) bool {
@@ -184,7 +196,7 @@ func (s *Shift) route(now time.Time, m *microbatch) bool {
 	rate, _ := s.capacity(now)
 	rate = min(rate, float64(s.course.Rate))
 	for _, n := range s.neighbours {
-		if !n.isOpen(now) {
+		if !n.isOpen(now) || s.waitsForAnother(now, n) {
 			continue
 		}
 		candidate := pipeline.Candidate{Load: n.load, Owed: n.owed, OwedS: float64(n.owed) / rate}
@@ -193,7 +205,11 @@ func (s *Shift) route(now time.Time, m *microbatch) bool {
 				candidate.Unseen++
 			}
 		}
-		if cost := candidate.Cost(s.course, m.number); candidate.HasRoom() && (best == nil || cost < least) {
+		cost := candidate.Cost(s.course, m.number)
+		if s.shuns(n) {
+			cost = math.Inf(1)
+		}
+		if candidate.HasRoom() && (best == nil || cost < least) {
 			best, bestUnseen, least = n, candidate.Unseen, cost
 		}
 	}
