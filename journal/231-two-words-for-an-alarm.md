@@ -29,7 +29,7 @@ That is stricter, so the second witness must not be left to chance. The two ends
 So do a suspect and the key that could have caused most of its alarms, which is what made other suspensions slow in small pipelines.
 
 A peer that says it was idle sets no standard. It can still be accused, or a liar would always say so.
-A standard that rests on one witness is no lower than the step before's, and lowers the next by at most 2%.
+A standard that rests on one witness or one sender is no lower than the step before's, and lowers the next by at most 2%.
 
 ## What went wrong
 
@@ -45,6 +45,9 @@ A property test gives an honest sender two true spikes, and a liar random words 
 Real training on a busy machine then failed twice of twice. Its steps are so short that one peer often has all microbatches, and one neighbour gets them all.
 A wild sender that was alone in a step became the standard, and two such leaps widened the tolerance from 5 times to 50. That fault was older than the hasty fix.
 A lone sender's leap now waits 4 steps for another sender. Shunning was also of no use until it waited for the others to open.
+
+A second reader then had honest peers suspended in four more ways, in one with no liar at all: a suspect was held against the usual size as it had been, though its whole stage had risen since.
+A sender could also lower the standard, by a step alone or little by little. Suspects are no special case any more, a sender that is alone in a step is not judged, and the usual size is the upper median of those that are not wild.
 
 ## What is left
 

@@ -39,14 +39,14 @@ type wildSender struct {
 // Values that were refused count, so the usual follows a true spike.
 func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_Usual, wild []wildSender) {
 	senders := sendersOf(peers, backward)
-	sizes := s.standardSizes(senders, last)
+	sizes := standardSizes(senders, last)
 	if len(sizes) == 0 || s.isLoneLeap(peers, sizes, last) {
 		return proto.CloneOf(last), nil
 	}
 	middle, tolerated := median(sizes), tolerance(last)
-	usual = passedOn(senders, sizes, last)
+	usual = passedOn(senders, middle, last)
 	usual.Step, usual.Complaints = s.number, slices.DeleteFunc(slices.Clone(last.GetComplaints()), s.hasLapsed)
-	if last != nil && len(witnessesUpTo(senders, middle+tolerated/2)) == 1 {
+	if last != nil && restsOnOneKey(senders, middle) {
 		middle, usual.LogSize = max(middle, float64(last.LogSize)), max(usual.LogSize, last.LogSize-loneFall)
 	}
 	for _, one := range senders {
@@ -110,52 +110,52 @@ func sendersOf(peers []Peer, backward bool) (senders []sender) {
 	return senders
 }
 
-// standardSizes are those whose median is the standard. A suspect does not set it. Nor does a peer that says it was idle, as one
-// witness could make up a majority of those. It is still judged, as it may be the liar.
-func (s *Step) standardSizes(senders []sender, last *pb.Guard_Usual) (sizes []float64) {
-	for _, one := range senders {
-		if last != nil && s.records[one.ID].GetOffence() == pb.Offence_OFFENCE_ACTIVATIONS {
-			sizes = append(sizes, float64(last.LogSize))
-		} else if !one.IsIdle {
-			sizes = append(sizes, one.upper)
-		}
-	}
+// standardSizes are those whose median is the standard. A peer that says it was idle does not set it, as one witness could make up
+// a majority of those. It is still judged, as it may be the liar.
+func standardSizes(senders []sender, last *pb.Guard_Usual) []float64 {
+	sizes := sizesOf(busyUpTo(senders, math.Inf(1)))
 	if len(sizes) == 2 && last != nil { // the step before breaks the tie
 		sizes = append(sizes, float64(last.LogSize))
 	}
 	return sizes
 }
 
-// witnessesUpTo are those of the busy senders of at most a size. If there is only one, it could make all other senders look wild.
-func witnessesUpTo(senders []sender, logSize float64) map[uint64]bool {
-	witnesses := map[uint64]bool{}
-	for _, one := range senders {
-		if !one.IsIdle && one.upper <= logSize {
-			for _, word := range one.words {
-				witnesses[word.Witness] = true
-			}
-		}
-	}
-	return witnesses
+func busyUpTo(senders []sender, logSize float64) []sender {
+	return slices.DeleteFunc(slices.Clone(senders), func(one sender) bool { return one.IsIdle || one.upper > logSize })
 }
 
-// passedOn is what is usual after a step, by the senders that are near the standard.
-func passedOn(senders []sender, sizes []float64, last *pb.Guard_Usual) *pb.Guard_Usual {
-	middle, sound, sum := median(sizes), 0.0, 0.0
-	var spreads []float64
+func sizesOf(senders []sender) (sizes []float64) {
 	for _, one := range senders {
-		if one.IsIdle || math.Abs(one.upper-middle) > tolerance(last) {
+		sizes = append(sizes, one.upper)
+	}
+	return sizes
+}
+
+// restsOnOneKey reports whether a single sender or witness has made the standard so low. It could make all the others look wild.
+func restsOnOneKey(senders []sender, middle float64) bool {
+	low, witnesses := busyUpTo(senders, middle), map[uint64]bool{}
+	for _, one := range low {
+		for _, word := range one.words {
+			witnesses[word.Witness] = true
+		}
+	}
+	return min(len(low), len(witnesses)) < 2
+}
+
+// passedOn is what is usual after a step, by the senders that are not wild.
+func passedOn(senders []sender, middle float64, last *pb.Guard_Usual) *pb.Guard_Usual {
+	sound := busyUpTo(senders, middle+tolerance(last))
+	var spreads []float64
+	for _, one := range sound {
+		if one.upper < middle-tolerance(last) {
 			continue
 		}
-		sound, sum = sound+1, sum+one.upper
 		for _, word := range one.words {
 			squares := float64(word.LogSizesSquared)/float64(word.Measured) - 2*middle*meanLogSize(word) + middle*middle
 			spreads = append(spreads, math.Sqrt(max(0, squares)))
 		}
 	}
-	if len(sizes) <= 3 && sound > 0 {
-		middle = sum / sound // or the step before could stay the middle for good
-	}
+	middle = median(sizesOf(sound)) // or the step before could stay the middle for good
 	spread := median(spreads)
 	if last != nil { // a limit is for the next step, so how far the steps are apart counts too
 		spread = math.Hypot(spread, middle-float64(last.LogSize))

@@ -89,16 +89,6 @@ func TestEachAlarmTakesTwoNeighboursWords(t *testing.T) {
 	}
 }
 
-func TestASuspectThatSendsAloneDoesNotSetTheStandard(t *testing.T) {
-	g := hear(0, settled(), 2, append(sound(2), word{1, ada, 20, false}, word{1, ben, 20, false})...)
-	for step, witness := range []uint64{ada, ben, ada, ben} {
-		g = hear(1+step, g, 1, word{1, witness, 20, false})
-	}
-	if most, _ := guard.MostSizes(g, nil); len(g.Suspensions) != 1 || most > 51 {
-		t.Errorf("the limit is %g, and the suspensions %v", most, g.Suspensions)
-	}
-}
-
 func TestALoneSendersLeapIsBelievedOnlyAfterAWhile(t *testing.T) {
 	g := hear(0, settled(), 2, append(sound(1), sound(2)...)...)
 	for step := 1; step <= 5; step++ {
