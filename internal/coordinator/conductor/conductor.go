@@ -361,6 +361,7 @@ func (s *stage) close(now time.Time, receipt *pb.Receipt) {
 	}
 	s.court.EndStep(s.step, receipt.Aborted == "", idsOf(s.peers, func(seat *seat) bool { return seat.disputed > 0 }))
 	const startsKept = 4
+	s.noteHaste(now, receipt)
 	s.last, s.lastSeatOf, s.recentStarts[s.step] = receipt, s.seatOf, s.round.StartedAt()
 	delete(s.recentStarts, s.step-startsKept)
 	s.open(now)

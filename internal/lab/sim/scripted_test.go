@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 func newScripted(story Story, weather climate, peers int, settings *pb.Settings) *world {
 	w := &world{dice: dice{rand.New(rand.NewPCG(1, 0))}, story: story, climate: weather, calmAt: time.Hour, chunkValues: 128, byID: map[uint64]*machine{}}
 	w.layout, w.settings = w.chunked(), settings
-	w.layout.Values = 24 * w.layout.ChunkValues
+	w.layout.Values = cmp.Or(int(settings.Values), 24*w.layout.ChunkValues)
 	settings.Values, settings.GroupMin, settings.GroupMax = uint64(w.layout.Values), 16, 64
 	w.found(1)
 	w.elect()
@@ -38,7 +39,6 @@ func (w *world) play(until time.Duration) (broken any) {
 
 func TestASecondHangHoldsAStepUpNoLongerThanTheFirst(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "a-second-hang-is-waited-for-longer", "after a trainer asked for microbatches")
 	w := newScripted(Hangs, stormy, 4, &pb.Settings{Stages: 2, DeadlineMs: 4000, Pipeline: &pb.Pipeline{Microbatches: 20, ActivationBytes: 2560}})
 	for _, m := range w.machines {
 		m.computeTakes = 150 * time.Millisecond
