@@ -180,6 +180,8 @@ The bugs have [a list of their own](bugs/README.md).
 - [Four times the volunteers](206-four-times-the-volunteers.md)
 - [Power cuts, with checkpoints and an archive](207-power-cuts-with-checkpoints.md)
 - [Cruising on a slow line](208-cruising-on-a-slow-line.md)
+- [The pacer](261-the-pacer.md)
+- [Behind a household's upload](262-behind-a-household.md)
 - [Trying to break overlap, the coders and resting](184-breaking-overlap-and-the-coders.md)
 - [Judging the hard end, and many deaths in a round](45-judging-the-hard-end.md)
 - [What the soaks found](18-what-the-soaks-found.md)

@@ -14,4 +14,6 @@ With a target, `rough` 93000000, 93000036 and 93000115 take 1.9 to 2.6 floors, a
 
 **What failed.** Nothing was built. To shorten that fetch would be work on speed, in the code that every fetch depends on.
 
-**Tests.** `TestAMemberOnARoughLineHasItsResultNearTheFloor` and `TestARoundWithATargetOnRoughLinesEndsNearTheFloor` are expected to fail.
+All those seeds pass since [a sender takes no lull for a fall](../262-behind-a-household.md). But 2 of 150 fresh seeds with a target still fail so, and were not traced.
+
+**Test.** `TestARoundWithATargetOnRoughLinesEndsNearTheFloor` runs those two, and is expected to fail.

@@ -45,7 +45,7 @@ An uplink that was at 0.2 Mbit/s for the first 3 s of a round cost its peer that
 With dips of exactly 3 s, aimed at the upload, 2 of 56 still did so, with a deadline of 6 s. Each time one connection had its last parts in the kernel, and delivered none for 2 s or more after the line was back, while the peer's other connections worked.
 That fits TCP's timeout, which is allowed to grow to 5 s behind a queue of 2 s. To dial anew once a flow is seen to stand still would have come too late in both, and was not built.
 In `attrition` 8159002506 `--target`, an owner's uplink falls to a fifteenth as a second owner dies. Its estimate jumps fivefold for a second, so its bits are chosen three times, and it sends parts again each time. It is dropped with under a second to go,
-as a peer whose own fall was a cause of the repairs gets no time for them. More time for it would shelter every straggler. `TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace` is expected to fail.
+as a peer whose own fall was a cause of the repairs gets no time for them. More time for it would shelter every straggler. That seed passes since a change of the senders' steering, which need not have ended the cause. `TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace` keeps it.
 In `attrition` 5600124 a step commits without three slow downloads. Those members fetch it for 11 s of the next round's 20, and their uploads need 10. To wait for their downloads or their uploads would be to wait past a deadline. `TestMembersWhoseDownloadsACommitLeftBehindCountInTheNextStep` runs that seed.
 In `beginning` 9410374027 `--target` the two members of a stage have four pauses or hiccups of 2 s in one round, and the step commits without the one that has the last. Nothing was tried, and `TestAMemberKeepsItsPlaceThroughFourHiccupsInOneRound` is expected to fail.
 In `hangs` 9410492005 `--target` a peer that is moved to a stage of one missed a third step as it caught up, as above. That seed passes since [a lone member's link is not taken for measured](../113-a-volunteer-alone.md), which need not have ended the cause. `TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost` keeps it.
@@ -56,4 +56,4 @@ The step must end without them, or break the hard end. Copies cannot prevent tha
 
 Seed 5600124 of `attrition` shows this on `d910f5b7`. It has passed since [downlinks are probed less](../174-frames-on-slow-uplinks.md), so its test is no longer marked. That is not shown to mend the cause.
 
-Behind a household's upload, [a sender's rate can spiral down](../208-cruising-on-a-slow-line.md) until its peer misses the deadline. With six rough soaks on four cores, that omitted a peer in 1 of 12. No marked test has this cause.
+Behind a household's upload, [a sender's rate no longer spirals down](../262-behind-a-household.md). With six rough soaks on four cores, 1 of 24 still omitted that peer, after a late repair. No marked test has this cause.

@@ -312,7 +312,6 @@ func TestASoundMemberKeepsItsPlaceThoughTooFewPeersCanKeepTheResult(t *testing.T
 }
 
 func TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace(t *testing.T) {
-	testkit.KnownBug(t, "sound-peers-are-dropped", "is sound, but left out")
 	if v := Run(8159002506, nil, Attrition.WithTarget()).Violation; v != nil {
 		t.Error(v)
 	}
@@ -325,14 +324,24 @@ func TestMembersWhoseDownloadsACommitLeftBehindCountInTheNextStep(t *testing.T) 
 }
 
 func TestAMemberOnARoughLineHasItsResultNearTheFloor(t *testing.T) {
-	testkit.KnownBug(t, "a-rough-line-gets-its-result-late", "times its floor")
 	if v := Run(5500145, nil, Rough).Violation; v != nil {
 		t.Error(v)
 	}
 }
 
-func TestARoundWithATargetOnRoughLinesEndsNearTheFloor(t *testing.T) {
+func TestARoundWithATargetWaitsForNoSenderThatALongQueueHasSlowed(t *testing.T) {
 	for _, seed := range []uint64{93000000, 93000036, 93000115, 9410491001} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if v := Run(seed, nil, Rough.WithTarget()).Violation; v != nil {
+				t.Error(v)
+			}
+		})
+	}
+}
+
+func TestARoundWithATargetOnRoughLinesEndsNearTheFloor(t *testing.T) {
+	for _, seed := range []uint64{94000073, 94000147} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			testkit.KnownBug(t, "a-rough-line-gets-its-result-late", "times its floor")
