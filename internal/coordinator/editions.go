@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,18 +17,33 @@ import (
 
 // checkEdition compares the settings of a recipe whose tensors are the run's with those of its edition, and completes the reply.
 func (c *Coordinator) checkEdition(ctx context.Context, who identity.Party, run, theirs *pb.Recipe, reply *pb.RecipeReply) (refusal, err error) {
-	kept := run
+	kept, wasOther := run, theirs.Since != nil && *theirs.Since != theirs.Edition
 	if theirs.Edition > 0 {
 		edition := controls.EditionOf(c.controls(ctx), theirs.Edition)
 		if edition == nil {
 			return nil, fmt.Errorf("this coordinator has yet to hear of edition %d", theirs.Edition)
 		}
-		kept, refusal, err = c.settleEdition(ctx, who, edition, run, theirs, reply)
+		// The script that was running at the author's peer is not the new one.
+		mayGive := who.ID == edition.Author && !wasOther || edition.Author == 0 && bytes.Equal(theirs.Code, edition.Code)
+		kept, err = c.ledger.ChangeEditionRecipe(ctx, edition.Number, func(kept *pb.Recipe) (merged *pb.Recipe) {
+			if kept.GetReplacements() < run.GetReplacements() { // its givers have been revoked
+				kept = &pb.Recipe{Replacements: run.Replacements}
+			}
+			merged, refusal = recipe.MergeSettings(cmp.Or(kept, &pb.Recipe{}), theirs, who.Name, mayGive)
+			return merged
+		})
 		if refusal != nil || err != nil {
 			return refusal, err
 		}
+		reply.Awaited = slices.ContainsFunc(theirs.Stages, func(s *pb.Recipe_Stage) bool { return recipe.Of(kept, s.Stage) == nil })
+		if reply.Awaited && wasOther && edition.Author != 0 {
+			return errors.New("the organiser has changed the recipe: start the run's new script"), nil
+		}
+		if mayGive {
+			reply.Missing = recipe.Missing(c.ledger.Settings(), kept)
+		}
 	}
-	if !wasOfAnother(theirs) || len(theirs.Stages) == 0 {
+	if !wasOther || len(theirs.Stages) == 0 {
 		return nil, nil
 	}
 	earlier, stage := run, theirs.Stages[0].Stage
@@ -36,42 +52,6 @@ func (c *Coordinator) checkEdition(ctx context.Context, who identity.Party, run,
 	}
 	reply.Changed = recipe.Changed(recipe.Of(earlier, stage), recipe.Of(kept, stage))
 	return nil, err
-}
-
-func wasOfAnother(theirs *pb.Recipe) bool {
-	return theirs.Since != nil && *theirs.Since != theirs.Edition
-}
-
-// settleEdition returns the settings that a trainer is to have in a later edition.
-func (c *Coordinator) settleEdition(
-	ctx context.Context, who identity.Party, edition *pb.Edition, run, theirs *pb.Recipe, reply *pb.RecipeReply,
-) (kept *pb.Recipe, refusal, err error) {
-	runsCode := edition.Author == 0 && bytes.Equal(theirs.Code, edition.Code)
-	isAuthor := who.ID == edition.Author && !wasOfAnother(theirs) // the script that was running at its peer is not the new one
-	kept, err = c.ledger.ChangeEditionRecipe(ctx, edition.Number, func(kept *pb.Recipe) (merged *pb.Recipe) {
-		if kept == nil || kept.Replacements < run.GetReplacements() { // its givers have been revoked
-			kept = &pb.Recipe{Replacements: run.GetReplacements()}
-		}
-		if runsCode {
-			return recipe.Vote(kept, theirs, who.ID, who.Name)
-		}
-		merged, refusal = recipe.MergeSettings(kept, theirs, who.Name, isAuthor)
-		return merged
-	})
-	if refusal != nil || err != nil {
-		return nil, refusal, err
-	}
-	if runsCode || isAuthor {
-		reply.Missing = recipe.Missing(c.ledger.Settings(), kept)
-	}
-	if runsCode {
-		return theirs, nil, nil
-	}
-	reply.Awaited = slices.ContainsFunc(theirs.Stages, func(s *pb.Recipe_Stage) bool { return recipe.Of(kept, s.Stage) == nil })
-	if reply.Awaited && wasOfAnother(theirs) && edition.Author != 0 {
-		return nil, errors.New("the organiser has changed the recipe: start the run's new script"), nil
-	}
-	return kept, nil, nil
 }
 
 // beginEdition brings the one that is coming into force, or puts it off by a step, if that is due.

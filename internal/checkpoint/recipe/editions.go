@@ -6,8 +6,6 @@ import (
 	"regexp"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -40,7 +38,8 @@ func MergeSettings(kept, theirs *pb.Recipe, author string, mayGive bool) (*pb.Re
 	for _, stage := range theirs.Stages {
 		first := Of(merged, stage.Stage)
 		if first == nil && mayGive {
-			merged = &pb.Recipe{Stages: append(slices.Clone(merged.Stages), settingsOf(stage, author)), Replacements: kept.Replacements}
+			given := &pb.Recipe_Stage{Stage: stage.Stage, Settings: stage.Settings, Implied: stage.Implied, Author: author}
+			merged = &pb.Recipe{Stages: append(slices.Clone(merged.Stages), given), Replacements: kept.Replacements}
 		}
 		if first == nil {
 			continue
@@ -51,43 +50,6 @@ func MergeSettings(kept, theirs *pb.Recipe, author string, mayGive bool) (*pb.Re
 		}
 	}
 	return merged, nil
-}
-
-// Nothing proves that a member runs an edition's published code. If the first one's settings bound the rest, it could have them all
-// refused, and train alone. So the signed code is the authority, and the ledger only counts what its trainers say (journal 232).
-
-const (
-	// Settings stand for good with so many backers, so that the thousands after them need no write.
-	enoughVotes = 16
-	// No vote is counted beyond this size, as a write that the ledger refused would shut its trainer out.
-	mostVotesBytes = 4 << 20
-)
-
-// Vote counts a key's first word on each stage, and returns kept itself if nothing changes. Of then finds the settings that most keys have given.
-func Vote(kept, theirs *pb.Recipe, id uint64, name string) *pb.Recipe {
-	counted := &pb.Recipe{Stages: slices.Clone(kept.Stages), Replacements: kept.Replacements}
-	for _, stage := range theirs.Stages {
-		if slices.ContainsFunc(counted.Stages, func(s *pb.Recipe_Stage) bool {
-			return s.Stage == stage.Stage && (len(s.Backers) >= enoughVotes || slices.Contains(s.Backers, id))
-		}) {
-			continue
-		}
-		i := slices.IndexFunc(counted.Stages, func(s *pb.Recipe_Stage) bool { return s.Stage == stage.Stage && maps.Equal(s.Settings, stage.Settings) })
-		if i < 0 {
-			i, counted.Stages = len(counted.Stages), append(counted.Stages, settingsOf(stage, name))
-		}
-		counted.Stages[i] = pb.ShallowCopy(counted.Stages[i])
-		counted.Stages[i].Backers = append(slices.Clone(counted.Stages[i].Backers), id)
-	}
-	if slices.Equal(counted.Stages, kept.Stages) || proto.Size(counted) > mostVotesBytes {
-		return kept
-	}
-	slices.SortStableFunc(counted.Stages, func(a, b *pb.Recipe_Stage) int { return len(b.Backers) - len(a.Backers) })
-	return counted
-}
-
-func settingsOf(stage *pb.Recipe_Stage, author string) *pb.Recipe_Stage {
-	return &pb.Recipe_Stage{Stage: stage.Stage, Settings: stage.Settings, Implied: stage.Implied, Author: author}
 }
 
 // Changed names the settings in which two editions of a stage differ.

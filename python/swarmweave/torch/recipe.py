@@ -7,7 +7,6 @@ import functools
 import hashlib
 import inspect
 import logging
-import os
 import re
 import weakref
 from collections.abc import Iterator, Mapping
@@ -170,10 +169,8 @@ def forget_if_set_anew(part: Part, peer_id: str) -> bool:
 def describe_changed(part: Part, stage: int, settled: Dials, inner: Part | None = None) -> Json:
     """The recipe of a part that, or whose `inner` one, was changed by hand. The change is a setting that no run has."""
     advice = "set by hand; pass a scheduler to the wrapper, and do not step it yourself"
-    # Published code is refused only for settings that no edition may change.
-    prefix = "fixed." * ("SWARMWEAVE_CODE" in os.environ) + "inner." * (inner is not None)
     changed = {
-        prefix + name: f"{value} ({advice})"
+        f"inner.{name}" if inner else name: f"{value} ({advice})"
         for name, value in dials(inner or part).settings.items()
         if value != settled.settings.get(name)
     }
