@@ -19,6 +19,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lone member waits for a slow archive past the deadline](lone-member-waits-past-the-deadline.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](repairs-run-past-the-deadline.md)
 - [Any member can be first with published code's settings](a-member-gives-an-editions-settings.md)
+- [An edition can begin later than was printed](an-edition-begins-later-than-was-printed.md)
 - [With overlap, an edition's first step aborts](an-editions-first-step-aborts-with-overlap.md)
 - [Nobody can replay the steps of an earlier edition that had no published code](own-scripts-cannot-replay-across-an-edition.md)
 - [A member that is moved amid a change leaves its checkpoint unsettled](a-move-leaves-a-changes-checkpoint-unsettled.md)

@@ -41,3 +41,14 @@ func TestAMemberThatIsMovedAmidAChangeStillChecksItsOldStage(t *testing.T) {
 	s.pass(2 * time.Minute)
 	s.expect("3 TWO_KEYS")
 }
+
+func TestAnEditionBeginsAtTheStepOfItsHalt(t *testing.T) {
+	testkit.KnownBug(t, "an-edition-begins-later-than-was-printed", "the old edition goes on")
+	s := newSwarm(t, 2)
+	s.peers[1].wrong = true
+	s.train(3)
+	s.controls = &pb.Controls{Coming: &pb.Edition{Number: 1}}
+	if s.pass(2 * time.Minute); s.NeedsAnotherStep(s.now) {
+		t.Error("the old edition goes on")
+	}
+}
