@@ -17,6 +17,9 @@ or random placement, so those parts rest on unit tests or on reading.
 **The aim is missed, and the sum hardly fell**: it is 2,730. Moving a job saves no decisions, and showing it plain values takes a few loops. What is gained is that each has private state,
 and tests that take milliseconds. About half of the long conditions are left.
 
+The copying costs nothing that shows. `BenchmarkConductor`'s 640 peers, on 2 cores of a busy machine of 32, took 0.133, 0.132 and 0.132 cores with only `pacer` out (`9a0bcafc`),
+and in turn 0.134, 0.131 and 0.134 with all of them. That job has no pipeline, states or idled peers.
+
 ## What did not work
 
 - **Deleting.** `deadcode` finds nothing that no program or test calls. What neither the simulator nor the conductor's tests reach is messages, checks of hostile input, and entries for the daemon. None of it looked dead.
