@@ -182,6 +182,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [Cruising on a slow line](208-cruising-on-a-slow-line.md)
 - [The pacer](261-the-pacer.md)
 - [Behind a household's upload](262-behind-a-household.md)
+- [The last runs at scale](263-the-last-runs-at-scale.md)
 - [Trying to break overlap, the coders and resting](184-breaking-overlap-and-the-coders.md)
 - [Judging the hard end, and many deaths in a round](45-judging-the-hard-end.md)
 - [What the soaks found](18-what-the-soaks-found.md)
