@@ -58,7 +58,8 @@ func (j *judge) checkHangs(report *pb.Report) {
 	if w.story != Hangs || !shift.GetAsked() || shift.Step != w.ledger.openStep(0) {
 		return
 	}
-	if j.askedStep != shift.Step {
+	isAwake := func(m *machine) bool { return m.habits.hungUntil <= w.now }
+	if j.askedStep != shift.Step || (shift.Ahead && !slices.ContainsFunc(w.machines, isAwake)) { // nobody waits for such a step
 		j.askedStep, j.askedAt = shift.Step, w.now
 	}
 	if took, allowed := w.now-j.askedAt, microbatchesTake+w.hardEnd(); took > allowed {

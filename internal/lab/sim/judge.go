@@ -52,6 +52,7 @@ type judge struct {
 	askedStep uint64 // the last that a trainer has asked for
 	askedAt   time.Duration
 	stepClock *stepClock
+	extraWork []work
 
 	w            *world
 	handIns      map[handInKey]handIn

@@ -28,7 +28,7 @@ func (w *world) mend() {
 		if wanting == nil {
 			return
 		}
-		if waited := w.now - began; waited > recoverWithin {
+		if waited := (span{began, w.now}).outside(w.judge.workIn(0, w.round+1)); waited > recoverWithin {
 			w.judge.violate(wanting.promise, "%v after the run was well again, %s", waited, wanting.detail)
 		}
 	}

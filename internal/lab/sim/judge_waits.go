@@ -14,6 +14,32 @@ import (
 // No story's microbatches take longer under one conductor, with all its patience, unless a trainer is made sluggish.
 const microbatchesTake = 30 * time.Second
 
+// That limit, and the one on mending, are for steps of this many microbatches. The 80 of a step that deals long take a slow
+// machine 17 s without any fault.
+const usualMicrobatches = 20
+
+// A work is the time in which a trainer at its usual speed does a pass of a microbatch beyond those. Nobody waits in it.
+type work struct {
+	span
+	step uint64
+}
+
+func (j *judge) noteWork(at pass, takes time.Duration) {
+	if j.w.dealsLong && at.microbatch >= usualMicrobatches {
+		j.extraWork = append(j.extraWork, work{span{j.w.now, j.w.now + takes}, at.step})
+	}
+}
+
+// workIn takes the first and the last of some steps.
+func (j *judge) workIn(from, to uint64) (spans []span) {
+	for _, w := range j.extraWork {
+		if from <= w.step && w.step <= to {
+			spans = append(spans, w.span)
+		}
+	}
+	return spans
+}
+
 // A stepClock starts when the conductor in office hears that a trainer asks for microbatches.
 type stepClock struct {
 	epoch, plan, step uint64
@@ -79,7 +105,7 @@ func (j *judge) checkStep(t *term, report *pb.Report) {
 	}
 	excuses := slices.Concat(j.leaderless, j.outages, c.unable[key.stage], j.waitsForOthers(key))
 	if c.closedAt[key.stage] == 0 {
-		excuses = append(excuses, j.throttles...) // microbatches have no deadline, and take as long as the links need
+		excuses = slices.Concat(excuses, j.throttles, j.workIn(step, step)) // microbatches have no deadline, and take as long as the links need
 	}
 	if led := (span{from, w.now}).outside(excuses); led > allowed {
 		j.violate(hardEnds, "stage %d holds step %d up %v after %s; the limit is %v", key.stage, step, led, what, allowed)

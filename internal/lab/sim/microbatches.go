@@ -111,6 +111,7 @@ func (t *trainer) compute(s *sitting, task station.Task) {
 	}
 	output := p.w.judge.tasked(p, s, at, task)
 	takes := p.computeTakes / 2
+	p.w.judge.noteWork(at, takes)
 	if p.w.now < p.habits.sluggishUntil {
 		takes *= sluggishBy
 	}

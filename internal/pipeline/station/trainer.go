@@ -54,15 +54,20 @@ func (t *trainer) computeS(now time.Time) float64 {
 	return t.timedS() * max(1, (now.Sub(t.busyAt)-grace).Seconds()/t.passS[t.tasks[0].pass])
 }
 
-// One task counts as at most this many microbatches. A trainer that has become slower still shows that with its next, while
-// one that has only hung gains no patience for the step by it.
+// One task counts as at most this many times slower than usual. A trainer that has become slower still shows that with its next,
+// while one that has only hung gains no patience for the step by it.
 const mostSlowdown = 10
+
+// passShares are the usual parts of a microbatch's time.
+var passShares = [passes]float64{Forward: 1.0 / 3, Backward: 2.0 / 3, Loss: 1.0 / 3}
 
 // time takes a task that has ended.
 func (t *trainer) time(now time.Time, task *given) {
 	const memory, longMemory = 0.5, 0.95
 	tookS := cmp.Or(task.took, max(0, now.Sub(t.busyAt))).Seconds()
-	tookS = min(tookS, mostSlowdown*cmp.Or(max(t.timedS(), t.steadyS), tookS))
+	if usualS := max(t.timedS(), t.steadyS); usualS > 0 {
+		tookS = min(tookS, mostSlowdown*usualS*passShares[task.pass])
+	}
 	if !t.known {
 		t.passS = guessPasses(task.pass, tookS)
 	}
