@@ -55,8 +55,8 @@ func (j *judge) tasked(p *peer, sitting *sitting, at pass, task station.Task) []
 	if at.microbatch >= uint64(j.w.settings.Pipeline.Microbatches) {
 		j.violate(countedOnce, "%s is given microbatch %d, which is not one of step %d", p.name, at.microbatch, at.step)
 	}
-	if first := j.firstTasks[p]; first.step < at.step || (first.step == at.step && first.plan != at.plan) {
-		j.firstTasks[p] = firstTask{at.plan, at.step, j.w.now}
+	if first := j.firstTasks[p]; first.step < at.step || (first.step == at.step && (first.plan != at.plan || first.ahead != at.ahead)) {
+		j.firstTasks[p] = firstTask{at.plan, at.step, at.ahead, j.w.now}
 	}
 	return j.w.cargo(at, out, task.Pass != station.Forward)
 }
@@ -64,6 +64,7 @@ func (j *judge) tasked(p *peer, sitting *sitting, at pass, task station.Task) []
 // A firstTask is when a peer, in one life, began on the microbatches of its latest step.
 type firstTask struct {
 	plan, step uint64
+	ahead      bool
 	at         time.Duration
 }
 
@@ -73,7 +74,8 @@ func (j *judge) proposed(t *term, plan *pb.Plan) {
 	inForce := j.w.ledger.planFor(plan.FirstStep).GetVersion()
 	for _, m := range j.w.machines {
 		first, began := j.firstTasks[m.peer]
-		if began && first.at < t.electedAt && first.plan == inForce && first.step == plan.FirstStep {
+		isVoid := first.ahead && j.w.ledger.receipt(0, first.step-1).GetAborted() != "" // no plan could have spared it
+		if began && !isVoid && first.at < t.electedAt && first.plan == inForce && first.step == plan.FirstStep {
 			j.violate(plansInOrder, "plan %d takes over step %d, whose microbatches %s had begun", plan.Version, plan.FirstStep, m.peer.name)
 		}
 	}
