@@ -209,7 +209,6 @@ func (d *Dealer) count(stages [][]Peer) bool {
 	if !ok {
 		return false
 	}
-	c.resting.RemoveAll(moving)
 	c.resting.RemoveAll(c.repeated)
 	c.resting.RemoveAll(c.seen)
 	for number := range c.resting.All() {
@@ -219,7 +218,7 @@ func (d *Dealer) count(stages [][]Peer) bool {
 				repeat.CountedIn |= 1 << position
 			}
 		}
-		if repeat.CountedIn != 1<<len(counted)-1 {
+		if repeat.CountedIn != 1<<len(counted)-1 && !moving.Has(number) {
 			c.repeated.Add(number)
 			c.due = append(c.due, repeat)
 		}
