@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,39 +10,20 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // checkEdition compares the settings of a recipe whose tensors are the run's with those of its edition, and completes the reply.
 func (c *Coordinator) checkEdition(ctx context.Context, who identity.Party, run, theirs *pb.Recipe, reply *pb.RecipeReply) (refusal, err error) {
-	kept, wasOther := run, theirs.Since != nil && *theirs.Since != theirs.Edition
+	kept := run
 	if theirs.Edition > 0 {
-		edition := controls.EditionOf(c.controls(ctx), theirs.Edition)
-		if edition == nil {
-			return nil, fmt.Errorf("this coordinator has yet to hear of edition %d", theirs.Edition)
-		}
-		// The script that was running at the author's peer is not the new one.
-		mayGive := who.ID == edition.Author && !wasOther || edition.Author == 0 && bytes.Equal(theirs.Code, edition.Code)
-		kept, err = c.ledger.ChangeEditionRecipe(ctx, edition.Number, func(kept *pb.Recipe) (merged *pb.Recipe) {
-			if kept.GetReplacements() < run.GetReplacements() { // its givers have been revoked
-				kept = &pb.Recipe{Replacements: run.Replacements}
-			}
-			merged, refusal = recipe.MergeSettings(cmp.Or(kept, &pb.Recipe{}), theirs, who.Name, mayGive)
-			return merged
-		})
-		if refusal != nil || err != nil {
+		if kept, refusal, err = c.settleEdition(ctx, who, run, theirs, reply); refusal != nil || err != nil {
 			return refusal, err
 		}
-		reply.Awaited = slices.ContainsFunc(theirs.Stages, func(s *pb.Recipe_Stage) bool { return recipe.Of(kept, s.Stage) == nil })
-		if reply.Awaited && wasOther && edition.Author != 0 {
-			return errors.New("the organiser has changed the recipe: start the run's new script"), nil
-		}
-		if mayGive {
-			reply.Missing = recipe.Missing(c.ledger.Settings(), kept)
-		}
 	}
-	if !wasOther || len(theirs.Stages) == 0 {
+	if !wasOfAnother(theirs) || len(theirs.Stages) == 0 {
 		return nil, nil
 	}
 	earlier, stage := run, theirs.Stages[0].Stage
@@ -52,6 +32,94 @@ func (c *Coordinator) checkEdition(ctx context.Context, who identity.Party, run,
 	}
 	reply.Changed = recipe.Changed(recipe.Of(earlier, stage), recipe.Of(kept, stage))
 	return nil, err
+}
+
+func wasOfAnother(theirs *pb.Recipe) bool {
+	return theirs.Since != nil && *theirs.Since != theirs.Edition
+}
+
+// settleEdition returns the settings of a trainer's edition, once it has had its say on them.
+func (c *Coordinator) settleEdition(ctx context.Context, who identity.Party, run, theirs *pb.Recipe, reply *pb.RecipeReply) (kept *pb.Recipe, refusal, err error) {
+	latest := c.controls(ctx)
+	edition := controls.EditionOf(latest, theirs.Edition)
+	if edition == nil {
+		return nil, nil, fmt.Errorf("this coordinator has yet to hear of edition %d", theirs.Edition)
+	}
+	// No honest trainer speaks before its edition is in force, so no poll may run out by then.
+	if edition.Author == 0 && latest.Edition.GetNumber() == edition.Number {
+		if err := c.vote(ctx, who, latest.Edition, run, theirs); err != nil {
+			return nil, nil, err
+		}
+	}
+	isAuthor := who.ID == edition.Author && !wasOfAnother(theirs) // the script that was running at its peer is not the new one
+	kept, err = c.changeSettings(ctx, edition, run, func(kept *pb.Recipe) (merged *pb.Recipe) {
+		merged, refusal = recipe.MergeSettings(kept, theirs, who.Name, isAuthor)
+		return merged
+	})
+	if refusal != nil || err != nil {
+		return nil, refusal, err
+	}
+	reply.Awaited = len(unsettled(kept, theirs)) > 0
+	if reply.Awaited && wasOfAnother(theirs) && edition.Author != 0 {
+		return nil, errors.New("the organiser has changed the recipe: start the run's new script"), nil
+	}
+	if isAuthor {
+		reply.Missing = recipe.Missing(c.ledger.Settings(), kept)
+	}
+	return kept, nil, nil
+}
+
+func unsettled(kept, theirs *pb.Recipe) []*pb.Recipe_Stage {
+	return slices.DeleteFunc(slices.Clone(theirs.Stages), func(s *pb.Recipe_Stage) bool { return recipe.Of(kept, s.Stage) != nil })
+}
+
+func (c *Coordinator) changeSettings(ctx context.Context, edition *pb.Edition, run *pb.Recipe, change func(*pb.Recipe) *pb.Recipe) (*pb.Recipe, error) {
+	return c.ledger.ChangeEditionRecipe(ctx, edition.Number, func(kept *pb.Recipe) *pb.Recipe {
+		if kept == nil || kept.Replacements < run.GetReplacements() { // its givers have been revoked
+			kept = &pb.Recipe{Replacements: run.GetReplacements()}
+		}
+		return change(kept)
+	})
+}
+
+// vote counts a trainer's word on the stages for which published code has no settings yet.
+func (c *Coordinator) vote(ctx context.Context, who identity.Party, edition *pb.Edition, run, theirs *pb.Recipe) error {
+	kept, err := c.changeSettings(ctx, edition, run, func(kept *pb.Recipe) *pb.Recipe { return kept })
+	if err != nil {
+		return err
+	}
+	for _, stage := range unsettled(kept, theirs) {
+		begun, _, err := c.progress(ctx, stage.Stage)
+		members, unread := c.membersBefore(ctx, stage.Stage, edition.FirstStep)
+		if err = errors.Join(err, unread); err != nil {
+			return err
+		}
+		poll := recipe.Poll{
+			Now: time.Now(), ID: who.ID, Name: who.Name, RunsCode: bytes.Equal(theirs.Code, edition.Code),
+			Members: members, IsNew: !begun && members == nil, IsRevoked: c.isRevoked,
+		}
+		if _, err := c.changeSettings(ctx, edition, run, func(kept *pb.Recipe) *pb.Recipe { return poll.Vote(kept, stage) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// membersBefore lists those of a stage's last commit before a step, or nobody if that is long ago.
+func (c *Coordinator) membersBefore(ctx context.Context, stage uint32, step uint64) (ids []uint64, _ error) {
+	const mostAborts = 64
+	for back := uint64(1); ids == nil && back < min(step, mostAborts); back++ {
+		receipt, err := c.ledger.ReceiptAtHand(ctx, stage, step-back)
+		if err != nil && !errors.Is(err, records.ErrPruned) && !errors.Is(err, records.ErrUndecided) {
+			return nil, err
+		}
+		if receipt.GetAborted() == "" {
+			for _, member := range receipt.GetMembers() {
+				ids = append(ids, member.Id)
+			}
+		}
+	}
+	return ids, nil
 }
 
 // beginEdition brings the one that is coming into force, or puts it off by a step, if that is due.

@@ -515,7 +515,7 @@ type Edition struct {
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// The SHA-256 of the published code, or empty if volunteers bring their own.
 	Code []byte `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
-	// The peer whose trainer gives the recipe. With 0, it is the first that runs the code.
+	// The peer whose trainer gives the recipe. With 0, those that run the code agree on it.
 	Author uint64 `protobuf:"fixed64,3,opt,name=author,proto3" json:"author,omitempty"`
 	// The step with which it has last come into force.
 	FirstStep uint64 `protobuf:"varint,4,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`

@@ -33,7 +33,9 @@ type Recipe struct {
 	Edition uint64 `protobuf:"varint,590,opt,name=edition,proto3" json:"edition,omitempty"`
 	Code    []byte `protobuf:"bytes,591,opt,name=code,proto3" json:"code,omitempty"`
 	// Likewise: the edition that the trainer was last of, or that of a state which it has loaded.
-	Since         *uint64 `protobuf:"varint,592,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	Since *uint64 `protobuf:"varint,592,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	// In the ledger, of published code: those on the stages whose settings are not fixed yet.
+	Votes         []*Recipe_Vote `protobuf:"bytes,630,rep,name=votes,proto3" json:"votes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +103,13 @@ func (x *Recipe) GetSince() uint64 {
 		return *x.Since
 	}
 	return 0
+}
+
+func (x *Recipe) GetVotes() []*Recipe_Vote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
 }
 
 type TensorList struct {
@@ -918,17 +927,96 @@ func (x *Recipe_Stage) GetPackedTensors() []byte {
 	return nil
 }
 
+// A Vote is one key's latest word on a stage's settings.
+type Recipe_Vote struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Stage    uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Id       uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Digest   []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	RunsCode bool                   `protobuf:"varint,4,opt,name=runs_code,json=runsCode,proto3" json:"runs_code,omitempty"`
+	// When it first spoke.
+	UnixS         uint64 `protobuf:"varint,5,opt,name=unix_s,json=unixS,proto3" json:"unix_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recipe_Vote) Reset() {
+	*x = Recipe_Vote{}
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recipe_Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recipe_Vote) ProtoMessage() {}
+
+func (x *Recipe_Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_recipe_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recipe_Vote.ProtoReflect.Descriptor instead.
+func (*Recipe_Vote) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_recipe_proto_rawDescGZIP(), []int{0, 1}
+}
+
+func (x *Recipe_Vote) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Recipe_Vote) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Recipe_Vote) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Recipe_Vote) GetRunsCode() bool {
+	if x != nil {
+		return x.RunsCode
+	}
+	return false
+}
+
+func (x *Recipe_Vote) GetUnixS() uint64 {
+	if x != nil {
+		return x.UnixS
+	}
+	return 0
+}
+
 var File_swarmweave_v1_recipe_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\xd3\x04\n" +
+	"\x1aswarmweave/v1/recipe.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/state.proto\"\x80\x06\n" +
 	"\x06Recipe\x123\n" +
 	"\x06stages\x18\x01 \x03(\v2\x1b.swarmweave.v1.Recipe.StageR\x06stages\x12\"\n" +
 	"\freplacements\x18\x02 \x01(\x04R\freplacements\x12\x19\n" +
 	"\aedition\x18\xce\x04 \x01(\x04R\aedition\x12\x13\n" +
 	"\x04code\x18\xcf\x04 \x01(\fR\x04code\x12\x1a\n" +
-	"\x05since\x18\xd0\x04 \x01(\x04H\x00R\x05since\x88\x01\x01\x1a\x99\x03\n" +
+	"\x05since\x18\xd0\x04 \x01(\x04H\x00R\x05since\x88\x01\x01\x121\n" +
+	"\x05votes\x18\xf6\x04 \x03(\v2\x1a.swarmweave.v1.Recipe.VoteR\x05votes\x1a\x99\x03\n" +
 	"\x05Stage\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12!\n" +
@@ -942,7 +1030,13 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\x0epacked_tensors\x18\xe6\x01 \x01(\fR\rpackedTensors\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1ax\n" +
+	"\x04Vote\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
+	"\truns_code\x18\x04 \x01(\bR\brunsCode\x12\x15\n" +
+	"\x06unix_s\x18\x05 \x01(\x04R\x05unixSB\b\n" +
 	"\x06_since\"=\n" +
 	"\n" +
 	"TensorList\x12/\n" +
@@ -1014,7 +1108,7 @@ func file_swarmweave_v1_recipe_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_recipe_proto_rawDescData
 }
 
-var file_swarmweave_v1_recipe_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_swarmweave_v1_recipe_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_swarmweave_v1_recipe_proto_goTypes = []any{
 	(*Recipe)(nil),              // 0: swarmweave.v1.Recipe
 	(*TensorList)(nil),          // 1: swarmweave.v1.TensorList
@@ -1027,26 +1121,28 @@ var file_swarmweave_v1_recipe_proto_goTypes = []any{
 	(*WeightsRequest)(nil),      // 8: swarmweave.v1.WeightsRequest
 	(*WeightsPiece)(nil),        // 9: swarmweave.v1.WeightsPiece
 	(*Recipe_Stage)(nil),        // 10: swarmweave.v1.Recipe.Stage
-	nil,                         // 11: swarmweave.v1.Recipe.Stage.SettingsEntry
-	(*Snapshot)(nil),            // 12: swarmweave.v1.Snapshot
+	(*Recipe_Vote)(nil),         // 11: swarmweave.v1.Recipe.Vote
+	nil,                         // 12: swarmweave.v1.Recipe.Stage.SettingsEntry
+	(*Snapshot)(nil),            // 13: swarmweave.v1.Snapshot
 }
 var file_swarmweave_v1_recipe_proto_depIdxs = []int32{
 	10, // 0: swarmweave.v1.Recipe.stages:type_name -> swarmweave.v1.Recipe.Stage
-	2,  // 1: swarmweave.v1.TensorList.tensors:type_name -> swarmweave.v1.Tensor
-	12, // 2: swarmweave.v1.FirstWeights.snapshot:type_name -> swarmweave.v1.Snapshot
-	12, // 3: swarmweave.v1.FirstWeightsRequest.offer:type_name -> swarmweave.v1.Snapshot
-	12, // 4: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
-	12, // 5: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
-	4,  // 6: swarmweave.v1.FirstWeightsReply.first:type_name -> swarmweave.v1.FirstWeights
-	2,  // 7: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
-	2,  // 8: swarmweave.v1.WeightsFile.optimizer_tensors:type_name -> swarmweave.v1.Tensor
-	2,  // 9: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
-	11, // 10: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 1: swarmweave.v1.Recipe.votes:type_name -> swarmweave.v1.Recipe.Vote
+	2,  // 2: swarmweave.v1.TensorList.tensors:type_name -> swarmweave.v1.Tensor
+	13, // 3: swarmweave.v1.FirstWeights.snapshot:type_name -> swarmweave.v1.Snapshot
+	13, // 4: swarmweave.v1.FirstWeightsRequest.offer:type_name -> swarmweave.v1.Snapshot
+	13, // 5: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
+	13, // 6: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
+	4,  // 7: swarmweave.v1.FirstWeightsReply.first:type_name -> swarmweave.v1.FirstWeights
+	2,  // 8: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
+	2,  // 9: swarmweave.v1.WeightsFile.optimizer_tensors:type_name -> swarmweave.v1.Tensor
+	2,  // 10: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
+	12, // 11: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_recipe_proto_init() }
@@ -1062,7 +1158,7 @@ func file_swarmweave_v1_recipe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_recipe_proto_rawDesc), len(file_swarmweave_v1_recipe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

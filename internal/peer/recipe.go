@@ -72,7 +72,7 @@ func (c *call) askAboutRecipe(packed *pb.Recipe) (reply *pb.RecipeReply, edition
 		if reply, err = askCoordinator(c, pb.CoordinatorClient.CheckRecipe, packed); !reply.GetAwaited() {
 			return reply, edition, err
 		}
-		c.emit(trainer.Reply{Event: trainer.EventNotice, Notice: "the run has a new edition, and this trainer waits until one of the organiser's choice has given its recipe"})
+		c.emit(trainer.Reply{Event: trainer.EventNotice, Notice: "the run has a new edition, and this trainer waits until most of its stage's members have started its code with the same settings, or a peer of the organiser's choice has given them"})
 		if !sleep(c.ctx, time.Second) {
 			return nil, nil, c.ctx.Err()
 		}

@@ -18,7 +18,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](lagging-stage-skips-steps.md)
 - [A lone member waits for a slow archive past the deadline](lone-member-waits-past-the-deadline.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](repairs-run-past-the-deadline.md)
-- [Any member can be first with published code's settings](a-member-gives-an-editions-settings.md)
 - [An edition can begin later than was printed](an-edition-begins-later-than-was-printed.md)
 - [With overlap, an edition's first step aborts](an-editions-first-step-aborts-with-overlap.md)
 - [Nobody can replay the steps of an earlier edition that had no published code](own-scripts-cannot-replay-across-an-edition.md)
@@ -303,6 +302,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: security
 
+- [Any member could be first with published code's settings](a-member-gives-an-editions-settings.md)
 - [One neighbour in a pipeline could have honest peers suspended](a-neighbour-frames-a-sender.md)
 - [One key's claim made an archive say that it cannot write](a-claim-makes-an-archive-doubt-its-disk.md)
 - [One member's claim of a size set what the others kept](a-claimed-size-sets-what-others-keep.md)

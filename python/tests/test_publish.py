@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import safetensors.torch
@@ -85,8 +86,8 @@ def publish(run, folder, script):
     return swarmweave.daemon.run("publish", str(folder), *flags, "python", "train.py")
 
 
-def joining(run, *flags):
-    return [binary(), "volunteer", run.invite, f"--dir={run.dir / 'bo'}", "--port=0", "--no-ask-router", *flags]
+def joining(run, *flags, name="bo"):
+    return [binary(), "volunteer", run.invite, f"--dir={run.dir / name}", "--port=0", "--no-ask-router", *flags]
 
 
 def join(run, answer=None):
@@ -99,9 +100,10 @@ def join(run, answer=None):
 
 
 @contextlib.contextmanager
-def volunteering(run, *flags):
+def volunteering(run, *flags, name="bo"):
     flags = "--accept-code", f"--own-python={sys.executable}", "--up-limit-mbit=20", "--tethered", *flags
-    with subprocess.Popen(joining(run, *flags), stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as volunteer:
+    command = joining(run, *flags, name=name)
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as volunteer:
 
         def log_until(words):
             log = ""
@@ -170,17 +172,27 @@ def test_broken_code_is_taken_back_and_a_late_archive_replays_each_step_with_its
     assert safetensors.torch.load_file(model)["weight"][0, 0] == sum(receipt.edition for receipt in committed)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=swarmweave.WrongRecipe, reason="journal/bugs/a-member-gives-an-editions-settings.md"
-)
-def test_a_member_cannot_give_published_code_other_settings(run, code, monkeypatch):
-    publish(run, code, "")
-    eve, ada = run.add_peer("eve"), run.add_peer("ada")
-    while not (edition := eve.client.call("status")["status"].get("edition")):
-        time.sleep(0.1)
-    monkeypatch.setenv("SWARMWEAVE_CODE", edition["code"])
-    for peer, rate in (eve, "1000"), (ada, "0.001"):
-        peer.check_recipe({"stage": 0, "tensors": [{"name": "w", "shape": [4]}], "settings": {"lr": rate}})
+def test_a_member_cannot_give_published_code_other_settings(run, code):
+    """Eve's copy of the new code has another rate, and the others start theirs only once she has spoken."""
+    go = run.dir / "go"
+    rate = f"""
+import os, time
+is_eve = "eve" in os.getcwd().split(os.sep)
+while not (is_eve or os.path.exists({str(go)!r})):
+    time.sleep(0.1)
+"""
+    publish(run, code, TRAINS.format(lr=1))
+    with volunteering(run, name="eve") as eves_log, volunteering(run, name="ada") as adas, volunteering(run) as bos:
+        pool = ThreadPoolExecutor()
+        honest = [pool.submit(log_until, "stepped at 2") for log_until in (adas, bos)]
+        waits = pool.submit(eves_log, "this trainer waits")
+        while not any(len(receipt.members) == 3 for receipt in run.receipts()):
+            time.sleep(0.1)
+        publish(run, code, rate + TRAINS.format(lr="2 + 998 * is_eve"))
+        waits.result()
+        go.touch()
+        assert "stepped at 2" not in eves_log("lr is 1000 in place of 2")
+        assert all("in place of" not in log.result() for log in honest)
 
 
 def test_a_volunteer_leaves_before_its_cap_and_stays_away_after_a_restart(run, code):

@@ -38,8 +38,7 @@ func MergeSettings(kept, theirs *pb.Recipe, author string, mayGive bool) (*pb.Re
 	for _, stage := range theirs.Stages {
 		first := Of(merged, stage.Stage)
 		if first == nil && mayGive {
-			given := &pb.Recipe_Stage{Stage: stage.Stage, Settings: stage.Settings, Implied: stage.Implied, Author: author}
-			merged = &pb.Recipe{Stages: append(slices.Clone(merged.Stages), given), Replacements: kept.Replacements}
+			merged = withSettings(merged, stage, author)
 		}
 		if first == nil {
 			continue
@@ -50,6 +49,12 @@ func MergeSettings(kept, theirs *pb.Recipe, author string, mayGive bool) (*pb.Re
 		}
 	}
 	return merged, nil
+}
+
+func withSettings(kept *pb.Recipe, stage *pb.Recipe_Stage, author string) *pb.Recipe {
+	merged := pb.ShallowCopy(kept)
+	merged.Stages = append(slices.Clone(kept.Stages), &pb.Recipe_Stage{Stage: stage.Stage, Settings: stage.Settings, Implied: stage.Implied, Author: author})
+	return merged
 }
 
 // Changed names the settings in which two editions of a stage differ.

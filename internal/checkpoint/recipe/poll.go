@@ -1,0 +1,86 @@
+package recipe
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Nothing proves that a member runs an edition's published code. If the first one's settings bound the rest, it could have them all
+// refused, and train alone. So a stage's trainers wait until most of its members agree (journal 232).
+
+const (
+	// So many members are enough in any stage, or a large one would wait for half of all its installations.
+	enoughVotes = 16
+	// After this long, those that have spoken decide: the others may have left for good.
+	pollLasts = 30 * time.Minute
+)
+
+// A Poll is one trainer's turn to speak on a stage's settings.
+type Poll struct {
+	Now      time.Time
+	ID       uint64
+	Name     string
+	RunsCode bool
+	// Members are those of the stage's last commit before the edition.
+	Members   []uint64
+	IsRevoked func(id uint64) bool
+	// IsNew says that the stage has never committed. It has no model to lose, so the first word stands, as for its tensors.
+	IsNew bool
+}
+
+// Vote puts a key's word in place of its last, and fixes those settings if they have won and it runs the code.
+// It returns kept itself if nothing changes.
+func (p Poll) Vote(kept *pb.Recipe, stage *pb.Recipe_Stage) *pb.Recipe {
+	if Of(kept, stage.Stage) != nil {
+		return kept
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q", stated(stage, &pb.Recipe_Stage{})))
+	own := &pb.Recipe_Vote{Stage: stage.Stage, Id: p.ID, Digest: digest[:], RunsCode: p.RunsCode, UnixS: uint64(p.Now.Unix())}
+	counted := withVote(kept, own)
+	if !p.RunsCode || !p.hasWon(own, counted.Votes) {
+		return counted
+	}
+	fixed := withSettings(counted, stage, p.Name)
+	fixed.Votes = slices.DeleteFunc(slices.Clone(fixed.Votes), func(v *pb.Recipe_Vote) bool { return v.Stage == stage.Stage })
+	return fixed
+}
+
+func withVote(kept *pb.Recipe, own *pb.Recipe_Vote) *pb.Recipe {
+	counted := pb.ShallowCopy(kept)
+	counted.Votes = slices.Clone(kept.Votes)
+	if i := slices.IndexFunc(kept.Votes, func(v *pb.Recipe_Vote) bool { return v.Stage == own.Stage && v.Id == own.Id }); i >= 0 {
+		if own.UnixS = kept.Votes[i].UnixS; proto.Equal(own, kept.Votes[i]) {
+			return kept
+		}
+		counted.Votes = slices.Delete(counted.Votes, i, i+1)
+	}
+	counted.Votes = append(counted.Votes, own)
+	return counted
+}
+
+// hasWon lets a volunteer's own script second the code's settings. Others that it may still have are no rival.
+func (p Poll) hasWon(own *pb.Recipe_Vote, all []*pb.Recipe_Vote) bool {
+	votes := slices.DeleteFunc(slices.Clone(all), func(v *pb.Recipe_Vote) bool { return v.Stage != own.Stage || p.IsRevoked(v.Id) })
+	members := slices.DeleteFunc(slices.Clone(p.Members), p.IsRevoked)
+	backers, ofMembers := map[string]int{}, 0
+	for _, v := range votes {
+		if backers[string(v.Digest)]++; bytes.Equal(v.Digest, own.Digest) && slices.Contains(members, v.Id) {
+			ofMembers++
+		}
+	}
+	isOld := func(v *pb.Recipe_Vote) bool { return p.Now.Sub(time.Unix(int64(v.UnixS), 0)) >= pollLasts }
+	isRival := func(v *pb.Recipe_Vote) bool {
+		return v.RunsCode && !bytes.Equal(v.Digest, own.Digest) && backers[string(v.Digest)] >= backers[string(own.Digest)]
+	}
+	if p.IsNew || ofMembers >= min(len(members)/2+1, enoughVotes) {
+		return true
+	}
+	return slices.ContainsFunc(votes, isOld) && !slices.ContainsFunc(votes, isRival)
+}

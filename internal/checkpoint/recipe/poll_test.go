@@ -1,0 +1,48 @@
+package recipe_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+func TestMostOfAStagesMembersFixPublishedCodesSettings(t *testing.T) {
+	type word struct {
+		id     uint64
+		rate   string
+		minute int
+	}
+	const ownScript, stranger, revokedLater = 3, 4, 6
+	for name, c := range map[string]struct {
+		words []word
+		fixed string
+	}{
+		"one key, however often":       {[]word{{1, "a", 0}, {1, "a", 1}, {1, "a", 29}}, ""},
+		"two of three":                 {[]word{{1, "a", 0}, {2, "a", 0}, {1, "b", 0}, {2, "b", 0}}, "a"},
+		"strangers":                    {[]word{{1, "a", 0}, {stranger, "a", 0}, {stranger + 1, "a", 0}}, ""},
+		"a word that is mended":        {[]word{{1, "a", 0}, {2, "b", 0}, {1, "b", 0}}, "b"},
+		"an own script seconds":        {[]word{{1, "a", 0}, {ownScript, "b", 0}, {2, "b", 0}}, "b"},
+		"an own script fixes nothing":  {[]word{{ownScript, "a", 0}, {ownScript, "a", 30}}, ""},
+		"the rest are gone":            {[]word{{1, "a", 0}, {ownScript, "b", 0}, {1, "a", 30}}, "a"},
+		"a tie":                        {[]word{{1, "a", 0}, {2, "b", 0}, {1, "a", 99}, {2, "b", 99}}, ""},
+		"a tie that a newcomer ends":   {[]word{{1, "a", 0}, {2, "b", 0}, {stranger, "b", 30}}, "b"},
+		"a tie that a revocation ends": {[]word{{revokedLater, "a", 0}, {2, "b", 0}, {2, "b", 30}}, "b"},
+	} {
+		kept := &pb.Recipe{}
+		for _, w := range c.words {
+			poll := recipe.Poll{
+				Now: time.Unix(1e9+60*int64(w.minute), 0), ID: w.id, RunsCode: w.id != ownScript, Members: []uint64{1, 2, ownScript},
+				IsRevoked: func(id uint64) bool { return id == revokedLater && w.minute > 0 },
+			}
+			stage := &pb.Recipe_Stage{Settings: map[string]string{"rate": w.rate}}
+			if kept = poll.Vote(kept, stage); poll.Vote(kept, stage) != kept {
+				t.Errorf("%s: asking again takes a write", name)
+			}
+		}
+		if fixed := recipe.Of(kept, 0).GetSettings()["rate"]; fixed != c.fixed {
+			t.Errorf("%s: the rate is %q", name, fixed)
+		}
+	}
+}
