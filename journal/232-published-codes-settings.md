@@ -17,7 +17,7 @@ In a trial it gave a rate of 1,000. Both honest trainers were refused, and it co
 
 The first three were weighed on paper.
 
-The members are those of the stage's last commit before the edition, so keys made since then cannot hurry it. Over half must agree, or 16. A volunteer's own script can second the code's settings.
+The members are those of the stage's last commit before the edition, so keys made since then cannot hurry it. Over half must agree. A volunteer's own script can second the code's settings.
 As members may have left for good, after 30 minutes the settings of the most keys win. A tie waits: `revoke`, a newcomer or `set --recipe-from` ends it. The ledger keeps only a digest of each word, so nobody can fill the record.
 
 ## What is left
@@ -30,3 +30,5 @@ As members may have left for good, after 30 minutes the settings of the most key
 
 Refusing nobody took it that signed code has the same settings everywhere, and that the sketches would find any that differ. A second reader showed that both are false. The ready trainer's settings have a digest of its data,
 and the model's configuration. Those depend on the machine, and change only the gradient. An honest volunteer with other shards was let in, where it had been refused. In a pipeline that would pair one corpus's tokens with another's labels.
+
+The poll's first draft had two holes. Any 16 members sufficed, which is few among 640. And a vote left out the settings that its trainer called implied, so the key that completed a majority could add one, and have the rest refused for lacking it.

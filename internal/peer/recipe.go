@@ -72,11 +72,20 @@ func (c *call) askAboutRecipe(packed *pb.Recipe) (reply *pb.RecipeReply, edition
 		if reply, err = askCoordinator(c, pb.CoordinatorClient.CheckRecipe, packed); !reply.GetAwaited() {
 			return reply, edition, err
 		}
-		c.emit(trainer.Reply{Event: trainer.EventNotice, Notice: "the run has a new edition, and this trainer waits until most of its stage's members have started its code with the same settings, or a peer of the organiser's choice has given them"})
+		c.emit(trainer.Reply{Event: trainer.EventNotice, Notice: whyAwaited(edition)})
 		if !sleep(c.ctx, time.Second) {
 			return nil, nil, c.ctx.Err()
 		}
 	}
+}
+
+func whyAwaited(edition *pb.Edition) string {
+	const waits = "the run has a new edition, and this trainer waits until "
+	if edition.Author != 0 {
+		return waits + "one of the organiser's choice has given its recipe"
+	}
+	return waits + "over half of its stage's members have started it with the same settings. After 30 minutes, the most trainers decide. " +
+		"If they are tied, or the rest have left, the organiser can end the wait with `swarmweave set --recipe-from PEER`"
 }
 
 // checkAccepted fails any call of a trainer whose recipe was refused.

@@ -9,4 +9,4 @@ It trained alone, and so chose the model: with a rate of 1,000 in place of 1, th
 
 **Fix.** [Trainers wait until most of their stage's members agree](../232-published-codes-settings.md). Before a stage's first commit, the first word still stands.
 
-**Tests.** `test_a_member_cannot_give_published_code_other_settings`, `TestMostOfAStagesMembersFixPublishedCodesSettings`.
+**Tests.** `test_a_member_cannot_give_published_code_other_settings`, `test_a_tie_waits_for_the_organiser_and_a_volunteer_with_other_data_is_then_refused`, `TestMostOfAStagesMembersFixPublishedCodesSettings`.

@@ -195,6 +195,24 @@ while not (is_eve or os.path.exists({str(go)!r})):
         assert all("in place of" not in log.result() for log in honest)
 
 
+def test_a_tie_waits_for_the_organiser_and_a_volunteer_with_other_data_is_then_refused(run, code):
+    """Both run the same code. Other data changes only the gradient, so nothing but the settings can show it."""
+    data = '), settings={"data": "old" if "ada" in os.getcwd().split(os.sep) else "new"})\nwhile'
+    publish(run, code, TRAINS.format(lr=1))
+    with volunteering(run, name="ada") as adas, volunteering(run, "--name=bo") as bos:
+        pool = ThreadPoolExecutor()
+        waits = [pool.submit(log_until, "set --recipe-from") for log_until in (adas, bos)]
+        while not any(len(receipt.members) == 2 for receipt in run.receipts()):
+            time.sleep(0.1)
+        publish(run, code, "import os" + TRAINS.format(lr=2).replace("))\nwhile", data))
+        assert all("stepped at 2" not in log.result() for log in waits)
+        run.control("set", recipe_from="bo")
+        trains = pool.submit(bos, "stepped at 2")
+        assert "stepped at 2" not in adas("data is old in place of new")
+        trains.result()
+        assert {receipt.edition for receipt in run.receipts() if not receipt.aborted} == {1, 3}
+
+
 def test_a_volunteer_leaves_before_its_cap_and_stays_away_after_a_restart(run, code):
     publish(run, code, TRAINS.format(lr=1))
     with volunteering(run, "--monthly-gb=0.002") as log_until:

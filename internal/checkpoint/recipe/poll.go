@@ -15,12 +15,8 @@ import (
 // Nothing proves that a member runs an edition's published code. If the first one's settings bound the rest, it could have them all
 // refused, and train alone. So a stage's trainers wait until most of its members agree (journal 232).
 
-const (
-	// So many members are enough in any stage, or a large one would wait for half of all its installations.
-	enoughVotes = 16
-	// After this long, those that have spoken decide: the others may have left for good.
-	pollLasts = 30 * time.Minute
-)
+// After this long, those that have spoken decide: the others may have left for good.
+const pollLasts = 30 * time.Minute
 
 // A Poll is one trainer's turn to speak on a stage's settings.
 type Poll struct {
@@ -41,7 +37,7 @@ func (p Poll) Vote(kept *pb.Recipe, stage *pb.Recipe_Stage) *pb.Recipe {
 	if Of(kept, stage.Stage) != nil {
 		return kept
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q", stated(stage, &pb.Recipe_Stage{})))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q", stage.Settings)) // implied ones too, as they bind the others once they are stored
 	own := &pb.Recipe_Vote{Stage: stage.Stage, Id: p.ID, Digest: digest[:], RunsCode: p.RunsCode, UnixS: uint64(p.Now.Unix())}
 	counted := withVote(kept, own)
 	if !p.RunsCode || !p.hasWon(own, counted.Votes) {
@@ -79,7 +75,7 @@ func (p Poll) hasWon(own *pb.Recipe_Vote, all []*pb.Recipe_Vote) bool {
 	isRival := func(v *pb.Recipe_Vote) bool {
 		return v.RunsCode && !bytes.Equal(v.Digest, own.Digest) && backers[string(v.Digest)] >= backers[string(own.Digest)]
 	}
-	if p.IsNew || ofMembers >= min(len(members)/2+1, enoughVotes) {
+	if p.IsNew || ofMembers > len(members)/2 {
 		return true
 	}
 	return slices.ContainsFunc(votes, isOld) && !slices.ContainsFunc(votes, isRival)

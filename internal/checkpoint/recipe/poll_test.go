@@ -46,3 +46,13 @@ func TestMostOfAStagesMembersFixPublishedCodesSettings(t *testing.T) {
 		}
 	}
 }
+
+func TestTheKeyThatCompletesAMajorityAddsNoSettingOfItsOwn(t *testing.T) {
+	poll := recipe.Poll{ID: 1, RunsCode: true, Members: []uint64{1, 2, 3}, IsRevoked: func(uint64) bool { return false }, Now: time.Unix(1e9, 0)}
+	kept := poll.Vote(&pb.Recipe{}, &pb.Recipe_Stage{Settings: map[string]string{"rate": "a"}})
+	poll.ID = 2
+	kept = poll.Vote(kept, &pb.Recipe_Stage{Settings: map[string]string{"rate": "a", "more": "b"}, Implied: []string{"more"}})
+	if fixed := recipe.Of(kept, 0); fixed != nil {
+		t.Errorf("it has fixed %v", fixed.Settings)
+	}
+}
