@@ -15,7 +15,7 @@ const (
 	savedBytesPerSecond = 100e6
 	// An attempt is given up once a stage has had no team for this long, or so many that were too slow.
 	hopelessAfter = 2 * time.Second
-	mostTimeouts  = 3
+	mostTimeouts  = 2
 	// While the run rests, a lone member's first computation is written after this long. Its second may follow.
 	onceAfter = 3 * time.Second
 	// A transfer may take so many times as long as its links need. What a peer says of its progress counts for nothing.

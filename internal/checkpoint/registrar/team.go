@@ -67,7 +67,9 @@ func (s *stage) isNear(p *Peer, step uint64) bool {
 }
 
 func (s *stage) canReplay(p *Peer, step uint64) bool {
-	return s.isNear(p, step) && !p.CannotReplay && !p.Lacking && (!p.Finishing || s.hasPassed(p, step))
+	reach, _ := Reach(p.Standing, s.index)
+	hasWay := !p.Lacking || reach >= step
+	return s.isNear(p, step) && !p.CannotReplay && hasWay && (!p.Finishing || s.hasPassed(p, step))
 }
 
 // isCandidate reports whether a peer has a computation of the step that its sketches allow, or can make one.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -49,6 +50,14 @@ func (r *Replica) restOn(file *shelf.Item) error {
 		next.Trusted, next.UnauditedStep = file.Snapshot, cmp.Or(next.UnauditedStep, file.Step)
 	}
 	return f.moveTo(next)
+}
+
+// trusts reports whether an archive has computed the state with which a way begins, or has found it like its own.
+func (r *Replica) trusts(w way) bool {
+	if w.isOwn() || w.named.Basis == pb.Checkpoint_BASIS_ARCHIVE {
+		return true
+	}
+	return checkpoint.Same(w.source.Snapshot, r.footing.GetTrusted()) || slices.Contains(r.shelf.Saves(), r.shelf.State(w.source.Snapshot))
 }
 
 // trust notes a checkpoint that the archive has found like its own state. If that fails, it only has fewer to replay from.

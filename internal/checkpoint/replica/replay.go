@@ -43,6 +43,9 @@ func (r *Replica) review() {
 		r.journey.stuckSince = time.Time{}
 		*d = duty{stage: advice.Goal.Stage, disagreedIn: d.disagreedIn, comparing: d.comparing}
 	}
+	if !r.cannotReplay() { // an attempt has its old name if its step is appointed again
+		d.failedIn = nil
+	}
 	if advice.DisagreedIn != 0 && advice.DisagreedIn != d.disagreedIn {
 		d.disagreedIn = advice.DisagreedIn
 		r.owe(wrong, 0, math.MaxUint64)
@@ -142,6 +145,8 @@ func (r *Replica) bases(e errand) []way {
 	ways := r.fromCheckpoints()
 	if e.why == back {
 		ways = r.fromSaves()
+	} else if r.isArchive && r.shelf.Reach(0, 1) > 0 { // it keeps the first weights for good
+		ways = append(ways, r.fromFirst())
 	}
 	return slices.DeleteFunc(ways, func(w way) bool {
 		// An unsettled checkpoint may have the very fault that a replay is to undo, or to find.
@@ -152,8 +157,7 @@ func (r *Replica) bases(e errand) []way {
 				return true
 			}
 		}
-		isTrusted := w.isOwn() || w.named.Basis == pb.Checkpoint_BASIS_ARCHIVE || checkpoint.Same(w.source.GetSnapshot(), r.footing.GetTrusted())
-		isUnaudited := r.isArchive && !isTrusted // the archive would come back with the very state that it is to check
+		isUnaudited := r.isArchive && !r.trusts(w) // the archive would come back with the very state that it is to check
 		return w.step < e.least || w.step > e.most || isUnaudited || isUnsettled && !wasChecked
 	})
 }

@@ -14,6 +14,9 @@ import (
 // What a trainer was on its way through stays on disk for this long after its last word.
 const pinnedFor = 2 * time.Minute
 
+// An archive that has a checkpoint to audit keeps so many of the results that it has applied.
+const auditedSteps = 64
+
 // A Trainer is what a trainer says of itself with a request.
 type Trainer struct {
 	// At is nil if it has no state.
@@ -151,6 +154,9 @@ func (r *Replica) pin(now time.Time) {
 	after, files := uint64(math.MaxUint64), r.duty.files(r)
 	if now.Sub(r.heardAt) < pinnedFor {
 		after, files = r.journey.from, append(files, r.lineage.loaded, r.journey.file)
+		if len(r.unaudited()) > 0 { // it may have to rule out a mishap of its own
+			after = min(after, max(r.trainer.At.GetStep(), auditedSteps)-auditedSteps)
+		}
 	}
 	r.shelf.Pin(after, append(files, r.handedOver()...)...)
 }

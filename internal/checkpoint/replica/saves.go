@@ -273,6 +273,8 @@ func (r *Replica) Compared(c *Comparison, agrees bool, detail string) {
 	case d.doubtedAt == 0: // The mishap may be the archive's own. It replays only once, as the run may outpace that.
 		d.doubtedAt = step
 		r.owe(wrong, 0, step-1)
+	case d.objection.GetCompared().GetStep() >= d.doubtedAt: // The later ones follow from that one, which the organiser must go back past.
+		d.auditedUpTo = step
 	default:
 		d.auditedUpTo, d.objection = step, verdict
 	}

@@ -72,6 +72,13 @@ func (r *Replica) fromCheckpoints() (ways []way) {
 	return ways
 }
 
+func (r *Replica) fromFirst() way {
+	if first := r.goalOrigin().GetFirst(); first != nil {
+		return way{start: named, source: &pb.Source{Snapshot: first.Snapshot}, named: &pb.Named{Settled: true}}
+	}
+	return way{start: scratch}
+}
+
 // cheapest returns the way that the trainer takes to a step.
 func (r *Replica) cheapest(end uint64) way {
 	step, isLive := r.live()

@@ -113,15 +113,19 @@ func (v *volunteer) serves(now time.Time) bool {
 	return v.hello != nil && (v.silence(now) == nil || (v.last.GetStanding().GetParting() && !v.revoked && v.suspended == "" && !v.IsSilent(now)))
 }
 
-// advisedStage is the one that a volunteer is in or about to enter, or else the one from which it parts, or -1.
+// advisedStage is the one from which a volunteer parts, or else the one that it is in or about to enter, or -1.
 func (c *commons) advisedStage(v *volunteer) int {
+	standing := v.last.GetStanding()
+	if standing.GetParting() && standing.Trainer != nil { // wherever the last plan has moved it, as it will not go there
+		return min(int(standing.Trainer.Stage), len(c.stages)-1)
+	}
 	if v.seat != nil {
 		return v.seat.stage.index
 	}
 	if stage := c.plans.StageOf(v.id); stage >= 0 {
 		return stage
 	}
-	if standing := v.last.GetStanding(); standing.GetParting() && len(standing.Saves) > 0 {
+	if standing.GetParting() && len(standing.Saves) > 0 {
 		newest := slices.MaxFunc(standing.Saves, func(a, b *pb.Save) int { return cmp.Compare(a.Snapshot.GetStep(), b.Snapshot.GetStep()) })
 		return min(int(newest.Snapshot.GetStage()), len(c.stages)-1)
 	}
