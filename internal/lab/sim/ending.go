@@ -23,9 +23,15 @@ func (w *world) end() {
 			trained = append(trained, stage)
 		}
 	}
+	hopelessAt := w.now + w.patience()
+	isBehind := func(stage uint32) bool { return w.ledger.lastStep(stage) < w.round && len(w.crew(stage)) > 0 }
 	w.await(func() bool {
-		return !slices.ContainsFunc(trained, func(stage uint32) bool { return w.ledger.lastStep(stage) < w.round && len(w.crew(stage)) > 0 })
+		return !slices.ContainsFunc(trained, isBehind) || (w.now > hopelessAt && w.judge.isRuined())
 	})
+	if slices.ContainsFunc(trained, isBehind) {
+		w.judge.stalled()
+		return
+	}
 	trained = slices.DeleteFunc(trained, func(stage uint32) bool { return len(w.crew(stage)) == 0 || w.isBlocked(stage) })
 	if w.archiveComputes() && w.chance(0.3) {
 		w.killAllVolunteers(trained)

@@ -99,7 +99,7 @@ func (j *judge) proposedCheckpoint(t *term, c *pb.Checkpoint) {
 		author := j.authorOf(c.Step, f)
 		j.checkComputers(c.Step, f, author)
 		j.checkSketch(t, c.Step, f, author)
-		j.checkDisks(c.Step, f, author)
+		j.checkDisks(c, f, author)
 		j.checkPreference(c.Step, f)
 		if c.Settled && isOneMachines(f.Basis) {
 			j.checkSettling(c.Step, f)
@@ -244,15 +244,17 @@ func (j *judge) checkSketch(t *term, step uint64, f *pb.Checkpoint_File, author 
 }
 
 // checkDisks holds that a file has been synced where it was computed, and in fair weather on three machines.
-func (j *judge) checkDisks(step uint64, f *pb.Checkpoint_File, author computation) {
-	w := j.w
+// An acceptance stores a record again that has passed this, and wantsCopies then has it made good.
+func (j *judge) checkDisks(c *pb.Checkpoint, f *pb.Checkpoint_File, author computation) {
+	w, step := j.w, c.Step
+	isAcceptance := slices.ContainsFunc(c.Files, func(f *pb.Checkpoint_File) bool { return f.Basis == pb.Checkpoint_BASIS_ACCEPTED })
 	disks := j.disksWith(func(c copyOnDisk) bool {
 		return c.step == step && c.snapshot != nil && bytes.Equal(c.synced, author.data)
 	})
 	if len(disks) == 0 && author.data != nil && j.isQuiet(w.deadline()) {
 		j.violate(twoAgree, "the checkpoint of step %d of stage %d is on no disk", step, f.Stage)
 	}
-	if able := j.couldHold(f.Stage, step); w.forger == nil && j.isQuiet(2*w.deadline()) && len(disks) < min(copiesOnDisk, able) {
+	if able := j.couldHold(f.Stage, step); !isAcceptance && w.forger == nil && j.isQuiet(2*w.deadline()) && len(disks) < min(copiesOnDisk, able) {
 		j.violate(twoAgree, "the checkpoint of step %d of stage %d is on %d disks, though %d could take it", step, f.Stage, len(disks), able)
 	}
 }

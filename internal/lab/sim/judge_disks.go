@@ -73,7 +73,8 @@ func (j *judge) removed(f *file) {
 func (j *judge) isWithinReach(r *pb.Receipt) bool {
 	return j.w.climate == deaths || slices.ContainsFunc(r.Members, func(member *pb.Receipt_Member) bool {
 		m := j.w.byID[member.Id]
-		return m.id == member.Id && member.OnDisk && !m.gone &&
+		hasLeft := m.gone || (j.w.isEnding && m.peer == nil)
+		return m.id == member.Id && member.OnDisk && !hasLeft &&
 			slices.ContainsFunc(m.files, func(f *file) bool { return !f.removed && bytes.Equal(f.data, j.averageOf(r)) })
 	})
 }

@@ -18,7 +18,7 @@ type want struct {
 
 // mend goes on with the run until nothing is wanting.
 func (w *world) mend() {
-	began := w.now
+	began, limit, coming := w.now, w.now+recoverWithin, [mostStages]announcement{}
 	for lookedAt := began - reportIdle; ; w.advance() {
 		if w.now < lookedAt+reportIdle {
 			continue
@@ -28,18 +28,41 @@ func (w *world) mend() {
 		if wanting == nil {
 			return
 		}
-		if waited := w.now - began; waited > recoverWithin {
+		for stage := range w.settings.Stages {
+			if coming[stage].isNearer(w, stage) {
+				limit = max(limit, w.now+recoverWithin/2)
+			}
+		}
+		if waited := w.now - began; w.now > limit || (waited > recoverWithin && wanting.promise != keepComing) {
 			w.judge.violate(wanting.promise, "%v after the run was well again, %s", waited, wanting.detail)
 		}
 	}
 }
 
+// An announcement is the step of a stage's next checkpoint, which is not late while the stage is on its way there.
+type announcement struct{ step, reached uint64 }
+
+// isNearer goes by the first step after the faults that is announced, and believes none beyond the longest interval.
+func (a *announcement) isNearer(w *world, stage uint32) bool {
+	last, interval := w.ledger.lastStep(stage), w.interval
+	if w.isHeavy {
+		interval = 256
+	}
+	if crew := w.crew(stage); a.step <= w.judge.lastStormyRound && len(crew) > 0 {
+		a.step = min(crew[0].advice.GetAppointment().GetStep(), last+interval)
+	}
+	hasMoved := a.reached < last
+	a.reached = last
+	return hasMoved && last <= a.step+1 // whose receipt has the sketch
+}
+
+// wants names a checkpoint last, so that a longer wait for one hides nothing else.
 func (j *judge) wants() *want {
-	for stage := range j.w.settings.Stages {
-		if len(j.w.crew(stage)) == 0 {
-			continue // it stands still
-		}
-		for _, look := range []func(uint32) *want{j.wantsReplay, j.wantsCopies, j.wantsCheckpoint, j.wantsRoom} {
+	for _, look := range []func(uint32) *want{j.wantsReplay, j.wantsCopies, j.wantsRoom, j.wantsCheckpoint} {
+		for stage := range j.w.settings.Stages {
+			if len(j.w.crew(stage)) == 0 {
+				continue // it stands still
+			}
 			if wanting := look(stage); wanting != nil {
 				return wanting
 			}

@@ -12,7 +12,6 @@ func TestSeedsWithOverlapOrNoiseThatStillFail(t *testing.T) {
 		seed  uint64
 	}{
 		"rounding that it has let add up": {Ties.LookingAhead(), 5046},
-		"after the run was well again":    {Ties.LookingAhead(), 5033},
 	} {
 		t.Run(symptom, func(t *testing.T) {
 			testkit.KnownBug(t, "seeds-with-overlap-or-noise-fail", symptom)

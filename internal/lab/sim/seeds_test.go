@@ -26,6 +26,16 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"two replicas tie for good after a long replay":         {Ties.AsHeavy(), 8101935},
 		"ties keep a team from saving":                          {Ties.WithTarget().AsHeavy(), 8104403},
 		"a custodian that has only results is moved":            {States.WithTarget().AsHeavy(), 8104345},
+		"a stage loses its trainers for good":                   {Hangs.LookingAhead(), 7188},
+		"a forger never gives its save":                         {States.WithTarget().AsHeavy(), 8105160},
+		"an archive cannot replay its mishap":                   {Disks, 2350056},
+		"a step is appointed again after a failed replay":       {States.WithTarget().AsHeavy(), 401003306},
+		"an author is moved as it parts":                        {Archiving.WithTarget().AsHeavy(), 401003839},
+		"an archive errs on its way from step 0":                {States.WithTarget(), 401014057},
+		"an archive has saved the very bytes that are accepted": {Disks.AsHeavy(), 401017890},
+		"an archive has every result, and no checkpoint":        {States.AsHeavy(), 401017284},
+		"an old checkpoint on one disk is accepted":             {States.WithTarget(), 401006415},
+		"slow steps take long to a checkpoint":                  {Ties.LookingAhead(), 5033},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -56,7 +66,6 @@ func TestASlowJoinerBesideALoneMemberGetsIn(t *testing.T) {
 }
 
 func TestAStoryEndsThoughAStageHasLostItsFirstWeights(t *testing.T) {
-	testkit.KnownBug(t, "the-judge-misreads-lost-states", "the run has not ended")
 	if v := Run(8200292, nil, States).Violation; v != nil {
 		t.Error(v)
 	}
