@@ -18,7 +18,7 @@ type want struct {
 
 // mend goes on with the run until nothing is wanting.
 func (w *world) mend() {
-	began, limit, coming := w.now, w.now+recoverWithin, [mostStages]announcement{}
+	began, dueAt, coming := w.now, w.now, [mostStages]announcement{}
 	for lookedAt := began - reportIdle; ; w.advance() {
 		if w.now < lookedAt+reportIdle {
 			continue
@@ -30,10 +30,11 @@ func (w *world) mend() {
 		}
 		for stage := range w.settings.Stages {
 			if coming[stage].isNearer(w, stage) {
-				limit = max(limit, w.now+recoverWithin/2)
+				dueAt = w.now + recoverWithin/2
 			}
 		}
-		if waited := w.now - began; w.now > limit || (waited > recoverWithin && wanting.promise != keepComing) {
+		isExcused := wanting.promise == keepComing && w.now < dueAt
+		if waited := (span{began, w.now}).outside(w.judge.workIn(0, w.round+1)); waited > recoverWithin && !isExcused {
 			w.judge.violate(wanting.promise, "%v after the run was well again, %s", waited, wanting.detail)
 		}
 	}
