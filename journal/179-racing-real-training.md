@@ -43,7 +43,7 @@ These are a run's first hundred steps, in which the gradient turns fastest. [A l
 
 `variants.LocalSteps` is the rival: each replica drifts by its own AdamW, and the stage averages the drifts as DiLoCo does. It needs no change of the protocol, so it stays a script.
 On a wide boundary, with a local step for every 16 of a peer's microbatches and five times as many microbatches in a step, it had 2.88 after the tokens of 40 plain steps. Plain steps had 2.37, and overlap 2.82. It was not tuned.
-With a boundary of 32 values it had 2.96 after 472 s. Overlap made only three steps in that time on the overloaded machine, so **that race is undecided**.
+With a boundary of 32 values it had 2.96 after 472 s. Overlap made only three steps in that time on the overloaded machine, so that race is undecided. [A later trial](272-local-steps-at-equal-tokens.md) tuned them.
 
 ## What the race found
 
