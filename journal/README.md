@@ -70,6 +70,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [Idling and replanning](79-idling-and-replanning.md)
 - [Handing in early](93-handing-in-early.md)
 - [Who may begin a round](240-who-may-begin-a-round.md)
+- [Local steps against overlap, at equal tokens](272-local-steps-at-equal-tokens.md)
 - [Who stays, who can be dialled, and the crowd's lost step](94-tenure-nat-and-the-crowd.md), with twenty drawn pipelines and where placement stands
 - [Every stage applies a step, or none does](69-all-stages-or-none.md)
 - [A pipeline from a Hugging Face model](70-hugging-face-pipelines.md)
@@ -167,6 +168,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [Adding up an owner's means](151-adding-up-an-owners-means.md)
 - [Who could have caused an alarm, and naming a wrong sign](152-framing-and-naming.md)
 - [Two neighbours' words for each alarm](231-two-words-for-an-alarm.md)
+- [A false mean that committed](273-a-false-mean-that-committed.md)
 - [What the fixes cost](100-what-the-fixes-cost.md)
 - [A peer's side of checkpoints](131-a-peers-side.md)
 - [Simulating checkpoints](133-simulating-checkpoints.md)
