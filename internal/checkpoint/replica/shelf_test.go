@@ -190,3 +190,15 @@ func TestTheLastResultsGoBeforeALargeState(t *testing.T) {
 	r.wait(time.Second)
 	r.wantStates(16)
 }
+
+func TestALargeStateWaitsWhileACommitNeedsTheLink(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(20)
+	r.advice.Custodian, r.advice.Large, r.disk.Yields = true, true, true
+	r.name(16)
+	r.wait(10 * time.Second)
+	r.wantStates()
+	r.disk.Yields = false
+	r.wait(3 * time.Second)
+	r.wantStates(16)
+}

@@ -138,7 +138,8 @@ func (s *Shelf) stock(now time.Time) {
 	}
 }
 
-// trails reports whether a custodian is a few results behind, which then go before a large state. One that is far behind needs the state.
+// trails reports whether a custodian is a few results behind, or a commit waits for one. Those go before a large state.
+// One that is far behind needs the state.
 func (s *Shelf) trails() bool {
 	const mostSteps = 8
 	from, goal := s.NewestStep(), s.advice.Goal.Step
@@ -146,7 +147,7 @@ func (s *Shelf) trails() bool {
 		return false
 	}
 	behind := s.Rollbacks().Results(s.Reach(from, goal), goal)
-	return 1 < behind && behind <= mostSteps && s.FailedAt(from, goal, true).IsZero()
+	return (behind > 1 || s.Yields) && behind <= mostSteps && s.FailedAt(from, goal, true).IsZero()
 }
 
 func (s *Shelf) isHalfFetched(source *pb.Source) bool {

@@ -77,7 +77,7 @@ func byPlace(a, b place) int {
 
 // A Shelf is not safe for concurrent use, nor for use beside its member.
 type Shelf struct {
-	// Yields says that a commit waits for this link, so results that a held checkpoint covers are not fetched meanwhile.
+	// Yields says that a commit waits for this link, so large states, and results that a held checkpoint covers, are not fetched meanwhile.
 	Yields bool
 
 	member      *member.Member
