@@ -253,7 +253,9 @@ func (r *Replica) Loaded(leg Leg) {
 	}
 	j.resumeAt, j.isAgain, j.isAdrift, j.appliedAt = reached, leg.Again, false, 0
 	r.takeOver(leg, before)
-	r.trainer.At, r.trainer.Sketch = &pb.Position{Stage: r.goal().Stage, Step: step}, nil
+	at := &pb.Position{Stage: r.goal().Stage, Step: step}
+	r.noteMove(at)
+	r.trainer.At, r.trainer.Sketch = at, nil
 	if leg.File != nil {
 		r.trainer.Start = StartOf(leg.File.Snapshot)
 	}

@@ -98,9 +98,7 @@ func (r *Replica) Heed(order *pb.Order) bool {
 func (r *Replica) NoteTrainer(now time.Time, t Trainer) {
 	const mostSketches = 512
 	r.Use()
-	if was := r.trainer.At; was != nil && t.At != nil && was.Stage != t.At.Stage {
-		r.movedAfter = t.At.Step
-	}
+	r.noteMove(t.At)
 	r.trainer, r.heardAt, r.lineage.loaded = t, now, nil
 	if t.Sketch != nil {
 		r.lineage.sketches[t.At.GetStep()] = t.Sketch
@@ -217,4 +215,11 @@ func (r *Replica) stateBytes() (most uint64) {
 		most = max(most, uint64(item.HeldBytes()))
 	}
 	return most
+}
+
+// noteMove takes where the trainer is about to be. Either place may be nil.
+func (r *Replica) noteMove(to *pb.Position) {
+	if was := r.trainer.At; was != nil && to != nil && was.Stage != to.Stage {
+		r.movedAfter = max(1, to.Step) // it may begin with the first weights
+	}
 }

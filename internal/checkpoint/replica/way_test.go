@@ -305,3 +305,13 @@ func TestResultsAreFetchedWhileTheTrainerDoesNotAsk(t *testing.T) {
 		t.Errorf("it has them up to step %d", r.disk.Reach(16, 28))
 	}
 }
+
+func TestAPeerThatLoadsAnotherStagesFirstWeightsHasMoved(t *testing.T) {
+	r := newRig(t, false)
+	r.train(1)
+	before := r.standing().MovedAfter
+	r.disk.Heed(&pb.Advice{Goal: &pb.Position{Stage: 1, Step: 2}})
+	if r.Loaded(replica.Leg{}); before != 0 || r.standing().MovedAfter == 0 {
+		t.Errorf("it said %d, and now says %d", before, r.standing().MovedAfter)
+	}
+}
