@@ -1,4 +1,4 @@
-// Command benchmarks measures Swarmweave against its baseline, and draws docs/benchmarks.md.
+// Command benchmarks measures Swarmweave against its baseline, and draws out/benchmarks.md.
 // It is apart from swarmweave, so that volunteers download no plotting library. scripts/benchmarks runs it.
 package main
 
@@ -37,7 +37,7 @@ func (c runCommand) Run(ctx context.Context) error {
 
 type drawCommand struct {
 	Files []string `arg:"" optional:"" type:"existingfile" help:"Files of new runs."`
-	Docs  string   `default:"docs" type:"existingdir" help:"The folder of the page."`
+	Docs  string   `default:"out" type:"existingdir" help:"The folder of the page."`
 }
 
 func (c drawCommand) Run() error { return bench.Redraw(c.Docs, c.Files) }

@@ -18,8 +18,8 @@ const (
 	folder  = "benchmarks"
 	preface = `# Benchmarks
 
-` + "`scripts/benchmarks SCENARIOS`" + ` reruns these and redraws this page. It runs [the baseline](../journal/15-the-baseline.md)
-and the present code in turn, as real processes on [an emulated network](lab.md), and shows every run.
+` + "`scripts/benchmarks SCENARIOS`" + ` reruns these and redraws this page. It runs the last release
+and the present code in turn, as real processes on [an emulated network](../docs/lab.md), and shows every run.
 
 The *wait* lasts from a stage's first hand-in until its last peer holds the committed average. The *ratio* is the wait
 over the *floor*: the least time in which a flat butterfly could move the bytes on the true links. Packet headers alone
