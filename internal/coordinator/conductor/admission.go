@@ -8,12 +8,11 @@ import (
 )
 
 func (s *stage) admission() admission.Stage {
-	seats := make([]admission.Seat, len(s.seats))
-	for i, seat := range s.seats {
-		seats[i] = admission.Seat{
+	seats := each(s.seats, func(seat *seat) admission.Seat {
+		return admission.Seat{
 			ID: seat.id, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
 		}
-	}
+	})
 	return admission.Stage{Seats: seats, Last: s.last}
 }
 

@@ -25,9 +25,10 @@ func (s *stage) blameOwners(now time.Time, waits []wait, link func(*seat) bandwi
 		members[w.member.index]++
 	}
 	for _, w := range waits {
+		isSuspect := w.member.excused || w.member.wasLightened || link(w.member).Full
 		switch lead := owners[w.owner.index] - members[w.member.index]; {
 		case w.owner.relieved:
-		case w.owner == w.member || lead < 0 || (lead == 0 && (w.member.excused || w.member.wasLightened || link(w.member).Full)):
+		case w.owner == w.member || lead < 0 || (lead == 0 && isSuspect):
 			blamed = append(blamed, w.member)
 		case s.hasTimeToMove(now):
 			w.member.excused = w.member.excused || lead == 0
@@ -90,7 +91,7 @@ func (s *stage) blameIntakes(now time.Time) {
 		missing, senders, waiting, isPlain := 0, 0, 0, hasJustFallen(s.down(owner))
 		for _, out := range owner.flows {
 			f, from := out.Back, s.peers[out.To]
-			if f.Parts == 0 || !from.isActive() || !from.Known() {
+			if f.Parts == 0 || !from.isSender() {
 				continue
 			}
 			missing, senders = missing+f.PartsMissing, senders+1
@@ -103,16 +104,20 @@ func (s *stage) blameIntakes(now time.Time) {
 			owner.intake = intake{}
 			continue
 		}
-		takes, isDue := owner.intake.takes(now, missing), left <= s.deadline/2 && now.Sub(owner.blamedAt) >= reviseEvery
-		if isDue && takes > max(0, left.Seconds()) && (isPlain || 2*waiting > max(2, senders)) {
+		takes := owner.intake.takes(now, missing)
+		isTooSlow := left <= s.deadline/2 && takes > max(0, left.Seconds())
+		if isTooSlow && (isPlain || 2*waiting > max(2, senders)) {
 			s.relieveToGain(now, owner, takes)
-			owner.blamedAt = now
 		}
 	}
 }
 
 // relieveToGain relieves an owner only if the others could have all parts sooner than it would, and by the last call.
 func (s *stage) relieveToGain(now time.Time, owner *seat, takes float64) {
+	if now.Sub(owner.blamedAt) < reviseEvery {
+		return
+	}
+	owner.blamedAt = now
 	situation := s.situation(now)
 	situation.Owning[owner.index] = planner.Cannot
 	if plan := situation.Mend(); plan.Layout != nil && planner.IsWorth(plan.Uploaded, min(takes, situation.LastCall)) {
@@ -129,7 +134,8 @@ func (s *stage) blameUploads(now time.Time) {
 	for _, owner := range s.peers {
 		for _, f := range owner.progress.GetFlows() {
 			from := s.peers[f.Seat]
-			if f.PartsMissing > 0 && now.After(s.round.Due(from.index)) && from.isActive() && from.Known() && s.canReceive(now, owner) && !s.isLateByItself(now, from) {
+			isOverdue := f.PartsMissing > 0 && now.After(s.round.Due(from.index)) && from.isSender()
+			if isOverdue && s.canReceive(now, owner) && !s.isLateByItself(now, from) {
 				waits = append(waits, wait{from, owner})
 			}
 		}
@@ -144,7 +150,7 @@ func (s *stage) blameUploads(now time.Time) {
 // One that has only just caught up is no witness for them: an owner's slow downlink may take its senders in turn.
 func (s *stage) isTheOnlyStraggler(now time.Time, member *seat) bool {
 	isDone := func(other *seat) bool {
-		return other.isActive() && other.Known() && other.owed == 0 && now.Sub(other.trailedAt) > commit.RoundTrips
+		return other.isSender() && other.owed == 0 && now.Sub(other.trailedAt) > commit.RoundTrips
 	}
 	done := s.count(isDone)
 	return done >= 2 && done+1 == s.count((*seat).isActive) && member.upload.lagging

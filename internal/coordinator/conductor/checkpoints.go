@@ -44,7 +44,7 @@ func (c *Conductor) HasHolder(now time.Time, file *pb.Snapshot) bool {
 
 // tendStates moves the checkpoints on, and tells at once those for whom one waits. A run without state has no standings, and pays one loop.
 func (c *Conductor) tendStates(now time.Time) {
-	if now.Sub(c.viewedAt) < c.lookEvery() {
+	if now.Sub(c.viewedAt) < c.beat().look {
 		return
 	}
 	c.viewedAt = now
@@ -170,6 +170,6 @@ func (s *stage) rollBack(now time.Time) bool {
 func (s *stage) endForRollback(end func()) bool {
 	s.rollsBack = true
 	end()
-	s.rollsBack = s.decided
-	return s.decided
+	s.rollsBack = s.isDecided()
+	return s.isDecided()
 }

@@ -98,18 +98,15 @@ func New(now time.Time, config Config) *Conductor {
 	}
 	c.conducts = probation.Inherit(config.LastReceipts)
 	c.controls = c.plans.Newest().GetControls()
-	for index := range int(config.Settings.Stages) {
-		s := &stage{commons: c.commons, index: index, recentStarts: map[uint64]time.Time{}}
+	last := make([]*pb.Receipt, config.Settings.Stages)
+	copy(last, config.LastReceipts)
+	for index, receipt := range last {
+		s := &stage{commons: c.commons, index: index, last: receipt, lastBeforeTerm: receipt, recentStarts: map[uint64]time.Time{}}
 		if s.layout = c.layout; index < len(c.settings.StageValues) {
 			s.layout.Values = int(c.settings.StageValues[index])
 		}
-		if index < len(config.LastReceipts) {
-			s.last, s.lastBeforeTerm = config.LastReceipts[index], config.LastReceipts[index]
-		}
 		c.stages = append(c.stages, s)
 	}
-	last := make([]*pb.Receipt, len(c.stages))
-	copy(last, config.LastReceipts)
 	c.archives, c.registrar = keepers.NewArchives(last), registrar.New(now, registrar.Config{
 		Last: last, Checkpoints: config.Checkpoints, Pipelined: c.isPipelined(), Seed: config.Seed,
 		Interval: config.Interval, SettleAfter: config.SettleAfter, LargeBytes: config.LargeStateBytes,
@@ -285,7 +282,7 @@ func (c *Conductor) Tick(now time.Time) {
 		switch v := c.volunteers[id]; {
 		case len(v.places()) == 0 && now.Sub(v.ReportedAt) > forgetAfter:
 			c.forget(v)
-		case now.Sub(v.orderedAt) >= c.remindEvery() && now.Sub(v.ReportedAt) < forgetAfter:
+		case now.Sub(v.orderedAt) >= c.beat().remind && now.Sub(v.ReportedAt) < forgetAfter:
 			c.order(v, now, v.reminder(now))
 		}
 	}
@@ -340,7 +337,7 @@ func (c *Conductor) Stored(now time.Time, receipts ...*pb.Receipt) {
 
 // Resume plans the steps that Stored has opened. That takes long, and no receipt should wait for it.
 func (c *Conductor) Resume(now time.Time) {
-	stages := slices.DeleteFunc(slices.Clone(c.stages), func(s *stage) bool { return !s.mayWait || s.schedule != nil })
+	stages := those(c.stages, func(s *stage) bool { return s.mayWait && s.schedule == nil })
 	c.takeTurns(now, stages)
 	c.invite(now, stages)
 	c.inStages(stages, func(s *stage) { s.tick(now) })
@@ -403,13 +400,4 @@ func (c *Conductor) Connected(now time.Time) int {
 		}
 	}
 	return count
-}
-
-// each lists what a function makes of each item.
-func each[T, U any](items []T, of func(T) U) []U {
-	list := make([]U, len(items))
-	for i, item := range items {
-		list[i] = of(item)
-	}
-	return list
 }

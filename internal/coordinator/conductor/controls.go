@@ -26,7 +26,7 @@ func (c *Conductor) beginning() (_ controls.Change, isDue bool) {
 	var firstStep uint64
 	for _, s := range c.stages {
 		isHalted := controls.Halts(s.plan) && !controls.Lacks(c.plans.Newest(), c.controls)
-		if firstStep = max(firstStep, s.step); s.decided || !isHalted && (s.started() || s.holdsEditionUp() || !c.registrar.IsDeserted(s.index)) {
+		if firstStep = max(firstStep, s.step); s.isDecided() || !isHalted && (s.started() || s.holdsEditionUp() || !c.registrar.IsDeserted(s.index)) {
 			return controls.Change{}, false
 		}
 	}

@@ -31,7 +31,7 @@ func (s *stage) settleCuts(now time.Time) {
 // sparingTheLastOwner goes without those who are cut from the run's only owner, in place of that one, if half are left,
 // or several that are enough to commit.
 func (s *stage) sparingTheLastOwner(severed []int) []int {
-	owners := slices.DeleteFunc(slices.Clone(s.peers), func(seat *seat) bool { return !s.mayOwn(seat) })
+	owners := those(s.peers, s.mayOwn)
 	if len(s.stages) > 1 || len(owners) != 1 || !slices.Contains(severed, owners[0].index) {
 		return severed
 	}
@@ -67,7 +67,7 @@ func (s *stage) areCut(a, b *seat) bool {
 func (s *stage) findCuts(now time.Time) {
 	found, ripe, overripe := false, true, false
 	for _, seat := range s.peers {
-		seat.cutAt, seat.cuts = time.Time{}, 0
+		seat.cutFromWorker, seat.cuts = false, 0
 		for id, path := range s.paths(seat) {
 			other := s.seatOf[id]
 			if path.Likely > 0 || other == nil {
@@ -75,9 +75,7 @@ func (s *stage) findCuts(now time.Time) {
 			}
 			since := now.Add(-path.Age)
 			if path.Full { // one that is only remembered bars slices, but keeps nobody out
-				if seat.cuts++; other.works() {
-					seat.cutAt = since
-				}
+				seat.cuts, seat.cutFromWorker = seat.cuts+1, seat.cutFromWorker || other.works()
 			}
 			if seat.works() && other.works() && seat.index < other.index {
 				alive := seat.ReportedAt.After(since) && other.ReportedAt.After(since) // or it is a death
@@ -85,7 +83,7 @@ func (s *stage) findCuts(now time.Time) {
 				overripe = overripe || (alive && path.Age >= 3*cutPatience)
 			}
 		}
-		if seat.cutAt.IsZero() && !seat.IsQuiet(now) {
+		if !seat.cutFromWorker && !seat.IsQuiet(now) {
 			seat.cutOff = nil
 		}
 	}

@@ -15,7 +15,7 @@ func cutOffEarly(now time.Time) (*stage, *seat) {
 	s := boundedStage()
 	s.settings.Pipeline = &pb.Pipeline{Microbatches: 1}
 	seat := s.seats[0]
-	seat.hello, seat.cutAt = &pb.Hello{}, now.Add(-5*time.Second)
+	seat.hello, seat.cutFromWorker = &pb.Hello{}, true
 	s.refuse(now.Add(-4*time.Second), seat, seat.dropped(pb.Drop_REASON_CUT_OFF, ""))
 	s.start(now, now)
 	return s, seat
@@ -29,7 +29,7 @@ func TestACutThatEndsJustAfterTheMicrobatchesCostsNoPlace(t *testing.T) {
 	if s.readmit(now, seat); seat.isMember() || !s.awaitsVerdict(now) {
 		t.Error("while the cut lasts, the round must wait without the peer")
 	}
-	seat.cutAt = time.Time{}
+	seat.cutFromWorker = false
 	if s.readmit(now, seat); !seat.isMember() {
 		t.Error("the peer stays out though the cut is over")
 	}

@@ -25,10 +25,7 @@ const (
 // allowTime keeps a punctual member from being late for others' faults: while its parts wait for an owner, and while they
 // move after that, or after slices have changed hands. One that turns out to be late by itself loses what it was given.
 func (s *stage) allowTime(now time.Time) {
-	unfit := make([]bool, len(s.peers))
-	for i, owner := range s.peers {
-		unfit[i] = !s.canReceive(now, owner) || s.holdsPartsUp(owner)
-	}
+	unfit := each(s.peers, func(owner *seat) bool { return !s.canReceive(now, owner) || s.holdsPartsUp(owner) })
 	working := s.count((*seat).works)
 	for _, seat := range s.seats {
 		times := s.outlook.Members[seat.index]
@@ -43,7 +40,7 @@ func (s *stage) allowTime(now time.Time) {
 			seat.upload.restart()
 		}
 		// The estimate of a link that has fallen can be many seconds behind.
-		seat.upload.lagging = seat.upload.isOverdue(now, owed, s.deadline/time.Duration(s.layout.Chunks()))
+		seat.upload.lagging = seat.upload.isOverdue(now, owed, s.timePerChunk())
 		if seat.upload.lagging && seat.isActive() && seat.Unheard(now) < presumeAfter {
 			seat.trailedAt = now
 		}
@@ -135,7 +132,7 @@ func (s *stage) dropTheAbsent(now time.Time) {
 func (s *stage) dropTheDoomed(now time.Time) {
 	var doomed []int
 	for i, seat := range s.seats {
-		if seat.isActive() && seat.Known() && s.isDoomed(now, seat) {
+		if seat.isSender() && s.isDoomed(now, seat) {
 			doomed = append(doomed, i)
 		}
 	}

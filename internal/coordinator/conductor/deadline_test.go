@@ -560,7 +560,7 @@ func TestAReceiptDoesNotCallAPeerSilentThatWasOnlyPresumedGone(t *testing.T) {
 	s.peers[paused].idle = true
 	s.play(time.Second, waiting)
 	seat := s.seats[paused]
-	s.peers[paused].dead, seat.presumed, seat.presumedAt = true, true, s.now
+	s.peers[paused].dead, seat.presumedAt = true, s.now
 	s.play(time.Second, waiting)
 	s.peers[paused].dead, seat.absent = false, true
 	if s.play(time.Second, waiting); seat.drop.GetReason() != pb.Drop_REASON_NO_HAND_IN {
@@ -608,7 +608,7 @@ func TestWrongGuessesDoNotPutAStragglerOffAgainAndAgain(t *testing.T) {
 	s.play(scriptedDeadline-5*paceEvery, lacking(slow))
 	seat := s.seats[slow]
 	for range 2 {
-		s.peers[slow].dead, seat.presumed, seat.presumedAt = true, true, s.now
+		s.peers[slow].dead, seat.presumedAt = true, s.now
 		s.play(4*paceEvery, lacking(slow))
 		s.peers[slow].dead = false
 		s.play(2*paceEvery, lacking(slow))
@@ -622,7 +622,7 @@ func TestAStragglerThatIsWronglyPresumedGoneIsOutASecondAfterTheDeadline(t *test
 	const slow = 3
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
 	s.play(scriptedDeadline-5*paceEvery, lacking(slow))
-	s.peers[slow].dead, s.seats[slow].presumed, s.seats[slow].presumedAt = true, true, s.now
+	s.peers[slow].dead, s.seats[slow].presumedAt = true, s.now
 	s.play(4*paceEvery, lacking(slow))
 	s.peers[slow].dead = false
 	s.play(2*paceEvery, lacking(slow))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -16,7 +17,7 @@ import (
 // decide commits the step if the round will, and aborts it if it never could. Whatever else is pending, the hard end ends it.
 func (s *stage) decide(now time.Time) {
 	fit := !s.isStale() && (s.started() || s.isDeserted()) && s.assess(now)
-	if s.decided {
+	if s.isDecided() {
 		return
 	}
 	switch decision := s.round.Decide(now, !fit); {
@@ -33,7 +34,7 @@ func (s *stage) decide(now time.Time) {
 			s.store(now, receipt)
 		}
 	}
-	if !s.decided && s.round.IsTimed() && !now.Before(s.round.HardEnd()) {
+	if !s.isDecided() && s.round.IsTimed() && !now.Before(s.round.HardEnd()) {
 		s.abort(now, "the result was put in doubt at the hard end, too late to make another: see who was dropped, or set a longer deadline")
 	}
 }
@@ -56,11 +57,11 @@ func (s *stage) stands(now time.Time, commitment *pb.Receipt) bool {
 // reconsider withdraws the commits that wait for a pipeline's other stages, and no longer stand. It comes before anything
 // that could end the last of the rounds. Once that has ended, all verdicts are on their way into the ledger.
 func (c *Conductor) reconsider(now time.Time) {
-	if !c.isPipelined() || !slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.decided }) {
+	if !c.isPipelined() || !slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.isDecided() }) {
 		return
 	}
 	for _, s := range c.stages {
-		if s.decided && s.verdict.Aborted == "" && (!s.stands(now, s.verdict) || s.awaitsArchive(now, s.verdict)) {
+		if s.isDecided() && s.verdict.Aborted == "" && (!s.stands(now, s.verdict) || s.awaitsArchive(now, s.verdict)) {
 			s.withdraw(now)
 		}
 	}
@@ -68,6 +69,7 @@ func (c *Conductor) reconsider(now time.Time) {
 
 // withdraw lets the round go on from where it was decided. The wait does not count on its clock.
 func (s *stage) withdraw(now time.Time) {
+	assert.That(s.isDecided(), "only a verdict is withdrawn")
 	s.log.Info("reopened", "stage", s.index, "step", s.step, "revoked", s.hasRevoked)
 	s.share(func(all *shared) {
 		if i := slices.Index(all.out.Receipts, s.verdict); i >= 0 { // it has yet to leave
@@ -76,11 +78,11 @@ func (s *stage) withdraw(now time.Time) {
 			all.out.Withdrawn = append(all.out.Withdrawn, uint32(s.index))
 		}
 	})
-	s.decided, s.verdict = false, nil
+	s.verdict = nil
 	s.round.Reopen(now, s.took)
 	s.reprieve(now)
 	for _, seat := range s.peers {
-		if seat.hello != nil && !seat.IsQuiet(now) && (seat.guest || seat.isHome()) {
+		if seat.hello != nil && !seat.IsQuiet(now) && seat.follows() {
 			s.hear(now, seat)
 		}
 	}
@@ -88,7 +90,11 @@ func (s *stage) withdraw(now time.Time) {
 
 // assess checks the hand-ins, and reports whether their average may be committed. It aborts a step that is hopeless.
 func (s *stage) assess(now time.Time) bool {
-	if s.screen(now) || (s.awaitsVerdict(now) && (!s.started() || now.Before(s.round.HardEnd()))) || s.refuseDiverged(now) || s.refuseBarred(now) {
+	mayWait := !s.started() || now.Before(s.round.HardEnd())
+	if s.screen(now) || (s.awaitsVerdict(now) && mayWait) {
+		return false
+	}
+	if s.refuseDiverged(now) || s.refuseBarred(now) {
 		return false
 	}
 	if why := cmp.Or(s.whyTied(now), s.whyHopeless(now)); why != "" {
@@ -160,12 +166,7 @@ func (s *stage) describeHaste() string {
 // nameSome names the first few seats of a kind.
 func (s *stage) nameSome(is func(*seat) bool) string {
 	const mostNames = 3
-	var names []string
-	for _, seat := range s.seats {
-		if is(seat) {
-			names = append(names, seat.name)
-		}
-	}
+	names := each(those(s.seats, is), func(seat *seat) string { return seat.name })
 	if len(names) > mostNames {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:mostNames], ", "), len(names)-mostNames)
 	}
@@ -202,7 +203,6 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 	s.noteGuard(receipt)
 	receipt.History = history.Extend(s.last.GetHistory(), receipt)
 	s.took, s.verdict = s.elapsed(now), receipt
-	s.decided = true
 	s.share(func(all *shared) { all.out.Receipts = append(all.out.Receipts, receipt) })
 }
 

@@ -18,7 +18,7 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 		return false
 	}
 	clock := now
-	if s.decided {
+	if s.isDecided() {
 		clock = now.Add(s.took - s.elapsed(now))
 	}
 	knowsOne := func(seat *seat) bool { return seat.last.GetStanding().GetKnowsArchive() }
@@ -28,7 +28,7 @@ func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
 		MayHaveArchive: s.lastBeforeTerm.GetDeposited() || slices.ContainsFunc(s.seats, knowsOne), // no abort shows that there is one, nor a step of three
 		PastDeadline:   s.elapsed(clock) >= s.deadline, PastLastCall: !clock.Before(s.round.LastCall()),
 	})
-	if wait == keepers.Deposited && !s.decided { // a verdict has other readers
+	if wait == keepers.Deposited && !s.isDecided() { // a verdict has other readers
 		commitment.Deposited = true
 	}
 	return wait == keepers.Waits

@@ -39,6 +39,8 @@ func (d *transfer) isOverdue(now time.Time, missing int, perChunk time.Duration)
 	return now.After(d.waitUntil)
 }
 
+func (s *stage) timePerChunk() time.Duration { return s.deadline / time.Duration(s.layout.Chunks()) }
+
 // blameDownloads finds the downloads that are too slow to wait for. While too few hold the result for a commit, the
 // cause may be an owner, which loses its slices once the deadline has passed, or sooner if that is plain.
 func (s *stage) blameDownloads(now time.Time) {
@@ -46,10 +48,11 @@ func (s *stage) blameDownloads(now time.Time) {
 		seat.falter.note(now, seat.IsQuiet(now))
 	}
 	settled := s.round.IsSettled()
-	watching := settled || (!s.isWeightless() && !s.isStale() && s.elapsed(now) > min(s.deadline/2, s.deadline-commit.RoundTrips) && s.areOwnersReady(now))
-	isKept := func(seat *seat) bool { return seat.isActive() && seat.progress.GetOnDisk() }
+	isLate := s.elapsed(now) > min(s.deadline/2, s.deadline-commit.RoundTrips)
+	wantsResults := isLate && !s.isWeightless() && !s.isStale()
+	watching := settled || (wantsResults && s.areOwnersReady(now))
 	// Once enough disks have the result, a repair or a new leader is an excuse for one second only.
-	isOverdue := s.elapsed(now) > s.deadline+commit.RoundTrips*3/4 && s.count(isKept) >= commit.Copies
+	isOverdue := s.elapsed(now) > s.deadline+commit.RoundTrips*3/4 && s.count((*seat).keeps) >= commit.Copies
 	isOver := func(seat *seat) bool { // however fast it is. Only a late repair is an excuse, and none for a link that has fallen.
 		isExcused := s.elapsed(s.disturbedAt) > s.deadline/2 && !hasJustFallen(s.down(seat))
 		return s.elapsed(now) > s.deadline+commit.RoundTrips/4 && !isExcused
@@ -58,13 +61,15 @@ func (s *stage) blameDownloads(now time.Time) {
 	s.wasSettled = settled
 	var overdue []*seat
 	for _, seat := range s.seats {
+		receives := seat.isActive() || (settled && seat.attends())
+		isAwaited := receives && !seat.IsQuiet(now) && !seat.holds()
 		switch d := &seat.download; {
 		case isOverdue && seat.isActive() && !seat.holds():
 			d.lagging = true
-		case !watching || isFresh || (!seat.isActive() && (!settled || !seat.attends())) || seat.IsQuiet(now) || seat.holds():
+		case !watching || isFresh || !isAwaited:
 			d.restart()
 		case seat.progress == nil && now.Sub(s.announcedAt) < commit.RoundTrips: // it has yet to say what it holds
-		case d.isOverdue(now, s.awaitedBy(seat), s.deadline/time.Duration(s.layout.Chunks())) || (settled && isOver(seat)):
+		case d.isOverdue(now, s.awaitedBy(seat), s.timePerChunk()) || (settled && isOver(seat)):
 			overdue = append(overdue, seat)
 			d.lagging = d.lagging || settled
 		}
@@ -102,9 +107,8 @@ func (s *stage) relievePlainCulprits(now time.Time, waits []wait) {
 		}
 	}
 	for _, owner := range culprits {
-		if 2*len(culprits) <= owners && now.Sub(owner.blamedAt) >= reviseEvery {
+		if 2*len(culprits) <= owners {
 			s.relieveToGain(now, owner, math.Inf(1))
-			owner.blamedAt = now
 		}
 	}
 }
@@ -138,7 +142,7 @@ func (s *stage) areOwnersReady(now time.Time) bool {
 		owner := s.peers[slice.Owner]
 		isBehind := !owner.IsQuiet(now) && (owner.progress == nil || owner.owing)
 		isExcused := (owner.IsUnheard(now) || isBehind) && !owner.falter.outlastsHiccup()
-		return !s.mayOwn(owner) || isExcused || (owner.isMember() && !owner.Known())
+		return !s.mayOwn(owner) || isExcused || (owner.isExpected())
 	})
 }
 

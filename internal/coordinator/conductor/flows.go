@@ -60,7 +60,7 @@ func (s *stage) noteProgress(now time.Time, seat *seat) {
 		}
 	}
 	p.Flows = sound
-	if s.round.Report(seat.index, evidenceIn(p)); !seat.isMember() && !seat.guest && !seat.attends() {
+	if s.round.Report(seat.index, evidenceIn(p)); !seat.takesPart() {
 		return
 	}
 	for _, f := range seat.flows {
@@ -84,5 +84,5 @@ func (s *seat) awakeWith(now time.Time, other *seat) time.Duration {
 func (s *stage) isAwaitedForNothing(now time.Time, seat *seat) bool {
 	unnamed := seat.index < len(s.schedule.Seats) && s.schedule.Seats[seat.index].HandIn == 0
 	isOverdue := seat.gone != nil || now.Sub(latest(seat.handedInAt, s.announcedAt)) > commit.RoundTrips
-	return unnamed && seat.isMember() && !seat.contributes() && seat.Known() && isOverdue
+	return unnamed && seat.isCounted() && !seat.contributes() && isOverdue
 }

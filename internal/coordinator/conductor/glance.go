@@ -78,7 +78,7 @@ func (s *stage) glanceAtPrecision(now time.Time, glance *pb.Glance_Stage) {
 }
 
 func (s *stage) glance(now time.Time) *pb.Glance_Stage {
-	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt(), Rehearsing: s.rehearsing(), Decided: s.decided, Slices: s.schedule.GetSlices()}
+	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt(), Rehearsing: s.rehearsing(), Decided: s.isDecided(), Slices: s.schedule.GetSlices()}
 	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.round.StartedAt()).Milliseconds())) }
 	if s.started() {
 		glance.ElapsedMs, glance.Early, glance.Unheard = new(intoRound(now)), s.isEarly(), s.recovering && s.legacy.reachedAt.IsZero()

@@ -137,7 +137,7 @@ func (s *stage) passesGuard(now time.Time, result commit.Decision) bool {
 		s.relieve(s.peers[*verdict.Accused])
 		s.round.Dispute(slices.IndexFunc(s.peers, (*seat).holds))
 	}
-	return !s.limit(verdict.Limits) && !s.decided
+	return !s.limit(verdict.Limits) && !s.isDecided()
 }
 
 // noteGuard completes a verdict.

@@ -72,9 +72,9 @@ const outOfFiles = "it has too many open files, and its volunteer must raise the
 
 // describeFullDisks goes after the reason for an abort. Nothing is deleted to make room, so only a person can end that.
 func (s *stage) describeFullDisks(now time.Time) string {
-	full := slices.DeleteFunc(slices.Clone(s.seats), func(seat *seat) bool {
-		isGone := seat.last == nil || seat.silence(now) != nil
-		return isGone || (seat.last.OverLimitWithAside == nil && !seat.full)
+	full := those(s.seats, func(seat *seat) bool {
+		isThere := seat.last != nil && seat.silence(now) == nil
+		return isThere && (seat.last.OverLimitWithAside != nil || seat.full)
 	})
 	if len(full) == 0 {
 		return ""

@@ -65,7 +65,7 @@ func (s *stage) needsSkip(now time.Time) bool {
 			coming = append(coming, id)
 		}
 	}
-	present := slices.DeleteFunc(slices.Clone(s.seats), func(seat *seat) bool { return seat.absence(now) != nil })
+	present := those(s.seats, func(seat *seat) bool { return seat.absence(now) == nil })
 	switch {
 	case len(coming) == 0:
 		return false

@@ -20,10 +20,7 @@ func (s *stage) access(seat *seat, way way) bandwidth.Link {
 
 // links are the estimator's, with what other rounds and fetches put on them.
 func (s *stage) links() pacer.Links {
-	ids := make([]uint64, len(s.peers))
-	for i, seat := range s.peers {
-		ids[i] = seat.id
-	}
+	ids := each(s.peers, func(seat *seat) uint64 { return seat.id })
 	l := pacer.LinksOf(s.estimator, ids, s.cutsAreRipe)
 	for i, seat := range s.peers {
 		busy := s.burdenElsewhere(seat, true)

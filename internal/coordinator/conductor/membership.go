@@ -50,7 +50,7 @@ func (s *stage) noteAbsent(now time.Time, seat *seat) {
 
 func (s *seat) presence(now time.Time) commit.Presence {
 	switch {
-	case s.isMember() && s.Known() && now.Sub(s.leftAt) < commit.QuietAfter:
+	case s.isCounted() && now.Sub(s.leftAt) < commit.QuietAfter:
 		return commit.Quiet // a goodbye may overtake the owners' word that its parts have arrived
 	case s.mayYetAbstain(now):
 		return commit.Quiet
@@ -125,7 +125,7 @@ func (s *stage) blameDisputes(now time.Time) {
 // blameDisks finds the keepers that are too slow to wait for, beside one that is not. A disk has until the deadline,
 // unless it has held a round up before. The round drops them only if it has too few others.
 func (s *stage) blameDisks(now time.Time) {
-	kept := slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.isActive() && seat.progress.GetOnDisk() })
+	kept := slices.ContainsFunc(s.seats, (*seat).keeps)
 	for _, seat := range s.seats {
 		switch {
 		case seat.progress.GetOnDisk():

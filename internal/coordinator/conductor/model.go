@@ -24,7 +24,7 @@ func (s *stage) paths(seat *seat) iter.Seq2[uint64, bandwidth.Link] {
 
 // estimate lets the estimator weigh the reports, as often as they come.
 func (c *Conductor) estimate(now time.Time) {
-	if now.Sub(c.estimatedAt) >= c.reportEvery()-TickEvery/2 {
+	if now.Sub(c.estimatedAt) >= c.beat().report-TickEvery/2 {
 		c.estimatedAt = now
 		c.estimator.Tick(now)
 		if c.log.Enabled(context.Background(), slog.LevelDebug) {

@@ -32,7 +32,7 @@ func (s *stage) reviseWithinNoise(now time.Time) {
 	s.refine(now, s.withoutDips(now).ReviseWithin(s.noiseBound(), s.uploads(now)))
 }
 
-func (s *stage) sends(i int) bool { return s.peers[i].isMember() && s.peers[i].contributes() }
+func (s *stage) sends(i int) bool { return s.peers[i].sends() }
 
 func (s *stage) isTooNoisy() bool {
 	return s.choice().Exceeds(s.noiseBound(), s.pulls(), s.excess(), s.sends)

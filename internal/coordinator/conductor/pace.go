@@ -33,7 +33,7 @@ func (s *stage) setPace(now time.Time) {
 	}
 	for _, seat := range s.peers {
 		hasNews := seat.pace.Busy || seat.sent != s.schedule.Serial
-		if follows := seat.isHome() || seat.guest; follows && seat.hello != nil && hasNews {
+		if seat.follows() && seat.hello != nil && hasNews {
 			s.order(seat.volunteer, now, seat.reminder(now))
 		}
 	}
@@ -41,21 +41,14 @@ func (s *stage) setPace(now time.Time) {
 
 // toPace is the stage as the pacer sees it.
 func (s *stage) toPace(now time.Time) pacer.Round {
-	round := pacer.Round{
-		Peers: make([]pacer.Peer, len(s.peers)), Bytes: make([]pacer.Bytes, len(s.pacer.Flows)),
+	return pacer.Round{
+		Peers: each(s.peers, func(seat *seat) pacer.Peer { return s.peerToPace(now, seat) }), Bytes: each(s.pacer.Flows, s.bytesOf),
 		Links: s.links(), Model: s.situation(now).Round, Loads: s.outlook.Loads, Needs: [2]float64{s.leastBytes(outbound), s.leastBytes(inbound)},
 		Started: s.started(), Timed: s.round.IsTimed(), Deadline: s.deadline, TimeLeft: s.deadline - s.elapsed(now),
 		Retried: s.round.Attempt() > 1, Settled: s.round.IsSettled(), Disputed: s.isInDispute(),
 		WantsOwners: s.wantsGuests, MayRetryLate: s.mayRetryAtDeadline(now),
 		Large: s.isLarge(), Pipelined: s.isPipelined(), Rehearsing: s.rehearsing(),
 	}
-	for i, seat := range s.peers {
-		round.Peers[i] = s.peerToPace(now, seat)
-	}
-	for i, f := range s.pacer.Flows {
-		round.Bytes[i] = s.bytesOf(f)
-	}
-	return round
 }
 
 func (s *stage) peerToPace(now time.Time, seat *seat) pacer.Peer {
@@ -67,7 +60,7 @@ func (s *stage) peerToPace(now time.Time, seat *seat) pacer.Peer {
 		Measured: seat.measured, Auditions: !seat.measured && seat.repose.IsProbed(), Quarantined: seat.quarantined,
 		Flush: seat.flush, Part: [2]float64{s.partOf(seat, outbound), s.partOf(seat, inbound)},
 		Progress: seat.progress, AdvancedAt: seat.download.advancedAt,
-		Traffic: seat.traffic, Stale: now.Sub(seat.trafficAt) > 2*s.reportEvery(), RoundTrips: seat.roundTrip,
+		Traffic: seat.traffic, Stale: now.Sub(seat.trafficAt) > 2*s.beat().report, RoundTrips: seat.roundTrip,
 	}
 	if s.started() {
 		peer.DueIn = s.round.Due(seat.index).Sub(now)
@@ -80,7 +73,7 @@ func (s *stage) peerToPace(now time.Time, seat *seat) pacer.Peer {
 }
 
 // mayBeFetching reports whether a member may still lack the last result, without which it cannot hand in.
-func (s *seat) mayBeFetching() bool { return s.returning && s.isMember() && !s.Known() }
+func (s *seat) mayBeFetching() bool { return s.returning && s.isExpected() }
 
 // mayRetryAtDeadline reports whether the round has long waited for a trainer. Its links are idle, and it will have
 // no time to find out which owners are slow. A peer that is catching up may need those links.

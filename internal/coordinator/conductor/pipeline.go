@@ -62,7 +62,7 @@ func (c *Conductor) runPipeline(now time.Time) {
 // noteForsaken finds a step that was begun ahead, and that no trainer has come back for. They may all have done their last,
 // so it stays open as one would that had not begun.
 func (c *Conductor) noteForsaken() {
-	isAwaited := func(s *stage) bool { return s.started() || s.decided }
+	isAwaited := func(s *stage) bool { return s.started() || s.isDecided() }
 	c.isForsaken = c.passages[0].Ahead && !slices.ContainsFunc(c.stages, isAwaited)
 }
 
@@ -80,7 +80,7 @@ func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer)
 	d.Before, c.lastDealer = before, d
 	stages := make([][]dealer.Peer, len(c.stages))
 	for i, s := range c.stages {
-		if before == nil && (s.round.IsTimed() || s.decided) {
+		if before == nil && (s.round.IsTimed() || s.isDecided()) {
 			d.Close(i)
 		}
 		stages[i] = s.describeCrew(now, p, plan)
@@ -141,7 +141,7 @@ func (s *stage) refuseBarred(now time.Time) (wait bool) {
 func (c *Conductor) endStepForRollback(now time.Time) {
 	lost := slices.IndexFunc(c.stages, func(s *stage) bool { return s.rollsBack })
 	for _, s := range c.stages {
-		if lost >= 0 && !s.decided {
+		if lost >= 0 && !s.isDecided() {
 			s.endForRollback(func() {
 				s.abort(now, fmt.Sprintf("stage %d of the pipeline has lost steps, so every stage rolls back", lost))
 			})

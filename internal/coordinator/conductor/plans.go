@@ -59,10 +59,10 @@ func (s *stage) front() plans.Front {
 func (s *stage) awaitsPlan() bool { return s.plans.MayChange(s.index, s.step) }
 
 func (s *stage) firstUnbegun() uint64 {
-	if controls.Halts(s.plan) && !s.decided {
+	if controls.Halts(s.plan) && !s.isDecided() {
 		return s.step // nothing has begun, though trainers have asked
 	}
-	if s.started() || s.decided {
+	if s.started() || s.isDecided() {
 		return max(s.step+1, s.firstUnpiped())
 	}
 	return max(s.step, s.firstUnpiped())
@@ -77,7 +77,7 @@ func (c *Conductor) PlanStored(now time.Time) {
 	var begun []*stage // while the plan was being stored
 	for _, s := range c.stages {
 		runs := !controls.Halts(c.plans.For(s.index, s.step))
-		resumes := controls.Halts(s.plan) && !s.decided && runs
+		resumes := controls.Halts(s.plan) && !s.isDecided() && runs
 		if s.step >= plan.FirstStepIn(s.index) || resumes {
 			if s.started() && runs {
 				begun = append(begun, s)

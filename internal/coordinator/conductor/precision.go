@@ -187,11 +187,7 @@ func (s *seat) lastPull() float64 {
 }
 
 func (s *stage) choice() precision.Choice {
-	c := precision.Choice{Result: s.round.ResultBits()}
-	for _, seat := range s.peers {
-		c.Codings = append(c.Codings, seat.Coding())
-	}
-	return c
+	return precision.Choice{Result: s.round.ResultBits(), Codings: each(s.peers, (*seat).Coding)}
 }
 
 func (s *stage) uploads(now time.Time) precision.Progress {

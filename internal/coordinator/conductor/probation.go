@@ -22,7 +22,7 @@ func (s *seat) showing(receipt *pb.Receipt) probation.Showing {
 		return probation.Astray
 	case s.stoodStill() || s.stint().HasSplit != "" || s.stage.workedUnchecked(s): // or it could abort every step
 		return probation.Spoilt
-	case s.isMember() && s.Known() && receipt.Aborted == "":
+	case s.isCounted() && receipt.Aborted == "":
 		return probation.Sound
 	}
 	return probation.Nothing

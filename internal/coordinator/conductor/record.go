@@ -84,7 +84,7 @@ func Merge(held, written *pb.RoundRecord) *pb.RoundRecord {
 
 func (s *stage) clock(now time.Time) *pb.Clock {
 	clock := s.round.Clock(now)
-	if s.decided {
+	if s.isDecided() {
 		clock.Elapsed = s.took // its receipt may wait for other stages', and a successor must have the time to decide again
 	}
 	message := &pb.Clock{Stage: uint32(s.index), Step: s.step, Plan: s.plan.Version, ElapsedMs: uint32(clock.Elapsed.Milliseconds())}
@@ -120,11 +120,8 @@ func (s *stage) membership() *pb.Membership {
 	schedule := s.schedule
 	m := &pb.Membership{Closed: s.round.IsFixed(), Camps: camps, Passages: s.passagesToRecord(), Schedule: &pb.Schedule{
 		Epoch: schedule.Epoch, Serial: schedule.Serial, Plan: schedule.Plan, Stage: schedule.Stage, Step: schedule.Step, Attempt: schedule.Attempt,
-		Values: schedule.Values, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors,
+		Values: schedule.Values, ResultBits: schedule.ResultBits, Slices: schedule.Slices, Mirrors: schedule.Mirrors, Seats: each(s.peers, (*seat).message),
 	}}
-	for _, seat := range s.peers {
-		m.Schedule.Seats = append(m.Schedule.Seats, seat.message())
-	}
 	var bound vector.Set
 	for _, seat := range s.seats {
 		if seat.sketch() != nil {

@@ -90,7 +90,7 @@ func (c *commons) restOf(v *volunteer) *pb.Rest {
 // spares reports whether an order would tell a dormant volunteer nothing that cannot wait for the next heartbeat.
 func (c *commons) spares(v *volunteer, now time.Time, order *pb.Order) bool {
 	isNews := order.Schedule != nil || order.Receipt != nil || v.hello == nil
-	return !isNews && now.Sub(v.orderedAt) < c.remindEvery() && v.isDormant()
+	return !isNews && now.Sub(v.orderedAt) < c.beat().remind && v.isDormant()
 }
 
 // mayLag reports whether a dormant seat has some schedule of this step, and needs no newer one.

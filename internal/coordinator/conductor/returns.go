@@ -6,6 +6,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
+	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -14,11 +15,12 @@ const longestHiccup = 4500 * time.Millisecond
 
 // readmit lets a peer that is able again into the step, if it may return.
 func (s *stage) readmit(now time.Time, seat *seat) {
+	assert.That(!seat.isMember(), "only a seat that is out returns")
 	if seat.hello == nil {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
 	wasLate := s.wasLateAnyway(now, seat)
-	wasWronged := seat.presumed && seat.Known() && !wasLate
+	wasWronged := seat.isPresumed() && seat.Known() && !wasLate
 	if wasWronged && s.isInTime(now, seat) && !s.trickles(seat) {
 		s.putOff(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
 	}
@@ -31,7 +33,7 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 		s.noteHandIn(now, seat)
 		seat.doomedAt, seat.appealUntil = time.Time{}, time.Time{}
 	}
-	seat.presumed = false
+	seat.presumedAt = time.Time{}
 }
 
 // wasLateAnyway reports whether no guess that a seat was gone is why it is late, or guesses could put it off again and again.
@@ -44,7 +46,7 @@ func (s *stage) wasLateAnyway(now time.Time, seat *seat) bool {
 func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 	reason := seat.drop.Reason
 	switch {
-	case reason == pb.Drop_REASON_CUT_OFF && (!seat.cutAt.IsZero() || seat.IsQuiet(now)):
+	case reason == pb.Drop_REASON_CUT_OFF && (seat.cutFromWorker || seat.IsQuiet(now)):
 		return false
 	case !s.round.IsTimed():
 		return true
@@ -87,7 +89,7 @@ func (s *stage) isCutOnlyFromOutsiders(peer *seat) bool {
 // hadHiccup reports whether a peer that was dropped for silence was only presumed gone, or soon came back.
 func (s *seat) hadHiccup() bool {
 	soonBack := s.wasDroppedInRound() && s.backAt.After(s.droppedAt) && s.wasAwayFor < longestHiccup
-	return s.drop.Reason == pb.Drop_REASON_SILENT && (s.presumed || soonBack)
+	return s.drop.Reason == pb.Drop_REASON_SILENT && (s.isPresumed() || soonBack)
 }
 
 // isAppealing reports whether a peer that was dropped early can still get back in by showing that its link has recovered.
@@ -104,7 +106,7 @@ func (s *seat) wasDroppedInRound() bool {
 // awaitsVerdict reports whether a peer is out of the step that may still turn out to be alive, or fast enough, or in time.
 func (s *stage) awaitsVerdict(now time.Time) bool {
 	return s.awaitsWeight(now) || slices.ContainsFunc(s.seats, func(seat *seat) bool {
-		presumed := seat.presumed && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
+		presumed := seat.isPresumed() && !seat.isMember() && now.Sub(seat.presumedAt) < longestHiccup
 		alive := seat.silence(now) == nil
 		// Nobody hears one whose connections were flushed until it has dialled again.
 		appeals := s.isAppealing(now, seat) && (alive || seat.flush)

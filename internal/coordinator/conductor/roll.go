@@ -65,12 +65,18 @@ func (s *stage) keepOut(seat *seat, why *pb.Drop) {
 	if !stands && why.Reason != seat.drop.Reason {
 		seat.drop = why
 	}
-	seat.presumed = seat.isPresumedGone()
+	seat.reviewPresumption()
 }
 
-func (s *seat) refutesPresumption() bool { return s.presumed && s.ReportedAt.After(s.presumedAt) }
+func (s *seat) isPresumed() bool { return !s.presumedAt.IsZero() }
 
-func (s *seat) isPresumedGone() bool { return s.presumed && !s.ReportedAt.After(s.presumedAt) }
+func (s *seat) refutesPresumption() bool { return s.isPresumed() && s.ReportedAt.After(s.presumedAt) }
+
+func (s *seat) reviewPresumption() {
+	if s.refutesPresumption() {
+		s.presumedAt = time.Time{}
+	}
+}
 
 func (v *volunteer) sign(now time.Time) churn.Sign {
 	if v.silence(now) != nil {
@@ -138,7 +144,7 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 		return seat.resting()
 	}
 	if why := cmp.Or(seat.outOfBounds(), seat.absence(now)); why != nil {
-		seat.presumed = false
+		seat.presumedAt = time.Time{}
 		return why
 	}
 	h := seat.handIn()
@@ -174,12 +180,12 @@ func (s *stage) hindrance(now time.Time, seat *seat, running bool) *pb.Drop {
 func (s *stage) presumesGone(now time.Time, seat *seat) bool {
 	switch {
 	case !seat.isMember() && !seat.guest: // readmit must still see that it was only presumed gone
-	case seat.presumed:
-		seat.presumed = seat.isPresumedGone()
+	case seat.isPresumed():
+		seat.reviewPresumption()
 	case seat.Unheard(now) > presumeAfter && s.started() && s.isWorthPresuming(now, seat):
-		seat.presumed, seat.presumedAt = true, now
+		seat.presumedAt = now
 	}
-	return seat.isPresumedGone()
+	return seat.isPresumed() && !seat.refutesPresumption()
 }
 
 // A suspect is a kind of peer that nobody hears. In a large stage one answer serves for all of a kind, or a hundred
@@ -205,7 +211,7 @@ func (s *stage) isWorthPresuming(now time.Time, seat *seat) bool {
 func (s *stage) isLeftBehind(now time.Time, seat *seat) bool {
 	mute := seat.Unreported(now) > commit.SilentAfter && !seat.patient
 	holdsUp := mute && (seat.progress == nil || !seat.Known())
-	return holdsUp && !hasJustFallen(s.up(seat)) && !hasJustFallen(s.down(seat))
+	return holdsUp && !s.hasFallenLink(seat)
 }
 
 // spareTheUnreached gives more time to a crowd that the conductor's orders do not reach: the trouble is not theirs.
@@ -239,6 +245,10 @@ func (s *stage) spareTheMute(now time.Time) {
 	for _, seat := range s.seats {
 		seat.patient = mute > manyMute && isMute(seat) && now.Sub(seat.ReportedAt) < s.deadline
 	}
+}
+
+func (s *stage) hasFallenLink(seat *seat) bool {
+	return hasJustFallen(s.up(seat)) || hasJustFallen(s.down(seat))
 }
 
 func hasJustFallen(link bandwidth.Link) bool { return link.Cause == bandwidth.Fallen && link.Full }

@@ -30,8 +30,7 @@ type seat struct {
 	gone       *pb.Drop // why a member does nothing any more; it stays while its contribution is safe
 	flush      bool
 	doubtedAt  time.Time // when the planner last thought about presuming it gone
-	presumedAt time.Time
-	presumed   bool // it is treated as gone, though it has not been silent for long enough to be sure
+	presumedAt time.Time // since when it is treated as gone, though it has not been silent for long enough to be sure
 	keeper     bool
 	syncingAt  time.Time    // since when it has held the result as a keeper, and not had it on disk
 	unsynced   bool         // that has taken too long
@@ -45,34 +44,34 @@ type seat struct {
 	firstRefusal  *pb.Drop // its drop for an input that had no name, if another has followed
 	reportedAlone bool     // another was dropped for a norm that only this peer found too large
 
-	handedInAt   time.Time
-	excused      bool   // an owner has been relieved for what may have been its own fault
-	followed     uint64 // the serial in its last report
-	mirrored     bool   // its parts are copied to their chunks' mirrors
-	relieved     bool   // it was in trouble as an owner, and owns nothing more in this step
-	download     download
-	upload       transfer // lagging while it sends more slowly than the deadline asks of any link
-	intake       intake
-	peaks        [2]peak  // by way
-	drafted      float64  // the most of the result that it has had in one attempt, in the present bits
-	cutOff       *pb.Drop // why it can do no more while its cuts last
-	appealUntil  time.Time
-	allowance    time.Duration // on top of the deadline: see putOff
-	forOthers    time.Duration // likewise: see allowTime
-	wasHeld      bool          // its parts have waited for an owner
-	owed         int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
-	blamedAt     time.Time     // when the planner last thought about doing without it as an owner
-	wasLightened bool          // it has lost slices because its link had fallen
-	returnedAt   time.Time     // when it was let back in after a silence that was no mere hiccup
-	falter       falter
-	shedAt       time.Time // when it last lost slices with a full uplink, so that their results may be in its parts' way
-	trailedAt    time.Time // when its upload last lagged, though the peer was heard
-	declinedAt   time.Time // when the planner last thought about letting it in
-	wasBehind    bool      // in the round, it has lacked more than the last result
-	isNewcomer   bool      // it was left out for having no trainer yet
-	doomedAt     time.Time // since when it has looked unable to make the deadline
-	cuts         int       // from how many peers it is cut
-	cutAt        time.Time // since when it has been cut from others
+	handedInAt    time.Time
+	excused       bool   // an owner has been relieved for what may have been its own fault
+	followed      uint64 // the serial in its last report
+	mirrored      bool   // its parts are copied to their chunks' mirrors
+	relieved      bool   // it was in trouble as an owner, and owns nothing more in this step
+	download      download
+	upload        transfer // lagging while it sends more slowly than the deadline asks of any link
+	intake        intake
+	peaks         [2]peak  // by way
+	drafted       float64  // the most of the result that it has had in one attempt, in the present bits
+	cutOff        *pb.Drop // why it can do no more while its cuts last
+	appealUntil   time.Time
+	allowance     time.Duration // on top of the deadline: see putOff
+	forOthers     time.Duration // likewise: see allowTime
+	wasHeld       bool          // its parts have waited for an owner
+	owed          int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
+	blamedAt      time.Time     // when the planner last thought about doing without it as an owner
+	wasLightened  bool          // it has lost slices because its link had fallen
+	returnedAt    time.Time     // when it was let back in after a silence that was no mere hiccup
+	falter        falter
+	shedAt        time.Time // when it last lost slices with a full uplink, so that their results may be in its parts' way
+	trailedAt     time.Time // when its upload last lagged, though the peer was heard
+	declinedAt    time.Time // when the planner last thought about letting it in
+	wasBehind     bool      // in the round, it has lacked more than the last result
+	isNewcomer    bool      // it was left out for having no trainer yet
+	doomedAt      time.Time // since when it has looked unable to make the deadline
+	cuts          int       // from how many peers it is cut
+	cutFromWorker bool      // one of them works
 
 	hold    *pb.Hold // see haste.go
 	heldFor time.Duration
@@ -90,8 +89,27 @@ func (s *seat) isMember() bool { return !s.guest && s.State() != commit.Dropped 
 // isActive reports whether the seat is a member that still works.
 func (s *seat) isActive() bool { return s.isMember() && s.gone == nil }
 
-// works reports whether the seat is such a member, or a guest or an attendant that does.
-func (s *seat) works() bool { return (s.guest || s.attends() || s.isMember()) && s.gone == nil }
+// isExpected reports whether the seat is a member that has yet to hand in.
+func (s *seat) isExpected() bool { return s.isMember() && !s.Known() }
+
+// isCounted reports whether the seat is a member that has handed in.
+func (s *seat) isCounted() bool { return s.isMember() && s.Known() }
+
+// isSender reports whether the seat is counted, and still works.
+func (s *seat) isSender() bool { return s.isActive() && s.Known() }
+
+// sends reports whether the owners get parts from the seat.
+func (s *seat) sends() bool { return s.isMember() && s.contributes() }
+
+// keeps reports whether the seat is active, and says that it has the result on disk.
+func (s *seat) keeps() bool { return s.isActive() && s.progress.GetOnDisk() }
+
+func (s *seat) takesPart() bool { return s.guest || s.attends() || s.isMember() }
+
+func (s *seat) works() bool { return s.takesPart() && s.gone == nil }
+
+// follows reports whether the peer gets this stage's orders.
+func (s *seat) follows() bool { return s.guest || s.isHome() }
 
 func (s *seat) isOutFor(reasons ...pb.Drop_Reason) bool {
 	return slices.Contains(reasons, s.drop.GetReason())
@@ -100,7 +118,7 @@ func (s *seat) isOutFor(reasons ...pb.Drop_Reason) bool {
 func (s *seat) isHome() bool { return s.seat == s }
 
 // isElsewhere reports whether the peer follows another stage, as one does that has steps to finish before a plan moves it.
-func (s *seat) isElsewhere() bool { return !s.guest && s.seat != nil && !s.isHome() }
+func (s *seat) isElsewhere() bool { return s.seat != nil && !s.follows() }
 
 // hasMovedOn reports whether the peer is at a later step in another stage, from which it cannot come back.
 // A stage that lags behind the others may open a step under a plan that they have left.

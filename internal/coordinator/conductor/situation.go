@@ -7,6 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/forecast"
 	"github.com/commonweal/swarmweave/internal/allreduce/planner"
+	"github.com/commonweal/swarmweave/internal/bandwidth"
 )
 
 // A link that is not in the way carries this much.
@@ -23,9 +24,7 @@ func (s *stage) situation(now time.Time) planner.Situation {
 		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices, Large: s.isCostly(),
 		Begun: s.hasBytesMoving(), LastCall: boundless, Deadline: boundless,
 	}
-	for _, link := range links.All {
-		situation.Guessed = append(situation.Guessed, !link.Limited)
-	}
+	situation.Guessed = each(links.All, func(link bandwidth.Link) bool { return !link.Limited })
 	elapsed := s.plannedElapsed(now)
 	if s.started() {
 		situation.LastCall, situation.Deadline = s.round.LastCall().Sub(now).Seconds(), (s.deadline - s.elapsed(now)).Seconds()
@@ -34,11 +33,11 @@ func (s *stage) situation(now time.Time) planner.Situation {
 	hazard := s.churn.Hazard()
 	for _, seat := range s.peers {
 		peer := forecast.Peer{
-			Group: seat.group, Sends: seat.isMember() && seat.contributes(), Receives: seat.receives(), Gone: seat.gone != nil,
+			Group: seat.group, Sends: seat.sends(), Receives: seat.receives(), Gone: seat.gone != nil,
 			Lagging: s.isHopeless(seat, inbound), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard * s.allChurn.Frailty(now, &seat.life),
 			PartBytes: seat.Coding().Sum(0, s.frameBytes), Drafted: seat.drafted,
 		}
-		if seat.isMember() && !seat.Known() {
+		if seat.isExpected() {
 			peer.ReadyIn = max(0, seat.lateBy-seat.lead()-elapsed).Seconds()
 			situation.Busy[forecast.Uplink(seat.index)] += max(0, -seat.lead()-elapsed).Seconds() // with microbatches
 		}
@@ -90,10 +89,7 @@ func (s *stage) neededRate(way way) float64 { return s.leastBytes(way) / s.deadl
 
 // isHopeless reports whether a link is known to be far too slow for the deadline.
 func (s *stage) isHopeless(seat *seat, way way) bool {
-	link := s.up(seat)
-	if way == inbound {
-		link = s.down(seat)
-	}
+	link := s.access(seat, way)
 	return link.Limited && doomMargin*link.Likely < s.neededRate(way)
 }
 

@@ -18,7 +18,7 @@ import (
 
 // testify takes the sketch of any report as it arrives: a late hand-in is as good a witness as any.
 func (v *volunteer) testify(report *pb.Report) {
-	if seat := v.seat; seat != nil && !seat.stage.decided && report.Step == seat.stage.step && int(report.Stage) == seat.stage.index {
+	if seat := v.seat; seat != nil && !seat.stage.isDecided() && report.Step == seat.stage.step && int(report.Stage) == seat.stage.index {
 		seat.stage.ballot.Vote(v.id, v.name, report.HandIn.GetSketch(), false)
 		seat.stage.ballot.Reloaded(v.id, report.Step-min(report.Step, report.Standing.GetLoadedIn()))
 	}
@@ -85,7 +85,7 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 		return false
 	}
 	for _, seat := range s.seats {
-		if why := s.verdictOn(seat); why != nil && seat.isMember() && seat.Known() {
+		if why := s.verdictOn(seat); why != nil && seat.isCounted() {
 			seat.rejected = why
 			s.refuse(now, seat, why)
 			wait = true
@@ -136,10 +136,7 @@ func (s *stage) whyTied(now time.Time) string {
 	}
 	const mostNamed = 4
 	tie := s.tie()
-	var named []string
-	for _, party := range tie[:min(len(tie), mostNamed)] {
-		named = append(named, party.Name)
-	}
+	named := each(tie[:min(len(tie), mostNamed)], (*pb.Volunteer).GetName)
 	names := strings.Join(named, " and ")
 	if len(tie) > mostNamed {
 		names += " and others"

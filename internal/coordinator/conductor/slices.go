@@ -40,7 +40,9 @@ func (s *stage) reslice(now time.Time, due bool) {
 	if settled && (!orphaned || s.pacer.Takes.Rest <= commit.RoundTrips || !s.hasTimeToMove(now)) {
 		return // stand-ins will do for what is left
 	}
-	broken := s.round.IsRetrying() || orphaned || s.hasOrphans(s.mirrors) || (len(s.slices) == 0 && (due || s.changed || s.ownerlessAt.IsZero()))
+	seeksOwners := len(s.slices) == 0 && (due || s.changed || s.ownerlessAt.IsZero())
+	lacksOwners := orphaned || s.hasOrphans(s.mirrors) || seeksOwners
+	broken := s.round.IsRetrying() || lacksOwners
 	var plan planner.Plan
 	switch begun := s.hasBytesMoving(); {
 	case !begun && (broken || s.changed || (due && (s.rehearsing() || s.isCut()))):
@@ -99,28 +101,27 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 		s.ownedAt = now
 	}
 	moved := !slices.Equal(owners, s.slices)
-	if !moved && slices.Equal(mirrors, s.mirrors) && !s.round.IsRetrying() && s.started() {
+	isNew := moved || !slices.Equal(mirrors, s.mirrors)
+	if !isNew && !s.round.IsRetrying() && s.started() {
 		return
 	}
-	s.changed = s.changed || moved || !slices.Equal(mirrors, s.mirrors)
-	lightened, was := s.outlook, s.slices
+	s.changed = s.changed || isNew
+	wasToTake, was := s.outlook.End, s.slices
 	if s.route(now, layout); !s.started() {
 		return
 	}
 	if moved {
 		s.disturbedAt = now
+		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", s.elapsed(now), "slices", len(owners),
+			"was_to_take", seconds(wasToTake), "takes", seconds(s.outlook.End))
 	}
 	s.allowTime(now)
-	if moved {
-		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", s.elapsed(now), "slices", len(owners),
-			"was_to_take", seconds(lightened.End), "takes", seconds(s.outlook.End))
-		for _, seat := range s.seats {
-			if (hasJustFallen(s.down(seat)) || hasJustFallen(s.up(seat))) && chunksOf(seat, s.slices) < chunksOf(seat, was) {
-				seat.flush, seat.wasLightened = true, true // seconds of its line are taken up by the bytes of slices that it no longer owns
-			}
-			if s.up(seat).Full && chunksOf(seat, s.slices) < chunksOf(seat, was) {
-				seat.shedAt = now
-			}
+	for _, seat := range those(s.seats, func(seat *seat) bool { return chunksOf(seat, s.slices) < chunksOf(seat, was) }) {
+		if s.hasFallenLink(seat) {
+			seat.flush, seat.wasLightened = true, true // seconds of its line are taken up by the bytes of slices that it no longer owns
+		}
+		if s.up(seat).Full {
+			seat.shedAt = now
 		}
 	}
 	// A group that had no member or no owner at the first hand-in has its first slices only now.

@@ -12,7 +12,7 @@ import (
 // refuseSplit looks at a step's verdicts once all are in, before the last leaves for the barrier.
 // It takes back those of the stages that are to abort instead.
 func (c *Conductor) refuseSplit(now time.Time) {
-	if !c.isPipelined() || len(c.shared.out.Receipts) == 0 || slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.decided || s.verdict.Aborted != "" }) {
+	if !c.isPipelined() || len(c.shared.out.Receipts) == 0 || slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.isDecided() || s.verdict.Aborted != "" }) {
 		return
 	}
 	workers, weights := make([][]crew.Worker, len(c.stages)), make([]float64, len(c.stages))
@@ -28,7 +28,7 @@ func (c *Conductor) refuseSplit(now time.Time) {
 	suspects, why := crew.Split(workers, weights, c.settings.Pipeline.Overlap)
 	for _, suspect := range suspects {
 		suspect.HasSplit = why
-		if s := c.stages[suspect.Stage]; s.decided {
+		if s := c.stages[suspect.Stage]; s.isDecided() {
 			s.withdraw(now)
 		}
 	}

@@ -88,10 +88,9 @@ type attempt struct {
 	oneShortAt    time.Time // since when the attempt has lacked one disk only
 	retriedAt     time.Time
 	reprievedAt   time.Time
-	disturbedAt   time.Time // when, since the first hand-in, slices last moved or an attempt was given up
-	ripeAt        time.Time // since when the attempt's result could be committed, but for the guests' norms
-	decided       bool      // a verdict is out, and nothing changes unless that is withdrawn
-	verdict       *pb.Receipt
+	disturbedAt   time.Time     // when, since the first hand-in, slices last moved or an attempt was given up
+	ripeAt        time.Time     // since when the attempt's result could be committed, but for the guests' norms
+	verdict       *pb.Receipt   // once it is out, nothing changes unless it is withdrawn
 	took          time.Duration // until then
 	rollsBack     bool          // that verdict is a rollback
 	hasRevoked    bool          // one of its peers has been revoked since the roll was last called
@@ -120,7 +119,9 @@ func (s *stage) started() bool { return s.round.IsStarted() }
 func (s *stage) elapsed(now time.Time) time.Duration { return now.Sub(s.round.StartedAt()) }
 
 // isOpen reports whether the conductor is at work on the step: it knows what its predecessor did, and has no verdict out.
-func (s *stage) isOpen() bool { return !s.recovering && !s.decided }
+func (s *stage) isOpen() bool { return !s.recovering && !s.isDecided() }
+
+func (s *stage) isDecided() bool { return s.verdict != nil }
 
 func (s *stage) isDisturbed() bool { return !s.disturbedAt.IsZero() }
 
@@ -173,7 +174,7 @@ func (s *stage) open(now time.Time) {
 }
 
 func (s *stage) tick(now time.Time) {
-	if s.isEarly() && !s.decided {
+	if s.isEarly() && !s.isDecided() {
 		s.round.StartEarly(now)
 	}
 	if !s.isOpen() || s.canWait(now) {
@@ -216,7 +217,7 @@ func (s *stage) tick(now time.Time) {
 	s.reslice(now, due)
 	s.foretell(now)
 	retrying := s.round.IsRetrying()
-	if s.decide(now); s.decided || s.round.IsRetrying() != retrying {
+	if s.decide(now); s.isDecided() || s.round.IsRetrying() != retrying {
 		return // if deciding dropped somebody, the slices are stale until the next tick
 	}
 	if s.isStale() {
@@ -235,7 +236,7 @@ func (s *stage) hearAll(now time.Time) {
 		s.hear(now, seat)
 		digests = digests || len(seat.progress.GetDigest()) > 0
 	}
-	if s.heard = s.heard[:0]; digests && !s.decided {
+	if s.heard = s.heard[:0]; digests && !s.isDecided() {
 		s.decide(now)
 	}
 }
@@ -358,7 +359,7 @@ func (s *stage) start(now, at time.Time) {
 
 // announce tells the stage's peers the current schedule.
 func (s *stage) announce(now time.Time) {
-	assert.That(!s.decided, "a step with a verdict gets no new schedule")
+	assert.That(!s.isDecided(), "a step with a verdict gets no new schedule")
 	if s.round.IsRetrying() && s.started() {
 		s.beginRetry(now)
 	}
@@ -396,11 +397,9 @@ func (s *stage) beginRetry(now time.Time) {
 }
 
 func (s *stage) messages(list []allreduce.Slice) []*pb.Slice {
-	messages := make([]*pb.Slice, len(list))
-	for i, slice := range list {
-		messages[i] = &pb.Slice{Group: uint32(slice.Group), Owner: s.peers[slice.Owner].id, From: uint32(slice.From), To: uint32(slice.To)}
-	}
-	return messages
+	return each(list, func(slice allreduce.Slice) *pb.Slice {
+		return &pb.Slice{Group: uint32(slice.Group), Owner: s.peers[slice.Owner].id, From: uint32(slice.From), To: uint32(slice.To)}
+	})
 }
 
 // isSilent reports whether all the stage's peers count as gone.
@@ -416,5 +415,5 @@ func (s *stage) catchUp(now time.Time) bool {
 		return false
 	}
 	s.abort(now, "the stage had no peers that could train")
-	return s.decided
+	return s.isDecided()
 }

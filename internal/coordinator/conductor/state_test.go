@@ -36,7 +36,7 @@ func TestAStepWaitsForItsOnlyOwnerToCatchUp(t *testing.T) {
 		s, owner := ownerless(start)
 		now := start.Add(c.after)
 		owner.ReportedAt = now.Add(-c.silentFor)
-		if s.decide(now); s.decided != c.aborted {
+		if s.decide(now); s.isDecided() != c.aborted {
 			t.Errorf("after %v, with the owner silent for %v: want it aborted: %v", c.after, c.silentFor, c.aborted)
 		}
 	}

@@ -49,7 +49,7 @@ func (s *stage) hasSpoilt(seat *seat) bool {
 // stoodStill reports whether a member's trainer stopped for so long that the microbatches were ended without its backward passes.
 // The later stages have counted those, and cannot take them out again. A patience is a deadline at least, and may begin before the pause.
 func (s *seat) stoodStill() bool {
-	return s.stage.isPipelined() && s.isMember() && s.Known() && !s.wasExcused() && float64(s.shift().GetStoodStillS()) > s.stage.deadline.Seconds()/2
+	return s.stage.isPipelined() && s.isCounted() && !s.wasExcused() && float64(s.shift().GetStoodStillS()) > s.stage.deadline.Seconds()/2
 }
 
 // whyUneven says why the stages have counted different microbatches though a receipt would not show it, or is empty.

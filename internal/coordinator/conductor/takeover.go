@@ -32,7 +32,7 @@ type legacy struct {
 func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) {
 	s.legacy.at = at
 	for _, c := range record.GetClocks() {
-		if int(c.Stage) == s.index && c.Step == s.step && c.Plan == s.plan.GetVersion() {
+		if s.isAt(c.Plan, c.Stage, c.Step) {
 			s.legacy.clock = &commit.Clock{Elapsed: time.Duration(c.ElapsedMs) * time.Millisecond}
 			for _, granted := range c.GrantedMs {
 				s.legacy.clock.Granted = append(s.legacy.clock.Granted, time.Duration(granted)*time.Millisecond)
@@ -44,12 +44,13 @@ func (s *stage) readRecord(now time.Time, record *pb.RoundRecord, at time.Time) 
 		if s.isOwn(m.Schedule) {
 			s.legacy.membership = m
 		}
-		if int(m.Schedule.GetStage()) == s.index && m.Schedule.GetStep() == s.step {
+		if int(m.Schedule.GetStage()) != s.index {
+			continue
+		}
+		if m.Schedule.GetStep() == s.step {
 			s.inheritVotes(m)
 		}
-		if int(m.Schedule.GetStage()) == s.index {
-			s.inheritPassages(m.Passages)
-		}
+		s.inheritPassages(m.Passages)
 	}
 }
 
@@ -97,12 +98,7 @@ func (s *stage) recover(now time.Time) {
 		s.round.ResumeClock(now, *s.legacy.clock, now.Sub(s.legacy.at)) // a stage has no leader until one has heard it
 	}
 	// Under churn some seat is always dead, and nearly all members are as good as all: they show one schedule.
-	unheard := 0
-	for _, seat := range s.seats {
-		if seat.hello == nil && (newest == nil || newest.IsMember(seat.index)) {
-			unheard++
-		}
-	}
+	unheard := s.count(func(seat *seat) bool { return seat.hello == nil && (newest == nil || newest.IsMember(seat.index)) })
 	// A peer that is heard but cannot hear never says hello.
 	mayYetHear := heard == 0 && !s.isSilent(now) && now.Sub(cmp.Or(s.legacy.reachedAt, now)) < recoverWithin
 	if 10*unheard > heard && (s.awaitsHellos(now) || mayYetHear) {
@@ -153,19 +149,18 @@ func (c *commons) awaitsHellos(now time.Time) bool {
 
 func (s *stage) isOwn(m *pb.Schedule) bool {
 	const mostAttempts = 1 << 20 // one beyond is made up, and might not fit in a frame
-	if m.GetAttempt() > mostAttempts {
+	if m == nil || m.Attempt > mostAttempts || len(m.Seats) < len(s.seats) {
 		return false
 	}
-	if m == nil || m.Plan != s.plan.GetVersion() || int(m.Stage) != s.index || m.Step != s.step || m.Values != uint64(s.layout.Values) ||
-		(m.ResultBits > 0) != s.hasTarget() || len(m.Seats) < len(s.seats) {
-		return false
+	isCodedAlike := m.Values == uint64(s.layout.Values) && (m.ResultBits > 0) == s.hasTarget()
+	isSame := func(seat *seat, was *pb.Seat) bool {
+		return was.GetId() == seat.id && int(was.GetGroup()) == seat.group
 	}
-	for i, seat := range s.seats {
-		if m.Seats[i].GetId() != seat.id || int(m.Seats[i].GetGroup()) != seat.group {
-			return false
-		}
-	}
-	return true
+	return s.isAt(m.Plan, m.Stage, m.Step) && isCodedAlike && slices.EqualFunc(s.seats, m.Seats[:len(s.seats)], isSame)
+}
+
+func (s *stage) isAt(plan uint64, index uint32, step uint64) bool {
+	return plan == s.plan.GetVersion() && int(index) == s.index && step == s.step
 }
 
 func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
@@ -174,11 +169,13 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 	handover := commit.Handover{Attempt: schedule.Attempt, Closed: closed, Codings: schedule.Codings[:len(s.seats)], ResultBits: schedule.Layout.Bits}
 	for i, seat := range s.seats {
 		was := schedule.Seats[i]
+		reason := was.Drop.GetReason()
 		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
-		// The last conductor may only have presumed it gone.
-		seat.presumed, seat.presumedAt = was.Drop.GetReason() == pb.Drop_REASON_SILENT, s.bornAt
+		if reason == pb.Drop_REASON_SILENT {
+			seat.presumedAt = s.bornAt // the last conductor may only have presumed it gone
+		}
 		// The sketches, norms or digests that showed it may not be heard again. A peer's own refusal comes before the hand-in's name.
-		if reason := was.Drop.GetReason(); reason == pb.Drop_REASON_DIVERGED || (reason == pb.Drop_REASON_BAD_INPUT && was.HandIn != 0) {
+		if reason == pb.Drop_REASON_DIVERGED || (reason == pb.Drop_REASON_BAD_INPUT && was.HandIn != 0) {
 			seat.rejected = was.Drop
 		}
 		handover.Seats = append(handover.Seats, commit.Inherited{
@@ -191,25 +188,27 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 				seat.role, seat.wasReserve = reserve, true
 			}
 		}
-		seat.listens = was.Drop.GetReason() == pb.Drop_REASON_CATCHING_UP && s.mayListen(seat)
-		seat.absent = was.Drop.GetReason() == pb.Drop_REASON_NO_HAND_IN
-		seat.quarantined = was.Drop.GetReason() == pb.Drop_REASON_TOO_SLOW
-		seat.detour.Open = was.Address != "" // if it turns out to need one
-		if seat.last == nil {
-			seat.name = was.Name
-			seat.last = &pb.Report{Address: was.Address}
-		}
+		seat.listens = reason == pb.Drop_REASON_CATCHING_UP && s.mayListen(seat)
+		seat.absent = reason == pb.Drop_REASON_NO_HAND_IN
+		seat.quarantined = reason == pb.Drop_REASON_TOO_SLOW
+		seat.inherit(was)
 	}
 	s.round.Resume(handover)
 	for _, guest := range schedule.Seats[len(s.seats):] {
 		v := s.volunteer(now, guest.Id)
-		if v.detour.Open = guest.Address != ""; v.last == nil {
-			v.name, v.last = guest.Name, &pb.Report{Address: guest.Address}
-		}
+		v.inherit(guest)
 		s.enlist(now, v)
 	}
 	s.slices, s.mirrors = slices.Concat(schedule.Owners...), slices.Concat(schedule.Mirrors...)
 	s.disturbedAt = now
 	s.inherited, s.revisedAt = true, now.Add(reviseEvery) // until it has heard how far they are, all seems unsent
 	s.reroute(now)
+}
+
+// inherit takes what the last conductor's schedule says of a peer, until the peer is heard.
+func (v *volunteer) inherit(was *pb.Seat) {
+	v.detour.Open = was.Address != "" // if it turns out to need one
+	if v.last == nil {
+		v.name, v.last = was.Name, &pb.Report{Address: was.Address}
+	}
 }

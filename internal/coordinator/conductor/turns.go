@@ -55,14 +55,11 @@ func (s *stage) flowsToPace() int {
 }
 
 func (s *stage) isDue(now time.Time) bool {
-	every := paceEvery
-	if s.crowded {
-		every = crowdedPaceEvery
-	}
-	if s.crowded && !s.started() && !s.rehearsing() && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.quarantined }) {
+	every, isIdle := s.beat().pace, !s.started() && !s.rehearsing()
+	if s.crowded && isIdle && !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.quarantined }) {
 		every = idlePaceEvery
 	}
-	return !s.postponed && !s.decided && now.Sub(s.pacedAt) >= every-TickEvery/2
+	return !s.postponed && !s.isDecided() && now.Sub(s.pacedAt) >= every-TickEvery/2
 }
 
 // canWait reports whether the stage may sit this tick out altogether.
@@ -70,31 +67,22 @@ func (s *stage) canWait(now time.Time) bool {
 	if s.schedule == nil {
 		return s.mayWait && s.postponed
 	}
-	troubled := func(seat *seat) bool { return seat.presumed || seat.isMember() == seat.IsQuiet(now) } // it may be going, or coming back
+	troubled := func(seat *seat) bool { return seat.isPresumed() || seat.isMember() == seat.IsQuiet(now) } // it may be going, or coming back
 	overdue := s.started() && s.elapsed(now) >= s.deadline
 	return s.crowded && !overdue && !s.isDue(now) && !s.isStale() && !slices.ContainsFunc(s.seats, troubled)
 }
 
-// remindEvery is the longest that a peer goes without an order. A crowd's paces should come before it.
-func (c *commons) remindEvery() time.Duration {
-	if c.crowded {
-		return heartbeatEvery * 3 / 2
-	}
-	return heartbeatEvery
+// A beat is how often things are done.
+type beat struct {
+	pace   time.Duration // a busy stage is paced
+	report time.Duration // a busy peer reports
+	remind time.Duration // any peer gets an order; a crowd's paces should come sooner
+	look   time.Duration // the peers' states are looked at
 }
 
-// reportEvery is how often a busy peer reports.
-func (c *commons) reportEvery() time.Duration {
-	if c.crowded {
-		return heartbeatEvery
+func (t turns) beat() beat {
+	if t.crowded {
+		return beat{pace: crowdedPaceEvery, report: heartbeatEvery, remind: heartbeatEvery * 3 / 2, look: heartbeatEvery}
 	}
-	return paceEvery
-}
-
-// lookEvery is how often the peers' states are looked at.
-func (c *Conductor) lookEvery() time.Duration {
-	if c.crowded {
-		return heartbeatEvery
-	}
-	return viewEvery
+	return beat{pace: paceEvery, report: paceEvery, remind: heartbeatEvery, look: viewEvery}
 }

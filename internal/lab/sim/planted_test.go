@@ -65,7 +65,7 @@ var plantedBugs = []plantedBug{
 		{"../coordinator/conductor/decide.go", "disks >= min(commit.Copies, ", "disks >= min(commit.Copies/3, "},
 	}},
 	{"a receipt is announced before it is stored", []edit{
-		{"../coordinator/conductor/decide.go", "\ts.decided = true\n", `	s.decided = true
+		{"../coordinator/conductor/decide.go", "\ts.took, s.verdict = s.elapsed(now), receipt\n", `	s.took, s.verdict = s.elapsed(now), receipt
 	for _, seat := range s.seats {
 		s.order(seat.volunteer, s.tickedAt, &pb.Order{Receipt: receipt})
 	}
@@ -246,7 +246,7 @@ var plantedGuestBugs = []plantedBug{
 		{"../coordinator/conductor/guests.go", "helped.Beats(alone) && ", "helped.Beats(alone) && false && "},
 	}},
 	{"a guest that is gone keeps its slices", []edit{
-		{"../coordinator/conductor/seat.go", "(s.guest || s.attends() || s.isMember()) && s.gone == nil", "s.guest || s.attends() || s.isActive()"},
+		{"../coordinator/conductor/seat.go", "s.takesPart() && s.gone == nil", "s.guest || s.attends() || s.isActive()"},
 	}},
 	{"nobody relays a fetch", []edit{
 		{"member/relay.go", "way := m.WayTo(holder)", "way := holder"},
