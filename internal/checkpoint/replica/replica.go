@@ -226,6 +226,6 @@ func (r *Replica) stateBytes() (most uint64) {
 // noteMove takes where the trainer is about to be. Either place may be nil.
 func (r *Replica) noteMove(to *pb.Position) {
 	if was := r.trainer.At; was != nil && to != nil && was.Stage != to.Stage {
-		r.movedAfter = max(1, to.Step) // it may begin with the first weights
+		r.movedAfter = max(r.goal().GetStep(), to.Step) // 0 before the first step, when moves are free
 	}
 }

@@ -315,3 +315,14 @@ func TestAPeerThatLoadsAnotherStagesFirstWeightsHasMoved(t *testing.T) {
 		t.Errorf("it said %d, and now says %d", before, r.standing().MovedAfter)
 	}
 }
+
+func TestAMoveBeforeTheFirstStepDoesNotPinAPeer(t *testing.T) {
+	r := newRig(t, false)
+	for stage := range uint32(3) {
+		r.disk.Heed(&pb.Advice{Goal: &pb.Position{Stage: stage}})
+		r.Loaded(replica.Leg{})
+	}
+	if after := r.standing().MovedAfter; after != 0 {
+		t.Errorf("it says that it moved after step %d", after)
+	}
+}
