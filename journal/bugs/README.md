@@ -8,6 +8,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A peer that is paused amid its microbatches aborts a pipeline's step](a-pause-aborts-a-pipelines-step.md)
 - [One quick key commits alone, if the others compute for longer than the deadline](a-quick-key-shuts-the-others-out.md)
 - [The simulator's judge expects too much of a stage whose state was lost](the-judge-misreads-lost-states.md)
+- [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](a-lone-coordinator-waits-for-the-organiser.md)
 - [A member on a rough line gets its result after twice the floor](a-rough-line-gets-its-result-late.md)

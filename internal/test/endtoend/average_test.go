@@ -1,6 +1,7 @@
 package endtoend_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -135,6 +136,26 @@ func TestAResultFileThatIsReplacedUnderItsPeerIsNotGiven(t *testing.T) {
 
 func TestAJoinerHearsOfAMissedStepBeforeItHasASeat(t *testing.T) {
 	s := newSwarm(t, oneGroup)
+	s.joinAmidStepTwo(t, func(joiner *volunteer) {
+		s.wantRefusal(s.handIn(joiner, 1, gradient(), 1), trainer.CodeDropped, "joined after", "result")
+	})
+}
+
+func TestAJoinerGetsAMissedResultBeforeItHasASeat(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	testkit.KnownBug(t, "a-joiner-fetches-nothing-without-a-seat", "the joiner has no result")
+	s.joinAmidStepTwo(t, func(joiner *volunteer) {
+		ctx, cancel := context.WithTimeout(s.ctx, 3*time.Second) // well within the open step
+		defer cancel()
+		if _, err := joiner.Result(ctx, 1); err != nil {
+			t.Errorf("the joiner has no result: %v", err)
+		}
+	})
+}
+
+// joinAmidStepTwo keeps that step open while a joiner, which has no seat in it, does something.
+func (s *swarm) joinAmidStepTwo(t *testing.T, meanwhile func(joiner *volunteer)) {
+	t.Helper()
 	all := s.add(3)
 	s.settle()
 	s.wantAverage(s.handInAll(1, all)...)
@@ -145,7 +166,7 @@ func TestAJoinerHearsOfAMissedStepBeforeItHasASeat(t *testing.T) {
 		conn, err := net.Dial("unix", joiner.Socket)
 		return err == nil && conn.Close() == nil
 	})
-	s.wantRefusal(s.handIn(joiner, 1, gradient(), 1), trainer.CodeDropped, "joined after", "result")
+	meanwhile(joiner)
 	s.wantAverage(append(early, s.handIn(all[2], 2, gradient(), 1))...)
 }
 
