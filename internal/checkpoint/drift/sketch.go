@@ -59,9 +59,6 @@ func SketchOf(parts []trainer.SketchPart) *pb.Sketch {
 	return sketch
 }
 
-// Made once, as a conductor checks every hand-in without a sketch at each tick.
-var errSize = fmt.Errorf("a sketch has 1 to %d parts, and at most %d values in all", mostParts, mostValues)
-
 // Check says why a sketch cannot be compared, or is nil.
 func Check(s *pb.Sketch) error {
 	values := 0
@@ -77,7 +74,7 @@ func Check(s *pb.Sketch) error {
 		values += len(part.Values)
 	}
 	if values == 0 || values > mostValues || len(s.Parts) > mostParts {
-		return errSize
+		return fmt.Errorf("a sketch has 1 to %d parts, and at most %d values in all", mostParts, mostValues)
 	}
 	return nil
 }

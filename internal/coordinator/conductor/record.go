@@ -38,14 +38,10 @@ const recordedVotes = 3
 const recordedCamps = 16
 
 func (c *Conductor) recordRounds(now time.Time) {
-	if c.recording {
-		return
-	}
-	c.inStages(slices.DeleteFunc(slices.Clone(c.stages), (*stage).isStale), (*stage).countVotes)
 	hasNewCamp := func(s *stage) bool {
 		return s.toRecord().camps > s.recorded.camps || s.awaitsRecord()
 	}
-	if now.Sub(c.recordedAt) < commit.RecordEvery && !slices.ContainsFunc(c.stages, hasNewCamp) {
+	if c.recording || (now.Sub(c.recordedAt) < commit.RecordEvery && !slices.ContainsFunc(c.stages, hasNewCamp)) {
 		return
 	}
 	record := &pb.RoundRecord{Number: c.records + 1}
@@ -104,6 +100,7 @@ func (s *stage) toRecord() (news recorded) {
 	if s.isStale() {
 		return s.recorded
 	}
+	s.countVotes()
 	if news.camps, news.votes = len(s.tally.Camps), min(len(s.tally.Voters()), recordedVotes); !s.round.IsTimed() {
 		return news
 	}
