@@ -6,7 +6,7 @@ import math
 
 import arithmetic
 import coding
-from settings import FIRST_RATE, Settings
+from settings import DEADLINE_S, FIRST_RATE, Settings
 
 
 def key(receipt):
@@ -114,6 +114,12 @@ class Record:
         """Returns what the organiser had last set from that step or an earlier one, or else what the run began with."""
         orders = [o["value"] for o in self.entries["order"] if o["setting"] == setting and o["step"] <= step]
         return orders[-1] if orders else getattr(self.settings, setting, 0)
+
+    def deadline_s(self, step):
+        return self.in_force("deadline_s", step) or DEADLINE_S
+
+    def hard_end_s(self, step):
+        return 1.5 * self.deadline_s(step) + 5
 
     def rate_of(self, edition):
         return next((script["rate"] for script in self.entries["script"] if script["edition"] == edition), FIRST_RATE)

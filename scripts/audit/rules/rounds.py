@@ -5,7 +5,7 @@ import itertools
 import math
 
 from record import claimed, key
-from settings import DEADLINE_S, HARD_END_S
+from settings import DEADLINE_S
 
 # Past the deadline: the time for news to travel, and for each retry to move its bytes.
 NEWS_S, RETRY_S = 2, 2
@@ -143,7 +143,7 @@ def waits(record):
 
 
 def within_deadline(record):
-    for r, wait_s in overruns(record, waits(record), lambda r: DEADLINE_S + NEWS_S + RETRY_S * (r["attempt"] - 1)):
+    for r, wait_s in overruns(record, waits(record), lambda r: record.deadline_s(r["step"]) + NEWS_S + RETRY_S * (r["attempt"] - 1)):
         yield f"{key(r)} took {wait_s:.1f} s in {r['attempt']} attempts"
 
 
@@ -172,8 +172,8 @@ def time_with_a_leader(record, start, end):
 
 
 def hard_end(record):
-    for r, took_s in overruns(record, decision_times(record), lambda _: HARD_END_S):
-        yield f"{key(r)} was decided after {took_s:.1f} s with a leader; its hard end is at {HARD_END_S:.0f} s"
+    for r, took_s in overruns(record, decision_times(record), lambda r: record.hard_end_s(r["step"])):
+        yield f"{key(r)} was decided after {took_s:.1f} s with a leader; its hard end is at {record.hard_end_s(r['step']):.0f} s"
 
 
 def longest_times(record):
@@ -209,7 +209,7 @@ def no_stage_holds_the_others_up(record):
     Only a step that ends in a rollback has waited for a state that nobody had."""
     rollbacks = {rollback["at_step"] for r in record.receipts.values() for rollback in r.get("rollbacks", [])}
     for step, took_s in waits_for_stages(record):
-        if took_s > NEWS_S + DEADLINE_S + HARD_END_S and step not in rollbacks:
+        if took_s > NEWS_S + record.deadline_s(step) + record.hard_end_s(step) and step not in rollbacks:
             yield f"step {step} was decided {took_s:.1f} s after its microbatches"
 
 

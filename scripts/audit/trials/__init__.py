@@ -73,6 +73,7 @@ SWARMS = {
     "dials": (Settings(**OVERLAP, **NOISE, link_share=0.25, streams=True), [changes.dials_turn_amid_faults, plans.mayhem]),
     "bans": (Settings(peers=4), [changes.a_person_is_banned]),
     "haste": (Settings(peers=5), [stalls.an_empty_hand_in_is_answered_in_time]),
+    "holds": (Settings(peers=5), [stalls.an_empty_hand_in_stops_no_run]),
     "slow-joiners": (Settings(**TWO_FAST_PEERS, task_s=0.02), [stalls.slow_joiners_lose_nothing, plans.mayhem]),
     "spares": (Settings(**TWO_FAST_PEERS, values=450_001), [stalls.spares_stand_in, plans.mayhem]),
     "restarts": (Settings(**DEALING), [stalls.a_restarted_trainer_costs_no_step, stalls.everything_dies_while_dealing]),

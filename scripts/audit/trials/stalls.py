@@ -1,13 +1,16 @@
 """What must not hold a run up: an empty hand-in, a restarted trainer, the loss of a stage's workers, a blackout."""
 
+import re
 import time
 
-from programs import wait_for
-from stages import Stage
+from programs import Stuck, wait_for
+from settings import DEADLINE_S
+from stages import Stage, code
 from swarm import Swarm
 from trainer import Trainer
 
 from trials.archive import last_step
+from trials.changes import set_to
 from trials.overlap import has_counted_some
 
 
@@ -24,6 +27,30 @@ def an_empty_hand_in_is_answered_in_time(s: Swarm) -> None:
     with s.during("election"):
         s.leader().kill()
         await_aborts(6)
+
+
+def an_empty_hand_in_stops_no_run(s: Swarm) -> None:
+    """The others compute for 1.5 deadlines, hang, and compute again under a new leader."""
+    empty, seen = s.trainers[2], len(s.record["call"])
+
+    def compute_slowly() -> None:
+        for trainer in s.others(empty):
+            trainer.habit, trainer.delay_s = Trainer.honest, 1.5 * DEADLINE_S
+        for _ in range(3):
+            s.await_commit([empty], 15 * DEADLINE_S)
+
+    compute_slowly()
+    for trainer in s.others(empty):
+        trainer.habit = Trainer.idles
+    since = last_step(s)
+    wait_for("steps to end without the hung", lambda: last_step(s) > since + 2, 20 * DEADLINE_S)
+    with s.during("election"):
+        s.leader().kill()
+        compute_slowly()
+    for call in s.record["call"][seen:]:
+        is_held = call["name"] == empty.peer.name and code(call) == "unavailable" and "accepted" not in call
+        if is_held and call["replied_at"] - call["sent_at"] > DEADLINE_S + 2:
+            raise Stuck(f"a hand-in for step {call['step']} was held back past the deadline, with no answer")
 
 
 def add_one_fast_and_three_slow(s: Swarm) -> None:
@@ -57,7 +84,27 @@ def spares_stand_in(s: Swarm) -> None:
                 trainer.peer.kill()
             for _ in range(2):
                 s.await_commit(s.others(*workers))
-        s.settle()
+        bring_back(s, workers)
+
+
+def bring_back(s: Swarm, workers: list[Stage]) -> None:
+    """They get in, or are told which deadline would do. With that one they must get in."""
+    began = time.time()
+
+    def told_s() -> list[int]:
+        drops = str([r.get("dropped") for r in s.receipts(last=1)])
+        return [
+            60 * int(minutes or 0) + int(rest) for minutes, rest in re.findall(r"--deadline (?:(\d+)m)?(\d+)s", drops)
+        ]
+
+    for trainer in workers:
+        trainer.peer.start()
+    found = wait_for("joiners to get in or be told", lambda: all(t.complete_at > began for t in workers) or told_s())
+    if found is not True:
+        set_to(s, "deadline_s", max(found), f"--deadline={max(found)}s")
+        s.await_commit(workers, 10 * max(found))
+        set_to(s, "deadline_s", DEADLINE_S, f"--deadline={DEADLINE_S}s")
+    s.settle()
 
 
 def a_restarted_trainer_costs_no_step(s: Swarm) -> None:
