@@ -40,14 +40,16 @@ class Launched(FollowsEditions):
 
     rate_of: ClassVar[dict[str, str]] = {"": FIRST_RATE}
     code = ""
+    own_rate = ""  # it gives this one in place of the next code's
+    holds_back = False  # it does not start the next code yet
 
     def prepare(self) -> bool:
         wanted = self.status().get("edition", {"code": self.code}).get("code", "")
-        if wanted[:PRINTED_DIGITS] not in self.rate_of:
+        if wanted[:PRINTED_DIGITS] not in self.rate_of or (self.holds_back and wanted != self.code):
             return False
         if wanted != self.code or self.checked != (self.peer.life, self.rate):
             self.exit()
-            self.code, self.rate, self.checked = wanted, self.rate_of[wanted[:PRINTED_DIGITS]], None
+            self.code, self.rate, self.checked = wanted, self.own_rate or self.rate_of[wanted[:PRINTED_DIGITS]], None
         return FollowsRecipe.prepare(self)
 
     def call(self, request: dict[str, Any], sent: dict[str, Any], *rest: Any) -> dict[str, Any]:
