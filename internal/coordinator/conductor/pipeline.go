@@ -150,10 +150,11 @@ func (c *Conductor) endStepForRollback(now time.Time) {
 }
 
 func (c *commons) describe(now time.Time, v *volunteer) dealer.Peer {
+	_, isUnwanted := slices.BinarySearch(c.plans.Newest().GetIdled(), v.id) // it is awake only as a replica, or about to rest
 	return dealer.Peer{
 		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely),
 		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), LeadS: c.leadsS[v.id], Shift: v.last.GetShift(),
-		Follows: v.last != nil && v.last.Epoch == c.epoch, Spare: c.spareIDs[v.id],
+		Follows: v.last != nil && v.last.Epoch == c.epoch, Spare: c.spareIDs[v.id] || isUnwanted,
 	}
 }
 
