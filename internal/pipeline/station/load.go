@@ -95,7 +95,7 @@ func (s *Shift) canWork(now time.Time, again bool) bool {
 }
 
 func (s *Shift) capacity(now time.Time) (rate, serviceS float64) {
-	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.trainer.computeS(now), s.spareLink())
+	return pipeline.Capacity(s.course.Pipeline, int(s.course.Stage), int(s.course.Stages), s.trainer.computeS(now), s.access.link()*s.spareShare())
 }
 
 // isLinkBound reports whether the link, as believed, takes about as long for a microbatch as the trainer, or longer.

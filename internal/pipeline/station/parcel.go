@@ -103,7 +103,7 @@ func (s *Shift) send(now time.Time, m *microbatch, n *neighbour) Write {
 		// If the link is no faster than was thought, its queue must drain.
 		s.uplink.readyAt = now.Add(time.Duration((probeSpeed - 1) * float64(len(m.data)) / rate * float64(time.Second)))
 	}
-	s.uplink.charge(now, &w, rate)
+	s.uplink.charge(now, &w, rate*s.restraint(now))
 	return w
 }
 

@@ -31,7 +31,7 @@ func (s *Station) Yield(now time.Time, bytes int, isFetch bool) {
 	if isFetch {
 		share = shareBesideFetches
 	} else if s.trainer.step > 0 { // or it is a rehearsal
-		u.roundBytes[0] += float64(bytes)
+		u.roundBytes[0], u.roundAt = u.roundBytes[0]+float64(bytes), now
 	}
 	exchange := share / (1 - share)
 	waits := Write{bytes: min(bytes, int(u.turns.parcels/exchange))}
@@ -40,16 +40,26 @@ func (s *Station) Yield(now time.Time, bytes int, isFetch bool) {
 	u.readyAt = waits.charge(now, u.readyAt, s.access.pace())
 }
 
-// spareLink is what its own rounds leave of the link, over the time in which a step's microbatches flow. On a slow line that is
+// spareShare is what its own rounds leave of the link, over the time in which a step's microbatches flow. On a slow line that is
 // little, and more would make it the last of its round. The margin is for that, as the whole run waits for a round.
-func (s *Shift) spareLink() float64 {
+func (s *Shift) spareShare() float64 {
 	const margin, least = 1.3, 0.1
 	if !s.course.Pipeline.Overlap || s.usualRate == 0 {
-		return s.access.link()
+		return 1
 	}
 	roundS := max(s.uplink.roundBytes[0], s.uplink.roundBytes[1]) / s.access.pace()
 	flowS := float64(s.course.Pipeline.Microbatches) / s.usualRate
-	return s.access.link() * max(least, 1-margin*roundS/flowS)
+	return max(least, 1-margin*roundS/flowS)
+}
+
+// restraint is the part of their pace that parcels keep while the peer's round is sending. The round's pacer backs off from
+// the queues that they make, so turns alone leave it far less than its share. A round that lasts most of a step gains little.
+func (s *Shift) restraint(now time.Time) float64 {
+	const sendsWithin, most = 300 * time.Millisecond, 0.75
+	if !s.course.Pipeline.Overlap || now.Sub(s.uplink.roundAt) > sendsWithin {
+		return 1
+	}
+	return 1 - most*s.spareShare()
 }
 
 // noteRate follows the pipeline's rate slowly. That rests on the links that stations offer, so the two would chase each other.

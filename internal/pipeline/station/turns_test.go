@@ -44,3 +44,14 @@ func TestARoundThatBeginsStopsASlowLinesParcelsOnlyBriefly(t *testing.T) {
 		t.Errorf("the next parcel waits %v", wait)
 	}
 }
+
+func TestParcelsHoldBackForAShortRoundAndHardlyForALongOne(t *testing.T) {
+	for roundS, want := range map[float64]float64{1: 0.35, 9: 0.93} {
+		now, s := time.Unix(1e9, 0), &Shift{Station: New(1, 1), course: &pb.Course{Pipeline: &pb.Pipeline{Microbatches: 500, Overlap: true}}}
+		s.trainer.step, s.usualRate = 2, 50
+		s.Yield(now, int(roundS*s.access.pace()), false)
+		if during, after := s.restraint(now), s.restraint(now.Add(time.Second)); math.Abs(during-want) > 0.01 || after != 1 {
+			t.Errorf("with a round of %v s in 10, parcels keep %.2f of their pace, and afterwards %.2f", roundS, during, after)
+		}
+	}
+}

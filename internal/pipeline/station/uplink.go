@@ -23,6 +23,7 @@ type uplink struct {
 	readyAt time.Time
 	// roundBytes is what the peer has sent for the open step's round, and for the last.
 	roundBytes [2]float64
+	roundAt    time.Time // when it last sent any
 	turns      turns
 	// Each pair for which it relays has a queue, and they take turns. So none keeps another's notes from crossing.
 	queues  []*queue
