@@ -29,7 +29,7 @@ type Overview struct {
 	// WaitS and Ratio, which is the wait over the floor, are medians of the last few steps.
 	WaitS float64 `json:"wait_s"`
 	Ratio float64 `json:"ratio"`
-	// PeerBytesPerS is what a peer has lately moved on average, up and down together.
+	// PeerBytesPerS is what the busiest peer has lately moved, up and down together.
 	PeerBytesPerS float64 `json:"peer_bytes_per_s"`
 
 	Suspects []Suspect `json:"suspects,omitempty"`
@@ -70,7 +70,7 @@ func (r *Record) Overview(now time.Time, coordinators []string) Overview {
 		Name: Printable(r.settings.Name), AtMs: now.UnixMilli(), VectorBytes: r.glance.GetVectorBytes(), DeadlineS: r.deadlineS(), TargetS: r.targetS(),
 		LearningRateFactor: cmp.Or(r.lastPlan.GetControls().GetLearningRateFactor(), 1),
 		InTouch:            !r.isBlind(now), Plan: r.glance.GetNewestPlan(), Peers: map[string]int{Member: 0, Out: 0, Resting: 0, Waiting: 0, Silent: 0}, Stages: []Stage{},
-		PeerBytesPerS: r.traffic.mean(), Totals: r.totals, Rounds: slices.Clone(r.rounds), Notes: slices.Clone(r.notes),
+		PeerBytesPerS: r.traffic.busiest(), Totals: r.totals, Rounds: slices.Clone(r.rounds), Notes: slices.Clone(r.notes),
 	}
 	o.Totals.Drops = maps.Clone(r.totals.Drops)
 	for _, p := range r.peers {

@@ -70,7 +70,7 @@ type NeedsReply struct {
 	Peers []*NeedsReply_Peer `protobuf:"bytes,230,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The bytes a second that this coordinator relays at most.
 	RelayRate uint64 `protobuf:"varint,231,opt,name=relay_rate,json=relayRate,proto3" json:"relay_rate,omitempty"`
-	// The bytes a second that a peer has lately moved on average, up and down together.
+	// The bytes a second that the busiest peer has lately moved, up and down together.
 	PeerRate      float64 `protobuf:"fixed64,575,opt,name=peer_rate,json=peerRate,proto3" json:"peer_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -7,7 +7,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/traffic"
 )
 
-// judgeMonth takes the bytes a second that the run's mean volunteer moves, and the month's cap, which is 0 for none.
+// judgeMonth takes the bytes a second that the run's busiest volunteer moves, and the month's cap, which is 0 for none.
 func judgeMonth(rate float64, capBytes int64) Finding {
 	const days, dayS = 30, 24 * 60 * 60
 	if rate == 0 {
@@ -15,7 +15,7 @@ func judgeMonth(rate float64, capBytes int64) Finding {
 	}
 	dayBytes := float64(traffic.OnTheWire(int64(rate * dayS)))
 	finding := Finding{Check: "month", Grade: Good, Found: fmt.Sprintf(
-		"the run's volunteers each move about %s in %d days and nights, up and down together; a faster line moves more", megabytes(days*dayBytes), days)}
+		"the run's busiest volunteer moves about %s in %d days and nights, up and down together; a slower line moves less", megabytes(days*dayBytes), days)}
 	switch lasts := float64(capBytes) / dayBytes; {
 	case capBytes == 0:
 		finding.Remedy = "If your line has a cap, give --monthly-gb."
