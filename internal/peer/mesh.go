@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"github.com/commonweal/swarmweave/internal/knob"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -157,6 +158,9 @@ func (p *Peer) wishForNeighbours(wishes map[uint64]link.Wish) {
 		wish, wished := wishes[id]
 		if !wished {
 			wish = link.Wish{Address: address, Defer: p.address != "" && id < p.credentials.ID}
+		}
+		if p.station.IsBusy() {
+			wish.PlannedRate += knob.Get("planned", 0) * p.sender.Budget()
 		}
 		wish.Watch = wish.Watch || p.station.IsBusy()
 		wishes[id] = wish

@@ -16,6 +16,7 @@
 package pipeline
 
 import (
+	"github.com/commonweal/swarmweave/internal/knob"
 	"math"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -61,14 +62,14 @@ func (c Candidate) Cost(course *pb.Course, microbatch uint64) float64 {
 		return float64(max(int(c.Load.Taken)+c.Unseen, c.Owed))
 	}
 	held, queued := float64(int(c.Load.Held)+c.Unseen), float64(int(c.Load.Queued)+c.Unseen)
-	return max((1+held+QueueWeight*queued)/float64(c.Load.Rate), c.OwedS) + c.LateS(course, microbatch)
+	return max((1+held+knob.Get("qw", QueueWeight)*queued)/float64(c.Load.Rate), c.OwedS) + c.LateS(course, microbatch)
 }
 
 // LateS keeps the last microbatches to quick peers, as everybody waits for them.
 func (c Candidate) LateS(course *pb.Course, microbatch uint64) float64 {
 	total := uint64(course.Pipeline.Microbatches)
 	leftS := float64(total-microbatch%total) / float64(course.Rate)
-	return max(0, endGame*float64(c.Load.ServiceS)-leftS)
+	return max(0, knob.Get("endgame", endGame)*float64(c.Load.ServiceS)-leftS)
 }
 
 // IsOpen reports whether a load comes from a peer that takes microbatches, and makes sense.

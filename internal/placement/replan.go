@@ -10,7 +10,7 @@ import (
 const (
 	// replanGain is the share of a step that moves must save, beyond their cost. Less is within the noise of
 	// the measurements, and of the search.
-	replanGain = 0.03
+	replanGain = 0.2
 	// freeGain is the same before the first step. It only keeps the plan from changing with every measurement.
 	freeGain = 0.005
 	// replanEffort is the share of a fresh plan's search that a replan gets.

@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"cmp"
+	"github.com/commonweal/swarmweave/internal/knob"
 	"iter"
 	"math"
 	"slices"
@@ -100,7 +101,7 @@ func (s *Sender) Start(now time.Time, frameBytes int) {
 // Budget is what all flows and acknowledgements together may put on the uplink.
 func (s *Sender) Budget() float64 {
 	const headroom = 0.985 // below the limiter, which is only a backstop
-	return min(s.Uplink.Budget(), cmp.Or(headroom*s.Limit, math.Inf(1)))
+	return min(max(s.Uplink.Budget(), knob.Get("floor", 0)*s.Uplink.Best), cmp.Or(headroom*s.Limit, math.Inf(1)))
 }
 
 func (s *Sender) set(now time.Time) {

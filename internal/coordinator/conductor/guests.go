@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"cmp"
+	"github.com/commonweal/swarmweave/internal/knob"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ const mostCandidates = 12
 func (c *Conductor) invite(now time.Time, stages []*stage) {
 	var pool []*volunteer
 	for _, s := range stages {
-		if !s.wantsGuests || len(c.stages) == 1 || len(s.seats) == 0 || s.recovering || s.decided || s.round.IsSettled() || now.Sub(s.invitedAt) < reviseEvery {
+		if knob.Get("noguests", 0) > 0 || !s.wantsGuests || len(c.stages) == 1 || len(s.seats) == 0 || s.recovering || s.decided || s.round.IsSettled() || now.Sub(s.invitedAt) < reviseEvery {
 			continue
 		}
 		if s.invitedAt = now; s.isCostly() && s.count(s.mayOwn) > mostOwners {

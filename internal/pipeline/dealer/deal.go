@@ -1,6 +1,7 @@
 package dealer
 
 import (
+	"github.com/commonweal/swarmweave/internal/knob"
 	"slices"
 	"time"
 
@@ -26,7 +27,7 @@ func (d *Dealer) deal(now time.Time, first []Peer, nodes [][]node) (news []uint6
 	}
 	candidates, underWay := d.takeStock(first)
 	course := d.course()
-	for room := window * openRate * throughS; d.hasMore() && float64(underWay+d.Before.stillMoving()) < room; underWay++ {
+	for room := knob.Get("window", window) * openRate * throughS; d.hasMore() && float64(underWay+d.Before.stillMoving()) < room; underWay++ {
 		best := d.choose(now, first, candidates, course, max(leastAhead, int(room/2)))
 		if best < 0 {
 			break

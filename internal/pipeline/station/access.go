@@ -2,6 +2,7 @@ package station
 
 import (
 	"cmp"
+	"github.com/commonweal/swarmweave/internal/knob"
 	"math"
 	"time"
 
@@ -61,7 +62,9 @@ func (s *Station) Limit(up, down float32) {
 func (a *access) up() float64 { return min(a.limitUp, max(a.measuredUp, a.shownUp)) }
 
 // pace is the rate at which parcels leave.
-func (a *access) pace() float64 { return min(a.limitUp, uplinkShare*max(a.measuredUp, a.shownUp)) }
+func (a *access) pace() float64 {
+	return min(a.limitUp, knob.Get("up", uplinkShare)*max(a.measuredUp, a.shownUp))
+}
 
 // down is taken to match an uplink that was found underrated, since the station cannot probe it.
 func (a *access) down() float64 { return min(a.limitDown, max(a.measuredDown, a.shownDown, a.shownUp)) }

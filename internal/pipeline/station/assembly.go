@@ -1,6 +1,7 @@
 package station
 
 import (
+	"github.com/commonweal/swarmweave/internal/knob"
 	"slices"
 	"time"
 
@@ -52,6 +53,7 @@ func (s *Shift) assemble(now time.Time, n *neighbour, f wire.Frame) {
 		return
 	}
 	delete(n.arriving, ticket)
+	knob.Trace("arrive", n.after, s.id, s.course.Step, s.course.Stage, f.Microbatch)
 	data := slices.Concat(a.chunks...)
 	n.timed = timing{f.Microbatch, float32(s.access.received(size, now.Sub(a.begunAt)))}
 	sighting := s.sightingOf(n)

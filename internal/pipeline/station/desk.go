@@ -2,6 +2,7 @@ package station
 
 import (
 	"cmp"
+	"github.com/commonweal/swarmweave/internal/knob"
 	"slices"
 	"time"
 
@@ -279,6 +280,7 @@ func (s *Shift) mostSize(pass Pass) float32 {
 func (s *Shift) Done(now time.Time, output []byte) {
 	task := s.oldestTask()
 	m := task.microbatch
+	knob.Trace("done", task.pass != Forward, s.id, s.course.Step, s.course.Stage, m.number)
 	s.noteStandstill(now)
 	s.takeBack(task)
 	s.trainer.time(now, task)

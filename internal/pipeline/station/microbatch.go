@@ -1,6 +1,7 @@
 package station
 
 import (
+	"github.com/commonweal/swarmweave/internal/knob"
 	"slices"
 	"time"
 
@@ -62,6 +63,9 @@ func (m *microbatch) needsTrainer() bool {
 func (m *microbatch) priority() int {
 	if m.urgent {
 		return int(m.phase)
+	}
+	if knob.Get("backfirst", 0) > 0 {
+		return int(2*returning + 1 - m.phase)
 	}
 	return int(returning + 1 + m.phase)
 }

@@ -1,6 +1,7 @@
 package station
 
 import (
+	"github.com/commonweal/swarmweave/internal/knob"
 	"slices"
 	"time"
 
@@ -92,6 +93,7 @@ func (s *Shift) nextWrite(now time.Time, hasRoom func(hop uint64) bool, wake *ti
 // send returns the next write of a microbatch's parcel, and charges it to the uplink.
 func (s *Shift) send(now time.Time, m *microbatch, n *neighbour) Write {
 	if m.parcel.sent == 0 {
+		knob.Trace("first", m.phase == returning, s.id, s.course.Step, s.course.Stage, m.number)
 		m.parcel.probe = s.access.wantsProbe(m, s.isLinkBound(now))
 	}
 	rate := s.access.pace()
@@ -131,7 +133,7 @@ func (s *Shift) inSendingOrder() (order []*microbatch) {
 // pack fills a write with a parcel's next chunks, and charges it to the neighbour's downlink.
 func (s *Shift) pack(now time.Time, m *microbatch, n *neighbour, rate float64) Write {
 	w, p := Write{Hop: n.hop}, &m.parcel
-	if down := downlinkShare * float64(n.load.GetDown()); down > firstGuess/100 && !p.probe {
+	if down := knob.Get("down", downlinkShare) * float64(n.load.GetDown()); down > firstGuess/100 && !p.probe {
 		rate = min(rate, down)
 	}
 	f := s.frame(wire.Gradient, n)
@@ -149,6 +151,9 @@ func (s *Shift) pack(now time.Time, m *microbatch, n *neighbour, rate float64) W
 		n.noteSent(wireBytes(wrapped))
 	}
 	p.sentAt, p.exposed = now, p.exposed || m.isAllSent()
+	if m.isAllSent() {
+		knob.Trace("last", m.phase == returning, s.id, s.course.Step, s.course.Stage, m.number)
+	}
 	n.readyAt = w.charge(now, n.readyAt, rate)
 	return w
 }

@@ -2,6 +2,7 @@ package station
 
 import (
 	"cmp"
+	"github.com/commonweal/swarmweave/internal/knob"
 	"maps"
 	"slices"
 	"time"
@@ -98,6 +99,7 @@ func (s *Shift) takeDeals() {
 	for _, deal := range s.course.Deals {
 		for number := max(deal.From, s.next); number < deal.To && s.mayBeDealt(); number++ {
 			s.take(&microbatch{number: number})
+			knob.Trace("arrive", false, s.id, s.course.Step, s.course.Stage, number)
 			s.next = number + 1
 		}
 	}

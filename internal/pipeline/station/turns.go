@@ -2,6 +2,7 @@ package station
 
 import (
 	"cmp"
+	"github.com/commonweal/swarmweave/internal/knob"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pipeline"
@@ -27,11 +28,12 @@ type turns struct{ parcels, others float64 }
 
 // Yield takes bytes that the peer has sent besides.
 func (s *Station) Yield(now time.Time, bytes int, isFetch bool) {
-	u, share := &s.uplink, shareBesideRound
+	u, share := &s.uplink, knob.Get("beside", shareBesideRound)
 	if isFetch {
 		share = shareBesideFetches
 	} else if s.trainer.step > 0 { // or it is a rehearsal
 		u.roundBytes[0] += float64(bytes)
+		u.roundAt = now
 	}
 	exchange := share / (1 - share)
 	waits := Write{bytes: min(bytes, int(u.turns.parcels/exchange))}
@@ -62,6 +64,9 @@ func (s *Station) noteRate(rate float32) {
 
 // charge is for the station's own write.
 func (u *uplink) charge(now time.Time, w *Write, rate float64) {
+	if now.Sub(u.roundAt) < 300*time.Millisecond {
+		rate *= knob.Get("hush", 1)
+	}
 	u.readyAt, w.Displaces = w.charge(now, u.readyAt, rate), min(float64(w.bytes), u.turns.others)
 	u.turns.others -= w.Displaces
 	u.turns.parcels = min(mostTurnBytes(rate), u.turns.parcels+float64(w.bytes))

@@ -20,7 +20,7 @@ const (
 
 // An uplink paces all that the station sends.
 type uplink struct {
-	readyAt time.Time
+	readyAt, roundAt time.Time
 	// roundBytes is what the peer has sent for the open step's round, and for the last.
 	roundBytes [2]float64
 	turns      turns

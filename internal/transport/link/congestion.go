@@ -1,6 +1,7 @@
 package link
 
 import (
+	"github.com/commonweal/swarmweave/internal/knob"
 	"net"
 	"time"
 )
@@ -47,6 +48,8 @@ func (c *congestion) suitsReno(seen kernelInfo, wish Wish) bool {
 	inFlight := wish.Rate * seen.roundTrip.Seconds()
 	c.outgrown = wish.Watch && (c.outgrown || (c.reno && seen.unsentBytes > thinBytes) || inFlight > 2*thinBytes)
 	switch {
+	case knob.Get("bbr", 0) > 0:
+		return false
 	case seen.roundTrip == 0:
 		return c.reno
 	case seen.roundTrip < shortPath || wish.dripped:
