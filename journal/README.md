@@ -79,6 +79,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [One cost model, and fewer plans](165-one-cost-model.md)
 - [The real job's bottlenecks](186-the-real-jobs-bottlenecks.md)
 - [The real job with 640 volunteers](187-the-real-job-with-640.md)
+- [Parcels beside a round, and a planner with nobody to move](255-parcels-beside-a-round.md)
 - [The activations' coder moves into the peer](169-the-activations-coder.md)
 - [A bound on an activation's error](201-a-bound-on-an-activations-error.md)
 - [Several GPUs under one name, and trainers in containers](203-several-gpus.md)
