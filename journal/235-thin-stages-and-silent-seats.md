@@ -1,5 +1,8 @@
 # Thin stages and silent seats
 
+**The change is commit `cb93cebd`, and is taken out again.** It gains only speed, and such work waits while a wrong answer is open. It passed the tests of placement,
+the conductor and the simulator. Its gain was measured on the planner alone: no run of 640 peers has had it.
+
 **Problem.** In [`commonweal-640-tenth`](208-cruising-on-a-slow-line.md), two plans left a stage 2 and 5 of its 80 members. That set the run's p99.
 
 **Cause.** We gave the planner 640 such peers in eight even stages, and changed one figure of one peer.

@@ -79,6 +79,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [One cost model, and fewer plans](165-one-cost-model.md)
 - [The real job's bottlenecks](186-the-real-jobs-bottlenecks.md)
 - [The real job with 640 volunteers](187-the-real-job-with-640.md)
+- [Thin stages and silent seats](235-thin-stages-and-silent-seats.md)
 - [The activations' coder moves into the peer](169-the-activations-coder.md)
 - [A bound on an activation's error](201-a-bound-on-an-activations-error.md)
 - [Several GPUs under one name, and trainers in containers](203-several-gpus.md)
@@ -183,6 +184,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [Power cuts, with checkpoints and an archive](207-power-cuts-with-checkpoints.md)
 - [Cruising on a slow line](208-cruising-on-a-slow-line.md)
 - [The pacer](261-the-pacer.md)
+- [A smaller conductor](236-a-smaller-conductor.md)
 - [Behind a household's upload](262-behind-a-household.md)
 - [Trying to break overlap, the coders and resting](184-breaking-overlap-and-the-coders.md)
 - [Judging the hard end, and many deaths in a round](45-judging-the-hard-end.md)

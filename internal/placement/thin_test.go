@@ -3,6 +3,8 @@ package placement
 import (
 	"slices"
 	"testing"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // homes has the links of a crowd of volunteers, each estimated within a fifth.
@@ -26,6 +28,7 @@ func sizes(plan Plan) (sizes []int) {
 }
 
 func TestOneSlowDownlinkDoesNotEmptyItsStage(t *testing.T) {
+	testkit.KnownBug(t, "a-slow-downlink-empties-its-stage", "Mbit/s, the stages have")
 	swarm, work := homes(320, 1), averaging(8)
 	work.VectorBytes = 5e6
 	plan := must(Place(swarm, work, 1))
@@ -40,6 +43,7 @@ func TestOneSlowDownlinkDoesNotEmptyItsStage(t *testing.T) {
 }
 
 func TestJoinersOfARunThatOnlyAveragesGoWhereOthersHaveFallenSilent(t *testing.T) {
+	testkit.KnownBug(t, "a-slow-downlink-empties-its-stage", "are silent and three have come")
 	for stage := range 3 {
 		swarm, work := alike(15, 100, 100), averaging(3)
 		plan := must(Place(swarm, work, 1))
