@@ -76,11 +76,17 @@ func prepare(swarm Swarm, work Work) *model {
 	return m
 }
 
+// In a pipeline, the conductor measures these shares of a line's rate. See journal/237.
+const goodputUp, goodputDown = 0.91, 0.94
+
 // newPeer fills in one of the swarm's peers. It has an even share of its port, with so many behind that.
 func (m *model) newPeer(index int, behindPort float64) peer {
 	known := m.swarm.Peers[index]
 	p := peer{Peer: known, index: index, serves: known.Serves(m.work), owns: known.mayOwn()}
 	p.Up, p.Down, p.Compute = orElse(p.Up, assumedRate), orElse(p.Down, assumedRate), orElse(p.Compute, 1)
+	if m.swarm.Nominal && m.work.Microbatches > 0 {
+		p.Up, p.Down = goodputUp*p.Up, goodputDown*p.Down
+	}
 	p.Hazard = orElse(p.Hazard, usualHazard)
 	if port := m.swarm.Ports[p.Port]; p.Port != 0 && port.Up > 0 && port.Down > 0 {
 		p.portShare = Port{port.Up / behindPort, port.Down / behindPort}

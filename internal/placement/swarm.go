@@ -51,6 +51,8 @@ type Swarm struct {
 	Holders map[uint64]int
 	// Steps has the step that each stage has reached. If it is nil, they are all at the same.
 	Steps []uint64
+	// Nominal says that the peers' rates are those of their lines, and not measured ones.
+	Nominal bool
 }
 
 // HasLaggard reports whether some stage is far behind another.
@@ -60,7 +62,7 @@ func (s Swarm) HasLaggard() bool {
 
 // Filter returns the swarm of those peers that keep accepts.
 func (s Swarm) Filter(keep func(Peer) bool) Swarm {
-	kept := Swarm{Ports: s.Ports, Holders: s.Holders, Steps: s.Steps}
+	kept := Swarm{Ports: s.Ports, Holders: s.Holders, Steps: s.Steps, Nominal: s.Nominal}
 	var was []int
 	for i, p := range s.Peers {
 		if keep(p) {

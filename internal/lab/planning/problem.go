@@ -59,7 +59,7 @@ func FreshS(s *scenario.Scenario, peers []scenario.Peer) float64 {
 }
 
 func newProblem(s *scenario.Scenario, everyone []scenario.Peer, isPresent func(scenario.Peer) bool) *Problem {
-	p := &Problem{Work: workOf(s.Work), asked: s.Work, Swarm: placement.Swarm{Ports: map[int]placement.Port{}}}
+	p := &Problem{Work: workOf(s.Work), asked: s.Work, Swarm: placement.Swarm{Ports: map[int]placement.Port{}, Nominal: true}}
 	p.Work.Archived = s.Archive != nil
 	links := slices.Sorted(maps.Keys(s.Network.SharedLinks))
 	for i, name := range links {
