@@ -35,6 +35,7 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"an archive has saved the very bytes that are accepted": {Disks.AsHeavy(), 401017890},
 		"an archive has every result, and no checkpoint":        {States.AsHeavy(), 401017284},
 		"an old checkpoint on one disk is accepted":             {States.WithTarget(), 401006415},
+		"a trainer is replaced amid its inspection":             {Training.WithEditions(), 520010767},
 		"slow steps take long to a checkpoint":                  {Ties.LookingAhead(), 5033},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -288,6 +288,9 @@ func (t *trainer) handIn(c *call) {
 	p.member.MeetTrainer()
 	begun := p.clock()
 	p.inspect(step, data, weight, func(input member.Input, err error) {
+		if t.edition != c.edition { // package peer drops the input of a trainer that has hung up meanwhile
+			return
+		}
 		if !w.hasTarget { // as in package peer, only a target counts the inspection's time
 			begun = p.clock()
 		}
