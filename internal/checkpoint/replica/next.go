@@ -242,7 +242,7 @@ func (r *Replica) Loaded(leg Leg) {
 		r.lineage.excusedUpTo, r.lineage.sketches[step] = step-1, leg.File.Save.GetSketch()
 	}
 	if r.duty.lastAsked = 0; leg.why == wrong {
-		r.shelf.Disown(step)
+		r.shelf.Disown(step, leg.File)
 		r.duty.asked, r.duty.wrongUpTo = request{}, reached
 		for i := range r.duty.savings { // a quick replay may come by their steps before they are brought
 			r.duty.savings[i].isWrong = true

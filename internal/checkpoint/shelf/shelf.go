@@ -211,10 +211,11 @@ func (s *Shelf) Drop(item *Item) {
 	item.dropped = true
 }
 
-// Disown forgets that the trainer has computed its stage's states after a step, and removes those that nothing names.
-func (s *Shelf) Disown(after uint64) {
+// Disown forgets that the trainer has computed its stage's states, as it goes back to a checkpoint's file of a step,
+// and removes those that nothing names. The fault may be older than that step, so only bytes that anybody may load stay its own.
+func (s *Shelf) Disown(step uint64, file *Item) {
 	for _, item := range s.Saves() {
-		if item.Step <= after {
+		if item == file || item.Step == 0 || item.Step <= step && item.Named.GetSettled() {
 			continue
 		}
 		if item.Save = nil; item.Named == nil && !s.isOffered(item) {

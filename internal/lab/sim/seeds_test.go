@@ -36,6 +36,7 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"an archive has every result, and no checkpoint":        {States.AsHeavy(), 401017284},
 		"an old checkpoint on one disk is accepted":             {States.WithTarget(), 401006415},
 		"a trainer is replaced amid its inspection":             {Training.WithEditions(), 520010767},
+		"a wrong save is of the step that is reloaded":          {States.AsHeavy().LookingAhead().WithEditions(), 520006308},
 		"slow steps take long to a checkpoint":                  {Ties.LookingAhead(), 5033},
 	} {
 		t.Run(name, func(t *testing.T) {
