@@ -329,3 +329,17 @@ func TestAnArchiveThatReturnsReplaysFromNoCheckpointThatItHasNotAudited(t *testi
 		t.Errorf("having done %q, its objection is %v", r.did, r.standing().Objection)
 	}
 }
+
+func TestARestartDoesNotBringBackAStateThatWasGivenUpAsWrong(t *testing.T) {
+	r := newRig(t, false)
+	r.train(15)
+	r.advice.SavesEachStep, r.slip = true, 1 // which no sketch shows
+	r.train(16)
+	r.advice.SavesEachStep, r.advice.DisagreedIn = false, 5
+	r.name(16)
+	r.want("load 16")
+	r.wantTrueWeights()
+	r.at = nil
+	r.want("load 16")
+	r.wantTrueWeights()
+}
