@@ -173,6 +173,8 @@ The bugs have [a list of their own](bugs/README.md).
 - [What the fixes cost](100-what-the-fixes-cost.md)
 - [A peer's side of checkpoints](131-a-peers-side.md)
 - [Simulating checkpoints](133-simulating-checkpoints.md)
+- [Fifty thousand seeds with states](245-fifty-thousand-seeds.md)
+- [Joiners, against the release](246-joiners-against-the-release.md)
 - [When two computations of a state agree](134-agreement.md)
 - [Each update twice](141-twice.md)
 - [A step at real size](142-a-step-at-real-size.md)

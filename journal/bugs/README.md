@@ -7,7 +7,7 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 - [A peer that is paused amid its microbatches aborts a pipeline's step](a-pause-aborts-a-pipelines-step.md)
 - [One quick key commits alone, if the others compute for longer than the deadline](a-quick-key-shuts-the-others-out.md)
-- [The simulator's judge expects too much of a stage whose state was lost](the-judge-misreads-lost-states.md)
+- [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](a-lone-coordinator-waits-for-the-organiser.md)
 - [A member on a rough line gets its result after twice the floor](a-rough-line-gets-its-result-late.md)
@@ -135,6 +135,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: wrong answers
 
+- [A restart brought back a state that had been given up as wrong](a-restart-brings-a-wrong-save-back.md)
 - [In Lightning, a batch whose shape fits two counts could weigh by the wrong one](a-batchs-shape-has-two-counts.md)
 - [Two configurations were equal if they differed only in an enum, a set, a type or an object](a-configs-objects-compare-equal.md)
 - [A copied block was drawn again as if it were LoRA](a-copied-block-is-redrawn-as-lora.md)
@@ -583,6 +584,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: tests and scripts
 
+- [The simulator's judge expects too much of a stage whose state was lost](the-judge-misreads-lost-states.md)
 - [A step that a changed replica had spoilt was said to have only weights of 0](a-spoilt-step-is-blamed-on-its-weights-of-0.md)
 - [The benchmarks' script failed in a fresh clone](benchmarks-need-a-tag.md)
 - [The simulator's judge blamed a takeover for slices that moved in a later round](judge-blames-a-takeover-for-new-slices.md)

@@ -7,7 +7,7 @@
 | Seeds | How it shows | Cause |
 | --- | --- | --- |
 | `ties --ahead` 5046 | A replica that rounds differently is refused, and steps abort. | Another stage's replica gets every update wrong, so no checkpoint is made for some 50 steps, and nothing has the first reload. |
-| `ties --ahead` 5033, `states --ahead --noise --heavy` 6133 | No checkpoint comes within the judge's 90 s. | Steps are so slow that the run has only reached step 8 by then. The judge's limit may be at fault. |
+| `ties --ahead` 5033, `states --ahead --noise --heavy` 6133 | No checkpoint comes within the judge's 90 s. | Steps are so slow that the run has only reached step 8 by then. The judge now waits for the announced step, and 5033 passes. |
 
 Two more have no test. In `idling --ahead --noise` 406, a woken peer is paused as it catches up, and is left out as overlap's rule has it, which the judge does not know. In `training --ahead --noise` 345, the first step's microbatches take over 30 s, which was not traced.
 Nor were `hangs --ahead` 7075 and 7188, `ties --ahead` 7035, 7085, 7097, 7145 and 7173, or `states --heavy --target` 8105160 and 8105175. In 7188 the judge seems to count on a trainer that is lost for good. The others only lose time.

@@ -1,6 +1,6 @@
 # The simulator's judge expects too much of a stage whose state was lost
 
-**Open.** A false alarm of the simulator
+**Fixed.** A false alarm of the simulator
 
 | Seed | How it shows | Cause |
 | --- | --- | --- |
@@ -8,6 +8,6 @@
 | `states --heavy --target` 8004136, at `c66c2df7` | A sound peer is said to be dropped without cause. | It was stranded until the organiser accepted a checkpoint. The judge wants it in a step that commits 43 ms after that is stored. |
 | `states --heavy --target` 8104263 | The judge wanted two copies of an old file that the organiser had just accepted. | By reading, as no build repeats it: an acceptance stores an old record again, and makes or deletes no copy. `checkDisks` holds that to the rule for a new checkpoint in fair weather. |
 
-**To try.** Let the organiser answer losses during the end, and give a stranded peer a joiner's time from the acceptance.
+**Fix.** A ruin is excused during the end as before it, and an accepted record has until the run is mended to reach its disks. Nothing was changed for the second seed, which now takes another course.
 
-**Test**, expected to fail: `TestAStoryEndsThoughAStageHasLostItsFirstWeights`. The other two have none, as their seeds now take another course.
+**Tests.** `TestAStoryEndsThoughAStageHasLostItsFirstWeights`, and `states --target` 401006415.
