@@ -277,3 +277,20 @@ func TestARollbackKeepsTheStagesScale(t *testing.T) {
 		t.Errorf("the receipts are %v", o.stored)
 	}
 }
+
+func TestARewindNeedsNoVolunteer(t *testing.T) {
+	for _, stages := range []uint32{1, 2} {
+		o := newOutage(pb.Controls_STATE_RUNNING, stages)
+		delete(o.reports, newcomer)
+		archive := &pb.ArchiveReport{}
+		var change controls.Change
+		for stage := range stages {
+			archive.Stages = append(archive.Stages, stuckAt(stage, lostStep))
+			change.Waivers = append(change.Waivers, controls.Waiver{Stage: stage, ToStep: checkpointStep, LastStep: lostStep, Rewinds: true})
+		}
+		o.reports[theArchive].Archive = archive
+		if o.Control(change.After(o.controls)); len(o.wait()) != int(stages) {
+			t.Errorf("with %d stages the receipts are %v", stages, o.stored)
+		}
+	}
+}

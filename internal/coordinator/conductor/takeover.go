@@ -101,6 +101,9 @@ func (s *stage) recover(now time.Time) {
 	unheard := s.count(func(seat *seat) bool { return seat.hello == nil && (newest == nil || newest.IsMember(seat.index)) })
 	// A peer that is heard but cannot hear never says hello.
 	mayYetHear := heard == 0 && !s.isSilent(now) && now.Sub(cmp.Or(s.legacy.reachedAt, now)) < recoverWithin
+	if rollback, _ := s.registrar.Rollback(s.index); rollback != nil {
+		mayYetHear = false // it voids whatever they were doing, and they may all have left
+	}
 	if 10*unheard > heard && (s.awaitsHellos(now) || mayYetHear) {
 		return
 	}
