@@ -130,7 +130,12 @@ func scriptOf(words []string, output io.Writer) (script volunteer.Script, err er
 
 // scriptEnv lacks the invite and the token. A script may print its environment, or send it to a logging service.
 func scriptEnv() []string {
-	return slices.DeleteFunc(os.Environ(), func(variable string) bool {
+	env := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, "SWARMWEAVE_INVITE=") || strings.HasPrefix(variable, tokenVariable+"=")
 	})
+	// OpenMP's threads spin while they wait, so trainers that share a machine starve each other (journal/bugs/spinning-threads-starve-trainers.md).
+	if _, isSet := os.LookupEnv("OMP_WAIT_POLICY"); !isSet {
+		env = append(env, "OMP_WAIT_POLICY=PASSIVE")
+	}
+	return env
 }

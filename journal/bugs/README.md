@@ -388,6 +388,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: hangs
 
+- [Trainers that share a busy machine starve each other](spinning-threads-starve-trainers.md)
+- [A rewind did nothing until a volunteer came](a-rewind-waits-for-a-volunteer.md)
 - [One early hand-in aborts every step, if the others compute for longer than the deadline](an-empty-hand-in-aborts-every-step.md)
 - [A trainer that has woken from a long hang makes a step wait ten deadlines](a-second-hang-is-waited-for-longer.md)
 - [A moved peer sits out more steps than it did](a-moved-peer-sits-out-more-steps.md)
