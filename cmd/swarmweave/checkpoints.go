@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/controls"
@@ -24,9 +25,12 @@ type checkpointsCommand struct {
 }
 
 func (c checkpointsCommand) Run(ctx context.Context) error {
-	all, _, err := askForCheckpoints(ctx, c.Dir)
+	all, overview, err := askForCheckpoints(ctx, c.Dir)
 	if err != nil {
 		return err
+	}
+	if !overview.InTouch {
+		fmt.Fprintln(os.Stderr, "Warning: this list may lack checkpoints that --all shows, as", whyOutOfTouch(overview))
 	}
 	isHidden := func(one observe.Checkpoint) bool {
 		return (c.Stage != nil && one.Stage != *c.Stage) || (!one.Held && !c.All)
@@ -86,7 +90,7 @@ func (c rewindCommand) Run(ctx context.Context) error {
 func (c rewindCommand) waivers(all []observe.Checkpoint, o observe.Overview) (waivers []controls.Waiver, _ error) {
 	switch {
 	case !o.InTouch:
-		return nil, errNoConductor
+		return nil, whyOutOfTouch(o)
 	case len(o.Checkpoints) == 0:
 		return nil, errors.New("the run's trainers save no state, so it has no checkpoints")
 	case c.Stage != nil && (*c.Stage < 0 || *c.Stage >= len(o.Stages)):

@@ -78,9 +78,12 @@ func (f controlFlags) change(ctx context.Context, change controls.Change, effect
 		return err
 	}
 	if fromStep == 0 {
-		fmt.Println(effect, "the first step of the next plan, which is made once a peer is there.")
-	} else {
-		fmt.Printf("%s step %d.\n", effect, fromStep)
+		fmt.Println(effect, "the next step, once a volunteer is there.")
+		return nil
+	}
+	fmt.Printf("%s step %d.\n", effect, fromStep)
+	if change.Edition != nil && change.Edition.Code != nil {
+		fmt.Println("It comes later if no checkpoint can be made of the step before.")
 	}
 	return nil
 }

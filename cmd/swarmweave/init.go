@@ -84,7 +84,7 @@ func (c *initCommand) Run() error {
 		fmt.Fprintf(os.Stderr, "and each other coordinator with the TOKEN from `swarmweave invite --coordinator --dir %s`:\n"+
 			"  swarmweave coordinator --dir DIR --address HOST:PORT --join TOKEN\n", c.Dir)
 	}
-	fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave peer INVITE`, where INVITE is:")
+	fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave volunteer INVITE`, where INVITE is:")
 	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).Run()
 }
 

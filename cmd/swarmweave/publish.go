@@ -64,7 +64,7 @@ func (c publishCommand) Run(ctx context.Context) error {
 		return err
 	}
 	digest := sha256.Sum256(signed)
-	return c.change(ctx, controls.Change{Edition: &controls.Edition{Code: digest[:]}}, "Unless the checkpoint before it fails, the code runs from")
+	return c.change(ctx, controls.Change{Edition: &controls.Edition{Code: digest[:]}}, "The code runs from")
 }
 
 // store waits a little for the socket, as a run's first code is published just after its coordinator is started.

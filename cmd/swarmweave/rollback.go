@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/controls"
@@ -18,7 +19,10 @@ import (
 
 const askAgainAfter = 200 * time.Millisecond
 
-var errNoConductor = errors.New("no conductor answers this coordinator: check that most of them run")
+// whyOutOfTouch gives the reason that `status` would show.
+func whyOutOfTouch(o observe.Overview) error {
+	return fmt.Errorf("the run has no leader at work. %s", strings.Join(o.Health.Concerns, " "))
+}
 
 // No file or variable may give up steps, so these flags have neither.
 type rollbackCommand struct {
@@ -106,7 +110,7 @@ func (c rollbackCommand) awaitLosses(ctx context.Context) ([]observe.Stall, erro
 		case err != nil:
 			return nil, err
 		case !overview.InTouch:
-			return nil, errNoConductor
+			return nil, whyOutOfTouch(overview)
 		case len(overview.Losses) == 0:
 			return nil, errors.New("nobody is stuck for lack of a step, so there is nothing to give up. If a stage has lost all its volunteers, " +
 				"start the archive or a new volunteer first. To go back for another reason, use `swarmweave rewind`")

@@ -102,3 +102,11 @@ func TestOfTwoRewindsAtOnceOnlyTheOneThatWasMadeSucceeds(t *testing.T) {
 		t.Errorf("the other is told %v", err)
 	}
 }
+
+func TestARewindWithoutALeaderSaysWhatTheCoordinatorWaitsFor(t *testing.T) {
+	const why = "The ledger has been off for over a minute."
+	_, err := rewindCommand{}.waivers(nil, observe.Overview{Health: observe.Health{Concerns: []string{why}}})
+	if err == nil || !strings.Contains(err.Error(), why) {
+		t.Errorf("it says %v", err)
+	}
+}

@@ -55,7 +55,8 @@ func (c *Coordinator) changeControls(ctx context.Context, change controls.Change
 	if err != nil {
 		return 0, err
 	}
-	c.log.Info("the organiser changed the controls", "controls", stored)
+	asked, _ := json.Marshal(change) // it came as JSON
+	c.log.Info("the organiser changed the controls", "version", stored.Version, "change", string(asked))
 	if change.IsOvertaken(stored) {
 		return 0, errors.New("other backups were made meanwhile, and have its place")
 	}

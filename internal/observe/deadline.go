@@ -31,7 +31,7 @@ func Requirement(settings *pb.Settings) string {
 	}
 	if bytes == 0 {
 		return fmt.Sprintf("Within the deadline of %s, a home uplink of %s Mbit/s can send a stage of %s million parameters. "+
-			"A larger one needs faster links, a longer --deadline or a --target.",
+			"A larger one needs faster links, a longer --deadline, or fewer bits: see --noise.",
 			Duration(deadlineS), Figure(homeUplink/mbit), Figure(homeUplink*deadlineS/slack/vector.ValueBytes/1e6))
 	}
 	needed := slack * bytes / deadlineS
