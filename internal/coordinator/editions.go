@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,6 +121,24 @@ func (c *Coordinator) membersBefore(ctx context.Context, stage uint32, step uint
 		}
 	}
 	return ids, nil
+}
+
+// unsettledStages lists those that have no settings yet, for the present edition and the coming one. A run without recipes needs none.
+func (c *Coordinator) unsettledStages(ctx context.Context, latest *pb.Controls) (map[uint64][]uint32, error) {
+	stages := map[uint64][]uint32{}
+	for _, number := range []uint64{latest.GetEdition().GetNumber(), latest.GetComing().GetNumber()} {
+		if number == 0 {
+			continue
+		}
+		kept, err := c.ledger.EditionRecipeAtHand(ctx, number)
+		if err != nil {
+			return nil, err
+		}
+		for _, stage := range unsettled(kept, cmp.Or(c.ledger.LastRecipe(), &pb.Recipe{})) {
+			stages[number] = append(stages[number], stage.Stage)
+		}
+	}
+	return stages, nil
 }
 
 // beginEdition brings the one that is coming into force, or puts it off by a step, if that is due.

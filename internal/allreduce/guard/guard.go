@@ -61,6 +61,7 @@ type Step struct {
 
 	accused  []accusation
 	pending  map[vector.Digest][]accusation // for each result that has been in doubt: the owners that have yet to be replaced
+	hadMoved bool                           // of the last result that was reviewed
 	isSpoilt bool                           // the sums have refuted a result that other owners then made again
 }
 

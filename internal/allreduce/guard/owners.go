@@ -36,6 +36,8 @@ type Result struct {
 	Slices []allreduce.Slice
 	// Noise is the expected squared error of its coding, over its squared norm.
 	Noise float64
+	// HasMoved says that chunks have changed hands, so Slices may not name who computed them.
+	HasMoved bool
 	// IsLate says that there is no time to make another.
 	IsLate      bool
 	IsLastOwner func(seat int) bool
@@ -70,14 +72,19 @@ func (s *Step) Review(peers []Peer, result Result) (verdict Verdict) {
 	}
 	pending, isRepeated := s.pending[result.Digest]
 	suspects, isRefuted := s.suspects(peers, result)
-	if !isRepeated {
+	if !isRepeated || s.hadMoved { // the wrong owner may have been replaced, and by the very one that had made its chunks
 		pending = suspects
 	}
+	s.hadMoved = result.HasMoved
 	if len(suspects) > 0 {
 		clear(s.apart) // or the suspect may be the last owner
 	}
 	if i := slices.IndexFunc(s.accused, func(a accusation) bool { return a.digest == result.Digest }); i >= 0 {
-		verdict.Cleared = new(s.accused[i].seat)
+		if a := s.accused[i]; result.IsLastOwner(a.seat) { // the others have failed since, so it has only repeated itself
+			pending = append(pending, a)
+		} else {
+			verdict.Cleared = new(a.seat)
+		}
 		s.accused = slices.Delete(s.accused, i, i+1)
 	}
 	canReplace := func(a accusation) bool {
@@ -99,7 +106,7 @@ func (s *Step) Review(peers []Peer, result Result) (verdict Verdict) {
 	}
 	if i := slices.IndexFunc(pending, func(a accusation) bool { return a.isGrave }); i >= 0 && verdict.Limits == nil {
 		verdict.Abort = cmp.Or(verdict.Abort, fmt.Sprintf("the members' gradients do not bear out the average in the slices of %q, and no other peer "+
-			"could compute those in time: check its memory and its version, or consider `swarmweave revoke`", peers[pending[i].seat].Name))
+			"could compute those in time: that peer or a member is broken or hostile, so consider `swarmweave revoke`", peers[pending[i].seat].Name))
 	}
 	return verdict
 }
@@ -126,11 +133,11 @@ func (s *Step) suspects(peers []Peer, result Result) (all []accusation, isRefute
 		}
 	}
 	if spoilt := s.last.GetSpoiltSumsStep(); spoilt == 0 || s.number > spoilt+mutedSteps {
-		// Of more members, any could have every step aborted, and not be found.
+		// Of more members, any could have every step aborted, and not be found. A late step is worth that risk, or a liar need only dawdle.
 		members := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() })
 		isSure := len(members) <= 2 && !slices.ContainsFunc(members, func(p Peer) bool { return p.Measures.GetResiduals() == nil })
 		for _, seat := range worstOwners {
-			all, isRefuted = append(all, accusation{seat: seat, isGrave: isSure}), true
+			all, isRefuted = append(all, accusation{seat: seat, isGrave: isSure || result.IsLate}), true
 		}
 	}
 	var once []accusation

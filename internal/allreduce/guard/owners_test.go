@@ -155,3 +155,45 @@ func TestAlarmsFollowAPeerThatIsMoved(t *testing.T) {
 	to.round()
 	to.wantSuspended(pb.Offence_OFFENCE_SIZE, 0)
 }
+
+// refuted gives four members whose sums do not cancel, though none objects, and the result with any one seat as its owner.
+func refuted() ([]guard.Peer, func(owner int) guard.Result) {
+	digest, peers := vector.Digest{1}, make([]guard.Peer, 4)
+	residuals, _ := guard.AppendResidual(nil, digest, []float32{1}, []float32{-1})
+	for seat := range peers {
+		peers[seat] = guard.Peer{ID: uint64(seat + 1), IsMember: true, Weight: 1, Norm: 1, Measures: &pb.Measures{Residuals: residuals}}
+	}
+	return peers, func(owner int) guard.Result {
+		return guard.Result{Digest: digest, Chunks: 1, Slices: []allreduce.Slice{{Owner: owner, To: 1}}, IsLastOwner: func(int) bool { return false }}
+	}
+}
+
+func TestALiarThatGetsItsMovedChunksBackDoesNotConfirmItself(t *testing.T) {
+	const liar, heir = 0, 1
+	peers, ownedBy := refuted()
+	open, first := guard.New(1, nil), ownedBy(heir)
+	first.HasMoved = true
+	open.Review(peers, first)
+	if v := open.Review(peers, ownedBy(liar)); v.Accused == nil || *v.Accused != liar {
+		t.Errorf("the verdict is %+v", v)
+	}
+}
+
+func TestAnAccusedThatIsLeftAsTheLastOwnerIsNotCleared(t *testing.T) {
+	peers, ownedBy := refuted()
+	open, result := guard.New(1, nil), ownedBy(0)
+	open.Review(peers[:2], result)
+	result.IsLastOwner = func(int) bool { return true }
+	if v := open.Review(peers[:2], result); v.Abort == "" {
+		t.Errorf("the verdict is %+v", v)
+	}
+}
+
+func TestAResultThatTheSumsRefuteTooLateDoesNotCommit(t *testing.T) {
+	peers, ownedBy := refuted()
+	result := ownedBy(0)
+	result.IsLate = true
+	if v := guard.New(1, nil).Review(peers, result); v.Abort == "" {
+		t.Errorf("the verdict is %+v", v)
+	}
+}

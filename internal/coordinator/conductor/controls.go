@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/controls"
@@ -31,6 +32,14 @@ func (c *Conductor) beginning() (_ controls.Change, isDue bool) {
 		}
 	}
 	return controls.Beginning(c.controls, firstStep), true
+}
+
+// AwaitSettings takes the stages for which an edition has no settings yet, by its number. Honest trainers wait for those,
+// so a key that hands in meanwhile would commit alone.
+func (c *Conductor) AwaitSettings(unsettled map[uint64][]uint32) { c.unsettled = unsettled }
+
+func (s *stage) awaitsSettings() bool {
+	return slices.Contains(s.unsettled[s.plan.GetControls().GetEdition().GetNumber()], uint32(s.index))
 }
 
 // holdsEditionUp reports whether a pipeline's open step must end before the organiser's change can hold. Its own code may never hand in.

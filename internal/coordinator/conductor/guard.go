@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
@@ -123,9 +124,10 @@ func (s *stage) passesGuard(now time.Time, result commit.Decision) bool {
 	if !s.isGuarded() {
 		return true
 	}
+	moved, _, _ := vector.ParseSet(s.schedule.GetMovedChunks())
 	verdict := s.guard.Review(s.guarded(), guard.Result{
 		Digest: result.Digest, Chunks: s.layout.Chunks(), Slices: s.slices, Noise: cmp.Or(s.round.ResultBits(), quantize.Lossless).Noise() * (1 + s.hardness.excess()),
-		IsLate: !s.hasTimeToMove(now), IsLastOwner: func(i int) bool { return s.isLastOwner(s.peers[i]) },
+		HasMoved: len(moved) > 0, IsLate: !s.hasTimeToMove(now), IsLastOwner: func(i int) bool { return s.isLastOwner(s.peers[i]) },
 	})
 	switch {
 	case verdict.Abort != "":

@@ -104,3 +104,15 @@ func TestOneQuickKeyWithAWeightShutsNobodyOut(t *testing.T) {
 		t.Error("it commits alone")
 	}
 }
+
+func TestNoHandInCountsUntilTheEditionHasItsSettings(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.AwaitSettings(map[uint64][]uint32{0: {0}})
+	if s.play(3*scriptedDeadline, s.holding); s.outcome != nil {
+		t.Fatalf("the step is decided: %v", s.outcome)
+	}
+	s.AwaitSettings(nil)
+	if s.play(scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 3 {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}

@@ -163,7 +163,7 @@ func (s *seat) wasExcused() bool { return s.stint().WasExcused() }
 // handIn is the peer's offer, unless the step is paused or its key is held.
 func (s *seat) handIn() *pb.HandIn {
 	offer := s.offer()
-	if controls.Halts(s.stage.plan) || s.isHeld(offer) {
+	if controls.Halts(s.stage.plan) || s.stage.awaitsSettings() || s.isHeld(offer) {
 		return nil
 	}
 	return offer

@@ -39,8 +39,19 @@ func (b *Book) ChangeRecipe(ctx context.Context, change func(*pb.Recipe) *pb.Rec
 
 // ChangeEditionRecipe is ChangeRecipe for the settings of a later edition.
 func (b *Book) ChangeEditionRecipe(ctx context.Context, edition uint64, change func(*pb.Recipe) *pb.Recipe) (*pb.Recipe, error) {
-	return update(ctx, b, "edition/"+number(edition), change)
+	return update(ctx, b, editionKey(edition), change)
 }
+
+// EditionRecipeAtHand reads those from this coordinator's copy, which may lag.
+func (b *Book) EditionRecipeAtHand(ctx context.Context, edition uint64) (*pb.Recipe, error) {
+	found, err := b.store.Read(ctx, clientv3.OpGet(editionKey(edition), clientv3.WithSerializable()))
+	if err != nil {
+		return nil, err
+	}
+	return decode[pb.Recipe](found.Value(0))
+}
+
+func editionKey(edition uint64) string { return "edition/" + number(edition) }
 
 // LastRecipe is one that the run has had of late, or nil.
 func (b *Book) LastRecipe() *pb.Recipe { return b.lastRecipe.Load() }
