@@ -20,8 +20,11 @@ The first three were weighed on paper.
 The members are those of the stage's last commit before the edition, so keys made since then cannot hurry it. Over half must agree. A volunteer's own script can second the code's settings.
 As members may have left for good, after 30 minutes the settings of the most keys win. A tie waits: `revoke`, a newcomer or `set --recipe-from` ends it. The ledger keeps only a digest of each word, so nobody can fill the record.
 
+Only honest peers kept that wait at first, so a key that skipped the recipe could hand in alone. The conductor now takes no hand-in for a stage until the settings are fixed.
+
 ## What is left
 
+- Once they are, [a quick key can still commit alone](bugs/a-quick-key-shuts-the-others-out.md), as in any step. A new leader takes hand-ins until it has first read the settings.
 - A stage that loses half of its members at a change waits those 30 minutes. Its trainers say why, and `status` does not.
 - If no honest trainer has started the code by then, a hostile one still wins. So do more hostile keys than honest ones.
 - Before a stage's first commit the first word stands, as it does for the tensors.

@@ -11,3 +11,13 @@ It raised no alarm then. Its next three rounds were caught, and it was suspended
 
 **What follows.** The checks are samples, so a lie in few chunks can commit. [The threat model](../docs/threat-model.md#what-a-malicious-member-can-still-do) had implied that, and now says it.
 To sketch every chunk would end the first two ways, but each member would have to code its whole vector a second time. That was not built.
+
+**Three ways were then closed**, in each of which the sums had refuted a result that committed anyway. Each has a test in the guard's `owners_test.go`.
+
+| Way | Now |
+| --- | --- |
+| The third above. It fits what was seen, two attempts and no alarm, but that is no proof. | After a result with moved chunks, its repetition is judged afresh. |
+| The other owners failed after the accusation, so the accused made the second result too. | It is not cleared. |
+| There was no time for a second computation. | The step aborts. So a member with false sums can abort late steps, and is not named. |
+
+The sums alone still abort nothing for a stage's only owner among three or more members, and false ones still mute them for 64 steps.
