@@ -1,6 +1,6 @@
 # Fifty thousand seeds with states
 
-**The aim** was 50,000 fresh seeds with states and no failure. **It was missed:** 22 of 53,394 failed, where [10 of 14,000 had](147-sparing-the-disks.md).
+**The aim** was 50,000 fresh seeds with states and no failure. **It was missed:** 22 of 53,394 failed, where 10 of 14,000 had on an earlier build.
 With overlap or editions, 26 of 10,290 more did.
 
 ## Sweeps
@@ -40,6 +40,7 @@ A cause is from reading the trace, and no fix has confirmed it.
 | 9: a needless pause | 1 | 540004510 | The archive had a mishap in the replay that was to rule one out. |
 | The last step has no checkpoint | 7 | 520003851, 520008382, 520011362, 520012316, 520012358 | A lone member of a large state was replaying, and the run's last step aborted. That seems to cancel its save of the step before, and its trainer had ended when it was asked. |
 | | | 520005347, 520005826 | With all volunteers dead, the archive was still fetching first weights for its second computation after 30 s. |
+| A peer sends a frame under an older plan | 2 | 520001550, 520005823 | Not found. Both have overlap, and follow aborted steps. |
 | An old file stays | 1 | 530034940 | Not traced. |
 | A step is 0.01 to 3.4 s late | 6 | 530010581, 530036716, 540001202, 540002084, 540004389, 520012325 | Not traced. |
 | A sound peer is left out | 11 | 530011480, 530011576, 530012287, 530028322, 520004538, 520005652 | It was still catching up. Why was not found. |
