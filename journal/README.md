@@ -69,6 +69,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [Placing by the forecast](78-placing-by-the-forecast.md)
 - [Idling and replanning](79-idling-and-replanning.md)
 - [Handing in early](93-handing-in-early.md)
+- [Who may begin a round](240-who-may-begin-a-round.md)
 - [Who stays, who can be dialled, and the crowd's lost step](94-tenure-nat-and-the-crowd.md), with twenty drawn pipelines and where placement stands
 - [Every stage applies a step, or none does](69-all-stages-or-none.md)
 - [A pipeline from a Hugging Face model](70-hugging-face-pipelines.md)
@@ -132,6 +133,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [Checking owners, and a pipeline's neighbours](118-owners-and-neighbours.md)
 - [The organiser's controls, and the volunteer's one line](68-the-organisers-controls.md)
 - [Editions: changing a run's code and recipe](215-editions.md)
+- [Who says what published code's settings are](232-published-codes-settings.md)
 - [A second reading of editions and published code](228-breaking-editions.md)
 - [Credit and bans for a person](216-persons.md)
 - [Published code](212-published-code.md)
@@ -164,6 +166,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [Checking overlap, repeats and resting peers from outside](185-checking-overlap.md)
 - [Adding up an owner's means](151-adding-up-an-owners-means.md)
 - [Who could have caused an alarm, and naming a wrong sign](152-framing-and-naming.md)
+- [Two neighbours' words for each alarm](231-two-words-for-an-alarm.md)
 - [What the fixes cost](100-what-the-fixes-cost.md)
 - [A peer's side of checkpoints](131-a-peers-side.md)
 - [Simulating checkpoints](133-simulating-checkpoints.md)

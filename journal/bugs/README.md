@@ -5,21 +5,19 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
+- [One quick key commits alone, if the others compute for longer than the deadline](a-quick-key-shuts-the-others-out.md)
 - [A new leader deals a microbatch a third time](a-new-leader-deals-a-third-time.md)
 - [The simulator's judge expects too much of a stage whose state was lost](the-judge-misreads-lost-states.md)
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](a-lone-coordinator-waits-for-the-organiser.md)
 - [A member on a rough line gets its result after twice the floor](a-rough-line-gets-its-result-late.md)
 - [Two kinds of seed fail with overlap or a bound on the noise](seeds-with-overlap-or-noise-fail.md)
-- [A trainer that has woken from a long hang makes a step wait ten deadlines](a-second-hang-is-waited-for-longer.md)
 - [A stage whose last steps are lost with all their holders waits for the organiser](a-wiped-stage-waits-for-the-organiser.md)
-- [One early hand-in aborts every step, if the others compute for longer than the deadline](an-empty-hand-in-aborts-every-step.md)
 - [A stage has no owner once the run's only one has been moved far ahead](an-only-owner-moves-on-early.md)
 - [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](lagging-stage-skips-steps.md)
 - [A lone member waits for a slow archive past the deadline](lone-member-waits-past-the-deadline.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](repairs-run-past-the-deadline.md)
-- [Any member can be first with published code's settings](a-member-gives-an-editions-settings.md)
 - [With overlap, an edition's first step aborts](an-editions-first-step-aborts-with-overlap.md)
 - [Nobody can replay the steps of an earlier edition that had no published code](own-scripts-cannot-replay-across-an-edition.md)
 - [A member that is moved amid a change leaves its checkpoint unsettled](a-move-leaves-a-changes-checkpoint-unsettled.md)
@@ -303,6 +301,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: security
 
+- [Any member could be first with published code's settings](a-member-gives-an-editions-settings.md)
+- [One neighbour in a pipeline could have honest peers suspended](a-neighbour-frames-a-sender.md)
 - [One key's claim made an archive say that it cannot write](a-claim-makes-an-archive-doubt-its-disk.md)
 - [One member's claim of a size set what the others kept](a-claimed-size-sets-what-others-keep.md)
 - [A giver that dripped its state was passed over, and forgiven in the next instant](a-dripping-giver-is-forgiven-at-once.md)
@@ -387,6 +387,8 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: hangs
 
+- [One early hand-in aborts every step, if the others compute for longer than the deadline](an-empty-hand-in-aborts-every-step.md)
+- [A trainer that has woken from a long hang makes a step wait ten deadlines](a-second-hang-is-waited-for-longer.md)
 - [A moved peer sits out more steps than it did](a-moved-peer-sits-out-more-steps.md)
 - [Old results fill a small disk in a run without a state](results-fill-a-small-disk-without-a-state.md)
 - [An archive's own mishap can pause the run](an-archives-mishap-pauses-the-run.md)

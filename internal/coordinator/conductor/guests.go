@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -19,7 +20,7 @@ const mostCandidates = 12
 func (c *Conductor) invite(now time.Time, stages []*stage) {
 	var pool []*volunteer
 	for _, s := range stages {
-		if !s.wantsGuests || len(c.stages) == 1 || len(s.seats) == 0 || s.recovering || s.decided || s.round.IsSettled() || now.Sub(s.invitedAt) < reviseEvery {
+		if len(c.stages) == 1 || !s.couldUseGuests() || now.Sub(s.invitedAt) < reviseEvery {
 			continue
 		}
 		if s.invitedAt = now; s.isCostly() && s.count(s.mayOwn) > mostOwners {
@@ -44,10 +45,16 @@ func (c *Conductor) invite(now time.Time, stages []*stage) {
 	}
 }
 
+func (s *stage) couldUseGuests() bool {
+	hasPartsLeft := s.isOpen() && len(s.seats) > 0 && !s.round.IsSettled()
+	return s.wantsGuests && hasPartsLeft
+}
+
 // pool lists the peers that can own, the strongest first.
 func (c *Conductor) pool(now time.Time) (pool []*volunteer) {
 	for _, v := range c.volunteers {
-		if v.aggregates() && !v.quarantined && v.silence(now) == nil && !v.IsQuiet(now) {
+		isHeard := v.silence(now) == nil && !v.IsQuiet(now)
+		if isHeard && v.aggregates() && !v.quarantined {
 			pool = append(pool, v)
 		}
 	}
@@ -129,8 +136,8 @@ type burden [2]float64
 
 func (s *stage) burdenOf(seat *seat) (b burden) {
 	for _, f := range seat.flows {
-		for way, f := range [2]*flow{outbound: f, inbound: f.back} {
-			b[way] += s.partsBytes(f, f.partsLeft()) + s.resultsBytes(f.resultsLeft())
+		for way, f := range [2]*pacer.Flow{outbound: f, inbound: f.Back} {
+			b[way] += s.partsBytes(f, f.PartsLeft()) + s.resultsBytes(f.ResultsLeft())
 		}
 	}
 	return b
@@ -140,11 +147,12 @@ func (s *stage) burdenOf(seat *seat) (b burden) {
 // one runs. A stage that has yet to be sliced, or to reach this step, is taken to need what it did in its last.
 func (s *stage) burdenElsewhere(peer *seat, coming bool) (sum burden) {
 	for _, place := range peer.places() {
-		if place.stage == s || (!place.stage.started() && (!coming || place.stage.step > s.step)) {
+		overlaps := place.stage.started() || (coming && place.stage.step <= s.step)
+		if place.stage == s || !overlaps {
 			continue
 		}
 		b := place.stage.burdenOf(place)
-		if coming && (place.stage.step < s.step || place.stage.flows == nil) {
+		if coming && (place.stage.step < s.step || place.stage.pacer.Flows == nil) {
 			b = place.stage.firstBurdens[peer.id]
 		}
 		sum[outbound], sum[inbound] = sum[outbound]+b[outbound], sum[inbound]+b[inbound]

@@ -20,28 +20,27 @@ type piping struct {
 	passages   []*passage     // of the open step and, with overlap, the next
 	lastDealer *dealer.Dealer // whose wiring is warm
 	// inheritedStep is the last step whose microbatches an earlier conductor may have dealt, or 0. It knew no plan after inheritedPlan.
-	inheritedStep  uint64
-	inheritedPlan  uint64
-	isForsaken     bool // see noteForsaken
-	watchedAt      time.Time
-	workersChanged bool // since the last survey, a peer has gone off work or is back
+	inheritedStep uint64
+	inheritedPlan uint64
+	isForsaken    bool // see noteForsaken
+	watchedAt     time.Time
 	// These are of the latest survey.
 	matched  [][2]uint64
 	leadsS   map[uint64]float64
 	spareIDs map[uint64]bool
 }
 
-func (c *Conductor) isPipelined() bool { return c.settings.Pipeline.GetMicrobatches() > 0 }
+func (c *commons) isPipelined() bool { return c.settings.Pipeline.GetMicrobatches() > 0 }
 
 func (c *Conductor) inheritPipeline() {
 	if len(c.passages) > 0 {
-		c.inheritedStep, c.inheritedPlan = c.passages[len(c.passages)-1].Step, c.newestPlan().Version
+		c.inheritedStep, c.inheritedPlan = c.passages[len(c.passages)-1].Step, c.plans.Newest().Version
 	}
 }
 
 // runPipeline shows the dealers the swarm, and sends the courses that have changed.
 func (c *Conductor) runPipeline(now time.Time) {
-	if len(c.passages) == 0 || slices.ContainsFunc(c.stages, func(s *stage) bool { return s.recovering }) {
+	if len(c.passages) == 0 || c.isRecovering() {
 		return
 	}
 	c.endStepForRollback(now)
@@ -70,7 +69,7 @@ func (c *Conductor) noteForsaken() {
 // runPassage takes the dealer of the step before, if that is open. It returns the peers whose courses have changed.
 func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer) (news []uint64) {
 	step := p.Step
-	plan := c.stages[0].planFor(step)
+	plan := c.plans.For(0, step)
 	if p.dealer == nil {
 		config := dealer.Config{Key: p.Key, Pipeline: controls.Pipeline(c.settings, plan), Deadline: controls.Deadline(c.settings, plan), Previous: c.lastDealer, Matched: c.matched}
 		config.Inherited = step <= c.inheritedStep && plan.Version <= c.inheritedPlan
@@ -86,7 +85,7 @@ func (c *Conductor) runPassage(now time.Time, p *passage, before *dealer.Dealer)
 		}
 		stages[i] = s.describeCrew(now, p, plan)
 	}
-	news = d.Tick(now, stages, !controls.Halts(plan) && (c.proposal == nil || c.proposal.FirstStep > step))
+	news = d.Tick(now, stages, !controls.Halts(plan) && !c.plans.MayChange(0, step))
 	for _, crew := range p.crews {
 		news = append(news, crew.ClearShowings()...)
 		c.bar(p, crew)
@@ -150,7 +149,7 @@ func (c *Conductor) endStepForRollback(now time.Time) {
 	}
 }
 
-func (c *Conductor) describe(now time.Time, v *volunteer) dealer.Peer {
+func (c *commons) describe(now time.Time, v *volunteer) dealer.Peer {
 	return dealer.Peer{
 		ID: v.id, Life: v.last.GetLife(), Address: v.address(), Site: v.site, Link: min(c.estimator.Up(v.id).Likely, c.estimator.Down(v.id).Likely),
 		Present: v.silence(now) == nil, Quiet: v.IsQuiet(now), Excused: v.quarantined || !c.hasMemory(v), LeadS: c.leadsS[v.id], Shift: v.last.GetShift(),
@@ -164,22 +163,22 @@ func (s *stage) excuseStrays(crew *crew.Crew, peers []dealer.Peer) {
 	least := math.MaxInt
 	for _, peer := range peers {
 		if seat := s.seatOf[peer.ID]; seat != nil && seat.isMember() && peer.Present && peer.TakesMicrobatches() {
-			least = min(least, seat.probation)
+			least = min(least, seat.conduct.Left)
 		}
 	}
 	for i, peer := range peers {
-		probation := s.volunteers[peer.ID].probation
+		probation := s.volunteers[peer.ID].conduct.Left
 		peers[i].Excused = peer.Excused || probation > least
 		crew.Stints[peer.ID].NoteExcused(probation > 0 && peers[i].Excused)
 	}
 }
 
-func (c *Conductor) hasMemory(v *volunteer) bool {
+func (c *commons) hasMemory(v *volunteer) bool {
 	return placement.Peer{Contributes: true, MemoryBytes: float64(v.hello.GetStageMemoryBytes())}.Serves(c.work())
 }
 
 // coursesOf returns a volunteer's for the open step and for the next. Either may be nil.
-func (c *Conductor) coursesOf(v *volunteer) (open, next *pb.Course) {
+func (c *commons) coursesOf(v *volunteer) (open, next *pb.Course) {
 	var courses [2]*pb.Course
 	for i, p := range c.passages {
 		if p.dealer == nil {
@@ -189,6 +188,7 @@ func (c *Conductor) coursesOf(v *volunteer) (open, next *pb.Course) {
 			s := c.stages[course.Stage]
 			course.Cleared, course.Sketched = p.crews[s.index].Stints[v.id].Cleared(), s.last.GetSketched()
 			course.MostForward, course.MostBackward = guard.MostSizes(guard.Of(s.receivers(true).last), guard.Of(s.receivers(false).last))
+			course.Shunned = append(guard.Shunned(v.id, guard.Of(s.last)), guard.Shunned(v.id, guard.Of(s.receivers(false).last))...)
 			courses[i] = course
 		}
 	}

@@ -2,10 +2,13 @@ package conductor
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/allreduce/pacer"
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator/probation"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -20,7 +23,7 @@ type seat struct {
 	wasReserve   bool
 	listens      bool // see listeners.go
 
-	flows []*flow // from it, in the order of their other ends
+	flows []*pacer.Flow // from it, in the order of their other ends
 
 	drop       *pb.Drop // why it is not a member
 	droppedAt  time.Time
@@ -71,12 +74,15 @@ type seat struct {
 	cuts         int       // from how many peers it is cut
 	cutAt        time.Time // since when it has been cut from others
 
+	hold    *pb.Hold // see haste.go
+	heldFor time.Duration
+
 	pace     *pb.Pace
 	sent     uint64 // the serial of the last schedule sent
 	sentAt   time.Time
 	toldLife uint64 // the life in which it was sent the last receipt
 
-	atVerdict conduct // what the open step has earned it, until that is stored
+	atVerdict probation.Conduct // what the open step has earned it, until that is stored
 }
 
 func (s *seat) isMember() bool { return !s.guest && s.State() != commit.Dropped }
@@ -86,6 +92,10 @@ func (s *seat) isActive() bool { return s.isMember() && s.gone == nil }
 
 // works reports whether the seat is such a member, or a guest or an attendant that does.
 func (s *seat) works() bool { return (s.guest || s.attends() || s.isMember()) && s.gone == nil }
+
+func (s *seat) isOutFor(reasons ...pb.Drop_Reason) bool {
+	return slices.Contains(reasons, s.drop.GetReason())
+}
 
 func (s *seat) isHome() bool { return s.seat == s }
 
@@ -132,12 +142,13 @@ func (s *seat) didMicrobatches() bool {
 
 func (s *seat) wasExcused() bool { return s.stint().WasExcused() }
 
-// handIn is the peer's offer, unless the step is paused.
+// handIn is the peer's offer, unless the step is paused or its key is held.
 func (s *seat) handIn() *pb.HandIn {
-	if controls.Halts(s.stage.plan) {
+	offer := s.offer()
+	if controls.Halts(s.stage.plan) || s.isHeld(offer) {
 		return nil
 	}
-	return s.offer()
+	return offer
 }
 
 // offer is what the peer's latest report says of this step, or nil.
@@ -154,7 +165,7 @@ func (s *seat) offer() *pb.HandIn {
 func (s *seat) message() *pb.Seat {
 	m := &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
-		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(), Ceiling: s.Ceiling(),
+		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(), Ceiling: s.Ceiling(), Hold: s.holdMessage(),
 	}
 	if s.isOutForUnnamedInput() {
 		m.HandIn, m.Weight, m.Norm = 0, 0, 0 // or a successor would take the drop for a finding against this one
@@ -165,18 +176,19 @@ func (s *seat) message() *pb.Seat {
 // isOutForUnnamedInput reports whether the seat is dropped for an input that was refused before it had a name, as its own
 // peer does. That says nothing against the peer, nor against its trainer's next input.
 func (s *seat) isOutForUnnamedInput() bool {
-	return s.drop.GetReason() == pb.Drop_REASON_BAD_INPUT && s.rejected == nil && (!s.Known() || s.drop == s.firstRefusal)
+	isUnnamed := !s.Known() || s.drop == s.firstRefusal
+	return s.isOutFor(pb.Drop_REASON_BAD_INPUT) && s.rejected == nil && isUnnamed
 }
 
 // order returns the seat's pace, with the schedule and the last receipt if it may lack them.
 func (s *seat) order(now time.Time) *pb.Order {
 	order, schedule := &pb.Order{Pace: s.pace}, s.stage.schedule
 	behind := s.report().GetEpoch() != schedule.GetEpoch() || s.report().GetSerial() != schedule.GetSerial()
-	newLife := s.toldLife != s.last.GetLife()
+	isOnItsWay := s.toldLife == s.last.GetLife() && s.sent == schedule.GetSerial() && now.Sub(s.sentAt) <= 2*heartbeatEvery
 	if s.isHome() && s.isDormant() && s.pace != nil { // or it would report as often as a member
 		order.Pace = &pb.Pace{Serial: s.pace.Serial, Ready: s.pace.Ready, Estimate: s.pace.Estimate}
 	}
-	if behind && !s.mayLag() && (newLife || s.sent != schedule.GetSerial() || now.Sub(s.sentAt) > 2*heartbeatEvery) {
+	if behind && !s.mayLag() && !isOnItsWay {
 		order.Schedule = s.stage.scheduleFor(s)
 		if s.awaits(s.stage.last) && now.After(s.stage.openedAt) {
 			order.Receipt = s.stage.receiptFor(s, s.stage.last)
@@ -190,7 +202,10 @@ func (s *seat) order(now time.Time) *pb.Order {
 // awaits reports whether the peer is still in the round that a receipt decides. One that a plan has just
 // moved is at the same step of another stage.
 func (s *seat) awaits(receipt *pb.Receipt) bool {
-	return receipt != nil && s.last.GetProgress() != nil && s.last.Step == receipt.Step && s.last.Stage == receipt.Stage && s.last.Plan == receipt.Plan
+	if receipt == nil || s.last.GetProgress() == nil {
+		return false
+	}
+	return s.last.Step == receipt.Step && s.last.Stage == receipt.Stage && s.last.Plan == receipt.Plan
 }
 
 // learnFrom carries what a step showed about a peer into the next.
@@ -202,7 +217,8 @@ func (s *seat) learnFrom(receipt *pb.Receipt) {
 		s.weightless, s.lateBy = s.Weight() == 0, max(0, s.stage.elapsed(s.handedInAt))
 	}
 	// One that was too slow is not spared its slices, as only they can show that its link is back.
-	s.returning = (!s.isActive() || s.download.lagging) && receipt.Aborted == "" && s.drop.GetReason() != pb.Drop_REASON_TOO_SLOW
+	lacksResult := (!s.isActive() || s.download.lagging) && receipt.Aborted == ""
+	s.returning = lacksResult && !s.isOutFor(pb.Drop_REASON_TOO_SLOW)
 	s.serveProbation(receipt)
 	if disputes := s.Disputes(); disputes == s.disputed && s.isActive() && receipt.Aborted == "" {
 		s.disputed = 0

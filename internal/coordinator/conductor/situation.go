@@ -23,7 +23,7 @@ func (s *stage) situation(now time.Time) planner.Situation {
 		MostOwners: max(int(s.settings.GroupMax), mostOwners), Equal: s.settings.EqualSlices, Large: s.isCostly(),
 		Begun: s.hasBytesMoving(), LastCall: boundless, Deadline: boundless,
 	}
-	for _, link := range links.all {
+	for _, link := range links.All {
 		situation.Guessed = append(situation.Guessed, !link.Limited)
 	}
 	elapsed := s.plannedElapsed(now)
@@ -31,11 +31,11 @@ func (s *stage) situation(now time.Time) planner.Situation {
 		situation.LastCall, situation.Deadline = s.round.LastCall().Sub(now).Seconds(), (s.deadline - s.elapsed(now)).Seconds()
 		situation.Overdue = s.isDisturbed() && situation.Deadline < 0
 	}
-	hazard := s.churn.hazard()
+	hazard := s.churn.Hazard()
 	for _, seat := range s.peers {
 		peer := forecast.Peer{
 			Group: seat.group, Sends: seat.isMember() && seat.contributes(), Receives: seat.receives(), Gone: seat.gone != nil,
-			Lagging: s.isHopeless(seat, inbound), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard * s.frailty(now, seat.volunteer),
+			Lagging: s.isHopeless(seat, inbound), Copied: seat.mirrored || s.mirroredAll, Hazard: hazard * s.allChurn.Frailty(now, &seat.life),
 			PartBytes: seat.Coding().Sum(0, s.frameBytes), Drafted: seat.drafted,
 		}
 		if seat.isMember() && !seat.Known() {
@@ -44,12 +44,12 @@ func (s *stage) situation(now time.Time) planner.Situation {
 		}
 		situation.Peers, situation.Owning = append(situation.Peers, peer), append(situation.Owning, s.owning(now, seat))
 	}
-	situation.Flows = make([]forecast.Flow, len(s.flows))
-	for i, f := range s.flows {
+	situation.Flows = make([]forecast.Flow, len(s.pacer.Flows))
+	for i, f := range s.pacer.Flows {
 		situation.Flows[i] = forecast.Flow{
-			Path:    forecast.Path{From: f.from, To: f.to},
-			Parts:   forecast.Amount{All: s.partsBytes(f, f.parts), Left: s.partsBytes(f, min(f.parts, f.partsLeft()))},
-			Replies: forecast.Amount{All: s.resultsBytes(f.results), Left: s.resultsBytes(min(f.results, f.resultsLeft()))},
+			Path:    forecast.Path{From: f.From, To: f.To},
+			Parts:   forecast.Amount{All: s.partsBytes(f, f.Parts), Left: s.partsBytes(f, min(f.Parts, f.PartsLeft()))},
+			Replies: forecast.Amount{All: s.resultsBytes(f.Results), Left: s.resultsBytes(min(f.Results, f.ResultsLeft()))},
 		}
 	}
 	return situation
@@ -70,11 +70,19 @@ func (s *stage) owning(now time.Time, seat *seat) planner.Owning {
 
 // mayOwn reports whether a seat can keep the slices that it has.
 func (s *stage) mayOwn(seat *seat) bool {
-	return seat.works() && seat.isFitToOwn() && seat.role != witness
+	return seat.isAbleToOwn() && !seat.isBenched()
 }
 
-func (s *seat) isFitToOwn() bool {
-	return !s.full && !s.relieved && !s.isBenched() && !s.isElsewhere() && (s.aggregates() || s.hello == nil)
+func (s *seat) isAbleToOwn() bool { return s.works() && s.role != witness && s.isSoundOwner() }
+
+// isFitToOwn reports whether a seat could own if it were let in.
+func (s *seat) isFitToOwn() bool { return s.isSoundOwner() && !s.isBenched() }
+
+func (s *seat) isSoundOwner() bool {
+	if s.full || s.relieved || s.isKeptApart() {
+		return false
+	}
+	return !s.isElsewhere() && (s.aggregates() || s.hello == nil)
 }
 
 // neededRate is the slowest link that moves the vector within the deadline.
@@ -92,7 +100,8 @@ func (s *stage) isHopeless(seat *seat, way way) bool {
 // foretell keeps the forecast that the receipt will show, so that it can be held against the outcome.
 func (s *stage) foretell(now time.Time) {
 	dead := s.count(func(seat *seat) bool { return seat.gone != nil || (!seat.isMember() && seat.wasDroppedInRound()) })
-	if s.round.IsTimed() && len(s.slices) > 0 && (s.foretold == 0 || dead > s.foretoldAfter) {
+	isOutdated := s.foretold == 0 || dead > s.foretoldAfter
+	if isOutdated && s.round.IsTimed() && len(s.slices) > 0 {
 		situation := s.situation(now)
 		outlook := situation.Forecast(situation.Layout)
 		s.foretold, s.foretoldAfter = s.elapsed(now)+seconds(outlook.Answered()), dead
