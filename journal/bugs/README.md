@@ -5,8 +5,8 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 
 ## Open
 
+- [A peer that is paused amid its microbatches aborts a pipeline's step](a-pause-aborts-a-pipelines-step.md)
 - [One quick key commits alone, if the others compute for longer than the deadline](a-quick-key-shuts-the-others-out.md)
-- [A new leader deals a microbatch a third time](a-new-leader-deals-a-third-time.md)
 - [The simulator's judge expects too much of a stage whose state was lost](the-judge-misreads-lost-states.md)
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)
 - [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](a-lone-coordinator-waits-for-the-organiser.md)
@@ -18,6 +18,8 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](lagging-stage-skips-steps.md)
 - [A lone member waits for a slow archive past the deadline](lone-member-waits-past-the-deadline.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](repairs-run-past-the-deadline.md)
+- [Any member can be first with published code's settings](a-member-gives-an-editions-settings.md)
+- [An edition can begin later than was printed](an-edition-begins-later-than-was-printed.md)
 - [With overlap, an edition's first step aborts](an-editions-first-step-aborts-with-overlap.md)
 - [Nobody can replay the steps of an earlier edition that had no published code](own-scripts-cannot-replay-across-an-edition.md)
 - [A member that is moved amid a change leaves its checkpoint unsettled](a-move-leaves-a-changes-checkpoint-unsettled.md)
@@ -301,7 +303,6 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: security
 
-- [Any member could be first with published code's settings](a-member-gives-an-editions-settings.md)
 - [One neighbour in a pipeline could have honest peers suspended](a-neighbour-frames-a-sender.md)
 - [One key's claim made an archive say that it cannot write](a-claim-makes-an-archive-doubt-its-disk.md)
 - [One member's claim of a size set what the others kept](a-claimed-size-sets-what-others-keep.md)
@@ -485,6 +486,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 
 ## Fixed: other promises
 
+- [A new leader deals a microbatch a third time](a-new-leader-deals-a-third-time.md)
 - [A replica that two had borne out went on dissenting](a-borne-out-follower-still-dissents.md)
 - [One member could choose the state's size that the planner counts on](a-claimed-size-reaches-the-planner.md)
 - [A copy from a far holder crawled beside dead ones](a-copy-crawls-beside-dead-holders.md)
@@ -576,6 +578,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [Peers that started at once shared a folder](two-peers-one-folder.md)
 - [A peer of unknown speed was dealt a whole step](untimed-newcomer-takes-the-whole-step.md)
 - [A stage whose trainers hung for good was mended, and then left to them again](overlap-mends-hung-stages-slowly.md)
+- [With overlap, a joiner beside a slow holder never got in](overlap-keeps-a-joiner-out-for-good.md)
 - [With the organiser's weights, a recipe that named no types was refused](untyped-recipe-is-refused.md)
 
 ## Fixed: tests and scripts
