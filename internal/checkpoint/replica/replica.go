@@ -14,6 +14,9 @@ import (
 // What a trainer was on its way through stays on disk for this long after its last word.
 const pinnedFor = 2 * time.Minute
 
+// An archive that has a checkpoint to audit keeps so many of the results that it has applied.
+const auditedSteps = 64
+
 // A Trainer is what a trainer says of itself with a request.
 type Trainer struct {
 	// At is nil if it has no state.
@@ -98,9 +101,7 @@ func (r *Replica) Heed(order *pb.Order) bool {
 func (r *Replica) NoteTrainer(now time.Time, t Trainer) {
 	const mostSketches = 512
 	r.Use()
-	if was := r.trainer.At; was != nil && t.At != nil && was.Stage != t.At.Stage {
-		r.movedAfter = t.At.Step
-	}
+	r.noteMove(t.At)
 	r.trainer, r.heardAt, r.lineage.loaded = t, now, nil
 	if t.Sketch != nil {
 		r.lineage.sketches[t.At.GetStep()] = t.Sketch
@@ -151,6 +152,9 @@ func (r *Replica) pin(now time.Time) {
 	after, files := uint64(math.MaxUint64), r.duty.files(r)
 	if now.Sub(r.heardAt) < pinnedFor {
 		after, files = r.journey.from, append(files, r.lineage.loaded, r.journey.file)
+		if len(r.unaudited()) > 0 { // it may have to rule out a mishap of its own
+			after = min(after, max(r.trainer.At.GetStep(), auditedSteps)-auditedSteps)
+		}
 	}
 	r.shelf.Pin(after, append(files, r.handedOver()...)...)
 }
@@ -217,4 +221,11 @@ func (r *Replica) stateBytes() (most uint64) {
 		most = max(most, uint64(item.HeldBytes()))
 	}
 	return most
+}
+
+// noteMove takes where the trainer is about to be. Either place may be nil.
+func (r *Replica) noteMove(to *pb.Position) {
+	if was := r.trainer.At; was != nil && to != nil && was.Stage != to.Stage {
+		r.movedAfter = max(1, to.Step) // it may begin with the first weights
+	}
 }
