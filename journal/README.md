@@ -117,6 +117,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [The Python client](20-the-python-client.md)
 - [One recipe, and first weights that nobody has to reproduce](41-one-recipe.md)
 - [On a GPU](101-on-a-gpu.md)
+- [The client, measured](250-the-client-measured.md)
 - [Honest trainers that were turned away](52-honest-trainers.md)
 - [Other people's training loops, and samples without repeats](65-frameworks.md)
 - [Overlap and local steps](66-overlap-and-local-steps.md)
