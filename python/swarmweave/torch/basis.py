@@ -27,7 +27,7 @@ class Basis:
     """Without overlap they are the part's own. With it they are copies, which outlast the part's next update."""
 
     def __init__(self, part: Part) -> None:
-        self._part, self._computing, own = part, threading.Lock(), part.trained()
+        self._part, self._computing, own = part, threading.Lock(), part.parameters().values()
         self._copies = {weight: _copy(weight) for weight in own if part.overlaps}
         self.trained = [self._copies.get(weight, weight) for weight in own]
         # A hook of the optimizer may change these buffers in the update that comes amid this step.
@@ -55,7 +55,7 @@ class Basis:
         if not part.overlaps:
             return
         others = {weight: self._stand_ins[name] for name, weight in part.weights().items()}
-        self._copies |= {weight: others[weight] for weight in part.trained()}
+        self._copies |= {weight: others[weight] for weight in part.parameters().values()}
         tables: list[Any] = [table for owner in part.module.modules() for table in (owner._parameters, owner._buffers)]
         slots = [(table, name) for table in tables for name, weight in table.items() if weight in others]
         self._slots += slots

@@ -67,7 +67,7 @@ class DiLoCo(Wrapper):
         super().__init__(inner, scheduler, weight)
         self._peer, self._local, self._local_steps = peer, Part(model, inner, scheduler), local_steps
         self._local.max_grad_norm = max_grad_norm
-        shared = {id(parameter) for parameter in Part(model, outer).trained()}
+        shared = {id(parameter) for parameter in Part(model, outer).parameters().values()}
         if own := [name for name, parameter in self._local.parameters().items() if id(parameter) not in shared]:
             raise Error(
                 f"only the inner optimizer has {own[0]}, so it would never be averaged: give the outer one it too"
@@ -82,13 +82,13 @@ class DiLoCo(Wrapper):
         }
         settings["local_steps"] = local_steps
         self._first_masters = self._masters = _masters(inner)
-        if self._masters and all(weight.eq(weight.flatten()[:1]).all() for weight in self._local.trained()):
+        if self._masters and all(weight.eq(weight.flatten()[:1]).all() for weight in self._local.parameters().values()):
             raise Error(
                 f'the "{min(self._masters)}" of {type(inner).__name__} may be a constant or a copy of the weights: '
                 "have it make that in its first step"
             )
         self._outer = Optimizer(peer, model, outer, overlap_until=overlap_until, settings=settings)
-        self._weights = self._outer.part.trained()
+        self._weights = list(self._outer.part.parameters().values())
         # With overlap a peer goes on from its own change, which learns better than an outer step on that.
         self._outer.part.guesser = torch.optim.SGD(self._weights, lr=1)
         self._new_inner_state = copy.deepcopy({k: v for k, v in inner.state_dict().items() if k != "param_groups"})

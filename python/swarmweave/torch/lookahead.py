@@ -23,7 +23,7 @@ def move_on(part: Part, copies: Copies, sums: Copies, total_weight: float) -> No
 
     The replicas' guesses differ, but their mean is near the true update. With no microbatch, momentum alone moves them.
     """
-    own = {weight: sums[weight] for weight in part.trained() if weight in sums and total_weight}
+    own = {weight: sums[weight] for weight in part.parameters().values() if weight in sums and total_weight}
     divisor = max(total_weight, arithmetic.norm(own.values()) / part.max_grad_norm if part.max_grad_norm else 0)
     optimizer, weights = part.optimizer, checkpoint.parameters_of(part.optimizer)
     # torch's own update each weight by itself, so only a part of their state needs to be copied at a time.
@@ -60,7 +60,7 @@ class Lookahead:
 
     @torch.no_grad()
     def __init__(self, part: Part) -> None:
-        self._weights = part.trained()
+        self._weights = list(part.parameters().values())
         self._others = [weight.clone() for weight in self._weights]
         part.clip()
         guesser = part.guesser or twin(part.optimizer)

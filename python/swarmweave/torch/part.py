@@ -124,17 +124,13 @@ class Part:
 
     def parameters(self) -> dict[str, torch.Tensor]:
         """Names the parameters that are trained."""
-        trained = set(map(id, self.trained()))
-        return {name: p for name, p in self.weights().items() if id(p) in trained}
-
-    def trained(self) -> list[torch.Tensor]:
-        """Lists them without their names, which take ten times as long to find."""
-        return [parameter for parameter in checkpoint.parameters_of(self.optimizer) if parameter.requires_grad]
+        optimized = {id(p) for group in self.optimizer.param_groups for p in group["params"]}
+        return {name: p for name, p in self.weights().items() if p.requires_grad and id(p) in optimized}
 
     def frozen(self) -> list[torch.Tensor]:
         """The weights that nothing may change: all that are neither trained nor small buffers."""
-        trained = set(map(id, self.trained()))
-        return [w for w in self.weights().values() if id(w) not in trained and not _is_small_buffer(w)]
+        optimized = {id(p) for group in self.optimizer.param_groups for p in group["params"] if p.requires_grad}
+        return [w for w in self.weights().values() if id(w) not in optimized and not _is_small_buffer(w)]
 
     def statistics(self) -> list[torch.Tensor]:
         """The buffers that each peer moves with its own samples, which are those of torch's norm layers."""
@@ -154,17 +150,17 @@ class Part:
         return [*self.optimizer._optimizer_step_pre_hooks, *self.optimizer._optimizer_step_post_hooks]
 
     def norm(self) -> float:
-        return arithmetic.norm(p.grad for p in self.trained() if p.grad is not None)
+        return arithmetic.norm(p.grad for p in self.parameters().values() if p.grad is not None)
 
     def clip(self, norm: float | None = None) -> None:
         """In a pipeline, `norm` is that of all the stages' gradients together."""
-        arithmetic.separate_gradients(self.trained())
+        arithmetic.separate_gradients(self.parameters().values())
         if not self.max_grad_norm:
             return
         # As clip_grad_norm_ does. In float32 the factor is the same to the bit, in whichever order the sum was taken.
         total = torch.tensor(self.norm() if norm is None else norm, dtype=torch.float32, device="cpu")
         if (share := (self.max_grad_norm / (total + 1e-6)).item()) < 1:
-            for parameter in self.trained():
+            for parameter in self.parameters().values():
                 if parameter.grad is not None:
                     parameter.grad.mul_(share)
 
@@ -217,7 +213,7 @@ class Part:
     def gradients(self) -> dict[str, torch.Tensor]:
         """Gives room for each gradient, laid out as its parameter is. One that this peer did not use gets zeros."""
         gradients = {}
-        arithmetic.separate_gradients(self.trained())
+        arithmetic.separate_gradients(self.parameters().values())
         for name, parameter in self.parameters().items():
             if parameter.grad is None:
                 parameter.grad = torch.zeros_like(parameter)
@@ -238,7 +234,7 @@ class Part:
     def digest(self) -> str:
         """Hashes the trained weights. Replicas that agree on it are byte-identical."""
         digest = hashlib.sha256()
-        for parameter in self.trained():
+        for parameter in self.parameters().values():
             digest.update(raw_bytes(parameter))
         return digest.hexdigest()[:32]
 

@@ -63,7 +63,7 @@ def _check_plain(optimizer: torch.optim.Optimizer) -> None:
 def check_first_state(part: Part) -> None:
     """Raises if the first step would miss a state that the optimizer had, and that first weights have taken away."""
     keys = part.beginning().state_keys
-    if all(part.optimizer.state.get(weight) for weight in part.trained()) or not keys:
+    if all(part.optimizer.state.get(weight) for weight in part.parameters().values()) or not keys:
         return
     if (missed := missed_state(part)) in keys:
         raise Error(

@@ -37,7 +37,7 @@ class _Source:
 
     def __init__(self, part: Part, seal: Seal, frozen_copies: Copies) -> None:
         self.file, self._seal, self._frozen_copies = part.to_save(), seal, frozen_copies
-        self._trained, self._frozen = part.trained(), part.frozen()
+        self._trained, self._frozen = list(part.parameters().values()), part.frozen()
         sealed = {*seal.tensors(), *self._frozen}
         self._small = {tensor: _on_host(tensor) for tensor in self.file.tensors if tensor not in sealed}
         self._copies, self._loan, self._switching = self._small, contextlib.ExitStack(), threading.Lock()

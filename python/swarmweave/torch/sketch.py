@@ -42,7 +42,7 @@ def kinds(part: Part) -> Kinds:
                 kept[str(kind)[:32]] += [value] if isinstance(value, torch.Tensor) else tree_leaves(value)
     groups = part.inherited["optimizer"]["groups"] if part.inherited else part.optimizer.param_groups
     rates = [float(group.get("lr", 0)) for group in groups]
-    found = {"weights": part.trained(), "lr": as_tensors(rates)}
+    found = {"weights": list(part.parameters().values()), "lr": as_tensors(rates)}
     for kind, values in sorted(kept.items()):
         if tensors := as_tensors(values):
             found.setdefault(kind if len(found) < MOST_KINDS else "the optimizer's other state", []).extend(tensors)

@@ -113,7 +113,7 @@ class Twice:
     def _step_whole(self, plain_step: Callable[[], None]) -> None:
         """Hooks that only watch are called once, since not all that they do elsewhere can be undone."""
         part, arithmetic = self._part, self._part.arithmetic
-        devices = {weight.device for weight in part.trained()}
+        devices = {weight.device for weight in part.parameters().values()}
         undo = Undo([part.optimizer, *part.updated_buffers().values()], but=part.frozen())
         for module in part.module.modules():
             undo.note_entries(module._buffers)

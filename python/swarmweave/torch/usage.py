@@ -40,7 +40,7 @@ def fit_to_run(part: Part, run: Run, stage: int) -> None:
 
 def to_average(part: Part) -> vectors.Named:
     """The part's gradients, and then the marks."""
-    marks = [float(p.grad is not None) for p in part.trained()]
+    marks = [float(p.grad is not None) for p in part.parameters().values()]
     own = _blocks(_counts(part)[0])
     own[:, -1] = torch.tensor(marks + part.figures * COPIES, dtype=torch.float32)
     statistics = [*(estimate.to_average() for estimate in part.estimates), _blocks(part.spare_blocks).flatten()]
@@ -65,18 +65,18 @@ def reading_average(peer: Peer, reply: Json, part: Part) -> Iterator[None]:
 
 def _take(average: dict[str, torch.Tensor], part: Part) -> list[torch.Tensor]:
     """Returns what the norm layers have sent."""
-    parameters, (*gradients, extra) = part.trained(), average.values()
-    own, *of_norms, _ = (extra.double() / UNIT).split(_counts(part))
+    parameters = part.parameters()
+    own, *of_norms, _ = (average[""].double() / UNIT).split(_counts(part))
     marks, figures = own[:, -1].tensor_split([len(parameters)])
     part.figures = figures.view(COPIES, len(part.figures)).mean(0).tolist()
-    for parameter, gradient, mark in zip(parameters, gradients, marks.tolist(), strict=True):
-        parameter.grad = gradient if mark else None
+    for (name, parameter), mark in zip(parameters.items(), marks.tolist(), strict=True):
+        parameter.grad = average[name] if mark else None
     return list(of_norms)
 
 
 def _counts(part: Part) -> list[int]:
     """The blocks of the marks and figures, those of each norm layer, and the spare ones."""
-    own = len(part.trained()) + COPIES * len(part.figures)
+    own = len(part.parameters()) + COPIES * len(part.figures)
     return [own, *(estimate.blocks for estimate in part.estimates), part.spare_blocks]
 
 
