@@ -48,3 +48,22 @@ A step without its round, by `examples/ways_in.py`: the quickest of one run, at 
 | 300M, on four | 1.2 s | 3.9 | 5.4 | 4.7 | 4.4 | 4.5 |
 
 In a profile of 10,000 tensors, three steps and two joins made nine updates, seven loads and six saves, since a lone trainer replays its steps for their checkpoints. No function of ours has more than 4% by itself.
+
+`Stage` spends about 150 ms of a small step waiting for its tasks and for their end. That matches three of the conductor's ticks of 50 ms, on which alone the dealer runs, though no other tick was tried. It is 1% of a step of 12 s.
+The gap that costs most at real size is `export`'s, which was not profiled.
+
+## What was tried
+
+`cff263bc` lists a part's trained weights without finding their names. For 50,000 tensors one listing took 5.3, 5.1 and 4.0 ms of the processor, against 64, 84 and 71 with names, in turn.
+A whole step was not timed with and without it. It was taken out again, as no speed work goes in while a wrong answer is open. The figures for `step()` and the ways in were taken with it, so that of 50,000 tensors may be too low.
+
+## Not measured
+
+- **Anything on a GPU.** None could be had. `python/tests/test_gpu.py` has never run, and the 80 blocking copies of a step are still [a count on fake tensors](142-a-step-at-real-size.md). With a GPU, run that test, and then:
+
+      python examples/real_stages.py --llama bfloat16 --device cuda --gpu-gb 8 --microbatch-s 0.005
+      python examples/real_size.py llama cuda --gpu-gb 24
+      python examples/real_llama.py
+
+- **Memory at 1.35B.** `examples/real_size.py 1350 cpu --steps 3` was stopped after 220 s, before it had printed. At 369M it is one vector and 0.51 GB in the peer, which would make 5.9 GB, or 7.3 if the peer's share grew with the vector. The aim is 7.
+- **A day's writes**, which are still counted by a model.
