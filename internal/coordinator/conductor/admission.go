@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"errors"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
@@ -36,17 +35,8 @@ func (s *stage) reject(now time.Time, seat *seat, why string) {
 func (s *stage) hasQuorum(now time.Time) bool {
 	overdue := s.elapsed(now) > s.deadline
 	err := s.admission().Shortfall(overdue)
-	if err == nil && s.isOutnumbered(now) {
-		err = errors.New("one member alone made the deadline, and the guard cannot judge it without the others: set a longer deadline")
-	}
 	if s.lacksQuorum = err != nil; s.lacksQuorum && overdue {
 		s.abort(now, err.Error())
 	}
 	return !s.lacksQuorum
-}
-
-// isOutnumbered reports whether one key's gradient would be the whole step, though two more trainers are there.
-func (s *stage) isOutnumbered(now time.Time) bool {
-	missing := s.count(func(seat *seat) bool { return seat.absent && seat.absence(now) == nil })
-	return missing >= 2 && !s.isPipelined() && s.count(func(seat *seat) bool { return seat.isMember() && seat.contributes() }) == 1
 }

@@ -22,7 +22,7 @@ func (s *stage) noteHaste(now time.Time, receipt *pb.Receipt) {
 		s.haste.Committed()
 		return
 	}
-	if !s.isWeightless() && !s.isOutnumbered(now) {
+	if !s.isWeightless() {
 		return
 	}
 	offers, missing := map[uint64]float64{}, 0
