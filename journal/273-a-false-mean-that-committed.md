@@ -21,3 +21,5 @@ To sketch every chunk would end the first two ways, but each member would have t
 | There was no time for a second computation. | The step aborts. So a member with false sums can abort late steps, and is not named. |
 
 The sums alone still abort nothing for a stage's only owner among three or more members, and false ones still mute them for 64 steps.
+
+The audit's `owners` has also seen a false mean commit, from an owner of one chunk. By reading, that is a fourth way, and it is open: while any member is silent, the sums leave out each owner's worst chunk.
