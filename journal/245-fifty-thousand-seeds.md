@@ -51,7 +51,7 @@ A cause is from reading the trace, and no fix has confirmed it.
 ## Planted breaks
 
 On `380bdeaa`, 24 of the 25 in `TestPlantedCheckpointBugs` were caught against their own promises within 203 seeds, with at least one for each invariant.
-"A forger's sketch goes into the record" had not been caught by seed 450, which fails without it: beside a forger, a pipeline gets no checkpoint in 90 s. So that subtest fails under `-plant`.
+"A forger's sketch goes into the record" had not been caught by seed 450, which fails without it: beside a forger, a pipeline gets no checkpoint in 90 s. So that subtest fails under `-plant`. From 451 on, the first to fail was 752, whose last step gets no checkpoint, also without the break.
 
 ## The size of it
 
