@@ -53,3 +53,17 @@ A sender could also lower the standard, by a step alone or little by little. Sus
 
 Two hostile keys in one neighbouring stage can have a peer suspended that has at most one honest witness in each of three steps. A sender with a single neighbour raises no alarm of this kind,
 and its values are refused only from 25 times the usual size. A key that takes all the microbatches of most senders can widen the tolerance.
+
+## Measured again
+
+One run each at `1be06c02`, on 32 cores that other work overloaded.
+
+`bad-volunteers-48` ran at full size, for 125 of its 360 rounds. Every average was right, and only the five were suspended:
+scale, weight and owner after 3 bad steps, **activations after 4, where the aim is 3**, and the flipped sign after 73.
+
+`scripts/bad_volunteers.py attacks` had time for three runs of four peers. Without the bad one, the held-out loss was 2.2576.
+
+| Gradient | Loss | Steps until named | Until suspended |
+| --- | --- | --- | --- |
+| times -10 | 2.2580 | 2 | 5 |
+| times -1 | 2.2701 | 6 | 66 |
