@@ -57,7 +57,7 @@ That is no easier: the kill then comes about when the step before hands in. `rea
 
 ## The outcome
 
-[The final timing](../docs/benchmarks.md#the-real-job) has medians of 12.1 to 13.1 s, so **the changes together gained nothing in the median** that it can show. It has nine steps from the kill on, where the earlier one had five.
+The timing of `c00cdede` has medians of 12.1 to 13.1 s, so **the changes together gained nothing in the median** that it can show. It has nine steps from the kill on, where the earlier one had five.
 On the two quiet runs, steps 4 to 10 took 12.0 and 10.9 s in the median, where the model has 10.8 and 10.7. Seed 32 went from 44,500 tokens a second to 68,900, and its longest step after the kill from 62 s to 25.
 Seed 33 took 42 and 45 s in steps 14 and 15, where the model has 15 and 24. Why is not known.
 
