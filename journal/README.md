@@ -118,6 +118,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [The Python client](20-the-python-client.md)
 - [One recipe, and first weights that nobody has to reproduce](41-one-recipe.md)
 - [On a GPU](101-on-a-gpu.md)
+- [The client, measured](250-the-client-measured.md)
 - [Honest trainers that were turned away](52-honest-trainers.md)
 - [Other people's training loops, and samples without repeats](65-frameworks.md)
 - [Overlap and local steps](66-overlap-and-local-steps.md)
@@ -173,6 +174,8 @@ The bugs have [a list of their own](bugs/README.md).
 - [What the fixes cost](100-what-the-fixes-cost.md)
 - [A peer's side of checkpoints](131-a-peers-side.md)
 - [Simulating checkpoints](133-simulating-checkpoints.md)
+- [Fifty thousand seeds with states](245-fifty-thousand-seeds.md)
+- [Joiners, against the release](246-joiners-against-the-release.md)
 - [When two computations of a state agree](134-agreement.md)
 - [Each update twice](141-twice.md)
 - [A step at real size](142-a-step-at-real-size.md)
