@@ -62,7 +62,7 @@ Two rules are stricter than the design, and were left so: an edition may wait fo
 | a086e717 | about 150 | The 79 old ones | 7,164 | The panic, the third deal, four late steps, one dropped peer |
 | b7fe3e25 and later | about 150 | The new ones, as they were written | | The other findings, and faults of the new trials |
 | 904a2a10 | about 190, with leaders held up for 6 s | 14 | 633 | Times in 10, with decisions after up to 31 s, and sound peers dropped in two |
-| 637cf64c | up to 350 | 89 | 8,310 | See [the manual](../docs/audit.md#what-failed) |
+| 637cf64c | up to 350 | 89 | 8,310 | Four swarms: a late round, a dropped peer, an abort, a late edition |
 
 To tell starvation from a fault of the new pacing, four of those ten then ran on b7fe3e25 and 904a2a10 side by side. None was late on either. Their failure stands.
 

@@ -195,6 +195,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [The long runs after the fixes](102-the-long-runs.md)
 - [As a new user](39-as-a-new-user.md)
 - [Checking editions](226-checking-editions.md)
+- [Checking the poll, and the last audits](266-checking-the-poll.md)
 - [Second readings](227-second-readings.md)
 - [What checks each promise](270-what-checks-each-promise.md)
 - [How the lab judges](271-how-the-lab-judges.md)
