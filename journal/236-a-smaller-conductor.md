@@ -13,8 +13,10 @@ or random placement, so those parts rest on unit tests or on reading.
 | `pacer`, and `plans`, `survey`, `churn` | 2,306 | 273, and 168 |
 | `keepers`, `inquiry`, `pursuit`, `rest`, `routes` | 2,099 | 198 |
 | `probation`, and names for the parts of long conditions | 2,083 | 8 |
+| Other changes since | 2,114 | |
+| Names for a seat's states, no flags that other fields imply, and each rule once (`62e3131c`) | 2,074 | |
 
-**The aim is missed, and the sum hardly fell**: it is 2,730. Moving a job saves no decisions, and showing it plain values takes a few loops. What is gained is that each has private state,
+**The aim is missed, and the sum hardly fell**: it is 2,721. Moving a job saves no decisions, and showing it plain values takes a few loops. What is gained is that each has private state,
 and tests that take milliseconds. About half of the long conditions are left.
 
 The copying costs nothing that shows. `BenchmarkConductor`'s 640 peers, on 2 cores of a busy machine of 32, took 0.133, 0.132 and 0.132 cores with only `pacer` out (`9a0bcafc`),
@@ -23,6 +25,8 @@ and in turn 0.134, 0.131 and 0.134 with all of them. That job has no pipeline, s
 ## What did not work
 
 - **Deleting.** `deadcode` finds nothing that no program or test calls. What neither the simulator nor the conductor's tests reach is messages, checks of hostile input, and entries for the daemon. None of it looked dead.
+  We did not try taking rules out to see whether any seed needs them. No field of the protocol is unused. Outside tests and generated code, the only six lines of Go
+  that stand twice are in `levels.go`, of which the lab's reference coder has its own.
 - **Keeping stages apart.** A stage now embeds `commons`, and so cannot call the conductor's entries. But `commons` has to list the stages, as a peer's order carries its courses and duties in others.
 - **One state and one due time for a seat.** We did not build it. A seat can be dropped, attending and cut off at once. Its two allowances differ, as one can be taken back. Merging them would change who is dropped.
 

@@ -79,6 +79,8 @@ The bugs have [a list of their own](bugs/README.md).
 - [One cost model, and fewer plans](165-one-cost-model.md)
 - [The real job's bottlenecks](186-the-real-jobs-bottlenecks.md)
 - [The real job with 640 volunteers](187-the-real-job-with-640.md)
+- [Thin stages and silent seats](235-thin-stages-and-silent-seats.md)
+- [How near `plan` comes](237-how-near-plan-comes.md)
 - [Parcels beside a round, and a planner with nobody to move](255-parcels-beside-a-round.md)
 - [The activations' coder moves into the peer](169-the-activations-coder.md)
 - [A bound on an activation's error](201-a-bound-on-an-activations-error.md)
@@ -187,6 +189,7 @@ The bugs have [a list of their own](bugs/README.md).
 - [Power cuts, with checkpoints and an archive](207-power-cuts-with-checkpoints.md)
 - [Cruising on a slow line](208-cruising-on-a-slow-line.md)
 - [The pacer](261-the-pacer.md)
+- [A smaller conductor](236-a-smaller-conductor.md)
 - [Behind a household's upload](262-behind-a-household.md)
 - [The last runs at scale](263-the-last-runs-at-scale.md)
 - [Trying to break overlap, the coders and resting](184-breaking-overlap-and-the-coders.md)
