@@ -280,10 +280,12 @@ func (x *Waiver) GetAccepts() bool {
 
 // A Span is the steps of a stage whose states one disk can make: it has the checkpoint of the first, and the results since.
 type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	FromStep      uint64                 `protobuf:"varint,2,opt,name=from_step,json=fromStep,proto3" json:"from_step,omitempty"`
-	ToStep        uint64                 `protobuf:"varint,3,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Stage    uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	FromStep uint64                 `protobuf:"varint,2,opt,name=from_step,json=fromStep,proto3" json:"from_step,omitempty"`
+	ToStep   uint64                 `protobuf:"varint,3,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
+	// In a standing: the first of those steps whose result would not survive a loss of power, or 0.
+	UnsyncedStep  uint64 `protobuf:"varint,4,opt,name=unsynced_step,json=unsyncedStep,proto3" json:"unsynced_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *Span) GetFromStep() uint64 {
 func (x *Span) GetToStep() uint64 {
 	if x != nil {
 		return x.ToStep
+	}
+	return 0
+}
+
+func (x *Span) GetUnsyncedStep() uint64 {
+	if x != nil {
+		return x.UnsyncedStep
 	}
 	return 0
 }
@@ -850,8 +859,12 @@ type Standing struct {
 	LoadedIn uint64 `protobuf:"varint,320,opt,name=loaded_in,json=loadedIn,proto3" json:"loaded_in,omitempty"`
 	// Only from an archive: as in its Footing.
 	UnauditedStep uint64 `protobuf:"varint,410,opt,name=unaudited_step,json=unauditedStep,proto3" json:"unaudited_step,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How far its results lead from the first step of its advice's held_back.
+	HeldBack *Span `protobuf:"bytes,700,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	// What its volunteer allows its folder, or 0 for no limit.
+	DiskLimitBytes uint64 `protobuf:"varint,701,opt,name=disk_limit_bytes,json=diskLimitBytes,proto3" json:"disk_limit_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
@@ -1059,6 +1072,20 @@ func (x *Standing) GetUnauditedStep() uint64 {
 	return 0
 }
 
+func (x *Standing) GetHeldBack() *Span {
+	if x != nil {
+		return x.HeldBack
+	}
+	return nil
+}
+
+func (x *Standing) GetDiskLimitBytes() uint64 {
+	if x != nil {
+		return x.DiskLimitBytes
+	}
+	return 0
+}
+
 // A Source is a snapshot, and some of the peers that hold it.
 type Source struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1206,7 +1233,13 @@ type Advice struct {
 	// The state is large, so the disk is to have only what somebody counts on.
 	Large bool `protobuf:"varint,410,opt,name=large,proto3" json:"large,omitempty"`
 	// In bytes a second: how fast it may fetch states that its trainer does not need, beside its rounds. 0 is no limit.
-	StockRate     float64 `protobuf:"fixed64,411,opt,name=stock_rate,json=stockRate,proto3" json:"stock_rate,omitempty"`
+	StockRate float64 `protobuf:"fixed64,411,opt,name=stock_rate,json=stockRate,proto3" json:"stock_rate,omitempty"`
+	// By stage: disks that stay have a synced way to the step before this one. 0 says that none is known to have any.
+	ReplacedBelow []uint64 `protobuf:"varint,700,rep,packed,name=replaced_below,json=replacedBelow,proto3" json:"replaced_below,omitempty"`
+	// The results before the floor that an archive's script has yet to be done with, as far as anybody has them. Custodians fetch them.
+	HeldBack *Span `protobuf:"bytes,701,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
+	// What a disk must hold for the stage to go on. It is 0 unless no volunteer of the stage allows that much.
+	NeededBytes   uint64 `protobuf:"varint,702,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,6 +1386,27 @@ func (x *Advice) GetStockRate() float64 {
 	return 0
 }
 
+func (x *Advice) GetReplacedBelow() []uint64 {
+	if x != nil {
+		return x.ReplacedBelow
+	}
+	return nil
+}
+
+func (x *Advice) GetHeldBack() *Span {
+	if x != nil {
+		return x.HeldBack
+	}
+	return nil
+}
+
+func (x *Advice) GetNeededBytes() uint64 {
+	if x != nil {
+		return x.NeededBytes
+	}
+	return 0
+}
+
 type Source_Holder struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1435,11 +1489,12 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\tlast_step\x18\x03 \x01(\x04R\blastStep\x12\"\n" +
 	"\rstalled_at_ms\x18\x04 \x01(\x04R\vstalledAtMs\x12\x19\n" +
 	"\arewinds\x18\xac\x02 \x01(\bR\arewinds\x12\x19\n" +
-	"\aaccepts\x18\xad\x02 \x01(\bR\aaccepts\"R\n" +
+	"\aaccepts\x18\xad\x02 \x01(\bR\aaccepts\"w\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
-	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"\xc4\x01\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\x12#\n" +
+	"\runsynced_step\x18\x04 \x01(\x04R\funsyncedStep\"\xc4\x01\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1475,7 +1530,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\aFooting\x121\n" +
 	"\atrusted\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\atrusted\x12%\n" +
 	"\x0eunaudited_step\x18\x02 \x01(\x04R\runauditedStep\x12!\n" +
-	"\faudited_step\x18\x03 \x01(\x04R\vauditedStep\"\xa6\a\n" +
+	"\faudited_step\x18\x03 \x01(\x04R\vauditedStep\"\x84\b\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1505,7 +1560,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\tobjection\x18\xb3\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\x12\x19\n" +
 	"\alacking\x18\xb4\x02 \x01(\bR\alacking\x12\x1c\n" +
 	"\tloaded_in\x18\xc0\x02 \x01(\x04R\bloadedIn\x12&\n" +
-	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\xdd\x01\n" +
+	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\x121\n" +
+	"\theld_back\x18\xbc\x05 \x01(\v2\x13.swarmweave.v1.SpanR\bheldBack\x12)\n" +
+	"\x10disk_limit_bytes\x18\xbd\x05 \x01(\x04R\x0ediskLimitBytes\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +
@@ -1516,7 +1573,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xa0\x05\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\x9f\x06\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -1536,7 +1593,10 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\breleased\x18\xb4\x02 \x01(\bR\breleased\x12\x15\n" +
 	"\x05large\x18\x9a\x03 \x01(\bR\x05large\x12\x1e\n" +
 	"\n" +
-	"stock_rate\x18\x9b\x03 \x01(\x01R\tstockRateB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"stock_rate\x18\x9b\x03 \x01(\x01R\tstockRate\x12&\n" +
+	"\x0ereplaced_below\x18\xbc\x05 \x03(\x04R\rreplacedBelow\x121\n" +
+	"\theld_back\x18\xbd\x05 \x01(\v2\x13.swarmweave.v1.SpanR\bheldBack\x12\"\n" +
+	"\fneeded_bytes\x18\xbe\x05 \x01(\x04R\vneededBytesB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once
@@ -1589,22 +1649,24 @@ var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	7,  // 14: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
 	16, // 15: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
 	7,  // 16: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
-	5,  // 17: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	15, // 18: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	15, // 19: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 20: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 21: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	13, // 22: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	9,  // 23: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
-	8,  // 24: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
-	12, // 25: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
-	15, // 26: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
-	15, // 27: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	4,  // 17: swarmweave.v1.Standing.held_back:type_name -> swarmweave.v1.Span
+	5,  // 18: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	15, // 19: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	15, // 20: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 21: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 22: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	13, // 23: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	9,  // 24: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
+	8,  // 25: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
+	12, // 26: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
+	15, // 27: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
+	4,  // 28: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
+	15, // 29: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
