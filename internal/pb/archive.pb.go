@@ -283,6 +283,10 @@ type ArchiveAdvice struct {
 	BackedUp *Span `protobuf:"bytes,10,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	// So does each that is being made, or whose steps no archive had when it was made.
 	BackingUp []*Span `protobuf:"bytes,140,rep,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
+	// The backup before the last.
+	BackedUpBefore *Span `protobuf:"bytes,720,opt,name=backed_up_before,json=backedUpBefore,proto3" json:"backed_up_before,omitempty"`
+	// The last step that a release without checkpoints has decided. A backup of its time goes on only from that release's states.
+	InheritedStep uint64 `protobuf:"varint,721,opt,name=inherited_step,json=inheritedStep,proto3" json:"inherited_step,omitempty"`
 	// As in the controls.
 	Boundaries []uint64 `protobuf:"varint,590,rep,packed,name=boundaries,proto3" json:"boundaries,omitempty"`
 	// The result of the step after the goal, and who holds it. Its commit waits for an archive. It has no history yet.
@@ -355,6 +359,20 @@ func (x *ArchiveAdvice) GetBackingUp() []*Span {
 		return x.BackingUp
 	}
 	return nil
+}
+
+func (x *ArchiveAdvice) GetBackedUpBefore() *Span {
+	if x != nil {
+		return x.BackedUpBefore
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetInheritedStep() uint64 {
+	if x != nil {
+		return x.InheritedStep
+	}
+	return 0
 }
 
 func (x *ArchiveAdvice) GetBoundaries() []uint64 {
@@ -833,7 +851,8 @@ type ArchiveGlance_Stage struct {
 	// The step of a volunteers' checkpoint from which an archive has gone on without an audit, or 0.
 	UnauditedStep uint64 `protobuf:"varint,410,opt,name=unaudited_step,json=unauditedStep,proto3" json:"unaudited_step,omitempty"`
 	// That of the last checkpoint which an archive has computed, and which rests on no volunteer, or 0.
-	IndependentStep uint64 `protobuf:"varint,411,opt,name=independent_step,json=independentStep,proto3" json:"independent_step,omitempty"`
+	IndependentStep uint64                `protobuf:"varint,411,opt,name=independent_step,json=independentStep,proto3" json:"independent_step,omitempty"`
+	Rewind          *ArchiveGlance_Rewind `protobuf:"bytes,720,opt,name=rewind,proto3" json:"rewind,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -966,6 +985,76 @@ func (x *ArchiveGlance_Stage) GetIndependentStep() uint64 {
 	return 0
 }
 
+func (x *ArchiveGlance_Stage) GetRewind() *ArchiveGlance_Rewind {
+	if x != nil {
+		return x.Rewind
+	}
+	return nil
+}
+
+// How the organiser's wish to rewind a stage stands. With neither an offer nor a refusal, a holder is reading.
+type ArchiveGlance_Rewind struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// For the Waiver that gives the steps up.
+	OfferedAtMs uint64 `protobuf:"varint,2,opt,name=offered_at_ms,json=offeredAtMs,proto3" json:"offered_at_ms,omitempty"`
+	// It is for good.
+	Refusal       string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveGlance_Rewind) Reset() {
+	*x = ArchiveGlance_Rewind{}
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveGlance_Rewind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveGlance_Rewind) ProtoMessage() {}
+
+func (x *ArchiveGlance_Rewind) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveGlance_Rewind.ProtoReflect.Descriptor instead.
+func (*ArchiveGlance_Rewind) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_archive_proto_rawDescGZIP(), []int{4, 4}
+}
+
+func (x *ArchiveGlance_Rewind) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_Rewind) GetOfferedAtMs() uint64 {
+	if x != nil {
+		return x.OfferedAtMs
+	}
+	return 0
+}
+
+func (x *ArchiveGlance_Rewind) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
@@ -996,14 +1085,16 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
 	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\x12\"\n" +
 	"\flacks_result\x18\x96\x01 \x01(\x04R\vlacksResult\x12\"\n" +
-	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xd9\x03\n" +
+	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xc1\x04\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x122\n" +
 	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x120\n" +
 	"\tbacked_up\x18\n" +
 	" \x01(\v2\x13.swarmweave.v1.SpanR\bbackedUp\x123\n" +
 	"\n" +
-	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x12\x1f\n" +
+	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x12>\n" +
+	"\x10backed_up_before\x18\xd0\x05 \x01(\v2\x13.swarmweave.v1.SpanR\x0ebackedUpBefore\x12&\n" +
+	"\x0einherited_step\x18\xd1\x05 \x01(\x04R\rinheritedStep\x12\x1f\n" +
 	"\n" +
 	"boundaries\x18\xce\x04 \x03(\x04R\n" +
 	"boundaries\x120\n" +
@@ -1012,7 +1103,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
 	"makesFirst\x124\n" +
 	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
-	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\x97\f\n" +
+	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xad\r\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -1045,7 +1136,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"LastHolder\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\x1a\x81\x04\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x1a\xbf\x04\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vnewest_step\x18\x01 \x01(\x04R\n" +
 	"newestStep\x125\n" +
@@ -1066,7 +1157,12 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"floor_step\x18\f \x01(\x04R\tfloorStep\x12&\n" +
 	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\x12*\n" +
-	"\x10independent_step\x18\x9b\x03 \x01(\x04R\x0findependentStepB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\x10independent_step\x18\x9b\x03 \x01(\x04R\x0findependentStep\x12<\n" +
+	"\x06rewind\x18\xd0\x05 \x01(\v2#.swarmweave.v1.ArchiveGlance.RewindR\x06rewind\x1aV\n" +
+	"\x06Rewind\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
+	"\roffered_at_ms\x18\x02 \x01(\x04R\vofferedAtMs\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusalB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_archive_proto_rawDescOnce sync.Once
@@ -1080,7 +1176,7 @@ func file_swarmweave_v1_archive_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_archive_proto_rawDescData
 }
 
-var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_swarmweave_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*ArchiveReport)(nil),            // 0: swarmweave.v1.ArchiveReport
 	(*Exports)(nil),                  // 1: swarmweave.v1.Exports
@@ -1092,49 +1188,52 @@ var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*ArchiveGlance_Loss)(nil),       // 7: swarmweave.v1.ArchiveGlance.Loss
 	(*ArchiveGlance_LastHolder)(nil), // 8: swarmweave.v1.ArchiveGlance.LastHolder
 	(*ArchiveGlance_Stage)(nil),      // 9: swarmweave.v1.ArchiveGlance.Stage
-	(*Standing)(nil),                 // 10: swarmweave.v1.Standing
-	(*Snapshot)(nil),                 // 11: swarmweave.v1.Snapshot
-	(*Advice)(nil),                   // 12: swarmweave.v1.Advice
-	(*Source_Holder)(nil),            // 13: swarmweave.v1.Source.Holder
-	(*Span)(nil),                     // 14: swarmweave.v1.Span
-	(*Source)(nil),                   // 15: swarmweave.v1.Source
-	(*Checkpoint)(nil),               // 16: swarmweave.v1.Checkpoint
-	(*Settings)(nil),                 // 17: swarmweave.v1.Settings
-	(*Position)(nil),                 // 18: swarmweave.v1.Position
-	(*Waiver)(nil),                   // 19: swarmweave.v1.Waiver
-	(Checkpoint_Basis)(0),            // 20: swarmweave.v1.Checkpoint.Basis
-	(*Verdict)(nil),                  // 21: swarmweave.v1.Verdict
+	(*ArchiveGlance_Rewind)(nil),     // 10: swarmweave.v1.ArchiveGlance.Rewind
+	(*Standing)(nil),                 // 11: swarmweave.v1.Standing
+	(*Snapshot)(nil),                 // 12: swarmweave.v1.Snapshot
+	(*Advice)(nil),                   // 13: swarmweave.v1.Advice
+	(*Source_Holder)(nil),            // 14: swarmweave.v1.Source.Holder
+	(*Span)(nil),                     // 15: swarmweave.v1.Span
+	(*Source)(nil),                   // 16: swarmweave.v1.Source
+	(*Checkpoint)(nil),               // 17: swarmweave.v1.Checkpoint
+	(*Settings)(nil),                 // 18: swarmweave.v1.Settings
+	(*Position)(nil),                 // 19: swarmweave.v1.Position
+	(*Waiver)(nil),                   // 20: swarmweave.v1.Waiver
+	(Checkpoint_Basis)(0),            // 21: swarmweave.v1.Checkpoint.Basis
+	(*Verdict)(nil),                  // 22: swarmweave.v1.Verdict
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
-	10, // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
+	11, // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
 	2,  // 1: swarmweave.v1.ArchiveReport.trouble:type_name -> swarmweave.v1.DiskTrouble
-	11, // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
+	12, // 2: swarmweave.v1.ArchiveReport.deposits:type_name -> swarmweave.v1.Snapshot
 	1,  // 3: swarmweave.v1.ArchiveReport.exports:type_name -> swarmweave.v1.Exports
 	5,  // 4: swarmweave.v1.Exports.losses:type_name -> swarmweave.v1.Exports.Loss
-	12, // 5: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
-	13, // 6: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
-	14, // 7: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
-	14, // 8: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
-	15, // 9: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
-	16, // 10: swarmweave.v1.ArchiveAdvice.records:type_name -> swarmweave.v1.Checkpoint
-	17, // 11: swarmweave.v1.ArchiveAdvice.settings:type_name -> swarmweave.v1.Settings
-	6,  // 12: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	7,  // 13: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	8,  // 14: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	9,  // 15: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
-	18, // 16: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	2,  // 17: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	14, // 18: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
-	1,  // 19: swarmweave.v1.ArchiveGlance.Archive.exports:type_name -> swarmweave.v1.Exports
-	18, // 20: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	19, // 21: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	20, // 22: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	21, // 23: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	13, // 5: swarmweave.v1.ArchiveAdvice.advice:type_name -> swarmweave.v1.Advice
+	14, // 6: swarmweave.v1.ArchiveAdvice.peers:type_name -> swarmweave.v1.Source.Holder
+	15, // 7: swarmweave.v1.ArchiveAdvice.backed_up:type_name -> swarmweave.v1.Span
+	15, // 8: swarmweave.v1.ArchiveAdvice.backing_up:type_name -> swarmweave.v1.Span
+	15, // 9: swarmweave.v1.ArchiveAdvice.backed_up_before:type_name -> swarmweave.v1.Span
+	16, // 10: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
+	17, // 11: swarmweave.v1.ArchiveAdvice.records:type_name -> swarmweave.v1.Checkpoint
+	18, // 12: swarmweave.v1.ArchiveAdvice.settings:type_name -> swarmweave.v1.Settings
+	6,  // 13: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	7,  // 14: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	8,  // 15: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	9,  // 16: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
+	19, // 17: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	2,  // 18: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	15, // 19: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	1,  // 20: swarmweave.v1.ArchiveGlance.Archive.exports:type_name -> swarmweave.v1.Exports
+	19, // 21: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	20, // 22: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	21, // 23: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	22, // 24: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
+	10, // 25: swarmweave.v1.ArchiveGlance.Stage.rewind:type_name -> swarmweave.v1.ArchiveGlance.Rewind
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }
@@ -1153,7 +1252,7 @@ func file_swarmweave_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_archive_proto_rawDesc), len(file_swarmweave_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -610,6 +610,8 @@ type Controls struct {
 	BackedUp []*Span `protobuf:"bytes,10,rep,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	// The same for each backup that is being made. The last one keeps its place until one of those is whole.
 	BackingUp []*Span `protobuf:"bytes,140,rep,name=backing_up,json=backingUp,proto3" json:"backing_up,omitempty"`
+	// Those of the backup before the last, as the organiser may never have heard that the last succeeded.
+	BackedUpBefore []*Span `protobuf:"bytes,720,rep,name=backed_up_before,json=backedUpBefore,proto3" json:"backed_up_before,omitempty"`
 	// By stage, the last objection of an archive for which the run has been paused.
 	Objections []*Verdict `protobuf:"bytes,300,rep,name=objections,proto3" json:"objections,omitempty"`
 	// All that there have been, in order, and the one in force.
@@ -720,6 +722,13 @@ func (x *Controls) GetBackedUp() []*Span {
 func (x *Controls) GetBackingUp() []*Span {
 	if x != nil {
 		return x.BackingUp
+	}
+	return nil
+}
+
+func (x *Controls) GetBackedUpBefore() []*Span {
+	if x != nil {
+		return x.BackedUpBefore
 	}
 	return nil
 }
@@ -2465,7 +2474,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06author\x18\x03 \x01(\x06R\x06author\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x04 \x01(\x04R\tfirstStep\x12&\n" +
-	"\x0epublished_from\x18\xec\x04 \x01(\x04R\rpublishedFrom\"\xf7\x06\n" +
+	"\x0epublished_from\x18\xec\x04 \x01(\x04R\rpublishedFrom\"\xb7\a\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -2480,7 +2489,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\tbacked_up\x18\n" +
 	" \x03(\v2\x13.swarmweave.v1.SpanR\bbackedUp\x123\n" +
 	"\n" +
-	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x127\n" +
+	"backing_up\x18\x8c\x01 \x03(\v2\x13.swarmweave.v1.SpanR\tbackingUp\x12>\n" +
+	"\x10backed_up_before\x18\xd0\x05 \x03(\v2\x13.swarmweave.v1.SpanR\x0ebackedUpBefore\x127\n" +
 	"\n" +
 	"objections\x18\xac\x02 \x03(\v2\x16.swarmweave.v1.VerdictR\n" +
 	"objections\x123\n" +
@@ -2723,46 +2733,47 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	29, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
 	30, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
 	30, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	31, // 8: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
-	6,  // 9: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
-	6,  // 10: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
-	6,  // 11: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
-	22, // 12: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
-	7,  // 13: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
-	1,  // 14: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
-	23, // 15: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
-	9,  // 16: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
-	9,  // 17: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
-	10, // 18: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
-	23, // 19: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
-	24, // 20: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
-	6,  // 21: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	32, // 22: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	33, // 23: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	33, // 24: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 25: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
-	11, // 26: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	34, // 27: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	13, // 28: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	25, // 29: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	18, // 30: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	16, // 31: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	18, // 32: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	16, // 33: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	35, // 34: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	18, // 35: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	18, // 36: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	18, // 37: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	35, // 38: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	18, // 39: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	18, // 40: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	21, // 41: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 42: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	30, // 8: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	31, // 9: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	6,  // 10: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
+	6,  // 11: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
+	6,  // 12: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
+	22, // 13: swarmweave.v1.Plan.stages:type_name -> swarmweave.v1.Plan.Stage
+	7,  // 14: swarmweave.v1.Plan.controls:type_name -> swarmweave.v1.Controls
+	1,  // 15: swarmweave.v1.Drop.reason:type_name -> swarmweave.v1.Drop.Reason
+	23, // 16: swarmweave.v1.Receipt.members:type_name -> swarmweave.v1.Receipt.Member
+	9,  // 17: swarmweave.v1.Receipt.slices:type_name -> swarmweave.v1.Slice
+	9,  // 18: swarmweave.v1.Receipt.first_slices:type_name -> swarmweave.v1.Slice
+	10, // 19: swarmweave.v1.Receipt.dropped:type_name -> swarmweave.v1.Drop
+	23, // 20: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
+	24, // 21: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
+	6,  // 22: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
+	32, // 23: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	33, // 24: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	33, // 25: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	5,  // 26: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
+	11, // 27: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
+	34, // 28: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	13, // 29: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	25, // 30: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	18, // 31: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	16, // 32: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	18, // 33: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	16, // 34: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	35, // 35: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	18, // 36: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	18, // 37: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	18, // 38: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	35, // 39: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	18, // 40: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	18, // 41: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	21, // 42: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 43: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }

@@ -196,12 +196,15 @@ type Waiver struct {
 	Stage    uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	ToStep   uint64                 `protobuf:"varint,2,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
 	LastStep uint64                 `protobuf:"varint,3,opt,name=last_step,json=lastStep,proto3" json:"last_step,omitempty"`
-	// When the conductor found the stall. It names the one for which the word is given, and for no later one.
+	// When the conductor found the stall, or offered the rewind. The word is given for that, and for no later one.
+	// A rewind without it gives nothing up, and only asks for an offer.
 	StalledAtMs uint64 `protobuf:"varint,4,opt,name=stalled_at_ms,json=stalledAtMs,proto3" json:"stalled_at_ms,omitempty"`
-	// It needs no stall: to_step is a checkpoint's.
+	// It needs no stall, but a way to to_step that a holder has read back.
 	Rewinds bool `protobuf:"varint,300,opt,name=rewinds,proto3" json:"rewinds,omitempty"`
 	// It gives nothing up, but settles the checkpoint of to_step.
-	Accepts       bool `protobuf:"varint,301,opt,name=accepts,proto3" json:"accepts,omitempty"`
+	Accepts bool `protobuf:"varint,301,opt,name=accepts,proto3" json:"accepts,omitempty"`
+	// Random, and the same in all the words of one rewind.
+	Id            uint64 `protobuf:"fixed64,700,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +281,76 @@ func (x *Waiver) GetAccepts() bool {
 	return false
 }
 
+func (x *Waiver) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// A Way is a file of a stage's state, and the results that lead from it to the step of a rewind.
+type Way struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the Waiver.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Absent if it begins with first weights that every trainer makes.
+	From          *Snapshot `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	ToStep        uint64    `protobuf:"varint,3,opt,name=to_step,json=toStep,proto3" json:"to_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Way) Reset() {
+	*x = Way{}
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Way) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Way) ProtoMessage() {}
+
+func (x *Way) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Way.ProtoReflect.Descriptor instead.
+func (*Way) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Way) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Way) GetFrom() *Snapshot {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Way) GetToStep() uint64 {
+	if x != nil {
+		return x.ToStep
+	}
+	return 0
+}
+
 // A Span is the steps of a stage whose states one disk can make: it has the checkpoint of the first, and the results since.
 type Span struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -292,7 +365,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +377,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +390,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Span) GetStage() uint32 {
@@ -365,7 +438,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +450,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +463,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Snapshot) GetStage() uint32 {
@@ -448,7 +521,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +533,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +546,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Save) GetSnapshot() *Snapshot {
@@ -513,7 +586,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +598,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +611,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Verdict) GetAttempt() uint64 {
@@ -589,7 +662,7 @@ type Appointment struct {
 
 func (x *Appointment) Reset() {
 	*x = Appointment{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +674,7 @@ func (x *Appointment) String() string {
 func (*Appointment) ProtoMessage() {}
 
 func (x *Appointment) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +687,7 @@ func (x *Appointment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Appointment.ProtoReflect.Descriptor instead.
 func (*Appointment) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Appointment) GetAttempt() uint64 {
@@ -676,7 +749,7 @@ type Named struct {
 
 func (x *Named) Reset() {
 	*x = Named{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +761,7 @@ func (x *Named) String() string {
 func (*Named) ProtoMessage() {}
 
 func (x *Named) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[9]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +774,7 @@ func (x *Named) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Named.ProtoReflect.Descriptor instead.
 func (*Named) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Named) GetSource() *Source {
@@ -761,7 +834,7 @@ type Footing struct {
 
 func (x *Footing) Reset() {
 	*x = Footing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +846,7 @@ func (x *Footing) String() string {
 func (*Footing) ProtoMessage() {}
 
 func (x *Footing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +859,7 @@ func (x *Footing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Footing.ProtoReflect.Descriptor instead.
 func (*Footing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Footing) GetTrusted() *Snapshot {
@@ -859,6 +932,9 @@ type Standing struct {
 	LoadedIn uint64 `protobuf:"varint,320,opt,name=loaded_in,json=loadedIn,proto3" json:"loaded_in,omitempty"`
 	// Only from an archive: as in its Footing.
 	UnauditedStep uint64 `protobuf:"varint,410,opt,name=unaudited_step,json=unauditedStep,proto3" json:"unaudited_step,omitempty"`
+	// The advice's way back, once it has pinned all of it and read it back, or while it lacks a part.
+	ProvedWay *Way `protobuf:"bytes,720,opt,name=proved_way,json=provedWay,proto3" json:"proved_way,omitempty"`
+	LackedWay *Way `protobuf:"bytes,721,opt,name=lacked_way,json=lackedWay,proto3" json:"lacked_way,omitempty"`
 	// How far its results lead from the first step of its advice's held_back.
 	HeldBack *Span `protobuf:"bytes,700,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// What its volunteer allows its folder, or 0 for no limit.
@@ -869,7 +945,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +957,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[11]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +970,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Standing) GetTrainer() *Position {
@@ -1072,6 +1148,20 @@ func (x *Standing) GetUnauditedStep() uint64 {
 	return 0
 }
 
+func (x *Standing) GetProvedWay() *Way {
+	if x != nil {
+		return x.ProvedWay
+	}
+	return nil
+}
+
+func (x *Standing) GetLackedWay() *Way {
+	if x != nil {
+		return x.LackedWay
+	}
+	return nil
+}
+
 func (x *Standing) GetHeldBack() *Span {
 	if x != nil {
 		return x.HeldBack
@@ -1097,7 +1187,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1199,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[12]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1212,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Source) GetSnapshot() *Snapshot {
@@ -1152,7 +1242,7 @@ type ArchiveCopy struct {
 
 func (x *ArchiveCopy) Reset() {
 	*x = ArchiveCopy{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1254,7 @@ func (x *ArchiveCopy) String() string {
 func (*ArchiveCopy) ProtoMessage() {}
 
 func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[13]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1267,7 @@ func (x *ArchiveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveCopy.ProtoReflect.Descriptor instead.
 func (*ArchiveCopy) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchiveCopy) GetHolder() *Source_Holder {
@@ -1234,6 +1324,8 @@ type Advice struct {
 	Large bool `protobuf:"varint,410,opt,name=large,proto3" json:"large,omitempty"`
 	// In bytes a second: how fast it may fetch states that its trainer does not need, beside its rounds. 0 is no limit.
 	StockRate float64 `protobuf:"fixed64,411,opt,name=stock_rate,json=stockRate,proto3" json:"stock_rate,omitempty"`
+	// The organiser wants to rewind along it. A disk that has it keeps it meanwhile, and reads it back.
+	WayBack *Way `protobuf:"bytes,720,opt,name=way_back,json=wayBack,proto3" json:"way_back,omitempty"`
 	// By stage: disks that stay have a synced way to the step before this one. 0 says that none is known to have any.
 	ReplacedBelow []uint64 `protobuf:"varint,700,rep,packed,name=replaced_below,json=replacedBelow,proto3" json:"replaced_below,omitempty"`
 	// The results before the floor that an archive's script has yet to be done with, as far as anybody has them. Custodians fetch them.
@@ -1246,7 +1338,7 @@ type Advice struct {
 
 func (x *Advice) Reset() {
 	*x = Advice{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1350,7 @@ func (x *Advice) String() string {
 func (*Advice) ProtoMessage() {}
 
 func (x *Advice) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[14]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1363,7 @@ func (x *Advice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advice.ProtoReflect.Descriptor instead.
 func (*Advice) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Advice) GetGoal() *Position {
@@ -1386,6 +1478,13 @@ func (x *Advice) GetStockRate() float64 {
 	return 0
 }
 
+func (x *Advice) GetWayBack() *Way {
+	if x != nil {
+		return x.WayBack
+	}
+	return nil
+}
+
 func (x *Advice) GetReplacedBelow() []uint64 {
 	if x != nil {
 		return x.ReplacedBelow
@@ -1419,7 +1518,7 @@ type Source_Holder struct {
 
 func (x *Source_Holder) Reset() {
 	*x = Source_Holder{}
-	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1530,7 @@ func (x *Source_Holder) String() string {
 func (*Source_Holder) ProtoMessage() {}
 
 func (x *Source_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_state_proto_msgTypes[15]
+	mi := &file_swarmweave_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1543,7 @@ func (x *Source_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source_Holder.ProtoReflect.Descriptor instead.
 func (*Source_Holder) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{12, 0}
+	return file_swarmweave_v1_state_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Source_Holder) GetId() uint64 {
@@ -1482,14 +1581,19 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\"<\n" +
 	"\bRollback\x12\x17\n" +
 	"\ato_step\x18\x01 \x01(\x04R\x06toStep\x12\x17\n" +
-	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xae\x01\n" +
+	"\aat_step\x18\x02 \x01(\x04R\x06atStep\"\xbf\x01\n" +
 	"\x06Waiver\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x17\n" +
 	"\ato_step\x18\x02 \x01(\x04R\x06toStep\x12\x1b\n" +
 	"\tlast_step\x18\x03 \x01(\x04R\blastStep\x12\"\n" +
 	"\rstalled_at_ms\x18\x04 \x01(\x04R\vstalledAtMs\x12\x19\n" +
 	"\arewinds\x18\xac\x02 \x01(\bR\arewinds\x12\x19\n" +
-	"\aaccepts\x18\xad\x02 \x01(\bR\aaccepts\"w\n" +
+	"\aaccepts\x18\xad\x02 \x01(\bR\aaccepts\x12\x0f\n" +
+	"\x02id\x18\xbc\x05 \x01(\x06R\x02id\"[\n" +
+	"\x03Way\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
+	"\x04from\x18\x02 \x01(\v2\x17.swarmweave.v1.SnapshotR\x04from\x12\x17\n" +
+	"\ato_step\x18\x03 \x01(\x04R\x06toStep\"w\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1b\n" +
 	"\tfrom_step\x18\x02 \x01(\x04R\bfromStep\x12\x17\n" +
@@ -1530,7 +1634,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\aFooting\x121\n" +
 	"\atrusted\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\atrusted\x12%\n" +
 	"\x0eunaudited_step\x18\x02 \x01(\x04R\runauditedStep\x12!\n" +
-	"\faudited_step\x18\x03 \x01(\x04R\vauditedStep\"\x84\b\n" +
+	"\faudited_step\x18\x03 \x01(\x04R\vauditedStep\"\xec\b\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1560,7 +1664,11 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\tobjection\x18\xb3\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\x12\x19\n" +
 	"\alacking\x18\xb4\x02 \x01(\bR\alacking\x12\x1c\n" +
 	"\tloaded_in\x18\xc0\x02 \x01(\x04R\bloadedIn\x12&\n" +
-	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\x121\n" +
+	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\x122\n" +
+	"\n" +
+	"proved_way\x18\xd0\x05 \x01(\v2\x12.swarmweave.v1.WayR\tprovedWay\x122\n" +
+	"\n" +
+	"lacked_way\x18\xd1\x05 \x01(\v2\x12.swarmweave.v1.WayR\tlackedWay\x121\n" +
 	"\theld_back\x18\xbc\x05 \x01(\v2\x13.swarmweave.v1.SpanR\bheldBack\x12)\n" +
 	"\x10disk_limit_bytes\x18\xbd\x05 \x01(\x04R\x0ediskLimitBytes\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
@@ -1573,7 +1681,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\x9f\x06\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xcf\x06\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -1593,7 +1701,8 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\breleased\x18\xb4\x02 \x01(\bR\breleased\x12\x15\n" +
 	"\x05large\x18\x9a\x03 \x01(\bR\x05large\x12\x1e\n" +
 	"\n" +
-	"stock_rate\x18\x9b\x03 \x01(\x01R\tstockRate\x12&\n" +
+	"stock_rate\x18\x9b\x03 \x01(\x01R\tstockRate\x12.\n" +
+	"\bway_back\x18\xd0\x05 \x01(\v2\x12.swarmweave.v1.WayR\awayBack\x12&\n" +
 	"\x0ereplaced_below\x18\xbc\x05 \x03(\x04R\rreplacedBelow\x121\n" +
 	"\theld_back\x18\xbd\x05 \x01(\v2\x13.swarmweave.v1.SpanR\bheldBack\x12\"\n" +
 	"\fneeded_bytes\x18\xbe\x05 \x01(\x04R\vneededBytesB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
@@ -1610,63 +1719,68 @@ func file_swarmweave_v1_state_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_state_proto_rawDescData
 }
 
-var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_swarmweave_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_swarmweave_v1_state_proto_goTypes = []any{
 	(*Position)(nil),      // 0: swarmweave.v1.Position
 	(*Mark)(nil),          // 1: swarmweave.v1.Mark
 	(*Rollback)(nil),      // 2: swarmweave.v1.Rollback
 	(*Waiver)(nil),        // 3: swarmweave.v1.Waiver
-	(*Span)(nil),          // 4: swarmweave.v1.Span
-	(*Snapshot)(nil),      // 5: swarmweave.v1.Snapshot
-	(*Save)(nil),          // 6: swarmweave.v1.Save
-	(*Verdict)(nil),       // 7: swarmweave.v1.Verdict
-	(*Appointment)(nil),   // 8: swarmweave.v1.Appointment
-	(*Named)(nil),         // 9: swarmweave.v1.Named
-	(*Footing)(nil),       // 10: swarmweave.v1.Footing
-	(*Standing)(nil),      // 11: swarmweave.v1.Standing
-	(*Source)(nil),        // 12: swarmweave.v1.Source
-	(*ArchiveCopy)(nil),   // 13: swarmweave.v1.ArchiveCopy
-	(*Advice)(nil),        // 14: swarmweave.v1.Advice
-	(*Source_Holder)(nil), // 15: swarmweave.v1.Source.Holder
-	(*Sketch)(nil),        // 16: swarmweave.v1.Sketch
-	(Checkpoint_Basis)(0), // 17: swarmweave.v1.Checkpoint.Basis
+	(*Way)(nil),           // 4: swarmweave.v1.Way
+	(*Span)(nil),          // 5: swarmweave.v1.Span
+	(*Snapshot)(nil),      // 6: swarmweave.v1.Snapshot
+	(*Save)(nil),          // 7: swarmweave.v1.Save
+	(*Verdict)(nil),       // 8: swarmweave.v1.Verdict
+	(*Appointment)(nil),   // 9: swarmweave.v1.Appointment
+	(*Named)(nil),         // 10: swarmweave.v1.Named
+	(*Footing)(nil),       // 11: swarmweave.v1.Footing
+	(*Standing)(nil),      // 12: swarmweave.v1.Standing
+	(*Source)(nil),        // 13: swarmweave.v1.Source
+	(*ArchiveCopy)(nil),   // 14: swarmweave.v1.ArchiveCopy
+	(*Advice)(nil),        // 15: swarmweave.v1.Advice
+	(*Source_Holder)(nil), // 16: swarmweave.v1.Source.Holder
+	(*Sketch)(nil),        // 17: swarmweave.v1.Sketch
+	(Checkpoint_Basis)(0), // 18: swarmweave.v1.Checkpoint.Basis
 }
 var file_swarmweave_v1_state_proto_depIdxs = []int32{
-	5,  // 0: swarmweave.v1.Save.snapshot:type_name -> swarmweave.v1.Snapshot
-	16, // 1: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
-	5,  // 2: swarmweave.v1.Verdict.compared:type_name -> swarmweave.v1.Snapshot
-	12, // 3: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
-	12, // 4: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
-	16, // 5: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
-	17, // 6: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	5,  // 7: swarmweave.v1.Footing.trusted:type_name -> swarmweave.v1.Snapshot
-	0,  // 8: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	5,  // 9: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	5,  // 10: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	5,  // 11: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	4,  // 12: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	6,  // 13: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
-	7,  // 14: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
-	16, // 15: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
-	7,  // 16: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
-	4,  // 17: swarmweave.v1.Standing.held_back:type_name -> swarmweave.v1.Span
-	5,  // 18: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	15, // 19: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	15, // 20: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 21: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 22: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	13, // 23: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	9,  // 24: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
-	8,  // 25: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
-	12, // 26: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
-	15, // 27: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
-	4,  // 28: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
-	15, // 29: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	6,  // 0: swarmweave.v1.Way.from:type_name -> swarmweave.v1.Snapshot
+	6,  // 1: swarmweave.v1.Save.snapshot:type_name -> swarmweave.v1.Snapshot
+	17, // 2: swarmweave.v1.Save.sketch:type_name -> swarmweave.v1.Sketch
+	6,  // 3: swarmweave.v1.Verdict.compared:type_name -> swarmweave.v1.Snapshot
+	13, // 4: swarmweave.v1.Appointment.check:type_name -> swarmweave.v1.Source
+	13, // 5: swarmweave.v1.Named.source:type_name -> swarmweave.v1.Source
+	17, // 6: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
+	18, // 7: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	6,  // 8: swarmweave.v1.Footing.trusted:type_name -> swarmweave.v1.Snapshot
+	0,  // 9: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	6,  // 10: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	6,  // 11: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	6,  // 12: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	5,  // 13: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	7,  // 14: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
+	8,  // 15: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
+	17, // 16: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
+	8,  // 17: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
+	4,  // 18: swarmweave.v1.Standing.proved_way:type_name -> swarmweave.v1.Way
+	4,  // 19: swarmweave.v1.Standing.lacked_way:type_name -> swarmweave.v1.Way
+	5,  // 20: swarmweave.v1.Standing.held_back:type_name -> swarmweave.v1.Span
+	6,  // 21: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	16, // 22: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	16, // 23: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 24: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 25: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	14, // 26: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	10, // 27: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
+	9,  // 28: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
+	13, // 29: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
+	16, // 30: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
+	4,  // 31: swarmweave.v1.Advice.way_back:type_name -> swarmweave.v1.Way
+	5,  // 32: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
+	16, // 33: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
@@ -1682,7 +1796,7 @@ func file_swarmweave_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_state_proto_rawDesc), len(file_swarmweave_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
