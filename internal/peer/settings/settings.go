@@ -21,7 +21,7 @@ import (
 const Prefix = "SWARMWEAVE"
 
 // Option reads the file that --config or its variable names, before kong reads the environment.
-// It also has flags of the types "path" and "relativepath" mean by ~ what a shell does.
+// It also has flags of the types "path" and "relativepath" mean by ~ what a shell does, and whole numbers be decimal.
 func Option() kong.Option {
 	read := kong.WithBeforeReset(func(ctx *kong.Context) error {
 		file := os.Getenv(Prefix + "_CONFIG")
@@ -37,7 +37,7 @@ func Option() kong.Option {
 	})
 	return kong.OptionFunc(func(k *kong.Kong) error {
 		absolute, relative := kong.NamedMapper("path", pathMapper(filepath.Abs)), kong.NamedMapper("relativepath", pathMapper(asGiven))
-		return errors.Join(read.Apply(k), absolute.Apply(k), relative.Apply(k))
+		return errors.Join(read.Apply(k), absolute.Apply(k), relative.Apply(k), decimals(k))
 	})
 }
 

@@ -46,7 +46,7 @@ func TestBadFiles(t *testing.T) {
 		"up-limt: 1":               `"up-limt", which no command has`,
 		"- a":                      "must be lines such as",
 		"b: [1]":                   "must be lines such as",
-		"b: x":                     "expected a valid 64 bit int",
+		"b: x":                     "expected a whole number",
 		"b: 1\n---\nb: 2":          "twice",
 		"up-limit: 1\nup_limit: 2": "twice",
 		"b: 1\n---\nport 1":        "must be lines such as",
