@@ -18,7 +18,7 @@ type archiveFlags struct {
 
 type archiveCommand struct {
 	Token  tokenArgument `arg:"" optional:"" env:"SWARMWEAVE_JOIN" help:"The run's secret token, from 'invite --coordinator'. It is not stored."`
-	Script []string      `arg:"" optional:"" passthrough:"partial" help:"The volunteers' command, such as: python train.py. The archive then computes the weights itself, and they rest on no volunteer."`
+	Script []string      `arg:"" optional:"" passthrough:"partial" script:"" help:"The volunteers' command, such as: python train.py. The archive then computes the weights itself, and they rest on no volunteer."`
 	// Off by default, as the machine then needs the packages and the model's memory. Turn it on so that checkpoints rest on no
 	// volunteer (journal/212-published-code.md).
 	PublishedCode bool `help:"Compute with the run's published code, unless a command is given, and follow its changes."`
@@ -29,8 +29,8 @@ type archiveCommand struct {
 	announceFlag
 	// The two limits are off by default, as an archive that lags protects less. Set them to keep a part of a shared line free.
 	// Their gain was not measured, and the archive's entry does not discuss them (journal/43-the-archive.md).
-	UpLimitMbit   float32 `help:"Never upload faster than this."`
-	DownLimitMbit float32 `help:"Never download faster than this."`
+	UpLimitMbit   float32 `safeguard:"" help:"Never upload faster than this."`
+	DownLimitMbit float32 `safeguard:"" help:"Never download faster than this."`
 	scheduleFlags
 }
 

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
-	"slices"
 
 	"github.com/alecthomas/kong"
 
@@ -53,7 +52,9 @@ func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger, cli
 		Command: func(restarted bool) *exec.Cmd {
 			// --force is the operator's word for one outage.
 			force := fmt.Sprint("--force=", c.Force && !restarted)
-			return exec.Command(program, slices.Concat(os.Args[1:], []string{"--worker", "--tethered", force})...) //nolint:gosec,noctx // ourselves
+			worker := exec.Command(program, append(withoutToken(os.Args[1:], c.Join), "--worker", "--tethered", force)...) //nolint:gosec,noctx // ourselves
+			worker.Env = append(os.Environ(), tokenVariable+"="+c.Join)
+			return worker
 		},
 		Recoverable: func(report string) bool { return coordinator.ExplainCrash(c.Dir, report, log) },
 		Stderr:      cli.Stderr,

@@ -85,7 +85,7 @@ func (c *initCommand) Run() error {
 			"  swarmweave coordinator --dir DIR --address HOST:PORT --join TOKEN\n", c.Dir)
 	}
 	fmt.Fprintln(os.Stderr, "Volunteers join with `swarmweave volunteer INVITE`, where INVITE is:")
-	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).Run()
+	return (&inviteCommand{Dir: c.Dir, inviteLimits: c.inviteLimits}).print()
 }
 
 func inMilliseconds(d time.Duration) uint32 {

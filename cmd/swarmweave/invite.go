@@ -3,7 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -14,7 +17,7 @@ type inviteCommand struct {
 	// Off by default, as the token is the run's secret and no volunteer may have it. Turn it on to add a coordinator or an
 	// archive. There is no gain to measure (journal/29-operating.md).
 	Coordinator bool    `xor:"holder" help:"Print instead the secret token with which another coordinator joins. It has no limits."`
-	Person      *string `xor:"holder" env:"-" placeholder:"NAME" help:"Make it out to one person. All machines that join with it have one credit, and can be revoked together."`
+	Person      *string `xor:"holder" placeholder:"NAME" help:"Make it out to one person. All machines that join with it have one credit, and can be revoked together."`
 	inviteLimits
 }
 
@@ -30,7 +33,15 @@ func (l *inviteLimits) Validate() error {
 	return nil
 }
 
-func (c *inviteCommand) Run() error {
+func (c *inviteCommand) Run(cli *kong.Context) error {
+	isLimit := func(p *kong.Path) bool { return p.Flag != nil && (p.Flag.Name == "expires" || p.Flag.Name == "uses") }
+	if c.Coordinator && (c.Person != nil || slices.ContainsFunc(cli.Path, isLimit)) {
+		return errors.New("the token of --coordinator is nobody's and has no limits: leave out --person, --expires and --uses")
+	}
+	return c.print()
+}
+
+func (c *inviteCommand) print() error {
 	token, err := ledger.ReadToken(c.Dir)
 	if err != nil {
 		return err

@@ -57,20 +57,26 @@ type commands struct {
 	Completion    completionCommand    `cmd:"" help:"Print what makes a shell complete commands and flags."`
 }
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	var flags commands
-	parser := kong.Must(&flags,
+func newParser(ctx context.Context, flags *commands) *kong.Kong {
+	return kong.Must(flags,
 		kong.Name("swarmweave"),
 		kong.Description("Averages gradients among volunteers, near the network's limit and never wrong."),
 		kong.DefaultEnvars(settings.Prefix), settings.Option(),
 		kong.Vars{"version": fmt.Sprintf("swarmweave %s (protocol %d)", release.Version, wire.Spoken.Newest)},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+}
+
+func main() {
+	hideSecrets()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var flags commands
+	parser := newParser(ctx, &flags)
 	kongplete.Complete(parser)
 	cli, err := parser.Parse(os.Args[1:])
 	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(checkStrayFlags(cli))
 	if flags.Tethered {
 		go func() {
 			_, _ = io.Copy(io.Discard, os.Stdin) // an error ends the input too

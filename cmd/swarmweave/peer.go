@@ -53,7 +53,7 @@ func (f volunteerFlags) name() (string, error) {
 }
 
 type peerCommand struct {
-	Invite string `arg:"" env:"SWARMWEAVE_INVITE" help:"The run's invite, from its organiser. Other users of this machine can read an argument, but not the variable."`
+	Invite string `arg:"" env:"SWARMWEAVE_INVITE" help:"The run's invite, from its organiser. An argument is hidden from ps just after the start, and the variable never shows."`
 	peerFlags
 	// Off by default, as steps must wait for a trainer that is starting. Turn it on for a server that lends its link to homes
 	// behind NAT, which then need no relay (journal/123-the-switchboard.md).
@@ -64,22 +64,22 @@ type peerFlags struct {
 	volunteerFlags
 	// Off by default, as most machines have one way out. Set it to keep the peer to one of several. Its gain was not measured
 	// (journal/68-the-organisers-controls.md).
-	Bind      net.IP `placeholder:"IP" help:"Listen only at this address of the machine, and make all connections from it. The default is: any."`
+	Bind      net.IP `safeguard:"" placeholder:"IP" help:"Listen only at this address of the machine, and make all connections from it. The default is: any."`
 	AskRouter bool   `default:"true" negatable:"" help:"Behind NAT, ask the router to forward a port (NAT-PMP or UPnP), so as to aggregate too."`
 	// Off by default, as a measured link is truer than a declared one. Give a guess to start from one, or 0 to spare the line
 	// an owner's work. Its gain was not measured (journal/01-the-design.md).
 	DeclaredMbit *float32 `help:"A first guess at the link's speed. 0 means: send my data, but aggregate nothing."`
 	// The two limits are off by default, as they slow rounds down and the peer already shares its line. Set them to keep a
 	// fixed part of the line free. Their gain was not measured (journal/24-hostile-members.md).
-	UpLimitMbit   float32 `help:"Never upload faster than this."`
-	DownLimitMbit float32 `help:"Never download faster than this."`
+	UpLimitMbit   float32 `safeguard:"" help:"Never upload faster than this."`
+	DownLimitMbit float32 `safeguard:"" help:"Never download faster than this."`
 	// Off by default, as the peer may then miss deadlines. Against other traffic it takes 15% of the uplink in place of 55%;
 	// what a household gains was not measured. Turn it on when others in the house suffer (journal/59-steering-an-uplink.md).
-	GiveWay  bool  `help:"When others in the house upload, leave them most of the line and not just half. The peer may then miss deadlines."`
-	MemoryMB int64 `default:"1000" help:"The peer's memory, beyond the trainer's input and output. Chunks that do not fit go to disk."`
+	GiveWay  bool  `safeguard:"" help:"When others in the house upload, leave them most of the line and not just half. The peer may then miss deadlines."`
+	MemoryMB int64 `safeguard:"" default:"1000" help:"The peer's memory, beyond the trainer's input and output. Chunks that do not fit go to disk."`
 	// Off by default, as a peer that reaches it can keep no more results. Set it on a disk that others need too. Its gain was
 	// not measured (journal/24-hostile-members.md, journal/100-what-the-fixes-cost.md).
-	DiskMB        uint32 `help:"The most that the peer's folder may hold: at least 8 of the run's vectors (12 with a target), and 3 of its states besides. The default is: no limit."`
+	DiskMB        uint32 `safeguard:"" help:"The most that the peer's folder may hold: at least 8 of the run's vectors (12 with a target), and 3 of its states besides. The default is: no limit."`
 	Cores         int    `default:"1" help:"Cores for averaging. One is enough for a link of 1 Gbit/s, and more cost more for each byte."`
 	StageMemoryMB uint64 `help:"Memory for a stage's weights and gradient. With too little, the peer gets no microbatches but may aggregate. The default is: the smallest GPU's, or enough without one."`
 	// Off by default, as it opens a port. Turn it on to watch the peer from outside. With it and the progress line an idle peer

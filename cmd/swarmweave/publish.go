@@ -26,13 +26,14 @@ import (
 
 type publishCommand struct {
 	Folder  string   `arg:"" type:"path" help:"The folder with the run's code and its requirements.txt."`
-	Command []string `arg:"" passthrough:"partial" help:"What volunteers run in it, such as: python train.py."`
+	Command []string `arg:"" passthrough:"partial" script:"" help:"What volunteers run in it, such as: python train.py."`
 	controlFlags
 	By      string   `required:"" placeholder:"NAME" help:"Whose code it is. Volunteers are shown this."`
-	Python  string   `placeholder:"VERSION" help:"The Python to run it on, such as 3.12. The default is: any from 3.11 on."`
-	Exclude []string `placeholder:"PATTERN" sep:"none" help:"Also leave out files and folders with such a name or path, as '*.csv' or data. Hidden files and keys always are."`
+	Python  string   `safeguard:"" placeholder:"VERSION" help:"The Python to run it on, such as 3.12. The default is: any from 3.11 on."`
+	Exclude []string `safeguard:"" placeholder:"PATTERN" sep:"none" help:"Also leave out files and folders with such a name or path, as '*.csv' or data. Hidden files and keys always are."`
+	Include []string `safeguard:"" placeholder:"PATTERN" sep:"none" help:"Send files with such a name or path although they are no text, and so may hide a secret."`
 	// Off by default, as it publishes nothing. Turn it on to see what volunteers would get (journal/212-published-code.md).
-	DryRun bool `env:"-" help:"Only list the files, and pin the requirements."`
+	DryRun bool `safeguard:"" help:"Only list the files, and pin the requirements."`
 }
 
 var pythonVersion = regexp.MustCompile(`^(3\.(1[1-9]|[2-9]\d)(\.\d+)?)?$`)
@@ -42,7 +43,7 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	code, leftOut, err := c.gather(ctx)
+	code, selection, err := c.gather(ctx)
 	if err != nil {
 		return err
 	}
@@ -53,8 +54,11 @@ func (c publishCommand) Run(ctx context.Context) error {
 	for _, name := range slices.Sorted(maps.Keys(code.Files)) {
 		fmt.Printf("%9d  %s\n", len(code.Files[name].Data), observe.Printable(name))
 	}
-	for _, name := range leftOut {
+	for _, name := range selection.Private {
 		fmt.Printf(" left out  %s\n", observe.Printable(name))
+	}
+	for _, name := range selection.Opaque {
+		fmt.Printf(" left out  %s (no text: --include sends it)\n", observe.Printable(name))
 	}
 	fmt.Print("\n", describe(code, bundle.Digest(signed), token.Authority.Pin()))
 	if c.DryRun {
@@ -80,7 +84,7 @@ func (c publishCommand) store(ctx context.Context, signed []byte) error {
 	}
 }
 
-func (c publishCommand) gather(ctx context.Context) (code bundle.Code, leftOut []string, err error) {
+func (c publishCommand) gather(ctx context.Context) (code bundle.Code, selection *bundle.Selection, err error) {
 	if !pythonVersion.MatchString(c.Python) {
 		return code, nil, errors.New("--python is a version from " + python.Oldest + " on, such as 3.12")
 	}
@@ -94,16 +98,13 @@ func (c publishCommand) gather(ctx context.Context) (code bundle.Code, leftOut [
 	if err := bundle.CheckPublic("the command", []byte(strings.Join(code.Command, " "))); err != nil {
 		return code, nil, err
 	}
-	ignored, err := bundle.IgnoredAbove(c.Folder)
-	if err != nil {
+	if selection, err = bundle.Gather(ctx, c.Folder, c.Exclude, c.Include); err != nil {
 		return code, nil, err
 	}
-	if code.Files, leftOut, err = bundle.Gather(os.DirFS(c.Folder), c.Exclude, ignored); err != nil {
+	if code.Requirements, err = python.Lock(ctx, c.Folder, c.Python, selection.Files); err != nil {
 		return code, nil, err
 	}
-	if err := code.CheckCommand(); err != nil {
-		return code, nil, err
-	}
-	code.Requirements, err = python.Lock(ctx, c.Folder, c.Python, code.Files)
-	return code, leftOut, cmp.Or(err, code.CheckWheels())
+	err = selection.TakeNamed(code.Manifest)
+	code.Files = selection.Files
+	return code, selection, cmp.Or(err, code.CheckCommand(), code.CheckWheels())
 }

@@ -24,17 +24,17 @@ import (
 )
 
 type volunteerCommand struct {
-	Given  inviteArgument `arg:"" optional:"" name:"invite" help:"The run's invite, from its organiser. Other users of this machine can read an argument, but not SWARMWEAVE_INVITE."`
-	Script []string       `arg:"" optional:"" passthrough:"partial" help:"A trainer's command, such as: python train.py. The default is: the run's published code."`
+	Given  inviteArgument `arg:"" optional:"" name:"invite" help:"The run's invite, from its organiser. An argument is hidden from ps just after the start, and SWARMWEAVE_INVITE never shows."`
+	Script []string       `arg:"" optional:"" passthrough:"partial" script:"" help:"A trainer's command, such as: python train.py. The default is: the run's published code."`
 	Invite string         `help:"The invite, if it is not the first argument."`
 	// Off by default, as no code may run unasked. Turn it on where there is no terminal (journal/212-published-code.md).
 	AcceptCode bool `help:"Run the code that this run publishes, now and later, without asking."`
 	codeFlags
 	// Off by default, as the run loses the machine outside them. Set them when its owner needs it at other times. The gain was
 	// not measured (journal/68-the-organisers-controls.md).
-	Hours volunteer.Hours `placeholder:"FROM-TO" help:"Work only then, by this machine's clock: 22:00-07:00, or several with commas. The default is: always."`
+	Hours volunteer.Hours `safeguard:"" placeholder:"FROM-TO" help:"Work only then, by this machine's clock: 22:00-07:00, or several with commas. The default is: always."`
 	monthlyFlag
-	BillingDay int `default:"1" help:"The day of the month on which --monthly-gb begins anew."`
+	BillingDay int `safeguard:"" default:"1" help:"The day of the month on which --monthly-gb begins anew."`
 	trainersFlag
 	peerFlags
 }

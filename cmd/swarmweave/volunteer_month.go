@@ -14,7 +14,7 @@ import (
 type monthlyFlag struct {
 	// Off by default, as the run loses the machine for the rest of the month. Set it on a line with a cap
 	// (journal/213-a-monthly-cap.md).
-	MonthlyGB *float64 `name:"monthly-gb" placeholder:"GB" help:"The most traffic in a month, up and down together. The default is: no limit."`
+	MonthlyGB *float64 `safeguard:"" name:"monthly-gb" placeholder:"GB" help:"The most traffic in a month, up and down together. The default is: no limit."`
 }
 
 // monthlyBytes is 0 for no limit.

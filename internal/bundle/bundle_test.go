@@ -88,11 +88,11 @@ func TestUnpackingMendsFilesAndFollowsNoLinkOut(t *testing.T) {
 
 func TestPrivateFilesAreLeftOut(t *testing.T) {
 	folder := fstest.MapFS{}
-	for name := range strings.FieldsSeq(`train.py lib/model.py .env lib/.env.local prod.env .git/config tls.key id_rsa
+	for name := range strings.FieldsSeq(`train.py lib/model.py .env lib/.env.local prod.env .git/config tls.key id_rsa Secrets.JSON
 		out/run/coordinator.json out/run/pulse ada/identity.json venv/pyvenv.cfg venv/bin/python data/a.bin lib/b.csv`) {
 		folder[name] = &fstest.MapFile{}
 	}
-	files, leftOut, err := Gather(folder, []string{"./data/", "*.csv"}, Ignored{})
+	files, leftOut, err := gather(t, folder, "./data/", "*.csv")
 	if got := slices.Sorted(maps.Keys(files)); err != nil || !slices.Equal(got, []string{"lib/model.py", "train.py"}) || !slices.Contains(leftOut, "out/run") {
 		t.Errorf("it takes %q and leaves %q (%v)", got, leftOut, err)
 	}
@@ -109,12 +109,11 @@ func TestWhatGitIgnoresIsLeftOut(t *testing.T) {
 	for name := range strings.FieldsSeq("train.py mine a.log kept.log local.toml own.whl wandb/run lib/local.toml lib/train.py lib/b.log") {
 		repository["out/code/"+name] = &fstest.MapFile{}
 	}
-	root := t.TempDir()
-	testkit.Check(t, os.CopyFS(root, repository))
-	folder := filepath.Join(root, "out", "code")
-	files, _, err := Gather(os.DirFS(folder), nil, testkit.Must(IgnoredAbove(folder)))
-	if got := slices.Sorted(maps.Keys(files)); err != nil || !slices.Equal(got, []string{"kept.log", "lib/local.toml", "train.py"}) {
-		t.Errorf("it takes %q (%v)", got, err)
+	root := onDisk(t, repository)
+	runGit(t, root, "init")
+	files := testkit.Must(Gather(t.Context(), filepath.Join(root, "out", "code"), nil, nil)).Files
+	if got := slices.Sorted(maps.Keys(files)); !slices.Equal(got, []string{"kept.log", "lib/local.toml", "train.py"}) {
+		t.Errorf("it takes %q", got)
 	}
 	wantError(t, Code{Manifest{Requirements: "./own.whl \\\n --hash=sha256:00\n"}, files}.CheckWheels(), "own.whl")
 }
@@ -132,10 +131,10 @@ func TestAFileWithASecretIsRefused(t *testing.T) {
 		"Hugging Face": "token = 'hf_" + strings.Repeat("a", 34) + "'",
 		"password":     "--index-url https://ada:hunter2@example.org/simple",
 	} {
-		_, _, err := Gather(fstest.MapFS{"notes": {Data: []byte(text)}}, nil, Ignored{})
+		_, err := Gather(t.Context(), onDisk(t, fstest.MapFS{"notes": {Data: []byte(text)}}), nil, []string{"notes"})
 		wantError(t, err, what)
 	}
-	_, _, err := Gather(fstest.MapFS{"notes": {Data: []byte(".env"), Mode: fs.ModeSymlink}, ".env": {}}, nil, Ignored{})
+	_, _, err := gather(t, fstest.MapFS{"notes": {Data: []byte(".env"), Mode: fs.ModeSymlink}, ".env": {}})
 	wantError(t, err, "is a link")
 }
 
@@ -144,9 +143,9 @@ func TestWhatIsPastALimitIsNotPublished(t *testing.T) {
 	for i := range MostFiles + 1 {
 		many[fmt.Sprint(i)] = &fstest.MapFile{}
 	}
-	_, _, err := Gather(many, nil, Ignored{})
+	_, _, err := gather(t, many)
 	wantError(t, err, "more than 2000 files")
-	_, _, err = Gather(fstest.MapFS{"weights": {Data: make([]byte, MostUnpackedBytes+1)}}, nil, Ignored{})
+	_, _, err = gather(t, fstest.MapFS{"weights": {Data: bytes.Repeat([]byte("1"), MostUnpackedBytes+1)}})
 	wantError(t, err, `with "weights" the code has more than 64 MB`)
 	noise := make([]byte, MostBytes)
 	testkit.Must(rand.Read(noise))
@@ -160,8 +159,9 @@ func TestACommandThatNoVolunteerCouldRunIsRefused(t *testing.T) {
 	for command, fits := range map[string]bool{
 		"python,train.py": true, "./train.py": true, "python,-m,swarmweave.train": true,
 		"python train.py": false, "/home/ada/bin/python,train.py": false, "python,code/train.py": false, "./go.sh": false,
+		"b.csv,python,train.py": false, "code/b.csv,python,train.py": false, // the rest of an --exclude *.csv
 	} {
-		code := Code{Manifest{Command: strings.Split(command, ",")}, map[string]File{"train.py": {}}}
+		code := Code{Manifest{Command: strings.Split(command, ",")}, map[string]File{"train.py": {}, "b.csv": {}}}
 		if err := code.CheckCommand(); (err == nil) != fits {
 			t.Errorf("%s: %v", command, err)
 		}

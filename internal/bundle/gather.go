@@ -1,132 +1,168 @@
 package bundle
 
 import (
-	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
+	"io"
 	"io/fs"
+	"maps"
+	"os"
 	"path"
-	"regexp"
+	"path/filepath"
 	"slices"
 	"strings"
 )
 
-// Files and folders with these names are private, or are made again where they are needed.
+// Files and folders with these names, in any case, are private, or are made again where they are needed.
 var private = []string{
-	".*", "*.env", "*.pem", "*.key", "*.p12", "*.pfx", "id_rsa*", "id_ecdsa*", "id_ed25519*",
+	".*", "*.env", "*.pem", "*.key", "*.p12", "*.pfx", "*.ppk", "id_rsa*", "id_ecdsa*", "id_ed25519*",
 	"credentials", "credentials.json", "secrets.json", "secrets.toml", "secrets.y*ml", "__pycache__", "*.pyc", "*~",
 }
 
 // A folder with one of these is a Python environment, a coordinator's or a peer's.
 var marks = []string{"pyvenv.cfg", "conda-meta", "coordinator.json", "identity.json"}
 
-// A file with one of these is refused and not left out, as the code may need the rest of it.
-var secrets = map[string]*regexp.Regexp{
-	"a run's secret token": regexp.MustCompile(`secret1_[\w-]{40}`),
-	"a run's invite":       regexp.MustCompile(`invite1_[\w-]{40}`),
-	"a run's backup":       regexp.MustCompile(`(?s)\APK.*ledger\.db`),
-	"a peer's key":         regexp.MustCompile(`"seed": ?"[\w+/]{43}="`),
-	"a private key":        regexp.MustCompile(`-----BEGIN [A-Z ]*PRIVATE KEY`),
-	"a Hugging Face token": regexp.MustCompile(`hf_[A-Za-z0-9]{34}`),
-	"a GitHub token":       regexp.MustCompile(`g(h[pous]|ithub_pat)_\w{36}`),
-	"an AWS key":           regexp.MustCompile(`AKIA[A-Z0-9]{16}\b`),
-	"a password in a URL":  regexp.MustCompile(`://[\w.%~-]*:[\w.%~!*+=-][\w.%~!*+=$&-]*@`),
+// A Selection is what may be published of a folder. Publishing cannot be undone, so what is in doubt stays behind.
+type Selection struct {
+	Files map[string]File
+	// Private are the files and folders that some rule leaves out.
+	Private []string
+	// Opaque are the files that are no text, and that nobody has named. Any of them might be a packed secret.
+	Opaque []string
+
+	folder string
+	total  tally
 }
 
-// CheckPublic refuses text that has a secret of a well-known form.
-func CheckPublic(name string, data []byte) error {
-	data = bytes.ReplaceAll(data, []byte{0}, nil) // PowerShell writes UTF-16
-	for what, form := range secrets {
-		if form.Match(data) {
-			return fmt.Errorf("%q has %s, which every volunteer would get: take that out, or leave the file out with --exclude", name, what)
-		}
+// Gather selects from a folder, which is given by its absolute path.
+func Gather(ctx context.Context, folder string, exclude, include []string) (s *Selection, err error) {
+	excluded, included := patternsOf("--exclude", exclude, folder), patternsOf("--include", include, folder)
+	s = &Selection{Files: map[string]File{}}
+	if s.folder, err = filepath.EvalSymlinks(folder); err != nil {
+		return nil, err
 	}
-	return nil
-}
-
-// Gather reads what may be published of a folder, and names the rest. A pattern to exclude matches a name or a whole path.
-func Gather(folder fs.FS, exclude []string, ignored Ignored) (files map[string]File, leftOut []string, err error) {
-	patterns := slices.Clone(private)
-	for _, pattern := range exclude {
-		if _, err := path.Match(pattern, ""); err != nil {
-			return nil, nil, fmt.Errorf("--exclude %q: %w", pattern, err)
-		}
-		patterns = append(patterns, path.Clean(pattern))
+	view, err := viewOf(ctx, s.folder)
+	if err != nil {
+		return nil, err
 	}
-	files, total := map[string]File{}, tally{}
-	err = fs.WalkDir(folder, ".", func(name string, entry fs.DirEntry, err error) error {
+	err = fs.WalkDir(os.DirFS(s.folder), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
-		case err != nil:
-		case name != "." && (matches(patterns, name) || isMarked(folder, name) || ignored.has(name, entry.IsDir())):
-			if leftOut = append(leftOut, name); entry.IsDir() {
+		case err != nil || name == ".":
+		case excluded.match(name) || s.isPrivate(name) || view.ignores(name):
+			if s.Private = append(s.Private, name); entry.IsDir() {
 				return fs.SkipDir
 			}
 		case entry.IsDir():
-			err = ignored.enter(folder, name)
+			err = view.check(s.path(name))
+		case !entry.Type().IsRegular():
+			err = fmt.Errorf("%q is a link or no plain file: put a copy in its place, or leave it out with --exclude", name)
 		default:
-			files[name], err = readPublic(folder, name, &total)
+			err = s.take(name, included.match(name))
 		}
 		return err
 	})
-	return files, leftOut, err
+	if err != nil {
+		return nil, err
+	}
+	if excluded.idle() != nil { // it may be for something within a folder that is left out anyway
+		_ = fs.WalkDir(os.DirFS(s.folder), ".", func(name string, _ fs.DirEntry, _ error) error {
+			if name != "." && excluded.match(name) && excluded.idle() == nil {
+				return fs.SkipAll
+			}
+			return ctx.Err()
+		})
+	}
+	if p := slices.Concat(excluded, included).idle(); p != nil {
+		return nil, fmt.Errorf("%s %q matches nothing that could be published from %s: correct it, or leave it out", p.flag, p.given, folder)
+	}
+	if len(s.Files)+len(s.Opaque) == 0 && len(s.Private) > 0 {
+		return nil, fmt.Errorf("all files of %s are left out: if git ignores each, put a .gitignore there with lines such as !*.py", folder)
+	}
+	return s, nil
 }
 
-func matches(patterns []string, name string) bool {
-	return slices.ContainsFunc(patterns, func(pattern string) bool {
-		subject := name
-		if !strings.Contains(pattern, "/") {
-			subject = path.Base(name)
-		}
-		matched, _ := path.Match(pattern, subject) // the patterns have been checked
+func (s *Selection) path(name string) string { return filepath.Join(s.folder, name) }
+
+func (s *Selection) isPrivate(name string) bool {
+	return slices.ContainsFunc(private, func(pattern string) bool {
+		matched, _ := path.Match(pattern, strings.ToLower(path.Base(name))) // the patterns are sound
 		return matched
-	})
+	}) || slices.ContainsFunc(marks, func(mark string) bool { return exists(s.path(path.Join(name, mark))) })
 }
 
-func isMarked(folder fs.FS, dir string) bool {
-	return slices.ContainsFunc(marks, func(mark string) bool {
-		_, err := fs.Stat(folder, path.Join(dir, mark))
-		return err == nil
-	})
-}
-
-func readPublic(folder fs.FS, name string, total *tally) (File, error) {
-	info, err := fs.Lstat(folder, name)
+// take selects a file if it is text or has been named.
+func (s *Selection) take(name string, isNamed bool) error {
+	source, err := os.Open(s.path(name))
 	if err != nil {
-		return File{}, err
+		return err
 	}
-	if !info.Mode().IsRegular() {
-		return File{}, fmt.Errorf("%q is a link or no plain file: put a copy in its place, or leave it out with --exclude", name)
-	}
-	if err := total.add(uint64(info.Size())); err != nil {
-		return File{}, fmt.Errorf("with %q %w", name, err)
-	}
-	data, err := fs.ReadFile(folder, name)
+	defer source.Close()
+	info, err := source.Stat()
 	if err != nil {
-		return File{}, err
+		return err
 	}
-	return File{data, info.Mode()&0o100 != 0}, CheckPublic(name, data)
-}
-
-// CheckCommand finds the slips that would fail on every volunteer's machine.
-func (c Code) CheckCommand() error {
-	if program := c.Command[0]; strings.Contains(program, " ") || !isPortable(path.Clean(program)) {
-		return fmt.Errorf("volunteers have no program %q: give the command without quotes or this machine's paths, such as: python train.py", program)
+	file := File{Executable: info.Mode()&0o100 != 0}
+	most := int64(MostUnpackedBytes)
+	if info.Size() > most {
+		most = 1 << 16 // it cannot go either way, and its beginning says why
 	}
-	for _, word := range c.Command[:min(2, len(c.Command))] {
-		if _, isThere := c.Files[path.Clean(word)]; !isThere && (path.Ext(word) == ".py" || strings.HasPrefix(word, "./")) {
-			return fmt.Errorf("the command needs %q, which is not among the published files: name it by its path in the folder, and see that no .gitignore has it", word)
+	if file.Data, err = io.ReadAll(io.LimitReader(source, most)); err != nil {
+		return err
+	}
+	if !isNamed && !file.isText() {
+		if s.Opaque = append(s.Opaque, name); len(s.Opaque) > MostFiles {
+			return fmt.Errorf("with %q the folder has more than %d files that are no text: %s", name, MostFiles, leaveOut)
 		}
+		return nil
 	}
+	if err := s.total.add(uint64(info.Size())); err != nil {
+		return fmt.Errorf("with %q %w", name, err)
+	}
+	s.Files[name] = file
+	return CheckPublic(name, file.Data)
+}
+
+// TakeNamed adds the opaque files that the command or the pinned requirements name. It refuses to leave out one that
+// the code seems to need, as every volunteer would fail.
+func (s *Selection) TakeNamed(by Manifest) error {
+	var rest []string
+	texts := slices.DeleteFunc(slices.Sorted(maps.Keys(s.Files)), func(name string) bool {
+		return slices.Contains([]string{".md", ".rst", ".html", ".tex"}, path.Ext(name)) // prose names its pictures
+	})
+	for _, name := range s.Opaque {
+		if s.isNamed(name, by) {
+			if err := s.take(name, true); err != nil {
+				return err
+			}
+			continue
+		}
+		if i := slices.IndexFunc(texts, func(text string) bool { return strings.Contains(s.Files[text].Text(), path.Base(name)) }); i >= 0 {
+			return fmt.Errorf("%q mentions %q, which is no text and so may hide a secret: send it with --include, or leave it out with --exclude", texts[i], name)
+		}
+		rest = append(rest, name)
+	}
+	s.Opaque = rest
 	return nil
 }
 
-var ownWheel = regexp.MustCompile(`(?m)^\./\S+`)
-
-// CheckWheels finds a requirement that was pinned from the folder, but left out of it.
-func (c Code) CheckWheels() error {
-	for _, wheel := range ownWheel.FindAllString(c.Requirements, -1) {
-		if _, isThere := c.Files[path.Clean(wheel)]; !isThere {
-			return fmt.Errorf("the requirements need %q, which is not among the published files: see that neither --exclude nor a .gitignore has it", wheel)
+func (s *Selection) isNamed(name string, by Manifest) bool {
+	for _, word := range slices.Concat(by.Command, strings.Fields(by.Requirements)) {
+		if _, value, _ := strings.Cut(word, "="); path.Clean(word) == name || path.Clean(value) == name {
+			return true
 		}
 	}
-	return nil
+	if !strings.Contains(by.Requirements, "--find-links") || !slices.Contains([]string{".whl", ".gz", ".zip"}, path.Ext(name)) {
+		return false
+	}
+	// A package that was found in a folder is pinned by its hash alone.
+	source, err := os.Open(s.path(name))
+	if err != nil {
+		return false
+	}
+	defer source.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, source)
+	return err == nil && strings.Contains(by.Requirements, hex.EncodeToString(hash.Sum(nil)))
 }

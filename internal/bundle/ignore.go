@@ -1,45 +1,59 @@
 package bundle
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/go-git/go-git/v5/plumbing/format/gitignore"
 )
 
-// Ignored is what Git keeps out of a repository, and so what a folder must not publish. The zero value is for one in no repository.
-type Ignored struct {
-	place    []string // the folder's, in the repository
-	patterns []gitignore.Pattern
+// A gitView is what git would let into a commit. Only git can say: it has several ignore files, and a syntax of its own.
+type gitView struct {
+	kept map[string]bool // files, and the folders that lead to them; nil if this machine has no git
 }
 
-// IgnoredAbove has the rules that a folder inherits. It leaves out any that ignore the folder itself, as the organiser has named that.
-func IgnoredAbove(folder string) (ignored Ignored, err error) {
-	root, err := filepath.EvalSymlinks(folder)
-	if err != nil {
-		return ignored, err
-	}
-	var place []string
-	for ; !exists(filepath.Join(root, ".git")); root = filepath.Dir(root) {
-		if root == filepath.Dir(root) {
-			return ignored, nil
+func viewOf(ctx context.Context, folder string) (view gitView, err error) {
+	if _, err := exec.LookPath("git"); err == nil {
+		names, err := keptByGit(ctx, folder)
+		if err != nil {
+			return view, fmt.Errorf("cannot tell which files git ignores: %w", err)
 		}
-		place = slices.Insert(place, 0, filepath.Base(root))
+		view.kept = map[string]bool{}
+		for _, name := range names {
+			for ; name != "."; name = path.Dir(name) {
+				view.kept[name] = true
+			}
+		}
 	}
-	if exists(filepath.Join(root, ".git", "info")) {
-		err = ignored.read(os.DirFS(root), ".", ".git/info/exclude")
+	for dir := folder; ; dir = filepath.Dir(dir) {
+		if err = errors.Join(err, view.check(dir)); exists(filepath.Join(dir, ".git")) {
+			return view, err
+		}
+		if dir == filepath.Dir(dir) {
+			return view, view.check(folder) // in no repository, the folders above have no say
+		}
 	}
-	for depth := range place {
-		err = errors.Join(err, ignored.enter(os.DirFS(root), path.Join(".", path.Join(place[:depth]...))))
+}
+
+func (v gitView) ignores(name string) bool { return v.kept != nil && !v.kept[name] }
+
+// check refuses a folder whose rules the view cannot have heeded.
+func (v gitView) check(dir string) error {
+	rules := filepath.Join(dir, ".gitignore")
+	if v.kept == nil && (exists(rules) || exists(filepath.Join(dir, ".git"))) {
+		return fmt.Errorf("only git can tell which files are ignored in %s, and it is not on PATH: install it", dir)
 	}
-	hidesFolder := func(pattern gitignore.Pattern) bool { return pattern.Match(place, true) != gitignore.NoMatch }
-	return Ignored{place, slices.DeleteFunc(ignored.patterns, hidesFolder)}, err
+	if text, _ := os.ReadFile(rules); slices.Contains(text, 0) { // git has complained of one that cannot be read
+		return fmt.Errorf("%q is not in UTF-8, so it would keep no file out: save it so", rules)
+	}
+	return nil
 }
 
 func exists(name string) bool {
@@ -47,58 +61,93 @@ func exists(name string) bool {
 	return err == nil
 }
 
-func (i *Ignored) enter(folder fs.FS, dir string) error { return i.read(folder, dir, ".gitignore") }
+var wildcards = regexp.MustCompile(`[\\*?[]`)
 
-func (i *Ignored) read(folder fs.FS, dir, name string) error {
-	text, err := fs.ReadFile(folder, path.Join(dir, name))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("cannot tell which files are private: %w", err)
+// keptByGit lists the files of a folder that git does not ignore. The folder itself counts as not ignored, as the organiser has named it.
+func keptByGit(ctx context.Context, folder string) (kept []string, err error) {
+	scratch, err := os.MkdirTemp("", "swarmweave-git")
+	if err != nil {
+		return nil, err
 	}
-	if slices.Contains(text, 0) {
-		return fmt.Errorf("%q is not in UTF-8, so it would keep no file out: save it so", path.Join(dir, name))
+	defer os.RemoveAll(scratch)
+	git, place, err := gitIn(ctx, folder, scratch)
+	if err != nil {
+		return nil, err
 	}
-	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
-		if line = strings.TrimRight(line, "\r\n"); strings.TrimSpace(line) != "" && line[0] != '#' {
-			i.patterns = append(i.patterns, parse(line, i.inRepository(dir)))
+	list := []string{"ls-files", "-z", "--others", "--exclude-standard", "--exclude=.*"}
+	for dir := path.Clean(place); dir != "."; dir = path.Dir(dir) {
+		list = append(list, "--exclude=!/"+wildcards.ReplaceAllString(dir, `\$0`)+"/")
+	}
+	names, err := git.ask(ctx, nil, list...)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		inner := []string{name}
+		if strings.HasSuffix(name, "/") {
+			if inner, err = git.keptInClone(ctx, name); err != nil {
+				return nil, err
+			}
 		}
+		kept = append(kept, inner...)
 	}
-	return nil
+	return kept, nil
 }
 
-func (i *Ignored) has(name string, isDir bool) bool {
-	return gitignore.NewMatcher(i.patterns).Match(i.inRepository(name), isDir)
-}
-
-func (i *Ignored) inRepository(name string) []string {
-	if name == "." {
-		return i.place
+// keptInClone lists the files of a repository within this one that neither ignores.
+func (g git) keptInClone(ctx context.Context, clone string) ([]string, error) {
+	names, err := keptByGit(ctx, filepath.Join(g.dir, clone))
+	if err != nil {
+		return nil, err
 	}
-	return slices.Concat(i.place, strings.Split(name, "/"))
-}
-
-// An exception is a line such as "!lib/". In Git that lets only the folder back in, and in the library all that is ignored within it too.
-type exception struct {
-	gitignore.Pattern
-	domain []string
-	byName bool
-}
-
-func parse(line string, domain []string) gitignore.Pattern {
-	pattern := gitignore.ParsePattern(line, domain)
-	if line[0] != '!' {
-		return pattern
+	asked := []string{"./" + path.Clean(clone)} // a leading colon would have a meaning
+	for i, name := range names {
+		names[i], asked = clone+name, append(asked, "./"+clone+name)
 	}
-	return exception{pattern, domain, !strings.Contains(strings.TrimRight(line, "/ "), "/")}
+	ignored, err := g.ask(ctx, asked, "check-ignore", "-z", "--no-index", "--stdin")
+	if slices.Contains(ignored, asked[0]) { // by the rule for the published folder, or it would not have been listed
+		return names, err
+	}
+	slices.Sort(ignored)
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, isIgnored := slices.BinarySearch(ignored, "./"+name)
+		return isIgnored
+	}), err
 }
 
-func (e exception) Match(name []string, isDir bool) gitignore.MatchResult {
-	result, last := e.Pattern.Match(name, isDir), len(name)-1
-	switch {
-	case result == gitignore.NoMatch:
-	case e.byName:
-		return e.Pattern.Match(slices.Concat(e.domain, name[last:]), isDir)
-	case e.Pattern.Match(name[:last], true) == result:
-		return gitignore.NoMatch
+type git struct {
+	dir string
+	env []string
+}
+
+// A hook has these set, for a repository that may be another.
+var ofAnotherRepository = regexp.MustCompile(`^GIT_(DIR|WORK_TREE|COMMON_DIR|CEILING_DIRECTORIES|\w+_PATHSPECS)=`)
+
+// gitIn also returns the folder's place in its repository. A folder in none gets an empty one, in scratch.
+func gitIn(ctx context.Context, folder, scratch string) (g git, place string, err error) {
+	g = git{folder, append(slices.DeleteFunc(os.Environ(), ofAnotherRepository.MatchString), "LC_ALL=C", "GIT_DISCOVERY_ACROSS_FILESYSTEM=1",
+		"GIT_INDEX_FILE="+filepath.Join(scratch, "index"))} // with an empty index, the rules hold for tracked files too
+	answer, err := g.ask(ctx, nil, "rev-parse", "--show-prefix")
+	if err != nil && strings.Contains(err.Error(), "not a git repository (or any") {
+		_, err = g.ask(ctx, nil, "init", "--quiet", "--bare", "--template=", scratch)
+		g.env = append(g.env, "GIT_DIR="+scratch, "GIT_WORK_TREE="+folder)
 	}
-	return result
+	return g, strings.TrimSuffix(strings.Join(answer, ""), "\n"), err
+}
+
+func (g git) ask(ctx context.Context, paths []string, arguments ...string) ([]string, error) {
+	var said bytes.Buffer
+	command := exec.CommandContext(ctx, "git", append([]string{"-c", "core.fsmonitor="}, arguments...)...)
+	command.Dir, command.Env, command.Stdin, command.Stderr = g.dir, g.env, strings.NewReader(strings.Join(paths, "\x00")), &said
+	answer, err := command.Output()
+	if arguments[0] == "check-ignore" && command.ProcessState.ExitCode() == 1 { // none is ignored
+		err = nil
+	}
+	if err == nil && strings.Contains(said.String(), "unable to access") { // git only warns, and goes on without those rules
+		err = errors.New("a file of rules cannot be read")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s", err, strings.TrimSpace(said.String()))
+	}
+	return strings.FieldsFunc(string(answer), func(r rune) bool { return r == 0 }), nil
 }

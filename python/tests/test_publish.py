@@ -1,12 +1,15 @@
-"""Published code, through the commands. The only packages are empty wheels that are made here, so no index is asked."""
+"""Published code, through the commands. The only packages are empty wheels that are made here, so PyPI is not asked."""
 
 import contextlib
+import functools
+import http.server
 import json
 import pty
 import re
 import shutil
 import subprocess
 import sys
+import threading
 import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
@@ -84,6 +87,31 @@ def publish(run, folder, script):
     (folder / "train.py").write_text(script)
     flags = [f"--dir={run.dir / 'coordinator-0'}", "--by=Ada"]
     return swarmweave.daemon.run("publish", str(folder), *flags, "python", "train.py")
+
+
+def test_a_lock_is_for_the_volunteers_indexes_and_pythons(run, code, tmp_path, monkeypatch):
+    def pinned(**pythons_of_index):
+        for index, pythons in pythons_of_index.items():
+            folder = tmp_path / index / "numpy"
+            folder.mkdir(parents=True)
+            for version in pythons:
+                make_wheel(folder, "numpy", version)
+            link = '<a href="numpy-{0}-py3-none-any.whl" data-requires-python="&gt;={1}">numpy-{0}-py3-none-any.whl</a>'
+            (folder / "index.html").write_text("".join(link.format(*release) for release in pythons.items()))
+        return publish(run, code, "")
+
+    handler = functools.partial(http.server.SimpleHTTPRequestHandler, directory=tmp_path)
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        monkeypatch.delenv("UV_OFFLINE")
+        monkeypatch.setenv("UV_DEFAULT_INDEX", f"http://127.0.0.1:{server.server_port}/main")
+        monkeypatch.setenv("UV_INDEX", f"http://127.0.0.1:{server.server_port}/own")
+        (code / "requirements.txt").write_text("swarmweave\n")
+        try:
+            listing = pinned(main={"9.0": "3.11", "9.1": "3.13"}, own={"9.2": "3.11"})
+        finally:
+            server.shutdown()
+    assert "and 2 pinned packages" in listing  # the main index's, one for each Python
 
 
 def joining(run, *flags, name="bo"):

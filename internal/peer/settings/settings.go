@@ -30,15 +30,34 @@ func Option() kong.Option {
 				file = ctx.FlagValue(path.Flag).(string)
 			}
 		}
-		if file == "" {
-			return nil
+		if file != "" {
+			if err := load(ctx.Model, file); err != nil {
+				return err
+			}
 		}
-		return load(ctx.Model, file)
+		return checkUnread(ctx)
 	})
 	return kong.OptionFunc(func(k *kong.Kong) error {
 		absolute, relative := kong.NamedMapper("path", pathMapper(filepath.Abs)), kong.NamedMapper("relativepath", pathMapper(asGiven))
 		return errors.Join(read.Apply(k), absolute.Apply(k), relative.Apply(k), decimals(k))
 	})
+}
+
+func variableOf(flag string) string {
+	return Prefix + "_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+}
+
+// checkUnread refuses the variable of a flag that reads none, unless the flag itself is given and so beats it.
+// Such flags change a run, which a forgotten variable must not do. Nor may its setter believe that it has.
+func checkUnread(ctx *kong.Context) error {
+	for _, flag := range ctx.Flags() {
+		isGiven := slices.ContainsFunc(ctx.Path, func(path *kong.Path) bool { return path.Flag == flag })
+		isSetting := flag.Name != "help" && flag.Name != "version"
+		if variable := variableOf(flag.Name); isSetting && !isGiven && len(flag.Envs) == 0 && os.Getenv(variable) != "" {
+			return fmt.Errorf("this command takes --%s only as a flag: unset %s, or use no --config that has %[1]q", flag.Name, variable)
+		}
+	}
+	return nil
 }
 
 // load sets each variable that the file has a value for, unless it is set already.
@@ -57,7 +76,7 @@ func load(app *kong.Application, file string) error {
 	}
 	known, seen := variablesOf(app.Node), map[string]bool{}
 	for _, line := range lines {
-		variable := Prefix + "_" + strings.ToUpper(strings.ReplaceAll(line.key, "-", "_"))
+		variable := variableOf(line.key)
 		switch {
 		case variable == Prefix+"_CONFIG":
 			return fmt.Errorf("%s names another file: put all the settings into one", file)

@@ -9,10 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/commonweal/swarmweave/internal/bundle"
 )
@@ -29,6 +27,12 @@ var (
 	unhashed = regexp.MustCompile(`(?m)^(-e |[^-\s#]).*[^\\\n]$|^\.$`)
 	index    = regexp.MustCompile(`(?m)^--[\w-]+ https?://.*\n`)
 	local    = regexp.MustCompile(`(?m)^(.*file:|(--find-links )?(/|\.\.|\w:[/\\])).*`)
+	included = regexp.MustCompile(`(?m)^\s*(?:-r|--requirement)[ \t=]*["']?(.+?)["']?(?:[ \t]+#.*)?\s*$`)
+	// PyPI takes no version with a +, such as torch's 2.4+cpu.
+	ownBuild       = regexp.MustCompile(`(?m)^[\w.-]+==\S+\+\S+`)
+	anyIndex       = regexp.MustCompile(`(?m)^--`)
+	mainIndex      = regexp.MustCompile(`(?m)^--index-url (\S+)`)
+	furtherIndexes = regexp.MustCompile(`^UV_(INDEX|EXTRA_INDEX_URL|FIND_LINKS|CONFIG_FILE)=`)
 )
 
 // Lock pins all that a folder's requirements.txt and swarmweave need, for every system, and for Pythons from version on.
@@ -47,44 +51,94 @@ func Lock(ctx context.Context, folder, version string, published map[string]bund
 	if err := errors.Join(err, os.WriteFile(excluded, []byte("swarmweave\nuv\n"), 0o600)); err != nil {
 		return "", err
 	}
-	err = uv{folder, os.Environ(), io.Discard}.run(ctx, append([]string{
-		"pip", "compile", "--quiet", "--universal", "--generate-hashes", "--fork-strategy=fewest", "--python-version=" + cmp.Or(version, Oldest),
-		"--no-header", "--no-annotate", "--emit-index-url", "--emit-find-links", "--excludes=" + excluded, "--output-file=" + locked,
-		requirementsFile, filepath.Join(scratch, "pyproject.toml"),
-	}, extras...)...)
-	if err != nil {
-		return "", fmt.Errorf("cannot pin %s: %w", requirementsFile, err)
+	compile := func(env []string) (string, error) {
+		_ = os.Remove(locked) // uv would keep its pins
+		err := uv{folder, env, io.Discard}.run(ctx, append([]string{
+			"pip", "compile", "--quiet", "--universal", "--generate-hashes", "--fork-strategy=requires-python", "--python-version=" + cmp.Or(version, Oldest),
+			"--no-header", "--no-annotate", "--emit-index-url", "--emit-find-links", "--excludes=" + excluded, "--output-file=" + locked,
+			requirementsFile, filepath.Join(scratch, "pyproject.toml"),
+		}, extras...)...)
+		if err != nil {
+			return "", fmt.Errorf("cannot pin %s: %w", requirementsFile, err)
+		}
+		lock, err := os.ReadFile(locked)
+		return string(lock), err
 	}
-	lock, err := os.ReadFile(locked)
+	lock, err := compile(os.Environ())
 	if err != nil {
 		return "", err
 	}
-	return forOthers(withoutOwnIndexes(string(lock), published))
+	if further := mainIndex.ReplaceAllString(lock, ""); withoutOwnIndexes(further, published) != further {
+		if lock, err = compile(withMainIndexAlone(lock)); err != nil {
+			return "", fmt.Errorf("volunteers have no index but their main one and those that published files name, and with those: %w", err)
+		}
+	}
+	if lock, err = forOthers(withoutOwnIndexes(lock, published)); err != nil {
+		return "", err
+	}
+	return lock, checkAddresses(lock, published)
+}
+
+// withMainIndexAlone is an environment in which uv has none of this machine's further indexes. The main one stands for PyPI, as a mirror does.
+func withMainIndexAlone(lock string) []string {
+	env := append(slices.DeleteFunc(os.Environ(), furtherIndexes.MatchString), "UV_NO_CONFIG=1")
+	if main := mainIndex.FindStringSubmatch(lock); main != nil && os.Getenv("UV_DEFAULT_INDEX")+os.Getenv("UV_INDEX_URL") == "" {
+		env = append(env, "UV_DEFAULT_INDEX="+os.ExpandEnv(main[1]))
+	}
+	return env
+}
+
+func isPublished(address string, published map[string]bundle.File) bool {
+	for _, file := range published {
+		if strings.Contains(file.Text(), address) {
+			return true
+		}
+	}
+	return false
 }
 
 // withoutOwnIndexes drops those that no published file names. They are from this machine's settings of uv, and may hold a token.
 func withoutOwnIndexes(lock string, published map[string]bundle.File) string {
 	return index.ReplaceAllStringFunc(lock, func(line string) string {
-		for _, file := range published {
-			text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), file.Data) // any other file names none
-			if strings.Contains(string(text), strings.Fields(line)[1]) {
-				return line
-			}
+		if isPublished(strings.Fields(line)[1], published) {
+			return line
 		}
 		return ""
 	})
 }
 
-// extrasIn returns uv's flags for the extras of swarmweave that a file asks for.
-func extrasIn(path string) (flags []string, err error) {
-	text, err := os.ReadFile(path)
-	if err == nil {
-		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+// checkAddresses refuses a URL that came from a file which is left out, or from this machine's settings. It may hold a token.
+func checkAddresses(lock string, published map[string]bundle.File) error {
+	for line := range strings.Lines(lock) {
+		for _, word := range strings.Fields(line) {
+			if strings.Contains(word, "://") && !isPublished(word, published) {
+				return fmt.Errorf("volunteers would get the URL of the requirement %q, which no published file has, and which may hold a token: "+
+					"name it in a file that is published, or put its wheel in the folder and name that as ./NAME.whl", strings.Fields(line)[0])
+			}
+		}
 	}
-	for _, line := range ownExtras.FindAllStringSubmatch(string(text), -1) {
+	return nil
+}
+
+// extrasIn returns uv's flags for the extras of swarmweave that a file asks for, or those that it includes.
+func extrasIn(path string, within ...string) (flags []string, err error) {
+	if slices.Contains(within, path) {
+		return nil, nil
+	}
+	data, err := os.ReadFile(path)
+	text := bundle.File{Data: data}.Text()
+	for _, line := range ownExtras.FindAllStringSubmatch(text, -1) {
 		for _, extra := range extraName.FindAllString(line[1], -1) {
 			flags = append(flags, "--extra="+extra)
 		}
+	}
+	for _, line := range included.FindAllStringSubmatch(text, -1) {
+		other := line[1]
+		if !filepath.IsAbs(other) {
+			other = filepath.Join(filepath.Dir(path), other)
+		}
+		more, _ := extrasIn(other, append(within, path)...) // uv says if it is missing
+		flags = append(flags, more...)
 	}
 	return flags, err
 }
@@ -98,6 +152,9 @@ func forOthers(lock string) (string, error) {
 	if line := cmp.Or(local.FindString(lock), unhashed.FindString(lock)); line != "" {
 		return "", fmt.Errorf("volunteers could not fetch and check the requirement %q: name a release on an index, "+
 			"or put its wheel in the folder and name that as ./NAME.whl", strings.TrimSuffix(line, ` \`))
+	}
+	if pin := ownBuild.FindString(lock); pin != "" && !anyIndex.MatchString(lock) {
+		return "", fmt.Errorf("volunteers could not fetch %s, which is from this machine's own index: name that in %s, with --extra-index-url", pin, requirementsFile)
 	}
 	return lock, nil
 }

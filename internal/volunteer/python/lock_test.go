@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/fstest"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -22,7 +23,8 @@ func TestALockMustHoldOnOtherMachines(t *testing.T) {
 		"own @ file:///home/ada/own.whl" + hash:                          false,
 		"--find-links /home/ada/wheels\n":                                false,
 		"own @ git+https://example.org/own@1a2b\n":                       false,
-		"-e .\n": false,
+		"-e .\n":                false,
+		"torch==2.4+cpu" + hash: false,
 		"--index-url https://ada:hunter2@example.org/simple\n": false,
 	} {
 		if got, err := forOthers("--index-url https://pypi.org/simple\n" + lock); (err == nil) != holds || (holds && got != lock) {
@@ -60,4 +62,24 @@ func TestTheBinaryHasEveryModuleOfThePackage(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+func TestALockHasNoURLThatIsNotPublished(t *testing.T) {
+	const lock = "own @ https://example.org/own.whl?token=word \\\n    --hash=sha256:00\n"
+	if checkAddresses(lock, map[string]bundle.File{"README": {Data: []byte("https://example.org/own.whl")}}) == nil {
+		t.Error("volunteers get the token")
+	}
+	testkit.Check(t, checkAddresses(lock, map[string]bundle.File{"more.txt": {Data: []byte("own@https://example.org/own.whl?token=word")}}))
+}
+
+func TestExtrasAreFoundInIncludedFiles(t *testing.T) {
+	dir := t.TempDir()
+	testkit.Check(t, os.CopyFS(dir, fstest.MapFS{
+		requirementsFile: {Data: []byte("-r more/base.txt  # for all\r\n")},
+		"more/base.txt":  {Data: []byte("swarmweave[torch]\n--requirement=last.txt")},
+		"more/last.txt":  {Data: []byte("swarmweave[lightning]\n-r base.txt\n")},
+	}))
+	if got := testkit.Must(extrasIn(filepath.Join(dir, requirementsFile))); !slices.Equal(got, []string{"--extra=torch", "--extra=lightning"}) {
+		t.Errorf("got %q", got)
+	}
 }
