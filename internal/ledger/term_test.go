@@ -346,3 +346,21 @@ func TestAPlanThatBeginsSoonerInAStageIsTheOnlyOneInForceThere(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReceiptIsStoredWithAPeerThatWasRevokedFirst(t *testing.T) {
+	t.Parallel()
+	l, _, term := lead(newRun(t, 1))
+	ctx := within(t, longWait)
+	with := func(step, member, owner uint64) *pb.Receipt {
+		r := receipt(0, step, 1)
+		r.Members, r.Slices = []*pb.Receipt_Member{{Id: member}}, []*pb.Slice{{Owner: owner}}
+		return r
+	}
+	wantError(t, storePlan(t, term, &pb.Plan{Version: 1, FirstStep: 1}), nil)
+	wantError(t, storeReceipt(t, term, with(1, 7, 7)), nil)
+	wantError(t, l.Revoke(ctx, 7), nil)
+	wantError(t, storeReceipt(t, term, with(1, 7, 7)), nil) // it is stored already
+	wantError(t, storeReceipt(t, term, with(2, 7, 8)), records.ErrConflict)
+	wantError(t, storeReceipt(t, term, with(2, 8, 7)), records.ErrConflict)
+	wantError(t, storeReceipt(t, term, with(2, 8, 8)), nil)
+}

@@ -1,7 +1,6 @@
 package conductor
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -110,38 +109,6 @@ func (s *stage) mayWitness(peer *seat) bool {
 func (s *stage) isFitToWitness(peer *seat) bool {
 	isCut := func(other *seat) bool { return other.works() && s.areCut(peer, other) }
 	return peer.Disputes() < mostDisputes && !s.isHopeless(peer, inbound) && !slices.ContainsFunc(s.peers, isCut)
-}
-
-// isUnwitnessed reports whether the result is on one machine only, which is the only member's.
-func (s *stage) isUnwitnessed() bool {
-	hasSeen := func(seat *seat) bool { return !seat.isMember() && seat.works() && seat.holds() }
-	return s.count((*seat).isMember) == 1 && !slices.ContainsFunc(s.peers, hasSeen)
-}
-
-// awaitsWitness keeps a lone member's result from being committed while it is on its way to a second machine's disk. That is
-// waited for like a member's download and sync. If it does not get there at all, a run with a bound on norms aborts the step,
-// for as long as another replica is at work: a liar need only be quick to be left alone, and then keep its result to itself.
-func (s *stage) awaitsWitness(now time.Time) bool {
-	if s.count((*seat).isMember) != 1 || s.count(func(seat *seat) bool { return seat.attends() && seat.progress.GetOnDisk() }) > 0 {
-		return false
-	}
-	var unserved *seat
-	for _, seat := range s.seats {
-		if seat.willWitness() && now.Before(s.round.HardEnd()) {
-			return true
-		}
-		if s.isAtWork(now, seat) {
-			unserved = seat
-		}
-	}
-	if unserved == nil || s.settings.Bounds.GetNorm() == 0 || !s.isUnwitnessed() {
-		return false
-	}
-	if s.round.IsSettled() {
-		s.abort(now, fmt.Sprintf("in a run with a bound on norms a second peer must measure the average, and the only member's did not reach %s: "+
-			"check the path between them, stop one of them, or consider `swarmweave revoke`", unserved.name))
-	}
-	return true
 }
 
 func (s *seat) willWitness() bool {

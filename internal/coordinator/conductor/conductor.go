@@ -134,7 +134,9 @@ func New(now time.Time, config Config) *Conductor {
 
 // Drain returns, once, all that is to be done.
 func (c *Conductor) Drain() Output {
-	c.refuseSplit(c.tickedAt)
+	if len(c.shared.out.Receipts) > 0 {
+		c.reconsider(c.tickedAt)
+	}
 	out := c.shared.out
 	c.shared.out = Output{}
 	out.Checkpoints, out.Forgotten = c.registrar.Drain()
@@ -189,7 +191,6 @@ func (c *Conductor) Hear(now time.Time, arrivals ...Arrival) {
 	if moved {
 		c.rehome()
 	}
-	c.reconsider(now)
 	var stages []*stage
 	for _, v := range heard {
 		if v.hello == nil {

@@ -8,18 +8,19 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// decide commits the step if the round will, and aborts it if it never could. Whatever else is pending, the hard end ends it.
+// decide commits the step if the round has a result and package warrant no objection, and aborts it if it never could.
+// Whatever else is pending, the hard end ends it.
 func (s *stage) decide(now time.Time) {
 	fit := !s.isStale() && (s.started() || s.isDeserted()) && s.assess(now)
 	if s.isDecided() {
 		return
 	}
+	doubt := "the result was put in doubt at the hard end, too late to make another: see who was dropped, or set a longer deadline"
 	switch decision := s.round.Decide(now, !fit); {
 	case decision.Abort != "":
 		if last := s.lastKeeper(); last != nil {
@@ -30,61 +31,17 @@ func (s *stage) decide(now time.Time) {
 		receipt := s.receipt(now)
 		receipt.Digest, receipt.Tag, receipt.Scale = decision.Digest[:], decision.Tag, s.admission().Scale()
 		receipt.Norm, receipt.LostMicrobatches = s.resultNorm(), s.lostMicrobatches()
-		if s.stands(now, receipt) && !s.awaitsArchive(now, receipt) {
+		switch objection := s.objectTo(now, receipt); {
+		case objection == nil:
 			s.store(now, receipt)
+		case objection.IsFinal:
+			s.abort(now, objection.Why)
+		default:
+			doubt = "at the hard end, " + objection.Why
 		}
 	}
 	if !s.isDecided() && s.round.IsTimed() && !now.Before(s.round.HardEnd()) {
-		s.abort(now, "the result was put in doubt at the hard end, too late to make another: see who was dropped, or set a longer deadline")
-	}
-}
-
-// stands reports whether a commit may go into the ledger by the very latest news, which the round hears only at its next
-// review: nobody has been revoked, and enough of its keepers are there and have it on disk.
-func (s *stage) stands(now time.Time, commitment *pb.Receipt) bool {
-	disks := 0
-	for _, member := range commitment.Members {
-		if !member.OnDisk {
-			continue
-		}
-		if seat := s.seatOf[member.Id]; seat.silence(now) == nil && seat.last.GetProgress().GetOnDisk() {
-			disks++
-		}
-	}
-	return !s.hasRevoked && disks >= min(commit.Copies, len(commitment.Members))
-}
-
-// reconsider withdraws the commits that wait for a pipeline's other stages, and no longer stand. It comes before anything
-// that could end the last of the rounds. Once that has ended, all verdicts are on their way into the ledger.
-func (c *Conductor) reconsider(now time.Time) {
-	if !c.isPipelined() || !slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.isDecided() }) {
-		return
-	}
-	for _, s := range c.stages {
-		if s.isDecided() && s.verdict.Aborted == "" && (!s.stands(now, s.verdict) || s.awaitsArchive(now, s.verdict)) {
-			s.withdraw(now)
-		}
-	}
-}
-
-// withdraw lets the round go on from where it was decided. The wait does not count on its clock.
-func (s *stage) withdraw(now time.Time) {
-	assert.That(s.isDecided(), "only a verdict is withdrawn")
-	s.log.Info("reopened", "stage", s.index, "step", s.step, "revoked", s.hasRevoked)
-	s.share(func(all *shared) {
-		if i := slices.Index(all.out.Receipts, s.verdict); i >= 0 { // it has yet to leave
-			all.out.Receipts = slices.Delete(all.out.Receipts, i, i+1)
-		} else {
-			all.out.Withdrawn = append(all.out.Withdrawn, uint32(s.index))
-		}
-	})
-	s.verdict = nil
-	s.round.Reopen(now, s.took)
-	s.reprieve(now)
-	for _, seat := range s.peers {
-		if seat.hello != nil && !seat.IsQuiet(now) && seat.follows() {
-			s.hear(now, seat)
-		}
+		s.abort(now, doubt)
 	}
 }
 
@@ -122,7 +79,7 @@ func (s *stage) assess(now time.Time) bool {
 			return false
 		}
 	}
-	return handedIn && !s.weigh() && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now) && !s.awaitsWitness(now)
+	return handedIn && !s.weigh() && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now)
 }
 
 func (s *stage) whyHopeless(now time.Time) string {

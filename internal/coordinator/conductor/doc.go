@@ -5,7 +5,7 @@
 // So a conductor that has been replaced without knowing can waste time, but never decide a step.
 //
 // The conductor keeps the books and has little judgement of its own. Package estimator says what the links carry,
-// package planner chooses among layouts by package forecast, and package commit says who counts.
+// package planner chooses among layouts by package forecast, package commit says who counts, and package warrant whether a step may commit.
 //
 // Start with Conductor, and then with stage.tick, which does these things in order:
 //
@@ -14,7 +14,7 @@
 //  3. Keep time: a late sender is dropped, a stuck owner loses its slices, and a slow download is not
 //     waited for (deadline, blame, downloads). Then the round reviews its members (membership).
 //  4. Slice: show the planner the situation, and follow its plan (situation, links, slices, flows, precision).
-//  5. Decide: check the hand-ins, and commit or abort (admission, sketches, bounds, decide, keepers, record).
+//  5. Decide: check the hand-ins, and commit or abort (admission, sketches, bounds, decide, warrant, keepers, record).
 //  6. Pace: show package pacer the round, and pass on its rates (pace, large).
 //
 // Around the rounds are the plans (plans, survey), the microbatches (pipeline), the checkpoints and archives, the start of an epoch

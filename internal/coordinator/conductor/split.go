@@ -2,36 +2,18 @@ package conductor
 
 import (
 	"cmp"
-	"slices"
-	"time"
 
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 )
 
-// refuseSplit looks at a step's verdicts once all are in, before the last leaves for the barrier.
-// It takes back those of the stages that are to abort instead.
-func (c *Conductor) refuseSplit(now time.Time) {
-	if !c.isPipelined() || len(c.shared.out.Receipts) == 0 || slices.ContainsFunc(c.stages, func(s *stage) bool { return !s.isDecided() || s.verdict.Aborted != "" }) {
-		return
-	}
-	workers, weights := make([][]crew.Worker, len(c.stages)), make([]float64, len(c.stages))
-	for i, s := range c.stages {
-		weights[i] = s.verdict.ClaimedWeight()
-		for _, seat := range s.seats {
-			workers[i] = append(workers[i], crew.Worker{
-				Stint: seat.stint(), ID: seat.id, PresentLife: seat.last.GetLife(), Name: seat.name, Stage: i, Shift: seat.shift(), Weight: seat.Weight(),
-				IsMember: seat.isMember(), IsBarred: seat.isBarred(), DidMicrobatches: seat.didMicrobatches(),
-			})
+func (s *stage) workers() []crew.Worker {
+	return each(s.seats, func(seat *seat) crew.Worker {
+		return crew.Worker{
+			Stint: seat.stint(), ID: seat.id, PresentLife: seat.last.GetLife(), Name: seat.name, Stage: s.index, Shift: seat.shift(), Weight: seat.Weight(),
+			IsMember: seat.isMember(), IsBarred: seat.isBarred(), DidMicrobatches: seat.didMicrobatches(),
 		}
-	}
-	suspects, why := crew.Split(workers, weights, c.settings.Pipeline.Overlap)
-	for _, suspect := range suspects {
-		suspect.HasSplit = why
-		if s := c.stages[suspect.Stage]; s.isDecided() {
-			s.withdraw(now)
-		}
-	}
+	})
 }
 
 // lostMicrobatches counts those that the stage's average lacks. Each visits a ring's first stage twice, and halves round up.

@@ -58,8 +58,5 @@ func (s *stage) whyUneven() string {
 		return fmt.Sprintf("the trainer of %s stood still for %.0f s, so the stages have counted different microbatches: "+
 			"if that recurs, find out what holds it up, or set a longer deadline", s.seats[i].name, s.seats[i].shift().StoodStillS)
 	}
-	if i := slices.IndexFunc(s.seats, func(seat *seat) bool { return seat.stint().HasSplit != "" }); i >= 0 {
-		return s.seats[i].stint().HasSplit
-	}
 	return ""
 }

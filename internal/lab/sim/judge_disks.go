@@ -47,6 +47,31 @@ func (j *judge) checkCopies(r *pb.Receipt) {
 	j.checkDeposit(r)
 }
 
+// checkWarrant holds a commit against what its conductor knows as it sends that to the ledger.
+func (j *judge) checkWarrant(t *term, r *pb.Receipt) {
+	const lately = 2250 * time.Millisecond // a second of silence, after one in which the conductor heard nobody
+	if t.epoch != j.w.ledger.epoch {
+		return
+	}
+	fresh, stale, able := 0, "", 0
+	for _, m := range r.Members {
+		if slices.Contains(j.w.revoked, m.Id) {
+			j.violate(durable, "step %d is written with %s, who is revoked", r.Step, j.w.nameOf(m.Id))
+		}
+		switch isHeard := j.w.now-max(t.heardAt[m.Id], t.deafUntil) < lately; {
+		case m.OnDisk && isHeard:
+			fresh++
+		case m.OnDisk:
+			stale = j.w.nameOf(m.Id)
+		case isHeard && !m.Unconfirmed && !j.w.byID[m.Id].struck:
+			able++
+		}
+	}
+	if stale != "" && able > 0 && fresh < copiesOnDisk {
+		j.violate(durable, "step %d is written on the old word of %s, though another could keep it", r.Step, stale)
+	}
+}
+
 // removed checks that a peer does not throw away a copy on which a receipt or a stage's state counts.
 func (j *judge) removed(f *file) {
 	if f.machine == j.w.archive {

@@ -62,7 +62,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"a commit does not wait for the disks", []edit{
 		{"commit/decide.go", "if onDisk < max(1, r.copies()) {", "if onDisk < 1 {"},
-		{"../coordinator/conductor/decide.go", "disks >= min(commit.Copies, ", "disks >= min(commit.Copies/3, "},
+		{"../coordinator/warrant/copies.go", "synced < needed {", "synced < needed/3 {"},
 	}},
 	{"a receipt is announced before it is stored", []edit{
 		{"../coordinator/conductor/decide.go", "\ts.took, s.verdict = s.elapsed(now), receipt\n", `	s.took, s.verdict = s.elapsed(now), receipt

@@ -29,21 +29,23 @@ type term struct {
 	conductor *conductor.Conductor
 	barrier   *barrier.Barrier
 	// hiddenUntil is, by machine, when it can first reach this coordinator.
-	hiddenUntil    [mostMachines]time.Duration
-	announced      map[uint32]uint64       // by stage: the serial of the last schedule
-	wholes         map[uint64]*pb.Schedule // by serial
-	electedAt      time.Duration
-	reached        map[uint32]time.Duration // by stage: when it first heard one of its peers
-	knownStep      [mostStages]uint64       // the last that it knows to be stored
-	knownRollbacks int
-	proposed       uint64 // the version of its last plan
+	hiddenUntil           [mostMachines]time.Duration
+	announced             map[uint32]uint64       // by stage: the serial of the last schedule
+	wholes                map[uint64]*pb.Schedule // by serial
+	electedAt             time.Duration
+	reached               map[uint32]time.Duration // by stage: when it first heard one of its peers
+	knownStep             [mostStages]uint64       // the last that it knows to be stored
+	heardAt               map[uint64]time.Duration // by peer
+	deafUntil, listenedAt time.Duration            // the end of the last second in which it heard no seat, and when it last heard one
+	knownRollbacks        int
+	proposed              uint64 // the version of its last plan
 }
 
 // elect claims a new epoch and starts a conductor from what the ledger then holds.
 func (w *world) elect() *term {
 	l := &w.ledger
 	l.epoch++
-	t := &term{process: w.newProcess(), w: w, epoch: l.epoch, name: fmt.Sprintf("epoch%d", l.epoch), announced: map[uint32]uint64{}}
+	t := &term{process: w.newProcess(), w: w, epoch: l.epoch, name: fmt.Sprintf("epoch%d", l.epoch), announced: map[uint32]uint64{}, heardAt: map[uint64]time.Duration{}}
 	t.electedAt, t.reached, t.wholes = w.now, map[uint32]time.Duration{}, map[uint64]*pb.Schedule{}
 	w.judge.noteElection(t)
 	settings := proto.CloneOf(w.settings)
@@ -177,6 +179,7 @@ func (t *term) commit(receipts []*pb.Receipt) {
 	var written []*pb.Receipt
 	for _, receipt := range receipts {
 		t.w.say(t.name, "writes a receipt for step %d of stage %d", receipt.Step, receipt.Stage)
+		t.w.judge.checkWarrant(t, receipt)
 		written = append(written, proto.CloneOf(receipt))
 		t.w.reduce(nil, written[len(written)-1])
 	}
@@ -262,6 +265,7 @@ func (t *term) sendReport(from *peer, report *pb.Report) {
 	}
 	t.w.travel(from.held()+from.delay+t.w.extraDelay(&from.up), func() {
 		t.soon(0, func() {
+			t.noteReport(from, report)
 			t.w.judge.heard(t, from, report)
 			report := report // it may arrive twice
 			if t.w.liar != nil {
@@ -271,6 +275,16 @@ func (t *term) sendReport(from *peer, report *pb.Report) {
 			t.drain()
 		})
 	})
+}
+
+func (t *term) noteReport(from *peer, report *pb.Report) {
+	if report.Archive != nil {
+		return
+	}
+	if t.w.now-t.listenedAt > time.Second {
+		t.deafUntil = t.w.now
+	}
+	t.heardAt[from.id], t.listenedAt = t.w.now, t.w.now
 }
 
 // log puts the conductor's own words in the transcript.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 var (
@@ -132,11 +134,41 @@ func (t *Term) StorePlan(ctx context.Context, plan *pb.Plan) (err error) {
 
 // Commit stores the one outcome of a step in each of some stages, all or none, in one round trip, with Epoch set to the
 // Term's. The receipts are of one step and one plan. The step must be the one after each stage's last (any, for its
-// first), and the plan must be in force for it.
+// first), and the plan must be in force for it. No member or owner of theirs may be revoked.
 //
 // It returns nil if the receipts are stored, even by an earlier call of this Term whose outcome was unknown. Otherwise
 // the error is ErrDeposed, ErrConflict or ErrUnknown. After ErrUnknown, announce nothing: repeat the call.
 func (t *Term) Commit(ctx context.Context, receipts ...*pb.Receipt) error {
+	for {
+		revoked, err := t.Book.store.Read(ctx, clientv3.OpGet(revokedPrefix, clientv3.WithPrefix(), clientv3.WithSerializable()))
+		if err != nil {
+			return err
+		}
+		if err := t.commit(ctx, receipts, revoked); !errors.Is(err, errNewRevocation) {
+			return err
+		}
+	}
+}
+
+var errNewRevocation = errors.New("a peer has been revoked since the revocations were read")
+
+// unrevoked is the condition that nobody is revoked who has had a part in some results, given a reading of the revocations.
+// It returns one who is by that reading, or 0.
+func unrevoked(receipts []*pb.Receipt, revoked Outcome) (clientv3.Cmp, identity.ID) {
+	for _, pair := range revoked.pairs(0) {
+		id := numberIn(pair.Key)
+		hadPart := func(r *pb.Receipt) bool {
+			return slices.ContainsFunc(r.Members, func(m *pb.Receipt_Member) bool { return m.Id == id }) ||
+				slices.ContainsFunc(r.Slices, func(s *pb.Slice) bool { return s.Owner == id })
+		}
+		if slices.ContainsFunc(receipts, hadPart) {
+			return unwritten(revokedKey(id)), id
+		}
+	}
+	return clientv3.Compare(clientv3.CreateRevision(revokedPrefix), "<", revoked.Header.Revision+1).WithPrefix(), 0
+}
+
+func (t *Term) commit(ctx context.Context, receipts []*pb.Receipt, revoked Outcome) error {
 	first := receipts[0] // what is found of it holds for all
 	stage, step := first.Stage, first.Step
 	conditions := []clientv3.Cmp{
@@ -179,13 +211,21 @@ func (t *Term) Commit(ctx context.Context, receipts ...*pb.Receipt) error {
 			writes = append(writes, clientv3.OpDelete(membershipKey(receipt.Stage)))
 		}
 	}
-	result, err := t.Book.store.Try(ctx, conditions, writes,
-		[]clientv3.Op{clientv3.OpGet(epochKey), clientv3.OpGet(receiptKey(stage, step)), clientv3.OpGet(earliestKey(stage))})
+	isUnrevoked, outcast := unrevoked(receipts, revoked) // the transaction runs even so, as an earlier call may have stored them
+	result, err := t.Book.store.Try(ctx, append(conditions, isUnrevoked), writes, []clientv3.Op{
+		clientv3.OpGet(epochKey), clientv3.OpGet(receiptKey(stage, step)), clientv3.OpGet(earliestKey(stage)), clientv3.OpGet(revokedPrefix, clientv3.WithPrefix()),
+	})
 	if err != nil || result.Succeeded {
 		return err
 	}
 	if stored, err := decode[pb.Receipt](result.Value(1)); err != nil || proto.Equal(stored, first) {
 		return err
+	}
+	if outcast != 0 {
+		return t.refusal(result, "peer %s has been revoked, so step %d must be decided again", identity.FormatID(outcast), step)
+	}
+	if len(result.pairs(3)) > len(revoked.pairs(0)) {
+		return errNewRevocation
 	}
 	if next := numberIn(result.Value(2)); next != 0 && next != step {
 		return t.refusal(result, "stage %d is at step %d, not %d", stage, next, step)

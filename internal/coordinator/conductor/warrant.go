@@ -1,0 +1,105 @@
+package conductor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/assert"
+	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Package warrant says whether a step may commit. This file shows it the evidence, and takes back the verdicts that it objects to.
+
+// objectTo says why the stage, taken alone, may not store a commitment, or is nil.
+func (s *stage) objectTo(now time.Time, commitment *pb.Receipt) *warrant.Objection {
+	if objections := warrant.Check(warrant.Step{Stages: []warrant.Stage{s.evidence(now, commitment)}}); objections != nil {
+		return &objections[0]
+	}
+	return nil
+}
+
+// evidence goes by the very latest news, which the round hears only at its next review, and not at all once it is decided.
+func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
+	peers := each(s.peers, func(seat *seat) warrant.Peer {
+		return warrant.Peer{
+			Name: seat.name, IsMember: seat.isMember(), Holds: seat.works() && seat.holds(), IsAtWork: !seat.guest && s.isAtWork(now, seat), Disk: seat.disk(now),
+		}
+	})
+	return warrant.Stage{
+		Receipt: commitment, Peers: peers, HasRevoked: s.hasRevoked, Shortfall: s.admission().Shortfall(true),
+		AwaitsArchive: s.awaitsArchive(now, commitment), BoundsNorms: s.settings.Bounds.GetNorm() > 0,
+	}
+}
+
+func (s *seat) disk(now time.Time) warrant.Disk {
+	isNamed := s.hasKept() || (s.attends() && s.progress.GetOnDisk())
+	switch {
+	case s.guest || !s.works() || s.silence(now) != nil:
+		return warrant.NoDisk
+	case isNamed && !s.IsQuiet(now) && s.last.GetProgress().GetOnDisk():
+		return warrant.Synced
+	case isNamed || s.isMember() || (s.willWitness() && now.Before(s.stage.round.HardEnd())):
+		return warrant.Awaited
+	}
+	return warrant.NoDisk
+}
+
+// reconsider asks again about the commits that have yet to leave for the ledger: those that are about to, and those that wait
+// for a pipeline's other stages.
+func (c *Conductor) reconsider(now time.Time) {
+	isLeaving := func(s *stage) bool { return slices.Contains(c.shared.out.Receipts, s.verdict) }
+	decided := those(c.stages, (*stage).isDecided)
+	asked := those(decided, func(s *stage) bool { return s.verdict.Aborted == "" })
+	step := warrant.Step{IsWhole: c.isPipelined() && len(asked) == len(c.stages), Overlaps: c.settings.Pipeline.GetOverlap()}
+	switch {
+	case !c.isPipelined():
+		asked = those(asked, isLeaving)
+	case len(asked) < len(decided), step.IsWhole && !slices.ContainsFunc(asked, isLeaving):
+		return // the step aborts, or is being written
+	}
+	for _, s := range asked {
+		evidence := s.evidence(now, s.verdict)
+		if step.IsWhole {
+			evidence.Workers = s.workers()
+		}
+		step.Stages = append(step.Stages, evidence)
+	}
+	c.heed(now, warrant.Check(step))
+}
+
+func (c *Conductor) heed(now time.Time, objections []warrant.Objection) {
+	for _, objection := range objections {
+		for _, suspect := range objection.Suspects {
+			suspect.HasSplit = objection.Why // before any receipt passes sentence
+		}
+	}
+	for _, objection := range objections {
+		if s := c.stages[objection.Stage]; s.isDecided() && s.verdict.Aborted == "" {
+			if s.withdraw(now, objection.Why); objection.IsFinal {
+				s.abort(now, objection.Why)
+			}
+		}
+	}
+}
+
+// withdraw lets the round go on from where it was decided. The wait does not count on its clock.
+func (s *stage) withdraw(now time.Time, why string) {
+	assert.That(s.isDecided(), "only a verdict is withdrawn")
+	s.log.Info("reopened", "stage", s.index, "step", s.step, "why", why)
+	s.share(func(all *shared) {
+		if i := slices.Index(all.out.Receipts, s.verdict); i >= 0 { // it has yet to leave
+			all.out.Receipts = slices.Delete(all.out.Receipts, i, i+1)
+		} else {
+			all.out.Withdrawn = append(all.out.Withdrawn, uint32(s.index))
+		}
+	})
+	s.verdict = nil
+	s.round.Reopen(now, s.took)
+	s.reprieve(now)
+	for _, seat := range s.peers {
+		if seat.hello != nil && !seat.IsQuiet(now) && seat.follows() {
+			s.hear(now, seat)
+		}
+	}
+}

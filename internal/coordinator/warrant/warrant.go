@@ -1,0 +1,102 @@
+// Package warrant says whether a step may commit. It is pure, and knows no clock.
+//
+// Missing evidence is never a yes. A round that has a result is asked about alone, and again with all the stages whose
+// receipts are written together, just before that write. A new condition on commits is a new clause, and belongs nowhere else.
+package warrant
+
+import (
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline/crew"
+)
+
+// A Step is the stages that would commit together.
+type Step struct {
+	Stages []Stage
+	// IsWhole says that they are all the stages of a pipeline, in order.
+	IsWhole, Overlaps bool
+}
+
+// A Stage is the latest evidence for one stage's commit.
+type Stage struct {
+	Receipt *pb.Receipt
+	// Peers are its seats and its guests.
+	Peers []Peer
+	// Workers are its seats, in a whole step.
+	Workers []crew.Worker
+	// HasRevoked says that one of the peers has been revoked since the result was made.
+	HasRevoked bool
+	// Shortfall says why the members are too few of the stage, or is nil.
+	Shortfall error
+	// AwaitsArchive says that an archive should have the result on its disk, and has not.
+	AwaitsArchive bool
+	BoundsNorms   bool
+}
+
+// A Peer is what one machine has shown of the result.
+type Peer struct {
+	Name     string
+	IsMember bool
+	// Holds says that it has the whole result, and has measured it.
+	Holds bool
+	// IsAtWork says that it is a replica that is out only for being late or cut off.
+	IsAtWork bool
+	Disk     Disk
+}
+
+// An Objection is why a stage may not commit.
+type Objection struct {
+	Stage uint32
+	Why   string
+	// IsFinal says that no later evidence can answer it, so the step aborts at once. Otherwise the round goes on until its hard end.
+	IsFinal bool
+	// Suspects may have brought it about.
+	Suspects []crew.Worker
+}
+
+// A clause is one condition on a stage. It returns nil if that holds.
+type clause func(Stage) *Objection
+
+var clauses = []clause{nobodyIsRevoked, hasQuorum, isOnEnoughDisks, isMeasuredByAnother, isArchived}
+
+// Check returns each stage's first objection, or else those to the whole step. The step may commit if there are none.
+func Check(step Step) (objections []Objection) {
+	for _, stage := range step.Stages {
+		for _, holds := range clauses {
+			if objection := holds(stage); objection != nil {
+				objection.Stage = stage.Receipt.Stage
+				objections = append(objections, *objection)
+				break
+			}
+		}
+	}
+	if objections == nil && step.IsWhole {
+		return countsTheSameMicrobatches(step)
+	}
+	return objections
+}
+
+func nobodyIsRevoked(s Stage) *Objection {
+	if s.HasRevoked {
+		return &Objection{Why: "a peer was revoked, and the result was not made again without it"}
+	}
+	return nil
+}
+
+func hasQuorum(s Stage) *Objection {
+	if s.Shortfall != nil {
+		return &Objection{Why: s.Shortfall.Error()}
+	}
+	return nil
+}
+
+func countsTheSameMicrobatches(step Step) (objections []Objection) {
+	workers, weights := make([][]crew.Worker, len(step.Stages)), make([]float64, len(step.Stages))
+	for i, stage := range step.Stages {
+		workers[i], weights[i] = stage.Workers, stage.Receipt.ClaimedWeight()
+	}
+	suspects, why := crew.Split(workers, weights, step.Overlaps)
+	for _, suspect := range suspects {
+		objections = append(objections, Objection{Stage: uint32(suspect.Stage), Why: why, IsFinal: true, Suspects: []crew.Worker{suspect}})
+	}
+	return objections
+}
