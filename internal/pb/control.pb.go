@@ -478,8 +478,11 @@ type Seat struct {
 	// With a target: how finely it sends. It may change until the membership is fixed.
 	Coding []*Range `protobuf:"bytes,9,rep,name=coding,proto3" json:"coding,omitempty"`
 	// A seat that is dropped may attend: it sends no parts, but gets its group's result, and may own and mirror.
-	Attends       bool  `protobuf:"varint,10,opt,name=attends,proto3" json:"attends,omitempty"`
-	Hold          *Hold `protobuf:"bytes,640,opt,name=hold,proto3" json:"hold,omitempty"`
+	Attends bool  `protobuf:"varint,10,opt,name=attends,proto3" json:"attends,omitempty"`
+	Hold    *Hold `protobuf:"bytes,640,opt,name=hold,proto3" json:"hold,omitempty"`
+	// For the next leader, as the peer may not say them again: its hand-in's loss, and its Progress.part_error.
+	Loss          *float32 `protobuf:"fixed32,310,opt,name=loss,proto3,oneof" json:"loss,omitempty"`
+	PartError     *float64 `protobuf:"fixed64,311,opt,name=part_error,json=partError,proto3,oneof" json:"part_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +606,20 @@ func (x *Seat) GetHold() *Hold {
 		return x.Hold
 	}
 	return nil
+}
+
+func (x *Seat) GetLoss() float32 {
+	if x != nil && x.Loss != nil {
+		return *x.Loss
+	}
+	return 0
+}
+
+func (x *Seat) GetPartError() float64 {
+	if x != nil && x.PartError != nil {
+		return *x.PartError
+	}
+	return 0
 }
 
 // A Hold says that a key may begin no round. Its peer takes no hand-in for this step until it is lifted, nor for the next.
@@ -1783,7 +1800,12 @@ type Progress struct {
 	// With the digest, in a pipeline or a run that bounds norms, or if the result is not finite.
 	Norms *Norms `protobuf:"bytes,40,opt,name=norms,proto3" json:"norms,omitempty"`
 	// With the norms, if the schedule is guarded.
-	Measures      *Measures `protobuf:"bytes,210,opt,name=measures,proto3" json:"measures,omitempty"`
+	Measures *Measures `protobuf:"bytes,210,opt,name=measures,proto3" json:"measures,omitempty"`
+	// At a rate, once the peer has coded all its parts: the most squared error that they are likely to have, unweighted.
+	PartError *float64 `protobuf:"fixed64,310,opt,name=part_error,json=partError,proto3,oneof" json:"part_error,omitempty"`
+	// The same of the groups' means, as they went into the chunks of the result that the peer has made, and the set of those.
+	MeansError    float64 `protobuf:"fixed64,311,opt,name=means_error,json=meansError,proto3" json:"means_error,omitempty"`
+	MeansChunks   []byte  `protobuf:"bytes,312,opt,name=means_chunks,json=meansChunks,proto3" json:"means_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1891,6 +1913,27 @@ func (x *Progress) GetNorms() *Norms {
 func (x *Progress) GetMeasures() *Measures {
 	if x != nil {
 		return x.Measures
+	}
+	return nil
+}
+
+func (x *Progress) GetPartError() float64 {
+	if x != nil && x.PartError != nil {
+		return *x.PartError
+	}
+	return 0
+}
+
+func (x *Progress) GetMeansError() float64 {
+	if x != nil {
+		return x.MeansError
+	}
+	return 0
+}
+
+func (x *Progress) GetMeansChunks() []byte {
+	if x != nil {
+		return x.MeansChunks
 	}
 	return nil
 }
@@ -3259,7 +3302,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x17\n" +
 	"\x06person\x18\xce\x04 \x01(\bR\x06person\x12$\n" +
-	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xeb\x02\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc2\x03\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3274,7 +3317,12 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x18\n" +
 	"\aattends\x18\n" +
 	" \x01(\bR\aattends\x12(\n" +
-	"\x04hold\x18\x80\x05 \x01(\v2\x13.swarmweave.v1.HoldR\x04hold\"^\n" +
+	"\x04hold\x18\x80\x05 \x01(\v2\x13.swarmweave.v1.HoldR\x04hold\x12\x18\n" +
+	"\x04loss\x18\xb6\x02 \x01(\x02H\x00R\x04loss\x88\x01\x01\x12#\n" +
+	"\n" +
+	"part_error\x18\xb7\x02 \x01(\x01H\x01R\tpartError\x88\x01\x01B\a\n" +
+	"\x05_lossB\r\n" +
+	"\v_part_error\"^\n" +
 	"\x04Hold\x12\x1d\n" +
 	"\n" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
@@ -3431,7 +3479,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"no_trainer\x18\xe6\x01 \x01(\bR\tnoTrainer\x12\x19\n" +
 	"\aversion\x18\xce\x04 \x01(\tR\aversionB\v\n" +
-	"\t_declared\"\xb5\x05\n" +
+	"\t_declared\"\xaf\x06\n" +
 	"\bProgress\x122\n" +
 	"\x05flows\x18\x01 \x03(\v2\x1c.swarmweave.v1.Progress.FlowR\x05flows\x12'\n" +
 	"\x0fresults_missing\x18\x02 \x01(\rR\x0eresultsMissing\x12\x10\n" +
@@ -3445,7 +3493,12 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"parts_full\x18\b \x01(\bR\tpartsFull\x12%\n" +
 	"\x0emirrored_seats\x18\t \x01(\fR\rmirroredSeats\x12*\n" +
 	"\x05norms\x18( \x01(\v2\x14.swarmweave.v1.NormsR\x05norms\x124\n" +
-	"\bmeasures\x18\xd2\x01 \x01(\v2\x17.swarmweave.v1.MeasuresR\bmeasures\x1a\xa3\x02\n" +
+	"\bmeasures\x18\xd2\x01 \x01(\v2\x17.swarmweave.v1.MeasuresR\bmeasures\x12#\n" +
+	"\n" +
+	"part_error\x18\xb6\x02 \x01(\x01H\x00R\tpartError\x88\x01\x01\x12 \n" +
+	"\vmeans_error\x18\xb7\x02 \x01(\x01R\n" +
+	"meansError\x12\"\n" +
+	"\fmeans_chunks\x18\xb8\x02 \x01(\fR\vmeansChunks\x1a\xa3\x02\n" +
 	"\x04Flow\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12!\n" +
 	"\fparts_unsent\x18\x02 \x01(\rR\vpartsUnsent\x12%\n" +
@@ -3454,7 +3507,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rmeans_missing\x18\x05 \x01(\rR\fmeansMissing\x12'\n" +
 	"\x0fresults_missing\x18\x06 \x01(\rR\x0eresultsMissing\x12#\n" +
 	"\rcopies_unsent\x18\a \x01(\rR\fcopiesUnsent\x12%\n" +
-	"\x0ecopies_missing\x18\b \x01(\rR\rcopiesMissing\"\xb8\x01\n" +
+	"\x0ecopies_missing\x18\b \x01(\rR\rcopiesMissingB\r\n" +
+	"\v_part_error\"\xb8\x01\n" +
 	"\x05Norms\x12!\n" +
 	"\fpart_squares\x18\x01 \x03(\x01R\vpartSquares\x12%\n" +
 	"\x0eresult_squares\x18\x02 \x01(\x01R\rresultSquares\x12#\n" +
@@ -3734,9 +3788,11 @@ func file_swarmweave_v1_control_proto_init() {
 	file_swarmweave_v1_recipe_proto_init()
 	file_swarmweave_v1_sketch_proto_init()
 	file_swarmweave_v1_state_proto_init()
+	file_swarmweave_v1_control_proto_msgTypes[7].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[15].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[16].OneofWrappers = []any{}
+	file_swarmweave_v1_control_proto_msgTypes[17].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[20].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[22].OneofWrappers = []any{}
 	file_swarmweave_v1_control_proto_msgTypes[30].OneofWrappers = []any{}

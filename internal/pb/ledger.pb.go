@@ -1188,6 +1188,8 @@ type Receipt struct {
 	// Only older releases wrote it. Those before them did not say whether a run has a state.
 	KeepersBefore []uint64 `protobuf:"fixed64,129,rep,packed,name=keepers_before,json=keepersBefore,proto3" json:"keepers_before,omitempty"`
 	Scale         *Scale   `protobuf:"bytes,80,opt,name=scale,proto3" json:"scale,omitempty"`
+	// The next step needs half of its voters: these, and the members that have a weight. See package admission.
+	Voters []*Receipt_Voter `protobuf:"bytes,310,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Only in a training run.
 	Guard *Guard `protobuf:"bytes,210,opt,name=guard,proto3" json:"guard,omitempty"`
 	// Only in a pipeline: the Euclidean norm of all stages' results together. Until the barrier, it is the stage's own.
@@ -1471,6 +1473,13 @@ func (x *Receipt) GetKeepersBefore() []uint64 {
 func (x *Receipt) GetScale() *Scale {
 	if x != nil {
 		return x.Scale
+	}
+	return nil
+}
+
+func (x *Receipt) GetVoters() []*Receipt_Voter {
+	if x != nil {
+		return x.Voters
 	}
 	return nil
 }
@@ -2337,6 +2346,59 @@ func (x *Receipt_Totals) GetLoss() float64 {
 	return 0
 }
 
+type Receipt_Voter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The last step for which it handed in a weight, or 0.
+	Step          uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt_Voter) Reset() {
+	*x = Receipt_Voter{}
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt_Voter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt_Voter) ProtoMessage() {}
+
+func (x *Receipt_Voter) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt_Voter.ProtoReflect.Descriptor instead.
+func (*Receipt_Voter) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_ledger_proto_rawDescGZIP(), []int{10, 2}
+}
+
+func (x *Receipt_Voter) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Receipt_Voter) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
 type Account_Line struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2356,7 +2418,7 @@ type Account_Line struct {
 
 func (x *Account_Line) Reset() {
 	*x = Account_Line{}
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2430,7 @@ func (x *Account_Line) String() string {
 func (*Account_Line) ProtoMessage() {}
 
 func (x *Account_Line) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_ledger_proto_msgTypes[23]
+	mi := &file_swarmweave_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2616,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
 	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xed\x0f\n" +
+	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xd1\x10\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2595,7 +2657,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\bsketched\x18C \x01(\bR\bsketched\x12#\n" +
 	"\raborts_before\x18D \x01(\x04R\fabortsBefore\x12&\n" +
 	"\x0ekeepers_before\x18\x81\x01 \x03(\x06R\rkeepersBefore\x12*\n" +
-	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x12+\n" +
+	"\x05scale\x18P \x01(\v2\x14.swarmweave.v1.ScaleR\x05scale\x125\n" +
+	"\x06voters\x18\xb6\x02 \x03(\v2\x1c.swarmweave.v1.Receipt.VoterR\x06voters\x12+\n" +
 	"\x05guard\x18\xd2\x01 \x01(\v2\x14.swarmweave.v1.GuardR\x05guard\x12\x12\n" +
 	"\x04norm\x18Z \x01(\x01R\x04norm\x123\n" +
 	"\bconducts\x18\xbf\x01 \x03(\v2\x16.swarmweave.v1.ConductR\bconducts\x12+\n" +
@@ -2620,7 +2683,10 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x01(\rR\amembers\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12\x17\n" +
 	"\x04loss\x18\x03 \x01(\x01H\x00R\x04loss\x88\x01\x01B\a\n" +
-	"\x05_lossB\x11\n" +
+	"\x05_loss\x1a+\n" +
+	"\x05Voter\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04stepB\x11\n" +
 	"\x0f_inherited_stepJ\x06\b\x9c\x04\x10\x9d\x04J\x04\b=\x10>J\x04\b@\x10AJ\x04\bA\x10BJ\x04\bB\x10CJ\x04\bE\x10FJ\x06\b\xa9\x01\x10\xaa\x01J\x06\b\xaa\x01\x10\xab\x01J\x06\b\xab\x01\x10\xac\x01J\x06\b\xac\x01\x10\xad\x01\"p\n" +
 	"\aConduct\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
@@ -2685,7 +2751,7 @@ func file_swarmweave_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_swarmweave_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(Controls_State)(0),    // 0: swarmweave.v1.Controls.State
 	(Drop_Reason)(0),       // 1: swarmweave.v1.Drop.Reason
@@ -2712,29 +2778,30 @@ var file_swarmweave_v1_ledger_proto_goTypes = []any{
 	(*Plan_Stage)(nil),     // 22: swarmweave.v1.Plan.Stage
 	(*Receipt_Member)(nil), // 23: swarmweave.v1.Receipt.Member
 	(*Receipt_Totals)(nil), // 24: swarmweave.v1.Receipt.Totals
-	(*Account_Line)(nil),   // 25: swarmweave.v1.Account.Line
-	(*WeightsFile)(nil),    // 26: swarmweave.v1.WeightsFile
-	(*Pipeline)(nil),       // 27: swarmweave.v1.Pipeline
-	(*Suspension)(nil),     // 28: swarmweave.v1.Suspension
-	(*Waiver)(nil),         // 29: swarmweave.v1.Waiver
-	(*Span)(nil),           // 30: swarmweave.v1.Span
-	(*Verdict)(nil),        // 31: swarmweave.v1.Verdict
-	(*Rollback)(nil),       // 32: swarmweave.v1.Rollback
-	(*Sketch)(nil),         // 33: swarmweave.v1.Sketch
-	(*Guard)(nil),          // 34: swarmweave.v1.Guard
-	(*Mark)(nil),           // 35: swarmweave.v1.Mark
+	(*Receipt_Voter)(nil),  // 25: swarmweave.v1.Receipt.Voter
+	(*Account_Line)(nil),   // 26: swarmweave.v1.Account.Line
+	(*WeightsFile)(nil),    // 27: swarmweave.v1.WeightsFile
+	(*Pipeline)(nil),       // 28: swarmweave.v1.Pipeline
+	(*Suspension)(nil),     // 29: swarmweave.v1.Suspension
+	(*Waiver)(nil),         // 30: swarmweave.v1.Waiver
+	(*Span)(nil),           // 31: swarmweave.v1.Span
+	(*Verdict)(nil),        // 32: swarmweave.v1.Verdict
+	(*Rollback)(nil),       // 33: swarmweave.v1.Rollback
+	(*Sketch)(nil),         // 34: swarmweave.v1.Sketch
+	(*Guard)(nil),          // 35: swarmweave.v1.Guard
+	(*Mark)(nil),           // 36: swarmweave.v1.Mark
 }
 var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
-	26, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
-	27, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
+	27, // 0: swarmweave.v1.Settings.weights:type_name -> swarmweave.v1.WeightsFile
+	28, // 1: swarmweave.v1.Settings.pipeline:type_name -> swarmweave.v1.Pipeline
 	4,  // 2: swarmweave.v1.Settings.bounds:type_name -> swarmweave.v1.Bounds
 	0,  // 3: swarmweave.v1.Controls.state:type_name -> swarmweave.v1.Controls.State
-	28, // 4: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
-	29, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
-	30, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
-	30, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
-	30, // 8: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
-	31, // 9: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
+	29, // 4: swarmweave.v1.Controls.reinstated:type_name -> swarmweave.v1.Suspension
+	30, // 5: swarmweave.v1.Controls.waivers:type_name -> swarmweave.v1.Waiver
+	31, // 6: swarmweave.v1.Controls.backed_up:type_name -> swarmweave.v1.Span
+	31, // 7: swarmweave.v1.Controls.backing_up:type_name -> swarmweave.v1.Span
+	31, // 8: swarmweave.v1.Controls.backed_up_before:type_name -> swarmweave.v1.Span
+	32, // 9: swarmweave.v1.Controls.objections:type_name -> swarmweave.v1.Verdict
 	6,  // 10: swarmweave.v1.Controls.editions:type_name -> swarmweave.v1.Edition
 	6,  // 11: swarmweave.v1.Controls.edition:type_name -> swarmweave.v1.Edition
 	6,  // 12: swarmweave.v1.Controls.coming:type_name -> swarmweave.v1.Edition
@@ -2748,32 +2815,33 @@ var file_swarmweave_v1_ledger_proto_depIdxs = []int32{
 	23, // 20: swarmweave.v1.Receipt.guests:type_name -> swarmweave.v1.Receipt.Member
 	24, // 21: swarmweave.v1.Receipt.whole:type_name -> swarmweave.v1.Receipt.Totals
 	6,  // 22: swarmweave.v1.Receipt.edition:type_name -> swarmweave.v1.Edition
-	32, // 23: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
-	33, // 24: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
-	33, // 25: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
+	33, // 23: swarmweave.v1.Receipt.rollbacks:type_name -> swarmweave.v1.Rollback
+	34, // 24: swarmweave.v1.Receipt.sketch:type_name -> swarmweave.v1.Sketch
+	34, // 25: swarmweave.v1.Receipt.lone_sketch:type_name -> swarmweave.v1.Sketch
 	5,  // 26: swarmweave.v1.Receipt.tie:type_name -> swarmweave.v1.Volunteer
 	11, // 27: swarmweave.v1.Receipt.scale:type_name -> swarmweave.v1.Scale
-	34, // 28: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
-	13, // 29: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
-	25, // 30: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
-	18, // 31: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
-	16, // 32: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
-	18, // 33: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
-	16, // 34: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
-	35, // 35: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
-	18, // 36: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
-	18, // 37: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
-	18, // 38: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
-	35, // 39: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
-	18, // 40: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
-	18, // 41: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
-	21, // 42: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
-	3,  // 43: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	25, // 28: swarmweave.v1.Receipt.voters:type_name -> swarmweave.v1.Receipt.Voter
+	35, // 29: swarmweave.v1.Receipt.guard:type_name -> swarmweave.v1.Guard
+	13, // 30: swarmweave.v1.Receipt.conducts:type_name -> swarmweave.v1.Conduct
+	26, // 31: swarmweave.v1.Account.lines:type_name -> swarmweave.v1.Account.Line
+	18, // 32: swarmweave.v1.DealRequest.testimonies:type_name -> swarmweave.v1.Testimony
+	16, // 33: swarmweave.v1.DealRequest.dataset:type_name -> swarmweave.v1.Dataset
+	18, // 34: swarmweave.v1.Dealt.testimony:type_name -> swarmweave.v1.Testimony
+	16, // 35: swarmweave.v1.Dealt.datasets:type_name -> swarmweave.v1.Dataset
+	36, // 36: swarmweave.v1.Testimony.mark:type_name -> swarmweave.v1.Mark
+	18, // 37: swarmweave.v1.Dossier.plan:type_name -> swarmweave.v1.Testimony
+	18, // 38: swarmweave.v1.Dossier.steps:type_name -> swarmweave.v1.Testimony
+	18, // 39: swarmweave.v1.Dossier.lost:type_name -> swarmweave.v1.Testimony
+	36, // 40: swarmweave.v1.Dossier.taught:type_name -> swarmweave.v1.Mark
+	18, // 41: swarmweave.v1.Dossier.deal:type_name -> swarmweave.v1.Testimony
+	18, // 42: swarmweave.v1.Credence.lacks:type_name -> swarmweave.v1.Testimony
+	21, // 43: swarmweave.v1.Plan.Stage.groups:type_name -> swarmweave.v1.Plan.Group
+	3,  // 44: swarmweave.v1.Receipt.Member.coding:type_name -> swarmweave.v1.Range
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_ledger_proto_init() }
@@ -2789,14 +2857,14 @@ func file_swarmweave_v1_ledger_proto_init() {
 	file_swarmweave_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	file_swarmweave_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
-	file_swarmweave_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_swarmweave_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_ledger_proto_rawDesc), len(file_swarmweave_v1_ledger_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

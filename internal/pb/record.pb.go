@@ -31,7 +31,9 @@ type RoundRecord struct {
 	// Of every open round. They replace all earlier ones.
 	Clocks []*Clock `protobuf:"bytes,2,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	// Of the rounds that have news. Each stays until its stage has another, or a receipt.
-	Memberships   []*Membership `protobuf:"bytes,3,rep,name=memberships,proto3" json:"memberships,omitempty"`
+	Memberships []*Membership `protobuf:"bytes,3,rep,name=memberships,proto3" json:"memberships,omitempty"`
+	// The archives that have been heard, and have neither said goodbye nor been revoked. They replace all earlier ones.
+	Archives      []uint64 `protobuf:"fixed64,4,rep,packed,name=archives,proto3" json:"archives,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *RoundRecord) GetClocks() []*Clock {
 func (x *RoundRecord) GetMemberships() []*Membership {
 	if x != nil {
 		return x.Memberships
+	}
+	return nil
+}
+
+func (x *RoundRecord) GetArchives() []uint64 {
+	if x != nil {
+		return x.Archives
 	}
 	return nil
 }
@@ -383,11 +392,12 @@ var File_swarmweave_v1_record_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1aswarmweave/v1/record.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/control.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\x90\x01\n" +
+	"\x1aswarmweave/v1/record.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/control.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x1aswarmweave/v1/sketch.proto\x1a\x19swarmweave/v1/state.proto\"\xac\x01\n" +
 	"\vRoundRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x06clocks\x18\x02 \x03(\v2\x14.swarmweave.v1.ClockR\x06clocks\x12;\n" +
-	"\vmemberships\x18\x03 \x03(\v2\x19.swarmweave.v1.MembershipR\vmemberships\"\x83\x01\n" +
+	"\vmemberships\x18\x03 \x03(\v2\x19.swarmweave.v1.MembershipR\vmemberships\x12\x1a\n" +
+	"\barchives\x18\x04 \x03(\x06R\barchives\"\x83\x01\n" +
 	"\x05Clock\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +

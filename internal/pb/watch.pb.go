@@ -704,7 +704,9 @@ type Glance_Stage struct {
 	// The pipeline's microbatches have stood still for a deadline, as none of this stage's trainers answers.
 	HoldsUp bool `protobuf:"varint,42,opt,name=holds_up,json=holdsUp,proto3" json:"holds_up,omitempty"`
 	// Its hand-ins have come before the end of its microbatches, so the round's clock does not run yet.
-	Early         bool `protobuf:"varint,43,opt,name=early,proto3" json:"early,omitempty"`
+	Early bool `protobuf:"varint,43,opt,name=early,proto3" json:"early,omitempty"`
+	// Why its round may not begin, and what ends that. Usually empty.
+	Awaits        string `protobuf:"bytes,310,opt,name=awaits,proto3" json:"awaits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -837,13 +839,20 @@ func (x *Glance_Stage) GetEarly() bool {
 	return false
 }
 
+func (x *Glance_Stage) GetAwaits() string {
+	if x != nil {
+		return x.Awaits
+	}
+	return ""
+}
+
 var File_swarmweave_v1_watch_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"\n" +
 	"\x19swarmweave/v1/watch.proto\x12\rswarmweave.v1\x1a\x1bswarmweave/v1/archive.proto\x1a\x1aswarmweave/v1/ledger.proto\"'\n" +
 	"\vPeekRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd7\x10\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xf0\x10\n" +
 	"\x06Glance\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12\x1f\n" +
@@ -906,7 +915,7 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	"carriesAll\x1ab\n" +
 	"\x04Port\x12*\n" +
 	"\x02up\x18\x01 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x02up\x12.\n" +
-	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\x83\x04\n" +
+	"\x04down\x18\x02 \x01(\v2\x1a.swarmweave.v1.Glance.LinkR\x04down\x1a\x9c\x04\n" +
 	"\x05Stage\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x18\n" +
@@ -925,7 +934,8 @@ const file_swarmweave_v1_watch_proto_rawDesc = "" +
 	" \x01(\v2\x1f.swarmweave.v1.Glance.PrecisionR\tprecision\x12\x18\n" +
 	"\adecided\x18) \x01(\bR\adecided\x12\x19\n" +
 	"\bholds_up\x18* \x01(\bR\aholdsUp\x12\x14\n" +
-	"\x05early\x18+ \x01(\bR\x05earlyB\r\n" +
+	"\x05early\x18+ \x01(\bR\x05early\x12\x17\n" +
+	"\x06awaits\x18\xb6\x02 \x01(\tR\x06awaitsB\r\n" +
 	"\v_elapsed_msB\f\n" +
 	"\n" +
 	"_piping_ms2B\n" +

@@ -72,6 +72,9 @@ var rules = map[protoreflect.FullName]rule{
 	"Sighting.log_sizes":      {signed: true},
 	"HandIn.weight":           {judged: true},
 	"HandIn.norm":             {judged: true},
+	"Progress.means_chunks":   {longest: unbounded},
+	"Progress.part_error":     {judged: true},
+	"Progress.means_error":    {judged: true},
 	"Norms.part_squares":      {judged: true},
 	"Norms.result_squares":    {judged: true},
 }
