@@ -65,7 +65,7 @@ class Life:
         first = self._write_code("first", learning_rate=size.learning_rate)
         self.jobs[1] = Job(settings.read(first))
         flags = [f"--dir={folder / 'coordinator'}", f"--address={self.address}", f"--deadline={size.deadline}"]
-        assert organiser.create(self.jobs[1], flags) == 0
+        assert organiser.create(self.jobs[1], first, flags) == 0
         run.start("coordinator", "coordinator")
         run.until("the coordinator answers", lambda: run.ask("status"))
         self._publish(first.parent, "-m", "swarmweave.train", "run", "train.toml", "--verbose")

@@ -35,9 +35,6 @@ func (s Store) aside(name string) Store {
 	return Store{Dir: filepath.Join(s.Dir, "set-aside", name), home: s.Dir}
 }
 
-// Companions is a folder of which every export gets a copy, such as a configuration and a tokenizer. A script or a person fills it.
-func (s Store) Companions() string { return filepath.Join(s.Dir, "model-files") }
-
 // Snapshots has the stages' states.
 func (s Store) Snapshots() checkpointstore.Store { return s.store("checkpoints") }
 

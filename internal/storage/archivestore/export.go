@@ -28,7 +28,7 @@ const (
 	settingsPrefix  = "settings/"
 )
 
-// Export joins the stages' states, which must be safetensors files, into two new files in a folder, beside the archive's companions.
+// Export joins the stages' states, which must be safetensors files, into two new files in a folder, beside their edition's companions.
 func (m Model) Export(dir string) error { return m.export(dir, OptimizerFile, ModelFile) }
 
 // ExportWeights leaves the optimizer's state out.
@@ -46,7 +46,13 @@ func (m Model) export(dir string, names ...string) error {
 		}
 	}
 	files := map[string]safetensors.File{ModelFile: weights, OptimizerFile: training}
-	err = copyMissing(m.companions, dir)
+	companions, err := m.store.companionsOf(editionOf(training.Metadata[ofStage(0, "optimizer")]))
+	if err != nil {
+		return err
+	}
+	for _, folder := range companions {
+		err = cmp.Or(err, copyMissing(folder, dir))
+	}
 	for i := 0; err == nil && i < len(names); i++ {
 		err = atomicfile.Write(filepath.Join(dir, names[i]), files[names[i]].Encode())
 	}

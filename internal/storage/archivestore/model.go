@@ -30,7 +30,7 @@ type Model struct {
 	// Doubted is a newer state that only Choice.Step would give, or nil.
 	Doubted *State
 
-	companions string
+	store Store
 }
 
 // A State is a file that a checkpoint names, or that an older release has archived.
@@ -106,7 +106,7 @@ func (s Store) Choose(choice Choice) (Model, error) {
 	if model.Stages == nil {
 		return Model{}, model.whyNone(all, stages, choice)
 	}
-	model.companions = s.Companions()
+	model.store = s
 	return model, nil
 }
 

@@ -20,7 +20,7 @@ def _parser() -> argparse.ArgumentParser:
         return commands.add_parser(name, help=purpose, description=purpose)
 
     def add_with_settings(name: str, purpose: str) -> argparse.ArgumentParser:
-        (command := add(name, purpose)).add_argument("settings", type=Path, help="a TOML file")
+        (command := add(name, purpose)).add_argument("file", metavar="settings", type=Path, help="a TOML file")
         return command
 
     shard = add("shard", "Make token shards from text.")
@@ -48,8 +48,8 @@ def main(arguments: Sequence[str] | None = None) -> None:
     logging.basicConfig(format="%(message)s")
     logging.getLogger("swarmweave.train").setLevel(logging.DEBUG if vars(flags).get("verbose") else logging.INFO)
     try:
-        if "settings" in flags:  # before the slow imports, so that a typo is told at once
-            flags.settings = settings.read(flags.settings)
+        if "file" in flags:  # before the slow imports, so that a typo is told at once
+            flags.settings = settings.read(flags.file)
         getattr(importlib.import_module(".commands", __package__), flags.command)(flags)
     except SystemExit:  # as `Stopped` is, though it is an `Error` too
         raise

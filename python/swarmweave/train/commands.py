@@ -2,13 +2,16 @@
 
 import argparse
 import sys
+import tempfile
+from pathlib import Path
 
 from transformers import AutoTokenizer
 from transformers.utils.logging import disable_progress_bar
 
 from ..peer import Peer
-from . import loops, organiser, text
-from .job import Job, fetch
+from . import loops, organiser, text, trial
+from .job import Job
+from .model import fetch
 
 if not sys.stderr.isatty():
     disable_progress_bar()
@@ -25,15 +28,16 @@ def shard(flags: argparse.Namespace) -> None:
 def check(flags: argparse.Namespace) -> None:
     job = Job(flags.settings)
     job.tokenizer()
-    job.microbatch(0)
     job.data.training.check_all()
     job.data.held_out.check_all()
+    with tempfile.TemporaryDirectory(prefix="swarmweave-weights-") as folder:
+        trial.write_first(job, Path(folder), with_weights=False)
     epochs = job.settings.steps * job.settings.microbatches * job.settings.rows / len(job.data.training)
     print(f"All is sound. {job.settings.steps:,} steps of {job.step_tokens:,} tokens make {epochs:.2f} epochs.")
 
 
 def init(flags: argparse.Namespace) -> None:
-    sys.exit(organiser.create(Job(flags.settings), flags.flags))
+    sys.exit(organiser.create(Job(flags.settings), flags.file, flags.flags))
 
 
 def run(flags: argparse.Namespace) -> None:

@@ -1,25 +1,19 @@
 """What the settings make: a model, its optimizer and its data. Nothing here knows of a peer."""
 
+import copy
 from collections.abc import Iterable
 from typing import Any, cast
 
 import torch
-from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
+from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer, PreTrainedConfig
 
 from ..errors import Error
 from ..torch import Part, causal_lm, sample_at
 from ..torch.activations import Codec
 from . import text
+from .model import exported_config, fetch, fingerprint, generation_config
 from .settings import Settings
 from .shards import Data
-
-
-def fetch(kind: Any, name: str, **options: Any) -> Any:
-    """Loads something of a model's, from a folder or the hub. It never runs code that comes with the model."""
-    try:
-        return kind.from_pretrained(name, trust_remote_code=False, **options)
-    except (OSError, ValueError) as error:
-        raise Error(f"cannot load {name}, as a folder or from Hugging Face: {error}".splitlines()[0]) from error
 
 
 class Job:
@@ -36,6 +30,8 @@ class Job:
         rows = "fixed.rows" if settings.stages > 1 else "rows"
         # What all trainers must agree on, beside what any recipe has.
         self.agreed: dict[str, object] = {"data": index.digest(), "seed": settings.seed, rows: settings.rows}
+        written, _ = PreTrainedConfig.get_config_dict(settings.model, revision=settings.revision)
+        self.agreed |= {"fixed.model_config": fingerprint(written), "fixed.data_tokenizer": index.tokenizer}
 
     def fetch(self, kind: Any, **options: Any) -> Any:
         return fetch(kind, self.settings.model, revision=self.settings.revision, **options)
@@ -54,11 +50,27 @@ class Job:
         """Those that are predicted, which a sample's first is not."""
         return self.settings.microbatches * self.settings.rows * (self.data.index.length - 1)
 
-    def build(self, stage: int, device: torch.device) -> Part:
-        """Its weights are random, and count only if the run has none."""
+    def new_model(self) -> Any:
+        """Its weights are random, and follow from the seed."""
         torch.manual_seed(self.settings.seed)
-        model = AutoModelForCausalLM.from_config(self.config, dtype=torch.float32, trust_remote_code=False)
+        config = copy.deepcopy(self.config)  # some families change theirs
+        model = AutoModelForCausalLM.from_config(config, dtype=torch.float32, trust_remote_code=False)
         torch.seed()  # each trainer has its own dropout
+        return model
+
+    def outline(self) -> Any:
+        """The model without its values."""
+        with torch.device("meta"):
+            return self.new_model()
+
+    def companions(self) -> list[Any]:
+        """What an export needs beside its weights."""
+        generation = generation_config(self.settings.model, self.settings.revision)
+        return [exported_config(self.outline()), self.tokenizer(), *filter(None, [generation])]
+
+    def build(self, stage: int, device: torch.device) -> Part:
+        """Its weights count only if the run has none."""
+        model = self.new_model()
         module = causal_lm.cut(model, stage, self.settings.stages) if self.settings.stages > 1 else model
         part = Part(module.to(device), *self.optimize(module))
         part.settings = dict(self.agreed)

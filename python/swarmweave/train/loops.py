@@ -1,6 +1,5 @@
 """Trains a job with a peer, or follows the run in its archive."""
 
-import contextlib
 import functools
 import itertools
 import logging
@@ -8,7 +7,6 @@ from collections.abc import Iterator
 from concurrent.futures import Future
 
 import torch
-from transformers import GenerationConfig
 
 from ..errors import Error
 from ..messages import Receipt
@@ -27,19 +25,11 @@ def train(job: Job, peer: Peer) -> None:
     if (stages := peer.check_recipe().stages) != job.settings.stages:
         raise Error(f"the settings have stages = {job.settings.stages}, but the run was created with {stages}")
     if is_archive := peer.status().archive:
-        _prepare_exports(job, peer)
+        export_with(peer, *job.companions())
     device = torch.device("cpu") if is_archive else best_device()
     log.info("training %s on %s", job.settings.model, device)
     (_in_stages if stages > 1 else _whole)(job, peer, device)
     log.info("the run has had its %d steps", job.settings.steps)
-
-
-def _prepare_exports(job: Job, peer: Peer) -> None:
-    job.config.dtype = torch.float32  # or `from_pretrained` would round the export to the first model's type
-    companions = [job.config, job.tokenizer()]
-    with contextlib.suppress(OSError):  # a model need not have one
-        companions.append(GenerationConfig.from_pretrained(job.settings.model, revision=job.settings.revision))
-    export_with(peer, *companions)
 
 
 def _whole(job: Job, peer: Peer, device: torch.device) -> None:

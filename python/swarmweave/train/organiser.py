@@ -1,36 +1,57 @@
 """The organiser's ends of a run: creating it from the settings, and evaluating what it exports."""
 
+import argparse
 import json
 import math
+import os
 import subprocess
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
 import torch
-from transformers import AutoModelForCausalLM
 
 from .. import daemon
 from ..errors import Error
 from ..torch import activation_bytes, causal_lm
-from .job import Job, best_device, fetch
+from . import settings, trial
+from .job import Job, best_device
+from .model import commit_of
 
 EVALUATION = "evaluation.json"  # the archive reads it
 
 
-def create(job: Job, flags: Sequence[str]) -> int:
+def create(job: Job, file: Path, flags: Sequence[str]) -> int:
     """Runs `swarmweave init` with these flags and those that follow from the settings, and returns its status."""
     job.tokenizer()
     job.microbatch(0)  # a server that cannot give one should not be found out by the volunteers
     given = {flag.partition("=")[0] for flag in flags}
     if doubled := given & {"--stages", "--microbatches", "--overlap"}:
         raise Error(f"give {min(doubled).removeprefix('--')} in the settings file, and not as a flag")
-    own = _pipeline_flags(job) if job.settings.stages > 1 else []
+    weights = _given_weights(flags)
     with tempfile.TemporaryDirectory(prefix="swarmweave-weights-") as folder:
-        if job.settings.pretrained and "--weights" not in given:
-            job.fetch(AutoModelForCausalLM).save_pretrained(folder, save_original_format=False)
-            own.append(f"--weights={folder}")
+        own = [f"--weights={folder}"] if job.settings.pretrained and not weights else []
+        trial.write_first(job, Path(folder), with_weights=bool(own))
+        if weights:
+            trial.check_given(job, Path(weights).expanduser())
+        own += _pipeline_flags(job) if job.settings.stages > 1 else []
+        if pins := _pins(job):
+            settings.pin(file, pins)
         return subprocess.run([daemon.binary(), "init", *own, *flags]).returncode
+
+
+def _given_weights(flags: Sequence[str]) -> str:
+    parser = argparse.ArgumentParser(prog="swarmweave-train init", add_help=False, allow_abbrev=False)
+    parser.add_argument("--weights", default=os.environ.get("SWARMWEAVE_WEIGHTS", ""))
+    return str(parser.parse_known_args(flags)[0].weights)
+
+
+def _pins(job: Job) -> dict[str, str]:
+    """Names what has just been checked, where it comes from a server that could give something else later."""
+    pins = {"data_sha256": job.data.index.digest()} if "://" in job.settings.data else {}
+    if not Path(job.settings.model).is_dir():
+        pins["revision"] = commit_of(job.settings.model, job.settings.revision)
+    return pins
 
 
 def _pipeline_flags(job: Job) -> list[str]:
@@ -45,10 +66,8 @@ def evaluate(job: Job, export: Path | None) -> float:
     if not job.data.held_out:
         raise Error(f"{job.settings.data} has no held-out samples: shard more text, with --held-out above 0")
     if not export:
-        return held_out_loss(job, job.fetch(AutoModelForCausalLM, dtype=torch.float32))
-    model, loading = fetch(AutoModelForCausalLM, str(export.resolve(strict=True)), output_loading_info=True)
-    if missing := loading["missing_keys"]:
-        raise Error(f"{export} lacks {len(missing)} of its model's tensors, such as {min(missing)}")
+        return held_out_loss(job, trial.first_model(job))
+    model = trial.load_export(export.resolve(strict=True))
     if not math.isfinite(loss := held_out_loss(job, model)):
         raise Error(f"the held-out loss of {export} is {loss}")
     figures = {"loss": loss, "tokens": len(job.data.held_out) * (job.data.index.length - 1)}

@@ -5,7 +5,7 @@ import difflib
 import math
 import re
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import MISSING, dataclass
 from pathlib import Path
 from typing import Annotated, Any, get_type_hints
@@ -100,6 +100,19 @@ def read(path: Path) -> Settings:
         model=str(model) if model.is_dir() else settings.model,
         data=settings.data if "://" in settings.data else str(data),
     )
+
+
+def pin(path: Path, values: Mapping[str, str]) -> None:
+    """Adds those of these settings that a file leaves out."""
+    text = path.read_bytes().decode("utf-8-sig")
+    lines = [f'{name} = "{value}"' for name, value in values.items() if name not in tomllib.loads(text)]
+    if not lines:
+        return
+    try:
+        with path.open("a", encoding="utf-8", newline="\r\n" if "\r\n" in text else "\n") as file:
+            file.write("\n# Pinned by `init`.\n" + "".join(f"{line}\n" for line in lines))
+    except OSError as error:
+        raise Error(f"cannot write to {path} ({error.strerror}): add {' and '.join(lines)} yourself") from error
 
 
 def _parse(given: dict[str, Any]) -> Settings:

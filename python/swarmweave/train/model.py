@@ -1,0 +1,71 @@
+"""A Hugging Face model's files: those that a run begins with, and those that go with its exports."""
+
+import copy
+import hashlib
+import json
+from pathlib import Path
+from typing import Any
+
+import torch
+from huggingface_hub import hf_hub_download, is_offline_mode
+from transformers import GenerationConfig
+
+from ..errors import Error
+from ..torch.recipe import NOT_CONFIG
+
+
+def fetch(kind: Any, name: str, **options: Any) -> Any:
+    """Loads something of a model's, from a folder or the hub. It never runs code that comes with the model."""
+    try:
+        return kind.from_pretrained(name, trust_remote_code=False, **options)
+    except Exception as error:  # each format, quantiser and proxy has its own
+        raise Error(f"cannot load {name}, as a folder or from Hugging Face: {first_line(error)}") from error
+
+
+def first_line(error: Exception) -> str:
+    return str(error).strip().partition("\n")[0] or repr(error)
+
+
+def commit_of(name: str, revision: str) -> str:
+    """The hub's cache names a folder after each commit."""
+    return Path(hf_hub_download(name, "config.json", revision=revision)).parent.name
+
+
+def fingerprint(written: dict[str, Any]) -> str:
+    """Names a configuration as its file has it. Once loaded, it has whatever a release of transformers adds."""
+
+    def essence(value: Any) -> Any:
+        if not isinstance(value, dict):
+            return value
+        return {key: essence(inner) for key, inner in value.items() if key not in NOT_CONFIG and key[:1] != "_"}
+
+    return hashlib.sha256(json.dumps(essence(written), sort_keys=True).encode()).hexdigest()
+
+
+def exported_config(model: Any) -> Any:
+    """Describes what is trained. That is in float32, and may be only the text model of a larger one."""
+
+    def make_plain(config: Any) -> None:
+        config.dtype = torch.float32
+        for key in ("quantization_config", "transformers_weights"):  # the second names the first model's file
+            vars(config).pop(key, None)
+        for name in config.sub_configs:
+            if (inner := getattr(config, name, None)) is not None:
+                make_plain(inner)
+
+    make_plain(config := copy.deepcopy(model.config))
+    config.architectures = [type(model).__name__]
+    return config
+
+
+def generation_config(name: str, revision: str) -> Any | None:
+    """A model need not have one. But a hub that fails has not said so."""
+    if Path(name).is_dir() and not Path(name, "generation_config.json").exists():
+        return None
+    try:
+        return GenerationConfig.from_pretrained(name, revision=revision)
+    except OSError as error:
+        status = getattr(getattr(error.__cause__, "response", None), "status_code", None)
+        if status == 404 or (is_offline_mode() and not Path(name).is_dir()):
+            return None
+        raise Error(f"cannot load the generation_config.json of {name}: {first_line(error)}") from error

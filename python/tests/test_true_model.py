@@ -1,0 +1,217 @@
+"""The model that a run begins with is the one that was named, and an export is the one that was trained."""
+
+import json
+import sys
+from functools import partial
+
+import pytest
+import torch
+import transformers
+from safetensors.torch import load_file, save_file
+from transformers import AutoModelForCausalLM
+
+import swarmweave
+from life import serving, tiny
+from swarmweave.torch import Optimizer
+from swarmweave.train import organiser, settings, trial
+from swarmweave.train.__main__ import main
+from swarmweave.train.job import Job
+
+CPU = torch.device("cpu")
+TOKENS = torch.arange(3, 27).view(2, 12)
+SMALL = dict(
+    vocab_size=tiny.WORDS + 3,  # some families add tokens
+    hidden_size=32,
+    intermediate_size=32,
+    num_hidden_layers=2,
+    num_attention_heads=2,
+    num_key_value_heads=2,
+    head_dim=16,
+)
+
+
+def small(family, **more):
+    torch.manual_seed(3)
+    return AutoModelForCausalLM.from_config(transformers.AutoConfig.for_model(family, **SMALL | more))
+
+
+def edit_config(folder, **changes):
+    path = folder / "model" / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | changes))
+
+
+def job_of(folder, model=None, **more):
+    """Writes the settings. With a model, it saves that too, and makes its shards."""
+    if model is not None:
+        model.save_pretrained(folder / "model")
+        tiny.save_tokenizer(folder / "model")
+        (folder / "a.txt").write_text(" ".join(str(number**3) for number in range(300)))
+        main(["shard", f"{folder}/a.txt", f"--model={folder}/model", f"--to={folder}/tokens", "--length=16"])
+    values = {"model": "model", "data": "tokens", "steps": 3, "learning_rate": 0.01} | more
+    (folder / "train.toml").write_text("\n".join(f"{name} = {json.dumps(value)}" for name, value in values.items()))
+    return Job(settings.read(folder / "train.toml"))
+
+
+def init(folder, *flags):
+    with pytest.raises(SystemExit) as ended:
+        main(["init", f"{folder}/train.toml", f"--dir={folder}/run", "--address=127.0.0.1:7300", *flags])
+    return ended.value.code
+
+
+def with_a_vision_tower(folder):
+    text = SMALL | dict(layer_types=["linear_attention", "full_attention"], linear_num_key_heads=1)
+    text |= dict(linear_num_value_heads=1, linear_key_head_dim=8, linear_value_head_dim=8, dtype="bfloat16")
+    vision = dict(depth=1, hidden_size=8, intermediate_size=8, num_heads=1, out_hidden_size=32)
+    config = transformers.Qwen3_5Config(text_config=text, vision_config=vision)
+    job_of(folder, transformers.Qwen3_5ForConditionalGeneration(config).bfloat16())
+
+
+def in_float32_though_its_config_differs(folder):
+    job_of(folder, small("llama", tie_word_embeddings=True))
+    edit_config(folder, dtype="bfloat16")
+
+
+def in_fp8(folder):
+    job_of(folder, small("llama"))
+    weights = {name: weight.clone() for name, weight in load_file(folder / "model/model.safetensors").items()}
+    for name in [name for name in weights if "_proj" in name]:
+        weights[name] = (weights[name] * 512).to(torch.float8_e4m3fn)
+        weights[f"{name}_scale_inv"] = torch.full((1, 1), 1 / 512)
+    save_file(weights, folder / "model/model.safetensors", {"format": "pt"})
+    edit_config(folder, quantization_config={"quant_method": "fp8", "weight_block_size": [32, 32]})
+
+
+@pytest.mark.parametrize("save", [with_a_vision_tower, in_float32_though_its_config_differs, in_fp8])
+def test_the_first_weights_with_an_exports_files_are_the_named_model(tmp_path, save):
+    save(tmp_path)
+    (export := tmp_path / "export").mkdir()
+    trial.write_first(job_of(tmp_path), export, with_weights=True)
+
+    written = (export / "config.json").read_text()
+    assert "quantization" not in written
+    wanted = AutoModelForCausalLM.from_pretrained(tmp_path / "model", dtype=torch.float32)(TOKENS).logits
+    for kind in (getattr(transformers, json.loads(written)["architectures"][0]), AutoModelForCausalLM):
+        torch.testing.assert_close(kind.from_pretrained(export)(TOKENS).logits, wanted, rtol=0, atol=1e-6)
+
+
+@pytest.mark.parametrize("is_given", [False, True])
+def test_a_head_that_tying_would_lose_is_refused(tmp_path, is_given):
+    job_of(tmp_path, small("llama", tie_word_embeddings=False))
+    edit_config(tmp_path, tie_word_embeddings=True)
+    assert "set tie_word_embeddings to false" in str(init(tmp_path, *["--weights", f"{tmp_path}/model"] * is_given))
+
+
+def test_a_model_whose_file_lacks_a_tensor_is_refused(tmp_path):
+    job_of(tmp_path, small("llama").model)
+    assert "such as lm_head.weight" in str(init(tmp_path))
+
+
+@pytest.mark.parametrize("pretrained", [False, True])
+def test_a_model_that_sees_ahead_is_refused(tmp_path, pretrained):
+    job_of(tmp_path, small("bert"), pretrained=pretrained)
+    assert "(bert): it sees the tokens that it is to predict" in str(init(tmp_path))
+    edit_config(tmp_path, is_decoder=True)
+    assert init(tmp_path) == 0
+
+
+def test_a_first_model_that_is_not_pretrained_is_evaluated_as_trainers_build_it(tmp_path):
+    job = job_of(tmp_path, small("llama"), pretrained=False)
+    tokens = torch.from_numpy(job.data.held_out.take(range(len(job.data.held_out))))
+    wanted = job.build(0, CPU).module(tokens, labels=tokens).loss.item()
+    assert organiser.evaluate(job, None) == pytest.approx(wanted, abs=1e-5)
+
+
+def test_init_pins_data_that_a_server_could_replace(tmp_path):
+    with serving.Server(partial(serving.Ranges, directory=tmp_path)) as server:
+        job_of(tmp_path, small("llama"), data=f"{server.url}/tokens")
+        assert init(tmp_path) == 0
+        Job(settings.read(tmp_path / "train.toml"))
+        (tmp_path / "tokens").rename(tmp_path / "before")
+        main(["shard", f"{tmp_path}/a.txt", f"--model={tmp_path}/model", f"--to={tmp_path}/tokens", "--length=8"])
+        with pytest.raises(swarmweave.Error, match="other data than data_sha256 names"):
+            Job(settings.read(tmp_path / "train.toml"))
+
+
+def wrap(peer, job, agreed=None):
+    part = job.build(0, CPU)
+    return Optimizer(peer, part.module, part.optimizer, part.scheduler, settings=agreed or job.agreed)
+
+
+def step(optimizer):
+    optimizer.zero_grad()
+    optimizer.part.module(TOKENS, labels=TOKENS).loss.backward()
+    return optimizer.step()
+
+
+def test_no_edition_changes_the_model_or_the_tokenizer(tmp_path, swarm_of):
+    swarm, ada = swarm_of(None, "ada")
+    step(optimizer := wrap(ada, job_of(tmp_path, small("llama"))))
+    swarm.control("set", recipe_from="ada")
+    with pytest.raises(swarmweave.WrongRecipe):
+        step(optimizer), step(optimizer)
+
+    edit_config(tmp_path, hidden_act="relu")
+    with pytest.raises(swarmweave.WrongRecipe, match="model_config is"):
+        wrap(ada, job_of(tmp_path))
+    edit_config(tmp_path, hidden_act="silu", transformers_version="9.0.0")
+    sound = (index := tmp_path / "tokens/index.json").read_text()
+    index.write_text(json.dumps(json.loads(sound) | {"tokenizer": "another"}))
+    with pytest.raises(swarmweave.WrongRecipe, match="data_tokenizer is another"):
+        wrap(ada, job_of(tmp_path))
+    index.write_text(sound)
+    assert wrap(ada, job_of(tmp_path, learning_rate=0.5)).steps == 1
+
+
+def test_a_run_goes_on_that_began_without_naming_its_model(tmp_path, swarm_of):
+    job, (_, ada) = job_of(tmp_path, small("llama")), swarm_of(None, "ada")
+    step(wrap(ada, job, {name: job.agreed[name] for name in ("data", "seed", "rows")}))
+    assert wrap(ada, job).steps == 1
+
+
+FOLLOWER = """
+import sys, swarmweave, swarmweave.torch, torch, transformers
+model = transformers.AutoModelForCausalLM.from_pretrained(sys.argv[1], hidden_act=sys.argv[2])
+swarmweave.torch.export_with(peer := swarmweave.Peer.start(), model.config)
+swarmweave.torch.Optimizer(peer, model, torch.optim.SGD(model.parameters()))
+"""
+
+
+def test_an_export_has_the_config_of_its_own_step(tmp_path, swarm_of):
+    small("llama").save_pretrained(tmp_path)
+    swarm, ada = swarm_of(None, "ada")
+
+    def train(activation, number):
+        model = AutoModelForCausalLM.from_pretrained(tmp_path, hidden_act=activation)
+        step(optimizer := Optimizer(ada, model, torch.optim.SGD(model.parameters())))
+        swarm.control("set", recipe_from="ada")  # which makes a checkpoint
+        with pytest.raises(swarmweave.WrongRecipe):
+            step(optimizer), step(optimizer)
+        swarm.export(tmp_path / activation, step=number)
+
+    def follow(activation):
+        return swarm.add_archive(sys.executable, "-c", FOLLOWER, tmp_path, activation)
+
+    def exported(name, step):
+        swarmweave.daemon.run("export", str(tmp_path / name), dir=swarm.dir / "archive", step=step)
+        return json.loads((tmp_path / name / "config.json").read_text())["hidden_act"]
+
+    def until(holds):
+        swarm._find(lambda _: holds(), "the archive's script")
+
+    def is_kept(activation):
+        return any(activation in path.read_text() for path in swarm.dir.glob("archive/*-files/**/config.json"))
+
+    archive = follow("silu")
+    until(lambda: is_kept("silu"))
+    archive.kill()
+    archive = follow("gelu")
+    until(lambda: "another recipe" in (swarm.dir / "archive.log").read_text())
+    train("silu", 1)
+    assert exported("refused", 1) == "silu"
+    archive.kill()
+    follow("relu")
+    model = AutoModelForCausalLM.from_pretrained(tmp_path, hidden_act="relu")
+    Optimizer(ada, model, torch.optim.SGD(model.parameters()))
+    until(lambda: is_kept("relu"))
+    train("relu", 2)
+    assert [exported("older", 1), exported("newer", 2)] == ["silu", "relu"]
