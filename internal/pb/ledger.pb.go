@@ -1696,9 +1696,11 @@ func (x *DealRequest) GetDataset() *Dataset {
 
 // A Dataset is what places are turned into samples by. All who give one name must give one description.
 type Dataset struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Description   string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Description string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	// Only in the ledger: how many of the run's places were not its own. Its own end is the run's less these.
+	Others        uint64 `protobuf:"varint,3,opt,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1747,7 +1749,14 @@ func (x *Dataset) GetDescription() string {
 	return ""
 }
 
-// Dealt says that every place before its end has been given out. In a reply, the last ones are the caller's.
+func (x *Dataset) GetOthers() uint64 {
+	if x != nil {
+		return x.Others
+	}
+	return 0
+}
+
+// Dealt says that every place before its end has been given out. In a reply it counts one dataset's, and the last ones are the caller's.
 type Dealt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	End   uint64                 `protobuf:"varint,1,opt,name=end,proto3" json:"end,omitempty"`
@@ -2710,10 +2719,11 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\vDealRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12:\n" +
 	"\vtestimonies\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\x121\n" +
-	"\adataset\x18\xc8\x01 \x01(\v2\x16.swarmweave.v1.DatasetR\adataset\"?\n" +
+	"\adataset\x18\xc8\x01 \x01(\v2\x16.swarmweave.v1.DatasetR\adataset\"W\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vdescription\x18\x02 \x01(\tR\vdescription\"\x86\x01\n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x16\n" +
+	"\x06others\x18\x03 \x01(\x04R\x06others\"\x86\x01\n" +
 	"\x05Dealt\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\x04R\x03end\x126\n" +
 	"\ttestimony\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\ttestimony\x123\n" +
