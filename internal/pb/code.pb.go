@@ -64,7 +64,9 @@ type WhichReply struct {
 	// The code to run now. It is empty if none was published.
 	Current string `protobuf:"bytes,1,opt,name=current,proto3" json:"current,omitempty"`
 	// The code of some later step, if the ledger names any.
-	Coming        string `protobuf:"bytes,2,opt,name=coming,proto3" json:"coming,omitempty"`
+	Coming string `protobuf:"bytes,2,opt,name=coming,proto3" json:"coming,omitempty"`
+	// The organiser has ended the run.
+	Stopped       bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *WhichReply) GetComing() string {
 		return x.Coming
 	}
 	return ""
+}
+
+func (x *WhichReply) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 type PieceRequest struct {
@@ -223,11 +232,12 @@ var File_swarmweave_v1_code_proto protoreflect.FileDescriptor
 const file_swarmweave_v1_code_proto_rawDesc = "" +
 	"\n" +
 	"\x18swarmweave/v1/code.proto\x12\rswarmweave.v1\"\x0e\n" +
-	"\fWhichRequest\">\n" +
+	"\fWhichRequest\"X\n" +
 	"\n" +
 	"WhichReply\x12\x18\n" +
 	"\acurrent\x18\x01 \x01(\tR\acurrent\x12\x16\n" +
-	"\x06coming\x18\x02 \x01(\tR\x06coming\"<\n" +
+	"\x06coming\x18\x02 \x01(\tR\x06coming\x12\x18\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\"<\n" +
 	"\fPieceRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"5\n" +
