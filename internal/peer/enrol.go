@@ -24,7 +24,7 @@ func Enrol(ctx context.Context, config Config) (*identity.Credentials, error) {
 		return nil, err
 	}
 	if credentials.Role == identity.Peer {
-		if (credentials.Name == identity.ArchiveName) != (config.Authority != nil) {
+		if (credentials.Name == identity.ArchiveName) != config.isArchive() {
 			return nil, fmt.Errorf("an archive and a volunteer cannot share the folder %s: choose another --dir", config.Dir)
 		}
 		return credentials, nil
@@ -47,6 +47,8 @@ func Enrol(ctx context.Context, config Config) (*identity.Credentials, error) {
 		}
 	}
 }
+
+func (c Config) isArchive() bool { return c.Authority != nil || c.Name == identity.ArchiveName }
 
 // certify gets a certificate. An archive has the run's key, and makes its own.
 func certify(ctx context.Context, credentials *identity.Credentials, config Config) ([]byte, error) {

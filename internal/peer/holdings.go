@@ -57,7 +57,7 @@ type stateFile interface {
 
 func (p *Peer) newHoldings(host shelf.Host, store checkpointstore.Store, weightsPath string) *holdings {
 	h := &holdings{peer: p, shelf: shelf.New(p.member, vector.ChunkValues, host), store: store, weightsPath: weightsPath, forged: map[uint32]forgery{}}
-	h.Replica, h.store.Doubted = replica.New(time.Now(), p.member, h.shelf, p.config.Authority != nil), h.doubt
+	h.Replica, h.store.Doubted = replica.New(time.Now(), p.member, h.shelf, p.config.isArchive()), h.doubt
 	return h
 }
 
