@@ -36,9 +36,7 @@ var wipeOut = fault{"the volunteers lose their disks", func(w *world, struck *ma
 			pause(w, m, w.now+sleeps)
 			continue
 		}
-		m.stop()
-		m.files = nil
-		m.enrol()
+		m.wipe()
 		w.after(w.upTo(until-w.now), m.boot)
 	}
 }}

@@ -26,9 +26,7 @@ type file struct {
 	// synced is what the file held when it was last synced, or nil.
 	synced  []byte
 	removed bool
-	// failedSync means that it will never count as on disk: a second sync would prove nothing.
-	failedSync bool
-	// missedAt is when the judge first found that a fault had destroyed it.
+	// missedAt is when it was last removed, or its peer stopped.
 	missedAt time.Duration
 	// setAside means that an archive has moved it out of its own reach.
 	setAside bool
@@ -68,7 +66,7 @@ func (f *file) Remove() {
 	if f.doubted {
 		return
 	}
-	f.removed = true
+	f.removed, f.missedAt = true, f.machine.w.now
 	f.machine.w.judge.removed(f)
 }
 
@@ -96,7 +94,6 @@ func (f *file) isDamaged() bool {
 // keep syncs the file, and reports whether that worked.
 func (f *file) keep() bool {
 	if f.removed || f.machine.isFull() {
-		f.failedSync = true
 		return false
 	}
 	f.synced, f.checksums = bytes.Clone(f.data), nil
@@ -106,8 +103,8 @@ func (f *file) keep() bool {
 
 func (m *machine) isFull() bool { return m.w.now < m.fullUntil }
 
-// wasFull reports whether its peer has just said so. It may, for a while after the disk has room.
-func (m *machine) wasFull() bool { return m.saidFullAt > 0 && m.w.now < m.saidFullAt+time.Second }
+// wasFull is true for as long after the fault as a peer may take its disk for full, and a report is on its way.
+func (m *machine) wasFull() bool { return m.fullUntil > 0 && m.w.now < m.fullUntil+11*time.Second }
 
 // refusesBytes is true of some writes to a full disk; memory takes the others.
 func (m *machine) refusesBytes() bool { return m.isFull() && m.w.chance(0.3) }

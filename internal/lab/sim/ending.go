@@ -107,7 +107,10 @@ func (p *peer) leave() {
 			p.w.after(20*time.Millisecond, wait)
 			return
 		}
-		p.w.say(p.name, "leaves")
+		if p.w.say(p.name, "leaves"); !replica.IsParting() {
+			p.w.judge.checkGoodbye(p)
+		}
+		p.saidGoodbye = true
 		replica.Part(false)
 		p.ring()
 		p.w.after(400*time.Millisecond, p.stop)

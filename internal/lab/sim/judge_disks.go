@@ -2,9 +2,7 @@ package sim
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
-	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
 )
@@ -83,6 +81,7 @@ func (j *judge) removed(f *file) {
 	j.synced = slices.DeleteFunc(j.synced, func(c copyOnDisk) bool { return c.file == f })
 	if j.w.hasState() && !f.setAside && !f.machine.isForger() {
 		j.checkNeeded(f)
+		j.checkReplaced(f)
 		j.checkUndone(f)
 	}
 	id := f.machine.id
@@ -141,7 +140,6 @@ func (j *judge) pieces(stage uint32, floor uint64) (needed []piece) {
 // destroyed count until there has been time to notice that. A rollback lowers the floor, and a checkpoint
 // names a file, only for those who have been advised since.
 func (j *judge) checkNeeded(removed *file) {
-	const noticeTakes = 10 * time.Second
 	w := j.w
 	for stage := range w.settings.Stages {
 		floor := j.floor(stage)
@@ -150,15 +148,10 @@ func (j *judge) checkNeeded(removed *file) {
 		}
 		needed := j.pieces(stage, floor)
 		i := slices.IndexFunc(needed, func(p piece) bool { return p.isIn(removed, removed.synced) })
-		if i < 0 || (needed[i].isState && !j.knowsOf(removed)) {
+		if i < 0 || !j.knowsOf(removed) {
 			continue
 		}
-		disks := j.disksWith(func(c copyOnDisk) bool {
-			if c.removed || !slices.Contains(c.machine.files, c.file) {
-				c.missedAt = cmp.Or(c.missedAt, w.now)
-			}
-			return needed[i].isIn(c.file, c.synced) && (c.missedAt == 0 || w.now < c.missedAt+noticeTakes)
-		})
+		disks := j.disksWith(func(c copyOnDisk) bool { return needed[i].isIn(c.file, c.synced) && c.countsFor(removed.machine.peer) })
 		if !needed[i].isAmong(removed.machine.onDisk()) && !disks[removed.machine.id] && len(disks) < copiesOnDisk {
 			j.violate(stateKept, "%s removes a file of step %d (a state: %v), which stage %d needs from step %d on, and %d other disks have",
 				removed.machine.name, removed.step, needed[i].isState, stage, floor, len(disks))
@@ -166,17 +159,9 @@ func (j *judge) checkNeeded(removed *file) {
 	}
 }
 
-// knowsOf reports whether a peer has been advised since a state of its disk was named. A custodian is from the moment
-// that the conductor has decided on it. Any other peer's copy was not counted on, and it hears only once the ledger has answered.
+// knowsOf is false of a state that a conductor has decided to name only since its peer was last advised.
 func (j *judge) knowsOf(f *file) bool {
-	const answerTakes = 3 * time.Second // at most
-	p := f.machine.peer
-	return !slices.ContainsFunc(j.namesOf(f.snapshot), func(n *named) bool {
-		if p.archivist != nil || p.advice.GetCustodian() {
-			return p.adviceSentAt < n.decidedAt
-		}
-		return p.adviceSentAt < n.storedAt+answerTakes
-	})
+	return f.snapshot == nil || !slices.ContainsFunc(j.namesOf(f.snapshot), func(n *named) bool { return f.machine.peer.adviceSentAt < n.decidedAt })
 }
 
 // leadsTo reports whether some files have a settled checkpoint, or first weights that anyone can make, and every

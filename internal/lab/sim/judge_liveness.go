@@ -115,7 +115,7 @@ func (j *judge) wantsCopies(stage uint32) *want {
 	for _, p := range j.pieces(stage, j.floor(stage)) {
 		disks := map[*machine]bool{}
 		for _, m := range w.machines {
-			if m.peer != nil && !m.isForger() && slices.ContainsFunc(m.files, func(f *file) bool { return !f.removed && (p.isIn(f, f.synced) || (f.failedSync && p.isIn(f, f.data))) }) {
+			if m.peer != nil && !m.isForger() && slices.ContainsFunc(m.files, func(f *file) bool { return !f.removed && p.isIn(f, f.synced) }) {
 				disks[m] = true
 			}
 		}

@@ -23,6 +23,7 @@ const (
 	stateKept     Promise = "8: two checkpoints and the results since are kept"
 	onlyAnAlarm   Promise = "9: a sketch is an alarm"
 	organiserOnly Promise = "10: only the organiser gives steps up"
+	copyReplaced  Promise = "a copy goes only once its replacement is proved"
 	keepComing    Promise = "checkpoints keep coming"
 	disksBounded  Promise = "disks stay bounded"
 	lastStepKept  Promise = "a run that ends leaves its last step"

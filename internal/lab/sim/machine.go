@@ -37,7 +37,7 @@ type machine struct {
 	footings        [mostStages]*pb.Footing
 	unsyncedUntil   time.Duration // no sync returns before
 	fullUntil       time.Duration
-	saidFullAt      time.Duration
+	saidGoodbye     bool
 	unreadableUntil time.Duration
 	rottingUntil    time.Duration
 	garblingUntil   time.Duration // it gets digests wrong
@@ -110,7 +110,11 @@ func (w *world) running(id uint64) *peer {
 
 // stop kills the machine's peer.
 func (m *machine) stop() {
-	if m.peer != nil {
-		m.peer.dead, m.peer = true, nil
+	if m.peer == nil {
+		return
+	}
+	m.peer.dead, m.peer = true, nil
+	for _, f := range m.onDisk() {
+		f.missedAt = m.w.now
 	}
 }

@@ -63,7 +63,8 @@ type peer struct {
 	said           string     // of its standing, in the transcript
 	advice         *pb.Advice // the last that a volunteer has heeded
 	disagreedAfter uint64     // the last step when it last heard of a disagreement of its own
-	hearsay                   // of its last advice
+	advisedSince   time.Duration
+	hearsay        // of its last advice
 }
 
 const never = time.Duration(1<<63 - 1)
@@ -154,9 +155,6 @@ func (p *peer) report(traffic *pb.Traffic) {
 		report.Archive = p.archivist.summary()
 	}
 	p.admitUnread(report)
-	if p.fullUntil > 0 && slices.ContainsFunc(append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...), (*pb.Standing).GetFull) {
-		p.saidFullAt = p.w.now
-	}
 	p.noteStandings(report)
 	if digest := report.Progress.GetDigest(); len(digest) > 0 && p.w.now < p.garblingUntil && p.hasWitness() {
 		binary.LittleEndian.PutUint64(digest, p.w.Uint64())
@@ -183,7 +181,7 @@ func (p *peer) obey(from *term, order *pb.Order, basis hearsay) {
 		return
 	}
 	if order.Advice != nil || order.ArchiveAdvice != nil {
-		p.hearsay = basis
+		p.hearsay, p.advisedSince = basis, cmp.Or(p.advisedSince, p.w.now)
 	}
 	if order.Introduce != p.introduce || from != p.term {
 		p.ring()

@@ -165,7 +165,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isExodus {
 		story = Hangs
 	}
-	hasBadDisks, hasForger, isMixed := story == Disks, story == Lies, story == States
+	hasBadDisks, hasForger, isMixed := story == Disks, story == Lies, story == States || story == Custody
 	if hasBadDisks || hasForger || isMixed {
 		story = Archiving
 	}
@@ -204,7 +204,9 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	case story == Rogues:
 		w.brewRogue()
 	case isMixed:
-		w.brewStates(seed)
+		if w.brewStates(seed); Story(plain) == Custody {
+			w.brewCustody(seed)
+		}
 	case hasForger:
 		w.brewMishaps(seed, 0)
 		if w.brewArchive(seed%3 == 0); seed%4 < 2 {
