@@ -23,8 +23,12 @@ const recentStates = 4
 // So many of an archive's files are traced in the ledger at once, as each takes a round trip.
 const tracedAtOnce = 128
 
+// All of a ledger's records are a few MB, which a slow line brings within this.
+const recordsTake = 30 * time.Second
+
 // restoreFolder takes up the files of an archive's earlier life. The older checkpoints follow in the background.
 func (a *archivist) restoreFolder(ctx context.Context) {
+	a.restoreRecords(ctx)
 	var older []*checkpointstore.File
 	for _, k := range kinds {
 		a.recall(ctx, a.store.TooOld(), k)
@@ -47,6 +51,35 @@ func (a *archivist) restoreFolder(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// restoreRecords waits for the ledger, which has a copy of any record that the folder has lost.
+func (a *archivist) restoreRecords(ctx context.Context) {
+	a.mu.Lock()
+	unnamed := slices.DeleteFunc(slices.Concat(a.store.Snapshots().List(), a.store.Lost().Snapshots().List()), func(at *pb.Snapshot) bool {
+		return at.Step == 0 || a.copies.Settles(at)
+	})
+	a.mu.Unlock()
+	for ; len(unnamed) > 0 && ctx.Err() == nil; sleep(ctx, linePoll) {
+		if all := a.askCheckpoints(ctx); all != nil {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.lacksRecords = !a.copies.Recover(all.Checkpoints, unnamed) || a.lacksRecords
+			return
+		}
+	}
+}
+
+// askCheckpoints returns nil if the ledger does not answer.
+func (a *archivist) askCheckpoints(ctx context.Context) *pb.Checkpoints {
+	client := a.lines.Client()
+	if client == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordsTake)
+	defer cancel()
+	all, _ := client.ReadCheckpoints(ctx, &pb.CheckpointsRequest{})
+	return all
 }
 
 // ofHistory opens the files of a kind, the newest first. It sets those of lost steps aside.

@@ -13,7 +13,7 @@ import (
 // partInTheBackground returns once the peer has begun to leave.
 func partInTheBackground(t *testing.T, p *Peer) (left chan struct{}) {
 	left = make(chan struct{})
-	go func() { p.part(); close(left) }()
+	go func() { _ = p.part(); close(left) }()
 	testkit.Eventually(t, "it leave", func() bool { return p.nextReport().Leaving })
 	return left
 }
@@ -64,7 +64,9 @@ func TestAPeerThatLeavesWithAFileUnreadSaysToKeepItsFolder(t *testing.T) {
 	p, log := isolatedPeer(t), new(strings.Builder)
 	p.log = slog.New(slog.NewTextHandler(log, nil))
 	p.unread.Add(1)
-	p.part()
+	if err := p.part(); err != nil {
+		t.Error(err)
+	}
 	if said := log.String(); !strings.Contains(said, keepFolder) {
 		t.Errorf("it says %q", said)
 	}

@@ -237,7 +237,7 @@ func (p *Peer) run(ctx context.Context, api, listener net.Listener, kept []*resu
 
 	select {
 	case <-ctx.Done():
-		p.part()
+		err = p.part()
 		p.leave()
 	case err = <-p.unfit:
 		p.leave()

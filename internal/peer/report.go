@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/release"
 	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/volunteer"
 )
 
 const (
@@ -173,14 +174,14 @@ func (p *Peer) traffic(now time.Time, report *pb.Report) *pb.Traffic {
 }
 
 // part takes the peer out of the rounds, and waits for as long as an archive needs its state.
-func (p *Peer) part() {
+func (p *Peer) part() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.leaving, p.wantedAt = true, time.Now()
 	ring(p.reportBell)
 	if !p.awaitAdvice() {
 		p.log.Warn("no conductor has said whether the archive has this peer's state, which may be the last copy. " + keepFolder)
-		return
+		return nil
 	}
 	for began := time.Now(); p.isWilling() && !p.isForsaken() && p.state.Lingers(time.Since(began)); {
 		p.mu.Unlock()
@@ -196,9 +197,12 @@ func (p *Peer) part() {
 		if bytes := p.state.ArchivedBytes(); bytes != archived {
 			archived, p.wantedAt = bytes, time.Now()
 		}
-		if time.Since(p.wantedAt) > partingPatience || p.isForsaken() {
-			p.log.Warn("the archive has not taken this peer's newest state. " + keepFolder)
-			return
+		if isForsaken := p.isForsaken(); isForsaken || time.Since(p.wantedAt) > partingPatience {
+			p.log.Warn("a newcomer or the archive has not taken this peer's newest state. " + keepFolder)
+			if isForsaken { // so nobody is known to want it
+				return nil
+			}
+			return volunteer.ErrUnserved
 		}
 		p.connect(time.Now(), p.state.Archives())
 		p.mu.Unlock()
@@ -210,6 +214,7 @@ func (p *Peer) part() {
 	} else if p.unread.Load() > 0 || p.state.doubted > 0 {
 		p.log.Warn("this peer has a file that it could not read, which may be the last copy. " + keepFolder)
 	}
+	return nil
 }
 
 func (p *Peer) isWilling() bool { return p.state.refusal == "" && !p.stranded }

@@ -5,6 +5,7 @@
 package volunteer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,9 @@ func (f fatal) Unwrap() error { return f.error }
 
 // Fatal marks an error of Prepare or Train as one that no new start would mend.
 func Fatal(err error) error { return fatal{err} }
+
+// ErrUnserved ends a peer that was told to stop, and has waited in vain for somebody who needs its files.
+var ErrUnserved = errors.New("this peer has left with steps that the run's archive, or a newcomer, still lacks: keep its folder, and start it again once they are back")
 
 var errResting = errors.New("the machine's hours or its month's traffic are over")
 
@@ -111,13 +115,14 @@ func (v Volunteer) work(ctx context.Context) error {
 	case <-working.Done():
 	}
 	leave()
-	if peerErr := <-left; peerErr != nil {
-		return peerErr
-	}
+	peerErr := <-left
 	if errors.Is(context.Cause(working), errResting) {
-		return errResting
+		err = errResting
 	}
-	return err
+	if errors.Is(peerErr, ErrUnserved) { // which its next start mends, if there is to be one
+		return cmp.Or(err, peerErr)
+	}
+	return cmp.Or(peerErr, err)
 }
 
 // train returns nil unless the trainer has failed by itself, in a run that goes on.

@@ -190,16 +190,6 @@ func (m *Member) FindOwn(step uint64, digest []byte) *Result {
 	return nil
 }
 
-// BeginSyncsAfter returns the committed results of later steps that the caller should sync.
-func (m *Member) BeginSyncsAfter(step uint64) (due []*Result) {
-	for _, r := range m.cache.results {
-		if o := m.cache.outcomes[r.step]; r.step > step && o != nil && o.Result() == r && r.BeginSync() {
-			due = append(due, r)
-		}
-	}
-	return due
-}
-
 // Has is Find for the name that a vector, or an index, has on the wire.
 func (m *Member) Has(step, name uint64) bool {
 	named := func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }

@@ -50,6 +50,18 @@ func (m *Member) DropCopy(c *Copy) {
 	}
 }
 
+// Fill writes an empty copy from another file of the same vector. It ends at a chunk that cannot be read or written.
+func (c *Copy) Fill(from *Result) {
+	var buffer []byte
+	for chunk := range from.layout.Chunks() {
+		data, ok := from.chunk(chunk, buffer[:0])
+		if !ok || c.result.add(chunk, data) != nil {
+			return
+		}
+		buffer = data
+	}
+}
+
 // IsRefused reports whether the copy's file did not take the last chunk that arrived.
 func (c *Copy) IsRefused() bool { return c.result.isRefused }
 

@@ -62,6 +62,9 @@ func (r *Result) BeginSync() bool {
 // EndSync takes whether the sync has succeeded.
 func (r *Result) EndSync(ok bool) { r.OnDisk, r.syncFailed, r.syncing = ok, !ok, false }
 
+// HasFailedSync reports whether its file will never count as on disk.
+func (r *Result) HasFailedSync() bool { return r.syncFailed }
+
 func (r *Result) whole() bool { return r.missing == 0 }
 
 // isSpoilt is true of a result that was whole until a read of it failed or gave other bytes.

@@ -168,10 +168,11 @@ func (a *Archive) budget(heldBytes *uint64, lines uint64) uint64 {
 	return a.host.HistoryBytes(*heldBytes*lines) / lines
 }
 
-// follow gives the shelf its advice. The results after a step stay, whatever other disks have.
-func (s *Stage) follow(keepAfter uint64) {
+// follow gives the shelf its advice. The results after a step stay. Only its own disk is proof, as it is to outlast all others.
+func (s *Stage) follow(keepAfter uint64, proof checkpoint.Proof) {
 	advice := proto.CloneOf(s.advice.Advice)
 	advice.SafeStep = min(advice.SafeStep, keepAfter)
+	advice.ReplacedBelow = append(make([]uint64, advice.Goal.Stage), uint64(proof))
 	advice.Goal.Step = max(advice.Goal.Step+1, s.advice.Deposit.GetSnapshot().GetStep()) - 1
 	advice.Custodian = s.isBare || len(advice.Checkpoints) > 0 // or else its results would never be of use, nor ever go
 	s.Shelf.Heed(advice)
@@ -208,7 +209,7 @@ func (a *Archive) Report(now time.Time) *pb.ArchiveReport {
 	report := &pb.ArchiveReport{WorkDone: a.member.Fetched()}
 	for index, s := range a.advised() {
 		standing := s.Replica.Standing(now)
-		standing.Spans, s.objectedAt = s.synced(standing.Spans, uint32(index)), standing.Objection.GetCompared().GetStep()
+		standing.Spans, s.objectedAt = s.synced(standing.Spans), standing.Objection.GetCompared().GetStep()
 		for _, item := range s.states() {
 			if a.inherited[item] {
 				standing.Saves = append(standing.Saves, &pb.Save{Snapshot: item.Snapshot, Inherited: true})
@@ -237,15 +238,13 @@ func (s *Stage) unchangedUpTo(step uint64) uint64 {
 }
 
 // synced ends each span before the first result that is not yet on the disk itself. It adds that of a bare copy.
-func (s *Stage) synced(spans []*pb.Span, index uint32) []*pb.Span {
+func (s *Stage) synced(spans []*pb.Span) []*pb.Span {
 	if s.isBare && s.Shelf.Advice().SafeStep == 0 {
-		spans = append(spans, &pb.Span{Stage: index, ToStep: s.Shelf.Reach(0, math.MaxUint64)})
+		spans = append(spans, s.Shelf.Span(0, math.MaxUint64))
 	}
-	for _, item := range s.Shelf.Results() {
-		for _, span := range spans {
-			if r := item.Result(); r != nil && !r.OnDisk && span.FromStep < item.Step {
-				span.ToStep = min(span.ToStep, item.Step-1)
-			}
+	for _, span := range spans {
+		if span.UnsyncedStep > 0 {
+			span.ToStep, span.UnsyncedStep = span.UnsyncedStep-1, 0
 		}
 	}
 	return spans

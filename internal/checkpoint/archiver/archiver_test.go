@@ -263,7 +263,7 @@ func TestAnUnsettledCheckpointGivesWayOnlyOnceTheBetterOneIsHere(t *testing.T) {
 	}
 }
 
-func TestAnArchiveThatGetsNoNewerCheckpointKeepsItsOwnAndTheResultsSinceUnlessItIsFull(t *testing.T) {
+func TestAnArchiveThatGetsNoNewerCheckpointKeepsItsOwnAndTheResultsSinceThoughItIsFull(t *testing.T) {
 	r := newRig(t, 2)
 	r.budget = 0
 	r.nameEach(1, 2, 1)
@@ -278,7 +278,7 @@ func TestAnArchiveThatGetsNoNewerCheckpointKeepsItsOwnAndTheResultsSinceUnlessIt
 	r.disk.Full = true
 	r.tick()
 	r.wantStates(1, 2, 4, 5)
-	r.wantResults(5)
+	r.wantResults(2, 3, 4, 5)
 }
 
 func TestAStateThatCannotBeReadTakesNothingWithIt(t *testing.T) {

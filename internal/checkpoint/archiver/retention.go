@@ -14,14 +14,30 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// record keeps those that are new. One that cannot be written counts for nothing until it comes again.
-func (a *Archive) record(records []*pb.Checkpoint) {
+// record keeps those that are new, and reports whether it could. One that cannot be written counts for nothing until it comes again.
+func (a *Archive) record(records []*pb.Checkpoint) (ok bool) {
+	ok = true
 	for _, record := range records {
-		if !slices.ContainsFunc(a.records, func(old *pb.Checkpoint) bool { return proto.Equal(old, record) }) && a.host.Record(record) == nil {
+		switch {
+		case slices.ContainsFunc(a.records, func(old *pb.Checkpoint) bool { return proto.Equal(old, record) }):
+		case a.host.Record(record) == nil:
 			a.records = append(a.records, record)
+		default:
+			ok = false
 		}
 	}
+	return ok
 }
+
+// Recover keeps those of the ledger's records that name some states, and reports whether it could.
+func (a *Archive) Recover(records []*pb.Checkpoint, states []*pb.Snapshot) bool {
+	return a.record(slices.DeleteFunc(records, func(record *pb.Checkpoint) bool {
+		return !slices.ContainsFunc(states, func(at *pb.Snapshot) bool { return fileOf(record, at) != nil })
+	}))
+}
+
+// Settles reports whether a settled record names a state.
+func (a *Archive) Settles(at *pb.Snapshot) bool { return a.named(at).GetSettled() }
 
 // fileOf is nil unless the record names a state.
 func fileOf(record *pb.Checkpoint, at *pb.Snapshot) *pb.Checkpoint_File {
@@ -134,15 +150,12 @@ func covers(ways []*pb.Span, from, to uint64) bool {
 func (a *Archive) review(line []*Stage, budgetBytes uint64, disk Disk) uint64 {
 	models := a.models(line)
 	for _, m := range models {
-		m.isBoundary = !disk.Full && slices.ContainsFunc(line[0].advice.Boundaries, func(step uint64) bool { return lastWhole(models, step, false) == m.step })
+		m.isBoundary = slices.ContainsFunc(line[0].advice.Boundaries, func(step uint64) bool { return lastWhole(models, step, false) == m.step })
 	}
 	base := lastWhole(models, max(lastWhole(models, math.MaxUint64, true), 1)-1, true)
 	pins := []*pb.Span{{FromStep: base, ToStep: math.MaxUint64}}
 	if len(a.records) == 0 { // only a checkpoint lets an older release's states go
 		pins[0].FromStep = 0
-	}
-	if disk.Full { // the results that only lead on from here may be what keeps a newer checkpoint out
-		base = math.MaxUint64
 	}
 	for _, s := range line {
 		ways := s.ways(models, disk)
@@ -151,7 +164,8 @@ func (a *Archive) review(line []*Stage, budgetBytes uint64, disk Disk) uint64 {
 		}
 		newest := lastWhole(a.models([]*Stage{s}), math.MaxUint64, true) // the other stages' files of it may yet be mended
 		for _, item := range s.Shelf.States() {
-			a.spare[item] = item.Step > 0 && (item.Step != newest || !item.Named.GetSettled())
+			mayBeBackups := a.named(item.Snapshot) == nil && item.Save == nil && covers(ways, item.Step, item.Step) // whose ledger has its record
+			a.spare[item] = item.Step > 0 && (item.Step != newest || !item.Named.GetSettled()) && !mayBeBackups && !s.isLastSave(item)
 		}
 		pins = append(pins, ways...)
 		// The organiser may want to go back to the last that it has computed, or audited, or that came before its objection.
@@ -160,7 +174,7 @@ func (a *Archive) review(line []*Stage, budgetBytes uint64, disk Disk) uint64 {
 			step := lastWhole(models, upTo, true)
 			pins = append(pins, &pb.Span{FromStep: step, ToStep: step})
 		}
-		s.follow(base)
+		s.follow(base, checkpoint.WayTo(newest))
 	}
 	kept, keptBytes := choose(models, pins, budgetBytes, disk)
 	for _, m := range kept {
@@ -170,6 +184,11 @@ func (a *Archive) review(line []*Stage, budgetBytes uint64, disk Disk) uint64 {
 	}
 	maps.DeleteFunc(a.inherited, func(item *shelf.Item, _ bool) bool { return item.Result() == nil })
 	return keptBytes
+}
+
+// isLastSave reports whether the script would go on from a state after a restart.
+func (s *Stage) isLastSave(item *shelf.Item) bool {
+	return item.Save != nil && !slices.ContainsFunc(s.Shelf.Saves(), func(other *shelf.Item) bool { return other.Step > item.Step })
 }
 
 // choose thins the settled models first, so that neither a single machine's nor a broken one pushes any of those out.

@@ -16,13 +16,16 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 	s := r.stages[stage]
 	advice := &pb.Advice{
 		Goal: &pb.Position{Stage: s.index, Step: s.decided()}, Rollbacks: s.rollbacks(), ResultBytes: s.resultBytes(),
-		Floors: r.floors, SafeStep: s.safeStep(), Appointment: &pb.Appointment{Attempt: s.id, Step: s.step, Spared: s.isSpared(id)}, DisagreedIn: s.faults[id].disagreedIn,
+		Floors: r.floors, SafeStep: s.floor, HeldBack: s.heldBack, Appointment: &pb.Appointment{Attempt: s.id, Step: s.step, Spared: s.isSpared(id)}, DisagreedIn: s.faults[id].disagreedIn,
 		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil, Large: s.isLarge(),
 	}
 	hasFiles := r.stagesOf(standing, -1)
-	for _, other := range r.stages { // its disk may not know of which stage a result is
-		if _, wasThere := other.ableAt[id]; wasThere || slices.Contains(hasFiles, other) {
-			advice.SafeStep = min(advice.SafeStep, other.safeStep())
+	advice.ReplacedBelow = make([]uint64, len(r.stages))
+	for _, other := range r.stages {
+		proof := other.proofFor(id, standing)
+		advice.ReplacedBelow[other.index] = uint64(proof)
+		if _, wasThere := other.ableAt[id]; other == s || wasThere || slices.Contains(hasFiles, other) { // its disk may not know of which stage a result is
+			advice.SafeStep = min(advice.SafeStep, other.safeStep(proof))
 		}
 	}
 	for _, l := range s.listed {

@@ -8,21 +8,20 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-const (
-	// A fetcher is told of so many holders.
-	mostHolders = 12
-	// Results are kept for a computing archive that is away or behind, within these.
-	mostHeldBackSteps, mostHeldBackBytes = 1000, 2 << 30
-)
+// A fetcher is told of so many holders.
+const mostHolders = 12
 
 // custody is who keeps what of a stage.
 type custody struct {
 	custodians, savers []*Peer
-	// listed are the last two settled checkpoints and the last two since, oldest first. That of step 0 has no record.
+	// listed are the checkpoints that are kept, oldest first. That of step 0 has no record.
 	listed []listing
-	floor  uint64 // the step of the older settled one
-	// archivedAt is the last step that a computing archive is known to have come to, if any has.
-	archivedAt *uint64
+	// floor is the step of the first. base is the same, but for any that are listed only as nobody has the others.
+	floor, base uint64
+	proof       checkpoint.Proof  // of the disks that stay
+	partedAt    map[uint64]uint64 // by leaver: the last step that it answers for
+	audits      map[uint64]audit  // by computing archive
+	heldBack    *pb.Span          // or nil
 }
 
 type listing struct {
@@ -60,61 +59,93 @@ func (s *stage) list(record *pb.Checkpoint) {
 	}
 }
 
-// detour is an older checkpoint from which some disk leads to those listed, if nobody has a file of those.
-func (s *stage) detour() (step uint64, found bool) {
-	if slices.ContainsFunc(s.listed, func(l listing) bool { return l.Settled && len(l.Source.Holders) > 0 }) {
-		return 0, false
-	}
-	for _, p := range s.stock {
-		for _, span := range p.Spans {
-			if s.isLoadable(span) && span.FromStep < s.floor && s.floor <= span.ToStep {
-				step, found = max(step, span.FromStep), true
-			}
-		}
-	}
-	return step, found
-}
-
 // isLoadable reports whether a span is of the stage, and begins with a checkpoint that anybody may load.
 func (s *stage) isLoadable(span *pb.Span) bool {
 	return span.Stage == s.index && (span.FromStep == 0 || s.at(span.FromStep).GetSettled()) && span.ToStep <= s.decided()
 }
 
-func (s *stage) listCheckpoints() {
+// listCheckpoints falls back on older ones while nobody has a stage's newer: the last that is left of that stage, and the
+// last that is left of the whole line. Some disk may lead on from there, or else the organiser can go back to it.
+func (l *line) listCheckpoints() {
+	lacksStart := func(s *stage) bool {
+		return !l.view.Incomplete && s.base > 0 && !slices.ContainsFunc(s.listed, func(l listing) bool { return l.Settled && len(l.Source.Holders) > 0 })
+	}
+	for _, s := range l.members {
+		s.listNewest()
+	}
+	var shared []uint64
+	if slices.ContainsFunc(l.members, lacksStart) {
+		shared = l.lastHeld(l.members...)
+	}
+	for _, s := range l.members {
+		older := shared
+		if lacksStart(s) {
+			older = append(l.lastHeld(s), shared...)
+		}
+		for _, step := range older {
+			if step < s.floor {
+				s.list(s.at(step))
+			}
+		}
+		slices.Reverse(s.listed)
+		for i, l := range s.listed {
+			s.listed[i].fetchers = those(s.peers, func(p *Peer) bool { return p.Holder.Address != "" && checkpoint.Same(p.Fetching, l.Source.Snapshot) })
+			slices.SortStableFunc(s.listed[i].fetchers, func(a, b *Peer) int { return cmp.Compare(a.FetchedBytes, b.FetchedBytes) })
+		}
+	}
+}
+
+// lastHeld has the step of the newest settled checkpoint whose files of some stages are all to be had, if there is one.
+func (l *line) lastHeld(stages ...*stage) []uint64 {
+	steps := slices.DeleteFunc(stages[0].heldSteps(), func(step uint64) bool {
+		return step > 0 && !l.at(step).GetSettled() || step == 0 && stages[0].last.LastInherited() > 0
+	})
+	for _, s := range stages[1:] {
+		held := s.heldSteps()
+		steps = slices.DeleteFunc(steps, func(step uint64) bool { return !slices.Contains(held, step) })
+	}
+	return steps[max(len(steps), 1)-1:]
+}
+
+// listNewest lists, newest first, the last two settled checkpoints and the last two since. A pause or a stall makes an extra one,
+// maybe of the very state that has caused it. That pushes no regular one out: the first of each of the last two intervals stays.
+func (s *stage) listNewest() {
 	s.listed = nil
-	settled, unsettled := 0, 0
-	for _, record := range slices.Backward(s.present) {
-		if record.Settled {
-			settled++
-		} else if unsettled++; settled > 0 || unsettled > 2 {
+	settled, unsettled, regular, interval := 0, 0, 0, s.interval()
+	for i, record := range slices.Backward(s.present) {
+		if !record.Settled {
+			if unsettled++; settled == 0 && unsettled <= 2 {
+				s.list(record)
+			}
 			continue
 		}
-		if s.list(record); settled == 2 {
+		isRegular := lastSettled(s.present[:i])/interval < record.Step/interval
+		if settled++; settled <= 2 || isRegular && s.isHeld(record.Step) {
+			s.list(record)
+		}
+		if regular += unless(!isRegular); regular == 2 {
 			break
 		}
 	}
 	// No results lead from step 0 to the first checkpoint of a run that an older release began.
-	if settled == 0 || (settled == 1 && s.last.LastInherited() == 0) {
+	if settled == 0 || s.last.LastInherited() == 0 && (settled == 1 || regular < 2 && s.isHeld(0)) {
 		s.list(nil)
-	} else if step, leadsOn := s.detour(); leadsOn {
-		s.list(s.at(step))
 	}
-	slices.Reverse(s.listed)
-	for i, l := range s.listed {
-		s.listed[i].fetchers = those(s.peers, func(p *Peer) bool { return p.Holder.Address != "" && checkpoint.Same(p.Fetching, l.Source.Snapshot) })
-		slices.SortStableFunc(s.listed[i].fetchers, func(a, b *Peer) int { return cmp.Compare(a.FetchedBytes, b.FetchedBytes) })
-	}
-	for _, p := range those(s.peers, func(p *Peer) bool { return p.Archive && p.Computes && s.hasState(p) }) {
-		s.archivedAt = &p.Trainer.Step
-	}
+	s.base = s.floor
 }
 
-// safeStep is the last whose result may go.
-func (s *stage) safeStep() uint64 {
-	if at := s.archivedAt; at != nil && s.rollbacks().Results(*at, s.decided()) <= min(mostHeldBackSteps, mostHeldBackBytes/s.resultBytes()) {
-		return min(s.floor, *at)
+func lastSettled(records []*pb.Checkpoint) uint64 {
+	for _, record := range slices.Backward(records) {
+		if record.Settled {
+			return record.Step
+		}
 	}
-	return s.floor
+	return 0
+}
+
+func (s *stage) isHeld(step uint64) bool {
+	file := s.fileAt(step)
+	return slices.ContainsFunc(s.stock, func(p *Peer) bool { return Holds(p.Standing, file) || step == 0 && p.MakesFirst })
 }
 
 // settled is the newest checkpoint that anybody may load, or nil.
@@ -135,46 +166,6 @@ func Reach(standing *pb.Standing, stage uint32) (step uint64, has bool) {
 		}
 	}
 	return step, has
-}
-
-// Needs reports whether a parting peer should stay: for a checkpoint that wants its save, or for a custodian that is still
-// taking what would leave with it.
-func (r *Registrar) Needs(id uint64, stage int) bool {
-	s := r.stages[stage]
-	p := find(s.peers, id)
-	if p == nil || !p.Parting {
-		return true // it has yet to be seen parting
-	}
-	if s.isWanted(p, s.step) || (s.wantsLast() && s.isWanted(p, s.changedAt())) {
-		return true
-	}
-	return slices.ContainsFunc(s.custodians, func(heir *Peer) bool { return s.isTaking(heir, p) })
-}
-
-// isWanted reports whether a peer has the state after a step, and too few who stay have saved it.
-func (s *stage) isWanted(p *Peer, step uint64) bool {
-	staying := those(s.peers, func(other *Peer) bool { return !other.Archive && !other.isLeaving() && s.saveOf(other, step) != nil })
-	return step <= s.decided() && (s.saveOf(p, step) != nil || s.canReplay(p, step)) && (len(staying) < 2 || len(s.stayers()) < enoughToAgree)
-}
-
-// isTaking waits for an archive that is full too, as it says so for some seconds after there is room again.
-func (s *stage) isTaking(heir, from *Peer) bool {
-	staying := those(s.stock, func(p *Peer) bool { return !p.Parting && p != heir })
-	// One key may claim what it lacks.
-	wouldLeave := func(has func(*Peer) bool) bool {
-		return (heir.Archive || !heir.Full) && !has(heir) && len(those(staying, has)) < 2
-	}
-	for _, l := range s.listed {
-		holds := func(p *Peer) bool { return Holds(p.Standing, l.Source.Snapshot) }
-		if l.record == s.newest() && holds(from) && wouldLeave(holds) {
-			return true
-		}
-	}
-	leadsOn := func(p *Peer) bool { // for a newcomer, which loads no checkpoint that is not settled
-		takesAny := p.Archive && s.settled() == nil && !slices.ContainsFunc(from.Spans, s.isLoadable) // no span could do
-		return slices.ContainsFunc(p.Spans, func(span *pb.Span) bool { return (takesAny || s.isLoadable(span)) && !s.isBehind(span.ToStep) })
-	}
-	return (heir.Full || !heir.isHeldUp()) && s.isBehind(0) && len(s.stayers()) == 0 && wouldLeave(leadsOn)
 }
 
 // releases reports whether no checkpoint wants anything more of a finishing trainer.

@@ -23,7 +23,7 @@ func TestALoneMemberStaysUntilTheArchiveHasTheResultsSinceASettledCheckpoint(t *
 	s, _, archive := lastLeaver(t)
 	for _, reach := range []uint64{2, 5} {
 		archive.Spans = append(archive.Spans[:1], &pb.Span{ToStep: reach})
-		if s.pass(time.Second); s.Needs(1, 0) != (reach < 5) {
+		if s.pass(time.Second); s.Needs(1) != (reach < 5) {
 			t.Errorf("the archive's results lead to step %d, and that it must stay is %v", reach, reach == 5)
 		}
 	}
@@ -37,7 +37,7 @@ func TestOneKeysClaimDoesNotLetTheLastHolderLeaveBeforeTheArchiveHasItsFiles(t *
 		if lacked == "the state" {
 			archive.Saved, archive.Spans, archive.mute = nil, leaver.Spans[:1], true
 		}
-		if s.pass(time.Second); !s.Needs(1, 0) {
+		if s.pass(time.Second); !s.Needs(1) {
 			t.Errorf("it may go, though the archive lacks %s", lacked)
 		}
 	}
@@ -47,7 +47,7 @@ func TestOneKeysClaimDoesNotLetTheLastHolderLeaveBeforeTheArchiveHasItsFiles(t *
 func TestTheLastHolderStaysForAnArchiveThatHasJustBeenFull(t *testing.T) {
 	s, _, archive := lastLeaver(t)
 	archive.Saved, archive.Spans, archive.Full = nil, nil, true
-	if s.pass(time.Second); !s.Needs(1, 0) {
+	if s.pass(time.Second); !s.Needs(1) {
 		t.Error("it may go")
 	}
 }
@@ -57,11 +57,11 @@ func TestTheMakerOfTheFirstWeightsStaysUntilTheArchiveHasThem(t *testing.T) {
 	maker, archive := s.peers[0], s.archive(false)
 	s.FirstWeights([]*pb.FirstWeights{{Snapshot: first}})
 	maker.Saved, maker.Parting, maker.Computes = []*pb.Snapshot{first}, true, false
-	if s.pass(time.Second); !s.Needs(1, 0) {
+	if s.pass(time.Second); !s.Needs(1) {
 		t.Error("it may go with the only copy")
 	}
 	archive.hold(first)
-	if s.pass(time.Second); s.Needs(1, 0) {
+	if s.pass(time.Second); s.Needs(1) {
 		t.Error("it is kept for nothing")
 	}
 }
@@ -91,8 +91,12 @@ func TestLoneMembersThatTakeTurnsFillNobodysDisk(t *testing.T) {
 	for range 30 {
 		s.train(50)
 		s.peers[len(s.peers)-1].dead = true
-		s.join(0)
+		next := s.join(0)
+		for _, named := range s.advice(next).Checkpoints {
+			next.hold(named.Source.Snapshot)
+		}
 	}
+	s.pass(beat)
 	if safe := s.advice(s.peers[len(s.peers)-1]).SafeStep; s.step()-safe > 800 {
 		t.Errorf("after step %d, the results since step %d are kept", s.step(), safe)
 	}

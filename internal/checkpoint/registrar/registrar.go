@@ -2,7 +2,8 @@
 //
 // A checkpoint is written once two computations of a step's state agree. The registrar chooses the step (attempt.go) and who
 // computes (team.go), compares what they report (part.go), and makes the record (record.go). From the records follow who keeps
-// what (custody.go), what a peer is told (advice.go), and how far the organiser could go back (wayback.go).
+// what (custody.go, heldback.go), what may go (proofs.go, leavers.go), what a peer is told (advice.go), and
+// how far the organiser could go back (wayback.go).
 //
 // All that it knows beside the ledger is what peers last said, and any of them may lie. It is lost with the conductor.
 package registrar
@@ -59,7 +60,11 @@ func (p *Peer) id() uint64 { return p.Holder.Id }
 
 // A View is the run at one moment.
 type View struct {
-	Peers    []*Peer
+	Peers []*Peer
+	// Absent are archives that count, and do not answer. Each has its last standing, or an empty one.
+	Absent []*Peer
+	// Staying is how many volunteers a plan could give a stage to train.
+	Staying  int
 	Controls *pb.Controls
 	// ResultBytes is by stage.
 	ResultBytes []uint64
@@ -76,6 +81,7 @@ type Registrar struct {
 	stages           []*stage
 	floors           []uint64
 	wear             wear
+	cameAt           map[uint64]time.Time // by key: since when every view has had it
 	// These wait for Drain.
 	toStore, toDelete []*pb.Checkpoint
 }
@@ -91,6 +97,7 @@ type line struct {
 	gaps             [3]time.Duration // between the last changes
 	attempt
 	disagreements  uint64
+	isBereft       bool   // nobody who answers leads to some stage's base
 	resumes        bool   // it may yet take up the last leader's attempt
 	inheritedBelow uint64 // no older release's state of this step or a later one is of use
 }
@@ -130,13 +137,16 @@ func New(now time.Time, config Config) *Registrar {
 		}
 		l := r.lines[len(r.lines)-1]
 		s := &stage{line: l, index: uint32(index), last: last, receipts: map[uint64]*pb.Receipt{last.GetStep(): last}, ableAt: map[uint64]time.Time{}, faults: map[uint64]fault{}}
+		s.partedAt, s.audits = map[uint64]uint64{}, map[uint64]audit{}
 		l.members, r.stages = append(l.members, s), append(r.stages, s)
 	}
 	for _, record := range config.Checkpoints {
 		r.lineOf(record).insert(record)
 		for _, file := range record.Files {
 			if s := r.stages[file.Stage]; file.Basis == pb.Checkpoint_BASIS_ARCHIVE {
-				s.archivedAt = new(max(record.Step, *cmp.Or(s.archivedAt, &record.Step)))
+				id := file.ComputedBy[0].Id
+				step := max(record.Step, s.audits[id].savedStep)
+				s.audits[id] = audit{step, step}
 			}
 		}
 	}
@@ -169,6 +179,7 @@ func (r *Registrar) FirstWeights(all []*pb.FirstWeights) {
 func (r *Registrar) Tick(now time.Time, view View) {
 	r.wear.heal(now.Sub(r.viewedAt))
 	r.view, r.viewedAt = view, now
+	r.noteArrivals(now)
 	slices.SortFunc(view.Peers, func(a, b *Peer) int {
 		return cmp.Or(first(a.Holder.Address != "", b.Holder.Address != ""), cmp.Compare(b.Up, a.Up), cmp.Compare(a.id(), b.id()))
 	})
@@ -223,7 +234,14 @@ func (r *Registrar) review() {
 		s.weighLinks()
 		s.appointCustodians()
 		s.appointSavers()
-		s.listCheckpoints()
+	}
+	for _, l := range r.lines {
+		l.listCheckpoints()
+		l.weighProofs()
+	}
+	for _, s := range r.stages {
+		s.holdBack()
+		s.noteLeavers()
 		r.floors[s.index] = s.floor
 	}
 }
@@ -234,6 +252,7 @@ func (r *Registrar) Decided(now time.Time, receipts ...*pb.Receipt) {
 		s := r.stages[receipt.Stage]
 		s.last, s.receipts[receipt.Step] = receipt, receipt
 		s.charge(s.resultBytes(), keepersOf(receipt))
+		s.noteKeepers(receipt)
 		if len(receipt.Tie) > 0 && s.file == nil { // all replay and drop their saves, so the team's time begins anew
 			s.since = now
 		}

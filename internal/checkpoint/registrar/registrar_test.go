@@ -269,12 +269,12 @@ func TestTheLastMembersStayForACheckpointOfTheLastStepAndUntilTheArchiveHasIt(t 
 	for _, p := range s.peers[:2] {
 		p.Parting, p.Computes = true, false
 	}
-	if s.pass(5 * time.Second); !s.Needs(1, 0) || !s.Needs(2, 0) {
+	if s.pass(5 * time.Second); !s.Needs(1) || !s.Needs(2) {
 		t.Fatal("they may go before the archive has anything")
 	}
 	archive.mute, archive.Spans = false, []*pb.Span{{FromStep: 5, ToStep: 5}}
 	s.pass(time.Second)
-	if s.expect("5 TWO_KEYS"); s.Needs(1, 0) || s.Needs(2, 0) {
+	if s.expect("5 TWO_KEYS"); s.Needs(1) || s.Needs(2) {
 		t.Error("they are kept for nothing")
 	}
 }
@@ -285,12 +285,12 @@ func TestWithNoArchiveTheLastHolderStaysForANewcomer(t *testing.T) {
 	s.pass(10 * time.Second)
 	newcomer := s.join(0)
 	newcomer.Standing, newcomer.mute, s.peers[0].Parting = &pb.Standing{}, true, true
-	if s.pass(time.Second); !s.Needs(1, 0) || len(s.LastHolders()) != 1 {
+	if s.pass(time.Second); !s.Needs(1) || len(s.LastHolders()) != 1 {
 		t.Errorf("it may go, or the last holders are %v", s.LastHolders())
 	}
 	newcomer.Saved, newcomer.Spans = s.peers[0].Saved, []*pb.Span{{ToStep: 5}}
 	newcomer.hold(s.peers[0].saveOf(5))
-	if s.pass(time.Second); s.Needs(1, 0) || len(s.LastHolders()) != 0 {
+	if s.pass(time.Second); s.Needs(1) || len(s.LastHolders()) != 0 {
 		t.Errorf("it must stay, or the last holders are %v", s.LastHolders())
 	}
 }
@@ -424,8 +424,10 @@ func TestResultsAreKeptForAStageThatAPeerHasLeft(t *testing.T) {
 		s.written = append(s.written, &pb.Checkpoint{Step: step, Settled: true, Files: []*pb.Checkpoint_File{{}}})
 	}
 	s.takeOver()
-	moved := &pb.Standing{Saves: []*pb.Save{{Snapshot: &pb.Snapshot{Stage: 1, Step: 9}}}}
-	if own, other := s.Advise(1, &pb.Standing{}, 0).SafeStep, s.Advise(1, moved, 0).SafeStep; own != 32 || other != 0 {
+	s.peers[0].hold(&pb.Snapshot{Step: 48})
+	s.Tick(s.now, registrar.View{Peers: []*registrar.Peer{&s.peers[0].Peer}, ResultBytes: []uint64{1, 1}})
+	moved := &pb.Standing{Saved: s.peers[0].Saved, Saves: []*pb.Save{{Snapshot: &pb.Snapshot{Stage: 1, Step: 9}}}}
+	if own, other := s.advice(s.peers[0]).SafeStep, s.Advise(1, moved, 0).SafeStep; own != 32 || other != 0 {
 		t.Errorf("the safe step is %d, and for a peer with a state of the lagging stage %d", own, other)
 	}
 }

@@ -41,6 +41,7 @@ func TestAnOlderCheckpointIsListedIfNobodyHasTheLastTwo(t *testing.T) {
 		p.dead = true
 	}
 	archive := s.archive(false)
+	archive.hold(&pb.Snapshot{Step: first.Step, History: first.Step, Digest: first.Files[0].Digest, SizeBytes: s.stateBytes})
 	archive.Full, archive.Spans = true, []*pb.Span{{FromStep: first.Step, ToStep: s.step()}}
 	s.pass(beat)
 	if advice := s.advice(archive); !slices.Equal(listedSteps(advice), []uint64{16, 32, 48}) || advice.Floors[0] != 16 {

@@ -177,7 +177,7 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 	}
 	r.shelf.Report(now, standing)
 	if standing.MakesFirst && r.shelf.Floor() == 0 && !r.isArchive { // it needs no file to begin with
-		standing.Spans = append(standing.Spans, &pb.Span{Stage: r.goal().GetStage(), ToStep: r.shelf.Reach(0, math.MaxUint64)})
+		standing.Spans = append(standing.Spans, r.shelf.Span(0, math.MaxUint64))
 	}
 	for _, item := range r.saves() {
 		standing.Saves = append(standing.Saves, item.Save)

@@ -184,6 +184,7 @@ func (r *rig) nameAs(step, weights uint64) *pb.Named {
 		a.SafeStep = a.Checkpoints[0].Source.Snapshot.Step
 		a.Floors[0] = a.SafeStep
 	}
+	a.ReplacedBelow = []uint64{step + 1}
 	r.disk.Heed(a)
 	return named
 }

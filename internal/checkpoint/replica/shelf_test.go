@@ -104,7 +104,7 @@ func TestAMovedPeerKeepsItsOldStagesFilesUntilThatStagesFloorPassesThem(t *testi
 	r := newRig(t, false)
 	r.advice.SavesEachStep = true
 	r.train(3)
-	r.disk.Heed(&pb.Advice{Goal: &pb.Position{Stage: 1, Step: 40}, Floors: []uint64{3, 32}})
+	r.disk.Heed(&pb.Advice{Goal: &pb.Position{Stage: 1, Step: 40}, Floors: []uint64{3, 32}, ReplacedBelow: []uint64{4, 33}})
 	r.wait(3 * time.Second)
 	r.wantStates(3)
 	if s := r.standing(); len(s.Saves) > 0 || len(s.Spans) > 0 {

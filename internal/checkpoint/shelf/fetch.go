@@ -192,17 +192,25 @@ func (s *Shelf) FetchResults(now time.Time, from, to uint64) (reached uint64, er
 	return reached, err
 }
 
+func (s *Shelf) newResult(r *pb.Receipt) (*Item, error) {
+	layout := allreduce.LayoutOf(r, s.chunkValues)
+	wanted := &pb.Snapshot{Stage: r.Stage, Step: r.Step, History: r.History, Digest: r.Digest, SizeBytes: uint64(layout.Bytes()), ResultBits: r.ResultBits}
+	file, err := s.host.NewResult(wanted, r)
+	if err != nil {
+		return nil, err
+	}
+	return s.hold(wanted, file, layout, vector.NewFingerprint(layout), nil), nil
+}
+
 func (s *Shelf) fetchResult(now time.Time, r *pb.Receipt) error {
 	it := obstacle{place{r.Stage, r.Step}, true}
 	item := s.results[it.place]
 	if item == nil || !bytes.Equal(item.Digest, r.Digest) {
-		layout := allreduce.LayoutOf(r, s.chunkValues)
-		wanted := &pb.Snapshot{Stage: r.Stage, Step: r.Step, History: r.History, Digest: r.Digest, SizeBytes: uint64(layout.Bytes()), ResultBits: r.ResultBits}
-		file, err := s.host.NewResult(wanted, r)
+		empty, err := s.newResult(r)
 		if err != nil {
 			return s.refuse(now, it, err)
 		}
-		item = s.shelveResult(s.hold(wanted, file, layout, vector.NewFingerprint(layout), nil))
+		item = s.shelveResult(empty)
 	}
 	// Each holder that is asked holds some chunks up, so those go first whom the conductor hears.
 	holders := append(s.route(now, s.advice.Custodians), s.member.Holders(r)...)
@@ -221,7 +229,8 @@ type Read struct {
 // receiptAfter is Next, and has the ledger read if it should have that receipt.
 func (s *Shelf) receiptAfter(now time.Time, step uint64) *pb.Receipt {
 	goal, next := s.advice.Goal, s.Rollbacks().Next(step)
-	if s.Receipt(next) == nil && next <= goal.Step && !now.Before(s.readsAt) {
+	_, isPruned := s.prunedAt[place{goal.Stage, next}] // there is one Read at a time, which it would take from all others
+	if s.Receipt(next) == nil && next <= goal.Step && !isPruned && !now.Before(s.readsAt) {
 		s.chores.Read, s.readsAt = &Read{goal.Stage, next, min(goal.Step, next+receiptsAtOnce-1)}, now.Add(readTakes)
 	}
 	return s.Next(step)
@@ -244,6 +253,6 @@ func (s *Shelf) Learn(now time.Time, read *Read, isTooOld bool, found ...*pb.Rec
 		s.readsAt = now.Add(readAgainAfter)
 	}
 	if isTooOld {
-		s.failedAt[obstacle{at, true}] = now
+		s.failedAt[obstacle{at, true}], s.prunedAt[at] = now, now
 	}
 }

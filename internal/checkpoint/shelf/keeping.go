@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,11 +11,9 @@ import (
 )
 
 const (
-	// mostUnnamed is how many states stay that no checkpoint names.
-	mostUnnamed = 2
-	// A fetch that nobody has wanted for idleAfter is stopped, and a file that nobody has asked for in servedFor may go.
-	idleAfter, servedFor = time.Second, 5 * time.Second
-	fullFor              = 10 * time.Second
+	// A fetch that nobody has wanted for this long is stopped.
+	idleAfter = time.Second
+	fullFor   = 10 * time.Second
 	// What could not be had is tried again after this long, even if there is another way.
 	forgivenAfter = 10 * time.Minute
 )
@@ -37,6 +34,7 @@ type Chores struct {
 // Call it a few times a second, and whenever a fetch may have ended.
 func (s *Shelf) Tick(now time.Time) Chores {
 	maps.DeleteFunc(s.failedAt, func(_ obstacle, at time.Time) bool { return now.Sub(at) > forgivenAfter })
+	maps.DeleteFunc(s.prunedAt, func(_ place, at time.Time) bool { return now.Sub(at) > readTakes })
 	if s.advice != nil && !s.reading {
 		s.stock(now)
 		s.sweep(now)
@@ -128,14 +126,35 @@ func (s *Shelf) stock(now time.Time) {
 			break // one at a time, unless it is not to be had
 		}
 	}
-	for _, item := range s.heldCheckpoints() {
-		if s.isListed(item) {
-			s.receiptAfter(now, s.Reach(item.Step, s.advice.Goal.Step)) // or else its span would end there
-		}
+	for _, from := range slices.Backward(s.starts()) {
+		s.receiptAfter(now, s.Reach(from, s.advice.Goal.Step)) // or else its span would end there
 	}
 	if s.advice.Custodian {
 		s.stockResults(now)
+		s.syncResults(now, s.custodyFrom())
 	}
+}
+
+// starts are the steps, in order, from which this disk may lead on. The results after an older checkpoint have gone.
+func (s *Shelf) starts() (steps []uint64) {
+	for _, item := range s.heldCheckpoints() {
+		if item.Step >= s.keepAfter() {
+			steps = append(steps, item.Step)
+		}
+	}
+	if s.advice.HeldBack != nil {
+		steps = append(steps, s.custodyFrom())
+	}
+	slices.Sort(steps)
+	return steps
+}
+
+// custodyFrom is the step after which custodians keep every result.
+func (s *Shelf) custodyFrom() uint64 {
+	if held := s.advice.HeldBack; held != nil {
+		return held.FromStep
+	}
+	return s.Floor()
 }
 
 // trails reports whether a custodian is a few results behind, or a commit waits for one. Those go before a large state.
@@ -168,44 +187,22 @@ func (s *Shelf) stockResults(now time.Time) {
 	}
 	for _, from := range slices.Backward(starts) {
 		if reached, err := s.FetchResults(now, from, upTo); reached < upTo && err == nil {
-			break
+			return
 		}
 		if s.Yields && slices.ContainsFunc(s.heldCheckpoints(), func(i *Item) bool { return i.Step == from && i.Named.Settled }) {
-			break
+			return
 		}
 		upTo = from
 	}
-	s.chores.Sync = append(s.chores.Sync, s.member.BeginSyncsAfter(s.Floor())...)
-}
-
-func (s *Shelf) floor(stage uint32) uint64 {
-	if floors := s.advice.GetFloors(); int(stage) < len(floors) {
-		return floors[stage]
+	if held := s.advice.HeldBack; held != nil {
+		_, _ = s.FetchResults(now, held.FromStep, held.ToStep)
 	}
-	return 0
 }
 
-// Floor is the step of the older settled checkpoint of the goal's stage.
+func (s *Shelf) floor(stage uint32) uint64 { return ofStage(s.advice.GetFloors(), stage) }
+
+// Floor is the step of the oldest checkpoint that the goal's stage keeps.
 func (s *Shelf) Floor() uint64 { return s.floor(s.advice.GetGoal().GetStage()) }
-
-// sweep removes what newer checkpoints have made spare, and sets aside what is of steps that were given up.
-func (s *Shelf) sweep(now time.Time) {
-	for _, item := range slices.Concat(s.states, s.Results()) {
-		if s.isOfStage(item) && !s.isPresent(item) && item.Result() != nil && !slices.Contains(s.pinned, item) {
-			s.host.SetUndoneAside(item)
-			s.Drop(item)
-		}
-	}
-	spare := slices.DeleteFunc(s.Results(), func(i *Item) bool {
-		return i.Step > s.keepAfter() || (!s.isOfStage(i) && i.Step > s.floor(i.Stage)) // the conductor may not know that it was ever there
-	})
-	for _, item := range slices.Concat(spare, s.spareStates(now)) {
-		if item.Result() == nil || !s.host.Keeps(item) {
-			s.Drop(item)
-		}
-	}
-	maps.DeleteFunc(s.receipts, func(at place, _ *pb.Receipt) bool { return at.step < s.keepAfter() })
-}
 
 // NewestStep is that of the last checkpoint in the advice.
 func (s *Shelf) NewestStep() (step uint64) {
@@ -213,32 +210,4 @@ func (s *Shelf) NewestStep() (step uint64) {
 		step = max(step, named.GetSource().GetSnapshot().GetStep())
 	}
 	return step
-}
-
-// isSuperseded reports whether a save is large, and a restart could as well begin with a checkpoint of this disk.
-func (s *Shelf) isSuperseded(save *Item) bool {
-	return s.advice.Large && slices.ContainsFunc(s.heldCheckpoints(), func(i *Item) bool { return i.Named.Settled && i.Step >= save.Step })
-}
-
-func (s *Shelf) spareStates(now time.Time) (spare []*Item) {
-	room := mostUnnamed - len(s.statesThat(func(i *Item) bool { return s.isAppointed(i) && !s.isListed(i) }))
-	for _, item := range slices.SortedStableFunc(slices.Values(s.states), func(a, b *Item) int { return cmp.Compare(b.Step, a.Step) }) {
-		switch {
-		case s.isListed(item), s.isAppointed(item), slices.Contains(s.pinned, item), now.Sub(item.wantedAt) <= idleAfter:
-		case !item.sealed, item.Step < s.floor(item.Stage):
-			spare = append(spare, item)
-		case item.Step == 0, !s.isOfStage(item), item.Named != nil && item.Step > s.NewestStep(): // this advice cannot tell
-		case item.Save != nil && room > 0 && !s.isSuperseded(item):
-			room--
-		default:
-			spare = append(spare, item)
-		}
-	}
-	// Over a slow link one fetch outlasts several checkpoints, so the oldest file that somebody is still taking stays.
-	for i, item := range slices.Backward(spare) {
-		if item.isKept() && now.Sub(item.Result().AskedAt) < servedFor {
-			return slices.Delete(spare, i, i+1)
-		}
-	}
-	return spare
 }

@@ -40,9 +40,10 @@ type Item struct {
 	// Named is set once a checkpoint has named them in this life.
 	Named *pb.Named
 
-	copy    *member.Copy
-	dropped bool
-	sealed  bool
+	copy     *member.Copy
+	dropped  bool
+	sealed   bool
+	disowned bool
 	// As they were when it was last wanted.
 	wantedAt  time.Time
 	heldBytes int64
@@ -62,6 +63,9 @@ func (i *Item) IsResult() bool { return i.copy.IsReplayed }
 func (i *Item) HeldBytes() int64 { return i.copy.HeldBytes() }
 
 func (i *Item) isKept() bool { return i.sealed && i.Result() != nil }
+
+// isWrong is true of a save that is no copy of its step at all.
+func (i *Item) isWrong() bool { return i.disowned && i.Save == nil && i.Named == nil }
 
 // A place is a stage after a step.
 type place struct {
@@ -89,6 +93,7 @@ type Shelf struct {
 	results  map[place]*Item
 	receipts map[place]*pb.Receipt
 	failedAt map[obstacle]time.Time
+	prunedAt map[place]time.Time // when the ledger last said that it no longer keeps a receipt
 
 	pinnedAfter uint64
 	pinned      []*Item
@@ -103,7 +108,7 @@ type Shelf struct {
 func New(m *member.Member, chunkValues int, host Host) *Shelf {
 	return &Shelf{
 		member: m, host: host, chunkValues: chunkValues, pinnedAfter: math.MaxUint64,
-		results: map[place]*Item{}, receipts: map[place]*pb.Receipt{}, failedAt: map[obstacle]time.Time{},
+		results: map[place]*Item{}, receipts: map[place]*pb.Receipt{}, failedAt: map[obstacle]time.Time{}, prunedAt: map[place]time.Time{},
 	}
 }
 
@@ -212,15 +217,13 @@ func (s *Shelf) Drop(item *Item) {
 }
 
 // Disown forgets that the trainer has computed its stage's states, as it goes back to a checkpoint's file of a step,
-// and removes those that nothing names. The fault may be older than that step, so only bytes that anybody may load stay its own.
+// so those that nothing names go. The fault may be older than that step, so only bytes that anybody may load stay its own.
 func (s *Shelf) Disown(step uint64, file *Item) {
 	for _, item := range s.Saves() {
 		if item == file || item.Step == 0 || item.Step <= step && item.Named.GetSettled() {
 			continue
 		}
-		if item.Save = nil; item.Named == nil && !s.isOffered(item) {
-			s.Drop(item)
-		}
+		item.Save, item.disowned = nil, true
 	}
 }
 
@@ -288,7 +291,10 @@ func (s *Shelf) Report(now time.Time, standing *pb.Standing) {
 		}
 	}
 	for _, item := range s.heldCheckpoints() {
-		standing.Spans = append(standing.Spans, &pb.Span{Stage: item.Stage, FromStep: item.Step, ToStep: s.Reach(item.Step, math.MaxUint64)})
+		standing.Spans = append(standing.Spans, s.Span(item.Step, math.MaxUint64))
+	}
+	if s.advice.GetHeldBack() != nil {
+		standing.HeldBack = s.Span(s.custodyFrom(), s.Floor())
 	}
 }
 

@@ -82,7 +82,7 @@ func (c *Conductor) withStandings() (ids []uint64) {
 }
 
 // A conductor that hears no volunteer calls none dead. But an archive's checkpoint does not wait for them longer than this.
-const unheardAfter = 10 * time.Second
+const unheardAfter = registrar.UnheardAfter
 
 func (c *Conductor) view(now time.Time) registrar.View {
 	view := registrar.View{Controls: c.controls, Incomplete: now.Sub(c.bornAt) < keepers.SilentAfter}
@@ -90,6 +90,9 @@ func (c *Conductor) view(now time.Time) registrar.View {
 		view.ResultBytes = append(view.ResultBytes, s.resultBytes())
 	}
 	for _, v := range c.volunteers {
+		if v.hello != nil && !v.hello.NoTrainer && v.silence(now) == nil && !v.last.GetStanding().GetFinishing() {
+			view.Staying++
+		}
 		if standing := v.standing(); standing != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
 			view.Peers = append(view.Peers, &registrar.Peer{
 				Standing: standing, Holder: v.way(), Name: v.name, Stage: c.advisedStage(v),
@@ -102,6 +105,17 @@ func (c *Conductor) view(now time.Time) registrar.View {
 		view.Incomplete = view.Incomplete || len(report.Archive.Stages) < len(c.stages)
 		for stage, standing := range report.Archive.Stages[:min(len(report.Archive.Stages), len(c.stages))] {
 			view.Peers = append(view.Peers, &registrar.Peer{Standing: standing, Holder: holder, Name: identity.ArchiveName, Stage: stage, Archive: true, Up: boundless, Down: boundless})
+		}
+	}
+	absent := c.archives.Absent(now)
+	if c.archives.AreCountedOn(now) && !c.archives.Any() { // only an earlier leader has heard it
+		absent = append(absent, nil)
+	}
+	for _, report := range absent {
+		for stage := range c.stages {
+			last := keepers.StandingIn(report, stage)
+			had := &pb.Standing{Saved: last.GetSaved(), Spans: last.GetSpans(), HeldBack: last.GetHeldBack()}
+			view.Absent = append(view.Absent, &registrar.Peer{Standing: had, Stage: stage, Archive: true})
 		}
 	}
 	return view
@@ -132,22 +146,16 @@ func (c *commons) advisedStage(v *volunteer) int {
 	return -1
 }
 
-// advise answers a volunteer's standing, and says whether it should wait if it wants to leave. That is nil while
-// an archive may only be unheard yet.
-func (c *commons) advise(now time.Time, v *volunteer) (_ *pb.Advice, stay *bool) {
+// advise answers a volunteer's standing, and says whether it should wait if it wants to leave. Both are nil until a view has had it.
+func (c *commons) advise(now time.Time, v *volunteer) (advice *pb.Advice, stay *bool) {
 	standing, stage := v.last.GetStanding(), c.advisedStage(v)
-	switch {
-	case standing == nil || v.pursuit.Life != v.last.Life: // no view has had it
+	if standing == nil || v.pursuit.Life != v.last.Life || standing.Parting && (v.hello == nil || v.IsSilent(now)) {
 		return nil, nil
-	case stage < 0:
-		return nil, new(!standing.Parting)
-	case v.sleeps():
-		return nil, new(!standing.Parting || (v.standing() != nil && c.registrar.Needs(v.id, stage)))
 	}
-	if needs := !standing.Parting || c.registrar.Needs(v.id, stage); needs || c.archives.Any() || now.Sub(c.bornAt) > keepers.SilentAfter {
-		stay = &needs
+	if stage >= 0 && !v.sleeps() {
+		advice = c.registrar.Advise(v.id, standing, stage)
 	}
-	return c.registrar.Advise(v.id, standing, stage), stay
+	return advice, new(!standing.Parting || v.standing() != nil && v.serves(now) && c.registrar.Needs(v.id))
 }
 
 // rollBack ends the open step of a stage whose last steps the organiser gives up, and reports whether it did.

@@ -83,7 +83,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	},
 	stateKept: {
 		{"only the last checkpoint is kept", []edit{
-			{inRegistrar + "custody.go", "settled == 2 {", "settled == 1 {"},
+			{inRegistrar + "custody.go", "regular == 2 {", "settled == 1 {"},
 		}},
 		{"a live state is given up before the results are there", []edit{
 			{inReplica + "replay.go", "if reached < upTo {", "if reached < w.step {"},
@@ -103,7 +103,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 				"\ts := r.stages[stage]\n\tif w := s.shown.GetWaiver(); w != nil {\n\t\treturn &pb.Rollback{ToStep: w.ToStep, AtStep: s.decided() + 1}, false\n\t}\n\tfor _, w := range s.waivers() {"},
 		}},
 		{"a checkpoint that was given up is deleted", []edit{
-			{inShelf + "keeping.go", "\t\t\ts.host.SetUndoneAside(item)\n", ""},
+			{inShelf + "sweep.go", "\t\t\ts.host.SetUndoneAside(item)\n", ""},
 		}},
 	},
 	keepComing: {
@@ -113,7 +113,7 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	},
 	disksBounded: {
 		{"no save is ever deleted", []edit{
-			{inShelf + "keeping.go", "item.Result() == nil || !s.host.Keeps(item)", "item.Result() == nil || (item.Save == nil && !s.host.Keeps(item))"},
+			{inShelf + "sweep.go", "!s.host.Keeps(item)", "item.Save == nil && !s.host.Keeps(item)"},
 		}},
 	},
 	lastStepKept: {

@@ -209,7 +209,7 @@ var plantedArchiveBugs = []plantedBug{
 		{"../coordinator/conductor/decide.go", "Rollbacks: s.last.GetRollbacks(),", ""},
 	}},
 	{"the archive drops results that it needs", []edit{
-		{"../checkpoint/shelf/keeping.go", "return i.Step > s.keepAfter()", "return i.Step > s.keepAfter()+1"},
+		{"../checkpoint/shelf/sweep.go", "return i.Step > s.keepAfter()", "return i.Step > s.keepAfter()+1"},
 	}},
 }
 

@@ -81,6 +81,7 @@ type world struct {
 	dealsLong  bool
 	isExodus   bool
 	isHasty    bool
+	isCustody  bool
 	isMixed    bool // the story of states
 	lag        *lag // mostly nil
 	// These make an archive story the one of disks.
@@ -193,6 +194,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	if isLagging {
 		w.lag = &lag{}
 	}
+	w.isCustody = Story(plain) == Custody
 	w.populate(seed)
 	w.brew()
 	if isLagging {
@@ -204,7 +206,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	case story == Rogues:
 		w.brewRogue()
 	case isMixed:
-		if w.brewStates(seed); Story(plain) == Custody {
+		if w.brewStates(seed); w.isCustody {
 			w.brewCustody(seed)
 		}
 	case hasForger:

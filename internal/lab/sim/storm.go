@@ -105,7 +105,7 @@ func (w *world) chooseLength() time.Duration {
 	if w.settings.Stages > 1 && w.chance(0.1) {
 		length = 45 * time.Second // long enough for a plan to give up on the dead, and move the living
 	}
-	if w.story == Archiving && w.chance(0.5) {
+	if w.story == Archiving && (w.chance(0.5) || w.isCustody) {
 		length = 70 * time.Second // long enough for a stage to roll back while a sleeper has its lost steps
 	}
 	if w.story == Hangs {

@@ -1,0 +1,82 @@
+package registrar
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// noteLeavers fixes the step that each answers for, or it could never leave a run that goes on.
+func (s *stage) noteLeavers() {
+	parting := map[uint64]bool{}
+	for _, p := range s.stock {
+		if _, isNoted := s.partedAt[p.id()]; p.Parting && !isNoted {
+			s.partedAt[p.id()] = s.changedAt()
+		}
+		parting[p.id()] = p.Parting
+	}
+	maps.DeleteFunc(s.partedAt, func(id, _ uint64) bool { return !parting[id] })
+}
+
+// noteKeepers takes a step that may have counted on a leaver's disk.
+func (s *stage) noteKeepers(receipt *pb.Receipt) {
+	for _, id := range keepersOf(receipt) {
+		if _, isParting := s.partedAt[id]; isParting {
+			s.partedAt[id] = receipt.Step
+		}
+	}
+}
+
+// Needs reports whether a parting peer should stay: for a checkpoint that wants its save, or for an heir to its files of any stage.
+func (r *Registrar) Needs(id uint64) bool {
+	p := find(r.view.Peers, id)
+	if p == nil || !p.Parting {
+		return true // it has yet to be seen parting
+	}
+	return slices.ContainsFunc(r.stagesOf(p.Standing, p.Stage), func(s *stage) bool {
+		return s.isWanted(p, s.step) || s.isOwed(p) || (s.wantsLast() && s.isWanted(p, s.changedAt()))
+	})
+}
+
+// isWanted reports whether a peer has the state after a step, and too few who stay have saved it.
+func (s *stage) isWanted(p *Peer, step uint64) bool {
+	staying := those(s.peers, func(other *Peer) bool { return !other.Archive && !other.isLeaving() && s.saveOf(other, step) != nil })
+	return step <= s.decided() && (s.saveOf(p, step) != nil || s.canReplay(p, step)) && (len(staying) < 2 || len(s.stayers()) < enoughToAgree)
+}
+
+// heirs are the custodians, and those who cannot speak for themselves just now. One that nobody has heard yet has nothing.
+func (s *stage) heirs() []*Peer {
+	heirs := slices.Concat(s.custodians, those(s.view.Absent, func(p *Peer) bool { return p.Stage == int(s.index) }))
+	isToBeRefilled := len(heirs) == 0 && s.view.Staying >= len(s.stages)
+	if s.view.Incomplete || isToBeRefilled {
+		heirs = append(heirs, &Peer{Standing: &pb.Standing{}})
+	}
+	return heirs
+}
+
+// isOwed reports whether a leaver has something that is not proved to outlast it, and that somebody could take: the newest
+// checkpoint's file, the results that are held back for an archive, or the way to its last step.
+func (s *stage) isOwed(leaver *Peer) bool {
+	heirs := s.heirs()
+	isOwed := func(step uint64, claim func(*Peer) checkpoint.Proof) bool {
+		return len(heirs) > 0 && !s.agreed(heirs, claim).Replaces(step)
+	}
+	newest := s.fileAt(s.newest().GetStep())
+	if Holds(leaver.Standing, newest) && isOwed(newest.Step, func(p *Peer) checkpoint.Proof { return fileOf(p, newest) }) {
+		return true
+	}
+	if has := leaver.HeldBack.GetToStep(); s.heldBack != nil && has > s.heldBack.FromStep && isOwed(min(has, s.heldBack.ToStep), s.heldBackOf) {
+		return true
+	}
+	// It may have results that no span of its own shows, but an heir that is held up has asked it for those in vain.
+	own, _ := Reach(&pb.Standing{Spans: s.spansOf(leaver)}, s.index)
+	claim := s.wayOf
+	if s.settled() == nil && !slices.ContainsFunc(leaver.Spans, s.isLoadable) { // there is no start that anybody may load
+		claim = func(p *Peer) checkpoint.Proof { return s.furthestOf(p, func(*pb.Span) bool { return true }) }
+	}
+	heirs = those(heirs, func(p *Peer) bool { return p.Full || !p.isHeldUp() || own > 0 && !claim(p).Replaces(own) })
+	hasTrained := leaver.Trainer != nil || len(leaver.Saved)+len(leaver.Saves)+len(leaver.Spans) > 0
+	return hasTrained && s.partedAt[leaver.id()] > 0 && isOwed(s.partedAt[leaver.id()], claim)
+}

@@ -1,0 +1,22 @@
+package keepers
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// An archive that has said goodbye so lately may only be restarting.
+const restartTakes = 15 * time.Second
+
+// Absent has the last reports of the archives that are silent, and may yet come for a leaver's files.
+func (a *Archives) Absent(now time.Time) (reports []*pb.Report) {
+	for _, id := range slices.Sorted(maps.Keys(a.heard)) {
+		if h := a.heard[id]; !a.revoked[id] && !h.answers(now, SilentAfter) && (!h.Leaving || now.Sub(h.at) < restartTakes) {
+			reports = append(reports, h.Report)
+		}
+	}
+	return reports
+}
