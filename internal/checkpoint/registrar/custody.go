@@ -97,14 +97,18 @@ func (l *line) listCheckpoints() {
 
 // lastHeld has the step of the newest settled checkpoint whose files of some stages are all to be had, if there is one.
 func (l *line) lastHeld(stages ...*stage) []uint64 {
-	steps := slices.DeleteFunc(stages[0].heldSteps(), func(step uint64) bool {
-		return step > 0 && !l.at(step).GetSettled() || step == 0 && stages[0].last.LastInherited() > 0
-	})
-	for _, s := range stages[1:] {
-		held := s.heldSteps()
-		steps = slices.DeleteFunc(steps, func(step uint64) bool { return !slices.Contains(held, step) })
+	isHeld := func(step uint64) bool {
+		return !slices.ContainsFunc(stages, func(s *stage) bool { return !s.isHeld(step) })
 	}
-	return steps[max(len(steps), 1)-1:]
+	for _, record := range slices.Backward(l.present) {
+		if record.Settled && isHeld(record.Step) {
+			return []uint64{record.Step}
+		}
+	}
+	if isHeld(0) && stages[0].last.LastInherited() == 0 {
+		return []uint64{0}
+	}
+	return nil
 }
 
 // listNewest lists, newest first, the last two settled checkpoints and the last two since. A pause or a stall makes an extra one,

@@ -26,6 +26,7 @@ type swarm struct {
 	peers    []*peer
 	receipts map[[2]uint64]*pb.Receipt
 	controls *pb.Controls
+	view     registrar.View // what each has beside the peers
 	written  []*pb.Checkpoint
 
 	stateBytes, resultBytes uint64
@@ -192,7 +193,8 @@ func (s *swarm) obey(p *peer) {
 
 func (s *swarm) pass(span time.Duration) {
 	for end := s.now.Add(span); s.now.Before(end); s.now = s.now.Add(s.beat) {
-		view := registrar.View{Controls: s.controls, ResultBytes: slices.Repeat([]uint64{s.resultBytes}, len(s.config.Last))}
+		view := s.view
+		view.Controls, view.ResultBytes = s.controls, slices.Repeat([]uint64{s.resultBytes}, len(s.config.Last))
 		for _, p := range s.peers {
 			if !p.dead {
 				s.obey(p)

@@ -114,6 +114,8 @@ type rig struct {
 	reads   int
 	footing *pb.Footing
 
+	failsSyncs bool
+
 	at      *pb.Position
 	weights uint64
 	last    bool
@@ -205,7 +207,7 @@ func (r *rig) tick() {
 		r.disk.Learn(r.now, read, len(found) == 0, found...)
 	}
 	for _, item := range chores.Seal {
-		r.disk.Sealed(r.now, item, true)
+		r.disk.Sealed(r.now, item, !r.failsSyncs)
 	}
 	if c := chores.Compare; c != nil {
 		own, theirs := numberIn(c.Own.File), numberIn(c.Theirs.File)

@@ -1,0 +1,84 @@
+package registrar_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// loneLeaver has the only member of the first stage part after step 5, with nobody beside it.
+func loneLeaver(t *testing.T, members ...int) (s *swarm, leaver *peer) {
+	s = newSwarm(t, members...)
+	s.train(5)
+	s.pass(10 * time.Second)
+	leaver = s.peers[0]
+	leaver.Parting, leaver.Computes, leaver.Spans = true, false, []*pb.Span{{ToStep: 5}}
+	s.wantNeeded(false, "nobody could take its files")
+	return s, leaver
+}
+
+func (s *swarm) wantNeeded(isNeeded bool, when string) {
+	s.Helper()
+	if s.pass(beat); s.Needs(1) != isNeeded {
+		s.Errorf("%s, and that it must stay is %v", when, !isNeeded)
+	}
+}
+
+func TestALeaverStaysUntilAJoinerHasSyncedItsSteps(t *testing.T) {
+	s, leaver := loneLeaver(t, 1)
+	joiner := s.join(0)
+	joiner.lazy, joiner.CannotReplay, joiner.Trainer.Step = true, true, 2
+	joiner.Saved, joiner.Spans = leaver.Saved, []*pb.Span{{ToStep: 2}}
+	s.wantNeeded(true, "a joiner is three steps behind")
+	joiner.Stuck = true
+	s.wantNeeded(true, "that joiner's fetch is stuck")
+	joiner.Stuck, joiner.Spans = false, []*pb.Span{{ToStep: 5, UnsyncedStep: 5}}
+	s.wantNeeded(true, "it has yet to sync the last")
+	joiner.Spans[0].UnsyncedStep = 0
+	s.wantNeeded(false, "it has all")
+}
+
+func TestALeaverStaysForAnHeirThatCannotSpeakForItself(t *testing.T) {
+	s, leaver := loneLeaver(t, 1)
+	s.view.Incomplete = true
+	s.wantNeeded(true, "an archive is reading its folder")
+	silent := &registrar.Peer{Standing: &pb.Standing{Saved: leaver.Saved, Spans: []*pb.Span{{ToStep: 3}}}, Archive: true}
+	s.view = registrar.View{Absent: []*registrar.Peer{silent}}
+	s.wantNeeded(true, "an archive that is behind is silent")
+	silent.Spans = leaver.Spans
+	s.wantNeeded(false, "it had all before it fell silent")
+}
+
+func TestAStagesLastHolderStaysForWhoeverAPlanWillMoveThere(t *testing.T) {
+	s, _ := loneLeaver(t, 1, 2)
+	s.view.Staying = 2
+	s.wantNeeded(true, "the other stage has two")
+	s.view.Staying = 1
+	s.wantNeeded(false, "it can spare nobody")
+}
+
+func TestALeaverThatWasJustMovedStaysForItsOldStage(t *testing.T) {
+	s, leaver := loneLeaver(t, 1, 2)
+	for _, p := range s.peers[1:] {
+		p.Spans = []*pb.Span{{Stage: 1, ToStep: 5}}
+	}
+	leaver.Stage, leaver.Trainer, leaver.Spans, leaver.Saves = 1, nil, nil, nil
+	s.wantNeeded(false, "its old stage has nobody")
+	s.join(0).Standing = &pb.Standing{}
+	s.wantNeeded(true, "its successor there has nothing yet")
+}
+
+func TestALeaverStaysUntilOthersHaveTheResultsThatAreHeldBackForAnArchive(t *testing.T) {
+	s, _ := awayArchive(t)
+	s.pass(10 * time.Second)
+	s.peers[0].Parting = true
+	s.wantNeeded(false, "it has none")
+	s.peers[0].HeldBack = &pb.Span{FromStep: 16, ToStep: 64}
+	s.wantNeeded(true, "it alone has them")
+	for _, p := range s.peers[1:3] {
+		p.HeldBack = s.advice(p).HeldBack
+	}
+	s.wantNeeded(false, "the custodians have done as they were advised")
+}
