@@ -130,7 +130,8 @@ func (c *Coordinator) deal(ctx context.Context, request *pb.DealRequest) (*pb.De
 		return nil, err
 	}
 	c.credence.noteDealt(dealt.End)
-	return &pb.Dealt{End: dealt.End, Testimony: c.testify(&pb.Testimony{Epoch: epoch, Dealt: dealt.End})}, nil
+	end := records.EndOf(dealt, request.Dataset.GetName())
+	return &pb.Dealt{End: end, Testimony: c.testify(&pb.Testimony{Epoch: epoch, Dealt: dealt.End})}, nil
 }
 
 // sealReceipt marks a stored receipt, unless it has a mark.

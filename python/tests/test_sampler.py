@@ -21,6 +21,13 @@ def test_a_lone_peer_gets_whole_epochs_in_new_orders(swarm_of):
     assert sorted(first) != first != second
 
 
+def test_each_dataset_has_whole_epochs_of_its_own(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    begun = list(itertools.islice(first := iter(Sampler(ada, 100)), 40))
+    rest, second = zip(*zip(first, Sampler(ada, 60, name="second"), strict=True), strict=True)
+    assert (sorted([*begun, *rest]), sorted(second)) == (list(range(100)), list(range(60)))
+
+
 def test_no_sample_is_dealt_twice_to_peers_that_come_and_go(swarm_of, together):
     swarm, ada, ben = swarm_of(None, "ada", "ben", coordinators=3)
 

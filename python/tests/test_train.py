@@ -3,16 +3,18 @@
 import gzip
 import http.server
 import json
+import types
 from functools import partial
 
 import numpy as np
 import pytest
 import torch
-from transformers import AutoTokenizer
+from tokenizers import processors
+from transformers import AutoTokenizer, LlamaTokenizer
 
 import swarmweave
 from life import serving, tiny
-from swarmweave.train import loops, settings, shards, text
+from swarmweave.train import loops, settings, shards, sources, text
 from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
 
@@ -96,6 +98,73 @@ def test_bad_text_leaves_no_shards(tmp_path, name, content, refusal):
     with pytest.raises(SystemExit, match=refusal):
         main(["shard", str(tmp_path / name), f"--model={tmp_path}/model", f"--to={tmp_path}/tokens", "--length=64"])
     assert {path.name for path in tmp_path.iterdir()} == {"model", name}
+
+
+def with_a_space_in_front(folder):
+    words = ["<unk>", "<s>", "</s>", "\u2581", "\n", *"ab.", "\u2581a", "a\n"]
+    return LlamaTokenizer(vocab={word: n for n, word in enumerate(words)}, merges=[("a", "\n"), ("\u2581", "a")])
+
+
+def with_runs_of_spaces(folder):
+    return AutoTokenizer.from_pretrained(folder / "model").train_new_from_iterator(
+        [(folder / "a.txt").read_text()], 400
+    )
+
+
+def with_a_long_prefix(folder):
+    tokenizer = AutoTokenizer.from_pretrained(folder / "model")
+    tokenizer.backend_tokenizer.post_processor = processors.TemplateProcessing("x y $A", None, [("x", 7), ("y", 8)])
+    return tokenizer
+
+
+@pytest.mark.parametrize("make", [with_a_space_in_front, with_runs_of_spaces, with_a_long_prefix])
+def test_a_long_document_has_the_tokens_of_the_whole(folder, monkeypatch, make):
+    monkeypatch.setattr(text, "PIECE_CHARACTERS", 300)
+    (folder / "a.txt").write_text(document := "".join(np.random.default_rng(0).choice([*"aab. \n\n"], 20_000)))
+    text.shard([folder / "a.txt"], tokenizer := make(folder), folder / "long", 50, 0)
+    found = np.concatenate(list(shards.Data(str(folder / "long")).training)).tolist()
+    wanted = [*tokenizer(document)["input_ids"], tokenizer.eos_token_id]
+    assert found == wanted[: len(wanted) // 50 * 50]
+
+
+def test_json_lines_are_known_under_any_name(folder):
+    renamed = (folder / "text.jsonl").rename(folder / "text.jsonl.00")
+    index = text.shard([renamed], AutoTokenizer.from_pretrained(folder / "model"), folder / "again", 64, 256)
+    assert index == shards.Data(str(folder / "tokens")).index
+
+
+def test_shards_go_into_a_linked_volume(folder):
+    (folder / "volume/lost+found").mkdir(parents=True)
+    (folder / "link").symlink_to("volume")
+    main(["shard", f"{folder}/text.jsonl", f"--model={folder}/model", f"--to={folder}/link", "--length=64"])
+    found, wanted = ({path.name for path in (folder / name).iterdir()} for name in ("volume", "tokens"))
+    assert found == wanted | {"lost+found"}
+
+
+@pytest.mark.parametrize("header", [("RateLimit", '"resolvers";r=0;t=299'), ("Retry-After", "299")])
+def test_a_rate_limit_is_waited_out(tmp_path, monkeypatch, header):
+    (tmp_path / "file").write_text("content")
+    monkeypatch.setattr(sources, "time", types.SimpleNamespace(sleep=(waits := []).append), raising=False)
+
+    class Limited(http.server.SimpleHTTPRequestHandler):
+        def do_GET(self):
+            if len(waits) == 10:
+                return super().do_GET()
+            self.send_response(429)
+            self.send_header(*header)
+            self.end_headers()
+
+    with serving.Server(partial(Limited, directory=tmp_path)) as server:
+        assert (sources.at(server.url).read("file"), waits) == (b"content", [300] * 10)
+
+
+@pytest.mark.parametrize("proxy", ["socks5://ada:secret@127.0.0.1:1", "http://ada:secret@127.0.0.1:port"])
+def test_a_proxy_that_cannot_be_used_is_named(monkeypatch, proxy):
+    monkeypatch.setenv("http_proxy", proxy)
+    monkeypatch.setenv("no_proxy", "")
+    with pytest.raises(swarmweave.Error, match="proxy: set HTTP_PROXY") as refusal:
+        sources.at("http://127.0.0.1:1/tokens")
+    assert "secret" not in str(refusal.value)
 
 
 def test_a_server_sends_only_the_samples_that_are_asked_for(folder):

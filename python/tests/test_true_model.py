@@ -2,6 +2,7 @@
 
 import json
 import sys
+import threading
 from functools import partial
 
 import pytest
@@ -12,13 +13,13 @@ from transformers import AutoModelForCausalLM
 
 import swarmweave
 from life import serving, tiny
-from swarmweave.torch import Optimizer
-from swarmweave.train import organiser, settings, trial
+from swarmweave.torch import Optimizer, Stage
+from swarmweave.train import loops, organiser, settings, trial
 from swarmweave.train.__main__ import main
 from swarmweave.train.job import Job
 
 CPU = torch.device("cpu")
-TOKENS = torch.arange(3, 27).view(2, 12)
+TOKENS = torch.arange(3, 35).view(2, 16)
 SMALL = dict(
     vocab_size=tiny.WORDS + 3,  # some families add tokens
     hidden_size=32,
@@ -166,6 +167,85 @@ def test_a_run_goes_on_that_began_without_naming_its_model(tmp_path, swarm_of):
     job, (_, ada) = job_of(tmp_path, small("llama")), swarm_of(None, "ada")
     step(wrap(ada, job, {name: job.agreed[name] for name in ("data", "seed", "rows")}))
     assert wrap(ada, job).steps == 1
+
+
+@pytest.mark.parametrize(
+    ("family", "more"),
+    [("mixtral", {"output_router_logits": True, "router_aux_loss_coef": 0.5}), ("llama", {})],
+)
+def test_the_loss_is_the_models_own(tmp_path, swarm_of, monkeypatch, family, more):
+    job = job_of(tmp_path, model := small(family, **more), steps=1, microbatches=1, rows=2, max_grad_norm=0)
+    part, (swarm, ada) = job.build(0, CPU), swarm_of(None, "ada")
+    part.module.load_state_dict(model.state_dict())
+    monkeypatch.setattr(job, "build", lambda *_: part)
+    monkeypatch.setattr(job, "samples", lambda _: TOKENS)
+    loops.train(job, ada)
+
+    (loss := model(TOKENS, labels=TOKENS).loss).backward()
+    assert swarm.receipts()[0].loss == pytest.approx(loss.item())
+    for ours, theirs in zip(part.module.parameters(), model.parameters(), strict=True):
+        torch.testing.assert_close(part.optimizer.state[ours]["exp_avg"] * 10, theirs.grad)
+
+
+@pytest.mark.parametrize(("family", "more"), [("gpt_oss", {"num_local_experts": 4}), ("cohere", {"use_qk_norm": True})])
+def test_no_norm_or_bias_decays(tmp_path, family, more):
+    part = job_of(tmp_path, small(family, **more)).build(0, CPU)
+    decays = {weight: group["weight_decay"] for group in part.optimizer.param_groups for weight in group["params"]}
+    for name, weight in part.module.named_parameters():
+        assert decays[weight] == (0 if name.endswith(("bias", "norm.weight", "sinks")) else 0.1), name
+
+
+def test_a_run_goes_on_whose_wide_norms_have_always_decayed(tmp_path, swarm_of):
+    job, (swarm, ada) = job_of(tmp_path, small("cohere", use_qk_norm=True), microbatches=1), swarm_of(None, "ada")
+    job.decays_by_shape = True
+    part, how = job.build(0, CPU), {"max_grad_norm": 1.0, "global_batch": job.step_tokens, "settings": job.agreed}
+    step(Optimizer(ada, part.module, part.optimizer, part.scheduler, weight=job.step_tokens, **how))
+    loops.train(job_of(tmp_path, microbatches=1), ada)
+    assert sum(not receipt.aborted for receipt in swarm.receipts()) == 3
+
+
+def test_a_token_that_the_model_lacks_matters_only_if_it_occurs(tmp_path):
+    job = job_of(tmp_path, small("llama", vocab_size=tiny.WORDS - 1))
+    assert init(tmp_path) == 0
+    small("llama", vocab_size=(space := int(job.microbatch(0).max()))).save_pretrained(tmp_path / "model")
+    assert f"has token {space}, and the model's last is {space - 1}" in init(tmp_path)
+
+
+def test_a_pipelines_first_pass_over_new_data_is_whole(tmp_path, swarm_of, together, monkeypatch):
+    sizes = {"stages": 2, "microbatches": 1, "rows": 10}
+    job_of(tmp_path, small("llama"))
+    (tmp_path / "b.txt").write_text("a" * 16 * 40)
+    main(
+        [
+            "shard",
+            f"{tmp_path}/b.txt",
+            f"--model={tmp_path}/model",
+            f"--to={tmp_path}/new",
+            "--length=16",
+            "--held-out=0",
+        ]
+    )
+    swarm, *_ = swarm_of(None, stages=2, microbatches=1, activation_bytes=1 << 16)
+    peers, lock, read = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")], threading.Lock(), []
+
+    def build(*arguments, build=Job.build, **options):
+        with lock:  # transformers builds in only one thread
+            return build(*arguments, **options)
+
+    def give_way(stage):
+        with pytest.raises(swarmweave.WrongRecipe):
+            list(iter(stage.step, None))
+
+    stages = []  # the first edition's must stay to save their states
+    monkeypatch.setattr(loops, "Stage", lambda *given, **more: stages.append(new := Stage(*given, **more)) or new)
+    monkeypatch.setattr(Job, "build", build)
+    together(loops.train, [job_of(tmp_path, steps=2, **sizes) for _ in peers], peers)
+    swarm.control("set", recipe_from="ada")
+    together(give_way, stages)
+    jobs = [job_of(tmp_path, steps=6, data="new", **sizes) for _ in peers]
+    monkeypatch.setattr(jobs[0], "samples", lambda rows: read.extend(rows := [*rows]) or Job.samples(jobs[0], rows))
+    together(loops.train, jobs, peers)
+    assert sorted(read[:40]) == list(range(40))
 
 
 FOLLOWER = """

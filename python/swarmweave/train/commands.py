@@ -28,8 +28,7 @@ def shard(flags: argparse.Namespace) -> None:
 def check(flags: argparse.Namespace) -> None:
     job = Job(flags.settings)
     job.tokenizer()
-    job.data.training.check_all()
-    job.data.held_out.check_all()
+    job.check_data()
     with tempfile.TemporaryDirectory(prefix="swarmweave-weights-") as folder:
         trial.write_first(job, Path(folder), with_weights=False)
     epochs = job.settings.steps * job.settings.microbatches * job.settings.rows / len(job.data.training)

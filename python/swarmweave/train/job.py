@@ -1,6 +1,7 @@
 """What the settings make: a model, its optimizer and its data. Nothing here knows of a peer."""
 
 import copy
+import itertools
 from collections.abc import Iterable
 from typing import Any, cast
 
@@ -13,7 +14,7 @@ from ..torch.activations import Codec
 from . import text
 from .model import exported_config, fetch, fingerprint, generation_config
 from .settings import Settings
-from .shards import Data
+from .shards import Data, Tokens
 
 
 class Job:
@@ -22,8 +23,9 @@ class Job:
         self.config = self.fetch(AutoConfig)
         self.codec = cast(Codec, None if settings.codec == "none" else settings.codec)
         index, limits = self.data.index, self.config.get_text_config()
-        if index.vocabulary > limits.vocab_size:
-            raise self._other_tokens()
+        self.vocabulary: int = limits.vocab_size
+        self.decays_by_shape = False  # as in a run that an older release began, whose groups cannot change
+        self.reshuffles = True  # whether each epoch of a pipeline has an order of its own
         if index.length > (most := getattr(limits, "max_position_embeddings", index.length)):
             raise Error(f"the samples have {index.length} tokens, and the model takes {most}: shard with that --length")
         # A pipeline's place in the data is its microbatches times its rows, so with fewer it would go back.
@@ -39,11 +41,22 @@ class Job:
     def tokenizer(self) -> Any:
         """Only the organiser needs it."""
         if text.fingerprint(tokenizer := self.fetch(AutoTokenizer)) != self.data.index.tokenizer:
-            raise self._other_tokens()
+            data, model = self.settings.data, self.settings.model
+            raise Error(f"{data} was made with another tokenizer: shard with --model {model}")
         return tokenizer
 
-    def _other_tokens(self) -> Error:
-        return Error(f"{self.settings.data} was made with another tokenizer: shard with --model {self.settings.model}")
+    def check_data(self) -> None:
+        """Reads every shard."""
+        for tokens in itertools.chain(self.data.training, self.data.held_out):
+            self._check_tokens(tokens)
+
+    def _check_tokens(self, tokens: Tokens) -> None:
+        """A tokenizer may have tokens that the model lacks, such as an image's. They matter only if they occur."""
+        if (largest := int(tokens.max())) >= self.vocabulary:
+            raise Error(
+                f"{self.settings.data} has token {largest}, and the model's last is {self.vocabulary - 1}: "
+                f"shard with --model {self.settings.model}, from text that lacks that token"
+            )
 
     @property
     def step_tokens(self) -> int:
@@ -79,9 +92,11 @@ class Job:
     def optimize(self, module: torch.nn.Module) -> tuple[torch.optim.AdamW, torch.optim.lr_scheduler.LambdaLR]:
         """Norms and biases do not decay."""
         settings, weights = self.settings, [weight for weight in module.parameters() if weight.requires_grad]
+        spared = {id(weight) for weight in weights if weight.dim() <= 1}
+        spared |= set() if self.decays_by_shape else _norms_and_biases(module)
         groups: list[dict[str, Any]] = [
-            {"params": [weight for weight in weights if weight.dim() > 1], "weight_decay": settings.weight_decay},
-            {"params": [weight for weight in weights if weight.dim() <= 1], "weight_decay": 0.0},
+            {"params": [w for w in weights if id(w) not in spared], "weight_decay": settings.weight_decay},
+            {"params": [w for w in weights if id(w) in spared], "weight_decay": 0.0},
         ]
         groups = [group for group in groups if group["params"]]
         optimizer = torch.optim.AdamW(groups, settings.learning_rate, settings.betas, fused=True)
@@ -91,17 +106,42 @@ class Job:
         """Gives a mean and its weight. A script may derive a job with another loss, and pass it to `loops.train`."""
         return causal_lm.loss(logits, tokens)
 
+    def whole_loss(self, model: Any, tokens: torch.Tensor) -> tuple[torch.Tensor, float]:
+        """Gives `loss`, plus whatever the model adds to its own, such as the balancing term of its routers."""
+        zeros: list[torch.Tensor] = []
+
+        def leave_out(*_: Any, **__: Any) -> torch.Tensor:
+            zeros.append(torch.zeros((), device=tokens.device))
+            return zeros[-1]
+
+        model.loss_function = leave_out
+        output = model(input_ids=tokens, labels=tokens, use_cache=False)
+        loss, weight = self.loss(output.logits, tokens)
+        return loss + output.loss if zeros else loss, weight  # older families never call that function, and add nothing
+
     def samples(self, numbers: Iterable[int]) -> torch.Tensor:
-        return torch.from_numpy(self.data.training.take(numbers))
+        self._check_tokens(tokens := self.data.training.take(numbers))
+        return torch.from_numpy(tokens)
 
     def microbatch(self, number: int) -> torch.Tensor:
         """The tokens of a pipeline's microbatch, counted from the run's first."""
         places = range(number * self.settings.rows, (number + 1) * self.settings.rows)
-        return self.samples(sample_at(place, len(self.data.training), seed=self.settings.seed) for place in places)
+        size, seed = len(self.data.training), self.settings.seed
+        return self.samples(sample_at(place if self.reshuffles else place % size, size, seed=seed) for place in places)
 
     def precision(self, device: torch.device) -> torch.autocast:
         is_quicker = device.type == "cuda" and torch.cuda.is_bf16_supported(including_emulation=False)
         return torch.autocast(device.type, torch.bfloat16, enabled=self.settings.mixed_precision and is_quicker)
+
+
+def _norms_and_biases(module: torch.nn.Module) -> set[int]:
+    """Some have a row for each expert or head, so their shapes do not tell."""
+    return {
+        id(weight)
+        for owner in module.modules()
+        for name, weight in owner.named_parameters(recurse=False)
+        if "bias" in name or "Norm" in type(owner).__name__
+    }
 
 
 def best_device() -> torch.device:

@@ -8,10 +8,10 @@ from concurrent.futures import Future
 
 import torch
 
-from ..errors import Error
+from ..errors import Error, WrongRecipe
 from ..messages import Receipt
 from ..peer import Peer, in_background
-from ..torch import Optimizer, Sampler, Stage, export_with
+from ..torch import Optimizer, Part, Sampler, Stage, export_with, recipe
 from .job import Job, best_device
 
 log = logging.getLogger("swarmweave.train")
@@ -28,7 +28,16 @@ def train(job: Job, peer: Peer) -> None:
         export_with(peer, *job.companions())
     device = torch.device("cpu") if is_archive else best_device()
     log.info("training %s on %s", job.settings.model, device)
-    (_in_stages if stages > 1 else _whole)(job, peer, device)
+    loop = _in_stages if stages > 1 else _whole
+    try:
+        loop(job, peer, device)
+    except WrongRecipe as refusal:
+        if "optimizer.0.params is" not in str(refusal):
+            raise
+        job.decays_by_shape = True
+    if job.decays_by_shape:  # out here, as the refusal would keep the first model in memory
+        log.warning("the run has other groups of weights: trying an older release's, in which wide biases decay")
+        loop(job, peer, device)
     log.info("the run has had its %d steps", job.settings.steps)
 
 
@@ -49,7 +58,7 @@ def _whole(job: Job, peer: Peer, device: torch.device) -> None:
         tokens = next(batches).to(device)
         optimizer.zero_grad()
         with job.precision(device):
-            loss, weight = job.loss(part.module(input_ids=tokens, use_cache=False).logits, tokens)
+            loss, weight = job.whole_loss(part.module, tokens)
         loss.backward()
         _report(optimizer.step(weight=weight, loss=loss))
 
@@ -75,9 +84,14 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         tokens = fetch(stage.microbatches_before(step) + microbatch).result()
         return {"input_ids": tokens}, tokens
 
+    def build(index: int) -> Part:
+        built.append(index)
+        return job.build(index, device)
+
+    built: list[int] = []
     stage = Stage(
         peer,
-        functools.partial(job.build, device=device),
+        build,
         batch,
         job.loss,
         max_grad_norm=settings.max_grad_norm or None,
@@ -85,6 +99,9 @@ def _in_stages(job: Job, peer: Peer, device: torch.device) -> None:
         overlap=settings.overlap,
         prefetch=fetch,
     )
+    # Data that came later begins at any place. Only if all its epochs have one order is its first pass a whole one.
+    changed = recipe.check(peer, recipe.describe(stage.part, built[-1]), since=0).changed
+    job.reshuffles = not {"data", "seed"} & {*changed}
     while stage.steps < settings.steps:
         with job.precision(device):
             work = stage.step()

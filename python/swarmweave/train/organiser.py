@@ -28,6 +28,8 @@ def create(job: Job, file: Path, flags: Sequence[str]) -> int:
     given = {flag.partition("=")[0] for flag in flags}
     if doubled := given & {"--stages", "--microbatches", "--overlap"}:
         raise Error(f"give {min(doubled).removeprefix('--')} in the settings file, and not as a flag")
+    if job.data.index.vocabulary > job.vocabulary:
+        job.check_data()
     weights = _given_weights(flags)
     with tempfile.TemporaryDirectory(prefix="swarmweave-weights-") as folder:
         own = [f"--weights={folder}"] if job.settings.pretrained and not weights else []

@@ -104,11 +104,12 @@ class Samples:
         """Gives a row of tokens for each number."""
         return np.stack(list(self._readers.map(self._fetch, numbers))).astype(np.int64)
 
-    def check_all(self) -> None:
+    def __iter__(self) -> Iterator[Tokens]:
+        """Gives every sample, and reads a whole shard at a time."""
         for shard in self._shards:
             whole, size = self._source.read(shard.name), self._index.record_bytes(shard)
             for row in range(shard.samples):
-                self._checked(shard, row, whole[row * size : (row + 1) * size])
+                yield self._checked(shard, row, whole[row * size : (row + 1) * size])
 
     def _fetch(self, number: int) -> Tokens:
         assert 0 <= number < len(self)

@@ -1,5 +1,9 @@
 """Reads parts of the files in a folder, or under a URL."""
 
+import logging
+import re
+import time
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Protocol
 from urllib.parse import unquote, urlsplit
@@ -9,10 +13,19 @@ import urllib3
 
 from ..errors import Error
 
+log = logging.getLogger("swarmweave.train")
+
+
+class _Retry(urllib3.Retry):
+    RETRY_AFTER_STATUS_CODES = frozenset([503])  # a rate limit uses up no tries
+
+
 READERS = 8
 # A server may be away for half a minute.
-RETRIES = urllib3.Retry(total=6, backoff_factor=0.5, status_forcelist=(429, 500, 502, 503, 504))
+RETRIES = _Retry(total=6, backoff_factor=0.5, status_forcelist=(500, 502, 503, 504))
 TIMEOUT_S = 20.0
+# A rate limit is waited out. It is asked again after so long if it names no end, and at the latest.
+USUAL_WAIT_S, LONGEST_WAIT_S = 30, 600
 
 
 class Source(Protocol):
@@ -48,19 +61,37 @@ class Server:
     def read(self, name: str, span: range | None = None) -> bytes:
         url = self._url._replace(path=f"{self._url.path.rstrip('/')}/{name}").geturl()
         headers = {"Range": f"bytes={span.start}-{span.stop - 1}"} if span else {}
-        try:
-            reply = self._pool.request("GET", url, headers=headers, retries=RETRIES, timeout=TIMEOUT_S)
-        except urllib3.exceptions.HTTPError as error:
-            raise Error(f"cannot fetch {url}: {getattr(error, 'reason', error)}") from error
+        while (reply := self._get(url, headers)).status == 429:
+            log.warning("%s limits requests: waiting %d s", self._url.hostname, wait_s := _wait_s(reply))
+            time.sleep(wait_s)
         if span and reply.status == 200:
             raise Error(f"the server of {url} sends only whole files: use one that answers range requests")
         if reply.status not in (200, 206, 416):
             raise Error(f"cannot fetch {url}: the server says {reply.status} {reply.reason}")
         return b"" if reply.status == 416 else reply.data
 
+    def _get(self, url: str, headers: Mapping[str, str]) -> urllib3.BaseHTTPResponse:
+        try:
+            return self._pool.request("GET", url, headers=headers, retries=RETRIES, timeout=TIMEOUT_S)
+        except urllib3.exceptions.HTTPError as error:
+            raise Error(f"cannot fetch {url}: {getattr(error, 'reason', error)}") from error
+
+
+def _wait_s(reply: urllib3.BaseHTTPResponse) -> float:
+    """The hub says when its window ends in `RateLimit`, and other servers in `Retry-After`."""
+    named = re.findall(r"\bt=(\d+)", reply.headers.get("RateLimit", ""))
+    named = re.findall(r"^\d+$", reply.headers.get("Retry-After", "")) or named
+    return min(1 + min(map(float, named), default=USUAL_WAIT_S), LONGEST_WAIT_S)
+
 
 def _through(proxy: str) -> urllib3.PoolManager:
     """A volunteer with a monthly cap has one, with a password."""
-    login = urllib3.util.parse_url(proxy := proxy if "://" in proxy else f"http://{proxy}").auth
-    headers = urllib3.make_headers(proxy_basic_auth=login and unquote(login))
-    return urllib3.ProxyManager(proxy, proxy_headers=headers, maxsize=READERS)
+    try:
+        login = urllib3.util.parse_url(proxy := proxy if "://" in proxy else f"http://{proxy}").auth
+        headers = urllib3.make_headers(proxy_basic_auth=login and unquote(login))
+        return urllib3.ProxyManager(proxy, proxy_headers=headers, maxsize=READERS)
+    except urllib3.exceptions.HTTPError:  # its text may have the password
+        raise Error(
+            f"cannot fetch shards through this machine's {proxy.partition(':')[0]} proxy: set HTTP_PROXY and "
+            "HTTPS_PROXY to one like http://host:port, or name the shards' server in NO_PROXY"
+        ) from None

@@ -3,38 +3,48 @@
 import dataclasses
 import gzip
 import hashlib
+import io
 import itertools
 import json
 import random
+import re
 import tempfile
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 
 from ..errors import Error
 from . import shards
 
-# A longer text is tokenized in pieces of whole lines, many of which the tokenizer takes at once, on all cores.
+# A longer text is tokenized in pieces, many of which the tokenizer takes at once, on all cores.
 PIECE_CHARACTERS, PIECES = 1 << 16, 256
 HELD_OUT_SHARE = 0.1  # at most
 
-# Some text, and whether a document ends with it.
-Piece = tuple[str, bool]
+# A piece ends where a word does, and is tokenized behind so much of what came before it.
+WORD_END, CONTEXT_CHARACTERS = re.compile(r"(?<=\w)(?=\W)"), 256
+
+
+class Piece(NamedTuple):
+    before: str  # empty at the start of a document
+    text: str
+    is_last: bool
 
 
 def shard(files: Sequence[Path], tokenizer: Any, to: Path, length: int, held_out: int) -> shards.Index:
-    """Packs the documents into samples of one length. The folder appears only when it is whole."""
-    if to.exists() and any(to.iterdir()):
+    """Packs the documents into samples of one length. The index appears last, once all is whole."""
+    to = to.resolve()
+    if to.exists() and any(path.name != "lost+found" for path in to.iterdir()):
         raise Error(f"{to} has files already: name a new folder")
     if missing := [str(file) for file in files if not file.exists() or file.is_dir()]:
         raise Error(f"there is no file {', '.join(missing)}: name each file of text")
     index = shards.Index(length, max(tokenizer.get_vocab().values()) + 1, fingerprint(tokenizer))
     tokens = (np.array(some, index.token_type).tobytes() for some in _tokens(files, tokenizer))
     to.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=to.parent, prefix=f".{to.name}-") as scratch:
+    # A folder that exists may be a volume, which nothing can be renamed over, or into from outside.
+    with tempfile.TemporaryDirectory(dir=to if to.exists() else to.parent, prefix="unfinished-shards-") as scratch:
         (folder := Path(scratch, "shards")).mkdir()
         kept: list[bytes] = []
         training = list(shards.write(folder, "training", _keep_some(_cut(tokens, index.sample_bytes), held_out, kept)))
@@ -42,7 +52,9 @@ def shard(files: Sequence[Path], tokenizer: Any, to: Path, length: int, held_out
             raise Error(f"the text has fewer than {length} tokens: give more, or a lower --length")
         index = dataclasses.replace(index, training=training, held_out=list(shards.write(folder, "held-out", kept)))
         (folder / shards.INDEX).write_bytes(index.encode())
-        folder.replace(to)
+        to.mkdir(exist_ok=True)
+        for name in [*(shard.name for shard in (*training, *index.held_out)), shards.INDEX]:
+            (folder / name).replace(to / name)
     return index
 
 
@@ -52,40 +64,72 @@ def fingerprint(tokenizer: Any) -> str:
 
 def _tokens(files: Sequence[Path], tokenizer: Any) -> Iterator[list[int]]:
     end = [] if tokenizer.eos_token_id is None else [tokenizer.eos_token_id]
-    start = [token for token in tokenizer("a")["input_ids"][:1] if token == tokenizer.bos_token_id]
-    pieces, begins = itertools.chain.from_iterable(map(_pieces, files)), True
+    marked, plain = tokenizer("a")["input_ids"], _encode(tokenizer, ["a"])[0]
+    start = list(itertools.takewhile(lambda token: token not in plain, marked[:-1] if plain else marked[:1]))
+    pieces = itertools.chain.from_iterable(_pieces(file, tokenizer) for file in files)
     while some := list(itertools.islice(pieces, PIECES)):
-        encoded = tokenizer([text for text, _ in some], add_special_tokens=False, verbose=False)["input_ids"]
-        for tokens, (_, ends) in zip(encoded, some, strict=True):
-            yield start * begins + tokens + end * ends
-            begins = ends
+        encoded = _encode(tokenizer, [piece.before + piece.text for piece in some])
+        contexts = _encode(tokenizer, [piece.before for piece in some])
+        for piece, tokens, context in zip(some, encoded, contexts, strict=True):
+            yield (tokens[len(context) :] if piece.before else start + tokens) + end * piece.is_last
 
 
-def _pieces(path: Path) -> Iterator[Piece]:
+def _encode(tokenizer: Any, texts: list[str]) -> list[list[int]]:
+    return list(tokenizer(texts, add_special_tokens=False, verbose=False)["input_ids"])
+
+
+def _pieces(path: Path, tokenizer: Any) -> Iterator[Piece]:
     name = path.name.lower()
     has_records = name.removesuffix(".gz").endswith((".jsonl", ".ndjson", ".json"))
     try:
         with (gzip.open if name.endswith(".gz") else open)(path, "rt", encoding="utf-8-sig") as file:
-            yield from _records(path, file) if has_records else _document(path, file)
+            head = file.read(PIECE_CHARACTERS)
+            head += file.readline() if has_records or head.lstrip().startswith("{") else ""
+            if has_records or _is_record(head.lstrip().partition("\n")[0]):  # a pipe's name says nothing
+                yield from _records(path, itertools.chain(io.StringIO(head), file))
+            else:
+                yield from _document(path, head, file, tokenizer)
     except UnicodeDecodeError as error:
         raise Error(f"{path} is not text in UTF-8: save it so") from error
     except (gzip.BadGzipFile, EOFError, zlib.error) as error:
         raise Error(f"{path} cannot be unpacked: {error}") from error
 
 
-def _document(path: Path, file: IO[str]) -> Iterator[Piece]:
-    texts = iter(lambda: file.read(PIECE_CHARACTERS) + file.readline(PIECE_CHARACTERS), "")
-    for text, following in itertools.pairwise(itertools.chain(texts, [""])):
-        if "\0" in text:
+def _is_record(line: str) -> bool:
+    try:
+        return isinstance(json.loads(line), dict)
+    except (ValueError, RecursionError):
+        return False
+
+
+def _document(path: Path, text: str, file: IO[str], tokenizer: Any) -> Iterator[Piece]:
+    before, more = "", text
+    while more:
+        if "\0" in more:
             raise Error(f"{path} has zero bytes, so it is not text in UTF-8: save it so")
-        yield text, not following
+        if cut := _seam(text, len(text) - len(more), tokenizer):
+            yield Piece(before, text[:cut], False)
+            before, text = text[cut - CONTEXT_CHARACTERS : cut], text[cut:]
+        text += (more := file.read(PIECE_CHARACTERS))
+    if text:
+        yield Piece(before, text, True)
 
 
-def _records(path: Path, file: IO[str]) -> Iterator[Piece]:
+def _seam(text: str, start: int, tokenizer: Any) -> int | None:
+    """Finds a place to cut at, from `start` on: what follows it does not change the tokens before it."""
+    for found in WORD_END.finditer(text, max(start, CONTEXT_CHARACTERS), len(text) - CONTEXT_CHARACTERS):
+        around = text[found.start() - CONTEXT_CHARACTERS : found.start() + CONTEXT_CHARACTERS]
+        half, whole = _encode(tokenizer, [around[:CONTEXT_CHARACTERS], around])
+        if whole[: len(half)] == half:
+            return found.start()
+    return None
+
+
+def _records(path: Path, file: Iterable[str]) -> Iterator[Piece]:
     for number, line in enumerate(file, 1):
         try:
             if line.strip() and (text := json.loads(line)["text"]).encode():  # which refuses half a surrogate pair
-                yield text, True
+                yield Piece("", text, True)
         except (ValueError, KeyError, TypeError, AttributeError) as error:
             raise Error(f'line {number} of {path} is not like {{"text": "A document."}}: {error!r:.100}') from error
 
