@@ -650,8 +650,10 @@ type WeightsFile struct {
 	// That is empty only if an older release created the run, and so described neither.
 	OptimizerTensors []*Tensor `protobuf:"bytes,3,rep,name=optimizer_tensors,json=optimizerTensors,proto3" json:"optimizer_tensors,omitempty"`
 	OptimizerState   string    `protobuf:"bytes,4,opt,name=optimizer_state,json=optimizerState,proto3" json:"optimizer_state,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The file's metadata whose names begin with "fixed.". A recipe that has such a setting must have that value.
+	Settings      map[string]string `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WeightsFile) Reset() {
@@ -710,6 +712,13 @@ func (x *WeightsFile) GetOptimizerState() string {
 		return x.OptimizerState
 	}
 	return ""
+}
+
+func (x *WeightsFile) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 type WeightsRequest struct {
@@ -1085,12 +1094,16 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"deadlineMs\x12\x15\n" +
 	"\x06in_use\x18\x05 \x01(\bR\x05inUse\x12(\n" +
 	"\x0fpacked_expected\x18\xe6\x01 \x01(\fR\x0epackedExpected\x12'\n" +
-	"\x0foptimizer_state\x18\a \x01(\tR\x0eoptimizerStateJ\x04\b\x06\x10\a\"\xc3\x01\n" +
+	"\x0foptimizer_state\x18\a \x01(\tR\x0eoptimizerStateJ\x04\b\x06\x10\a\"\xc6\x02\n" +
 	"\vWeightsFile\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12/\n" +
 	"\atensors\x18\x02 \x03(\v2\x15.swarmweave.v1.TensorR\atensors\x12B\n" +
 	"\x11optimizer_tensors\x18\x03 \x03(\v2\x15.swarmweave.v1.TensorR\x10optimizerTensors\x12'\n" +
-	"\x0foptimizer_state\x18\x04 \x01(\tR\x0eoptimizerState\"&\n" +
+	"\x0foptimizer_state\x18\x04 \x01(\tR\x0eoptimizerState\x12D\n" +
+	"\bsettings\x18\x05 \x03(\v2(.swarmweave.v1.WeightsFile.SettingsEntryR\bsettings\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"&\n" +
 	"\x0eWeightsRequest\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\"\"\n" +
 	"\fWeightsPiece\x12\x12\n" +
@@ -1108,7 +1121,7 @@ func file_swarmweave_v1_recipe_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_recipe_proto_rawDescData
 }
 
-var file_swarmweave_v1_recipe_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_swarmweave_v1_recipe_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_swarmweave_v1_recipe_proto_goTypes = []any{
 	(*Recipe)(nil),              // 0: swarmweave.v1.Recipe
 	(*TensorList)(nil),          // 1: swarmweave.v1.TensorList
@@ -1123,26 +1136,28 @@ var file_swarmweave_v1_recipe_proto_goTypes = []any{
 	(*Recipe_Stage)(nil),        // 10: swarmweave.v1.Recipe.Stage
 	(*Recipe_Vote)(nil),         // 11: swarmweave.v1.Recipe.Vote
 	nil,                         // 12: swarmweave.v1.Recipe.Stage.SettingsEntry
-	(*Snapshot)(nil),            // 13: swarmweave.v1.Snapshot
+	nil,                         // 13: swarmweave.v1.WeightsFile.SettingsEntry
+	(*Snapshot)(nil),            // 14: swarmweave.v1.Snapshot
 }
 var file_swarmweave_v1_recipe_proto_depIdxs = []int32{
 	10, // 0: swarmweave.v1.Recipe.stages:type_name -> swarmweave.v1.Recipe.Stage
 	11, // 1: swarmweave.v1.Recipe.votes:type_name -> swarmweave.v1.Recipe.Vote
 	2,  // 2: swarmweave.v1.TensorList.tensors:type_name -> swarmweave.v1.Tensor
-	13, // 3: swarmweave.v1.FirstWeights.snapshot:type_name -> swarmweave.v1.Snapshot
-	13, // 4: swarmweave.v1.FirstWeightsRequest.offer:type_name -> swarmweave.v1.Snapshot
-	13, // 5: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
-	13, // 6: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
+	14, // 3: swarmweave.v1.FirstWeights.snapshot:type_name -> swarmweave.v1.Snapshot
+	14, // 4: swarmweave.v1.FirstWeightsRequest.offer:type_name -> swarmweave.v1.Snapshot
+	14, // 5: swarmweave.v1.FirstWeightsRequest.lost:type_name -> swarmweave.v1.Snapshot
+	14, // 6: swarmweave.v1.FirstWeightsRequest.fix:type_name -> swarmweave.v1.Snapshot
 	4,  // 7: swarmweave.v1.FirstWeightsReply.first:type_name -> swarmweave.v1.FirstWeights
 	2,  // 8: swarmweave.v1.WeightsFile.tensors:type_name -> swarmweave.v1.Tensor
 	2,  // 9: swarmweave.v1.WeightsFile.optimizer_tensors:type_name -> swarmweave.v1.Tensor
-	2,  // 10: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
-	12, // 11: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 10: swarmweave.v1.WeightsFile.settings:type_name -> swarmweave.v1.WeightsFile.SettingsEntry
+	2,  // 11: swarmweave.v1.Recipe.Stage.tensors:type_name -> swarmweave.v1.Tensor
+	12, // 12: swarmweave.v1.Recipe.Stage.settings:type_name -> swarmweave.v1.Recipe.Stage.SettingsEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_recipe_proto_init() }
@@ -1158,7 +1173,7 @@ func file_swarmweave_v1_recipe_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_recipe_proto_rawDesc), len(file_swarmweave_v1_recipe_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
