@@ -13,11 +13,15 @@ import (
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
+func isSecret(word string) bool {
+	return identity.LooksLikeInvite(word) || identity.LooksLikeToken(word)
+}
+
 // hideSecrets overwrites invites and tokens where ps reads them: on Unix, os.Args points into the process's own command line.
 // Windows shows that to no other user.
 func hideSecrets() {
 	for i, word := range os.Args {
-		if runtime.GOOS != "windows" && (identity.LooksLikeInvite(word) || identity.LooksLikeToken(word)) {
+		if runtime.GOOS != "windows" && isSecret(word) {
 			os.Args[i] = strings.Clone(word)
 			copy(unsafe.Slice(unsafe.StringData(word), len(word)), strings.Repeat("*", len(word)))
 		}

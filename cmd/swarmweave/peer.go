@@ -48,8 +48,11 @@ func (f announceFlag) Validate() error { return dialback.CheckAnnounced(f.Announ
 func (f volunteerFlags) name() (string, error) {
 	if f.Name == "" {
 		f.Name, _ = os.Hostname()
+	} else if saved, err := identity.Load(f.Dir); err == nil && saved.Role == identity.Peer && identity.TidyName(saved.Name) != identity.TidyName(f.Name) {
+		return "", fmt.Errorf("the key in %s joined as %q, and keeps that name: leave --name out, or %s", f.Dir, saved.Name, identity.HowToJoinAnew(f.Dir))
 	}
-	return f.Name, identity.CheckName(f.Name)
+	name := identity.TidyName(f.Name)
+	return name, identity.CheckName(name)
 }
 
 type peerCommand struct {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -8,8 +10,10 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/release"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -50,8 +54,10 @@ func TestCreditAndBansAreForAPerson(t *testing.T) {
 		t.Errorf("the peers are\n%s", printed)
 	}
 
-	wantAdvice(t, dir, "also somebody else's machine", "--person", "revoke", "Zoë @ home", "--dir=run")
-	eventuallyPrints(t, dir, "had joined with one: 2", "revoke", "ZOË @ home", "--dir=run")
+	for _, name := range []string{"Zoë @ home", "ZOË @ home"} {
+		wantAdvice(t, dir, "is a person", "--person", "revoke", name, "--dir=run")
+	}
+	eventuallyPrints(t, dir, "had joined with one: 2", "revoke", "ZOË @ home", "--person", "--dir=run")
 	eventuallyPrints(t, dir, "Peers: 1 at work", "status", "--dir=run")
 	for _, invite := range []string{first, second} {
 		wantAdvice(t, dir, "withdrawn", "organiser", append(joining(invite, "new key"), "--dir=again")...)
@@ -59,6 +65,34 @@ func TestCreditAndBansAreForAPerson(t *testing.T) {
 	start(t, dir, "other", joining(shared, "other")...)
 	eventuallyPrints(t, dir, "Peers: 2 at work", "status", "--dir=run")
 	wantAdvice(t, dir, "--person needs a name", "printable", "invite", "--person= ", "--dir=run")
+}
+
+func TestANameOrAnInviteMeansOneThing(t *testing.T) {
+	dir := testkit.Must(os.MkdirTemp("", "names-"))
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	t.Parallel()
+	must := func(arguments ...string) string {
+		return testkit.Must(swarmweave(t, dir, append(arguments, "--dir=run")...))
+	}
+	must("init", "--values=10", "--address="+testkit.CoordinatorAddress(t))
+	start(t, dir, "run", "coordinator")
+	enrol := func(folder, name, invite string) error {
+		_, err := peer.Enrol(t.Context(), peer.Config{
+			Dir: filepath.Join(dir, folder), Name: name, Invite: testkit.Must(identity.ParseInvite(invite)), Log: slog.New(slog.DiscardHandler),
+		})
+		return err
+	}
+	shared, hers := must("invite"), must("invite", "--person=Ada")
+	testkit.Check(t, errors.Join(enrol("ben", "ben", shared), enrol("eve", "ben\u3164 ", shared), enrol("a", "ada", hers), enrol("b", "laptop", hers)))
+	wantAdvice(t, dir, `2 are called "ben"`, "give an ID", "revoke", "ben", "--dir=run")
+	wantAdvice(t, dir, "is a person", "machine's ID", "revoke", "ada", "--dir=run")
+	wantAdvice(t, dir, `joined as "ben"`, "--name", "peer", shared, "--dir=ben", "--port=0", "--name=bo")
+	wantAdvice(t, dir, `is for "Ada"`, "identity.json", "peer", hers, "--dir=ben", "--port=0")
+
+	must("revoke", "laptop", "--and-its-invite")
+	if enrol("thief", "thief", hers) == nil || enrol("c", "new", must("invite", "--person=Ada")) != nil {
+		t.Error("not just the laptop's invite was withdrawn")
+	}
 }
 
 func TestAChangeThatTheRunCannotTakeIsRefused(t *testing.T) {

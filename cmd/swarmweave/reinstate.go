@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/observe/page"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 type reinstateCommand struct {
@@ -23,7 +24,7 @@ func (c reinstateCommand) Run(ctx context.Context) error {
 	}
 	// The stages of a run without microbatches can each suspend one key.
 	named := slices.DeleteFunc(overview.Suspects, func(s observe.Suspect) bool {
-		return s.SuspendedStep == 0 || (c.Peer != s.ID && c.Peer != s.Name)
+		return s.SuspendedStep == 0 || (c.Peer != s.ID && !identity.Alike(c.Peer, s.Name))
 	})
 	if len(named) == 0 {
 		return fmt.Errorf("no suspended peer is called %q: `swarmweave peers` lists them", c.Peer)

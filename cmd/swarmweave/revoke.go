@@ -15,13 +15,13 @@ import (
 )
 
 type revokeCommand struct {
-	Peer string `arg:"" help:"The peer's ID, or a peer's or a person's name if no other has it."`
+	Peer string `arg:"" help:"The peer's ID, or its name if no other peer or person has it."`
 	Dir  string `required:"" type:"path" help:"A coordinator's folder, which holds the run's key."`
 	// Off by default, as honest newcomers may hold the same invite. Turn it on for a hostile peer, so that it cannot return
 	// with a new key. The gain was not measured, and it has no entry of its own in the journal; revoking is in
 	// journal/24-hostile-members.md.
 	AndItsInvite bool `help:"Also enrol nobody else with the invite that this peer used. Those who already have stay."`
-	// Off by default, as a name is mostly clear without it. Turn it on if a machine has the same, or the person has yet to join.
+	// Off by default, as it bans a name for good. Turn it on when the owner is at fault, and not one machine.
 	// There is no gain to measure (journal/216-persons.md).
 	Person bool `env:"-" help:"The name is a person's: revoke all their machines, and withdraw all their invites."`
 }

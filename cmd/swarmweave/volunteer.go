@@ -17,7 +17,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/observe/terminal"
 	"github.com/commonweal/swarmweave/internal/peer"
-	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/volunteer"
 	"github.com/commonweal/swarmweave/internal/volunteer/launcher"
 	"github.com/commonweal/swarmweave/trainer"
@@ -44,7 +43,7 @@ type inviteArgument string
 
 // Decode leaves an argument that is no invite to the script. It takes a token too, so that its holder is warned.
 func (i *inviteArgument) Decode(ctx *kong.DecodeContext) error {
-	if next := ctx.Scan.Peek().String(); identity.LooksLikeInvite(next) || identity.LooksLikeToken(next) {
+	if isSecret(ctx.Scan.Peek().String()) {
 		*i = inviteArgument(ctx.Scan.Pop().String())
 	}
 	return nil

@@ -17,23 +17,19 @@ func (c *Coordinator) revokePerson(ctx context.Context, request *pb.RevokeReques
 	if err != nil {
 		return nil, err
 	}
-	person, hasNamesake := identity.PersonID(request.Peer), false
+	person := identity.PersonID(request.Peer)
 	var machines []identity.ID
 	for _, v := range append(roster, c.connected()...) {
-		switch {
-		case slices.Contains(machines, v.Id):
-		case v.Ticket == person:
+		if v.Ticket == person && !slices.Contains(machines, v.Id) {
 			machines = append(machines, v.Id)
-		case v.Name == request.Peer:
-			hasNamesake = true
 		}
 	}
 	switch {
 	case request.Person:
 	case len(machines) == 0:
 		return nil, nil
-	case hasNamesake: // which may have chosen its name to have that person banned
-		return nil, status.Errorf(codes.NotFound, "%q is a person, and also somebody else's machine: give --person, or the machine's ID from `swarmweave peers`", request.Peer)
+	default: // a machine may have chosen a name that looks like this one, to have the person banned
+		return nil, status.Errorf(codes.NotFound, "%q is a person: give --person to ban them for good, or one machine's ID from `swarmweave peers`", request.Peer)
 	}
 	return &pb.Volunteer{Person: identity.TidyName(request.Peer), Ticket: person, Machines: uint32(len(machines))}, c.ledger.RevokePerson(ctx, person, machines)
 }

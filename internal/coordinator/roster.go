@@ -48,7 +48,7 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	certificate, err := c.authority.SignPeer(who.PublicKey, first.Name, first.Ticket)
+	certificate, err := c.authority.SignPeer(who.PublicKey, first.Name, first.Ticket, first.Serial)
 	return &pb.EnrolReply{Certificate: certificate}, err
 }
 
@@ -86,7 +86,7 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 		return nil, status.Error(codes.NotFound, err.Error())
 	}
 	if err == nil && request.AndItsInvite && volunteer.Ticket != 0 {
-		err = c.ledger.Withdraw(ctx, volunteer.Ticket)
+		err = c.ledger.WithdrawInviteOf(ctx, volunteer)
 	}
 	if err == nil {
 		err = c.ledger.Revoke(ctx, volunteer.Id)
@@ -104,7 +104,7 @@ func (c *Coordinator) connected() []*pb.Volunteer {
 	var all []*pb.Volunteer
 	for s := range c.sessions {
 		if s.name != identity.ArchiveName {
-			all = append(all, &pb.Volunteer{Id: s.id, Name: s.name, Ticket: s.ticket})
+			all = append(all, &pb.Volunteer{Id: s.id, Name: s.name, Ticket: s.ticket, Serial: s.serial})
 		}
 	}
 	slices.SortFunc(all, func(a, b *pb.Volunteer) int { return cmp.Compare(b.Ticket, a.Ticket) })

@@ -23,6 +23,7 @@ type session struct {
 	id      uint64
 	name    string
 	ticket  uint64
+	serial  uint64
 	relayed bool // the stream is another coordinator's, on the peer's behalf
 	orders  *control.Mailbox[pb.Order]
 	end     context.CancelCauseFunc
@@ -46,7 +47,7 @@ func (c *Coordinator) newSession(ctx context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{id: who.ID, name: who.Name, ticket: who.Ticket, relayed: who.Role == identity.Coordinator, orders: control.NewMailbox(control.MergeOrders)}
+	s := &session{id: who.ID, name: who.Name, ticket: who.Ticket, serial: who.Serial, relayed: who.Role == identity.Coordinator, orders: control.NewMailbox(control.MergeOrders)}
 	if s.relayed {
 		ids, names := metadata.ValueFromIncomingContext(ctx, peerIDHeader), metadata.ValueFromIncomingContext(ctx, peerNameHeader)
 		if len(ids) != 1 || len(names) != 1 {

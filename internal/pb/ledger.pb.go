@@ -428,6 +428,8 @@ type Volunteer struct {
 	PublicKey []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	// Names the invite with which it enrolled.
 	Ticket uint64 `protobuf:"fixed64,4,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// Tells that invite from its person's others. It is 0 if an older release enrolled it.
+	Serial uint64 `protobuf:"fixed64,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	// To whom that invite is made out, if to anybody.
 	Person string `protobuf:"bytes,590,opt,name=person,proto3" json:"person,omitempty"`
 	// Only in the answer to a person's revocation, which has no ID.
@@ -490,6 +492,13 @@ func (x *Volunteer) GetPublicKey() []byte {
 func (x *Volunteer) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Volunteer) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
 	}
 	return 0
 }
@@ -2530,13 +2539,14 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x04bits\x18\x02 \x01(\rR\x04bits\"4\n" +
 	"\x06Bounds\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04norm\x18\x02 \x01(\x01R\x04norm\"\x9c\x01\n" +
+	"\x04norm\x18\x02 \x01(\x01R\x04norm\"\xb4\x01\n" +
 	"\tVolunteer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x16\n" +
-	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\x12\x17\n" +
+	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\x12\x16\n" +
+	"\x06serial\x18\x05 \x01(\x06R\x06serial\x12\x17\n" +
 	"\x06person\x18\xce\x04 \x01(\tR\x06person\x12\x1b\n" +
 	"\bmachines\x18\xcf\x04 \x01(\rR\bmachines\"\x94\x01\n" +
 	"\aEdition\x12\x16\n" +

@@ -27,6 +27,10 @@ func Enrol(ctx context.Context, config Config) (*identity.Credentials, error) {
 		if (credentials.Name == identity.ArchiveName) != config.isArchive() {
 			return nil, fmt.Errorf("an archive and a volunteer cannot share the folder %s: choose another --dir", config.Dir)
 		}
+		if person := config.Invite.Person; person != "" && credentials.Ticket != identity.PersonID(person) {
+			return nil, fmt.Errorf("this invite is for %q, and the key in %s joined with one that is not: give that invite, or %s",
+				person, config.Dir, identity.HowToJoinAnew(config.Dir))
+		}
 		return credentials, nil
 	}
 	for {
@@ -50,7 +54,7 @@ func Enrol(ctx context.Context, config Config) (*identity.Credentials, error) {
 
 func (c Config) isArchive() bool { return c.Authority != nil || c.Name == identity.ArchiveName }
 
-// certify gets a certificate. An archive has the run's key, and makes its own.
+// certify gets a certificate. An archive that has the run's key makes its own.
 func certify(ctx context.Context, credentials *identity.Credentials, config Config) ([]byte, error) {
 	if config.Authority != nil {
 		return config.Authority.SignArchive(credentials.PublicKey)

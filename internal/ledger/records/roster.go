@@ -33,17 +33,22 @@ func (b *Book) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.Vol
 		return fmt.Errorf("%w: the invite is not made out to that person", ErrRefused)
 	}
 	volunteer = proto.CloneOf(volunteer)
-	volunteer.Ticket, volunteer.Person = ticket.ID, identity.TidyName(volunteer.Person)
+	volunteer.Ticket, volunteer.Serial, volunteer.Person = ticket.ID, ticket.Serial, identity.TidyName(volunteer.Person)
 	encoded, err := encode(volunteer)
 	if err != nil {
 		return err
 	}
-	conditions := []clientv3.Cmp{unwritten(volunteerKey(volunteer.Id)), unwritten(revokedKey(volunteer.Id)), unwritten(withdrawnKey(ticket.ID))}
+	conditions := []clientv3.Cmp{
+		unwritten(volunteerKey(volunteer.Id)), unwritten(revokedKey(volunteer.Id)), unwritten(withdrawnKey(ticket.ID)), unwritten(withdrawnKey(ticket.Serial)),
+	}
 	if ticket.MaxUses > 0 {
 		conditions = append(conditions, clientv3.Compare(clientv3.Version(usesKey(ticket.Serial)), "<", int64(ticket.MaxUses)))
 	}
 	enrol := []clientv3.Op{clientv3.OpPut(volunteerKey(volunteer.Id), encoded), clientv3.OpPut(usesKey(ticket.Serial), "")}
-	look := []clientv3.Op{clientv3.OpGet(volunteerKey(volunteer.Id)), clientv3.OpGet(revokedKey(volunteer.Id)), clientv3.OpGet(withdrawnKey(ticket.ID))}
+	look := []clientv3.Op{
+		clientv3.OpGet(volunteerKey(volunteer.Id)), clientv3.OpGet(revokedKey(volunteer.Id)),
+		clientv3.OpGet(withdrawnKey(ticket.ID)), clientv3.OpGet(withdrawnKey(ticket.Serial)),
+	}
 	expired := !ticket.Expires.IsZero() && time.Now().After(ticket.Expires)
 	if expired {
 		enrol = look
@@ -67,7 +72,7 @@ func whyNotEnrolled(result Outcome, volunteer *pb.Volunteer, ticket identity.Tic
 		return nil
 	case enrolled.Id != 0:
 		return fmt.Errorf("%w: another peer has this ID; start again with an empty --dir", ErrRefused)
-	case len(result.pairs(2)) > 0:
+	case len(result.pairs(2))+len(result.pairs(3)) > 0:
 		return fmt.Errorf("%w: the invite was withdrawn; ask the run's organiser for a new one", ErrRefused)
 	case expired:
 		return fmt.Errorf("%w: the invite expired at %s; ask the run's organiser for a new one",
@@ -88,7 +93,7 @@ func (b *Book) Enrolment(ctx context.Context, id identity.ID) (*pb.Volunteer, er
 // ErrNoSuchPeer means that the roster does not have exactly one such peer.
 var ErrNoSuchPeer = errors.New("cannot tell which peer is meant")
 
-// Volunteer finds a peer by its ID, or by a name that no other has. The roster forgets, and a certificate does not expire,
+// Volunteer finds a peer by its ID, or by a name that no other resembles. The roster forgets, and a certificate does not expire,
 // so it looks among those that are connected too, and any ID will do: of one that is unknown, only the ID is filled in.
 func (b *Book) Volunteer(ctx context.Context, idOrName string, connected ...*pb.Volunteer) (*pb.Volunteer, error) {
 	roster, err := b.Roster(ctx)
@@ -101,14 +106,14 @@ func (b *Book) Volunteer(ctx context.Context, idOrName string, connected ...*pb.
 		if slices.Contains(ids, identity.FormatID(volunteer.Id)) {
 			continue
 		}
-		switch idOrName {
-		case identity.FormatID(volunteer.Id):
+		switch {
+		case idOrName == identity.FormatID(volunteer.Id):
 			return volunteer, nil
-		case volunteer.Name:
+		case identity.Alike(idOrName, volunteer.Name):
 			named, ids = volunteer, append(ids, identity.FormatID(volunteer.Id))
 		}
 	}
-	if id, err := strconv.ParseUint(idOrName, 16, 64); err == nil && len(ids) == 0 && idOrName == identity.FormatID(id) {
+	if id, err := strconv.ParseUint(idOrName, 16, 64); err == nil && idOrName == identity.FormatID(id) {
 		return &pb.Volunteer{Id: id}, nil
 	}
 	if len(ids) != 1 {
@@ -120,6 +125,25 @@ func (b *Book) Volunteer(ctx context.Context, idOrName string, connected ...*pb.
 // Withdraw keeps anyone else from enrolling with a ticket.
 func (b *Book) Withdraw(ctx context.Context, ticket uint64) error {
 	_, err := b.store.Insist(ctx, nil, []clientv3.Op{withdrawal(ticket)}, nil)
+	return err
+}
+
+// WithdrawInviteOf withdraws the one with which a volunteer enrolled, and leaves its person's later ones good.
+// If an older release has not noted which that was, it takes all of theirs that anybody has used.
+func (b *Book) WithdrawInviteOf(ctx context.Context, volunteer *pb.Volunteer) error {
+	if volunteer.Serial != 0 {
+		return b.Withdraw(ctx, volunteer.Serial)
+	}
+	found, err := b.store.Read(ctx, clientv3.OpGet(usesKey(volunteer.Ticket&^identity.SerialMask), clientv3.WithRange(usesKey(volunteer.Ticket|identity.SerialMask)+"\x00")))
+	if err != nil {
+		return err
+	}
+	if len(found.pairs(0)) == 0 { // a restore has lost them
+		return b.Withdraw(ctx, volunteer.Ticket)
+	}
+	for _, pair := range found.pairs(0) {
+		err = errors.Join(err, b.Withdraw(ctx, numberIn(pair.Key)))
+	}
 	return err
 }
 

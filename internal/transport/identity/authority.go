@@ -10,7 +10,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"strconv"
 )
 
 // An Authority signs a run's certificates and tickets. Whoever holds it is a coordinator.
@@ -29,7 +28,7 @@ func newKey() ed25519.PrivateKey {
 func (a *Authority) Pin() Pin { return Pin(publicKey(a.key)) }
 
 // SignPeer returns the certificate that makes the holder of key a peer of the run. It names the invite's ticket, as the roster may forget that.
-func (a *Authority) SignPeer(key ed25519.PublicKey, name string, ticket uint64) ([]byte, error) {
+func (a *Authority) SignPeer(key ed25519.PublicKey, name string, ticket, serial uint64) ([]byte, error) {
 	if len(key) != ed25519.PublicKeySize {
 		return nil, errors.New("a peer's key must be ed25519")
 	}
@@ -37,7 +36,7 @@ func (a *Authority) SignPeer(key ed25519.PublicKey, name string, ticket uint64) 
 		return nil, err
 	}
 	certificate := template(key, Peer, name)
-	certificate.Subject.SerialNumber = strconv.FormatUint(ticket, 16)
+	certificate.Subject.SerialNumber = fmt.Sprintf(ticketFormat, ticket, serial)
 	return x509.CreateCertificate(nil, certificate, &x509.Certificate{}, key, a.key)
 }
 

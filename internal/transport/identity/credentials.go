@@ -62,6 +62,11 @@ func (c *Credentials) Enrolled(certificate []byte) (*Credentials, error) {
 
 const credentialsFile = "identity.json"
 
+// HowToJoinAnew is the remedy for a key's name or person, which never change: bans and credit go by them.
+func HowToJoinAnew(dir string) string {
+	return "move " + filepath.Join(dir, credentialsFile) + " elsewhere, to join as a new peer"
+}
+
 type savedCredentials struct {
 	Pin         []byte `json:"pin"`
 	Seed        []byte `json:"seed"`

@@ -49,6 +49,7 @@ type Party struct {
 	ID        ID
 	Name      string // Only peers have one.
 	Ticket    uint64 // The ID of the invite with which a peer enrolled, or 0 if its certificate does not say.
+	Serial    uint64 // Likewise its serial.
 }
 
 // A Pin is the public key of a run's authority.
@@ -64,14 +65,17 @@ func (p Pin) party(certificate *x509.Certificate) (Party, error) {
 	roles := certificate.Subject.OrganizationalUnit
 	if len(roles) == 1 && ed25519.Verify(p[:], certificate.RawTBSCertificate, certificate.Signature) {
 		party.Role, party.Name = Role(roles[0]), certificate.Subject.CommonName
-		party.Ticket, _ = strconv.ParseUint(certificate.Subject.SerialNumber, 16, 64)
+		_, _ = fmt.Sscanf(certificate.Subject.SerialNumber, ticketFormat, &party.Ticket, &party.Serial) // older ones say less
 	}
 	return party, nil
 }
 
-const maxNameBytes = 64
+const (
+	maxNameBytes = 64
+	ticketFormat = "%x-%x"
+)
 
-// ArchiveName marks a peer as an archive. No invite gets a certificate with it, so only the run's key can make one.
+// ArchiveName marks a peer as an archive. No volunteer's invite gets a certificate with it.
 const ArchiveName = "archive"
 
 // CheckName says whether a peer may have this name. Names end up in logs and terminals.

@@ -21,9 +21,14 @@ const (
 	ticketBytes       = ticketFieldsBytes + ed25519.SignatureSize
 	// The expiry takes so many bits of its field. The rest are random, or zeros in an older release's ticket.
 	expiryBits = 40
+	// SerialMask has the bits in which a ticket's serial may differ from its ID.
+	SerialMask = 1<<(64-expiryBits) - 1
 	// ticketDomain keeps a ticket's signature from ever passing for a certificate's.
 	ticketDomain = "swarmweave ticket\x00"
 )
+
+// ArchiveTicket is the ID of the tickets that enrol archives, and nothing else.
+const ArchiveTicket = 1
 
 // SignTicket returns a new ticket with these limits, as an Invite carries it.
 func (a *Authority) SignTicket(expires time.Time, maxUses uint32) []byte {
