@@ -78,7 +78,7 @@ func TestAResultThatCannotBeOpenedAtTheStartIsOfferedLater(t *testing.T) {
 	p.dossier.retraced = make(chan struct{})
 	close(p.dossier.retraced)
 	// A link to a folder cannot be opened for writing.
-	path, real := filepath.Join(dir, "step-7-1"), filepath.Join(dir, "real")
+	path, real := filepath.Join(dir, "step-7-1.swarmweave"), filepath.Join(dir, "real")
 	testkit.Check(t, os.Mkdir(real, 0o700))
 	testkit.Check(t, os.Symlink(real, path))
 	_, files, err := resultstore.Open(dir)
@@ -161,8 +161,8 @@ func TestAResultThatIsCutShortIsSetAside(t *testing.T) {
 	p := isolatedPeer(t)
 	dir := filepath.Join(p.config.Dir, "results")
 	testkit.Check(t, os.Mkdir(dir, 0o700))
-	testkit.Check(t, os.WriteFile(filepath.Join(dir, "step-7-1"), []byte("cut short"), 0o600))
-	testkit.Check(t, os.WriteFile(filepath.Join(dir, "step-8-1"), nil, 0o600))
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "step-7-1.swarmweave"), []byte("cut short"), 0o600))
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "step-8-1.swarmweave"), nil, 0o600))
 	_, files, err := resultstore.Open(dir)
 	testkit.Check(t, err)
 	for _, file := range files {

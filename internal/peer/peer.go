@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -153,7 +152,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("cannot listen on port %d (stop what uses it, or choose another with --port): %w", config.Port, err)
 	}
 	defer listener.Close()
-	results, kept, err := resultstore.Open(filepath.Join(config.Dir, "results"))
+	results, kept, err := openResults(config)
 	if err != nil {
 		return fmt.Errorf("open the peer's results (choose another folder with --dir): %w", err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/storage/movable"
 	"github.com/commonweal/swarmweave/internal/storage/quota"
+	"github.com/commonweal/swarmweave/internal/storage/resultstore"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -110,7 +111,7 @@ func (e entry) release() {
 
 func (s *Store) write(data []byte, offset int64) (err error) {
 	if s.spill.File == nil {
-		if s.spill.File, err = movable.CreateTemp(s.dir, "spill-"); err != nil {
+		if s.spill.File, err = movable.CreateTemp(s.dir, "spill-*"+resultstore.Suffix); err != nil {
 			return err
 		}
 	}

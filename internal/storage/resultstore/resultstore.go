@@ -24,11 +24,27 @@ import (
 
 const quantizedName = "step-%d-%dbit-"
 
-// The folder may also have a person's files, so only these names are the store's.
+// Suffix ends the name of every file that the peer makes in the folder, which may also have a person's.
+const Suffix = ".swarmweave"
+
 var (
-	resultName = regexp.MustCompile(`^step-\d+-(\d+bit-)?\d+$`)
-	litterName = regexp.MustCompile(`^(scratch|spill)-\d+$`)
+	resultName = regexp.MustCompile(`^step-\d+-(\d+bit-)?\d+\.swarmweave$`)
+	litterName = regexp.MustCompile(`^(scratch|spill)-\d+\.swarmweave$`)
 )
+
+// Migrate gives the files of 0.2.0 and earlier releases their Suffix.
+func Migrate(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if name := entry.Name() + Suffix; resultName.MatchString(name) || litterName.MatchString(name) {
+			err = errors.Join(err, os.Rename(filepath.Join(dir, entry.Name()), filepath.Join(dir, name)))
+		}
+	}
+	return errors.Join(err, atomicfile.SyncDir(dir))
+}
 
 // A Store is a folder of results.
 type Store struct {
@@ -170,7 +186,7 @@ func memoryDir() string {
 }
 
 func create(dir, prefix string, sizeBytes int64, limit *quota.Quota) (*File, error) {
-	file, err := movable.CreateTemp(dir, prefix)
+	file, err := movable.CreateTemp(dir, prefix+"*"+Suffix)
 	if err != nil {
 		return nil, err
 	}

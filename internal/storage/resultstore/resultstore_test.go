@@ -50,7 +50,7 @@ func TestResultsOutliveARestartAndLitterDoesNot(t *testing.T) {
 	result := write(t, s, 7)
 	s.Flush()
 	testkit.Check(t, result.Keep())
-	litter := filepath.Join(s.Dir(), "spill-1")
+	litter := filepath.Join(s.Dir(), "spill-1.swarmweave")
 	testkit.Check(t, os.WriteFile(litter, nil, 0o600))
 	s.Close()
 
@@ -138,4 +138,19 @@ func TestASmallDiskHasNoSlackLongBeforeItIsFull(t *testing.T) {
 	if s, _ := open(t, smalldisk.New(t, 64<<20)); s.HasSlack() {
 		t.Error("it has")
 	}
+}
+
+func TestAnOlderReleasesResultsOpenOnceTheyAreMigrated(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := open(t, dir)
+	result := write(t, s, 7)
+	result.Close()
+	testkit.Check(t, os.Rename(result.Name(), strings.TrimSuffix(result.Name(), resultstore.Suffix)))
+	testkit.Check(t, resultstore.Migrate(s.Dir()))
+	_, files := open(t, dir)
+	if len(files) != 1 || files[0].Step != 7 {
+		t.Fatalf("found %v", files)
+	}
+	defer files[0].Close()
+	wantAverage(t, files[0])
 }

@@ -53,6 +53,7 @@ func TestFilesThatThePeerDidNotMakeAreLeftAlone(t *testing.T) {
 	var planted []string
 	for _, name := range []string{
 		"peer-0/results/eval.csv", "peer-0/results/step-1-eval.json", "peer-0/results/scratch-notes", "peer-0/state/optimizer.pt",
+		"peer-0/results/scratch-1", "peer-0/results/step-100-2024",
 		"peer-0/first-weights.safetensors", "archive/checkpoints/epoch-90.safetensors", "archive/steps/log.txt",
 	} {
 		path := filepath.Join(s.dir, name)
