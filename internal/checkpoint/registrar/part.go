@@ -244,11 +244,11 @@ func (s *stage) copies() int {
 	}))
 }
 
-// hasTaken reports whether a peer has the agreed file. One that fetched it for an earlier check may have removed it since, so
-// that takes a report from after the agreement.
+// hasTaken reports whether a peer has the agreed file, and knows that it is to keep it: until then a tie may cost it its save.
+// One that fetched it for an earlier check may have removed it since, so that takes a report from after the agreement.
 func (s *stage) hasTaken(p *Peer) bool {
 	isOwn := checkpoint.Same(s.saveOf(p, s.step).GetSnapshot(), s.take.Snapshot)
-	return Holds(p.Standing, s.take.Snapshot) && (isOwn || p.Unheard <= s.viewedAt.Sub(s.since))
+	return Holds(&pb.Standing{Saved: p.Saved}, s.take.Snapshot) && (isOwn || p.Unheard <= s.viewedAt.Sub(s.since))
 }
 
 // lacking are the custodians that have yet to take the agreed file.

@@ -29,9 +29,7 @@ func TestFreshSeedsWithStatesPass(t *testing.T) {
 		450:       States,
 		520003751: Ties.WithEditions(),
 		520012316: States.AsHeavy().LookingAhead().WithEditions(),
-		530017371: Training.AsHeavy(),
 		530029703: States.AsHeavy(),
-		540003358: Ties.AsHeavy(),
 	} {
 		if v := Run(seed, nil, story).Violation; v != nil {
 			t.Errorf("seed %d still fails: %v", seed, v)

@@ -37,6 +37,8 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"an old checkpoint on one disk is accepted":             {States.WithTarget(), 401006415},
 		"a trainer is replaced amid its inspection":             {Training.WithEditions(), 520010767},
 		"a wrong save is of the step that is reloaded":          {States.AsHeavy().LookingAhead().WithEditions(), 520006308},
+		"a custodian is replaced as it takes a file":            {Ties.AsHeavy(), 540003358},
+		"a tie costs a checker the save that it has reported":   {Training.AsHeavy(), 530017371},
 		"slow steps take long to a checkpoint":                  {Ties.LookingAhead(), 5033},
 	} {
 		t.Run(name, func(t *testing.T) {
