@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -58,11 +59,32 @@ func (c caller) call(ctx context.Context, address, path string) (*http.Response,
 		return response, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusForbidden {
-		return nil, errMadeForOne
-	}
 	why, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
-	return nil, fmt.Errorf("%s answered: %s", address, strings.TrimSpace(string(why)))
+	return nil, refusal{fmt.Sprintf("%s answered: %s", address, strings.TrimSpace(string(why))), refusals[response.StatusCode]}
+}
+
+// refusals are the errors that a caller can tell apart, by their HTTP status.
+var refusals = map[int]error{
+	http.StatusForbidden: errMadeForOne, http.StatusGatewayTimeout: errProposed, http.StatusGone: errNoSuchMember, http.StatusConflict: errStays,
+}
+
+// A refusal is another coordinator's error, in its own words.
+type refusal struct {
+	words string
+	kind  error
+}
+
+func (r refusal) Error() string { return r.words }
+
+func (r refusal) Unwrap() error { return r.kind }
+
+func statusOf(err error) int {
+	for status, kind := range refusals {
+		if errors.Is(err, kind) {
+			return status
+		}
+	}
+	return http.StatusServiceUnavailable
 }
 
 // callAll calls the others at once. The channel has the answers of those that gave one, and closes when all are in.

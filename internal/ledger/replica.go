@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -255,10 +254,8 @@ func (rep *replica) handle(serve func(http.ResponseWriter, *http.Request) error)
 			rep.hearOfGeneration(from, generationOf(request))
 			err = serve(w, request)
 		}
-		if errors.Is(err, errMadeForOne) {
-			w.WriteHeader(http.StatusForbidden)
-		} else if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		if err != nil {
+			http.Error(w, err.Error(), statusOf(err))
 		}
 	}
 }

@@ -5,9 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+)
+
+var (
+	errProposed     = errors.New("the removal has been proposed, and may yet take effect")
+	errNoSuchMember = errors.New("the run has no such coordinator")
+	errStays        = errors.New("it keeps its vote")
 )
 
 // Retire takes the vote of the stopped coordinator at address, so that majorities are counted without it. Dir is the
@@ -26,11 +33,29 @@ func Retire(ctx context.Context, dir, address string) error {
 	}
 	defer caller.client.CloseIdleConnections()
 	caller.from = address // Members are changed at their own request.
-	leader, _ := caller.survey(ctx, f.coordinators)
-	if leader == nil {
-		return fmt.Errorf("no other coordinator leads: stop the one at %s, see that most of them are up, and try again", address)
+	if err = caller.retire(ctx, f.coordinators); !errors.Is(err, errProposed) {
+		return err
 	}
-	response, err := caller.call(ctx, leader.Address, retirePath)
+	// It may take effect at any time, so only a leader's plain answer says how it has ended.
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for pause(ctx, announceInterval) == nil {
+		switch err := caller.retire(ctx, f.coordinators); {
+		case err == nil, errors.Is(err, errNoSuchMember):
+			return nil
+		case errors.Is(err, errStays):
+			return err
+		}
+	}
+	return fmt.Errorf("%w: once most coordinators are up, `swarmweave status` says whether it has", errProposed)
+}
+
+func (c caller) retire(ctx context.Context, coordinators []string) error {
+	leader, _ := c.survey(ctx, coordinators)
+	if leader == nil {
+		return fmt.Errorf("no other coordinator leads: stop the one at %s, see that most of them are up, and try again", c.from)
+	}
+	response, err := c.call(ctx, leader.Address, retirePath)
 	if err != nil {
 		return err
 	}
@@ -41,23 +66,26 @@ func (rep *replica) serveRetire(_ http.ResponseWriter, request *http.Request) er
 	address := request.Header.Get(fromHeader)
 	answer, answers := <-rep.callAll(request.Context(), []string{address}, announcePath)
 	if answers && (len(answer) == 0 || string(answer) == address) { // Its name may lead to its successor by now. An earlier build does not say who it is.
-		return errors.New("that coordinator is running, and would join again at once: stop it for good first")
+		return fmt.Errorf("%w: that coordinator is running, and would join again at once: stop it for good first", errStays)
 	}
 	_, err := rep.changeMembers(request, func(ctx context.Context, server *etcdserver.EtcdServer, retiree *membership.Member) error {
 		voters := votersAmong(server.Cluster().Members())
 		if retiree == nil {
-			return fmt.Errorf("the run has no such coordinator: it has %v", addressesOf(server.Cluster().Members()))
+			return fmt.Errorf("%w: it has %v", errNoSuchMember, addressesOf(server.Cluster().Members()))
 		}
 		// With fewer, the rest would take themselves for a run that has yet to form.
 		wanted, err := rep.madeFor(ctx, server)
 		delete(voters, addressOf(retiree))
 		if err == nil && len(voters) <= wanted/2 {
-			err = fmt.Errorf("a run made for %d coordinators must keep at least %d: join another first", wanted, wanted/2+1)
+			err = fmt.Errorf("%w: a run made for %d coordinators must keep at least %d: join another first", errStays, wanted, wanted/2+1)
 		}
-		if err == nil {
-			_, err = server.RemoveMember(ctx, uint64(retiree.ID))
+		if err != nil {
+			return err
 		}
-		return err
+		if _, err = server.RemoveMember(ctx, uint64(retiree.ID)); err != nil {
+			return fmt.Errorf("%w (%w)", errProposed, err)
+		}
+		return nil
 	})
 	return err
 }

@@ -103,3 +103,22 @@ func TestACoordinatorIsNotHeardInTheHeartbeatsOfItsSuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestARetirementThatOutlastsTheLeadersPatienceIsNotCalledAFailure(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	leader, others, _ := lead(nodes)
+	others[1].kill()
+	// A change of members is applied under this lock, which reads do not take.
+	database := leader.server.Backend().BatchTx()
+	database.LockOutsideApply()
+	time.AfterFunc(callTimeout+time.Second, database.Unlock)
+	eventually(t, "it retired", func() bool {
+		err := Retire(t.Context(), others[0].config.Dir, others[1].config.Address)
+		if err != nil && strings.Contains(err.Error(), "no such coordinator") {
+			t.Fatalf("it is gone, though no call succeeded: %v", err)
+		}
+		return err == nil
+	})
+	awaitVoters([]*node{leader, others[0]})
+}

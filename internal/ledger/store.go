@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -26,7 +28,10 @@ func (s store) Try(ctx context.Context, conditions []clientv3.Cmp, then, otherwi
 	transaction := integrity.Transaction{Conditions: conditions, Then: then, Otherwise: otherwise}
 	var response *clientv3.TxnResponse
 	err := whileRunning(ctx, s.server, func(ctx context.Context) (err error) {
-		response, err = s.client.Txn(ctx).Then(transaction.Sealed()...).Commit()
+		// etcd has a time limit of its own, which cannot be set. This error says that the leader and its majority are only slow.
+		for err = rpctypes.ErrTimeout; errors.Is(err, rpctypes.ErrTimeout) && ctx.Err() == nil; {
+			response, err = s.client.Txn(ctx).Then(transaction.Sealed()...).Commit()
+		}
 		return err
 	})
 	if err != nil {

@@ -36,7 +36,8 @@ var ErrUnknown = errors.New("no majority of the coordinators answered")
 // A Store is one coordinator's way to what all have agreed on. Its transactions fail only with ErrUnknown, and
 // never return a record that has changed on the disk.
 type Store interface {
-	// Try runs a transaction once.
+	// Try waits for a transaction until ctx ends or the leader changes. One that is not safe to repeat must
+	// give up within writePatience, after which it may be proposed again.
 	Try(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (Outcome, error)
 	// Insist repeats a transaction that is safe to repeat until it is answered.
 	Insist(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (Outcome, error)
