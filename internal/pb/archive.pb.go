@@ -853,8 +853,10 @@ type ArchiveGlance_Stage struct {
 	// That of the last checkpoint which an archive has computed, and which rests on no volunteer, or 0.
 	IndependentStep uint64                `protobuf:"varint,411,opt,name=independent_step,json=independentStep,proto3" json:"independent_step,omitempty"`
 	Rewind          *ArchiveGlance_Rewind `protobuf:"bytes,720,opt,name=rewind,proto3" json:"rewind,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Trainers are at work, and are staying.
+	Live          bool `protobuf:"varint,721,opt,name=live,proto3" json:"live,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveGlance_Stage) Reset() {
@@ -992,6 +994,13 @@ func (x *ArchiveGlance_Stage) GetRewind() *ArchiveGlance_Rewind {
 	return nil
 }
 
+func (x *ArchiveGlance_Stage) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
+}
+
 // How the organiser's wish to rewind a stage stands. With neither an offer nor a refusal, a holder is reading.
 type ArchiveGlance_Rewind struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1103,7 +1112,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
 	"makesFirst\x124\n" +
 	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
-	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xad\r\n" +
+	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xc2\r\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -1136,7 +1145,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"LastHolder\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\x1a\xbf\x04\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x1a\xd4\x04\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vnewest_step\x18\x01 \x01(\x04R\n" +
 	"newestStep\x125\n" +
@@ -1158,7 +1167,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"floor_step\x18\f \x01(\x04R\tfloorStep\x12&\n" +
 	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\x12*\n" +
 	"\x10independent_step\x18\x9b\x03 \x01(\x04R\x0findependentStep\x12<\n" +
-	"\x06rewind\x18\xd0\x05 \x01(\v2#.swarmweave.v1.ArchiveGlance.RewindR\x06rewind\x1aV\n" +
+	"\x06rewind\x18\xd0\x05 \x01(\v2#.swarmweave.v1.ArchiveGlance.RewindR\x06rewind\x12\x13\n" +
+	"\x04live\x18\xd1\x05 \x01(\bR\x04live\x1aV\n" +
 	"\x06Rewind\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\roffered_at_ms\x18\x02 \x01(\x04R\vofferedAtMs\x12\x18\n" +

@@ -222,8 +222,10 @@ func (x *CheckpointsRequest) GetFromStep() uint64 {
 
 // Checkpoints are sealed, and in order of step. They include those of steps that were given up.
 type Checkpoints struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoints   []*Checkpoint          `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoints []*Checkpoint          `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// Trainers are known to be at work, so more steps and checkpoints are to come.
+	RunIsLive     bool `protobuf:"varint,2,opt,name=run_is_live,json=runIsLive,proto3" json:"run_is_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *Checkpoints) GetCheckpoints() []*Checkpoint {
 		return x.Checkpoints
 	}
 	return nil
+}
+
+func (x *Checkpoints) GetRunIsLive() bool {
+	if x != nil {
+		return x.RunIsLive
+	}
+	return false
 }
 
 type Checkpoint_Computer struct {
@@ -458,9 +467,10 @@ const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"BASIS_ONCE\x10\x06\x12\x12\n" +
 	"\x0eBASIS_ACCEPTED\x10\a\"1\n" +
 	"\x12CheckpointsRequest\x12\x1b\n" +
-	"\tfrom_step\x18\x01 \x01(\x04R\bfromStep\"J\n" +
+	"\tfrom_step\x18\x01 \x01(\x04R\bfromStep\"j\n" +
 	"\vCheckpoints\x12;\n" +
-	"\vcheckpoints\x18\x01 \x03(\v2\x19.swarmweave.v1.CheckpointR\vcheckpointsB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\vcheckpoints\x18\x01 \x03(\v2\x19.swarmweave.v1.CheckpointR\vcheckpoints\x12\x1e\n" +
+	"\vrun_is_live\x18\x02 \x01(\bR\trunIsLiveB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_checkpoint_proto_rawDescOnce sync.Once
