@@ -25,7 +25,7 @@ from .part import Part
 from .saver import Saver
 from .seal import FROZEN, TRAINED, Seal
 from .sketch import exact
-from .twice import Twice
+from .twice import Twice, rehearse_schedule
 
 log = logging.getLogger("swarmweave")
 
@@ -320,6 +320,7 @@ class Replica:
 
     def _pack(self, weight: float, loss: float | None) -> Callable[[], Json]:
         """Copies the gradients, and returns the call that hands them in and waits for the average."""
+        rehearse_schedule(self.part)
         self.part.is_idle = weight == 0
         step, sketch, holding = self.next_step, self._seal.sketch, contextlib.ExitStack()
         hand_in = holding.enter_context(self.peer.packed(usage.to_average(self.part), weight, loss))

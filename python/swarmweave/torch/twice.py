@@ -5,12 +5,14 @@ Every replica does, as none can know whether another that rounds alike will hand
 
 import contextlib
 import sys
+import warnings
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
 from torch.utils._pytree import tree_leaves
 
+from ..errors import Error
 from . import checkpoint, sketch
 from .fingerprint import Sums, fingerprint, hashed, sums
 from .part import Part
@@ -149,13 +151,37 @@ class Twice:
 
     def step_scheduler(self) -> None:
         optimizer, outcomes = self._part.optimizer, []
-        groups = optimizer.param_groups
-        undo = Undo([self._part.scheduler, *groups], but=[optimizer, *(group["params"] for group in groups)])
-        for prepare in (lambda: None), undo:
+        for prepare in (lambda: None), _undo_of_schedule(self._part):
             prepare()
             self._part.step_scheduler()
             outcomes.append(_settings(optimizer))
         self._numbers_agree &= outcomes[0] == outcomes[1]
+
+
+def _undo_of_schedule(part: Part) -> Undo:
+    groups = part.optimizer.param_groups
+    return Undo([part.scheduler, *groups], but=[part.optimizer, *(group["params"] for group in groups)])
+
+
+def rehearse_schedule(part: Part) -> None:
+    """Raises if the scheduler cannot take its next step. Once that step had committed, no replica could get past it."""
+    if not part.scheduler:
+        return
+    with contextlib.ExitStack() as afterwards:
+        for group in part.optimizer.param_groups:  # a save may be reading a rate that is a tensor
+            tensors = {key: value for key, value in group.items() if torch.is_tensor(value)}
+            afterwards.callback(group.update, tensors)
+            group.update({key: value.clone() for key, value in tensors.items()})
+        afterwards.callback(_undo_of_schedule(part))
+        if not part.updates:  # torch warns of a scheduler that steps first
+            afterwards.enter_context(warnings.catch_warnings(action="ignore"))
+        try:
+            part.step_scheduler()
+        except Exception as error:
+            raise Error(
+                f"{type(part.scheduler).__name__} cannot follow update {part.updates + 1} ({error}), so nothing is "
+                "handed in: end the loop with the schedule, or change the run to an edition with a longer one"
+            ) from error
 
 
 def _settings(optimizer: torch.optim.Optimizer) -> bytes:
