@@ -31,7 +31,7 @@ func (f scheduleFlags) exporter(dir string, log *slog.Logger, output io.Writer) 
 		err = errors.New("--keep-exports must be 1 or more")
 	case f.ExportEvery > 0:
 		e = &exporter.Exporter{
-			Store: archivestore.Store{Dir: dir}, To: cmp.Or(f.ExportTo, filepath.Join(dir, "exports")), Every: f.ExportEvery, Keep: f.KeepExports,
+			Store: archivestore.Store{Dir: dir}, Ledger: ledgerOf(dir), To: cmp.Or(f.ExportTo, filepath.Join(dir, "exports")), Every: f.ExportEvery, Keep: f.KeepExports,
 			Evaluate: inShell(f.Evaluate, output), Publish: inShell(f.Publish, output), Log: log,
 		}
 	case f != scheduleFlags{KeepExports: f.KeepExports}:
@@ -55,7 +55,7 @@ func inShell(line string, output io.Writer) exporter.Command {
 			return err
 		}
 		script.Env = append(script.Env, "SWARMWEAVE_EXPORT="+export)
-		ctx, cancel := context.WithTimeoutCause(ctx, 24*time.Hour, errors.New("the command has taken a day")) // or no export would follow
+		ctx, cancel := context.WithTimeoutCause(ctx, 24*time.Hour, errors.New("the command has taken a day")) // or the last export would never be published
 		defer cancel()
 		err = script.Run(ctx)
 		return cmp.Or(context.Cause(ctx), err)

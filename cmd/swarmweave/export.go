@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/exporter"
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/peer"
@@ -15,7 +18,7 @@ import (
 type exportCommand struct {
 	To string `arg:"" type:"path" help:"The folder in which to create model.safetensors and optimizer.safetensors, beside a copy of the archive's model-files."`
 	archiveFlags
-	Step *uint64 `placeholder:"N" help:"Take the checkpoint of this step, from 1 on. The default is the newest."`
+	Step *uint64 `placeholder:"N" help:"Take the checkpoint of this step, from 1 on. The default is the newest, which must be of the last step if the run has ended."`
 	// Off by default, as the model is then of no one step. Turn it on when stages have ended apart, to have all that each has
 	// learnt. The gain was not measured (journal/bugs/last-step-needs-two.md).
 	Latest bool `help:"Take each stage's newest state, up to --step if that is given, though their steps differ. Not for a pipeline."`
@@ -32,25 +35,20 @@ func (c exportCommand) Run(ctx context.Context) error {
 				"or leave --step out for the newest. If it has them, they are the files stage-*-step-0-* in %s", store.Snapshots().Dir)
 		}
 	}
-	model, err := store.Choose(choice)
+	model, verdict, err := exporter.Choose(ctx, store, choice, c.ledger())
 	if err != nil {
 		return err
 	}
 	defer model.Close()
-	verdict, unanswered := c.judge(ctx, store, model)
-	if choice.Last = verdict.Last; slices.ContainsFunc(model.Snapshots(), choice.IsGivenUp) { // while the archive was off
-		if model, err = store.Choose(choice); err != nil {
-			return err
-		}
-		defer model.Close()
-		verdict.Traces = nil
+	if refusal := c.refusal(model, verdict); refusal != nil {
+		return fmt.Errorf("nothing was exported, as %w. To take what the archive has all the same, add %s", refusal, flagsFor(model))
 	}
 	if err := model.Export(c.To); err != nil {
 		return err
 	}
 	c.describe(model)
-	if unanswered != nil {
-		fmt.Printf("Warning: no coordinator answers, so the run may have gone further than that, or lost that step (%v).\n", unanswered)
+	if verdict.Unanswered != nil && !c.Offline {
+		fmt.Printf("Warning: no coordinator answers, so the run may have lost that step (%v).\n", verdict.Unanswered)
 	}
 	var warnings []string
 	if c.Step == nil {
@@ -64,15 +62,50 @@ func (c exportCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// judge asks the ledger. If it may not, or gets no answer, the folder's own receipts must do.
-func (c exportCommand) judge(ctx context.Context, store archivestore.Store, model archivestore.Model) (verdict peer.Verdict, unanswered error) {
+// ledgerOf asks the coordinators that an archive's folder names.
+func ledgerOf(dir string) exporter.Ledger {
+	return func(ctx context.Context, model []*pb.Snapshot) (exporter.Verdict, error) {
+		return peer.Judge(ctx, dir, model)
+	}
+}
+
+func (c exportCommand) ledger() exporter.Ledger {
 	if !c.Offline {
-		verdict, unanswered = peer.Judge(ctx, c.Dir, model.Snapshots())
+		return ledgerOf(c.Dir)
 	}
-	if c.Offline || unanswered != nil {
-		verdict.Last = store.LastReceipts(len(model.Stages))
+	return func(context.Context, []*pb.Snapshot) (exporter.Verdict, error) {
+		return exporter.Verdict{}, errors.New("none was asked")
 	}
-	return verdict, unanswered
+}
+
+// refusal is nil if the model is the one that was asked for. A script reads no warnings.
+func (c exportCommand) refusal(model archivestore.Model, verdict exporter.Verdict) error {
+	if c.Step != nil {
+		return nil
+	}
+	if err := exporter.Refusal(model, verdict); err != nil || c.Offline || verdict.IsLive {
+		return err
+	}
+	if verdict.Unanswered != nil {
+		return fmt.Errorf("no coordinator answers, so the run may have gone further than step %d, or lost it (%w). Start one, or add --offline", model.Step, verdict.Unanswered)
+	}
+	for stage, at := range model.Snapshots() {
+		if last := observe.LastTrained(verdict.Last[stage]); last > at.Step && model.HasLater && !model.IsApart() {
+			return fmt.Errorf("stage %d has reached step %d, and not all have a checkpoint of one later step than %d. To export each one's newest, add --latest", stage, last, at.Step)
+		} else if last > at.Step {
+			return fmt.Errorf("the run has reached step %d, and nobody trains, but the archive's newest model is of step %d. %s", last, at.Step, observe.ToExportTheLastStep)
+		}
+	}
+	return nil
+}
+
+// flagsFor are those that ask for a model by its step.
+func flagsFor(model archivestore.Model) string {
+	newest := slices.MaxFunc(model.Snapshots(), func(a, b *pb.Snapshot) int { return cmp.Compare(a.Step, b.Step) })
+	if model.IsApart() {
+		return fmt.Sprint("--latest --step ", newest.Step)
+	}
+	return fmt.Sprint("--step ", newest.Step)
 }
 
 // behind says how the newest model differs from all that was trained.

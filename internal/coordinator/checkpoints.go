@@ -45,7 +45,13 @@ func (c *Coordinator) ReadCheckpoints(ctx context.Context, request *pb.Checkpoin
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &pb.Checkpoints{Checkpoints: all}, nil
+	return &pb.Checkpoints{Checkpoints: all, RunIsLive: c.isLive(ctx)}, nil
+}
+
+// isLive asks the controls too, as the last glance may be older than a stop.
+func (c *Coordinator) isLive(ctx context.Context) (isLive bool) {
+	c.watcher.WithRecord(func(r *observe.Record) { isLive = r.IsLive(time.Now()) })
+	return isLive && c.controls(ctx).GetState() == pb.Controls_STATE_RUNNING
 }
 
 // name seals a checkpoint and stores it, and only then lets the conductor tell anybody.

@@ -43,6 +43,7 @@ type Coordinator struct {
 	memo        memo
 	rollCall    rollCall
 	watchdog    watchdog.Watchdog
+	watcher     *watcher
 	// term is nil unless this coordinator conducts. It changes only under the lock, for which reports need not wait.
 	term atomic.Pointer[term]
 	// recordedAt is when this coordinator last saw the open rounds recorded, by whichever leader.
@@ -119,6 +120,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock fu
 		return err
 	}
 	w := &watcher{Coordinator: c}
+	c.watcher = w
 	w.followSettings()
 	admin, err := c.serveAdmin(config.Dir, w)
 	if err != nil {

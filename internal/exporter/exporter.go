@@ -1,15 +1,18 @@
-// Package exporter exports an archive's model on a schedule, and has the organiser's commands evaluate and publish it.
+// Package exporter says which of an archive's models is the one asked for, exports that on a schedule, and has the
+// organiser's commands evaluate and publish it.
 package exporter
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,30 +22,32 @@ import (
 )
 
 const (
-	// EvaluationFile is what an evaluation leaves in the export. It has a "loss".
-	EvaluationFile = "evaluation.json"
-	unfinished     = ".unfinished"
+	// A folder has an export's name only while it is whole.
+	unfinished, discarded = ".unfinished", ".discarded"
 
 	looksEvery, firstRetry, latestRetry = time.Second, 5 * time.Second, time.Hour
 )
 
-// A Command of the organiser's takes an export's folder.
-type Command func(ctx context.Context, export string) error
-
 // An Exporter only reads the archive's files, and keeps its own list beside them.
 type Exporter struct {
-	Store archivestore.Store
-	To    string
-	Every time.Duration
-	// Keep is how many exports stay in To, at least 1.
+	Store  archivestore.Store
+	Ledger Ledger
+	To     string
+	Every  time.Duration
+	// Keep is how many exports stay in To, at least 1. One that a command is at work on stays too.
 	Keep int
 	// Either may be nil. Nothing is published whose evaluation has failed.
 	Evaluate, Publish Command
 	Log               *slog.Logger
 
-	seenStep uint64 // the archive's newest, when the list was last held against its receipts
+	seenStep uint64 // the archive's newest, when the list was last held against the ledger
 	doneStep uint64 // likewise, when a model was last chosen
 	report   atomic.Pointer[pb.Exports]
+
+	mu                            sync.Mutex // guards the list's file, and what follows
+	delivery                      *delivery
+	overruns                      int
+	exportTrouble, commandTrouble error
 }
 
 // Report is for those who watch the run. It is nil if the exporter is.
@@ -55,132 +60,168 @@ func (e *Exporter) Report() *pb.Exports {
 
 // Run goes on until ctx ends. newestStep is that of the archive's newest model, or 0.
 func (e *Exporter) Run(ctx context.Context, newestStep func() uint64) {
-	for wait := looksEvery; ctx.Err() == nil; {
-		if err := e.Tend(ctx, time.Now(), newestStep()); err == nil {
-			wait = looksEvery
-		} else if wait = min(max(firstRetry, 2*wait), latestRetry); ctx.Err() == nil {
-			e.Log.Error("a scheduled export has failed", "error", err, "again_in", wait)
+	var both sync.WaitGroup
+	both.Go(func() {
+		e.repeat(ctx, func() error { return e.Export(ctx, time.Now(), newestStep()) }, func() any { return newestStep() })
+	})
+	both.Go(func() { e.repeat(ctx, func() error { return e.Deliver(ctx, time.Now()) }, e.lastFolder) })
+	both.Wait()
+}
+
+// repeat tries what has failed less and less often, until there is news.
+func (e *Exporter) repeat(ctx context.Context, task func() error, news func() any) {
+	var failedOn any
+	var failedAt time.Time
+	for wait := time.Duration(0); ctx.Err() == nil; {
+		if on := news(); on != failedOn || time.Since(failedAt) >= wait {
+			err := task()
+			if failedOn, failedAt, wait = on, time.Now(), min(max(firstRetry, 2*wait), latestRetry); err == nil {
+				wait = 0
+			} else if ctx.Err() == nil {
+				e.Log.Error("a scheduled export has failed", "error", err, "again_in", wait)
+			}
 		}
 		select {
 		case <-ctx.Done():
-		case <-time.After(wait):
+		case <-time.After(looksEvery):
 		}
 	}
 }
 
-// Tend does what is due, and what a failure or a kill has left undone.
-func (e *Exporter) Tend(ctx context.Context, now time.Time, newestStep uint64) error {
-	all, err := readList(e.Store.Dir)
-	if err == nil && newestStep > 0 {
-		err = e.advance(ctx, all, now, newestStep)
+func (e *Exporter) withList(use func(*list) error) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	all, unread := readList(e.Store.Dir)
+	err := unread
+	if err == nil {
+		err = use(all)
 	}
-	e.report.Store(all.report(err))
+	e.report.Store(all.report(cmp.Or(unread, e.exportTrouble, e.commandTrouble)))
 	return err
 }
 
-func (e *Exporter) advance(ctx context.Context, all *list, now time.Time, newestStep uint64) error {
-	if newestStep != e.seenStep {
-		if err := all.noteGivenUp(e.choice()); err != nil {
-			return err
-		}
-		e.seenStep = newestStep
+// last is nil before the first export. Nobody else has that copy.
+func (e *Exporter) last() (last *entry, err error) {
+	err = e.withList(func(all *list) error {
+		last = all.last()
+		return nil
+	})
+	return last, err
+}
+
+func (e *Exporter) lastFolder() any {
+	last, _ := e.last() // a list that cannot be read is no news
+	return cmp.Or(last, &entry{}).Folder
+}
+
+// Export writes the model if that is due, and removes the exports that it replaces.
+func (e *Exporter) Export(ctx context.Context, now time.Time, newestStep uint64) (err error) {
+	if newestStep > 0 {
+		err = e.advance(ctx, now, newestStep)
 	}
-	if newestStep != e.doneStep && all.isDue(now, e.Every) {
-		if err := e.export(all, now); err != nil {
+	return cmp.Or(e.withList(func(all *list) error {
+		e.watchDelivery(all, now)
+		e.exportTrouble = cmp.Or(err, e.thin(all))
+		return e.exportTrouble
+	}), err)
+}
+
+func (e *Exporter) advance(ctx context.Context, now time.Time, newestStep uint64) error {
+	last, err := e.last()
+	if last != nil && newestStep != e.seenStep {
+		if _, err = e.review(ctx, *last); err == nil {
+			last, err = e.last()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// A model that was given up is not left as the last to be published, and a clock that was wrong is not waited for.
+	if e.seenStep = newestStep; last == nil || last.GivenUp || newestStep != e.doneStep && now.Sub(last.At).Abs() >= e.Every {
+		if err := e.export(ctx, now, last); err != nil {
 			return err
 		}
 		e.doneStep = newestStep
 	}
-	if last := all.last(); last == nil || last.GivenUp {
-		return nil
-	}
-	if err := e.evaluate(ctx, all); err != nil {
-		return fmt.Errorf("cannot evaluate step %d: %w", all.last().Step, err)
-	}
-	return e.publish(ctx, all)
+	return nil
 }
 
-func (e *Exporter) choice() archivestore.Choice {
-	stages, _ := e.Store.Stages() // Choose says what is wrong
-	return archivestore.Choice{Last: e.Store.LastReceipts(stages)}
+// review asks the ledger about an export, and notes all that the run has gone back behind.
+func (e *Exporter) review(ctx context.Context, of entry) (Verdict, error) {
+	stages, err := e.Store.Stages()
+	if err != nil {
+		return Verdict{}, err
+	}
+	verdict := e.Ledger.judge(ctx, e.Store, of.snapshots(stages))
+	return verdict, e.withList(func(all *list) error { return all.noteGivenUp(of, verdict) })
 }
 
-func (e *Exporter) export(all *list, now time.Time) error {
-	model, err := e.Store.Choose(e.choice())
+func (e *Exporter) export(ctx context.Context, now time.Time, last *entry) error {
+	model, verdict, err := Choose(ctx, e.Store, archivestore.Choice{}, e.Ledger)
 	if err != nil {
 		return err
 	}
 	defer model.Close()
-	name := nameOf(model)
-	if last := all.last(); last != nil && last.Folder == name && !last.GivenUp {
+	next := entryOf(model, now)
+	switch refusal, stands := Refusal(model, verdict), last != nil && !last.GivenUp; {
+	case refusal != nil:
+		return refusal
+	case stands && last.Folder == next.Folder:
 		return nil
+	case stands && last.Step > next.Step:
+		return fmt.Errorf("the archive's newest sound model is of step %d, so the export of step %d stays the last", next.Step, last.Step)
 	}
-	if err := e.write(model, name); err != nil {
+	if err := e.write(model, next.Folder); err != nil {
 		return err
 	}
-	if err := all.add(&entry{Step: model.Step, Folder: name, At: now}); err != nil {
-		return err
-	}
-	e.Log.Info("exported the model", "step", model.Step, "to", filepath.Join(e.To, name))
-	for _, old := range all.foldersBefore(e.Keep) {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(e.To, old)))
-	}
-	return err
+	e.Log.Info("exported the model", "step", model.Step, "to", filepath.Join(e.To, next.Folder))
+	return e.withList(func(all *list) error { return all.add(next) })
 }
 
-// nameOf tells apart the models that a step has had before and after a restore.
-func nameOf(model archivestore.Model) string {
-	all := sha256.New()
+// entryOf gives other names to the models that a step has had before and after a restore.
+func entryOf(model archivestore.Model, now time.Time) *entry {
+	e, all := &entry{Step: model.Step, At: now}, sha256.New()
 	for _, snapshot := range model.Snapshots() {
 		all.Write(snapshot.Digest)
+		e.Marks = append(e.Marks, mark{snapshot.Step, snapshot.History})
 	}
-	return fmt.Sprintf("step-%07d-%x", model.Step, all.Sum(nil)[:4])
+	e.Folder = fmt.Sprintf("step-%07d-%x", model.Step, all.Sum(nil)[:4])
+	return e
 }
 
-// write gives the folder its name only once it is whole.
+// write replaces any folder of that name, as nothing shows that it is still whole.
 func (e *Exporter) write(model archivestore.Model, name string) error {
-	scratch, folder := filepath.Join(e.To, unfinished), filepath.Join(e.To, name)
-	if _, err := os.Stat(folder); err == nil {
-		return nil
-	}
+	scratch := filepath.Join(e.To, unfinished)
 	if err := os.RemoveAll(scratch); err != nil {
 		return err
 	}
 	if err := model.ExportWeights(scratch); err != nil {
 		return err
 	}
-	return atomicfile.Rename(scratch, folder)
-}
-
-func (e *Exporter) evaluate(ctx context.Context, all *list) error {
-	last := all.last()
-	if e.Evaluate == nil || last.Loss != nil {
-		return nil
-	}
-	folder := filepath.Join(e.To, last.Folder)
-	if err := e.Evaluate(ctx, folder); err != nil {
+	if err := e.discard(name); err != nil {
 		return err
 	}
-	var evaluation struct{ Loss *float64 }
-	text, _ := os.ReadFile(filepath.Join(folder, EvaluationFile)) // it is then no JSON
-	if json.Unmarshal(text, &evaluation) != nil || evaluation.Loss == nil {
-		return errors.New(`the command has left no ` + EvaluationFile + ` in the export that is like {"loss": 2.5}`)
-	}
-	last.Loss = evaluation.Loss
-	e.Log.Info("evaluated the model", "step", last.Step, "loss", *last.Loss)
-	e.report.Store(all.report(nil)) // publishing may take hours
-	return all.save()
+	return atomicfile.Rename(scratch, filepath.Join(e.To, name))
 }
 
-func (e *Exporter) publish(ctx context.Context, all *list) error {
-	last := all.last()
-	if e.Publish == nil || last.Published {
-		return nil
+// thin needs the lock.
+func (e *Exporter) thin(all *list) (err error) {
+	folders, _ := os.ReadDir(e.To) // a write tells what is wrong with it
+	for _, folder := range folders {
+		if all.isSpare(folder.Name(), e.Keep) && (e.delivery == nil || e.delivery.Folder != folder.Name()) {
+			err = errors.Join(err, e.discard(folder.Name()))
+		}
 	}
-	if err := e.Publish(ctx, filepath.Join(e.To, last.Folder)); err != nil {
-		return fmt.Errorf("cannot publish step %d: %w", last.Step, err)
+	return err
+}
+
+func (e *Exporter) discard(name string) error {
+	bin := filepath.Join(e.To, discarded)
+	if err := os.RemoveAll(bin); err != nil {
+		return err
 	}
-	last.Published = true
-	e.Log.Info("published the model", "step", last.Step)
-	return all.save()
+	if err := os.Rename(filepath.Join(e.To, name), bin); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.RemoveAll(bin)
 }

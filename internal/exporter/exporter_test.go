@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/exporter"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
@@ -26,10 +27,13 @@ type archive struct {
 	evaluation string
 	refusal    error
 	published  []string
+	last       *pb.Receipt
+	lostStep   uint64
+	outage     error
 }
 
 func newArchive(t *testing.T) *archive {
-	a := &archive{T: t, now: time.Unix(1.8e9, 0), evaluation: `{"loss": 2.5}`}
+	a := &archive{T: t, now: time.Unix(1.8e9, 0), evaluation: `{"loss": 2.5}`, last: &pb.Receipt{Step: 100}}
 	a.start(archivestore.Store{Dir: t.TempDir()})
 	testkit.Check(t, a.Store.SetStages(1))
 	testkit.Check(t, os.MkdirAll(filepath.Join(a.Store.Companions(), "templates"), 0o700))
@@ -39,6 +43,13 @@ func newArchive(t *testing.T) *archive {
 
 func (a *archive) start(store archivestore.Store) {
 	a.Exporter = &exporter.Exporter{Store: store, To: filepath.Join(store.Dir, "out"), Every: time.Hour, Keep: 2, Log: slog.New(slog.DiscardHandler)}
+	a.Ledger = func(_ context.Context, model []*pb.Snapshot) (exporter.Verdict, error) {
+		verdict := exporter.Verdict{Last: []*pb.Receipt{a.last}, Traces: []error{nil}}
+		if model[0].Step == a.lostStep {
+			verdict.Traces[0] = history.ErrLost
+		}
+		return verdict, a.outage
+	}
 	a.Evaluate = func(_ context.Context, export string) error {
 		return os.WriteFile(filepath.Join(export, exporter.EvaluationFile), []byte(a.evaluation), 0o600)
 	}
@@ -71,7 +82,7 @@ func (a *archive) checkpoint(step uint64) {
 func (a *archive) after(minutes time.Duration, newestStep uint64, want string) {
 	a.Helper()
 	a.now = a.now.Add(minutes * time.Minute)
-	_ = a.Tend(a.Context(), a.now, newestStep) // the report has it
+	_, _ = a.Export(a.Context(), a.now, newestStep), a.Deliver(a.Context(), a.now) // the report has them
 	var kept, plotted []any
 	for _, folder := range testkit.Must(os.ReadDir(a.To)) {
 		kept = append(kept, stepOf(folder.Name()))
@@ -118,6 +129,67 @@ func TestAModelThatIsGivenUpIsReplacedAtOnce(t *testing.T) {
 	a.after(0, 16, "kept [16] plotted [16] published [16]")
 	a.checkpoint(32)
 	a.after(60, 32, "kept [16 32] plotted [16 32] published [16 32]")
-	testkit.Check(t, a.Store.Receipts().Put(&pb.Receipt{Step: 40, Rollbacks: []*pb.Rollback{{AtStep: 40, ToStep: 16}}}))
+	a.last.Rollbacks = []*pb.Rollback{{AtStep: 40, ToStep: 16}}
 	a.after(1, 16, "kept [16 32] plotted [16] published [16 32 16]")
+}
+
+func TestAnExportYieldsToAnOlderModelOnlyOnTheLedgersWord(t *testing.T) {
+	for harm, trouble := range map[string]string{"damage": "stage 0's state of step", "removal": "the archive's newest so"} {
+		a := newArchive(t)
+		a.Keep = 1
+		a.checkpoint(16)
+		a.checkpoint(32)
+		a.after(0, 32, "kept [32] plotted [32] published [32]")
+		path := testkit.Must(filepath.Glob(filepath.Join(a.Store.Snapshots().Dir, "stage-0-step-32-*")))[0]
+		data := testkit.Must(os.ReadFile(path))
+		data[10] ^= 1
+		if testkit.Check(t, os.WriteFile(path, data, 0o600)); harm == "removal" {
+			testkit.Check(t, os.Remove(path))
+		}
+		a.after(60, 16, "kept [32] plotted [32] published [32] "+trouble)
+	}
+}
+
+func TestNothingIsPublishedThatTheRunHasLeftWhileTheArchiveWasOff(t *testing.T) {
+	for _, goBack := range []func(*archive){
+		func(a *archive) { a.last.Rollbacks = []*pb.Rollback{{AtStep: 40, ToStep: 16}} },
+		func(a *archive) { a.last.Step = 20 },
+		func(a *archive) { a.lostStep = 32 },
+	} {
+		a := newArchive(t)
+		a.checkpoint(16)
+		a.checkpoint(32)
+		a.refusal = errors.New("the hub is away")
+		a.after(0, 32, "kept [32] plotted [32] published [] cannot publish step 32:")
+		goBack(a)
+		a.start(a.Store)
+		a.refusal, a.outage = nil, errors.New("nobody answers")
+		a.after(1, 32, "kept [32] plotted [32] published [] cannot publish step 32,")
+		a.outage = nil
+		if testkit.Check(t, a.Deliver(t.Context(), a.now)); a.published != nil {
+			t.Fatalf("it publishes %v", a.published)
+		}
+		testkit.Check(t, os.Remove(testkit.Must(filepath.Glob(filepath.Join(a.Store.Snapshots().Dir, "stage-0-step-32-*")))[0])) // as the archive does
+		a.after(1, 16, "kept [16 32] plotted [16] published [16]")
+	}
+}
+
+func TestACommandThatHangsHoldsNoExportUpAndIsEnded(t *testing.T) {
+	a := newArchive(t)
+	a.Keep = 1
+	publish := a.Publish
+	a.Publish = func(ctx context.Context, export string) error {
+		a.Publish = publish
+		for step := uint64(32); step <= 80; step += 16 {
+			testkit.Check(t, ctx.Err())
+			a.checkpoint(step)
+			a.now = a.now.Add(a.Every)
+			testkit.Check(t, a.Export(t.Context(), a.now, step))
+			testkit.Must(os.Stat(export))
+		}
+		return context.Cause(ctx)
+	}
+	a.checkpoint(16)
+	a.after(0, 16, "kept [16 80] plotted [16] published [] cannot publish step 16:")
+	a.after(0, 80, "kept [80] plotted [16 80] published [80]")
 }

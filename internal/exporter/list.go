@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,8 +14,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 )
 
@@ -41,6 +43,35 @@ type entry struct {
 	Published bool      `json:"published,omitempty"`
 	// GivenUp says that the run has gone back behind it.
 	GivenUp bool `json:"given_up,omitempty"`
+	// Marks are by stage. An older release wrote none.
+	Marks []mark `json:"marks,omitempty"`
+}
+
+type mark struct {
+	Step    uint64 `json:"step"`
+	History uint64 `json:"history,string"`
+}
+
+// snapshots are what the ledger is asked about.
+func (e entry) snapshots(stages int) (all []*pb.Snapshot) {
+	marks := slices.Concat(e.Marks, make([]mark, stages))
+	for stage, m := range marks[:stages] {
+		all = append(all, &pb.Snapshot{Stage: uint32(stage), Step: m.Step, History: m.History})
+	}
+	return all
+}
+
+// isUndone reports whether a receipt has given its step up, or the ledger itself has gone back behind it.
+func (e entry) isUndone(verdict Verdict) bool {
+	return slices.ContainsFunc(e.snapshots(len(verdict.Last)), func(at *pb.Snapshot) bool {
+		step, last := cmp.Or(at.Step, e.Step), verdict.Last[at.Stage]
+		return checkpoint.Rollbacks(last.GetRollbacks()).Undid(step) || verdict.Unanswered == nil && last.GetStep() < step
+	})
+}
+
+// isLost takes the verdict on this very export.
+func (e entry) isLost(verdict Verdict) bool {
+	return e.isUndone(verdict) || slices.Contains(verdict.Traces, history.ErrLost)
 }
 
 func readList(dir string) (*list, error) {
@@ -71,20 +102,31 @@ func (l *list) last() *entry {
 	return l.entries[len(l.entries)-1]
 }
 
-// isDue does not leave a model that was given up as the last to be published, nor wait for a clock that was wrong.
-func (l *list) isDue(now time.Time, every time.Duration) bool {
-	last := l.last()
-	return last == nil || last.GivenUp || now.Sub(last.At).Abs() >= every
+// find returns the list's own copy of an entry, or nil.
+func (l *list) find(wanted entry) *entry {
+	for _, e := range slices.Backward(l.entries) {
+		if e.Folder == wanted.Folder && e.At.Equal(wanted.At) {
+			return e
+		}
+	}
+	return nil
 }
 
-func (l *list) noteGivenUp(choice archivestore.Choice) error {
+// noteGivenUp takes the verdict on one of the entries.
+func (l *list) noteGivenUp(judged entry, verdict Verdict) error {
+	isNews := false
 	for _, e := range l.entries {
-		e.GivenUp = e.GivenUp || choice.IsGivenUp(&pb.Snapshot{Step: e.Step})
+		if !e.GivenUp && (e.isUndone(verdict) || e.Folder == judged.Folder && judged.isLost(verdict)) {
+			e.GivenUp, isNews = true, true
+		}
+	}
+	if !isNews {
+		return nil
 	}
 	return l.save()
 }
 
-// add also gives up what a restore has lost, of which no receipt tells.
+// add takes the place of any entry of that step or a later one, which there is only after the run has gone back.
 func (l *list) add(newest *entry) error {
 	for _, e := range l.entries {
 		e.GivenUp = e.GivenUp || e.Step >= newest.Step
@@ -93,15 +135,10 @@ func (l *list) add(newest *entry) error {
 	return l.save()
 }
 
-// foldersBefore names those that none of the last few entries has.
-func (l *list) foldersBefore(few int) (folders []string) {
-	cut := max(0, len(l.entries)-few)
-	for _, old := range l.entries[:cut] {
-		if !slices.ContainsFunc(l.entries[cut:], func(e *entry) bool { return e.Folder == old.Folder }) {
-			folders = append(folders, old.Folder)
-		}
-	}
-	return folders
+// isSpare reports whether a folder is an export, but none of the last few.
+func (l *list) isSpare(folder string, few int) bool {
+	cut, isIt := max(0, len(l.entries)-few), func(e *entry) bool { return e.Folder == folder }
+	return slices.ContainsFunc(l.entries[:cut], isIt) && !slices.ContainsFunc(l.entries[cut:], isIt)
 }
 
 func (l *list) report(trouble error) *pb.Exports {

@@ -160,8 +160,8 @@ func TraceWarnings(step uint64, traces []error) (warnings []string) {
 	return warnings
 }
 
-// lastTrained is the last step whose result is in the state after a receipt, as far as that shows. It may be nil.
-func lastTrained(last *pb.Receipt) uint64 {
+// LastTrained is the last step whose result is in the state after a receipt, as far as that shows. It may be nil.
+func LastTrained(last *pb.Receipt) uint64 {
 	step := last.GetStep() - min(last.GetStep(), last.Aborts())
 	for _, r := range slices.Backward(last.GetRollbacks()) {
 		if r.AtStep == step {
@@ -171,19 +171,21 @@ func lastTrained(last *pb.Receipt) uint64 {
 	return step
 }
 
+// ToExportTheLastStep says what to do when no checkpoint has an ended run's last step.
+const ToExportTheLastStep = "See that the archive runs, and export once `status` names that step. If it never does, start the archive with the script, " +
+	"or the last volunteers' trainers in their old folders with nothing left to train, or two new trainers for each stage"
+
 // ExportWarnings says how a model of some step differs from all that was trained, given each stage's last receipt.
 func ExportWarnings(step uint64, last []*pb.Receipt) (warnings []string) {
 	reached := step
 	for _, receipt := range last {
-		reached = max(reached, lastTrained(receipt))
+		reached = max(reached, LastTrained(receipt))
 		for _, r := range receipt.GetRollbacks() {
 			warnings = append(warnings, fmt.Sprintf("stage %d gave up %s, at the organiser's word.", receipt.Stage, StepsAfter(r.ToStep, r.AtStep-1)))
 		}
 	}
 	if reached > step {
-		warnings = append(warnings, fmt.Sprintf("the run has reached step %d. If it has ended, see that the archive runs, and start the "+
-			"last volunteers' trainers again, in their old folders and with nothing left to train. If those are gone, start two new trainers for each stage. "+
-			"Then export again.", reached))
+		warnings = append(warnings, fmt.Sprintf("the run has reached step %d. If it has ended there: %s.", reached, ToExportTheLastStep))
 	}
 	return warnings
 }

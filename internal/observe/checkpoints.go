@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -98,6 +99,11 @@ func (r *Record) checkpointing() (all []Checkpointing) {
 		all = append(all, c)
 	}
 	return all
+}
+
+// IsLive reports whether trainers that save states are known to be at work.
+func (r *Record) IsLive(now time.Time) bool {
+	return !r.isBlind(now) && slices.ContainsFunc(r.glance.GetArchive().GetStages(), (*pb.ArchiveGlance_Stage).GetLive)
 }
 
 // checkpointStrains names the stages whose checkpoints do not get made, and who is in the way.

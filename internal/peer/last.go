@@ -3,44 +3,38 @@ package peer
 import (
 	"context"
 	"errors"
+	"math"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/exporter"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// A Verdict is what the ledger says of a model, by stage.
-type Verdict struct {
-	// Last has the last receipts, or nil for a stage that has decided no step.
-	Last []*pb.Receipt
-	// Traces are nil, history.ErrLost or history.ErrTooOld.
-	Traces []error
-}
-
 // Judge asks the ledger about each stage's snapshot, with the key in a peer's folder. The peer need not run.
 // It shows what that peer has seen, so a ledger that lacks any of it gives no verdict.
-func Judge(ctx context.Context, dir string, model []*pb.Snapshot) (Verdict, error) {
+func Judge(ctx context.Context, dir string, model []*pb.Snapshot) (exporter.Verdict, error) {
 	credentials, err := identity.Load(dir)
 	if err != nil {
-		return Verdict{}, err
+		return exporter.Verdict{}, err
 	}
 	var seen dossier
 	_ = seen.read(dir) // Without it, the folder only cannot testify.
 	err = errors.New("the folder names no coordinator")
 	for _, address := range savedCoordinators(dir) {
-		var verdict Verdict
+		var verdict exporter.Verdict
 		if verdict, err = judgeAt(ctx, address, credentials, seen.show(), model); err == nil {
 			return verdict, nil
 		}
 	}
-	return Verdict{}, err
+	return exporter.Verdict{}, err
 }
 
-func judgeAt(ctx context.Context, address string, credentials *identity.Credentials, seen []*pb.Testimony, model []*pb.Snapshot) (v Verdict, _ error) {
+func judgeAt(ctx context.Context, address string, credentials *identity.Credentials, seen []*pb.Testimony, model []*pb.Snapshot) (v exporter.Verdict, _ error) {
 	conn, err := control.Dial(address, credentials.DialCoordinator())
 	if err != nil {
 		return v, err
@@ -63,5 +57,7 @@ func judgeAt(ctx context.Context, address string, credentials *identity.Credenti
 		}
 		v.Last, v.Traces = append(v.Last, last), append(v.Traces, err)
 	}
-	return v, nil
+	reply, err := client.ReadCheckpoints(ctx, &pb.CheckpointsRequest{FromStep: math.MaxInt64})
+	v.IsLive = reply.GetRunIsLive()
+	return v, err
 }

@@ -46,8 +46,8 @@ class Run:
         assert "healthy" not in status.lower()
         return status
 
-    def export(self, folder):
-        return daemon.run("export", str(folder), dir=self.folder)
+    def export(self, folder, **flags):
+        return daemon.run("export", str(folder), dir=self.folder, **flags)
 
 
 @pytest.fixture
@@ -70,9 +70,9 @@ def test_the_last_copies_are_set_aside_and_everybody_is_told(run, tmp_path, rest
     if restart:
         run.archive.kill()
     damaged = {run.flip_a_bit(step=2)}
-    said = run.export(tmp_path / "older")
-    assert "after step 1 " in said
-    assert "state of step 2 is damaged" in said
+    with pytest.raises(swarmweave.Error, match=r"state of step 2 is damaged.*add --step 1"):
+        run.export(tmp_path / "older")
+    assert "after step 1 " in run.export(tmp_path / "older", step=1)
 
     damaged.add(run.flip_a_bit(step=1))
     if restart:

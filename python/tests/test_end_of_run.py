@@ -39,9 +39,9 @@ def listed(tensors):
     return {name: tensor.tolist() for name, tensor in tensors.items()}
 
 
-def export(swarm, folder):
+def export(swarm, folder, **flags):
     """Exports at once, and returns the weights and what was said."""
-    said = daemon.run("export", str(folder), dir=swarm.dir / "archive")
+    said = daemon.run("export", str(folder), dir=swarm.dir / "archive", **flags)
     return listed(safetensors.torch.load_file(folder / "model.safetensors")), said
 
 
@@ -94,16 +94,18 @@ def behind(together):
 
 def test_export_says_that_it_is_behind_and_the_last_volunteers_mend_that(behind, tmp_path):
     swarm, train, archived, final = behind
-    exported, said = export(swarm, tmp_path / "behind")
-    assert "the run has reached step 3" in said
-    assert exported == archived
+    swarm.control("pause")
+    with pytest.raises(swarmweave.Error, match="the run has reached step 3"):
+        export(swarm, tmp_path / "behind")
+    swarm.control("resume")
+    assert export(swarm, tmp_path / "behind", step=2)[0] == archived
 
     start_archive(swarm)
     train(["ada", "ben"], steps=3)
     swarm.coordinators[0].kill()
-    exported, said = export(swarm, tmp_path / "mended")
-    assert "no coordinator answers" in said
-    assert exported == final
+    with pytest.raises(swarmweave.Error, match="no coordinator answers"):
+        export(swarm, tmp_path / "mended")
+    assert export(swarm, tmp_path / "mended", offline=True)[0] == final
 
 
 def test_newcomers_bring_the_export_level_after_a_rollback(behind, tmp_path):

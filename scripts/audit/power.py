@@ -120,7 +120,7 @@ class Site:
     def export(self, binary, settings):
         with tempfile.TemporaryDirectory() as scratch:
             folder = pathlib.Path(scratch, "export")
-            if subprocess.run([binary, "export", folder, "--dir", self.archive.dir], check=False).returncode:
+            if subprocess.run([binary, "export", "--offline", folder, "--dir", self.archive.dir], check=False).returncode:
                 return 0
             self.note("export", export := read_export(folder, settings.stages))
         return min(export["steps"])

@@ -271,6 +271,9 @@ func (r *Registrar) Glance(stage int) *pb.ArchiveGlance_Stage {
 		FloorStep: s.floor, AppointedStep: s.step, Interval: s.interval(), HeldSteps: s.heldSteps(), Disagreeing: s.disagreeing(), Difference: s.difference,
 		Failing: s.namesOf(func(f fault) bool { return f.disagreedIn == 0 && !f.lapsed }),
 	}
+	glance.Live = slices.ContainsFunc(s.peers, func(p *Peer) bool { // a trainer may be silent for a whole step, but not for several
+		return !p.Archive && p.Computes && !p.isLeaving() && (!p.Unattended || !s.rests(s.viewedAt))
+	})
 	if newest := s.newest(); newest != nil {
 		glance.Basis = s.fileIn(newest).Basis
 	}

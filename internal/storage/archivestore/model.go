@@ -86,7 +86,7 @@ func (s Store) Choose(choice Choice) (Model, error) {
 		return Model{}, errors.New("if this run's stages are a pipeline, only states of one step make a model: leave --latest out. " +
 			"If they pass no microbatches, start the archive once more beside a coordinator, so that its folder says so")
 	}
-	records, unread := s.Checkpoints().All()
+	records, _ := s.Checkpoints().All() // only the loss of a newer one than the model's matters
 	all, err := s.states(records, choice)
 	if err != nil {
 		return Model{}, err
@@ -100,6 +100,7 @@ func (s Store) Choose(choice Choice) (Model, error) {
 	if choice.Step == 0 {
 		model.Doubted = model.firstBeyond(all, func(state *State) bool { return state.Doubt != "" && state.Doubt != wasGivenUp })
 	}
+	_, unread := s.Checkpoints().Since(model.Step + 1)
 	if model.Damage = s.damage(model, all, choice); model.Damage == "" && unread != nil {
 		model.Damage = fmt.Sprintf("a checkpoint's record cannot be read (%v), so a state may have been passed over", unread)
 	}
@@ -244,7 +245,7 @@ func (s Store) damage(model Model, all []*State, choice Choice) string {
 		newest = flawed.Snapshot
 	}
 	for _, at := range s.Damaged().Snapshots().List() {
-		if model.isBehind(at) && at.Step > newest.GetStep() && (choice.Step == 0 || at.Step == choice.Step) {
+		if model.isBehind(at) && !choice.IsGivenUp(at) && at.Step > newest.GetStep() && (choice.Step == 0 || at.Step == choice.Step) {
 			newest, flawed = at, nil
 		}
 	}

@@ -91,13 +91,17 @@ func (d Drawer[R]) Remove(record R) {
 }
 
 // All returns the sound records. The error names those that are damaged, or cannot be read.
-func (d Drawer[R]) All() (records []R, flaws error) {
+func (d Drawer[R]) All() ([]R, error) { return d.Since(0) }
+
+// Since is All for the records of a step and later ones.
+func (d Drawer[R]) Since(first uint64) (records []R, flaws error) {
 	entries, err := os.ReadDir(d.dir)
 	if !errors.Is(err, os.ErrNotExist) {
 		flaws = err
 	}
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), recordPrefix) || !strings.HasSuffix(entry.Name(), ".pb") {
+		var step uint64
+		if _, err := fmt.Sscanf(entry.Name(), recordPrefix+"%d", &step); err != nil || step < first || !strings.HasSuffix(entry.Name(), ".pb") {
 			continue
 		}
 		path, record := filepath.Join(d.dir, entry.Name()), d.blank()

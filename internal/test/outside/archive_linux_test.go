@@ -156,16 +156,16 @@ func TestNoClaimMakesAnArchiveDoubtItsDisk(t *testing.T) {
 }
 
 // The stage has no volunteer left when the run ends, and none had saved the last step.
-func TestALastStateThatNobodyHasSavedIsMissedByTheExportUntilTwoNewcomersReplayIt(t *testing.T) {
+func TestALastStateThatNobodyHasSavedFailsTheExportUntilTwoNewcomersReplayIt(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada := s.enlist("ada", 1)
 	s.startArchive("0")
 	s.archiveSteps(1, ada)
 	s.noteTruth(s.wantCommit(ada.volunteer), []*learner{ada})
 	killAll(ada.process)
-	if printed := s.wantExport(1); !strings.Contains(printed, "two new trainers") {
-		t.Errorf("it prints %q", printed)
-	}
+	testkit.Eventually(t, "the run to be seen to have ended", func() bool { return s.command("export", "--dir=archive", t.TempDir()).Run() != nil })
+	s.wantRefusal("two new trainers", "export", "--dir=archive", "model")
+	s.wantExport(1, "--step=1")
 	s.finish(s.enlist("ben", 2), s.enlist("cai", 3))
 	s.awaitExportable()
 	s.wantExport(2)
@@ -187,7 +187,8 @@ func TestALoneReplicasModelIsExportedWithNoCoordinator(t *testing.T) {
 	ada, archive := s.enlist("ada", 1), s.startArchive("0")
 	s.archiveSteps(2, ada)
 	killAll(ada.process, archive, s.coordinator)
-	if printed := s.wantExport(2); !strings.Contains(printed, "rests on one volunteer") || !strings.Contains(printed, "no coordinator answers") {
+	s.wantRefusal("no coordinator answers", "export", "--dir=archive", "model")
+	if printed := s.wantExport(2, "--offline"); !strings.Contains(printed, "rests on one volunteer") {
 		t.Errorf("it prints %q", printed)
 	}
 }

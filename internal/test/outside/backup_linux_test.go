@@ -23,7 +23,7 @@ func (s *swarm) restore(backup string, step uint64) {
 	s.coordinator = s.start((*exec.Cmd).Start, "coordinator", "--dir="+s.restored)
 }
 
-func TestAnExportWarnsOfAStepThatARestoreHasLost(t *testing.T) {
+func TestAnExportRefusesAStepThatARestoreHasLost(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	s.coordinator.awaitLine(t, "msg=serving")
 	s.say("backup", "--dir=run", "backup.zip")
@@ -34,7 +34,8 @@ func TestAnExportWarnsOfAStepThatARestoreHasLost(t *testing.T) {
 	killAll(ada.process, archive)
 	s.restore("backup.zip", 0)
 	s.wantCommit(s.join("ben", 2))
-	if printed := s.wantExport(1); !strings.Contains(printed, "not the run's step 1") {
+	s.wantRefusal("not the run's step 1", "export", "--dir=archive", "model")
+	if printed := s.wantExport(1, "--step=1"); !strings.Contains(printed, "not the run's step 1") {
 		t.Errorf("it prints %q", printed)
 	}
 }

@@ -1,0 +1,66 @@
+package exporter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/archivestore"
+)
+
+// A Verdict is what the ledger says of a model, by stage.
+type Verdict struct {
+	// Last has the last receipts, or nil for a stage that has decided no step.
+	Last []*pb.Receipt
+	// Traces are nil, history.ErrLost or history.ErrTooOld.
+	Traces []error
+	// IsLive says that trainers are known to be at work.
+	IsLive bool
+	// Unanswered is why there are only the receipts in the archive's folder to go by, or nil.
+	Unanswered error
+}
+
+// A Ledger is asked about each stage's state.
+type Ledger func(ctx context.Context, model []*pb.Snapshot) (Verdict, error)
+
+func (ask Ledger) judge(ctx context.Context, store archivestore.Store, model []*pb.Snapshot) Verdict {
+	verdict, err := ask(ctx, model)
+	if err != nil {
+		return Verdict{Last: store.LastReceipts(len(model)), Unanswered: err}
+	}
+	return verdict
+}
+
+// Choose returns the archive's model of a choice, which the caller must close. It passes over steps that were given up
+// while the archive was off.
+func Choose(ctx context.Context, store archivestore.Store, choice archivestore.Choice, ask Ledger) (archivestore.Model, Verdict, error) {
+	model, err := store.Choose(choice)
+	if err != nil {
+		return model, Verdict{}, err
+	}
+	verdict := ask.judge(ctx, store, model.Snapshots())
+	if choice.Last = verdict.Last; model.Damage == "" && !slices.ContainsFunc(model.Snapshots(), choice.IsGivenUp) {
+		return model, verdict, nil
+	}
+	model.Close()
+	if model, err = store.Choose(choice); err == nil && verdict.Unanswered == nil {
+		verdict = ask.judge(ctx, store, model.Snapshots())
+	}
+	return model, verdict, err
+}
+
+// Refusal says why a model cannot pass for the run's newest checkpoint, or is nil. The schedule then fails, and so does
+// the command, unless the organiser has named the step.
+func Refusal(model archivestore.Model, verdict Verdict) error {
+	switch {
+	case model.Damage != "":
+		return errors.New(model.Damage)
+	case slices.Contains(verdict.Traces, history.ErrLost):
+		return fmt.Errorf("the archive's newest model is not the run's step %d, but comes from steps that were lost when the run was restored or forced. "+
+			"Start the archive again, and export once `status` names a step", model.Step)
+	}
+	return nil
+}
