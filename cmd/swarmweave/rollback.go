@@ -38,8 +38,6 @@ type rollbackCommand struct {
 }
 
 func (c rollbackCommand) Run(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, askPatience)
-	defer cancel()
 	losses, err := c.awaitLosses(ctx)
 	if err != nil {
 		return err
@@ -79,9 +77,10 @@ func (c rollbackCommand) accept(ctx context.Context, losses []observe.Stall) err
 		fmt.Println("Nothing has changed. To accept it, repeat this with --yes.")
 		return nil
 	}
-	if err := c.post(ctx, waivers); err != nil {
-		return err
-	}
+	return c.withWord(ctx, waivers, c.awaitSettling)
+}
+
+func (c rollbackCommand) awaitSettling(ctx context.Context, waivers []controls.Waiver) error {
 	for ; len(waivers) > 0; time.Sleep(askAgainAfter) {
 		var all []observe.Checkpoint
 		if err := askCoordinator(ctx, c.Dir, coordinator.CheckpointsPath, &all); err != nil {
@@ -122,16 +121,38 @@ func (c rollbackCommand) awaitLosses(ctx context.Context) ([]observe.Stall, erro
 	}
 }
 
+// withdraw works after an interrupt too.
+func (f controlFlags) withdraw(ctx context.Context, waivers []controls.Waiver) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askPatience)
+	defer cancel()
+	return local.PostJSON(ctx, filepath.Join(f.Dir, coordinator.SocketName), coordinator.ControlsPath, controls.Change{Withdraws: waivers}, new(uint64))
+}
+
+// withWord gives the organiser's word, and takes it back unless it is seen to be carried out.
+func (f controlFlags) withWord(ctx context.Context, waivers []controls.Waiver, await func(context.Context, []controls.Waiver) error) error {
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	err := f.post(ctx, waivers)
+	if err == nil {
+		err = await(ctx, slices.Clone(waivers))
+	}
+	if err != nil && f.withdraw(ctx, waivers) != nil {
+		return fmt.Errorf("%w. The request could not be withdrawn, so it may have been carried out: see `swarmweave receipts`", err)
+	}
+	return err
+}
+
 // giveUp returns once each stage has the receipt of its rollback.
 func (f controlFlags) giveUp(ctx context.Context, waivers []controls.Waiver) error {
-	if err := f.post(ctx, waivers); err != nil {
-		return err
-	}
+	return f.withWord(ctx, waivers, f.awaitRollbacks)
+}
+
+func (f controlFlags) awaitRollbacks(ctx context.Context, waivers []controls.Waiver) error {
 	for ; len(waivers) > 0; time.Sleep(askAgainAfter) {
 		var last []trainer.Receipt
 		if err := askCoordinator(ctx, f.Dir, "/receipts?last=1", &last); err != nil {
-			return fmt.Errorf("no rollback was seen; a peer with the steps may have come back, or the leader changed, "+
-				"so see `swarmweave status`, and repeat this if need be (%w)", err)
+			return fmt.Errorf("no rollback of stage %d was seen; a holder may have come or gone, or the leader changed, "+
+				"so see `swarmweave status`, and repeat this if need be (%w)", waivers[0].Stage, err)
 		}
 		for _, receipt := range last {
 			var err error
@@ -154,7 +175,8 @@ func stillOpen(waivers []controls.Waiver, last trainer.Receipt) (open []controls
 			return nil, fmt.Errorf("another command has taken stage %d back to step %d, not to step %d: see `swarmweave checkpoints`, and repeat this if need be",
 				w.Stage, last.Rollbacks[i].ToStep, w.ToStep)
 		default:
-			fmt.Printf("Stage %d has rolled back. States of the steps that it gave up are kept, in their peers' folders set-aside.\n", w.Stage)
+			fmt.Printf("Stage %d has rolled back, and given up %s. Their states are kept, in their peers' folders set-aside.\n",
+				w.Stage, observe.StepsAfter(w.ToStep, last.Rollbacks[i].AtStep-1))
 		}
 	}
 	return open, nil

@@ -39,12 +39,24 @@ func playWayBack(t *testing.T, losses ...observe.Stall) (string, func() []contro
 		case "/receipts":
 			return []trainer.Receipt{{Rollbacks: []trainer.Rollback{{ToStep: told.Load().Waivers[0].ToStep, AtStep: 101}}}}
 		}
+		var offer *observe.Rewind
+		if asked := told.Load().Waivers; asked != nil {
+			if offer = (&observe.Rewind{ID: asked[0].ID, OfferedAtMs: 1}); asked[0].ToStep == 60 {
+				offer = &observe.Rewind{ID: asked[0].ID, Refusal: "it has rotted"}
+			}
+		}
 		return observe.Overview{
 			InTouch: true, Pipelined: true, Stages: []observe.Stage{{Step: 101}}, Losses: losses,
-			Checkpoints: []observe.Checkpointing{{Step: 96, FloorStep: 32, HeldSteps: []uint64{16, 48, 96}}},
+			Checkpoints: []observe.Checkpointing{{Step: 96, FloorStep: 32, HeldSteps: []uint64{16, 48, 96}, Rewind: offer}},
 		}
 	})
-	return dir, func() []controls.Waiver { return told.Load().Waivers }
+	return dir, func() []controls.Waiver {
+		waivers := slices.Clone(told.Load().Waivers)
+		for i := range waivers {
+			waivers[i].ID = 0
+		}
+		return waivers
+	}
 }
 
 func TestARewindNeedsYesAndACheckpointThatSomebodyHolds(t *testing.T) {
@@ -54,11 +66,13 @@ func TestARewindNeedsYesAndACheckpointThatSomebodyHolds(t *testing.T) {
 		want    []controls.Waiver
 	}{
 		{command: rewindCommand{To: 48}},
-		{command: rewindCommand{To: 48, Yes: true}, want: []controls.Waiver{{ToStep: 48, LastStep: 100, Rewinds: true}}},
-		{command: rewindCommand{To: 96, Yes: true}, want: []controls.Waiver{{ToStep: 96, LastStep: 100, Rewinds: true}}},
-		{command: rewindCommand{To: 16, Yes: true}, want: []controls.Waiver{{ToStep: 16, LastStep: 100, Rewinds: true, Accepts: true}}},
+		{command: rewindCommand{To: 48, Yes: true}, want: []controls.Waiver{{ToStep: 48, LastStep: 100, StalledAtMs: 1, Rewinds: true}}},
+		{command: rewindCommand{To: 96, Yes: true}, want: []controls.Waiver{{ToStep: 96, LastStep: 100, StalledAtMs: 1, Rewinds: true}}},
+		{command: rewindCommand{To: 16, Yes: true}, want: []controls.Waiver{{ToStep: 16, LastStep: 100, StalledAtMs: 1, Rewinds: true, Accepts: true}}},
 		{command: rewindCommand{To: 32, Yes: true}, refusal: "nobody who answers has"},
-		{command: rewindCommand{To: 50, Yes: true}, refusal: "no checkpoint of step 50"},
+		{command: rewindCommand{To: 20, Yes: true}, refusal: "no checkpoint of step 20"},
+		{command: rewindCommand{To: 50, Yes: true}, want: []controls.Waiver{{ToStep: 50, LastStep: 100, StalledAtMs: 1, Rewinds: true}}},
+		{command: rewindCommand{To: 60, Yes: true}, refusal: "nothing was given up, as it has rotted"},
 		{command: rewindCommand{To: 100, Yes: true}, refusal: "nothing to give up"},
 		{command: rewindCommand{To: 48, Yes: true, Stage: new(0)}, refusal: "go back together"},
 		{command: rewindCommand{To: 48, Yes: true, Stage: new(-1)}, refusal: "from 0 to 0"},

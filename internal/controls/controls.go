@@ -36,6 +36,8 @@ type Change struct {
 	Later *bool `json:"-"`
 	// Waivers let stages roll back. The next change withdraws any that has not been used.
 	Waivers []Waiver `json:"waivers,omitempty"`
+	// Withdraws takes back the waivers of a command that has failed, and no other's.
+	Withdraws []Waiver `json:"withdraws,omitempty"`
 	// Objection is an archive's, and pauses a run that is running.
 	Objection *pb.Verdict `json:"-"`
 	// BackedUp has, by stage, its last step before a backup was made and its last step after.
@@ -56,11 +58,17 @@ type Waiver struct {
 	Stage    uint32 `json:"stage"`
 	ToStep   uint64 `json:"to_step"`
 	LastStep uint64 `json:"last_step"`
-	// StalledAtMs names the stall. The word lapses with it.
+	// StalledAtMs names the stall, or the offer of a rewind. The word lapses with it.
 	StalledAtMs uint64 `json:"stalled_at_ms"`
-	// One that Rewinds needs no stall, but a checkpoint of ToStep. One that Accepts gives nothing up, and settles that checkpoint.
+	// One that Rewinds needs no stall, but an offer, and asks for one if it names none. One that Accepts settles the checkpoint of ToStep.
 	Rewinds bool `json:"rewinds,omitempty"`
 	Accepts bool `json:"accepts,omitempty"`
+	// ID is random, and the same in all the words of one rewind.
+	ID uint64 `json:"id,omitempty"`
+}
+
+func (c Change) withdraws(given *pb.Waiver) bool {
+	return slices.ContainsFunc(c.Withdraws, func(w Waiver) bool { return w.ID == given.Id && w.Stage == given.Stage && w.ToStep == given.ToStep })
 }
 
 // Check says what is wrong with a change, in the words of `swarmweave set`.
@@ -99,7 +107,7 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 		next.Reinstated = append(next.Reinstated, &pb.Suspension{Id: s.ID, Step: s.Step})
 	}
 	for _, w := range c.Waivers {
-		next.Waivers = append(next.Waivers, &pb.Waiver{Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs, Rewinds: w.Rewinds, Accepts: w.Accepts})
+		next.Waivers = append(next.Waivers, &pb.Waiver{Id: w.ID, Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs, Rewinds: w.Rewinds, Accepts: w.Accepts})
 	}
 	if c.Objection != nil {
 		isReplaced := func(v *pb.Verdict) bool { return v.Compared.GetStage() == c.Objection.Compared.GetStage() }
@@ -108,6 +116,8 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	}
 	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Begins != nil || c.Later != nil {
 		next.Waivers = old.GetWaivers() // these are not the organiser's doing, and withdraw nothing
+	} else if len(c.Withdraws) > 0 {
+		next.Waivers = slices.DeleteFunc(slices.Clone(old.GetWaivers()), c.withdraws)
 	}
 	return next
 }

@@ -63,7 +63,7 @@ func (c *Coordinator) changeControls(ctx context.Context, change controls.Change
 	if len(change.BackingUp) == 0 && len(change.BackedUp)+len(change.Releases) > 0 { // the archives keep those steps already
 		return 0, nil
 	}
-	if len(change.Waivers) > 0 { // they wait for no plan
+	if len(change.Waivers)+len(change.Withdraws) > 0 { // they wait for no plan
 		return 0, nil
 	}
 	for ; ctx.Err() == nil && before.Version > 0; time.Sleep(surveyEvery) {

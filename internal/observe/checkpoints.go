@@ -76,8 +76,16 @@ type Checkpointing struct {
 	// UnauditedStep is that of a volunteers' checkpoint from which an archive has gone on without an audit.
 	UnauditedStep uint64 `json:"unaudited_step,omitempty"`
 	// Objected says that an archive has computed another state than the volunteers.
-	Objected bool   `json:"objected,omitempty"`
-	Text     string `json:"text"`
+	Objected bool    `json:"objected,omitempty"`
+	Text     string  `json:"text"`
+	Rewind   *Rewind `json:"rewind,omitempty"`
+}
+
+// A Rewind is one that the organiser has asked for. With neither an offer nor a refusal, a holder is reading its files.
+type Rewind struct {
+	ID          uint64 `json:"id,string"`
+	OfferedAtMs uint64 `json:"offered_at_ms,omitempty"`
+	Refusal     string `json:"refusal,omitempty"`
 }
 
 func (r *Record) checkpointing() (all []Checkpointing) {
@@ -85,6 +93,9 @@ func (r *Record) checkpointing() (all []Checkpointing) {
 		c := Checkpointing{
 			Step: g.NewestStep, Basis: basisOf(g.Basis), SettledStep: g.SettledStep, Copies: int(g.Copies), NextStep: g.AppointedStep, HeldSteps: g.HeldSteps,
 			FloorStep: g.FloorStep, Objected: g.Objection != nil, UnauditedStep: g.UnauditedStep,
+		}
+		if back := g.Rewind; back != nil {
+			c.Rewind = &Rewind{ID: back.Id, OfferedAtMs: back.OfferedAtMs, Refusal: back.Refusal}
 		}
 		for _, name := range g.Disagreeing {
 			c.Disagreeing = append(c.Disagreeing, Printable(name))

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/member"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/checkpoint/replica"
 	"github.com/commonweal/swarmweave/internal/checkpoint/shelf"
@@ -134,6 +135,9 @@ func (h *holdings) tend(now time.Time) {
 	for _, result := range chores.Sync {
 		p.running.Go(func() { p.keep(result) })
 	}
+	if chores.ReadBack != nil {
+		p.running.Go(func() { h.readBack(chores.ReadBack) })
+	}
 	if chores.Compare != nil {
 		p.running.Go(func() { h.compare(chores.Compare) })
 	}
@@ -187,6 +191,20 @@ func (h *holdings) seal(item *shelf.Item) {
 		}
 		h.shelf.Sealed(now, item, err == nil)
 	})
+}
+
+func (h *holdings) readBack(back *shelf.ReadBack) {
+	c := &call{Peer: h.peer}
+	failed := slices.ContainsFunc(back.Files, func(r *member.Result) bool {
+		c.mu.Lock()
+		reading := r.Reading()
+		c.mu.Unlock()
+		if file, ok := r.File.(interface{ ReadsBack() bool }); ok { // by its name, and past the cache
+			return !file.ReadsBack() && !c.passes(r, []int{0})
+		}
+		return !c.passes(r, reading.Audit())
+	})
+	h.conclude(func(time.Time) { h.shelf.EndReadBack(back, !failed) })
 }
 
 func (h *holdings) compare(c *replica.Comparison) {

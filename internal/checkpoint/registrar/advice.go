@@ -17,7 +17,7 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 	advice := &pb.Advice{
 		Goal: &pb.Position{Stage: s.index, Step: s.decided()}, Rollbacks: s.rollbacks(), ResultBytes: s.resultBytes(),
 		Floors: r.floors, SafeStep: s.floor, HeldBack: s.heldBack, Appointment: &pb.Appointment{Attempt: s.id, Step: s.step, Spared: s.isSpared(id)}, DisagreedIn: s.faults[id].disagreedIn,
-		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil, Large: s.isLarge(),
+		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil, Large: s.isLarge(), WayBack: s.rewind.waysBack[s.index],
 	}
 	hasFiles := r.stagesOf(standing, -1)
 	advice.ReplacedBelow = make([]uint64, len(r.stages))

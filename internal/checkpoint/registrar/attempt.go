@@ -138,8 +138,9 @@ func (l *line) tick(now time.Time) {
 	for _, s := range l.members {
 		s.heedLateVerdict(now)
 	}
-	if l.accept(); l.writing != nil || slices.ContainsFunc(l.waivers(), l.isRewind) {
-		return // a newer checkpoint would have the one deleted that the run is about to go back to
+	l.tendRewind(now)
+	if l.accept(); l.writing != nil || l.rewind.isConfirmed {
+		return
 	}
 	if step := l.dueStep(now); step != l.step {
 		l.open(step)

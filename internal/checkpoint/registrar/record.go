@@ -187,7 +187,7 @@ func authorAlone(file *pb.Checkpoint_File) uint64 {
 // accept settles a checkpoint that rests on one machine, if the organiser says so.
 func (l *line) accept() {
 	for _, w := range l.waivers() {
-		if record := l.at(w.ToStep); w.Accepts && record != nil && !record.Settled && l.writing == nil {
+		if record := l.at(w.ToStep); w.Accepts && (!w.Rewinds || l.rewind.isConfirmed) && record != nil && !record.Settled && l.writing == nil {
 			record = proto.CloneOf(record)
 			for _, file := range record.Files {
 				if gradeOf(file.Basis) < sound {

@@ -3,7 +3,7 @@
 // A checkpoint is written once two computations of a step's state agree. The registrar chooses the step (attempt.go) and who
 // computes (team.go), compares what they report (part.go), and makes the record (record.go). From the records follow who keeps
 // what (custody.go, heldback.go), what may go (proofs.go, leavers.go), what a peer is told (advice.go), and
-// how far the organiser could go back (wayback.go).
+// how far the organiser could go back (wayback.go, rewind.go).
 //
 // All that it knows beside the ledger is what peers last said, and any of them may lie. It is lost with the conductor.
 package registrar
@@ -96,6 +96,7 @@ type line struct {
 	changedTime      time.Time        // when its state last changed
 	gaps             [3]time.Duration // between the last changes
 	attempt
+	rewind         rewind
 	disagreements  uint64
 	isBereft       bool   // nobody who answers leads to some stage's base
 	resumes        bool   // it may yet take up the last leader's attempt

@@ -199,7 +199,7 @@ func (r *Registrar) Rollback(stage int) (_ *pb.Rollback, rewinds bool) {
 	s := r.stages[stage]
 	for _, w := range s.waivers() {
 		isOffered := proto.Equal(w, s.shown.GetWaiver()) && w.LastStep == s.changedAt() // the word for a stall lapses with it
-		if w.Stage == s.index && s.isOpen(w) && (isOffered || (s.isRewind(w) && s.writing == nil)) {
+		if w.Stage == s.index && s.isOpen(w) && (isOffered || s.rewindIsDue(w)) {
 			return &pb.Rollback{ToStep: w.ToStep, AtStep: s.decided() + 1}, w.Rewinds
 		}
 	}
@@ -209,19 +209,6 @@ func (r *Registrar) Rollback(stage int) (_ *pb.Rollback, rewinds bool) {
 // isOpen reports whether a word has yet to be carried out.
 func (l *line) isOpen(w *pb.Waiver) bool {
 	return w.ToStep < l.decided() && !slices.ContainsFunc(l.rollbacks(), func(b *pb.Rollback) bool { return b.AtStep > w.LastStep })
-}
-
-// isRewind reports whether a word is to go back to a checkpoint that nobody is about to delete: one from the floor on, or an
-// older one that an archive has. One that is not settled is replayed to, so its results must be there.
-func (l *line) isRewind(w *pb.Waiver) bool {
-	record := l.at(w.ToStep)
-	isGoing := func(s *stage) bool {
-		keeps := func(p *Peer) bool {
-			return (w.ToStep == 0 && p.MakesFirst) || (p.Archive && Holds(p.Standing, s.fileAt(w.ToStep)))
-		}
-		return w.ToStep < s.floor && ((record != nil && !record.Settled) || !slices.ContainsFunc(s.stock, keeps))
-	}
-	return w.Rewinds && l.isOpen(w) && (w.ToStep == 0 || record != nil) && !slices.ContainsFunc(l.members, isGoing)
 }
 
 // fileAt is what a present checkpoint names, or else the first weights, or nil.
@@ -280,7 +267,7 @@ func (r *Registrar) Glance(stage int) *pb.ArchiveGlance_Stage {
 	for _, p := range those(s.peers, func(p *Peer) bool { return p.Archive }) {
 		glance.UnauditedStep = max(glance.UnauditedStep, p.UnauditedStep)
 	}
-	glance.IndependentStep = checkpoint.LastIndependent(s.present, s.index, nil)
+	glance.IndependentStep, glance.Rewind = checkpoint.LastIndependent(s.present, s.index, nil), s.glanceAtRewind()
 	return glance
 }
 

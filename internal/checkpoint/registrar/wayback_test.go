@@ -15,24 +15,6 @@ func listedSteps(advice *pb.Advice) (steps []uint64) {
 	return steps
 }
 
-func TestNoCheckpointIsWrittenWhileARewindWaitsAndNoRewindGoesToWhatIsBeingDeleted(t *testing.T) {
-	s := newSwarm(t, 3)
-	s.train(40)
-	s.controls = &pb.Controls{Waivers: []*pb.Waiver{{ToStep: 16, LastStep: 40, Rewinds: true}}}
-	s.train(12)
-	if back, _ := s.Rollback(0); back.GetToStep() != 16 || s.advice(s.peers[0]).Floors[0] != 16 {
-		t.Fatalf("the rollback is %v, and the advice %v", back, s.advice(s.peers[0]))
-	}
-	word := s.controls
-	s.controls = nil
-	s.train(4)
-	s.controls = word
-	s.pass(beat)
-	if back, _ := s.Rollback(0); back != nil {
-		t.Errorf("it goes back to step %d, though the floor is %v", back.ToStep, s.advice(s.peers[0]).Floors)
-	}
-}
-
 func TestAnOlderCheckpointIsListedIfNobodyHasTheLastTwo(t *testing.T) {
 	s := newSwarm(t, 2)
 	s.train(52)

@@ -28,6 +28,8 @@ type Chores struct {
 	Seal []*Item
 	// Sync has results of the member's own steps. Sync each, and call its EndSync.
 	Sync []*member.Result
+	// ReadBack is nil, or files to audit. Then call EndReadBack.
+	ReadBack *ReadBack
 }
 
 // Tick does what the advice asks of this disk, and returns the chores of that and of all fetches since the last call.
@@ -36,6 +38,7 @@ func (s *Shelf) Tick(now time.Time) Chores {
 	maps.DeleteFunc(s.failedAt, func(_ obstacle, at time.Time) bool { return now.Sub(at) > forgivenAfter })
 	maps.DeleteFunc(s.prunedAt, func(_ place, at time.Time) bool { return now.Sub(at) > readTakes })
 	if s.advice != nil && !s.reading {
+		s.proveWayBack(now)
 		s.stock(now)
 		s.sweep(now)
 	}

@@ -97,6 +97,7 @@ type Shelf struct {
 
 	pinnedAfter uint64
 	pinned      []*Item
+	back        wayBack
 	reading     bool
 	hurriedAt   time.Time // when a trainer last waited for a state
 	fullUntil   time.Time
@@ -139,7 +140,9 @@ func (s *Shelf) Pin(after uint64, files ...*Item) {
 	}
 }
 
-func (s *Shelf) keepAfter() uint64 { return min(s.advice.GetSafeStep(), s.pinnedAfter) }
+func (s *Shelf) keepAfter() uint64 {
+	return min(s.advice.GetSafeStep(), s.wayBackAfter(), s.pinnedAfter)
+}
 
 func (s *Shelf) layout(of *pb.Snapshot) vector.Layout {
 	return vector.LayoutOfBytes(int64(of.SizeBytes), s.chunkValues, quantize.Bits(of.ResultBits))
@@ -278,6 +281,7 @@ func (s *Shelf) isPresent(i *Item) bool { return s.isOfStage(i) && !s.Rollbacks(
 // Report says what the disk has.
 func (s *Shelf) Report(now time.Time, standing *pb.Standing) {
 	standing.Full = now.Before(s.fullUntil)
+	s.back.report(standing)
 	if s.advice.GetCustodian() {
 		standing.Lacking = !s.FailedAt(s.NewestStep(), s.advice.Goal.Step, false).IsZero()
 	}

@@ -228,11 +228,26 @@ func TestTheOrganiserMayAcceptWhatOneMachineHasComputedBeyondALostResult(t *test
 	}
 }
 
-func TestARewindGoesOnceAndOnlyToACheckpoint(t *testing.T) {
+// rewind asks for one, which the archive proves if it is to its checkpoint, and returns the word that takes any offer.
+func (o *outage) rewind(to uint64) *pb.Controls {
+	var change controls.Change
+	for stage, standing := range o.reports[theArchive].Archive.Stages {
+		standing.ProvedWay = &pb.Way{Id: 1, From: fileOf(uint32(stage), checkpointStep), ToStep: checkpointStep}
+		change.Waivers = append(change.Waivers, controls.Waiver{ID: 1, Stage: uint32(stage), ToStep: to, LastStep: lostStep, Rewinds: true})
+	}
+	o.Control(change.After(o.controls))
+	o.wait()
+	for stage, shown := range o.Glance(o.now).Archive.Stages {
+		change.Waivers[stage].StalledAtMs = shown.Rewind.GetOfferedAtMs()
+	}
+	return change.After(o.controls)
+}
+
+func TestARewindGoesOnceAndOnlyAlongAProvedWay(t *testing.T) {
 	for to, want := range map[uint64][]string{checkpointStep: {"2 at 11"}, checkpointStep + 1: nil, lostStep: nil} {
 		o := newOutage(pb.Controls_STATE_PAUSED, 1)
 		o.reports[newcomer].Standing, o.reports[theArchive].Archive.Stages[0] = &pb.Standing{}, stuckAt(0, lostStep)
-		word := controls.Change{Waivers: []controls.Waiver{{ToStep: to, LastStep: lostStep, Rewinds: true}}}.After(o.controls)
+		word := o.rewind(to)
 		if o.Control(word); !slices.Equal(o.wait(), want) {
 			t.Fatalf("the receipts of a rewind to %d are %v", to, o.stored)
 		}
@@ -261,7 +276,8 @@ func TestAnObjectionPausesTheRunOnceAndLapsesWithItsStep(t *testing.T) {
 	if o.wait(); paused.State != pb.Controls_STATE_PAUSED || o.Objection() != nil || o.Glance(o.now).Archive.Stages[0].Objection == nil {
 		t.Errorf("the controls were %v, and after a resume the objection is %v", paused, o.Objection())
 	}
-	o.Control(controls.Change{Waivers: []controls.Waiver{{LastStep: lostStep, Rewinds: true}}}.After(o.controls))
+	o.reports[newcomer].Standing.MakesFirst = true
+	o.Control(o.rewind(0))
 	o.wait()
 	if o.Stored(o.now, o.stored...); o.Glance(o.now).Archive.Stages[0].Objection != nil {
 		t.Error("it is shown after a rewind")
@@ -283,13 +299,11 @@ func TestARewindNeedsNoVolunteer(t *testing.T) {
 		o := newOutage(pb.Controls_STATE_RUNNING, stages)
 		delete(o.reports, newcomer)
 		archive := &pb.ArchiveReport{}
-		var change controls.Change
 		for stage := range stages {
 			archive.Stages = append(archive.Stages, stuckAt(stage, lostStep))
-			change.Waivers = append(change.Waivers, controls.Waiver{Stage: stage, ToStep: checkpointStep, LastStep: lostStep, Rewinds: true})
 		}
 		o.reports[theArchive].Archive = archive
-		if o.Control(change.After(o.controls)); len(o.wait()) != int(stages) {
+		if o.Control(o.rewind(checkpointStep)); len(o.wait()) != int(stages) {
 			t.Errorf("with %d stages the receipts are %v", stages, o.stored)
 		}
 	}

@@ -28,7 +28,7 @@ type word struct {
 
 // attend shows the organiser the conductor in office.
 func (w *world) attend(t *term) {
-	if w.now < w.spokeAt+w.deadline() {
+	if w.confirmRewind(t) || w.now < w.spokeAt+w.deadline() {
 		return
 	}
 	switch losses := t.conductor.Losses(); {
@@ -83,9 +83,30 @@ func (w *world) rewind(stage uint32, toStep uint64) {
 	if last := w.ledger.lastStep(stage); toStep < last {
 		w.say("world", "the organiser rewinds stage %d from step %d to step %d", stage, last, toStep)
 		w.tally.Rewinds++
-		w.judge.disturbances = append(w.judge.disturbances, span{w.now, w.now + w.deadline()})
-		w.waive(&pb.Waiver{Stage: stage, ToStep: toStep, LastStep: last, Rewinds: true})
+		w.waive(&pb.Waiver{Id: uint64(w.tally.Rewinds), Stage: stage, ToStep: toStep, LastStep: last, Rewinds: true})
 	}
+}
+
+// confirmRewind takes the offer of one that has been asked for, and reports whether it waits for that.
+func (w *world) confirmRewind(t *term) bool {
+	asked := w.controls.GetWaivers()
+	if len(asked) == 0 || !asked[0].Rewinds || asked[0].StalledAtMs != 0 {
+		return false
+	}
+	var answer *pb.ArchiveGlance_Rewind
+	if stages := t.conductor.Glance(t.clock()).GetArchive().GetStages(); len(stages) > 0 && stages[asked[0].Stage].Rewind.GetId() == asked[0].Id {
+		answer = stages[asked[0].Stage].Rewind
+	}
+	switch word := pb.ShallowCopy(asked[0]); {
+	case answer.GetRefusal() != "", w.isEnding:
+		w.say("world", "the organiser withdraws the rewind: %v", answer)
+		w.controls = controls.Change{}.After(w.controls)
+	case answer.GetOfferedAtMs() != 0:
+		w.say("world", "the organiser takes the offer of the rewind")
+		w.judge.disturbances, word.StalledAtMs = append(w.judge.disturbances, span{w.now, w.now + w.deadline()}), answer.OfferedAtMs
+		w.waive(word)
+	}
+	return true
 }
 
 func (w *world) waive(waivers ...*pb.Waiver) {
@@ -93,7 +114,7 @@ func (w *world) waive(waivers ...*pb.Waiver) {
 		return
 	}
 	for _, waiver := range waivers {
-		if !waiver.Accepts {
+		if !waiver.Accepts && (!waiver.Rewinds || waiver.StalledAtMs != 0) {
 			w.words = append(w.words, &word{waiver.ToStep, w.lineOf(waiver.Stage)})
 		}
 	}

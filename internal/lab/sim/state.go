@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
@@ -178,6 +179,11 @@ func (t *trainer) do(chores replica.Chores) {
 	}
 	if chores.Read != nil {
 		t.read(chores.Read)
+	}
+	if back := chores.ReadBack; back != nil {
+		p.sync(func() {
+			t.shelf.EndReadBack(back, !slices.ContainsFunc(back.Files, func(r *member.Result) bool { return !r.OnDisk || !passes(r, r.Reading().Audit()) }))
+		})
 	}
 	if c := chores.Compare; c != nil {
 		p.soon(p.w.upTo(100*time.Millisecond), func() { t.compare(c) })

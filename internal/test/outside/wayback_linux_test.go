@@ -52,6 +52,25 @@ func TestARunGoesBackToACheckpointThatOnlyTheArchiveStillHas(t *testing.T) {
 	}
 }
 
+func TestARewindRefusesARottenCheckpointAndTakesAStepThatHasNone(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada, ben := s.enlist("ada", 1), s.enlist("ben", 3)
+	s.startArchive("0")
+	for range 5 {
+		s.archiveSteps(2, ada, ben)
+	}
+	file := testkit.Must(os.OpenFile(s.archived("checkpoints/stage-0-step-2")[0], os.O_WRONLY, 0))
+	testkit.Must(file.WriteAt([]byte("rot"), 20))
+	testkit.Check(t, file.Close())
+	s.wantRefusal("step 2", "rewind", "--dir=run", "--to=2", "--yes")
+
+	s.archiveSteps(4, ada, ben)
+	s.rewind(13)
+	s.archiveSteps(2, ada, ben)
+	s.wantTrue(ada, ben)
+	s.wantExport(s.step)
+}
+
 func TestARunGoesBackToItsFirstWeights(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	s.startArchive("0", scriptWith(0)...)
