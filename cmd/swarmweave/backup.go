@@ -49,7 +49,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("saved %s, which holds the run's secret key, but let it replace no other backup, as it fails its check (%w). "+
 			"See to that, and back the run up again", c.File, err)
 	}
-	if unpinned = cmp.Or(unpinned, unasked); unpinned == nil { // last of all, as the backup before then loses its states
+	if unpinned = cmp.Or(unpinned, unasked); unpinned == nil { // last of all, as an earlier backup then loses its states
 		unpinned = c.pin(ctx, before, after)
 	}
 	if !current {
@@ -161,11 +161,14 @@ func (c *backupCommand) pin(ctx context.Context, before, after steps) error {
 	own, reserved := between(before, after), c.reserved
 	change := controls.Change{BackingUp: own, Releases: reserved}
 	c.reserved = nil
-	why := c.awaitArchive(ctx, own)
+	var why error
 	for stage, span := range reserved {
-		if why == nil && after[stage] > span[1] {
+		if after[stage] > span[1] {
 			why = errors.New("the run went on too fast; pause it first")
 		}
+	}
+	if why == nil {
+		why = c.awaitArchive(ctx, own)
 	}
 	if why != nil {
 		return cmp.Or(c.change(ctx, change), why)

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -49,6 +51,15 @@ func (c Change) pinned(old *pb.Controls) []*pb.Span {
 	return spans(all)
 }
 
+// pinnedBefore returns the steps of the backup before the one that is pinned. A command may be killed before it says that it
+// has succeeded, and the organiser then still counts on that one.
+func pinnedBefore(old *pb.Controls, pinned []*pb.Span) []*pb.Span {
+	if slices.EqualFunc(old.GetBackedUp(), pinned, func(a, b *pb.Span) bool { return proto.Equal(a, b) }) {
+		return old.GetBackedUpBefore()
+	}
+	return old.GetBackedUp()
+}
+
 // IsOvertaken reports whether the controls that came of a change keep another backup's steps, and not all of the one which it names.
 func (c Change) IsOvertaken(after *pb.Controls) bool {
 	return slices.ContainsFunc(after.GetBackedUp(), func(kept *pb.Span) bool {
@@ -60,12 +71,17 @@ func (c Change) IsOvertaken(after *pb.Controls) bool {
 // Pins returns a stage's steps of the last backup, or nil, and its reservations. The controls may be nil.
 func Pins(of *pb.Controls, stage uint32) (last *pb.Span, reserved []*pb.Span) {
 	isOthers := func(span *pb.Span) bool { return span.Stage != stage }
-	for _, span := range of.GetBackedUp() {
-		if !isOthers(span) {
-			last = span
-		}
+	return spanOf(of.GetBackedUp(), stage), slices.DeleteFunc(slices.Clone(of.GetBackingUp()), isOthers)
+}
+
+// PinBefore returns a stage's steps of the backup before the last, or nil.
+func PinBefore(of *pb.Controls, stage uint32) *pb.Span { return spanOf(of.GetBackedUpBefore(), stage) }
+
+func spanOf(all []*pb.Span, stage uint32) *pb.Span {
+	if i := slices.IndexFunc(all, func(span *pb.Span) bool { return span.Stage == stage }); i >= 0 {
+		return all[i]
 	}
-	return last, slices.DeleteFunc(slices.Clone(of.GetBackingUp()), isOthers)
+	return nil
 }
 
 func spans(byStage map[uint32][2]uint64) (all []*pb.Span) {

@@ -55,3 +55,13 @@ func TestABackupWhoseReservationWasPushedOutIsToldThatItsLastStepsAreNotKept(t *
 		t.Errorf("it is not told, though only %v is kept", pinned)
 	}
 }
+
+func TestTheBackupBeforeTheLastStaysPinnedThoughAWriteIsRepeated(t *testing.T) {
+	var now *pb.Controls
+	for _, step := range []uint64{10, 20, 30, 30} {
+		now = controls.Change{}.After(controls.Change{BackedUp: map[uint32][2]uint64{0: {step, step}}}.After(now))
+	}
+	if before := controls.PinBefore(now, 0); before.GetToStep() != 20 {
+		t.Errorf("it is %v", before)
+	}
+}

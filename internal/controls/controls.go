@@ -119,6 +119,7 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	} else if len(c.Withdraws) > 0 {
 		next.Waivers = slices.DeleteFunc(slices.Clone(old.GetWaivers()), c.withdraws)
 	}
+	next.BackedUpBefore = pinnedBefore(old, next.BackedUp)
 	return next
 }
 

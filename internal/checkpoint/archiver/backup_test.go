@@ -37,3 +37,24 @@ func TestAnArchiveClaimsNoStepWhoseResultIsNotSynced(t *testing.T) {
 		t.Errorf("it reports %v", spans)
 	}
 }
+
+func TestTheWaysToTheLastTwoBackupsStayAndAreReported(t *testing.T) {
+	r := newRig(t, 1)
+	r.budget = 0
+	r.advice[0].BackedUpBefore, r.advice[0].BackedUp = &pb.Span{FromStep: 2, ToStep: 3}, &pb.Span{FromStep: 6, ToStep: 7}
+	r.nameEach(2, 16, 2)
+	r.wantStates(2, 6, 14, 16)
+	if spans := r.Report(r.now).Stages[0].Spans; spans[0].ToStep != 3 || spans[1].ToStep != 7 {
+		t.Errorf("a backup that is slow is shown %v", spans)
+	}
+}
+
+func TestAnOlderReleasesBackupKeepsThatReleasesFilesBesideACheckpointOfItsStep(t *testing.T) {
+	r := newRig(t, 1)
+	r.budget = 0
+	r.Inherit(filled(0, 2, 2))
+	r.advice[0].BackedUp, r.advice[0].InheritedStep = &pb.Span{FromStep: 4, ToStep: 4}, 4
+	r.nameEach(4, 10, 2)
+	r.wantStates(2, 4, 8, 10)
+	r.wantResults(3, 4, 9, 10)
+}

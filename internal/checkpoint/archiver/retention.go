@@ -127,19 +127,44 @@ func lastWhole(models []*model, upTo uint64, mustBeSettled bool) uint64 {
 	return 0
 }
 
-// ways lead to the steps of the last backup, and of those that are being made. Most of the latter have failed, so on a
-// full disk only the newest counts.
-func (s *Stage) ways(models []*model, disk Disk) (ways []*pb.Span) {
+// backups are the last two, and those that are being made. Most of the latter have failed, so on a full disk only the newest counts.
+func (s *Stage) backups(disk Disk) []*pb.Span {
 	reserved := s.advice.BackingUp
 	if disk.Full {
 		reserved = reserved[max(len(reserved), 1)-1:]
 	}
-	for _, backup := range append(slices.Clip(reserved), s.advice.BackedUp) {
-		if backup != nil {
-			ways = append(ways, &pb.Span{FromStep: lastWhole(models, backup.FromStep, true), ToStep: backup.ToStep})
+	return slices.DeleteFunc(append(slices.Clone(reserved), s.advice.BackedUpBefore, s.advice.BackedUp), func(backup *pb.Span) bool { return backup == nil })
+}
+
+// ways lead to the backups' steps from the models that their ledgers would go on from. That of an older release names no
+// checkpoint, so it needs that release's own files, even where a checkpoint has since been made of their step.
+func (a *Archive) ways(line []*Stage, s *Stage, models []*model, disk Disk) (ways []*pb.Span, inherited []*shelf.Item) {
+	for _, backup := range s.backups(disk) {
+		isOlder := backup.ToStep <= s.advice.InheritedStep
+		ways = append(ways, &pb.Span{FromStep: lastWhole(models, backup.FromStep, true), ToStep: backup.ToStep})
+		if files := a.lastInherited(line, cmp.Or(backup.FromStep, backup.ToStep)); isOlder && files != nil {
+			ways, inherited = append(ways, &pb.Span{FromStep: files[0].Step, ToStep: backup.ToStep}), append(inherited, files...)
 		}
 	}
-	return ways
+	return ways, inherited
+}
+
+// lastInherited returns the newest whole model up to a step that an older release has left, or nil.
+func (a *Archive) lastInherited(line []*Stage, upTo uint64) (newest []*shelf.Item) {
+	byStep, stages := map[uint64][]*shelf.Item{}, map[uint64]int{}
+	for i, s := range line {
+		for _, item := range s.states() {
+			if a.inherited[item] && item.Step <= upTo && stages[item.Step] >= i {
+				byStep[item.Step], stages[item.Step] = append(byStep[item.Step], item), i+1
+			}
+		}
+	}
+	for step, files := range byStep {
+		if stages[step] == len(line) && (newest == nil || step > newest[0].Step) {
+			newest = files
+		}
+	}
+	return newest
 }
 
 func covers(ways []*pb.Span, from, to uint64) bool {
@@ -158,14 +183,14 @@ func (a *Archive) review(line []*Stage, budgetBytes uint64, disk Disk) uint64 {
 		pins[0].FromStep = 0
 	}
 	for _, s := range line {
-		ways := s.ways(models, disk)
+		ways, inherited := a.ways(line, s, models, disk)
 		for _, item := range s.Shelf.Results() {
 			a.spare[item] = !covers(ways, item.Step-1, item.Step)
 		}
 		newest := lastWhole(a.models([]*Stage{s}), math.MaxUint64, true) // the other stages' files of it may yet be mended
 		for _, item := range s.Shelf.States() {
 			mayBeBackups := a.named(item.Snapshot) == nil && item.Save == nil && covers(ways, item.Step, item.Step) // whose ledger has its record
-			a.spare[item] = item.Step > 0 && (item.Step != newest || !item.Named.GetSettled()) && !mayBeBackups && !s.isLastSave(item)
+			a.spare[item] = item.Step > 0 && (item.Step != newest || !item.Named.GetSettled()) && !mayBeBackups && !slices.Contains(inherited, item) && !s.isLastSave(item)
 		}
 		pins = append(pins, ways...)
 		// The organiser may want to go back to the last that it has computed, or audited, or that came before its objection.

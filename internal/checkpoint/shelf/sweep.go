@@ -33,7 +33,13 @@ func (s *Shelf) sweep(now time.Time) {
 			s.Drop(item)
 		}
 	}
-	maps.DeleteFunc(s.receipts, func(at place, _ *pb.Receipt) bool { return at.step < s.keepAfter() })
+	onWay := map[uint64]bool{} // results that the host keeps, as for a backup, make a span only with their receipts
+	for _, item := range s.heldCheckpoints() {
+		for step, reach := item.Step, s.Reach(item.Step, s.keepAfter()); step < reach; step = s.Rollbacks().Next(step) {
+			onWay[s.Rollbacks().Next(step)] = true
+		}
+	}
+	maps.DeleteFunc(s.receipts, func(at place, _ *pb.Receipt) bool { return at.step < s.keepAfter() && !onWay[at.step] })
 }
 
 func ofStage(all []uint64, stage uint32) uint64 {

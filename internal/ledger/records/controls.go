@@ -59,6 +59,7 @@ func pinBackup(database Database, stages uint32) error {
 	if err != nil {
 		return err
 	}
+	controls.BackedUpBefore = controls.BackedUp
 	controls.Version, controls.BackedUp, controls.BackingUp = controls.Version+1, spans, nil
 	encoded, err := encode(controls)
 	database.Put(controlsKey, encoded)
