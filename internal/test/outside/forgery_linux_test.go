@@ -113,7 +113,7 @@ func TestTheLastStepIsExportedThoughTheNewcomersThatReplayItSaveOtherBytes(t *te
 			s.archiveSteps(0, s.desert(lies...)...)
 			s.say("backup", "--dir=run", "backup.zip")
 			killAll(s.coordinator)
-			s.wantExport(3)
+			s.wantExport(3, "--offline")
 		})
 	}
 }
@@ -125,5 +125,5 @@ func TestTwoNewcomersStatesThatShareOnlyASketchAreNamedAndNotExported(t *testing
 		s.follow(newcomers...)
 		return s.statusHas("new0 and new1") || s.statusHas("new1 and new0") || s.statusHas("new0, new1") || s.statusHas("new1, new0")
 	})
-	s.wantExport(2)
+	s.wantExport(2, "--offline")
 }

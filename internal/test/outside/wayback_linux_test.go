@@ -59,16 +59,17 @@ func TestARewindRefusesARottenCheckpointAndTakesAStepThatHasNone(t *testing.T) {
 	for range 5 {
 		s.archiveSteps(2, ada, ben)
 	}
-	file := testkit.Must(os.OpenFile(s.archived("checkpoints/stage-0-step-2")[0], os.O_WRONLY, 0))
-	testkit.Must(file.WriteAt([]byte("rot"), 20))
-	testkit.Check(t, file.Close())
+	s.archiveSteps(4, ada, ben)
+	killAll(ada.process, ben.process) // or they might replay to step 2
+	for _, path := range append(s.archived("checkpoints/stage-0-step-2"), s.archived("steps/stage-0-step-1")...) {
+		file := testkit.Must(os.OpenFile(path, os.O_WRONLY, 0))
+		testkit.Must(file.WriteAt([]byte("rot"), 20))
+		testkit.Check(t, file.Close())
+	}
 	s.wantRefusal("step 2", "rewind", "--dir=run", "--to=2", "--yes")
 
-	s.archiveSteps(4, ada, ben)
 	s.rewind(13)
-	s.archiveSteps(2, ada, ben)
-	s.wantTrue(ada, ben)
-	s.wantExport(s.step)
+	s.wantNewcomerTrue("cai")
 }
 
 func TestARunGoesBackToItsFirstWeights(t *testing.T) {
@@ -145,7 +146,8 @@ func TestAnArchiveThatReturnsObjectsToWhatTwoKeysHaveAgreedOn(t *testing.T) {
 	s.startArchive("0", scriptWith(0)...)
 	s.awaitStatus("rewind")
 	s.await(eve.volunteer, "paused", func(status trainer.Status) bool { return status.Paused })
-	if printed := s.wantExport(2); !strings.Contains(printed, "own script has computed other weights") {
+	s.wantRefusal("add --step 2", "export", "--dir=archive", "model")
+	if printed := s.wantExport(2, "--offline"); !strings.Contains(printed, "own script has computed other weights") {
 		t.Errorf("it prints %q", printed)
 	}
 	s.rewind(2)
