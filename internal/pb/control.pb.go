@@ -2303,6 +2303,8 @@ type Report struct {
 	Archive *ArchiveReport `protobuf:"bytes,70,opt,name=archive,proto3" json:"archive,omitempty"`
 	// For each stage, the latest step of which the peer has had a receipt or a snapshot in this life.
 	Seen []*Mark `protobuf:"bytes,21,rep,name=seen,proto3" json:"seen,omitempty"`
+	// The epoch and the number of the newest plan that a volunteer has been told of in this life.
+	SeenPlan *Testimony `protobuf:"bytes,720,opt,name=seen_plan,json=seenPlan,proto3" json:"seen_plan,omitempty"`
 	// The newest that the peer has been given, in any life.
 	Testimonies []*Testimony `protobuf:"bytes,130,rep,name=testimonies,proto3" json:"testimonies,omitempty"`
 	// Round trips to the coordinators, by address: landmarks for placement.
@@ -2547,6 +2549,13 @@ func (x *Report) GetArchive() *ArchiveReport {
 func (x *Report) GetSeen() []*Mark {
 	if x != nil {
 		return x.Seen
+	}
+	return nil
+}
+
+func (x *Report) GetSeenPlan() *Testimony {
+	if x != nil {
+		return x.SeenPlan
 	}
 	return nil
 }
@@ -3554,7 +3563,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xaa\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xe2\n" +
 	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
@@ -3590,7 +3599,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\fout_of_files\x18\xe7\x01 \x01(\bR\n" +
 	"outOfFiles\x126\n" +
 	"\aarchive\x18F \x01(\v2\x1c.swarmweave.v1.ArchiveReportR\aarchive\x12'\n" +
-	"\x04seen\x18\x15 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x12;\n" +
+	"\x04seen\x18\x15 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x126\n" +
+	"\tseen_plan\x18\xd0\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\bseenPlan\x12;\n" +
 	"\vtestimonies\x18\x82\x01 \x03(\v2\x18.swarmweave.v1.TestimonyR\vtestimonies\x12I\n" +
 	"\flandmarks_us\x18\f \x03(\v2&.swarmweave.v1.Report.LandmarksUsEntryR\vlandmarksUs\x1a>\n" +
 	"\x10LandmarksUsEntry\x12\x10\n" +
@@ -3742,37 +3752,38 @@ var file_swarmweave_v1_control_proto_depIdxs = []int32{
 	51, // 49: swarmweave.v1.Report.standing:type_name -> swarmweave.v1.Standing
 	52, // 50: swarmweave.v1.Report.archive:type_name -> swarmweave.v1.ArchiveReport
 	33, // 51: swarmweave.v1.Report.seen:type_name -> swarmweave.v1.Mark
-	34, // 52: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
-	32, // 53: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
-	25, // 54: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
-	24, // 55: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
-	1,  // 56: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
-	3,  // 57: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
-	53, // 58: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
-	54, // 59: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
-	55, // 60: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
-	56, // 61: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
-	22, // 62: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
-	5,  // 63: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
-	57, // 64: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
-	6,  // 65: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
-	0,  // 66: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
-	2,  // 67: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
-	4,  // 68: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
-	58, // 69: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
-	59, // 70: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
-	60, // 71: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
-	61, // 72: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
-	15, // 73: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
-	41, // 74: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
-	62, // 75: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
-	63, // 76: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
-	0,  // 77: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
-	67, // [67:78] is the sub-list for method output_type
-	56, // [56:67] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	34, // 52: swarmweave.v1.Report.seen_plan:type_name -> swarmweave.v1.Testimony
+	34, // 53: swarmweave.v1.Report.testimonies:type_name -> swarmweave.v1.Testimony
+	32, // 54: swarmweave.v1.Report.landmarks_us:type_name -> swarmweave.v1.Report.LandmarksUsEntry
+	25, // 55: swarmweave.v1.Schedule.Excerpt.whole:type_name -> swarmweave.v1.Schedule.Summary
+	24, // 56: swarmweave.v1.Schedule.Summary.spans:type_name -> swarmweave.v1.Schedule.Span
+	1,  // 57: swarmweave.v1.Coordinator.Enrol:input_type -> swarmweave.v1.EnrolRequest
+	3,  // 58: swarmweave.v1.Coordinator.DialBack:input_type -> swarmweave.v1.DialBackRequest
+	53, // 59: swarmweave.v1.Coordinator.CheckRecipe:input_type -> swarmweave.v1.Recipe
+	54, // 60: swarmweave.v1.Coordinator.AgreeOnFirstWeights:input_type -> swarmweave.v1.FirstWeightsRequest
+	55, // 61: swarmweave.v1.Coordinator.ReadWeights:input_type -> swarmweave.v1.WeightsRequest
+	56, // 62: swarmweave.v1.Coordinator.Deal:input_type -> swarmweave.v1.DealRequest
+	22, // 63: swarmweave.v1.Coordinator.Attend:input_type -> swarmweave.v1.Report
+	5,  // 64: swarmweave.v1.Coordinator.Outcome:input_type -> swarmweave.v1.OutcomeRequest
+	57, // 65: swarmweave.v1.Coordinator.ReadCheckpoints:input_type -> swarmweave.v1.CheckpointsRequest
+	6,  // 66: swarmweave.v1.Coordinator.Revoke:input_type -> swarmweave.v1.RevokeRequest
+	0,  // 67: swarmweave.v1.Coordinator.TradeBans:input_type -> swarmweave.v1.Bans
+	2,  // 68: swarmweave.v1.Coordinator.Enrol:output_type -> swarmweave.v1.EnrolReply
+	4,  // 69: swarmweave.v1.Coordinator.DialBack:output_type -> swarmweave.v1.DialBackReply
+	58, // 70: swarmweave.v1.Coordinator.CheckRecipe:output_type -> swarmweave.v1.RecipeReply
+	59, // 71: swarmweave.v1.Coordinator.AgreeOnFirstWeights:output_type -> swarmweave.v1.FirstWeightsReply
+	60, // 72: swarmweave.v1.Coordinator.ReadWeights:output_type -> swarmweave.v1.WeightsPiece
+	61, // 73: swarmweave.v1.Coordinator.Deal:output_type -> swarmweave.v1.Dealt
+	15, // 74: swarmweave.v1.Coordinator.Attend:output_type -> swarmweave.v1.Order
+	41, // 75: swarmweave.v1.Coordinator.Outcome:output_type -> swarmweave.v1.Receipt
+	62, // 76: swarmweave.v1.Coordinator.ReadCheckpoints:output_type -> swarmweave.v1.Checkpoints
+	63, // 77: swarmweave.v1.Coordinator.Revoke:output_type -> swarmweave.v1.Volunteer
+	0,  // 78: swarmweave.v1.Coordinator.TradeBans:output_type -> swarmweave.v1.Bans
+	68, // [68:79] is the sub-list for method output_type
+	57, // [57:68] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_control_proto_init() }

@@ -2021,7 +2021,9 @@ type Credence struct {
 	// A peer has shown this, and the ledger lacks it. Nothing is decided until a pardon.
 	Lacks *Testimony `protobuf:"bytes,2,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	// A step of this epoch or a later one may have been decided twice. It is 0 if nothing was ever pardoned.
-	DoubtfulFrom  uint64 `protobuf:"varint,3,opt,name=doubtful_from,json=doubtfulFrom,proto3" json:"doubtful_from,omitempty"`
+	DoubtfulFrom uint64 `protobuf:"varint,3,opt,name=doubtful_from,json=doubtfulFrom,proto3" json:"doubtful_from,omitempty"`
+	// The newest plan at the last pardon. Later numbers are given out again, as are those of editions.
+	PardonedPlan  uint64 `protobuf:"varint,4,opt,name=pardoned_plan,json=pardonedPlan,proto3" json:"pardoned_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2073,6 +2075,13 @@ func (x *Credence) GetLacks() *Testimony {
 func (x *Credence) GetDoubtfulFrom() uint64 {
 	if x != nil {
 		return x.DoubtfulFrom
+	}
+	return 0
+}
+
+func (x *Credence) GetPardonedPlan() uint64 {
+	if x != nil {
+		return x.PardonedPlan
 	}
 	return 0
 }
@@ -2752,11 +2761,12 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05steps\x18\x02 \x03(\v2\x18.swarmweave.v1.TestimonyR\x05steps\x12,\n" +
 	"\x04lost\x18\x03 \x03(\v2\x18.swarmweave.v1.TestimonyR\x04lost\x12+\n" +
 	"\x06taught\x18\x04 \x03(\v2\x13.swarmweave.v1.MarkR\x06taught\x12,\n" +
-	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\"\x86\x01\n" +
+	"\x04deal\x18\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\x04deal\"\xab\x01\n" +
 	"\bCredence\x12%\n" +
 	"\x0epardoned_below\x18\x01 \x01(\x04R\rpardonedBelow\x12.\n" +
 	"\x05lacks\x18\x02 \x01(\v2\x18.swarmweave.v1.TestimonyR\x05lacks\x12#\n" +
-	"\rdoubtful_from\x18\x03 \x01(\x04R\fdoubtfulFromB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\rdoubtful_from\x18\x03 \x01(\x04R\fdoubtfulFrom\x12#\n" +
+	"\rpardoned_plan\x18\x04 \x01(\x04R\fpardonedPlanB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_ledger_proto_rawDescOnce sync.Once
