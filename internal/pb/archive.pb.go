@@ -298,7 +298,9 @@ type ArchiveAdvice struct {
 	// The ledger's records of the advice's checkpoints, but for step 0. A pipeline's come with its first stage.
 	Records []*Checkpoint `protobuf:"bytes,300,rep,name=records,proto3" json:"records,omitempty"`
 	// With the first stage: what a schedule would tell the archive's scripts.
-	Settings      *Settings `protobuf:"bytes,301,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *Settings `protobuf:"bytes,301,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Any archive's that stands.
+	Objection     *Verdict `protobuf:"bytes,740,opt,name=objection,proto3" json:"objection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +415,13 @@ func (x *ArchiveAdvice) GetRecords() []*Checkpoint {
 func (x *ArchiveAdvice) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *ArchiveAdvice) GetObjection() *Verdict {
+	if x != nil {
+		return x.Objection
 	}
 	return nil
 }
@@ -854,7 +863,9 @@ type ArchiveGlance_Stage struct {
 	IndependentStep uint64                `protobuf:"varint,411,opt,name=independent_step,json=independentStep,proto3" json:"independent_step,omitempty"`
 	Rewind          *ArchiveGlance_Rewind `protobuf:"bytes,720,opt,name=rewind,proto3" json:"rewind,omitempty"`
 	// Trainers are at work, and are staying.
-	Live          bool `protobuf:"varint,721,opt,name=live,proto3" json:"live,omitempty"`
+	Live bool `protobuf:"varint,721,opt,name=live,proto3" json:"live,omitempty"`
+	// The names of those who compute nothing, as they are in doubt and cannot replay.
+	InDoubt       []string `protobuf:"bytes,740,rep,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1001,6 +1012,13 @@ func (x *ArchiveGlance_Stage) GetLive() bool {
 	return false
 }
 
+func (x *ArchiveGlance_Stage) GetInDoubt() []string {
+	if x != nil {
+		return x.InDoubt
+	}
+	return nil
+}
+
 // How the organiser's wish to rewind a stage stands. With neither an offer nor a refusal, a holder is reading.
 type ArchiveGlance_Rewind struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1094,7 +1112,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\rdamaged_files\x18\x02 \x01(\rR\fdamagedFiles\x12!\n" +
 	"\fdamaged_step\x18\x03 \x01(\x04R\vdamagedStep\x12\"\n" +
 	"\flacks_result\x18\x96\x01 \x01(\x04R\vlacksResult\x12\"\n" +
-	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xc1\x04\n" +
+	"\flacks_backup\x18\x97\x01 \x01(\bR\vlacksBackup\"\xf8\x04\n" +
 	"\rArchiveAdvice\x12-\n" +
 	"\x06advice\x18\x01 \x01(\v2\x15.swarmweave.v1.AdviceR\x06advice\x122\n" +
 	"\x05peers\x18\x03 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\x05peers\x120\n" +
@@ -1112,7 +1130,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\vmakes_first\x18\x92\x01 \x01(\bR\n" +
 	"makesFirst\x124\n" +
 	"\arecords\x18\xac\x02 \x03(\v2\x19.swarmweave.v1.CheckpointR\arecords\x124\n" +
-	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\"\xc2\r\n" +
+	"\bsettings\x18\xad\x02 \x01(\v2\x17.swarmweave.v1.SettingsR\bsettings\x125\n" +
+	"\tobjection\x18\xe4\x05 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\"\xde\r\n" +
 	"\rArchiveGlance\x12@\n" +
 	"\barchives\x18\x01 \x03(\v2$.swarmweave.v1.ArchiveGlance.ArchiveR\barchives\x129\n" +
 	"\x06losses\x18\x02 \x03(\v2!.swarmweave.v1.ArchiveGlance.LossR\x06losses\x12J\n" +
@@ -1145,7 +1164,7 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"LastHolder\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\x1a\xd4\x04\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x1a\xf0\x04\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vnewest_step\x18\x01 \x01(\x04R\n" +
 	"newestStep\x125\n" +
@@ -1168,7 +1187,8 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\x12*\n" +
 	"\x10independent_step\x18\x9b\x03 \x01(\x04R\x0findependentStep\x12<\n" +
 	"\x06rewind\x18\xd0\x05 \x01(\v2#.swarmweave.v1.ArchiveGlance.RewindR\x06rewind\x12\x13\n" +
-	"\x04live\x18\xd1\x05 \x01(\bR\x04live\x1aV\n" +
+	"\x04live\x18\xd1\x05 \x01(\bR\x04live\x12\x1a\n" +
+	"\bin_doubt\x18\xe4\x05 \x03(\tR\ainDoubt\x1aV\n" +
 	"\x06Rewind\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\roffered_at_ms\x18\x02 \x01(\x04R\vofferedAtMs\x12\x18\n" +
@@ -1207,10 +1227,10 @@ var file_swarmweave_v1_archive_proto_goTypes = []any{
 	(*Source)(nil),                   // 16: swarmweave.v1.Source
 	(*Checkpoint)(nil),               // 17: swarmweave.v1.Checkpoint
 	(*Settings)(nil),                 // 18: swarmweave.v1.Settings
-	(*Position)(nil),                 // 19: swarmweave.v1.Position
-	(*Waiver)(nil),                   // 20: swarmweave.v1.Waiver
-	(Checkpoint_Basis)(0),            // 21: swarmweave.v1.Checkpoint.Basis
-	(*Verdict)(nil),                  // 22: swarmweave.v1.Verdict
+	(*Verdict)(nil),                  // 19: swarmweave.v1.Verdict
+	(*Position)(nil),                 // 20: swarmweave.v1.Position
+	(*Waiver)(nil),                   // 21: swarmweave.v1.Waiver
+	(Checkpoint_Basis)(0),            // 22: swarmweave.v1.Checkpoint.Basis
 }
 var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	11, // 0: swarmweave.v1.ArchiveReport.stages:type_name -> swarmweave.v1.Standing
@@ -1226,24 +1246,25 @@ var file_swarmweave_v1_archive_proto_depIdxs = []int32{
 	16, // 10: swarmweave.v1.ArchiveAdvice.deposit:type_name -> swarmweave.v1.Source
 	17, // 11: swarmweave.v1.ArchiveAdvice.records:type_name -> swarmweave.v1.Checkpoint
 	18, // 12: swarmweave.v1.ArchiveAdvice.settings:type_name -> swarmweave.v1.Settings
-	6,  // 13: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
-	7,  // 14: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
-	8,  // 15: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
-	9,  // 16: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
-	19, // 17: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
-	2,  // 18: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
-	15, // 19: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
-	1,  // 20: swarmweave.v1.ArchiveGlance.Archive.exports:type_name -> swarmweave.v1.Exports
-	19, // 21: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
-	20, // 22: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
-	21, // 23: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	22, // 24: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
-	10, // 25: swarmweave.v1.ArchiveGlance.Stage.rewind:type_name -> swarmweave.v1.ArchiveGlance.Rewind
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 13: swarmweave.v1.ArchiveAdvice.objection:type_name -> swarmweave.v1.Verdict
+	6,  // 14: swarmweave.v1.ArchiveGlance.archives:type_name -> swarmweave.v1.ArchiveGlance.Archive
+	7,  // 15: swarmweave.v1.ArchiveGlance.losses:type_name -> swarmweave.v1.ArchiveGlance.Loss
+	8,  // 16: swarmweave.v1.ArchiveGlance.last_holders:type_name -> swarmweave.v1.ArchiveGlance.LastHolder
+	9,  // 17: swarmweave.v1.ArchiveGlance.stages:type_name -> swarmweave.v1.ArchiveGlance.Stage
+	20, // 18: swarmweave.v1.ArchiveGlance.Archive.copies:type_name -> swarmweave.v1.Position
+	2,  // 19: swarmweave.v1.ArchiveGlance.Archive.trouble:type_name -> swarmweave.v1.DiskTrouble
+	15, // 20: swarmweave.v1.ArchiveGlance.Archive.spans:type_name -> swarmweave.v1.Span
+	1,  // 21: swarmweave.v1.ArchiveGlance.Archive.exports:type_name -> swarmweave.v1.Exports
+	20, // 22: swarmweave.v1.ArchiveGlance.Loss.at:type_name -> swarmweave.v1.Position
+	21, // 23: swarmweave.v1.ArchiveGlance.Loss.waiver:type_name -> swarmweave.v1.Waiver
+	22, // 24: swarmweave.v1.ArchiveGlance.Stage.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	19, // 25: swarmweave.v1.ArchiveGlance.Stage.objection:type_name -> swarmweave.v1.Verdict
+	10, // 26: swarmweave.v1.ArchiveGlance.Stage.rewind:type_name -> swarmweave.v1.ArchiveGlance.Rewind
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_archive_proto_init() }

@@ -225,7 +225,8 @@ type Checkpoints struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoints []*Checkpoint          `protobuf:"bytes,1,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	// Trainers are known to be at work, so more steps and checkpoints are to come.
-	RunIsLive     bool `protobuf:"varint,2,opt,name=run_is_live,json=runIsLive,proto3" json:"run_is_live,omitempty"`
+	RunIsLive     bool                   `protobuf:"varint,2,opt,name=run_is_live,json=runIsLive,proto3" json:"run_is_live,omitempty"`
+	Disputes      []*Checkpoints_Dispute `protobuf:"bytes,740,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +273,13 @@ func (x *Checkpoints) GetRunIsLive() bool {
 		return x.RunIsLive
 	}
 	return false
+}
+
+func (x *Checkpoints) GetDisputes() []*Checkpoints_Dispute {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
 }
 
 type Checkpoint_Computer struct {
@@ -430,6 +438,67 @@ func (x *Checkpoint_File) GetUnauditedStep() uint64 {
 	return 0
 }
 
+// An archive's objection to a stage's state after a step, which puts all since an earlier step in doubt.
+type Checkpoints_Dispute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Step          uint64                 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	BorneOutStep  uint64                 `protobuf:"varint,3,opt,name=borne_out_step,json=borneOutStep,proto3" json:"borne_out_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checkpoints_Dispute) Reset() {
+	*x = Checkpoints_Dispute{}
+	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checkpoints_Dispute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checkpoints_Dispute) ProtoMessage() {}
+
+func (x *Checkpoints_Dispute) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_checkpoint_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checkpoints_Dispute.ProtoReflect.Descriptor instead.
+func (*Checkpoints_Dispute) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_checkpoint_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Checkpoints_Dispute) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *Checkpoints_Dispute) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Checkpoints_Dispute) GetBorneOutStep() uint64 {
+	if x != nil {
+		return x.BorneOutStep
+	}
+	return 0
+}
+
 var File_swarmweave_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
@@ -467,10 +536,15 @@ const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"BASIS_ONCE\x10\x06\x12\x12\n" +
 	"\x0eBASIS_ACCEPTED\x10\a\"1\n" +
 	"\x12CheckpointsRequest\x12\x1b\n" +
-	"\tfrom_step\x18\x01 \x01(\x04R\bfromStep\"j\n" +
+	"\tfrom_step\x18\x01 \x01(\x04R\bfromStep\"\x86\x02\n" +
 	"\vCheckpoints\x12;\n" +
 	"\vcheckpoints\x18\x01 \x03(\v2\x19.swarmweave.v1.CheckpointR\vcheckpoints\x12\x1e\n" +
-	"\vrun_is_live\x18\x02 \x01(\bR\trunIsLiveB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\vrun_is_live\x18\x02 \x01(\bR\trunIsLive\x12?\n" +
+	"\bdisputes\x18\xe4\x05 \x03(\v2\".swarmweave.v1.Checkpoints.DisputeR\bdisputes\x1aY\n" +
+	"\aDispute\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x04R\x04step\x12$\n" +
+	"\x0eborne_out_step\x18\x03 \x01(\x04R\fborneOutStepB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_checkpoint_proto_rawDescOnce sync.Once
@@ -485,7 +559,7 @@ func file_swarmweave_v1_checkpoint_proto_rawDescGZIP() []byte {
 }
 
 var file_swarmweave_v1_checkpoint_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_swarmweave_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_swarmweave_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_swarmweave_v1_checkpoint_proto_goTypes = []any{
 	(Checkpoint_Basis)(0),       // 0: swarmweave.v1.Checkpoint.Basis
 	(*Checkpoint)(nil),          // 1: swarmweave.v1.Checkpoint
@@ -493,19 +567,21 @@ var file_swarmweave_v1_checkpoint_proto_goTypes = []any{
 	(*Checkpoints)(nil),         // 3: swarmweave.v1.Checkpoints
 	(*Checkpoint_Computer)(nil), // 4: swarmweave.v1.Checkpoint.Computer
 	(*Checkpoint_File)(nil),     // 5: swarmweave.v1.Checkpoint.File
-	(*Sketch)(nil),              // 6: swarmweave.v1.Sketch
+	(*Checkpoints_Dispute)(nil), // 6: swarmweave.v1.Checkpoints.Dispute
+	(*Sketch)(nil),              // 7: swarmweave.v1.Sketch
 }
 var file_swarmweave_v1_checkpoint_proto_depIdxs = []int32{
 	5, // 0: swarmweave.v1.Checkpoint.files:type_name -> swarmweave.v1.Checkpoint.File
 	1, // 1: swarmweave.v1.Checkpoints.checkpoints:type_name -> swarmweave.v1.Checkpoint
-	6, // 2: swarmweave.v1.Checkpoint.File.sketch:type_name -> swarmweave.v1.Sketch
-	0, // 3: swarmweave.v1.Checkpoint.File.basis:type_name -> swarmweave.v1.Checkpoint.Basis
-	4, // 4: swarmweave.v1.Checkpoint.File.computed_by:type_name -> swarmweave.v1.Checkpoint.Computer
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 2: swarmweave.v1.Checkpoints.disputes:type_name -> swarmweave.v1.Checkpoints.Dispute
+	7, // 3: swarmweave.v1.Checkpoint.File.sketch:type_name -> swarmweave.v1.Sketch
+	0, // 4: swarmweave.v1.Checkpoint.File.basis:type_name -> swarmweave.v1.Checkpoint.Basis
+	4, // 5: swarmweave.v1.Checkpoint.File.computed_by:type_name -> swarmweave.v1.Checkpoint.Computer
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_checkpoint_proto_init() }
@@ -520,7 +596,7 @@ func file_swarmweave_v1_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_checkpoint_proto_rawDesc), len(file_swarmweave_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -579,7 +579,11 @@ type Verdict struct {
 	Compared *Snapshot `protobuf:"bytes,2,opt,name=compared,proto3" json:"compared,omitempty"`
 	Agrees   bool      `protobuf:"varint,3,opt,name=agrees,proto3" json:"agrees,omitempty"`
 	// What differs.
-	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// In an objection: the step of the last checkpoint that both sides had come to. All later ones are in doubt.
+	BorneOutStep uint64 `protobuf:"varint,740,opt,name=borne_out_step,json=borneOutStep,proto3" json:"borne_out_step,omitempty"`
+	// In the controls: the run was halted for this objection, and has not been resumed.
+	Unanswered    bool `protobuf:"varint,741,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +644,20 @@ func (x *Verdict) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Verdict) GetBorneOutStep() uint64 {
+	if x != nil {
+		return x.BorneOutStep
+	}
+	return 0
+}
+
+func (x *Verdict) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
+	}
+	return false
 }
 
 // An Appointment is a peer's part in the checkpoint that is being made. Every replica saves its step as it comes by.
@@ -827,7 +845,14 @@ type Footing struct {
 	// The step of the first that it has had to begin with, and so to take on its authors' word, or 0.
 	UnauditedStep uint64 `protobuf:"varint,2,opt,name=unaudited_step,json=unauditedStep,proto3" json:"unaudited_step,omitempty"`
 	// The step of the last that it has found true before that.
-	AuditedStep   uint64 `protobuf:"varint,3,opt,name=audited_step,json=auditedStep,proto3" json:"audited_step,omitempty"`
+	AuditedStep uint64 `protobuf:"varint,3,opt,name=audited_step,json=auditedStep,proto3" json:"audited_step,omitempty"`
+	// The archive was last started with a script, and that script has had a state.
+	Promised bool `protobuf:"varint,740,opt,name=promised,proto3" json:"promised,omitempty"`
+	Begun    bool `protobuf:"varint,741,opt,name=begun,proto3" json:"begun,omitempty"`
+	// The last checkpoint of others that it has found like its own state, be that settled or not.
+	Audited *Snapshot `protobuf:"bytes,742,opt,name=audited,proto3" json:"audited,omitempty"`
+	// The step of the first that it has had to go on from once it had begun, unless the organiser trusts that, or 0.
+	MissedStep    uint64 `protobuf:"varint,743,opt,name=missed_step,json=missedStep,proto3" json:"missed_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +908,34 @@ func (x *Footing) GetAuditedStep() uint64 {
 	return 0
 }
 
+func (x *Footing) GetPromised() bool {
+	if x != nil {
+		return x.Promised
+	}
+	return false
+}
+
+func (x *Footing) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
+func (x *Footing) GetAudited() *Snapshot {
+	if x != nil {
+		return x.Audited
+	}
+	return nil
+}
+
+func (x *Footing) GetMissedStep() uint64 {
+	if x != nil {
+		return x.MissedStep
+	}
+	return 0
+}
+
 // A Standing is how far a peer has come. One that has never had to do with a state reports none.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -923,9 +976,15 @@ type Standing struct {
 	CannotReplay bool `protobuf:"varint,304,opt,name=cannot_replay,json=cannotReplay,proto3" json:"cannot_replay,omitempty"`
 	// Its disk has no room for another state.
 	Full bool `protobuf:"varint,305,opt,name=full,proto3" json:"full,omitempty"`
-	// Only from an archive: the sketch of its trainer's state, and its verdict against a checkpoint that it has audited.
-	Sketch    *Sketch  `protobuf:"bytes,306,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// That of its trainer's state: from an archive, and from a replica whose vote may come with no hand-in.
+	Sketch *Sketch `protobuf:"bytes,306,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// Beside a stage's only member: its trainer keeps up and hands nothing in, or its state was last unlike that member's.
+	Follows  bool `protobuf:"varint,740,opt,name=follows,proto3" json:"follows,omitempty"`
+	Dissents bool `protobuf:"varint,741,opt,name=dissents,proto3" json:"dissents,omitempty"`
+	// Only from an archive: its verdict against a checkpoint that it has audited.
 	Objection *Verdict `protobuf:"bytes,307,opt,name=objection,proto3" json:"objection,omitempty"`
+	// Its state has differed from another's, and neither a replay nor a checkpoint has settled that.
+	InDoubt bool `protobuf:"varint,742,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// As a custodian, it cannot get the newest checkpoint or a result since. Its trainer may have passed those.
 	Lacking bool `protobuf:"varint,308,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	// The last step that its stage had decided when its trainer was last given a state. That may be rounded otherwise than its own was.
@@ -1120,11 +1179,32 @@ func (x *Standing) GetSketch() *Sketch {
 	return nil
 }
 
+func (x *Standing) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
+func (x *Standing) GetDissents() bool {
+	if x != nil {
+		return x.Dissents
+	}
+	return false
+}
+
 func (x *Standing) GetObjection() *Verdict {
 	if x != nil {
 		return x.Objection
 	}
 	return nil
+}
+
+func (x *Standing) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 func (x *Standing) GetLacking() bool {
@@ -1611,12 +1691,16 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x04Save\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x12-\n" +
 	"\x06sketch\x18\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x1c\n" +
-	"\tinherited\x18\x03 \x01(\bR\tinherited\"\x88\x01\n" +
+	"\tinherited\x18\x03 \x01(\bR\tinherited\"\xd0\x01\n" +
 	"\aVerdict\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x123\n" +
 	"\bcompared\x18\x02 \x01(\v2\x17.swarmweave.v1.SnapshotR\bcompared\x12\x16\n" +
 	"\x06agrees\x18\x03 \x01(\bR\x06agrees\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xaf\x01\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12%\n" +
+	"\x0eborne_out_step\x18\xe4\x05 \x01(\x04R\fborneOutStep\x12\x1f\n" +
+	"\n" +
+	"unanswered\x18\xe5\x05 \x01(\bR\n" +
+	"unanswered\"\xaf\x01\n" +
 	"\vAppointment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x06R\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1630,11 +1714,16 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x125\n" +
 	"\x05basis\x18\x04 \x01(\x0e2\x1f.swarmweave.v1.Checkpoint.BasisR\x05basis\x12\x10\n" +
 	"\x03own\x18\x05 \x01(\bR\x03own\x12&\n" +
-	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\x86\x01\n" +
+	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\"\x90\x02\n" +
 	"\aFooting\x121\n" +
 	"\atrusted\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\atrusted\x12%\n" +
 	"\x0eunaudited_step\x18\x02 \x01(\x04R\runauditedStep\x12!\n" +
-	"\faudited_step\x18\x03 \x01(\x04R\vauditedStep\"\xec\b\n" +
+	"\faudited_step\x18\x03 \x01(\x04R\vauditedStep\x12\x1b\n" +
+	"\bpromised\x18\xe4\x05 \x01(\bR\bpromised\x12\x15\n" +
+	"\x05begun\x18\xe5\x05 \x01(\bR\x05begun\x122\n" +
+	"\aaudited\x18\xe6\x05 \x01(\v2\x17.swarmweave.v1.SnapshotR\aaudited\x12 \n" +
+	"\vmissed_step\x18\xe7\x05 \x01(\x04R\n" +
+	"missedStep\"\xc0\t\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1660,8 +1749,11 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\tfinishing\x18\xaf\x02 \x01(\bR\tfinishing\x12$\n" +
 	"\rcannot_replay\x18\xb0\x02 \x01(\bR\fcannotReplay\x12\x13\n" +
 	"\x04full\x18\xb1\x02 \x01(\bR\x04full\x12.\n" +
-	"\x06sketch\x18\xb2\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x125\n" +
-	"\tobjection\x18\xb3\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\x12\x19\n" +
+	"\x06sketch\x18\xb2\x02 \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x19\n" +
+	"\afollows\x18\xe4\x05 \x01(\bR\afollows\x12\x1b\n" +
+	"\bdissents\x18\xe5\x05 \x01(\bR\bdissents\x125\n" +
+	"\tobjection\x18\xb3\x02 \x01(\v2\x16.swarmweave.v1.VerdictR\tobjection\x12\x1a\n" +
+	"\bin_doubt\x18\xe6\x05 \x01(\bR\ainDoubt\x12\x19\n" +
 	"\alacking\x18\xb4\x02 \x01(\bR\alacking\x12\x1c\n" +
 	"\tloaded_in\x18\xc0\x02 \x01(\x04R\bloadedIn\x12&\n" +
 	"\x0eunaudited_step\x18\x9a\x03 \x01(\x04R\runauditedStep\x122\n" +
@@ -1751,36 +1843,37 @@ var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	17, // 6: swarmweave.v1.Named.sketch:type_name -> swarmweave.v1.Sketch
 	18, // 7: swarmweave.v1.Named.basis:type_name -> swarmweave.v1.Checkpoint.Basis
 	6,  // 8: swarmweave.v1.Footing.trusted:type_name -> swarmweave.v1.Snapshot
-	0,  // 9: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
-	6,  // 10: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
-	6,  // 11: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
-	6,  // 12: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
-	5,  // 13: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
-	7,  // 14: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
-	8,  // 15: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
-	17, // 16: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
-	8,  // 17: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
-	4,  // 18: swarmweave.v1.Standing.proved_way:type_name -> swarmweave.v1.Way
-	4,  // 19: swarmweave.v1.Standing.lacked_way:type_name -> swarmweave.v1.Way
-	5,  // 20: swarmweave.v1.Standing.held_back:type_name -> swarmweave.v1.Span
-	6,  // 21: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
-	16, // 22: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
-	16, // 23: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
-	0,  // 24: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
-	2,  // 25: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
-	14, // 26: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
-	10, // 27: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
-	9,  // 28: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
-	13, // 29: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
-	16, // 30: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
-	4,  // 31: swarmweave.v1.Advice.way_back:type_name -> swarmweave.v1.Way
-	5,  // 32: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
-	16, // 33: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	6,  // 9: swarmweave.v1.Footing.audited:type_name -> swarmweave.v1.Snapshot
+	0,  // 10: swarmweave.v1.Standing.trainer:type_name -> swarmweave.v1.Position
+	6,  // 11: swarmweave.v1.Standing.saved:type_name -> swarmweave.v1.Snapshot
+	6,  // 12: swarmweave.v1.Standing.fetching:type_name -> swarmweave.v1.Snapshot
+	6,  // 13: swarmweave.v1.Standing.first:type_name -> swarmweave.v1.Snapshot
+	5,  // 14: swarmweave.v1.Standing.spans:type_name -> swarmweave.v1.Span
+	7,  // 15: swarmweave.v1.Standing.saves:type_name -> swarmweave.v1.Save
+	8,  // 16: swarmweave.v1.Standing.verdict:type_name -> swarmweave.v1.Verdict
+	17, // 17: swarmweave.v1.Standing.sketch:type_name -> swarmweave.v1.Sketch
+	8,  // 18: swarmweave.v1.Standing.objection:type_name -> swarmweave.v1.Verdict
+	4,  // 19: swarmweave.v1.Standing.proved_way:type_name -> swarmweave.v1.Way
+	4,  // 20: swarmweave.v1.Standing.lacked_way:type_name -> swarmweave.v1.Way
+	5,  // 21: swarmweave.v1.Standing.held_back:type_name -> swarmweave.v1.Span
+	6,  // 22: swarmweave.v1.Source.snapshot:type_name -> swarmweave.v1.Snapshot
+	16, // 23: swarmweave.v1.Source.holders:type_name -> swarmweave.v1.Source.Holder
+	16, // 24: swarmweave.v1.ArchiveCopy.holder:type_name -> swarmweave.v1.Source.Holder
+	0,  // 25: swarmweave.v1.Advice.goal:type_name -> swarmweave.v1.Position
+	2,  // 26: swarmweave.v1.Advice.rollbacks:type_name -> swarmweave.v1.Rollback
+	14, // 27: swarmweave.v1.Advice.archives:type_name -> swarmweave.v1.ArchiveCopy
+	10, // 28: swarmweave.v1.Advice.checkpoints:type_name -> swarmweave.v1.Named
+	9,  // 29: swarmweave.v1.Advice.appointment:type_name -> swarmweave.v1.Appointment
+	13, // 30: swarmweave.v1.Advice.take:type_name -> swarmweave.v1.Source
+	16, // 31: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
+	4,  // 32: swarmweave.v1.Advice.way_back:type_name -> swarmweave.v1.Way
+	5,  // 33: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
+	16, // 34: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }
