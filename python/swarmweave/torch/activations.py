@@ -13,6 +13,7 @@ import torch
 
 from ..errors import Error
 from ..messages import Json
+from . import masks
 from .checkpoint import DTYPES, raw_bytes, write_header
 
 Tensors = dict[str, torch.Tensor]
@@ -24,6 +25,7 @@ CODECS = (None, "bfloat16", "int8", "compact")
 ALONE = ""  # the name of a tensor that is in no dict
 LOSS = "/loss"  # it goes back with the gradients, uncoded
 LOST = "/lost"  # it goes both ways in place of a microbatch that some stage could not use
+CONSTANT = "/constant"  # after a name, on an empty tensor: the one of that name wants no gradient
 SPARE_BYTES = 256  # for the loss
 LEAST_WIDTH = 16  # a narrower row's step would cost much of what the coding saves
 MOST_HEADER_BYTES, MOST_DIMENSIONS = 1 << 20, 64
@@ -70,22 +72,24 @@ def unnamed(tensors: Tensors) -> Activation:
 
 
 def pack(tensors: Tensors, codec: Codec = None, *, is_forth: bool = True) -> Parcel:
-    """The codec is for the floating-point tensors. Token ids and masks of integers stay as they are."""
+    """The codec is for the floating-point tensors. Token ids and masks arrive as they are."""
     kinds = tuple((name, tensor.dtype, tensor.shape) for name, tensor in tensors.items())
-    parcel, types = _lay_out(kinds, codec, is_forth)
+    found = masks.among(tensors) if codec and is_forth else []
+    uncoded = [name for name in found if not _suits_coder(tensors[name].shape, codec) or masks.has_bias(tensors[name])]
+    parcel, types = _lay_out(kinds, codec, is_forth, (LOSS, *uncoded))
     return replace(parcel, entries=[(tensors[name].detach(), dtype) for name, dtype in types if name in tensors])
 
 
 @functools.lru_cache
 def _lay_out(
-    kinds: tuple[tuple[str, torch.dtype, torch.Size], ...], codec: Codec, is_forth: bool
+    kinds: tuple[tuple[str, torch.dtype, torch.Size], ...], codec: Codec, is_forth: bool, uncoded: tuple[str, ...]
 ) -> tuple[Parcel, list[tuple[str, torch.dtype]]]:
     """Gives a parcel without its entries, and their names and types in the file's order."""
     entries, coded = {}, []
     for name, dtype, shape in kinds:
         entries[name] = torch.empty(shape, dtype=dtype, device="meta")
-        if codec and dtype.is_floating_point and name != LOSS:
-            if codec in PRECISIONS and shape.numel() and _width(shape) >= LEAST_WIDTH:
+        if codec and dtype.is_floating_point and name not in uncoded:
+            if _suits_coder(shape, codec):
                 coded.append(name)
             entries[f"{name}/like"] = entries[name].new_empty(0)
             entries[name] = entries[name].to(torch.float32 if name in coded else torch.bfloat16)
@@ -97,6 +101,10 @@ def _lay_out(
         marks.append({"at": places[name], "rows": values // width, "width": width, "error": error})
         size += int(values * precision.bits / 8)
     return Parcel(header.getvalue(), [], marks, size), [(name, entries[name].dtype) for name in places]
+
+
+def _suits_coder(shape: torch.Size, codec: Codec) -> bool:
+    return codec in PRECISIONS and shape.numel() > 0 and _width(shape) >= LEAST_WIDTH
 
 
 def _width(shape: torch.Size) -> int:

@@ -214,9 +214,15 @@ def write_header(file: IO[bytes], tensors: Tensors, metadata: Mapping[str, str])
     return {name: 8 + len(text) + header[name]["data_offsets"][0] for name in names}
 
 
+def as_bytes(tensor: torch.Tensor) -> torch.Tensor:
+    """A tensor of one value is contiguous with any stride, and a lazy conjugate has not the bytes of its values."""
+    plain = tensor.detach().resolve_conj().resolve_neg().contiguous()
+    return plain.as_strided((plain.numel(),), (1,)).view(torch.uint8)
+
+
 def raw_bytes(tensor: torch.Tensor) -> memoryview:
     if tensor.is_cpu:
-        return tensor.detach().contiguous().view(-1).view(torch.uint8).numpy().data
+        return as_bytes(tensor).numpy().data
     data = np.empty(tensor.nbytes, np.uint8)
     if tensor.nbytes:
         devices.copy(tensor, to=torch.from_numpy(data).view(tensor.dtype).view(tensor.shape))

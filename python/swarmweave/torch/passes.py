@@ -14,7 +14,7 @@ import torch
 from ..errors import Error
 from ..messages import Json, Receipt
 from . import activations, arithmetic, memory, norms, sizes, sketch
-from .activations import LOSS, LOST, Activation, Codec, Parcel, Tensors
+from .activations import CONSTANT, LOSS, LOST, Activation, Codec, Parcel, Tensors
 from .part import ends_of
 
 log = logging.getLogger("swarmweave")
@@ -58,7 +58,7 @@ class Work:
 def mean_loss(losses: list[Loss]) -> float | None:
     """The loss that one process would have had on all these microbatches together."""
     weight = sum(loss.weight for loss in losses)
-    return sum(loss.mean * loss.weight for loss in losses) / weight if weight else None
+    return sum(loss.mean * loss.weight for loss in losses if loss.weight) / weight if weight else None
 
 
 @dataclass(frozen=True)
@@ -72,6 +72,7 @@ class Job:
     most_graphs: int | None
     prefetch: Callable[[int], object] | None = None
     unrepeatable: set[int] = field(default_factory=set)  # stages that have shown that they must keep all graphs
+    constants: dict[int, set[str]] = field(default_factory=dict)  # by stage: the outputs outside its last graph
 
 
 @dataclass
@@ -84,6 +85,7 @@ class _Pass:
     seed: int | None = None
     statistics: Buffers = field(default_factory=list)  # as its first pass found them
     sent: dict[str, np.ndarray] = field(default_factory=dict)  # a sketch of each output
+    constants: set[str] = field(default_factory=set)  # the outputs that were said to want no gradient
 
 
 class _Unfit(Exception):
@@ -242,16 +244,18 @@ class Passes:
             return {}
         if not torch.is_grad_enabled():
             return self._run(kept)
-        if self._has_room() or self.work.stage in self._job.unrepeatable:
+        stage, constants = self.work.stage, self._job.constants
+        if self._has_room() or stage in self._job.unrepeatable or stage not in constants:
             before = memory.used_on(self.device)
             kept.outputs = self._run(kept)
             self._graph_bytes = memory.used_on(self.device) - before
-            return kept.outputs
+            constants[stage] = _constants(kept.outputs)
+            return _marked(kept.outputs, constants[stage])
         kept.seed, kept.statistics = random.getrandbits(63), _copy_statistics(self._module)
         with _without_gradients():
             outputs = self._run(replace(kept, inputs={name: x.clone() for name, x in kept.inputs.items()}))
-        kept.sent = _sketches(outputs)
-        return outputs
+        kept.sent, kept.constants = _sketches(outputs), constants[stage] & outputs.keys()
+        return _marked(outputs, kept.constants)
 
     def _run_to_loss(self, kept: _Pass) -> None:
         assert kept.labels is not None
@@ -275,7 +279,7 @@ class Passes:
         """A gradient must go back the way that its output came."""
         with _in_place(kept.statistics):
             outputs = self._run(kept)
-        if not _are_as_sent(outputs, kept.sent, self.device):
+        if not _are_as_sent(outputs, kept.sent, self.device) or kept.constants - _constants(outputs):
             if self.work.stage not in self._job.unrepeatable:
                 self._job.unrepeatable.add(self.work.stage)
                 log.warning(
@@ -327,11 +331,15 @@ class Passes:
         with _trusting_nothing():
             loss = (gradients or outputs)[LOSS].detach().cpu()
             _check(loss, gradients, outputs)
-        weight = loss[1].item()
-        if torch.is_grad_enabled():
+        mean, weight = loss.tolist()
+        if torch.is_grad_enabled() and weight:  # the mean of nothing is NaN, and so is its gradient times 0
+            if not gradients and not math.isfinite(mean):
+                log.warning("a microbatch is left out of step %d, as its loss is %s", self.work.step, mean)
+                raise _Unfit
             gradients = gradients or {LOSS: outputs[LOSS].new_tensor([weight, 0.0])}
             if names := [name for name in gradients if name in outputs and outputs[name].requires_grad]:
-                torch.autograd.backward([outputs[name] for name in names], [gradients[name] for name in names])
+                with _without_autocast(self.device):
+                    torch.autograd.backward([outputs[name] for name in names], [gradients[name] for name in names])
                 self._add_up(inputs)
             # A microbatch visits the first stage of a ring twice, and perhaps not the same peer.
             self.weight += weight / 2 if self._ends is not None else weight
@@ -376,9 +384,18 @@ def _kind(tensor: torch.Tensor) -> tuple[bool, bool]:
     return tensor.is_floating_point(), tensor.is_complex()
 
 
+def _constants(outputs: Tensors) -> set[str]:
+    return {name for name, output in outputs.items() if any(_kind(output)) and not output.requires_grad}
+
+
+def _marked(outputs: Tensors, constants: set[str]) -> Tensors:
+    return outputs | {name + CONSTANT: torch.empty(0, dtype=torch.uint8, device="cpu") for name in sorted(constants)}
+
+
 def _tracked(inputs: Tensors) -> Tensors:
-    for tensor in inputs.values():
-        tensor.requires_grad_(any(_kind(tensor)))
+    """As in one process, a constant gets no gradient: the module may use it where there is no derivative."""
+    for name, tensor in list(inputs.items()):
+        tensor.requires_grad_(inputs.pop(name + CONSTANT, None) is None and any(_kind(tensor)))
     return inputs
 
 
@@ -436,6 +453,13 @@ def _without_gradients() -> Iterator[None]:
             yield
     finally:
         torch.set_autocast_cache_enabled(caches)
+
+
+def _without_autocast(device: torch.device) -> contextlib.AbstractContextManager[object]:
+    """Each step of a backward pass must keep the type of its forward one, which may have opted out of autocast."""
+    if not torch.amp.is_autocast_available(device.type):
+        return contextlib.nullcontext()
+    return torch.autocast(device.type, enabled=False)
 
 
 @contextlib.contextmanager

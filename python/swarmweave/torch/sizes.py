@@ -1,17 +1,12 @@
 """How large the values are that a neighbour has sent, as the guard is told it."""
 
 import math
-import re
 from typing import NamedTuple
 
 import torch
 
+from . import masks
 from .activations import Tensors
-
-# A module takes its inputs by name, so no sender can pass hidden states off under one of these.
-ATTENTION_TERM = re.compile("mask|alibi|(position|attention|attn)_?bias", re.IGNORECASE)
-# As the peer's coder has it, a mask hides with a value this low, and any bias in it is so many times smaller.
-HIDING, OVER_BIAS = -8192, 64
 
 
 class _Spread(NamedTuple):
@@ -22,7 +17,7 @@ class _Spread(NamedTuple):
     most: float = 0
 
     def is_like_a_mask(self) -> bool:
-        return self.most == 0 or (self.least <= HIDING and self.most < -self.least / OVER_BIAS)
+        return self.most == 0 or masks.hides(self.least, self.most)
 
 
 def of(tensors: Tensors) -> float:
@@ -33,7 +28,7 @@ def of(tensors: Tensors) -> float:
     found = [_Spread(name, x.numel(), *each) for (name, x), each in zip(tensors.items(), measures, strict=True)]
     if not all(spread.most < math.inf for spread in found):
         return math.inf
-    found = [spread for spread in found if not ATTENTION_TERM.search(spread.name)] or found
+    found = [spread for spread in found if not masks.NAMES.search(spread.name)] or found
     found = [spread for spread in found if "hidden" in spread.name or not spread.is_like_a_mask()] or found
     return sum(spread.total for spread in found) / sum(spread.values for spread in found)
 

@@ -14,7 +14,7 @@ from torch.utils._pytree import tree_leaves
 
 from ..messages import Json
 from .arithmetic import whole_products
-from .checkpoint import raw_bytes
+from .checkpoint import as_bytes, raw_bytes
 from .part import Part
 
 # With this many, a sketch's distance is within a factor of two of the true one 999 times in 1000.
@@ -116,7 +116,7 @@ def on_host(pieces: list[torch.Tensor]) -> list[memoryview]:
             by_device[piece.device].append(piece)
     copied = {}
     for own in by_device.values():
-        data, end = raw_bytes(torch.cat([piece.reshape(-1).view(torch.uint8) for piece in own])), 0
+        data, end = raw_bytes(torch.cat([as_bytes(piece) for piece in own])), 0
         for piece in own:
             start, end = end, end + piece.nbytes
             copied[id(piece)] = data[start:end]
