@@ -17,7 +17,7 @@ type archiveFlags struct {
 }
 
 type archiveCommand struct {
-	Token  tokenArgument `arg:"" optional:"" env:"SWARMWEAVE_JOIN" help:"The run's secret token, from 'invite --coordinator'. It is not stored."`
+	Token  tokenArgument `arg:"" optional:"" env:"SWARMWEAVE_JOIN" help:"What 'invite --archive' prints, or the run's token. It is not stored."`
 	Script []string      `arg:"" optional:"" passthrough:"partial" script:"" help:"The volunteers' command, such as: python train.py. The archive then computes the weights itself, and they rest on no volunteer."`
 	// Off by default, as the machine then needs the packages and the model's memory. Turn it on so that checkpoints rest on no
 	// volunteer (journal/212-published-code.md).
@@ -42,19 +42,35 @@ type tokenArgument string
 // Decode leaves an argument that is no token to the script, if the variable has one.
 func (t *tokenArgument) Decode(ctx *kong.DecodeContext) error {
 	next := ctx.Scan.Peek()
-	if *t = tokenArgument(os.Getenv(tokenVariable)); *t == "" || next.Type == kong.FlagValueToken || identity.LooksLikeToken(next.String()) {
+	if *t = tokenArgument(os.Getenv(tokenVariable)); *t == "" || next.Type == kong.FlagValueToken || isSecret(next.String()) {
 		*t = tokenArgument(ctx.Scan.Pop().String())
 	}
 	return nil
+}
+
+// parse returns the run's key only if it was given the run's own token.
+func (t tokenArgument) parse() (identity.Invite, *identity.Authority, error) {
+	if identity.LooksLikeInvite(string(t)) {
+		invite, err := identity.ParseInvite(string(t))
+		if ticket, _ := invite.Pin.ReadTicket(invite.Ticket); err == nil && ticket.ID != identity.ArchiveTicket {
+			err = errors.New("this invite is for volunteers: give the token that `swarmweave invite --archive` prints")
+		}
+		return invite, nil, err
+	}
+	token, err := identity.ParseToken(string(t))
+	if err != nil {
+		return identity.Invite{}, nil, err
+	}
+	return identity.Invite{Coordinators: token.Coordinators, Pin: token.Authority.Pin()}, token.Authority, nil
 }
 
 func (c archiveCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Context) error {
 	const mbit = 1e6 / 8
 	asDaemon(log)
 	if c.Token == "" {
-		return errors.New("give the run's token, from `swarmweave invite --coordinator`, in " + tokenVariable + " or as the first argument")
+		return errors.New("give the archive's token, from `swarmweave invite --archive`, in " + tokenVariable + " or as the first argument")
 	}
-	token, err := identity.ParseToken(string(c.Token))
+	invite, authority, err := c.Token.parse()
 	if err != nil {
 		return err
 	}
@@ -62,7 +78,7 @@ func (c archiveCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Con
 		return errors.New("speeds cannot be negative")
 	}
 	config := peer.Config{
-		Invite: identity.Invite{Coordinators: token.Coordinators, Pin: token.Authority.Pin()}, Authority: token.Authority,
+		Invite: invite, Authority: authority, Name: identity.ArchiveName,
 		Dir: c.Dir, Port: c.Port, Announce: c.Announce, AskRouter: true, UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, Log: log,
 	}
 	if config.Exporter, err = c.exporter(c.Dir, log, cli.Stderr); err != nil {

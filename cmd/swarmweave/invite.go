@@ -14,10 +14,12 @@ import (
 
 type inviteCommand struct {
 	Dir string `required:"" type:"path" help:"A coordinator's folder."`
-	// Off by default, as the token is the run's secret and no volunteer may have it. Turn it on to add a coordinator or an
-	// archive. There is no gain to measure (journal/29-operating.md).
-	Coordinator bool    `xor:"holder" help:"Print instead the secret token with which another coordinator joins. It has no limits."`
-	Person      *string `xor:"holder" placeholder:"NAME" help:"Make it out to one person. All machines that join with it have one credit, and can be revoked together."`
+	// Off by default, as the token is the run's secret and no volunteer may have it. Turn it on to add a coordinator.
+	// There is no gain to measure (journal/29-operating.md).
+	Coordinator bool `xor:"holder" help:"Print instead the secret token with which another coordinator joins. It has no limits."`
+	// Off by default, likewise. Turn it on to keep the run's key off the archive's machine (journal/316-who-can-sign-code.md).
+	Archive bool    `xor:"holder" help:"Print instead the secret with which an archive joins. It cannot sign code or change the run."`
+	Person  *string `xor:"holder" placeholder:"NAME" help:"Make it out to one person. All machines that join with it have one credit, and can be revoked together."`
 	inviteLimits
 }
 
@@ -35,8 +37,8 @@ func (l *inviteLimits) Validate() error {
 
 func (c *inviteCommand) Run(cli *kong.Context) error {
 	isLimit := func(p *kong.Path) bool { return p.Flag != nil && (p.Flag.Name == "expires" || p.Flag.Name == "uses") }
-	if c.Coordinator && (c.Person != nil || slices.ContainsFunc(cli.Path, isLimit)) {
-		return errors.New("the token of --coordinator is nobody's and has no limits: leave out --person, --expires and --uses")
+	if (c.Coordinator || c.Archive) && (c.Person != nil || slices.ContainsFunc(cli.Path, isLimit)) {
+		return errors.New("what --coordinator or --archive prints is nobody's and has no limits: leave out --person, --expires and --uses")
 	}
 	return c.print()
 }
@@ -55,7 +57,9 @@ func (c *inviteCommand) print() error {
 		expires = time.Now().Add(c.Expires)
 	}
 	invite := identity.Invite{Coordinators: token.Coordinators, Pin: token.Authority.Pin(), Ticket: token.Authority.SignTicket(expires, c.Uses)}
-	if c.Person != nil {
+	if c.Archive {
+		invite.Ticket = token.Authority.SignTicketWithID(identity.ArchiveTicket, time.Time{}, 0)
+	} else if c.Person != nil {
 		invite.Person = identity.TidyName(*c.Person)
 		if err := identity.CheckName(invite.Person); err != nil {
 			return fmt.Errorf("--person needs a name that a peer could have: %w", err)

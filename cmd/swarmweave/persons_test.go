@@ -82,7 +82,7 @@ func TestANameOrAnInviteMeansOneThing(t *testing.T) {
 		})
 		return err
 	}
-	shared, hers := must("invite"), must("invite", "--person=Ada")
+	shared, hers, archives := must("invite"), must("invite", "--person=Ada"), must("invite", "--archive")
 	testkit.Check(t, errors.Join(enrol("ben", "ben", shared), enrol("eve", "ben\u3164 ", shared), enrol("a", "ada", hers), enrol("b", "laptop", hers)))
 	wantAdvice(t, dir, `2 are called "ben"`, "give an ID", "revoke", "ben", "--dir=run")
 	wantAdvice(t, dir, "is a person", "machine's ID", "revoke", "ada", "--dir=run")
@@ -93,6 +93,15 @@ func TestANameOrAnInviteMeansOneThing(t *testing.T) {
 	if enrol("thief", "thief", hers) == nil || enrol("c", "new", must("invite", "--person=Ada")) != nil {
 		t.Error("not just the laptop's invite was withdrawn")
 	}
+
+	if enrol("d", "archive", shared) == nil || enrol("e", "dan", archives) == nil {
+		t.Error("an invite serves for both an archive and a volunteer")
+	}
+	start(t, dir, "kept", "archive", archives, "--port=0")
+	testkit.Eventually(t, "an archive enrolled without the run's key", func() bool {
+		saved, err := identity.Load(filepath.Join(dir, "kept"))
+		return err == nil && saved.Name == identity.ArchiveName
+	})
 }
 
 func TestAChangeThatTheRunCannotTakeIsRefused(t *testing.T) {

@@ -35,6 +35,13 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
+	if ticket, _ := c.authority.Pin().ReadTicket(request.Ticket); ticket.ID == identity.ArchiveTicket { // the ledger refuses a false one
+		if request.Name != identity.ArchiveName {
+			return nil, status.Error(codes.InvalidArgument, "this invite is for the run's archive: keep it private, and make one with `swarmweave invite`")
+		}
+		certificate, err := c.authority.SignArchive(who.PublicKey)
+		return &pb.EnrolReply{Certificate: certificate}, err
+	}
 	if err := identity.CheckName(request.Name); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}

@@ -38,7 +38,7 @@ import (
 // Config is what a volunteer chooses. Rates are in bytes a second.
 type Config struct {
 	Invite identity.Invite
-	// Authority makes the peer an archive, which needs no ticket in its invite. A volunteer has none.
+	// Authority makes the peer an archive, with no ticket in its invite. Any other archive has identity.ArchiveName for its Name.
 	Authority *identity.Authority
 	// Script, in an archive, runs the training script once, for the socket in a folder. It is nil in one that only stores.
 	Script func(ctx context.Context, dir string) error
@@ -180,7 +180,7 @@ func newPeer(config Config, credentials *identity.Credentials, results *resultst
 	p.station.HoldWithin(memory)
 	p.station.Limit(config.UpLimit, config.DownLimit)
 	p.sender.Limit, p.sender.Uplink = float64(config.UpLimit), pacing.Uplink{Yields: config.GiveWay, FrameBytes: len(filler), CanDrip: true}
-	if config.Authority != nil {
+	if config.isArchive() {
 		p.archivist = p.newArchivist()
 	}
 	return p
