@@ -13,7 +13,10 @@ organiser's only copy, and an archive overwrote any `stages.txt`. The download n
 
 **Tests.** `TestFilesThatThePeerDidNotMakeAreLeftAlone`, `TestAnExportOnlyReads`.
 
-**Cost.** None. A file in `results` that is named just like the peer's own, as `step-100-2024` or `scratch-1` is, still passes for one.
+**Cost.** None.
+
+**Later** (K17), a file in `results` that was named just like the peer's own, as `step-100-2024` or `scratch-1` is, still passed for one. The peer's now end in `.swarmweave`.
+A folder that an older release has used is renamed once, and at that one start such a file is still taken for the peer's (`TestAnOlderReleasesResultsOpenOnceTheyAreMigrated`).
 
 **Attacked** by somebody else: every call that removes, renames or overwrites a file was read, which found [init-overwrites-weights](init-overwrites-weights.md).
 A peer also overwrote any `coordinators.txt`. Its own list is now `swarmweave-coordinators.txt`, and the old name is only read, until there is a new one

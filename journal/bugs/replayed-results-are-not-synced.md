@@ -15,4 +15,5 @@ In the other seed a joiner had replayed every result, and lost power. Their keep
 
 **Cost.** One sync for each replayed result, for which no trainer waits. If its step is given up, it is set aside as a keeper's is.
 
-**What stays.** A loss of power within that second can still take it, and so can a full disk.
+**Later** (K16), such a result still counted as a copy within that second, and one whose sync had failed stayed unsynced for good. A peer now reports where the synced part of its way ends, and only that permits a deletion or a goodbye.
+A custodian writes a result whose sync has failed to a new file, every 10 s until that works (`TestAResultWhoseSyncHasFailedCountsOnlyOnceItIsWrittenAnew`).

@@ -67,19 +67,16 @@ func (s *stage) isLoadable(span *pb.Span) bool {
 // listCheckpoints falls back on older ones while nobody has a stage's newer: the last that is left of that stage, and the
 // last that is left of the whole line. Some disk may lead on from there, or else the organiser can go back to it.
 func (l *line) listCheckpoints() {
-	lacksStart := func(s *stage) bool {
-		return !l.view.Incomplete && s.base > 0 && !slices.ContainsFunc(s.listed, func(l listing) bool { return l.Settled && len(l.Source.Holders) > 0 })
-	}
 	for _, s := range l.members {
 		s.listNewest()
 	}
 	var shared []uint64
-	if slices.ContainsFunc(l.members, lacksStart) {
+	if slices.ContainsFunc(l.members, (*stage).lacksStart) {
 		shared = l.lastHeld(l.members...)
 	}
 	for _, s := range l.members {
 		older := shared
-		if lacksStart(s) {
+		if s.lacksStart() {
 			older = append(l.lastHeld(s), shared...)
 		}
 		for _, step := range older {
@@ -95,10 +92,23 @@ func (l *line) listCheckpoints() {
 	}
 }
 
+func (s *stage) lacksStart() bool {
+	return !s.view.Incomplete && s.base > 0 && !slices.ContainsFunc(s.listed, func(l listing) bool { return l.Settled && s.isToBeHad(l.Source.Snapshot.Step) })
+}
+
+// isToBeHad takes no single volunteer's word for a listed file once most of the stage's trainers have long been stuck.
+func (s *stage) isToBeHad(step uint64) bool {
+	if step < s.base || s.Believes(s.viewedAt, s.index) {
+		return s.isHeld(step)
+	}
+	holders := those(s.stock, func(p *Peer) bool { return Holds(p.Standing, s.fileAt(step)) })
+	return len(holders) > 1 || len(holders) == 1 && holders[0].Archive
+}
+
 // lastHeld has the step of the newest settled checkpoint whose files of some stages are all to be had, if there is one.
 func (l *line) lastHeld(stages ...*stage) []uint64 {
 	isHeld := func(step uint64) bool {
-		return !slices.ContainsFunc(stages, func(s *stage) bool { return !s.isHeld(step) })
+		return !slices.ContainsFunc(stages, func(s *stage) bool { return !s.isToBeHad(step) })
 	}
 	for _, record := range slices.Backward(l.present) {
 		if record.Settled && isHeld(record.Step) {
