@@ -69,7 +69,11 @@ func newParser(ctx context.Context, flags *commands) *kong.Kong {
 
 func main() {
 	hideSecrets()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	endings := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		endings = append(endings, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), endings...)
 	defer stop()
 	var flags commands
 	parser := newParser(ctx, &flags)

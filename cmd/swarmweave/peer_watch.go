@@ -16,7 +16,7 @@ import (
 // terminal nor --metrics pays nothing for either.
 func (c peerFlags) watch(ctx context.Context, line *terminal.Line) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	look := func() (trainer.Status, error) { return peerStatus(ctx, c.Dir) }
+	look := func() (trainer.Status, error) { return machineStatus(ctx, c.Dir) }
 	if c.Metrics != "" {
 		routes := http.NewServeMux()
 		metrics.MountPeer(routes, look)

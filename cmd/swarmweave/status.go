@@ -32,7 +32,7 @@ func (c statusCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s is an archive's folder: give a coordinator's, whose status says how old the archive's copy is", c.Dir)
 	}
 	if _, err := ledger.ReadAddress(c.Dir); err != nil {
-		status, err := peerStatus(ctx, c.Dir)
+		status, err := machineStatus(ctx, c.Dir)
 		if err != nil {
 			return fmt.Errorf("%s is not a coordinator's folder (check --dir), and %w", c.Dir, err)
 		}

@@ -54,16 +54,24 @@ func (c volunteerCommand) Run(ctx context.Context, log *slog.Logger, line *termi
 	if invite == "" {
 		return errors.New("give the run's invite, which begins with invite1_, as the first argument, with --invite or in SWARMWEAVE_INVITE")
 	}
+	if err := c.setClock(); err != nil {
+		return err
+	}
 	config, err := c.prepare(ctx, invite, log)
 	if err != nil {
 		return err
 	}
 	v := volunteer.Volunteer{
-		Peer:   func(ctx context.Context) error { return c.run(ctx, config, line) },
+		Peer:   func(ctx context.Context) error { return peer.Run(ctx, config) },
 		Status: func(ctx context.Context) (trainer.Status, error) { return peerStatus(ctx, c.Dir) },
-		Hours:  c.Hours, Log: log,
+		Hours:  c.Hours, Resting: restIn(c.Dir), Log: log,
 	}
-	env, stopCounting, err := c.count(&v)
+	stopWatching, err := c.watch(context.WithoutCancel(ctx), line)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
+	env, stopCounting, err := c.limit(&v, config)
 	if err != nil {
 		return err
 	}
@@ -98,6 +106,9 @@ func (c volunteerCommand) chooseTrainer(ctx context.Context, v *volunteer.Volunt
 	}
 	if !c.AcceptCode {
 		published.Ask = func(ctx context.Context, offer launcher.Offer) error { return c.ask(ctx, offer, config.Invite.Pin) }
+	}
+	v.Ask = func(ctx context.Context) error {
+		return peer.WithFolder(c.Dir, func() error { return published.Offer(ctx) })
 	}
 	v.Prepare = func(ctx context.Context) error {
 		return peer.WithFolder(c.Dir, func() error { return published.Prepare(ctx) })

@@ -33,7 +33,6 @@ type codeFlags struct {
 func (f codeFlags) launcher(config peer.Config, env []string, output io.Writer) (l *launcher.Launcher, err error) {
 	l = &launcher.Launcher{
 		Run: config.Invite.Pin, Source: peer.Bundles{Config: config}, Status: peerStatus, Env: env, Output: output, Log: config.Log,
-		Ask: func(context.Context, launcher.Offer) error { return nil },
 	}
 	if l.Dir, err = filepath.Abs(filepath.Join(config.Dir, quota.CodeFolder)); err != nil || f.OwnPython == "" {
 		return l, err

@@ -39,6 +39,9 @@ func (c Change) fitEdition(old *pb.Controls) error {
 		return fmt.Errorf("a run can have %d editions: export its model, and begin another run with that", mostEditions)
 	case c.BackTo != nil && EditionOf(old, *c.BackTo) == nil:
 		return fmt.Errorf("the run has had no edition %d: its newest is %d", *c.BackTo, count)
+	case c.BackTo != nil && EditionOf(old, *c.BackTo).Code == nil && old.GetEdition().GetCode() != nil && old.Edition.PublishedFrom == 1:
+		return fmt.Errorf("edition %d has no code and never ran, so volunteers would have nothing to run: the run is at edition %d, and the first `publish` made 1",
+			*c.BackTo, old.Edition.Number)
 	}
 	return nil
 }

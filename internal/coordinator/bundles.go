@@ -47,7 +47,10 @@ func (b bundles) Which(ctx context.Context, _ *pb.WhichRequest) (*pb.WhichReply,
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &pb.WhichReply{Current: hex.EncodeToString(latest.GetEdition().GetCode()), Coming: hex.EncodeToString(latest.GetComing().GetCode())}, nil
+	return &pb.WhichReply{
+		Current: hex.EncodeToString(latest.GetEdition().GetCode()), Coming: hex.EncodeToString(latest.GetComing().GetCode()),
+		Stopped: latest.GetState() == pb.Controls_STATE_STOPPED,
+	}, nil
 }
 
 // Read gives one piece of a bundle, at the rate that a key is allowed.

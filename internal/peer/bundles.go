@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/link"
 )
 
 // All of a run's volunteers may be fetching at once, from one coordinator's uplink.
@@ -35,15 +36,16 @@ func (b Bundles) Which(ctx context.Context) (named *pb.WhichReply, err error) {
 }
 
 // Fetch returns a bundle unchecked. When a coordinator fails, the next one gives the rest.
-func (b Bundles) Fetch(ctx context.Context, digest string) (signed []byte, err error) {
+func (b Bundles) Fetch(fetching context.Context, digest string) (signed []byte, err error) {
 	request := &pb.PieceRequest{Digest: digest}
-	err = b.insist(ctx, func(client pb.BundlesClient) error {
+	err = b.insist(fetching, func(client pb.BundlesClient) error {
 		for whole := false; !whole && len(signed) <= bundle.MostBytes; request.Index++ {
-			ctx, cancel := context.WithTimeout(ctx, piecePatience)
+			ctx, cancel := context.WithTimeout(fetching, piecePatience)
 			piece, err := client.Read(ctx, request)
 			if cancel(); err != nil {
 				return err
 			}
+			link.AwaitDownlink(fetching, len(piece.Data))
 			signed, whole = append(signed, piece.Data...), piece.Last || len(piece.Data) == 0
 		}
 		return nil

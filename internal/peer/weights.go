@@ -2,6 +2,8 @@ package peer
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -10,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 	"github.com/commonweal/swarmweave/internal/storage/firstweights"
+	"github.com/commonweal/swarmweave/internal/storage/quota"
 	"github.com/commonweal/swarmweave/internal/transport/control"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -22,6 +25,9 @@ func (c *call) readWeights(stage uint32) (bool, error) {
 		switch err := c.readWeightsFrom(address, stage); {
 		case err == nil:
 			return true, nil
+		case errors.Is(err, quota.ErrExceeded):
+			c.quit(fmt.Errorf("the run's first weights do not fit in this peer's folder: %w", err))
+			return false, failure(trainer.CodeNotSaved, "the first weights do not fit: %v", err)
 		case status.Code(err) == codes.ResourceExhausted:
 			return false, nil
 		case why == "" || status.Code(err) == codes.NotFound:
@@ -47,20 +53,24 @@ func (c *call) readWeightsFrom(address string, stage uint32) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(c.held.weightsPath, &download{stream: stream, watchdog: watchdog, rate: c.config.DownLimit})
+	return atomicfile.Write(c.held.weightsPath, &download{stream: stream, watchdog: watchdog, rate: c.config.DownLimit, room: c.results.Quota})
 }
 
-// A download reads a stream's pieces, no faster than its rate unless that is 0.
+// A download reads a stream's pieces, no faster than its rate unless that is 0, and only while there is room.
 type download struct {
 	stream   pb.Coordinator_ReadWeightsClient
 	watchdog *time.Timer
 	rate     float32
+	room     *quota.Quota
 	unread   []byte
 }
 
 func (d *download) Read(b []byte) (int, error) {
 	if len(d.unread) == 0 {
 		piece, err := d.stream.Recv()
+		if err == nil {
+			err = d.room.Admit(int64(len(piece.Data)))
+		}
 		if err != nil {
 			return 0, err
 		}

@@ -4,6 +4,7 @@ package volunteer
 
 import (
 	"os"
+	"os/exec"
 	"syscall"
 )
 
@@ -11,4 +12,15 @@ import (
 
 func interrupt(leader *os.Process) error { return syscall.Kill(-leader.Pid, syscall.SIGINT) }
 
-func killGroup(leader *os.Process) { _ = syscall.Kill(-leader.Pid, syscall.SIGKILL) } // it is usually empty
+// tether puts a shell into the group, which kills it once this process is gone, however that ended. Call end when the script has.
+func tether(leader *os.Process) (end func()) {
+	watcher := exec.Command("/bin/sh", "-c", `trap "" HUP INT TERM; read line; kill -s KILL 0`)
+	watcher.Env, watcher.SysProcAttr = []string{}, &syscall.SysProcAttr{Setpgid: true, Pgid: leader.Pid}
+	if _, err := watcher.StdinPipe(); err == nil {
+		_ = watcher.Start() // a container that has no shell ends with this process anyway
+	}
+	return func() {
+		_ = syscall.Kill(-leader.Pid, syscall.SIGKILL)
+		_ = watcher.Wait()
+	}
+}

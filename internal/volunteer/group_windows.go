@@ -11,4 +11,4 @@ func ownGroup() *syscall.SysProcAttr { return nil }
 
 func interrupt(leader *os.Process) error { return leader.Kill() }
 
-func killGroup(*os.Process) {}
+func tether(*os.Process) (end func()) { return func() {} }

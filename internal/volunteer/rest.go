@@ -37,10 +37,30 @@ func (p pause) holds() bool {
 
 func (v Volunteer) mustRest() bool { return pause(v.hoursBegin).holds() || pause(v.capEnds).holds() }
 
+// watchLimits stops some work when it is time to rest.
+func (v Volunteer) watchLimits(ctx context.Context, stop context.CancelCauseFunc) {
+	for ; ctx.Err() == nil; Sleep(ctx, lookEvery) {
+		if v.mustRest() {
+			stop(errResting)
+		}
+	}
+}
+
+const untilFormat = "Mon 2 Jan 15:04"
+
+func (v Volunteer) tell(why string, until time.Time) (over func()) {
+	if v.Resting == nil {
+		return func() {}
+	}
+	v.Resting(why + "; back " + until.Format(untilFormat))
+	return func() { v.Resting("") }
+}
+
 // await reports whether ctx is still live once a pause is over.
 func (v Volunteer) await(ctx context.Context, p pause) bool {
 	if until, why := p(time.Now()); why != "" && ctx.Err() == nil {
-		v.Log.Info(why, "until", until.Format("Mon 2 Jan 15:04"))
+		v.Log.Info(why, "until", until.Format(untilFormat))
+		defer v.tell(why, until)()
 	}
 	for p.holds() && ctx.Err() == nil {
 		Sleep(ctx, lookEvery)

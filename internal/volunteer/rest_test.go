@@ -3,6 +3,7 @@ package volunteer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -42,4 +43,38 @@ func TestThePeerJoinsOnlyOnceTheCodeIsSetUp(t *testing.T) {
 			t.Errorf("got %v after %q", err, m.events)
 		}
 	})
+}
+
+func TestPackagesAreInstalledOnlyInTheHours(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, began := newMachine(untilInterrupted), time.Now()
+		m.Hours = testkit.Must(hours(began.Add(10*time.Minute).Format("15:04-") + began.Add(20*time.Minute).Format("15:04")))
+		var installing []time.Duration
+		var wasAskedAtOnce bool
+		m.Ask = func(context.Context) error {
+			wasAskedAtOnce = wasAskedAtOnce || time.Since(began) == 0
+			return nil
+		}
+		m.Prepare = func(ctx context.Context) error {
+			installing = append(installing, time.Since(began).Round(time.Minute))
+			<-ctx.Done()
+			installing = append(installing, time.Since(began).Round(time.Minute))
+			return Fatal(ctx.Err())
+		}
+		m.want(t, 30*time.Minute)
+		if got := fmt.Sprint(installing); got != "[10m0s 20m0s]" || !wasAskedAtOnce {
+			t.Errorf("it installed during %s, and asked at once: %t", got, wasAskedAtOnce)
+		}
+	})
+}
+
+func TestARuleInTZIsHeeded(t *testing.T) {
+	for rule, want := range map[string]string{"JST-9": "21:00", "CET-1CEST,M3.5.0,M10.5.0/3": "14:00", "<+0530>-5:30": "17:30", "UTC0": "12:00"} {
+		if got := time.Date(2030, 7, 1, 12, 0, 0, 0, time.UTC).In(testkit.Must(zoneOf(rule))).Format("15:04"); got != want {
+			t.Errorf("by %s it is %s", rule, got)
+		}
+	}
+	if _, err := zoneOf("Asia/Nowhere"); err == nil {
+		t.Error("an unknown zone passes")
+	}
 }

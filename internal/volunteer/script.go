@@ -41,7 +41,7 @@ func (s Script) Run(ctx context.Context) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	defer killGroup(cmd.Process)
+	defer tether(cmd.Process)()
 	if err := cmd.Wait(); !errors.Is(err, exec.ErrWaitDelay) { // it only left a child behind
 		return err
 	}

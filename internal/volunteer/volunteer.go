@@ -33,12 +33,14 @@ type Volunteer struct {
 	Status func(ctx context.Context) (trainer.Status, error)
 	// Train runs the trainer until it exits, or ctx ends. It returns nil if the trainer has done its work.
 	Train func(ctx context.Context) error
-	// Prepare, unless it is nil, comes before each start of the peer.
-	Prepare func(ctx context.Context) error
-	Hours   Hours
+	// Ask and then Prepare, unless they are nil, come before each start of the peer.
+	Ask, Prepare func(ctx context.Context) error
+	Hours        Hours
 	// Allowance is nil on a line without a cap.
 	Allowance *allowance.Allowance
-	Log       *slog.Logger
+	// Resting, unless it is nil, is told why no peer runs and until when, and an empty text when that is over.
+	Resting func(why string)
+	Log     *slog.Logger
 }
 
 // A failure is a trainer's, which a new start may mend.
@@ -57,6 +59,15 @@ func Fatal(err error) error { return fatal{err} }
 // ErrUnserved ends a peer that was told to stop, and has waited in vain for somebody who needs its files.
 var ErrUnserved = errors.New("this peer has left with steps that the run's archive, or a newcomer, still lacks: keep its folder, and start it again once they are back")
 
+// IsFatal reports whether an error has that mark.
+func IsFatal(err error) bool {
+	_, is := errors.AsType[fatal](err)
+	return is
+}
+
+// ErrStopped is from a Prepare that has failed, and need not be tried again.
+var ErrStopped = errors.New("the run is stopped")
+
 var errResting = errors.New("the machine's hours or its month's traffic are over")
 
 // Run returns when the trainer has finished, the organiser has stopped the run, ctx ends, or the peer fails.
@@ -65,14 +76,15 @@ func (v Volunteer) Run(ctx context.Context) error {
 	for backoff := firstBackoff; v.await(ctx, v.capEnds); {
 		err := v.prepareAndWork(ctx)
 		failed, isFailure := errors.AsType[failure](err)
-		_, isFatal := errors.AsType[fatal](failed.error)
 		switch {
-		case isFailure && !isFatal:
+		case isFailure && !IsFatal(failed.error):
 			if failed.counted {
 				backoff = firstBackoff
 			}
 			v.Log.Warn("the trainer failed, and will be started again", "error", err, "in", backoff)
+			over := v.tell("waiting after a failure", time.Now().Add(backoff))
 			Sleep(ctx, backoff)
+			over()
 			backoff = min(2*backoff, longestBackoff)
 		case !errors.Is(err, errResting):
 			return err
@@ -81,12 +93,32 @@ func (v Volunteer) Run(ctx context.Context) error {
 	return nil
 }
 
-// prepareAndWork prepares outside the hours too, as the machine's owner may have a question to answer.
-func (v Volunteer) prepareAndWork(ctx context.Context) error {
-	if v.Prepare != nil {
-		if err := v.Prepare(ctx); err != nil && ctx.Err() == nil {
-			return failure{error: err}
+// prepare asks outside the hours too, as the machine's owner is there now. All else is work, and ends with them.
+func (v Volunteer) prepare(ctx context.Context) error {
+	if v.Ask != nil {
+		if err := v.Ask(ctx); err != nil {
+			return err
 		}
+	}
+	if v.Prepare == nil || v.mustRest() {
+		return nil
+	}
+	working, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go v.watchLimits(working, stop)
+	err := v.Prepare(working)
+	return cmp.Or(context.Cause(working), err)
+}
+
+func (v Volunteer) prepareAndWork(ctx context.Context) error {
+	switch err := v.prepare(ctx); {
+	case errors.Is(err, errResting):
+		return err
+	case errors.Is(err, ErrStopped):
+		v.Log.Info("the organiser has ended the run")
+		return nil
+	case err != nil && ctx.Err() == nil:
+		return failure{error: err}
 	}
 	if v.mustRest() || ctx.Err() != nil {
 		v.await(ctx, v.hoursBegin)
@@ -106,7 +138,8 @@ func (v Volunteer) work(ctx context.Context) error {
 		left <- v.Peer(peering)
 	}()
 	enrolled := make(chan struct{})
-	go v.follow(working, enrolled, stop)
+	go v.follow(working, enrolled)
+	go v.watchLimits(working, stop)
 
 	var err error
 	select {
@@ -144,13 +177,10 @@ func (v Volunteer) train(ctx context.Context) error {
 	return nil
 }
 
-// follow closes enrolled once the peer answers, logs its progress, and ends the work when it is time to rest.
-func (v Volunteer) follow(ctx context.Context, enrolled chan struct{}, stop context.CancelCauseFunc) {
+// follow closes enrolled once the peer answers, and logs its progress.
+func (v Volunteer) follow(ctx context.Context, enrolled chan struct{}) {
 	var logged trainer.Status
 	for loggedAt := (time.Time{}); ctx.Err() == nil; Sleep(ctx, lookEvery) {
-		if v.mustRest() {
-			stop(errResting)
-		}
 		if time.Since(loggedAt) < progressEvery {
 			continue
 		}

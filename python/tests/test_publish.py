@@ -114,6 +114,15 @@ def test_a_lock_is_for_the_volunteers_indexes_and_pythons(run, code, tmp_path, m
     assert "and 2 pinned packages" in listing  # the main index's, one for each Python
 
 
+def test_packages_are_installed_anew_once_the_system_has_another_python(run, code):
+    publish(run, code, LOOKS_AROUND)
+    for _ in range(2):
+        done = subprocess.run(joining(run, "--accept-code"), capture_output=True, text=True, timeout=120)
+        assert "ran 9.0" in done.stderr
+        (packages,) = run.dir.glob("bo/code/env-*/lib/python3.*")
+        packages.rename(packages.with_name("python3.10"))  # as an upgrade leaves them
+
+
 def joining(run, *flags, name="bo"):
     return [binary(), "volunteer", run.invite, f"--dir={run.dir / name}", "--port=0", "--no-ask-router", *flags]
 

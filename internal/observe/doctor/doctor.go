@@ -1,5 +1,5 @@
 // Package doctor checks whether a machine is fit to volunteer, and says what to change. It changes nothing itself,
-// but for enrolling the peer as its first start would.
+// but for enrolling the peer as its first start would, and counting its traffic.
 package doctor
 
 import (
@@ -40,7 +40,7 @@ func Examine(ctx context.Context, config peer.Config, monthlyBytes int64, report
 	case len(config.Invite.Coordinators) == 0:
 		report(Finding{"network", Skipped, "there is no invite", "To check the coordinators, the port and the link: swarmweave doctor INVITE"})
 	default:
-		needs = examineNetwork(ctx, config, report)
+		needs = examineNetwork(ctx, config, monthlyBytes, report)
 	}
 	if needs != nil {
 		report(judgeMonth(needs.PeerRate, monthlyBytes))

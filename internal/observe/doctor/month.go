@@ -1,10 +1,14 @@
 package doctor
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/observe"
+	"github.com/commonweal/swarmweave/internal/observe/doctor/speed"
 	"github.com/commonweal/swarmweave/internal/transport/traffic"
+	"github.com/commonweal/swarmweave/internal/volunteer/allowance"
 )
 
 // judgeMonth takes the bytes a second that the run's busiest volunteer moves, and the month's cap, which is 0 for none.
@@ -23,4 +27,16 @@ func judgeMonth(rate float64, capBytes int64) Finding {
 		finding.Grade, finding.Remedy = Warning, "--monthly-gb lasts about "+observe.Figure(lasts)+" days of that. The volunteer then rests until next month."
 	}
 	return finding
+}
+
+// affordTiming returns the month's count, if that has room for timing the link.
+func affordTiming(dir string, capBytes int64) (*allowance.Allowance, error) {
+	month, err := allowance.Open(dir, allowance.Terms{Bytes: capBytes}, traffic.Moved, traffic.Allow)
+	if err == nil {
+		_, _, err = month.Look(time.Now())
+	}
+	if err == nil && month.MeasuringBytes() < speed.MostBytes {
+		err = errors.Join(fmt.Errorf("timing it can take %s, which is too much of what --monthly-gb leaves", megabytes(float64(speed.MostBytes))), month.Close())
+	}
+	return month, err
 }

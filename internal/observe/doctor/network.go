@@ -26,7 +26,7 @@ import (
 const patience = 8 * time.Second
 
 // examineNetwork returns what the run needs, or nil if it could not be asked.
-func examineNetwork(ctx context.Context, config peer.Config, report func(Finding)) *pb.NeedsReply {
+func examineNetwork(ctx context.Context, config peer.Config, monthlyBytes int64, report func(Finding)) *pb.NeedsReply {
 	nearest := examineCoordinators(ctx, config.Invite, report)
 	if nearest.err != nil {
 		return nil
@@ -65,6 +65,14 @@ func examineNetwork(ctx context.Context, config peer.Config, report func(Finding
 		return needs
 	}
 	report(examinePort(call, pb.NewCoordinatorClient(conn), credentials, config))
+	if monthlyBytes > 0 {
+		month, err := affordTiming(config.Dir, monthlyBytes)
+		if err != nil {
+			report(Finding{"link", Skipped, err.Error(), "The peer will measure it."})
+			return needs
+		}
+		defer month.Close()
+	}
 	if up, down, err := timeLink(ctx, diagnostics); err != nil {
 		report(Finding{"link", Skipped, status.Convert(err).Message(), "Try again in a minute."})
 	} else {

@@ -99,6 +99,8 @@ func (l *Line) Follow(ctx context.Context, look func() (trainer.Status, error)) 
 func activity(s trainer.Status) string {
 	const barWidth = 20
 	switch {
+	case s.Resting != "":
+		return s.Resting
 	case !s.Connected && !s.Joined: // nobody conducts a run that has no recipe yet
 		return "waiting for the run's first trainer, or for a coordinator"
 	case !s.Connected:

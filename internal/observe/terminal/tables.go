@@ -190,6 +190,10 @@ func Checkpoints(to io.Writer, all []observe.Checkpoint) error {
 // Volunteer writes what a peer knows of itself.
 func Volunteer(to io.Writer, s trainer.Status) error {
 	t := newTable(to)
+	if s.Resting != "" {
+		t.row("Now", activity(s))
+		return t.Flush()
+	}
 	t.row("Peer", fmt.Sprintf("%s (%s)", s.Name, s.ID))
 	t.row("Now", activity(s))
 	if s.Joined {

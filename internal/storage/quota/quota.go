@@ -76,6 +76,19 @@ func (q *Quota) Grow(file *os.File, sizeBytes int64) error {
 	return file.Truncate(sizeBytes)
 }
 
+// Admit is for a file whose size is not known beforehand: it says whether so many more bytes fit.
+func (q *Quota) Admit(bytes int64) error {
+	if q == nil {
+		return nil
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if wanted := Used(q.Dir) + bytes; wanted > q.LimitBytes {
+		return q.refuse(wanted)
+	}
+	return nil
+}
+
 func (q *Quota) refuse(wantedBytes int64) error {
 	err := fmt.Errorf("%.1f MB is %w", float64(wantedBytes)/1e6, ErrExceeded)
 	var asideBytes int64

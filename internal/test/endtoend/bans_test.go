@@ -69,3 +69,37 @@ func TestAPeerThatEnrolledAfterTheBackupIsRevokedByName(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestASpentInviteStaysSpentAfterARestore(t *testing.T) {
+	testkit.KnownBug(t, "a-restore-gives-an-invite-its-uses-back", "the spent invite enrols another key")
+	s := newRun(t, oneGroup)
+	stop, backup := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip")
+	s.add(1)
+	s.settle()
+	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
+	once := s.peerConfig("first")
+	once.Dir, once.Invite.Ticket = t.TempDir(), s.token.Authority.SignTicket(time.Time{}, 1)
+	testkit.Must(peer.Enrol(s.ctx, once))
+	stop()
+	s.founder.Dir += "-restored"
+	testkit.Check(t, ledger.Restore(backup, s.founder.Dir, s.founder.Address, 1))
+	s.coordinate(s.founder)
+	once.Dir, once.Name = t.TempDir(), "second"
+	if enrolled, _ := peer.Enrol(s.ctx, once); enrolled != nil {
+		t.Error("the spent invite enrols another key")
+	}
+}
+
+func TestABackupCannotSignCode(t *testing.T) {
+	testkit.KnownBug(t, "a-backup-can-sign-code", "volunteers would run what the backup signs")
+	s := newRun(t, oneGroup)
+	stop, backup, copied := s.coordinate(s.founder), filepath.Join(s.dir, "backup.zip"), filepath.Join(s.dir, "copied")
+	s.add(1)
+	s.settle()
+	testkit.Must(ledger.Backup(s.ctx, s.founder.Dir, backup))
+	stop()
+	testkit.Check(t, ledger.Restore(backup, copied, s.founder.Address, 1))
+	if digest := [32]byte{1}; s.token.Authority.Pin().SignedCode(digest, testkit.Must(ledger.ReadToken(copied)).Authority.SignCode(digest)) {
+		t.Error("volunteers would run what the backup signs")
+	}
+}

@@ -1,6 +1,8 @@
 package link
 
 import (
+	"cmp"
+	"context"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -34,4 +36,14 @@ func (l *limit) spend(bytes int, closed <-chan struct{}) {
 }
 
 // Limit caps what all lanes together send and receive, in bytes a second. Zero is no cap. Call it before Serve or Tend.
-func (m *Mesh) Limit(up, down float32) { m.up, m.down = newLimit(up), newLimit(down) }
+func (m *Mesh) Limit(up, down float32) {
+	m.up, m.down = cmp.Or(processUp, newLimit(up)), cmp.Or(processDown, newLimit(down))
+}
+
+var processUp, processDown *limit
+
+// LimitProcess has all meshes and outlets share one cap each way. Call it before there are any.
+func LimitProcess(up, down float32) { processUp, processDown = newLimit(up), newLimit(down) }
+
+// AwaitDownlink spends some bytes that came another way from the process's cap.
+func AwaitDownlink(ctx context.Context, bytes int) { processDown.spend(bytes, ctx.Done()) }

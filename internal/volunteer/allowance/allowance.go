@@ -3,6 +3,7 @@ package allowance
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,12 +25,15 @@ const (
 	leastReservePart = 0.03
 	// The file runs this far ahead of the count, so that a kill forgets nothing and the disk is seldom written.
 	aheadPart = 0.002
+	// Measuring the link may take this much of what is left.
+	measuringPart = 0.05
 )
 
 // Terms are the volunteer's.
 type Terms struct {
 	Bytes int64
 	// FirstDay is the day, from 1 to 31, on which the provider's month begins. In a shorter month it is the last.
+	// With 0, it is that of the saved count.
 	FirstDay int
 }
 
@@ -69,16 +73,14 @@ type Allowance struct {
 func Open(dir string, terms Terms, moved func() int64, allow func(bytes int64)) (*Allowance, error) {
 	a := &Allowance{terms: terms, dir: dir, moved: moved, allow: allow}
 	text, err := os.ReadFile(a.path())
-	if errors.Is(err, fs.ErrNotExist) {
-		return a, os.MkdirAll(dir, 0o700)
-	}
 	if err == nil {
 		err = json.Unmarshal(text, &a.month)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("cannot tell how much of the month's traffic is used (%w): mend %s, or delete it to count from 0", err, a.path())
 	}
-	return a, nil
+	a.terms.FirstDay = cmp.Or(terms.FirstDay, a.month.Ends.Day())
+	return a, os.MkdirAll(dir, 0o700)
 }
 
 func (a *Allowance) path() string { return filepath.Join(a.dir, "traffic.json") }
@@ -88,6 +90,12 @@ func (a *Allowance) path() string { return filepath.Join(a.dir, "traffic.json") 
 func (a *Allowance) Look(now time.Time) (month Month, spent bool, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if last := a.month.Ends.Add(-time.Second); !a.terms.Renewal(last).Equal(a.month.Ends) { // the day was changed, and the count goes on until the new one
+		if now.Before(last) {
+			last = now
+		}
+		a.month.Ends = a.terms.Renewal(last)
+	}
 	if !now.Before(a.month.Ends) {
 		a.month.UsedBytes, a.month.Ends, a.spent = 0, a.terms.Renewal(now), false
 	}
@@ -106,6 +114,13 @@ func (a *Allowance) Look(now time.Time) (month Month, spent bool, err error) {
 // reserve is for leaving politely: the archive or a newcomer may still need the states that the peer has saved.
 func (a *Allowance) reserve() int64 {
 	return min(a.terms.Bytes/2, a.terms.part(leastReservePart)+quota.Used(filepath.Join(a.dir, "state")))
+}
+
+// MeasuringBytes is what may be spent on measuring the link, as of the last Look.
+func (a *Allowance) MeasuringBytes() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return int64(measuringPart * float64(max(0, a.terms.Bytes-a.month.UsedBytes)))
 }
 
 // Close saves the exact count.

@@ -1,9 +1,7 @@
 package allowance
 
 import (
-	"context"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -14,6 +12,7 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/link"
 	"github.com/commonweal/swarmweave/internal/transport/traffic"
 )
 
@@ -62,6 +61,21 @@ func TestAPeerLeavesWhileItCanStillHandOverItsStates(t *testing.T) {
 	}
 }
 
+func TestANewBillingDayHoldsAtOnceAndGivesNoSecondCap(t *testing.T) {
+	for _, c := range []struct {
+		firstDay int
+		at, ends string
+		spent    bool
+	}{{12, "2030-05-03", "2030-05-12", true}, {12, "2030-06-05", "2030-06-12", true}, {12, "2030-06-12", "2030-07-12", false}, {0, "2030-05-03", "2030-06-01", true}} {
+		dir := t.TempDir()
+		life(t, dir, "2030-05-02", 990_000)
+		a := testkit.Must(Open(dir, Terms{1_000_000, c.firstDay}, func() int64 { return 0 }, func(int64) {}))
+		if month, spent, _ := a.Look(day(c.at)); !month.Ends.Equal(day(c.ends)) || spent != c.spent {
+			t.Errorf("%v: got %v, %v", c, month, spent)
+		}
+	}
+}
+
 func TestADamagedCountIsNotTakenForZero(t *testing.T) {
 	dir := t.TempDir()
 	testkit.Check(t, os.WriteFile(filepath.Join(dir, "traffic.json"), nil, 0o600))
@@ -73,9 +87,7 @@ func TestADamagedCountIsNotTakenForZero(t *testing.T) {
 func TestWhatAScriptFetchesCounts(t *testing.T) {
 	const size = 1 << 20
 	shard := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { testkit.Must(w.Write(make([]byte, size))) })
-	proxy := testkit.Must(NewProxy(func(ctx context.Context, network, address string) (net.Conn, error) {
-		return traffic.Counted(testkit.Must(new(net.Dialer).DialContext(ctx, network, address))), nil
-	}))
+	proxy := testkit.Must(NewProxy(link.Outlet{}))
 	defer proxy.Close()
 	_, address, _ := strings.Cut(proxy.Env[0], "=")
 	for _, server := range []*httptest.Server{httptest.NewServer(shard), httptest.NewTLSServer(shard)} {

@@ -1,6 +1,7 @@
 package allowance
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
@@ -9,38 +10,55 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
 	"time"
 )
 
-// A Dial opens a TCP connection whose bytes count.
-type Dial func(ctx context.Context, network, address string) (net.Conn, error)
+// An Outlet opens connections that keep to the volunteer's limits.
+type Outlet interface {
+	// Proxy names the machine's own for a URL, if it has one. Tunnel goes through that, and Dial does not.
+	Proxy(to *url.URL) (*url.URL, error)
+	Tunnel(ctx context.Context, address string) (net.Conn, error)
+	Dial(ctx context.Context, network, address string) (net.Conn, error)
+}
 
-// A Proxy brings what uv and the script fetch into the count. It listens on loopback, and needs a password that only they have.
+// A Proxy brings what uv and the script fetch within the limits. It listens on loopback, and needs a password that only they have.
 type Proxy struct {
 	// Env points a program at it.
 	Env []string
 
 	server        *http.Server
-	dial          Dial
+	outlet        Outlet
 	plain         http.Handler
 	authorization []byte
 }
 
 // NewProxy serves until Close.
-func NewProxy(dial Dial) (*Proxy, error) {
+func NewProxy(outlet Outlet) (*Proxy, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	login := "script:" + rand.Text()
-	p := &Proxy{dial: dial, authorization: []byte("Basic " + base64.StdEncoding.EncodeToString([]byte(login)))}
+	p := &Proxy{outlet: outlet, authorization: []byte("Basic " + base64.StdEncoding.EncodeToString([]byte(login)))}
 	p.plain = &httputil.ReverseProxy{
-		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.RawQuery = r.In.URL.RawQuery },
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dial, DisableCompression: true, IdleConnTimeout: time.Minute},
+		Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.RawQuery = r.In.URL.RawQuery },
+		Transport: &http.Transport{
+			Proxy:       func(r *http.Request) (*url.URL, error) { return outlet.Proxy(r.URL) },
+			DialContext: outlet.Dial, DisableCompression: true, IdleConnTimeout: time.Minute,
+		},
 	}
 	for _, name := range []string{"HTTP_PROXY", "HTTPS_PROXY", "http_proxy", "https_proxy"} {
 		p.Env = append(p.Env, name+"=http://"+login+"@"+listener.Addr().String())
 	}
+	// Only this machine's own servers may be reached around it. The outlet heeds the other exceptions.
+	around := slices.DeleteFunc(strings.Split(cmp.Or(os.Getenv("NO_PROXY"), os.Getenv("no_proxy")), ","), func(host string) bool {
+		return strings.TrimSpace(host) != "localhost" && !net.ParseIP(strings.TrimSpace(host)).IsLoopback()
+	})
+	p.Env = append(p.Env, "NO_PROXY="+strings.Join(around, ","), "no_proxy="+strings.Join(around, ","))
 	p.server = &http.Server{Handler: p, ReadHeaderTimeout: time.Minute}
 	go func() { _ = p.server.Serve(listener) }() // it ends only by Close
 	return p, nil
@@ -62,7 +80,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (p *Proxy) tunnel(w http.ResponseWriter, r *http.Request) {
-	far, err := p.dial(r.Context(), "tcp", r.Host)
+	far, err := p.outlet.Tunnel(r.Context(), r.Host)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadGateway)
 		return

@@ -18,6 +18,10 @@ const visibleVariable = "CUDA_VISIBLE_DEVICES"
 type GPU struct {
 	index, uuid string
 	bytes       uint64
+	// name is what the volunteer calls it, if anything. Only CUDA knows which GPU a number means.
+	name string
+	// hasSmallSibling says that another was left out, which the trainer must not see.
+	hasSmallSibling bool
 }
 
 // Find lists those that CUDA_VISIBLE_DEVICES names. Without that it lists all, but for any that seems meant for a display.
@@ -31,7 +35,7 @@ func Find(ctx context.Context) []GPU {
 		return nil // there is no driver, or no GPU
 	}
 	if visible, isSet := os.LookupEnv(visibleVariable); isSet {
-		return named(parse(string(table)), visible)
+		return named(numbered(parse(string(table)), os.Getenv("CUDA_DEVICE_ORDER")), visible)
 	}
 	return large(parse(string(table)))
 }
@@ -48,14 +52,27 @@ func parse(table string) (all []GPU) {
 	return all
 }
 
+// numbered counts as CUDA does, which by default is the fastest first. The largest is taken for that, so that no memory is guessed too low.
+func numbered(all []GPU, order string) []GPU {
+	if order == "PCI_BUS_ID" {
+		return all
+	}
+	sorted := slices.SortedStableFunc(slices.Values(all), func(a, b GPU) int { return cmp.Compare(b.bytes, a.bytes) })
+	for i := range sorted {
+		sorted[i].index = all[i].index
+	}
+	return sorted
+}
+
 // named ends at the first name that is no GPU's, as CUDA does.
 func named(all []GPU, visible string) (some []GPU) {
 	for name := range strings.SplitSeq(strings.ReplaceAll(visible, " ", ""), ",") {
 		at := slices.IndexFunc(all, func(gpu GPU) bool { return name == gpu.index || (name != "" && strings.HasPrefix(gpu.uuid, name)) })
-		if at < 0 || slices.Contains(some, all[at]) {
+		if at < 0 || slices.ContainsFunc(some, func(gpu GPU) bool { return gpu.uuid == all[at].uuid }) {
 			break
 		}
 		some = append(some, all[at])
+		some[len(some)-1].name = name
 	}
 	return some
 }
@@ -65,7 +82,11 @@ func large(all []GPU) []GPU {
 	for _, gpu := range all {
 		most = max(most, gpu.bytes)
 	}
-	return slices.DeleteFunc(all, func(gpu GPU) bool { return gpu.bytes < most/4 })
+	some := slices.DeleteFunc(all, func(gpu GPU) bool { return gpu.bytes < most/4 })
+	for i := range some {
+		some[i].hasSmallSibling = len(some) < len(all)
+	}
+	return some
 }
 
 // LeastBytes is the memory of the smallest, or 0 if there is none.
@@ -76,14 +97,14 @@ func LeastBytes(some []GPU) (least uint64) {
 	return least
 }
 
-// Env gives one of some trainers its share of the GPUs. An only trainer sees what it would anyway.
+// Env gives one of some trainers its share of the GPUs. An only trainer sees what it would anyway, unless one was left out.
 func Env(some []GPU, index, trainers int) []string {
-	if len(some) == 0 || trainers == 1 {
+	if len(some) == 0 || trainers == 1 && !some[0].hasSmallSibling {
 		return nil
 	}
 	var own []string
 	for at := index % len(some); at < len(some); at += trainers {
-		own = append(own, some[at].uuid)
+		own = append(own, cmp.Or(some[at].name, some[at].uuid))
 	}
 	return []string{visibleVariable + "=" + strings.Join(own, ",")}
 }

@@ -15,9 +15,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +32,8 @@ const (
 	lookEvery = 250 * time.Millisecond
 	// A trainer whose code is past exits by itself. One that has not after this long is interrupted.
 	exitTakes = 5 * time.Second
+	// If coming code has not begun after this long, the present is tried again.
+	changeTakes = 2 * time.Minute
 )
 
 // A Source has the run's bundles. Nothing that it says is trusted.
@@ -46,7 +48,7 @@ type Launcher struct {
 	Dir    string
 	Run    identity.Pin
 	Source Source
-	// Ask returns nil if the machine's owner accepts the run's code, now and later.
+	// Ask returns nil if the machine's owner accepts the run's code, now and later. Without it, they have.
 	Ask func(context.Context, Offer) error
 	// Status asks the peer whose socket is in a folder.
 	Status func(ctx context.Context, dir string) (trainer.Status, error)
@@ -57,29 +59,66 @@ type Launcher struct {
 	Log       *slog.Logger
 
 	preparing sync.Mutex
+	users     sync.Map // the digest that each trainer runs
 }
 
 var errNoCode = errors.New("this run has no published code: ask its organiser for the script, and give its command last, such as: python train.py")
 
-// Prepare sets up the run's present code, so that the peer need not hold a seat meanwhile. No trainer may be running.
-func (l *Launcher) Prepare(ctx context.Context) error {
+func (l *Launcher) which(ctx context.Context) (*pb.WhichReply, error) {
 	named, err := l.Source.Which(ctx)
-	if err != nil || named.Current+named.Coming == "" {
-		return volunteer.Fatal(cmp.Or(err, errNoCode))
+	switch {
+	case err != nil:
+		return nil, volunteer.Fatal(err)
+	case named.Current+named.Coming != "":
+		return named, nil
+	case named.Stopped:
+		return nil, volunteer.ErrStopped
 	}
-	unused, _ := os.ReadDir(l.Dir) // they only take room
-	for _, digest := range []string{named.Current, named.Coming} {
-		if digest == "" {
-			continue
-		}
-		ready, err := l.prepare(ctx, digest)
-		if err != nil {
+	return nil, l.lackOfCode()
+}
+
+// lackOfCode ends only a volunteer that has never had any. A run that had some may have it again, and cannot call anybody back.
+func (l *Launcher) lackOfCode() error {
+	if l.isAccepted() {
+		return errNoCode
+	}
+	return volunteer.Fatal(errNoCode)
+}
+
+// Offer gets the owner's consent, if that is still needed, and installs nothing.
+func (l *Launcher) Offer(ctx context.Context) error {
+	named, err := l.which(ctx)
+	if err == nil && l.Ask != nil && !l.isAccepted() {
+		_, err = l.offer(ctx, cmp.Or(named.Current, named.Coming))
+	}
+	return err
+}
+
+// Prepare sets up the run's present and coming code, so that the peer need not hold a seat meanwhile. Either is enough, as
+// the run may need this peer to get from code that cannot be installed to the other.
+func (l *Launcher) Prepare(ctx context.Context) error {
+	named, err := l.which(ctx)
+	if err != nil {
+		return err
+	}
+	digests := strings.Fields(named.Current + " " + named.Coming)
+	l.sweep(digests...)
+	defer l.sweep(digests...) // it then knows their environments
+	var failures []error
+	for _, digest := range digests {
+		if _, err := l.prepare(ctx, digest); volunteer.IsFatal(err) {
 			return err
+		} else if err != nil {
+			failures = append(failures, err)
 		}
-		unused = slices.DeleteFunc(unused, func(entry os.DirEntry) bool { return entry.Name() == envName(ready.Manifest) })
 	}
-	l.removeEnvs(unused)
-	return nil
+	switch {
+	case len(failures) < len(digests):
+		return nil
+	case named.Stopped:
+		return volunteer.ErrStopped
+	}
+	return errors.Join(failures...)
 }
 
 // Train runs the code that the peer in dir names, and each that follows it, until one ends by itself. Each also gets env.
@@ -108,15 +147,22 @@ func (l *Launcher) awaitCode(ctx context.Context, dir string) (digest string, er
 		case status.Edition.Code != "":
 			return status.Edition.Code, nil
 		case status.ComingCode == "":
-			return "", volunteer.Fatal(errNoCode)
+			return "", l.lackOfCode()
 		}
 	}
 	return "", ctx.Err()
 }
 
 func (l *Launcher) trainWith(ctx context.Context, digest, dir string, env []string) error {
+	defer l.use(digest)()
 	ready, err := l.prepare(ctx, digest)
+	if status, unknown := l.Status(ctx, dir); unknown == nil && !isPast(digest, status) {
+		l.sweep(status.ComingCode)
+	}
 	if err != nil {
+		if !volunteer.IsFatal(err) {
+			l.awaitChange(ctx, digest, dir)
+		}
 		return err
 	}
 	script, err := l.scriptOf(ready, dir)
@@ -132,6 +178,17 @@ func (l *Launcher) trainWith(ctx context.Context, digest, dir string, env []stri
 	}()
 	l.Log.Info("running the run's code", "code", short(digest), "by", ready.By)
 	return script.Run(running)
+}
+
+// awaitChange keeps the peer in the run for a while if other code is coming, as that begins only once peers have called.
+func (l *Launcher) awaitChange(ctx context.Context, digest, dir string) {
+	ctx, cancel := context.WithTimeout(ctx, changeTakes)
+	defer cancel()
+	for ; ctx.Err() == nil; volunteer.Sleep(ctx, lookEvery) {
+		if status, _ := l.Status(ctx, dir); isPast(digest, status) || status.ComingCode == "" {
+			return
+		}
+	}
 }
 
 // follow returns a little after the peer has named other code. Meanwhile it tells of any that is coming.

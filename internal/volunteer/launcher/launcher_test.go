@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/volunteer"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
@@ -55,11 +57,14 @@ func (r *run) name(current, coming string) {
 }
 
 func (r *run) Which(context.Context) (*pb.WhichReply, error) {
-	return &pb.WhichReply{Current: r.status.Load().Edition.Code}, nil
+	return &pb.WhichReply{Current: r.status.Load().Edition.Code, Coming: r.status.Load().ComingCode, Stopped: r.status.Load().Stopped}, nil
 }
 
 func (r *run) Fetch(_ context.Context, digest string) ([]byte, error) {
 	r.fetched++
+	if digest == unfit {
+		return nil, errors.New("it cannot be set up")
+	}
 	return r.bundles[digest], nil
 }
 
@@ -120,5 +125,56 @@ func TestNewCodeIsSetUpBeforehandAndNeedsNoSecondConsent(t *testing.T) {
 	testkit.Check(t, os.WriteFile(filepath.Join(r.Dir, cacheFolder, "changed"), nil, 0o600))
 	if err := <-ended; err != nil || r.printed.String() != "old\n"+next+"\n" || r.asked != 1 {
 		t.Errorf("it asked %d times, and printed %q (%v)", r.asked, &r.printed, err)
+	}
+}
+
+func TestOnlyThePresentCodeIsKept(t *testing.T) {
+	r := newRun(t)
+	for _, script := range []string{"echo 1", "echo 2", "echo 1"} {
+		digest := r.sign(r.authority, script)
+		r.name(digest, "")
+		testkit.Check(t, r.Train(t.Context(), r.Dir))
+		var names []string
+		for _, entry := range testkit.Must(os.ReadDir(r.Dir)) {
+			names = append(names, entry.Name())
+		}
+		if !slices.Equal(names, slices.Sorted(slices.Values([]string{short(digest), short(digest) + ".bundle", "accepted", "cache", "library"}))) {
+			t.Errorf("after %q it has %q", script, names)
+		}
+	}
+}
+
+const unfit = "0123456789ab"
+
+func TestCodeThatCannotBeSetUpIsReplacedOrStopped(t *testing.T) {
+	r := newRun(t)
+	r.status.Store(&trainer.Status{Edition: &trainer.Edition{Code: unfit}, Stopped: true})
+	if err := r.Prepare(t.Context()); !errors.Is(err, volunteer.ErrStopped) {
+		t.Errorf("in a stopped run it gives %v", err)
+	}
+	next := r.sign(r.authority, "echo corrected")
+	r.name(unfit, next)
+	testkit.Check(t, r.Prepare(t.Context()))
+	var looks atomic.Int32
+	r.Status = func(context.Context, string) (trainer.Status, error) {
+		if looks.Add(1) == 5 { // the peer has stayed for a while
+			r.name(next, "")
+		}
+		return *r.status.Load(), nil
+	}
+	if err := r.Train(t.Context(), r.Dir); err != nil || r.printed.String() != "corrected\n" {
+		t.Errorf("it printed %q (%v)", &r.printed, err)
+	}
+}
+
+func TestAVolunteerOutlastsAnEditionWithoutCode(t *testing.T) {
+	r := newRun(t)
+	r.name(r.sign(r.authority, "true"), "")
+	testkit.Check(t, r.Prepare(t.Context()))
+	r.name("", "")
+	for _, err := range []error{r.Offer(t.Context()), r.Train(t.Context(), r.Dir)} {
+		if !errors.Is(err, errNoCode) || volunteer.IsFatal(err) {
+			t.Errorf("it ends with %v", err)
+		}
 	}
 }

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	cacheFolder = "cache"
-	envPrefix   = "env-"
+	acceptedFile = "accepted"
+	cacheFolder  = "cache"
+	envPrefix    = "env-"
 )
 
 // An Offer is signed code that awaits the consent of the machine's owner, who can read it in Dir.
@@ -41,6 +42,18 @@ func envName(of bundle.Manifest) string {
 func (l *Launcher) prepare(ctx context.Context, digest string) (ready prepared, err error) {
 	l.preparing.Lock()
 	defer l.preparing.Unlock()
+	if ready, err = l.offer(ctx, digest); err != nil || l.OwnPython != "" {
+		return ready, err
+	}
+	ready.interpreter, err = python.SetUp(ctx, filepath.Join(l.Dir, envName(ready.Manifest)), ready.dir, ready.Manifest, l.Env, l.Output)
+	if errors.Is(err, python.ErrNoUV) {
+		return ready, volunteer.Fatal(err)
+	}
+	return ready, err
+}
+
+// offer unpacks some code, so that the owner can read it before they accept it.
+func (l *Launcher) offer(ctx context.Context, digest string) (ready prepared, err error) {
 	if err := os.MkdirAll(filepath.Join(l.Dir, cacheFolder), 0o700); err != nil {
 		return ready, err
 	}
@@ -53,21 +66,21 @@ func (l *Launcher) prepare(ctx context.Context, digest string) (ready prepared, 
 	if err := errors.Join(err, code.Unpack(ready.dir)); err != nil {
 		return ready, fmt.Errorf("cannot unpack the run's code in %s: %w", l.Dir, err)
 	}
-	if err := l.consent(ctx, Offer{code, digest, ready.dir}); err != nil || l.OwnPython != "" {
-		return ready, err
-	}
-	ready.interpreter, err = python.SetUp(ctx, filepath.Join(l.Dir, envName(code.Manifest)), ready.dir, code.Manifest, l.Env, l.Output)
-	if errors.Is(err, python.ErrNoUV) {
-		return ready, volunteer.Fatal(err)
-	}
-	return ready, err
+	return ready, l.consent(ctx, Offer{code, digest, ready.dir})
+}
+
+func (l *Launcher) bundlePath(digest string) string {
+	return filepath.Join(l.Dir, short(digest)+".bundle")
+}
+
+func (l *Launcher) stored(digest string) (bundle.Code, error) {
+	signed, _ := os.ReadFile(l.bundlePath(digest)) // none does not open either
+	return bundle.Open(signed, digest, l.Run)
 }
 
 // open fetches a bundle, unless a sound copy is on disk.
 func (l *Launcher) open(ctx context.Context, digest string) (bundle.Code, error) {
-	path := filepath.Join(l.Dir, short(digest)+".bundle")
-	signed, _ := os.ReadFile(path)
-	if code, err := bundle.Open(signed, digest, l.Run); err == nil {
+	if code, err := l.stored(digest); err == nil {
 		return code, nil
 	}
 	l.Log.Info("fetching the run's code", "code", short(digest))
@@ -79,24 +92,22 @@ func (l *Launcher) open(ctx context.Context, digest string) (bundle.Code, error)
 	if err != nil {
 		return code, volunteer.Fatal(fmt.Errorf("%w. None of it was run. Tell the run's organiser", err))
 	}
-	return code, atomicfile.Write(path, bytes.NewReader(signed))
+	return code, atomicfile.Write(l.bundlePath(digest), bytes.NewReader(signed))
+}
+
+func (l *Launcher) isAccepted() bool {
+	accepted, _ := os.ReadFile(filepath.Join(l.Dir, acceptedFile))
+	return string(accepted) == l.Run.Fingerprint()+"\n"
 }
 
 func (l *Launcher) consent(ctx context.Context, offer Offer) error {
-	path, fingerprint := filepath.Join(l.Dir, "accepted"), l.Run.Fingerprint()+"\n"
-	if accepted, _ := os.ReadFile(path); string(accepted) == fingerprint {
+	if l.isAccepted() {
 		return nil
 	}
-	if err := l.Ask(ctx, offer); err != nil {
-		return volunteer.Fatal(err)
-	}
-	return atomicfile.Write(path, strings.NewReader(fingerprint))
-}
-
-func (l *Launcher) removeEnvs(among []os.DirEntry) {
-	for _, entry := range among {
-		if strings.HasPrefix(entry.Name(), envPrefix) {
-			python.Remove(filepath.Join(l.Dir, entry.Name()))
+	if l.Ask != nil {
+		if err := l.Ask(ctx, offer); err != nil {
+			return volunteer.Fatal(err)
 		}
 	}
+	return atomicfile.Write(filepath.Join(l.Dir, acceptedFile), strings.NewReader(l.Run.Fingerprint()+"\n"))
 }

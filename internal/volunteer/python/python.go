@@ -55,8 +55,8 @@ func SetUp(ctx context.Context, dir, codeDir string, of bundle.Manifest, env []s
 		interpreter = filepath.Join(dir, "Scripts", "python.exe")
 	}
 	wanted, installed := filepath.Join(dir, "wanted.txt"), filepath.Join(dir, installedFile)
-	if exists(installed) && exists(interpreter) {
-		return interpreter, nil
+	if exists(installed) && exists(interpreter) && !hasLostPackages(ctx, interpreter) {
+		return interpreter, ctx.Err()
 	}
 	run := uv{codeDir, env, progress}.run
 	Remove(dir)
@@ -70,6 +70,13 @@ func SetUp(ctx context.Context, dir, codeDir string, of bundle.Manifest, env []s
 		return "", err
 	}
 	return interpreter, atomicfile.Rename(wanted, installed)
+}
+
+// hasLostPackages is true once the system's Python, to which an environment's only links, has become another version.
+func hasLostPackages(ctx context.Context, interpreter string) bool {
+	const ask = "import glob, sysconfig; print(len(glob.glob('*.dist-info', root_dir=sysconfig.get_path('purelib'))))"
+	packages, _ := exec.CommandContext(ctx, interpreter, "-I", "-c", ask).Output() // no answer is no reason to delete them
+	return string(bytes.TrimSpace(packages)) == "0"
 }
 
 func exists(path string) bool {

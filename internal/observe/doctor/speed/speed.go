@@ -16,6 +16,8 @@ const (
 	TopRate = 25e6
 	// Longest bounds a trial, even on a link that has stopped.
 	Longest = 8 * time.Second
+	// MostBytes is what a trial each way moves at the top rate.
+	MostBytes = 2 * TopRate * int64((warmUp+timedFor)/time.Second)
 
 	warmUp      = time.Second // for TCP to find the rate
 	timedFor    = 2 * time.Second
