@@ -44,6 +44,8 @@ type Receipt struct {
 	LearningRateFactor float64 `json:"learning_rate_factor"`
 	// Edition is the number of the code and recipe that were in force.
 	Edition uint64 `json:"edition,omitempty"`
+	// Inherited says that a release without checkpoints has decided the step, and so may have saved its state.
+	Inherited bool `json:"inherited,omitempty"`
 	// Loss is the weighted mean of those that its members gave, if any did.
 	Loss *float64 `json:"loss,omitempty"`
 	// History names the stage's results up to this step.

@@ -114,6 +114,7 @@ class Receipt(Message):
     rolled_back_to: int | None = None
     excerpt: bool = False
     suspended: Sequence[Drop] = ()  # the peers that this step has put out of the later ones
+    inherited: bool = False  # a release without checkpoints has decided it
 
     @property
     def members(self) -> list[Member]:

@@ -399,6 +399,8 @@ class Replica:
                 self.part.update(receipt.learning_rate_factor, receipt.norm, to_save=reply.get("save", False), by=twice)
             if not self._bears_out(receipt.step, twice.agrees_with(self._seal.buckets)):
                 return receipt
+        if receipt.inherited:  # as if it had loaded the older release's file of this step, which has no count
+            self.part.updates = receipt.step
         self._reach(State(receipt.stage, receipt.step, receipt.history))
         self._save_if_asked(reply)
         return receipt
