@@ -2299,6 +2299,8 @@ type Report struct {
 	OverLimitWithAside *uint64 `protobuf:"varint,140,opt,name=over_limit_with_aside,json=overLimitWithAside,proto3,oneof" json:"over_limit_with_aside,omitempty"`
 	// It is for want of descriptors that it has no room.
 	OutOfFiles bool `protobuf:"varint,231,opt,name=out_of_files,json=outOfFiles,proto3" json:"out_of_files,omitempty"`
+	// Its volunteer's monthly cap allows it no more of a rehearsal.
+	Sparing bool `protobuf:"varint,315,opt,name=sparing,proto3" json:"sparing,omitempty"`
 	// Set by an archive, which is then given no seat.
 	Archive *ArchiveReport `protobuf:"bytes,70,opt,name=archive,proto3" json:"archive,omitempty"`
 	// For each stage, the latest step of which the peer has had a receipt or a snapshot in this life.
@@ -2535,6 +2537,13 @@ func (x *Report) GetOverLimitWithAside() uint64 {
 func (x *Report) GetOutOfFiles() bool {
 	if x != nil {
 		return x.OutOfFiles
+	}
+	return false
+}
+
+func (x *Report) GetSparing() bool {
+	if x != nil {
+		return x.Sparing
 	}
 	return false
 }
@@ -3563,7 +3572,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x05_loss\"1\n" +
 	"\x04Miss\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xe2\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\xfd\n" +
 	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
@@ -3597,7 +3606,8 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\bstanding\x18\x14 \x01(\v2\x17.swarmweave.v1.StandingR\bstanding\x127\n" +
 	"\x15over_limit_with_aside\x18\x8c\x01 \x01(\x04H\x00R\x12overLimitWithAside\x88\x01\x01\x12!\n" +
 	"\fout_of_files\x18\xe7\x01 \x01(\bR\n" +
-	"outOfFiles\x126\n" +
+	"outOfFiles\x12\x19\n" +
+	"\asparing\x18\xbb\x02 \x01(\bR\asparing\x126\n" +
 	"\aarchive\x18F \x01(\v2\x1c.swarmweave.v1.ArchiveReportR\aarchive\x12'\n" +
 	"\x04seen\x18\x15 \x03(\v2\x13.swarmweave.v1.MarkR\x04seen\x126\n" +
 	"\tseen_plan\x18\xd0\x05 \x01(\v2\x18.swarmweave.v1.TestimonyR\bseenPlan\x12;\n" +

@@ -28,7 +28,7 @@ func (p *pacing) fillers() (wants []want) {
 	}
 	for seat, way := range p.accesses {
 		switch peer, probe := &p.Peers[seat], &p.Peers[seat].Probes[way]; {
-		case peer.Unheard, way == Down && peer.Fetching:
+		case peer.Unheard, p.sitsOut(seat), way == Down && peer.Fetching:
 		case way == Up && p.Rehearsing && peer.Sited: // the round's own flows may all cross a shared link, which would pass for each peer's own
 			isFar := func(other int) bool { return p.Links.ports[other] != p.Links.ports[seat] }
 			for _, other := range p.partners(seat, way, slices.DeleteFunc(slices.Concat(seats[seat:], seats[:seat]), isFar)) {
@@ -44,6 +44,8 @@ func (p *pacing) fillers() (wants []want) {
 	return wants
 }
 
+func (p *pacing) sitsOut(seat int) bool { return p.Rehearsing && p.Peers[seat].Sparing }
+
 // partners are the first of some peers that can be the other end of a link's filler.
 func (p *pacing) partners(seat int, way Way, among []int) (partners []int) {
 	for _, i := range among {
@@ -52,7 +54,7 @@ func (p *pacing) partners(seat int, way Way, among []int) (partners []int) {
 		if hasIdleDownlink := other.Quarantined && !other.Unheard; way == Up {
 			takes = (takes && !other.Fetching) || hasIdleDownlink
 		}
-		if canDial := other.Reachable || p.Peers[seat].Reachable; takes && canDial && p.mayOpen(seat, i) {
+		if canDial := other.Reachable || p.Peers[seat].Reachable; takes && canDial && !p.sitsOut(i) && p.mayOpen(seat, i) {
 			partners = append(partners, i)
 		}
 		if len(partners) == partnersEach {

@@ -73,3 +73,23 @@ func TestFillerFlowsOnlyWhileAProbeIsAskedFor(t *testing.T) {
 		t.Errorf("filler before: %v, during: %v, after: %v", before, during, after)
 	}
 }
+
+func TestARehearsalSparesAPeerWithLittleOfItsCapLeft(t *testing.T) {
+	const sparing = 1
+	p, r := begun(rand.New(rand.NewPCG(1, 0)), 5)
+	r.Started, r.Timed, r.Rehearsing, r.Peers[sparing].Sparing = false, false, true, true
+	for seat := range r.Peers {
+		p.Probe(start, r.Peers[seat].Probes, pacer.Up, r.Links.All[forecast.Uplink(seat)], 1e9)
+	}
+	fills := map[bool]bool{} // by whether the flow is the sparing peer's
+	for from, pace := range p.Pace(start, r) {
+		for _, f := range pace.Flows {
+			if f.Filler {
+				fills[from == sparing || f.Seat == sparing] = true
+			}
+		}
+	}
+	if fills[true] || !fills[false] {
+		t.Errorf("its flows have filler: %t, and the others': %t", fills[true], fills[false])
+	}
+}

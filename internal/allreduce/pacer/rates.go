@@ -52,7 +52,7 @@ func (p *pacing) ofEach(part float64) []float64 {
 
 func (p *pacing) setRates() {
 	for _, f := range p.Flows {
-		f.Rate, f.named, f.filler, f.flush, f.standsInFor = 0, false, p.Rehearsing, false, nil
+		f.Rate, f.named, f.filler, f.flush, f.standsInFor = 0, false, p.Rehearsing && !p.sitsOut(f.From) && !p.sitsOut(f.To), false, nil
 	}
 	fillers, seeders := p.fillers(), p.seeders()
 	p.Division = bandwidth.Division{Capacities: p.allowances(), Used: p.ofEach(0)}

@@ -51,6 +51,8 @@ type Peer struct {
 
 	// Its links have been in a round or a rehearsal; they have not, and it rests while they are probed; it is out for a slow one.
 	Measured, Auditions, Quarantined bool
+	// Sparing says that its monthly cap allows it no more of a rehearsal.
+	Sparing bool
 	// Its sockets hold bytes that nobody wants; they may, as it has just lost slices and has parts left.
 	Flush, HasShed bool
 	// Lightened says that it has lately lost all its slices for a fallen link, and has parts left.

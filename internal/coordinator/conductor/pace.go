@@ -57,7 +57,7 @@ func (s *stage) peerToPace(now time.Time, seat *seat) pacer.Peer {
 		Reachable: seat.address() != "", Aggregates: seat.aggregates(), Sited: seat.site >= 0,
 		Quiet: seat.IsQuiet(now), Unheard: seat.IsUnheard(now), Idle: seat.gone != nil || seat.IsUnheard(now),
 		HandedIn: seat.Known(), Holds: seat.holds(), Lagging: seat.download.lagging, Fetching: seat.mayBeFetching(), DueIn: s.deadline,
-		Measured: seat.measured, Auditions: !seat.measured && seat.repose.IsProbed(), Quarantined: seat.quarantined,
+		Measured: seat.measured, Auditions: !seat.measured && seat.repose.IsProbed(), Quarantined: seat.quarantined, Sparing: seat.last.GetSparing(),
 		Flush: seat.flush, Part: [2]float64{s.partOf(seat, outbound), s.partOf(seat, inbound)},
 		Progress: seat.progress, AdvancedAt: seat.download.advancedAt,
 		Traffic: seat.traffic, Stale: now.Sub(seat.trafficAt) > 2*s.beat().report, RoundTrips: seat.roundTrip,
