@@ -1411,7 +1411,11 @@ type Advice struct {
 	// The results before the floor that an archive's script has yet to be done with, as far as anybody has them. Custodians fetch them.
 	HeldBack *Span `protobuf:"bytes,701,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// What a disk must hold for the stage to go on. It is 0 unless no volunteer of the stage allows that much.
-	NeededBytes   uint64 `protobuf:"varint,702,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
+	NeededBytes uint64 `protobuf:"varint,702,opt,name=needed_bytes,json=neededBytes,proto3" json:"needed_bytes,omitempty"`
+	// The steps between the two ends of each were given up, in the other stages.
+	GivenUp []*Span `protobuf:"bytes,703,rep,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// Checkpoints before the floor on which the last editions began, and that no archive has. They are kept, without results.
+	Boundaries    []*Named `protobuf:"bytes,704,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1588,20 @@ func (x *Advice) GetNeededBytes() uint64 {
 		return x.NeededBytes
 	}
 	return 0
+}
+
+func (x *Advice) GetGivenUp() []*Span {
+	if x != nil {
+		return x.GivenUp
+	}
+	return nil
+}
+
+func (x *Advice) GetBoundaries() []*Named {
+	if x != nil {
+		return x.Boundaries
+	}
+	return nil
 }
 
 type Source_Holder struct {
@@ -1773,7 +1791,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\vArchiveCopy\x124\n" +
 	"\x06holder\x18\x01 \x01(\v2\x1c.swarmweave.v1.Source.HolderR\x06holder\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12#\n" +
-	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xcf\x06\n" +
+	"\rfetched_bytes\x18\x03 \x01(\x04R\ffetchedBytes\"\xb7\a\n" +
 	"\x06Advice\x12+\n" +
 	"\x04goal\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\x04goal\x125\n" +
 	"\trollbacks\x18F \x03(\v2\x17.swarmweave.v1.RollbackR\trollbacks\x126\n" +
@@ -1797,7 +1815,11 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\bway_back\x18\xd0\x05 \x01(\v2\x12.swarmweave.v1.WayR\awayBack\x12&\n" +
 	"\x0ereplaced_below\x18\xbc\x05 \x03(\x04R\rreplacedBelow\x121\n" +
 	"\theld_back\x18\xbd\x05 \x01(\v2\x13.swarmweave.v1.SpanR\bheldBack\x12\"\n" +
-	"\fneeded_bytes\x18\xbe\x05 \x01(\x04R\vneededBytesB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
+	"\fneeded_bytes\x18\xbe\x05 \x01(\x04R\vneededBytes\x12/\n" +
+	"\bgiven_up\x18\xbf\x05 \x03(\v2\x13.swarmweave.v1.SpanR\agivenUp\x125\n" +
+	"\n" +
+	"boundaries\x18\xc0\x05 \x03(\v2\x14.swarmweave.v1.NamedR\n" +
+	"boundariesB.Z,github.com/commonweal/swarmweave/internal/pbb\x06proto3"
 
 var (
 	file_swarmweave_v1_state_proto_rawDescOnce sync.Once
@@ -1868,12 +1890,14 @@ var file_swarmweave_v1_state_proto_depIdxs = []int32{
 	16, // 31: swarmweave.v1.Advice.custodians:type_name -> swarmweave.v1.Source.Holder
 	4,  // 32: swarmweave.v1.Advice.way_back:type_name -> swarmweave.v1.Way
 	5,  // 33: swarmweave.v1.Advice.held_back:type_name -> swarmweave.v1.Span
-	16, // 34: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	5,  // 34: swarmweave.v1.Advice.given_up:type_name -> swarmweave.v1.Span
+	10, // 35: swarmweave.v1.Advice.boundaries:type_name -> swarmweave.v1.Named
+	16, // 36: swarmweave.v1.Source.Holder.relay:type_name -> swarmweave.v1.Source.Holder
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_state_proto_init() }

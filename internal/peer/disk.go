@@ -67,7 +67,7 @@ func (p *Peer) admitUnread(report *pb.Report) {
 	unread := !p.state.checked || p.unread.Load() > 0 || p.state.doubted > 0 || p.member.HasSpoilt()
 	for _, standing := range append([]*pb.Standing{report.Standing}, report.Archive.GetStages()...) {
 		if standing != nil {
-			standing.Unread = unread
+			standing.Unread, standing.DiskLimitBytes = unread, uint64(p.config.DiskBytes)
 		}
 	}
 }

@@ -71,3 +71,14 @@ func TestAPeerThatLeavesWithAFileUnreadSaysToKeepItsFolder(t *testing.T) {
 		t.Errorf("it says %q", said)
 	}
 }
+
+func TestAPeerWhoseLimitStopsItsStageLeavesAndNamesTheFigure(t *testing.T) {
+	p := isolatedPeer(t)
+	p.config.DiskBytes = 36e6
+	if p.heed(&pb.Order{Advice: &pb.Advice{NeededBytes: 50e6}}); len(p.unfit) > 0 {
+		t.Fatalf("all has fitted so far, and yet: %v", <-p.unfit)
+	}
+	if p.heed(&pb.Order{Advice: &pb.Advice{NeededBytes: 172e6}}); len(p.unfit) == 0 || !strings.Contains((<-p.unfit).Error(), "--disk-mb 172 ") {
+		t.Error("it stays, or does not say what it needs")
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -111,7 +112,14 @@ func (h host) SetUndoneAside(item *shelf.Item) {
 
 // heed takes what an order says of the state. It must come before the order's schedule is followed.
 func (p *Peer) heed(order *pb.Order) {
-	if rollbacks := checkpoint.Rollbacks(order.Advice.GetRollbacks()); len(rollbacks) > 0 {
+	p.checkRoom(order.Advice.GetNeededBytes())
+	rollbacks := checkpoint.Rollbacks(slices.Clip(order.Advice.GetRollbacks()))
+	for _, span := range order.Advice.GetGivenUp() { // a result's file does not name its stage
+		if slices.ContainsFunc(p.state.shelf.States(), func(item *shelf.Item) bool { return item.Stage == span.Stage }) || !p.state.checked {
+			rollbacks = append(rollbacks, &pb.Rollback{ToStep: span.FromStep, AtStep: span.ToStep})
+		}
+	}
+	if len(rollbacks) > 0 {
 		p.results.Spare(resultstore.Undone{Has: rollbacks.Undid, Dir: filepath.Join(p.config.Dir, asideFolder+"-results")})
 	}
 	p.unadvised = p.unadvised && order.Stay == nil

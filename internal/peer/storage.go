@@ -96,6 +96,13 @@ func (p *Peer) checkDisk(layout vector.Layout) {
 	}
 }
 
+// checkRoom stops a peer whose limit would stop its stage. What that needs is reckoned amply, so half of it is given a try.
+func (p *Peer) checkRoom(neededBytes uint64) {
+	if limit := uint64(p.config.DiskBytes); 0 < limit && limit < neededBytes && (2*limit < neededBytes || p.results.Quota.Refused() != nil) {
+		p.quit(fmt.Errorf("this peer's stage needs more room for its checkpoints, and the steps between them: keep this folder, and give --disk-mb %d or more", (neededBytes-1)/1e6+1))
+	}
+}
+
 // keep puts a whole result on disk, and tells the conductor how that went.
 func (p *Peer) keep(r *member.Result) {
 	err := r.File.(*resultstore.File).Keep()

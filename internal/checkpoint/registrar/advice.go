@@ -12,11 +12,11 @@ import (
 const mostPeers = 32
 
 // Advise answers a peer's standing. Its goal is the stage's last step.
-func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advice {
-	s := r.stages[stage]
+func (r *Registrar) Advise(id uint64, standing *pb.Standing, index int) *pb.Advice {
+	s := r.stages[index]
 	advice := &pb.Advice{
 		Goal: &pb.Position{Stage: s.index, Step: s.decided()}, Rollbacks: s.rollbacks(), ResultBytes: s.resultBytes(),
-		Floors: r.floors, SafeStep: s.floor, HeldBack: s.heldBack, Appointment: &pb.Appointment{Attempt: s.id, Step: s.step, Spared: s.isSpared(id)}, DisagreedIn: s.faults[id].disagreedIn,
+		Floors: r.floors, SafeStep: s.floor, NeededBytes: s.lackedBytes, Appointment: &pb.Appointment{Attempt: s.id, Step: s.step, Spared: s.isSpared(id)}, DisagreedIn: s.faults[id].disagreedIn,
 		SavesEachStep: find(s.savers, id) != nil, Custodian: find(s.custodians, id) != nil, Large: s.isLarge(), WayBack: s.rewind.waysBack[s.index],
 	}
 	hasFiles := r.stagesOf(standing, -1)
@@ -25,13 +25,22 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 		proof := other.proofFor(id, standing)
 		advice.ReplacedBelow[other.index] = uint64(proof)
 		if _, wasThere := other.ableAt[id]; other == s || wasThere || slices.Contains(hasFiles, other) { // its disk may not know of which stage a result is
-			advice.SafeStep = min(advice.SafeStep, other.safeStep(proof))
+			advice.SafeStep = min(advice.SafeStep, other.safeStep(proof, standing))
+		}
+		for _, back := range other.rollbacks() {
+			if other != s {
+				advice.GivenUp = append(advice.GivenUp, &pb.Span{Stage: other.index, FromStep: back.ToStep, ToStep: back.AtStep})
+			}
 		}
 	}
+	if s.hasRoomToHoldBack(standing) {
+		advice.HeldBack = s.heldBack
+	}
+	for _, l := range s.boundaries {
+		advice.Boundaries = append(advice.Boundaries, s.nameFor(id, standing, l))
+	}
 	for _, l := range s.listed {
-		advice.Checkpoints = append(advice.Checkpoints, &pb.Named{
-			Source: l.sourceFor(id, standing), Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id), UnauditedStep: l.UnauditedStep,
-		})
+		advice.Checkpoints = append(advice.Checkpoints, s.nameFor(id, standing, l))
 	}
 	for _, p := range s.custodians {
 		if advice.Custodians = append(advice.Custodians, p.Holder); p.Archive {
@@ -56,6 +65,12 @@ func (r *Registrar) Advise(id uint64, standing *pb.Standing, stage int) *pb.Advi
 		advice.Released = p != nil && p.Finishing && s.releases(p)
 	}
 	return advice
+}
+
+func (s *stage) nameFor(id uint64, standing *pb.Standing, l listing) *pb.Named {
+	return &pb.Named{
+		Source: l.sourceFor(id, standing), Sketch: l.Sketch, Settled: l.Settled, Basis: l.Basis, Own: s.isOwn(l, id), UnauditedStep: l.UnauditedStep,
+	}
 }
 
 // sourceFor names no holders to a peer that has the file, as every order has advice. One that fetches it is also told of those just ahead.
@@ -103,6 +118,9 @@ func (s *stage) isOwn(l listing, id uint64) bool {
 func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *pb.ArchiveAdvice {
 	s := r.stages[stage]
 	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), MakesFirst: s.isBare, Pipelined: r.config.Pipelined}
+	if s.heldBack != nil { // even if it is full
+		advice.Advice.SafeStep = min(advice.Advice.SafeStep, s.heldBack.FromStep)
+	}
 	advice.Advice.Custodian, advice.Advice.Take, advice.Advice.Appointment.Spared = true, s.take, false // also before a view has it
 	if s.check != nil {
 		advice.Advice.Take = s.bridged

@@ -18,10 +18,13 @@ type custody struct {
 	listed []listing
 	// floor is the step of the first. base is the same, but for any that are listed only as nobody has the others.
 	floor, base uint64
-	proof       checkpoint.Proof  // of the disks that stay
-	partedAt    map[uint64]uint64 // by leaver: the last step that it answers for
-	audits      map[uint64]audit  // by computing archive
-	heldBack    *pb.Span          // or nil
+	proof       checkpoint.Proof          // of the disks that stay
+	partedAt    map[uint64]uint64         // by leaver: the last step that it answers for
+	audits      map[uint64]audit          // by computing archive
+	lackedBytes uint64                    // see shortfall
+	boundaries  []listing                 // older than those listed
+	archived    map[uint64][]*pb.Snapshot // by archive: what it last said that it has
+	heldBack    *pb.Span                  // or nil
 }
 
 type listing struct {
@@ -48,12 +51,16 @@ func (s *stage) source(file *pb.Snapshot) *pb.Source {
 	return source
 }
 
+func (s *stage) listingOf(record *pb.Checkpoint) listing {
+	file := s.fileIn(record)
+	named := &pb.Named{Source: s.source(snapshotOf(record.Step, file)), Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis, UnauditedStep: file.UnauditedStep}
+	return listing{Named: named, record: record}
+}
+
 // list adds an older checkpoint than those listed. With no record it is that of step 0.
 func (s *stage) list(record *pb.Checkpoint) {
 	if s.floor = record.GetStep(); record != nil {
-		file := s.fileIn(record)
-		named := &pb.Named{Source: s.source(snapshotOf(record.Step, file)), Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis, UnauditedStep: file.UnauditedStep}
-		s.listed = append(s.listed, listing{Named: named, record: record})
+		s.listed = append(s.listed, s.listingOf(record))
 	} else if s.first != nil {
 		s.listed = append(s.listed, listing{Named: &pb.Named{Source: s.source(s.first), Settled: true, Basis: pb.Checkpoint_BASIS_FIRST}})
 	}

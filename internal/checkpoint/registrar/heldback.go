@@ -5,6 +5,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
 // Results are kept for a computing archive that is away or behind, within these.
@@ -12,6 +13,13 @@ const mostHeldBackSteps, mostHeldBackBytes = 1000, 2 << 30
 
 // An audit is how far an archive's script has come. After a restart it goes on from what it has saved.
 type audit struct{ savedStep, liveStep uint64 }
+
+// noteAuthor lets a new leader know of a computing archive that is away, and has made no checkpoint yet.
+func (s *stage) noteAuthor(first *pb.FirstWeights) {
+	if _, isKnown := s.audits[first.AuthorId]; first.Author == identity.ArchiveName && !isKnown {
+		s.audits[first.AuthorId] = audit{}
+	}
+}
 
 func (s *stage) lastComputedBy(id uint64) uint64 {
 	for _, record := range slices.Backward(s.present) {
@@ -60,11 +68,11 @@ func (s *stage) heldBackOf(p *Peer) checkpoint.Proof {
 }
 
 // safeStep is the last whose result a peer may delete.
-func (s *stage) safeStep(proof checkpoint.Proof) uint64 {
+func (s *stage) safeStep(proof checkpoint.Proof, standing *pb.Standing) uint64 {
 	switch {
 	case !proof.Replaces(s.floor):
 		return 0
-	case s.heldBack != nil:
+	case s.hasRoomToHoldBack(standing):
 		return s.heldBack.FromStep
 	}
 	return s.floor

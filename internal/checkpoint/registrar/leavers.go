@@ -60,14 +60,15 @@ func (s *stage) heirs() []*Peer {
 // checkpoint's file, the results that are held back for an archive, or the way to its last step.
 func (s *stage) isOwed(leaver *Peer) bool {
 	heirs := s.heirs()
-	isOwed := func(step uint64, claim func(*Peer) checkpoint.Proof) bool {
+	isOwed := func(heirs []*Peer, step uint64, claim func(*Peer) checkpoint.Proof) bool {
 		return len(heirs) > 0 && !s.agreed(heirs, claim).Replaces(step)
 	}
 	newest := s.fileAt(s.newest().GetStep())
-	if Holds(leaver.Standing, newest) && isOwed(newest.Step, func(p *Peer) checkpoint.Proof { return fileOf(p, newest) }) {
+	if Holds(leaver.Standing, newest) && isOwed(heirs, newest.Step, func(p *Peer) checkpoint.Proof { return fileOf(p, newest) }) {
 		return true
 	}
-	if has := leaver.HeldBack.GetToStep(); s.heldBack != nil && has > s.heldBack.FromStep && isOwed(min(has, s.heldBack.ToStep), s.heldBackOf) {
+	roomy := those(heirs, func(p *Peer) bool { return s.hasRoomToHoldBack(p.Standing) })
+	if has := leaver.HeldBack.GetToStep(); s.heldBack != nil && has > s.heldBack.FromStep && isOwed(roomy, min(has, s.heldBack.ToStep), s.heldBackOf) {
 		return true
 	}
 	// It may have results that no span of its own shows, but an heir that is held up has asked it for those in vain.
@@ -78,5 +79,5 @@ func (s *stage) isOwed(leaver *Peer) bool {
 	}
 	heirs = those(heirs, func(p *Peer) bool { return p.Full || !p.isHeldUp() || own > 0 && !claim(p).Replaces(own) })
 	hasTrained := leaver.Trainer != nil || len(leaver.Saved)+len(leaver.Saves)+len(leaver.Spans) > 0
-	return hasTrained && s.partedAt[leaver.id()] > 0 && isOwed(s.partedAt[leaver.id()], claim)
+	return hasTrained && s.partedAt[leaver.id()] > 0 && isOwed(heirs, s.partedAt[leaver.id()], claim)
 }

@@ -104,3 +104,37 @@ func TestResultsAreHeldBackForEachOfTwoArchives(t *testing.T) {
 		t.Errorf("the results up to step %d may go", s.advice(s.peers[0]).SafeStep)
 	}
 }
+
+func TestWithoutAnArchiveTheVolunteersKeepTheCheckpointsOnWhichTheLastEditionsBegan(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.controls = &pb.Controls{Boundaries: []uint64{16, 32}}
+	s.train(100)
+	advice := s.advice(s.peers[0])
+	if len(advice.Boundaries) != 2 || !checkpoint.Same(advice.Boundaries[0].Source.Snapshot, s.fileAt(16, 0)) || advice.SafeStep != 80 {
+		t.Errorf("it is to keep %v, and the results after step %d", advice.Boundaries, advice.SafeStep)
+	}
+}
+
+func TestTheLedgerKeepsTheRecordsOfWhatAnAbsentArchiveHas(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.config.Last, s.config.Interval = make([]*pb.Receipt, 128), 2 // so that each stage has room for 16
+	s.takeOver()
+	s.train(30)
+	archive, kept := s.archive(false), s.written[2].Step
+	archive.hold(s.fileAt(kept, 0))
+	s.pass(beat)
+	archive.dead = true
+	s.train(300)
+	archive.dead = false
+	if s.pass(beat); s.forgotten == 0 || !slices.Contains(s.Glance(0).HeldSteps, kept) {
+		t.Errorf("%d records have gone, and step %d is not among %v", s.forgotten, kept, s.Glance(0).HeldSteps)
+	}
+}
+
+func TestANewLeaderHoldsResultsBackForTheArchiveThatMadeTheFirstWeights(t *testing.T) {
+	s := newSwarm(t, 3)
+	s.FirstWeights([]*pb.FirstWeights{{Snapshot: &pb.Snapshot{SizeBytes: s.stateBytes}, Author: "archive", AuthorId: 9}})
+	if s.train(70); s.advice(s.peers[0]).SafeStep != 0 {
+		t.Errorf("the results up to step %d may go", s.advice(s.peers[0]).SafeStep)
+	}
+}

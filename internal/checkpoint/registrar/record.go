@@ -231,12 +231,12 @@ func (s *stage) forgive(now time.Time) {
 }
 
 // thin keeps the records within their bound. What goes is of steps that were given up, or else leaves the smallest gap
-// for its age. A record whose file somebody has goes last.
+// for its age. A record whose file somebody has, or an archive had when it was last heard, goes last.
 func (l *line) thin() {
 	if len(l.records) <= max(leastRecords, mostFiles/len(l.stages)) {
 		return
 	}
-	held, floor := l.members[0].heldSteps(), l.members[0].floor
+	held, floor, boundaries := l.members[0].heldSteps(), l.members[0].floor, l.boundarySteps()
 	cheapest, least := -1, 0.0
 	for i := 1; i < len(l.records)-1; i++ {
 		step := l.records[i].Step
@@ -244,7 +244,9 @@ func (l *line) thin() {
 		switch _, isHeld := slices.BinarySearch(held, step); {
 		case l.rollbacks().Undid(step):
 			worth = 0
-		case isHeld || step >= floor && l.records[i].Settled:
+		case slices.Contains(boundaries, step):
+			worth += 2
+		case isHeld || l.members[0].isArchived(step) || step >= floor && l.records[i].Settled:
 			worth++
 		}
 		if cheapest < 0 || worth < least {

@@ -138,7 +138,7 @@ func New(now time.Time, config Config) *Registrar {
 		}
 		l := r.lines[len(r.lines)-1]
 		s := &stage{line: l, index: uint32(index), last: last, receipts: map[uint64]*pb.Receipt{last.GetStep(): last}, ableAt: map[uint64]time.Time{}, faults: map[uint64]fault{}}
-		s.partedAt, s.audits = map[uint64]uint64{}, map[uint64]audit{}
+		s.partedAt, s.audits, s.archived = map[uint64]uint64{}, map[uint64]audit{}, map[uint64][]*pb.Snapshot{}
 		l.members, r.stages = append(l.members, s), append(r.stages, s)
 	}
 	for _, record := range config.Checkpoints {
@@ -169,6 +169,7 @@ func (r *Registrar) FirstWeights(all []*pb.FirstWeights) {
 	for _, first := range all {
 		if at := first.GetSnapshot(); at != nil && int(at.Stage) < len(r.stages) {
 			r.stages[at.Stage].first = at
+			r.stages[at.Stage].noteAuthor(first)
 		}
 	}
 	for _, s := range r.stages {
@@ -243,6 +244,9 @@ func (r *Registrar) review() {
 	for _, s := range r.stages {
 		s.holdBack()
 		s.noteLeavers()
+		s.noteArchived()
+		s.listBoundaries()
+		s.lackedBytes = s.shortfall()
 		r.floors[s.index] = s.floor
 	}
 }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -91,4 +92,26 @@ func TestAResultWhoseSyncHasFailedCountsOnlyOnceItIsWrittenAnew(t *testing.T) {
 	if span, kept := r.disk.Span(0, 1), r.disk.Results()[0].File; span.ToStep != 1 || span.UnsyncedStep != 0 || kept == failed || numberIn(kept) != 1e6 {
 		t.Errorf("with room again, it reports %v", span)
 	}
+}
+
+func TestStatesThatAnotherStageHasGivenUpAreSetAside(t *testing.T) {
+	r := newRig(t, false)
+	r.advice.SavesEachStep = true
+	r.train(3)
+	r.disk.Heed(&pb.Advice{
+		Goal: &pb.Position{Stage: 1, Step: 40}, Floors: []uint64{16, 16}, ReplacedBelow: []uint64{40, 40}, GivenUp: []*pb.Span{{FromStep: 2, ToStep: 4}},
+	})
+	if r.wait(3 * time.Second); !slices.Equal(r.disk.aside, []uint64{3}) {
+		t.Errorf("it has set the steps %v aside", r.disk.aside)
+	}
+}
+
+func TestACustodianFetchesAndKeepsTheCheckpointOnWhichAnEditionBegan(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(48)
+	r.advice.Custodian, r.advice.Boundaries = true, []*pb.Named{r.name(16)}
+	r.name(32)
+	r.name(48)
+	r.wait(10 * time.Second)
+	r.wantStates(16, 32, 48)
 }

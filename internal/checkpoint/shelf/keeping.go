@@ -68,10 +68,14 @@ func (s *Shelf) Sealed(now time.Time, item *Item, ok bool) {
 	}
 }
 
+func (s *Shelf) named() []*pb.Named {
+	return slices.Concat(s.advice.GetBoundaries(), s.advice.GetCheckpoints())
+}
+
 // sources lists the files that the advice names for this disk, the most urgent first.
 func (s *Shelf) sources(withCheckpoints bool) []*pb.Source {
 	sources := []*pb.Source{s.advice.GetAppointment().GetCheck(), s.advice.GetTake()}
-	for _, named := range slices.Backward(s.advice.GetCheckpoints()) {
+	for _, named := range slices.Backward(s.named()) {
 		if withCheckpoints {
 			sources = append(sources, named.Source)
 		}
@@ -104,7 +108,7 @@ func (s *Shelf) isAppointed(item *Item) bool {
 
 // label notes what the advice says of each state.
 func (s *Shelf) label() {
-	for _, named := range s.advice.GetCheckpoints() {
+	for _, named := range s.named() {
 		if item := s.find(named.GetSource().GetSnapshot()); item != nil {
 			item.Named = named
 		}
@@ -116,7 +120,9 @@ func (s *Shelf) label() {
 
 // stock fetches what this disk is to have whether or not a trainer needs it. Whatever fails is tried at the next tick.
 func (s *Shelf) stock(now time.Time) {
-	sources := s.sources(s.advice.Custodian)
+	sources := slices.DeleteFunc(s.sources(s.advice.Custodian), func(source *pb.Source) bool {
+		return source.Snapshot.Step < s.Floor() && len(source.Holders) == 0 // it may be lost, and yet be named for good
+	})
 	// A link that is slower than the checkpoints come would never finish one, if each newer one went first.
 	if i := slices.IndexFunc(sources, s.isHalfFetched); i >= 0 {
 		sources = slices.Insert(sources, 0, sources[i])

@@ -20,7 +20,7 @@ const (
 // sweep removes what is spare and has been replaced, and sets aside what is of steps that were given up.
 func (s *Shelf) sweep(now time.Time) {
 	for _, item := range slices.Concat(s.states, s.Results()) {
-		if s.isOfStage(item) && !s.isPresent(item) && item.Result() != nil && !slices.Contains(s.pinned, item) {
+		if s.isGivenUp(item) && item.Result() != nil && !slices.Contains(s.pinned, item) {
 			s.host.SetUndoneAside(item)
 			s.Drop(item)
 		}
@@ -40,6 +40,12 @@ func (s *Shelf) sweep(now time.Time) {
 		}
 	}
 	maps.DeleteFunc(s.receipts, func(at place, _ *pb.Receipt) bool { return at.step < s.keepAfter() && !onWay[at.step] })
+}
+
+func (s *Shelf) isGivenUp(item *Item) bool {
+	return s.isOfStage(item) && !s.isPresent(item) || slices.ContainsFunc(s.advice.GivenUp, func(span *pb.Span) bool {
+		return span.Stage == item.Stage && span.FromStep < item.Step && item.Step < span.ToStep
+	})
 }
 
 func ofStage(all []uint64, stage uint32) uint64 {

@@ -158,6 +158,7 @@ func (j *judge) wantsRoom(stage uint32) *want {
 			switch {
 			case s != nil && s.Stage == stage && !isNamed:
 				unnamed++
+			case isNamed && j.isBoundary(s.Stage, s.Step):
 			case s != nil && s.Stage == stage && s.Step+2*j.w.interval < safeStep, s == nil && f.step+keptAtMost < safeStep:
 				return &want{disksBounded, fmt.Sprintf("%s keeps a file of step %d (a state: %v), though nothing before step %d is needed", p.name, f.step, s != nil, safeStep)}
 			}
@@ -167,4 +168,11 @@ func (j *judge) wantsRoom(stage uint32) *want {
 		}
 	}
 	return nil
+}
+
+// isBoundary reports whether one of the last editions began on a checkpoint.
+func (j *judge) isBoundary(stage uint32, step uint64) bool {
+	return slices.ContainsFunc(j.w.controls.GetBoundaries(), func(boundary uint64) bool {
+		return step > 0 && step == newestStep(slices.DeleteFunc(j.present(stage), func(n *named) bool { return n.step > boundary }))
+	})
 }

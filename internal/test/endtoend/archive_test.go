@@ -55,3 +55,22 @@ func TestAnArchiveCopiesQuantizedResultsAndServesThemAfterARestart(t *testing.T)
 	s.settle()
 	s.wantToCatchUp(ben, p)
 }
+
+func TestAnArchiveTakesALostRecordFromTheLedger(t *testing.T) {
+	s := newSwarm(t, oneGroup)
+	archive, all := s.addArchive(), s.add(2)
+	s.settle()
+	p := past{{}}
+	records := func(step uint64) []string {
+		return testkit.Must(filepath.Glob(filepath.Join(archive.config.Dir, "checkpoint-records", fmt.Sprintf("step-%d-*", step))))
+	}
+	for step := uint64(1); step <= 3; step++ { // so that no advice has the first record any more
+		p = s.train(p, step, all)
+		testkit.Eventually(t, "the checkpoint's record", func() bool { return len(records(step)) > 0 })
+	}
+	archive.stop()
+	testkit.Check(t, os.Remove(records(1)[0]))
+	s.start(archive)
+	testkit.Eventually(t, "the lost record", func() bool { return len(records(1)) > 0 })
+	s.awaitArchived(archive, "checkpoints", 1)
+}

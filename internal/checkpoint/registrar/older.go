@@ -1,0 +1,49 @@
+package registrar
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// The older checkpoints that the organiser may want to go back to.
+
+// noteArchived remembers what each archive has, for when it is away. One that is still reading may have more than it says.
+func (s *stage) noteArchived() {
+	for _, p := range s.peers {
+		if p.Archive && (!p.Unread || s.archived[p.id()] == nil) {
+			s.archived[p.id()] = p.Saved
+		}
+	}
+}
+
+func (s *stage) isArchived(step uint64) bool {
+	for _, files := range s.archived {
+		if slices.ContainsFunc(files, func(file *pb.Snapshot) bool { return file.Step == step }) {
+			return true
+		}
+	}
+	return false
+}
+
+// boundarySteps are those of the checkpoints on which the last editions began, in order.
+func (l *line) boundarySteps() (steps []uint64) {
+	for _, boundary := range l.view.Controls.GetBoundaries() {
+		if i, _ := slices.BinarySearchFunc(l.present, boundary+1, byStep); i > 0 {
+			steps = append(steps, l.present[i-1].Step)
+		}
+	}
+	return slices.Compact(steps)
+}
+
+// listBoundaries has the volunteers stand in for an archive. It takes two, as undoing an edition begins one more.
+func (s *stage) listBoundaries() {
+	const kept = 2
+	steps := s.boundarySteps()
+	s.boundaries = nil
+	for _, step := range steps[max(len(steps), kept)-kept:] {
+		if record := s.at(step); record.Settled && step < s.floor && !s.isArchived(step) {
+			s.boundaries = append(s.boundaries, s.listingOf(record))
+		}
+	}
+}
