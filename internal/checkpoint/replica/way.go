@@ -121,7 +121,7 @@ func (r *Replica) mayResume(now time.Time, w way) (bool, error) {
 // it began. A slower one moves on to newer ones, and so its way never grows much longer than one.
 func (r *Replica) best(ways []way, end uint64) way {
 	if r.isArchive && !r.journey.isAdrift {
-		ways = prefer(ways, r.trusts)
+		ways = prefer(ways, func(w way) bool { return w.isOwn() || checkpoint.Same(w.source.Snapshot, r.footing.GetTrusted()) })
 	}
 	return slices.MinFunc(ways, func(a, b way) int {
 		return cmp.Or(
