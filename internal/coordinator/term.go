@@ -15,6 +15,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/barrier"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
@@ -139,6 +140,9 @@ func (c *Coordinator) startTerm(t *term) {
 	c.term.Store(t)
 	bare := c.testify(&pb.Testimony{Epoch: t.ledger.Epoch, Term: t.name, DoubtfulFrom: t.doubtfulFrom}) // no plan may replace one that a peer has yet to show
 	for s := range c.sessions {
+		if s.name == identity.ArchiveName {
+			t.conductor.ExpectArchive(s.id)
+		}
 		s.send(&pb.Order{Epoch: t.ledger.Epoch, Introduce: true, Testimony: bare})
 	}
 }

@@ -77,6 +77,8 @@ func stallsOf(o Overview) (stalls []string) {
 	isOpen := slices.ContainsFunc(o.Stages, func(stage Stage) bool { return !stage.decided })
 	for index, stage := range o.Stages {
 		switch {
+		case stage.awaits != "":
+			stalls = append(stalls, fmt.Sprintf("Stage %d waits before step %d, as %s.", index, stage.Step, stage.awaits))
 		case stage.holdsUp:
 			stalls = append(stalls, fmt.Sprintf("Stage %d holds up step %d, as none of its trainers answers: check their scripts, or find more volunteers.", index, stage.Step))
 		case stage.Last != nil && (barrier.IsForAnotherStage(stage.Last.Aborted) || stage.Last.rollsBack):

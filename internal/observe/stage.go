@@ -24,6 +24,7 @@ type Stage struct {
 	Precision *Precision `json:"precision,omitempty"`
 
 	decided, holdsUp bool
+	awaits           string
 }
 
 func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
@@ -31,7 +32,7 @@ func (r *Record) stage(index int, glance *pb.Glance_Stage) Stage {
 	stage := Stage{
 		Step: glance.Step, Phase: "idle", Seats: len(slices.DeleteFunc(slices.Clone(glance.Seats), (*pb.Glance_Seat).GetGuest)), Members: len(links.seats), Owners: len(sharesOf(glance.Slices)),
 		Slowest: links.slowest(), NeedsS: links.needsS(), Last: r.latest[index], Precision: r.precision(glance.Precision, links),
-		decided: glance.Decided, holdsUp: glance.HoldsUp,
+		decided: glance.Decided, holdsUp: glance.HoldsUp, awaits: glance.Awaits,
 	}
 	switch {
 	case glance.ElapsedMs != nil:

@@ -32,7 +32,7 @@ const NearlyAsFast = 0.65
 func (m *model) without(rests func(*peer) bool) *model {
 	var idled []uint64
 	for i := range m.peers {
-		if p := &m.peers[i]; m.work.Microbatches > 0 && rests(p) {
+		if p := &m.peers[i]; m.work.Microbatches > 0 && !m.work.NobodyRests && rests(p) {
 			idled = append(idled, p.ID)
 		}
 	}
@@ -52,7 +52,7 @@ func (m *model) as(plan Plan) *model {
 // crews returns a few choices of who works, for a search to decide among. It tries every cutoff on stages that are all alike.
 // That overrates idling, as a search would put slow links where they do least harm. So the others idle fewer than the best.
 func (m *model) crews() []*model {
-	if m.work.Microbatches == 0 {
+	if m.work.Microbatches == 0 || m.work.NobodyRests {
 		return []*model{m}
 	}
 	options := []*model{m}

@@ -156,3 +156,12 @@ func TestAStageThatNeedsASlowReplicaIsSentAFastOne(t *testing.T) {
 		t.Errorf("once the newcomer has the state, the plan is %v", plan)
 	}
 }
+
+func TestNobodyRestsWhileTheWorkersAloneKeepTheStates(t *testing.T) {
+	swarm, work := withSlowUplinks(), pipeline(2, 100)
+	plan := must(Place(swarm, work, 1))
+	work.NobodyRests = true
+	if fresh, next := must(Place(swarm, work, 1)), must(Replan(plan, swarm, work, 1)); plan.Idled == nil || fresh.Idled != nil || next.Idled != nil {
+		t.Errorf("%v were idled, and now %v or %v are", plan.Idled, fresh.Idled, next.Idled)
+	}
+}

@@ -93,6 +93,8 @@ type Work struct {
 	Overlap            bool    // the microbatches of a step run while the step before is averaged
 	Archived           bool    // an archive takes every result
 	ComputeS           float64 // one microbatch on one stage, forward and backward, at compute 1
+	// NobodyRests says that the workers' disks are all that keeps the states, as a resting peer has no copy.
+	NobodyRests bool
 	// MovesAreFree says that no step has run yet, so that Replan may change any peer's stage.
 	MovesAreFree bool
 }

@@ -22,4 +22,4 @@ Another kind, in which a member sent a part again (`averaging --noise` 5031, 508
 
 **What failed.** Nothing was built for these two.
 
-**Test.** `TestSeedsWithOverlapOrNoiseThatStillFail` is expected to fail.
+**Test.** None shows it now. Seed 5046 has taken another course since members and disks are counted apart, and passes. Its cause was not touched.

@@ -2,6 +2,7 @@
 
 import resource
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -89,9 +90,12 @@ def test_the_last_copies_are_set_aside_and_everybody_is_told(run, tmp_path, rest
 def test_a_full_disk_is_not_healthy(run, tmp_path):
     pid, unlimited = run.archive.process.pid, resource.RLIM_INFINITY
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (100_000, unlimited))
-    run.step()
-    run.await_concern("cannot write to its disk")
-    assert "free space" in run.archive.log.read_text()
+    with ThreadPoolExecutor() as pool:
+        step = pool.submit(run.step)
+        run.await_concern("cannot write to its disk")
+        assert "free space" in run.archive.log.read_text()
+        assert not step.done()  # it would be on one disk
 
-    resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (unlimited, unlimited))
+        step.result()
     run.swarm.export(tmp_path / "later", step=3)

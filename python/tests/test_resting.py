@@ -19,6 +19,7 @@ def batch(*_):
 def test_a_slow_peer_rests_is_told_why_and_ends_with_the_run(swarm_of, together, caplog):
     size = activation_bytes(torch.empty(1, WIDTH))
     swarm, *_ = swarm_of(WIDTH * WIDTH + 128, stages=2, microbatches=4, activation_bytes=size)
+    swarm.add_archive()  # or nobody with a state rests
     peers = [swarm.add_peer(f"peer-{i}", up_limit_mbit=50 if i else 0.5, timeout_s=60) for i in range(7)]
     for peer in peers:
         peer.wait_for(peers=3)

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// Copies is how many disks must hold a result before it is committed, if the round has that many members.
+	// Copies is how many disks must hold a result before it is committed, if so many can.
 	Copies = 3
 	// Peers that always disagree would otherwise cost every round its hard end, if no majority says which is wrong.
 	mostDisagreements = 16
@@ -21,14 +21,23 @@ func (p *peer) confirms() (holds, onDisk bool) {
 	return holds, holds && p.report.Result.OnDisk
 }
 
-func (r *Round) copies() int { return min(Copies, r.count(anyMember)) }
+func (p *peer) mayReceive() bool { return p.presence != Gone && (p.holds || !p.terms.Lagging) }
+
+func (p *peer) mayKeep() bool {
+	return p.mayReceive() && !p.report.Result.DiskFailed && !p.terms.Unsynced
+}
+
+// enough is how many members of a kind a commit needs: three, or else all that there are.
+func (r *Round) enough(kind func(*peer) bool) int { return max(1, min(Copies, r.count(kind))) }
+
+func (r *Round) copies() int { return r.enough((*peer).mayKeep) }
 
 func (r *Round) holders() int {
 	return r.count(func(p *peer) bool { return p.holds && p.presence != Gone })
 }
 
 // IsSettled reports whether enough members hold the result for a commit. Parts and slices then no longer matter.
-func (r *Round) IsSettled() bool { return r.holders() >= max(1, r.copies()) }
+func (r *Round) IsSettled() bool { return r.holders() >= r.enough((*peer).mayReceive) }
 
 // A Decision is a round's outcome. The zero value says that there is none yet.
 type Decision struct {
@@ -83,7 +92,7 @@ func (r *Round) agree() Decision {
 			onDisk++
 		}
 	}
-	if onDisk < max(1, r.copies()) {
+	if onDisk < r.copies() {
 		return Decision{}
 	}
 	return decision

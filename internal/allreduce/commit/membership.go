@@ -18,8 +18,6 @@ const (
 	NoHandIn
 	// Late is one whose parts had not all arrived by its deadline.
 	Late
-	// NoCopy is one that cannot keep the result, in a stage so small that a commit would need it to.
-	NoCopy
 )
 
 // A Drop is a member that the round has put out.
@@ -43,7 +41,7 @@ func (r *Round) Review(now time.Time, unsure bool) (drops []Drop) {
 		}
 	}
 	if len(drops) == 0 {
-		drops = r.withoutCopies()
+		r.coarsenForCopies()
 	}
 	for _, drop := range drops {
 		r.drop(drop.Member)
@@ -79,24 +77,12 @@ func (r *Round) mustGo(now time.Time, i int, lacking bool) (Cause, bool) {
 
 func mayHold(p *peer) bool { return (p.holds || p.unheard) && p.presence != Gone }
 
-// withoutCopies is the last resort of a stage in which too few can keep the result. Without those, fewer are needed.
-func (r *Round) withoutCopies() (drops []Drop) {
-	able := func(p *peer) bool {
-		return p.presence != Gone && !p.report.Result.DiskFailed && !p.terms.Unsynced && (p.holds || !p.terms.Lagging)
-	}
-	if r.retrying || r.count(able) >= r.copies() {
-		return nil
-	}
+// coarsenForCopies makes a result with a target smaller, if that may let more members keep it.
+func (r *Round) coarsenForCopies() {
 	mayCoarsen := r.resultBits > allreduce.LeastResultBits && !r.resultBits.IsRate() && !r.refined // a bound on the noise comes first
-	if mayCoarsen && r.count(func(p *peer) bool { return p.presence != Gone }) >= r.copies() {
-		r.resultBits = allreduce.LeastResultBits // a drop would cost a new result too, and they may be able to keep this one
+	isThere := func(p *peer) bool { return p.presence != Gone }
+	if mayCoarsen && !r.retrying && r.count((*peer).mayKeep) < min(Copies, r.count(isThere)) {
+		r.resultBits = allreduce.LeastResultBits
 		r.retry()
-		return nil
 	}
-	for i := range r.peers {
-		if p := &r.peers[i]; p.state != Dropped && !able(p) {
-			drops = append(drops, Drop{i, NoCopy})
-		}
-	}
-	return drops
 }

@@ -15,7 +15,13 @@ func (w *world) breaks(format string, args ...any) {
 	w.broken = cmp.Or(w.broken, fmt.Sprintf(format, args...))
 }
 
-func (w *world) copiesNeeded() int { return min(3, w.count(func(name) bool { return true })) }
+func (w *world) mayReceive(i name) bool {
+	return !w.isGone(i) && (w.seats[i].holds || !w.seats[i].lagging)
+}
+
+func (w *world) mayKeep(i name) bool { return w.mayReceive(i) && !w.peers[i].has(diskFull) }
+
+func (w *world) copiesNeeded() int { return min(3, w.count(w.mayKeep)) }
 
 func (w *world) checkDecision(d commit.Decision) {
 	if w.ledger.outcomes > 0 {
@@ -82,7 +88,7 @@ type verdict struct {
 	member bool
 	mustGo bool // the round is waiting for it past its due time
 	mayGo  bool // its own hand-in or part is wanted, and it is gone or late
-	// In a stage so small that a commit needs its disk, it cannot keep the result. That is the one exception to the promises.
+	// It cannot keep the result, and fewer than three can.
 	cannotKeep bool
 }
 
@@ -91,13 +97,10 @@ func (w *world) judge(i name, lacking bool) verdict {
 		return verdict{}
 	}
 	holds := func(j name) bool { return w.seats[j].holds && !w.isGone(j) }
-	keeps := func(j name) bool {
-		return !w.isGone(j) && !w.peers[j].has(diskFull) && (w.seats[j].holds || !w.seats[j].lagging)
-	}
-	wanted := w.known(i) == none || (lacking && w.count(holds) < w.copiesNeeded())
+	wanted := w.known(i) == none || (lacking && w.count(holds) < max(1, min(3, w.count(w.mayReceive))))
 	return verdict{
 		member: true, mustGo: wanted && w.isLate(i), mayGo: wanted && (w.isLate(i) || w.isGone(i)),
-		cannotKeep: !keeps(i) && w.count(keeps) < w.copiesNeeded(),
+		cannotKeep: !w.mayKeep(i) && w.copiesNeeded() < 3,
 	}
 }
 
@@ -106,7 +109,7 @@ func (w *world) checkReview(verdicts [size]verdict) {
 		switch v := verdicts[i]; {
 		case v.mustGo && w.isMember(i):
 			w.breaks("%v is waited for past its due time", i)
-		case !v.member || w.isMember(i) || v.cannotKeep:
+		case !v.member || w.isMember(i):
 		case !v.mayGo:
 			w.breaks("%v is dropped, though it is not known to be late or lost with a part of its own", i)
 		case w.hostile: // it may have left no time to send again

@@ -70,7 +70,7 @@ func (w *world) recode(i name) {
 	}
 }
 
-// noteCoarsening follows a review, in which the core may have made the result coarse rather than drop somebody.
+// noteCoarsening follows a review, in which the core may have made the result coarse so that more can keep it.
 func (w *world) noteCoarsening(verdicts [size]verdict) {
 	if w.round.ResultBits() == w.codings.resultBits() {
 		return

@@ -4,8 +4,8 @@
 // The conductor passes on what it sees (evidence.go), and its planner makes proposals (proposals.go). The Round refuses
 // whatever would break a promise, so no policy can:
 //
-//   - A member leaves the average only for want of its own parts, or for a finding against it. Trouble with owning or
-//     downloading never costs it that, unless the stage is so small that a commit needs its disk.
+//   - A member leaves the average only for want of its own parts, or for a finding against it. Trouble with owning,
+//     downloading or keeping the result never costs it that.
 //   - Once every contribution is on two machines the membership is fixed, and once the ledger holds it, closed.
 //     Only a real loss of bytes reopens it, or such a finding.
 //   - Nobody is waited for past its due time, and the round is decided by its hard end.

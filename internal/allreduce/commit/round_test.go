@@ -123,14 +123,12 @@ func TestOnlyALossOfBytesReopensTheMembership(t *testing.T) {
 		tick 3s => drops A (lost), attempt 2`)
 }
 
-func TestAStageThatNeedsEveryDiskGoesOnWithoutAFullOne(t *testing.T) {
+func TestAMemberOfThreeWhoseDiskIsFullStaysInTheAverage(t *testing.T) {
 	replay(t, 3, `
 		hand-in ABC
 		stored AB
 		disk-full C
-		tick 1s => drops C (no copy), attempt 2
-		stored AB
-		tick 2s => closes, commits AB`)
+		tick 1s => closes, commits ABC`)
 }
 
 func TestMembersThatDisagreeReduceAgain(t *testing.T) {

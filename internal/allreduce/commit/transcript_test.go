@@ -134,7 +134,7 @@ func (s *transcript) doFor(i int, verb string, args []string) (allowed bool) {
 	return true
 }
 
-var causes = [...]string{commit.Lost: "lost", commit.NoHandIn: "no hand-in", commit.Late: "late", commit.NoCopy: "no copy"}
+var causes = [...]string{commit.Lost: "lost", commit.NoHandIn: "no hand-in", commit.Late: "late"}
 
 // passOn turns the statuses into evidence. Of a member without one, the owner says that it has its parts, and the mirror that it has not.
 func (s *transcript) passOn() {

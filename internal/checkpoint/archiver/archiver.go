@@ -215,7 +215,7 @@ func (a *Archive) Report(now time.Time) *pb.ArchiveReport {
 				standing.Saves = append(standing.Saves, &pb.Save{Snapshot: item.Snapshot, Inherited: true})
 			}
 		}
-		s.reportDeposits(report, standing.Spans, uint32(index))
+		s.reportDeposits(report, standing, uint32(index))
 		report.Stages = append(report.Stages, standing)
 	}
 	for _, m := range a.models(a.advised()) {

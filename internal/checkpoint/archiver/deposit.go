@@ -13,7 +13,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
-// A Deposit is the result of a step with too few members for three disks, which is fetched before its commit. It counts
+// A Deposit is the result of a step that fewer than three peers can keep, which is fetched before its commit. It counts
 // for nothing until a receipt names its digest, and then it is that step's result.
 type Deposit struct {
 	*pb.Snapshot
@@ -151,10 +151,10 @@ func (a *Archive) ask(now time.Time, d *Deposit, holders []*pb.Source_Holder) ([
 	return slices.DeleteFunc(slices.Clone(holders), func(h *pb.Source_Holder) bool { return !slices.Contains(asked, h.Id) }), stalled > member.StuckAfter
 }
 
-// reportDeposits lists those that are of use: the disk also has all that leads to them.
-func (s *Stage) reportDeposits(report *pb.ArchiveReport, spans []*pb.Span, index uint32) {
+// reportDeposits lists those that are of use: the disk also has all that leads to them, or all of that which can be had.
+func (s *Stage) reportDeposits(report *pb.ArchiveReport, standing *pb.Standing, index uint32) {
 	for _, d := range s.deposits {
-		if d.copy.Result() != nil && covers(spans, d.Step-1, d.Step-1) {
+		if d.copy.Result() != nil && (covers(standing.Spans, d.Step-1, d.Step-1) || (standing.Lacking && len(standing.Spans) > 0)) {
 			report.Deposits = append(report.Deposits, d.Snapshot)
 		}
 	}

@@ -24,6 +24,9 @@ func (c *Conductor) orderArchive(id uint64) {
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{id, order}) })
 }
 
+// ExpectArchive takes one that is connected, though it has yet to report.
+func (c *Conductor) ExpectArchive(id uint64) { c.archives.Expect(id) }
+
 // Objection returns an archive's finding against the members' states, for which the run should pause, or nil.
 // It is returned until the controls have it.
 func (c *Conductor) Objection() *pb.Verdict {

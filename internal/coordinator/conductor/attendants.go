@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -17,13 +18,11 @@ type role uint8
 
 const (
 	noRole role = iota
-	// A witness checks a lone member's result before that is committed.
+	// A witness checks and keeps the result of one or two members before that is committed.
 	witness
 	// A reserve owns, and is a witness as well.
 	reserve
 )
-
-const mostWitnesses = 2
 
 func (s *seat) attends() bool { return s.role != noRole }
 
@@ -61,13 +60,13 @@ func (s *stage) callAttendants(now time.Time) {
 		case !s.mayAttend(now, seat):
 		case isWanted && seat.isFitToOwn() && !seat.isOutFor(pb.Drop_REASON_TOO_SLOW):
 			role, seat.wasReserve = reserve, true
-		case members == 1 && inGroup[seat.group] < mostWitnesses && s.mayWitness(seat): // only the member's own group is sent the result
+		case members > 0 && members+inGroup[seat.group] < commit.Copies && s.mayWitness(seat): // only a group with members is sent the result
 			role = witness
 		case seat.listens && !seat.pursuit.Behind && s.isFitToWitness(seat):
 			role = witness
 		}
 		if role != noRole {
-			attending, seat.keeper = attending+1, seat.keeper || members == 1
+			attending, seat.keeper = attending+1, seat.keeper || members < commit.Copies
 			inGroup[seat.group]++
 		} else if !seat.isMember() {
 			seat.gone = nil // a cut may have severed it
@@ -109,11 +108,6 @@ func (s *stage) mayWitness(peer *seat) bool {
 func (s *stage) isFitToWitness(peer *seat) bool {
 	isCut := func(other *seat) bool { return other.works() && s.areCut(peer, other) }
 	return peer.Disputes() < mostDisputes && !s.isHopeless(peer, inbound) && !slices.ContainsFunc(s.peers, isCut)
-}
-
-func (s *seat) willWitness() bool {
-	isSlow := s.download.lagging || s.unsynced || s.progress.GetDiskFailed()
-	return s.attends() && s.receives() && !isSlow
 }
 
 // A peer whose trainer has not handed in for so many steps is no longer taken for one that is merely late.

@@ -130,7 +130,7 @@ func TestALoneMemberCommitsOnceALatePeerHasMeasuredItsResult(t *testing.T) {
 	}
 }
 
-func TestARunWithABoundGoesOnWithoutASecondMemberThatCannotTakePart(t *testing.T) {
+func TestARunWithABoundGoesOnBesideASecondMemberInTrouble(t *testing.T) {
 	for name, link := range map[string]float32{"uplink": slowLink / 10, "disk": fastLink} {
 		s := newScript(t, fastLink, link)
 		s.config.Settings.Bounds, s.config.LastReceipts = &pb.Bounds{Norm: 10}, []*pb.Receipt{afterBoth()}
@@ -144,7 +144,7 @@ func TestARunWithABoundGoesOnWithoutASecondMemberThatCannotTakePart(t *testing.T
 			p.OnDisk, p.DiskFailed = seat == 0, seat == 1
 			return p
 		}
-		if s.play(scriptedHardEnd, progress); len(s.outcome.GetMembers()) != 1 {
+		if s.play(scriptedHardEnd, progress); !s.hasMember(0) || s.hasMember(1) != (name == "disk") {
 			t.Errorf("its %s fails it, and the outcome is %v", name, s.outcome)
 		}
 	}

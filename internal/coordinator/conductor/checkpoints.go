@@ -107,11 +107,7 @@ func (c *Conductor) view(now time.Time) registrar.View {
 			view.Peers = append(view.Peers, &registrar.Peer{Standing: standing, Holder: holder, Name: identity.ArchiveName, Stage: stage, Archive: true, Up: boundless, Down: boundless})
 		}
 	}
-	absent := c.archives.Absent(now)
-	if c.archives.AreCountedOn(now) && !c.archives.Any() { // only an earlier leader has heard it
-		absent = append(absent, nil)
-	}
-	for _, report := range absent {
+	for _, report := range c.archives.Absent(now) {
 		for stage := range c.stages {
 			last := keepers.StandingIn(report, stage)
 			had := &pb.Standing{Saved: last.GetSaved(), Spans: last.GetSpans(), HeldBack: last.GetHeldBack()}

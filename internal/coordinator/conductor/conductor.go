@@ -96,6 +96,7 @@ func New(now time.Time, config Config) *Conductor {
 		estimator: estimator.New(now), largeStage: cmp.Or(config.LargeStage, allreduce.LargeStage),
 		volunteers: map[uint64]*volunteer{}, revoked: map[uint64]bool{}, bornAt: now, tickedAt: now,
 	}
+	c.recordedArchives = config.Record.GetArchives()
 	c.conducts = probation.Inherit(config.LastReceipts)
 	c.controls = c.plans.Newest().GetControls()
 	last := make([]*pb.Receipt, config.Settings.Stages)
@@ -107,7 +108,7 @@ func New(now time.Time, config Config) *Conductor {
 		}
 		c.stages = append(c.stages, s)
 	}
-	c.archives, c.registrar = keepers.NewArchives(last), registrar.New(now, registrar.Config{
+	c.archives, c.registrar = keepers.NewArchives(len(last), config.Record.GetArchives()), registrar.New(now, registrar.Config{
 		Last: last, Checkpoints: config.Checkpoints, Pipelined: c.isPipelined(), Seed: config.Seed,
 		Interval: config.Interval, SettleAfter: config.SettleAfter, LargeBytes: config.LargeStateBytes,
 	})
@@ -261,7 +262,6 @@ func (c *Conductor) Tick(now time.Time) {
 	c.wake(now)
 	c.reconsider(now)
 	c.tendStates(now)
-	c.archives.Tick(now)
 	c.beginTick(now)
 	c.estimate(now)
 	c.openDetours(now)

@@ -34,7 +34,7 @@ func (s *stage) decide(now time.Time) {
 		switch objection := s.objectTo(now, receipt); {
 		case objection == nil:
 			s.store(now, receipt)
-		case objection.IsFinal:
+		case objection.IsFinal || s.hasWaitedOut(now, objection):
 			s.abort(now, objection.Why)
 		default:
 			doubt = "at the hard end, " + objection.Why
@@ -93,6 +93,8 @@ func (s *stage) whyHopeless(now time.Time) string {
 	case s.isWeightless() && s.admission().Shortfall(s.elapsed(now) > s.deadline) == nil: // or the weight is with peers that the step should wait for
 		// A replica that has found its weights changed throws its microbatches away, and may have had them all.
 		return cmp.Or(s.whyTainted(), "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"+s.describeHaste())
+	case s.lacksKeepers(now):
+		return "no member could keep the result, as each was gone or had no room"
 	case s.ownerlessAt.IsZero():
 		return ""
 	}

@@ -8,30 +8,38 @@ import (
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
+	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// awaitsArchive reports whether a commit should wait for an archive's disk, and notes in the commitment if one has its result.
-// A commit that is held for other stages is asked again, with its clock stopped.
-func (s *stage) awaitsArchive(now time.Time, commitment *pb.Receipt) bool {
-	if !keepers.NeedsArchive(commitment) {
-		return false
+// deposit offers a result to the archives, and says why it must wait for them, or is empty. It notes in the commitment if one has it.
+func (s *stage) deposit(now time.Time, commitment *pb.Receipt) string {
+	if !s.isDecided() { // a verdict has other readers
+		commitment.Deposited = s.archives.Have(now, commitment)
 	}
-	clock := now
-	if s.isDecided() {
-		clock = now.Add(s.took - s.elapsed(now))
+	if commitment.Deposited {
+		return ""
 	}
-	knowsOne := func(seat *seat) bool { return seat.last.GetStanding().GetKnowsArchive() }
-	wait := s.archives.Await(now, keepers.Commit{
-		Receipt: commitment, Last: s.last, Source: s.sourceOf(commitment), HasStart: s.registrar.HasStart(s.index) || s.makesFirst(),
-		NewLeader:      now.Sub(s.bornAt) < commit.SilentAfter,
-		MayHaveArchive: s.lastBeforeTerm.GetDeposited() || slices.ContainsFunc(s.seats, knowsOne), // no abort shows that there is one, nor a step of three
-		PastDeadline:   s.elapsed(clock) >= s.deadline, PastLastCall: !clock.Before(s.round.LastCall()),
-	})
-	if wait == keepers.Deposited && !s.isDecided() { // a verdict has other readers
-		commitment.Deposited = true
+	return s.archives.Deposit(now, s.archived(), s.sourceOf(commitment))
+}
+
+func (s *stage) archived() keepers.Stage {
+	return keepers.Stage{Index: s.index, Last: s.last, HasStart: s.registrar.HasStart(s.index) || s.makesFirst()}
+}
+
+// awaitArchive keeps a round from beginning that would only abort for want of the archive, so that its data is not skipped.
+func (s *stage) awaitArchive(now time.Time) {
+	was := s.awaits
+	mayKeep := func(seat *seat) bool { return seat.disk(now) != warrant.NoDisk }
+	if s.awaits = ""; !s.started() && s.count((*seat).Known) == 0 && s.count(mayKeep) < commit.Copies {
+		s.awaits = s.archives.Unready(now, s.archived())
 	}
-	return wait == keepers.Waits
+	if was == "" && s.awaits != "" {
+		s.log.Info("waiting for the archive", "stage", s.index, "step", s.step, "why", s.awaits)
+	}
+	if was != "" {
+		s.awaitedAt = now
+	}
 }
 
 // offer is the deposit of the open step, or nil.

@@ -2,165 +2,151 @@ package conductor
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
-// playBeside plays step 21 beside an archive whose copy is of some step. It returns how long the round took, and whether
-// the archive had the result by then.
-func playBeside(t *testing.T, members int, copied uint64, answer func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool) (time.Duration, bool) {
-	s := newScript(t, slices.Repeat([]float32{fastLink}, members)...)
-	s.config.LastReceipts = []*pb.Receipt{{Step: 20, Deposited: true}}
+const archiveID = 99
+
+// An archivedScript plays the steps after 20 beside an archive that is level, and takes each offer at once.
+type archivedScript struct {
+	*script
+	reports uint64
+	// spoil changes each of its reports. One without an ArchiveReport is not sent.
+	spoil func(*pb.Report)
+}
+
+// newArchivedScript has heard the archive before any hand-in.
+func newArchivedScript(t *testing.T, members int) *archivedScript {
+	s := &archivedScript{script: newScript(t, slices.Repeat([]float32{fastLink}, members)...)}
+	s.config.LastReceipts = []*pb.Receipt{{Step: 20, Stateful: true}}
 	s.takeOver()
-	began := s.now
-	for number := uint64(1); s.outcome == nil && s.now.Sub(began) < 3*scriptedDeadline; number++ {
-		report := &pb.ArchiveReport{Stages: []*pb.Standing{{Spans: []*pb.Span{{ToStep: copied}}}}}
-		if answer(s.now.Sub(began), report, s.offer().GetSnapshot()) {
-			s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
-		}
-		s.play(paceEvery, s.holding)
-	}
-	if len(s.outcome.GetMembers()) != members {
-		t.Fatalf("the outcome is %v", s.outcome)
-	}
-	return s.now.Sub(began), s.outcome.Deposited
+	s.compute(2 * time.Second)
+	return s
 }
 
-func TestASmallStagesCommitWaitsUntilTheArchiveHasItsResult(t *testing.T) {
-	takes := func(long time.Duration) func(time.Duration, *pb.ArchiveReport, *pb.Snapshot) bool {
-		return func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
-			if offer != nil && since >= long {
-				report.Deposits = []*pb.Snapshot{offer}
+// compute is a time without hand-ins.
+func (s *archivedScript) compute(span time.Duration) {
+	for _, p := range s.peers {
+		p.idle = true
+	}
+	s.play(span, waiting)
+	for _, p := range s.peers {
+		p.idle, p.handedInAt = false, time.Time{}
+	}
+}
+
+func (s *archivedScript) play(span time.Duration, progress func(int) *pb.Progress) {
+	for end := s.now.Add(span); s.now.Before(end) && s.outcome == nil; s.script.play(paceEvery, progress) {
+		s.reports++
+		report := &pb.Report{Life: 1, Number: s.reports, Archive: &pb.ArchiveReport{Stages: []*pb.Standing{{Spans: []*pb.Span{{ToStep: s.last.Step}}}}}}
+		if offer := s.offer(); offer != nil {
+			report.Archive.Deposits = []*pb.Snapshot{offer.Snapshot}
+		}
+		if s.spoil != nil {
+			report.Archive.Deposits = nil
+			s.spoil(report)
+		}
+		if report.Archive != nil {
+			s.Hear(s.now, Arrival{ID: archiveID, Report: report})
+		}
+	}
+}
+
+func silent(r *pb.Report) { r.Archive = nil }
+
+var archiveTroubles = map[string]func(*pb.Report){
+	"does not answer":           silent,
+	"cannot write":              func(r *pb.Report) { r.Archive.Trouble = &pb.DiskTrouble{WriteError: "full"} },
+	"is still reading its disk": func(r *pb.Report) { r.Archive.Stages = nil },
+	"is still catching up":      func(r *pb.Report) { r.Archive.Stages[0].Spans[0].ToStep = 10 },
+}
+
+func TestASmallStageBeginsNoRoundUntilItsArchiveIsReady(t *testing.T) {
+	for trouble, spoil := range archiveTroubles {
+		for members := 1; members <= 2; members++ {
+			s := newArchivedScript(t, members)
+			s.spoil = spoil
+			s.compute(5 * time.Second)
+			s.play(2*scriptedHardEnd, s.holding)
+			s.takeOver()
+			if s.play(2*scriptedHardEnd, s.holding); s.outcome != nil {
+				t.Fatalf("the archive %s, and the outcome is %v", trouble, s.outcome)
 			}
-			return true
-		}
-	}
-	for members := 1; members <= 2; members++ {
-		if _, has := playBeside(t, members, 20, takes(scriptedDeadline*3/4)); !has {
-			t.Errorf("a step of %d commits before the archive has it", members)
-		}
-	}
-	if _, has := playBeside(t, 1, 10, takes(scriptedDeadline*5/4)); !has {
-		t.Error("a step commits to one disk, though an archive that was behind would have had it in time")
-	}
-	startsLate := func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
-		if since < scriptedDeadline {
-			report.Stages[0] = &pb.Standing{Fetching: &pb.Snapshot{Step: 20}}
-		}
-		return takes(scriptedDeadline)(since, report, offer)
-	}
-	if _, has := playBeside(t, 1, 20, startsLate); !has {
-		t.Error("a step commits to one disk while an archive fetches its first state")
-	}
-	isHeardLate := func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
-		return since >= 2*time.Second && takes(0)(since, report, offer)
-	}
-	if _, has := playBeside(t, 1, 20, isHeardLate); !has {
-		t.Error("a new leader commits to one disk before the archive has found it")
-	}
-	never := takes(time.Hour)
-	if took, _ := playBeside(t, 1, 20, never); took > scriptedDeadline*3/2+5*time.Second {
-		t.Errorf("a lone member waits %v", took)
-	}
-	if took, _ := playBeside(t, 2, 20, never); took > scriptedDeadline+2*time.Second {
-		t.Errorf("two members wait %v", took)
-	}
-	for _, c := range [][2]int{{4, 20}, {3, 20}, {2, 10}} {
-		if took, _ := playBeside(t, c[0], uint64(c[1]), never); took > scriptedDeadline/2 {
-			t.Errorf("%d members wait %v for an archive at step %d", c[0], took, c[1])
-		}
-	}
-}
-
-func TestNoCommitWaitsForAnArchiveThatCannotTakeItsResult(t *testing.T) {
-	for name, spoil := range map[string]func(*pb.ArchiveReport){
-		"has no copy":     func(r *pb.ArchiveReport) { r.Stages[0].Spans = nil },
-		"lacks a result":  func(r *pb.ArchiveReport) { r.Stages[0].Lacking, r.Stages[0].Spans[0].ToStep = true, 19 },
-		"cannot write":    func(r *pb.ArchiveReport) { r.Trouble = &pb.DiskTrouble{WriteError: "full"} },
-		"gets no chunk":   func(r *pb.ArchiveReport) { r.FailingDeposits = []uint32{0} },
-		"has gone silent": nil,
-	} {
-		took, _ := playBeside(t, 1, 20, func(since time.Duration, report *pb.ArchiveReport, _ *pb.Snapshot) bool {
-			if spoil != nil {
-				spoil(report)
+			if shown := s.Glance(s.now).Stages[0].Awaits; !strings.Contains(shown, trouble) || !strings.Contains(shown, "swarmweave revoke 0000000000000063") {
+				t.Errorf("the archive %s, and the organiser is told %q", trouble, shown)
 			}
-			return spoil != nil || since == 0
-		})
-		if took > 4*time.Second {
-			t.Errorf("it waits %v for one that %s", took, name)
+			s.spoil = nil
+			if s.play(3*time.Second, s.holding); len(s.outcome.GetMembers()) != members || !s.outcome.Deposited || s.took > 3*time.Second {
+				t.Errorf("once the archive is back, the outcome is %v", s.outcome)
+			}
 		}
 	}
 }
 
-func TestALoneMemberWaitsForAnArchiveThatIsReadingItsDisk(t *testing.T) {
-	_, has := playBeside(t, 1, 20, func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
-		if since < scriptedDeadline {
-			report.Stages = nil
-		} else if offer != nil {
-			report.Deposits = []*pb.Snapshot{offer}
+func TestASmallStageGoesOnWithoutAnArchiveThatHasLeftOrIsRevoked(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		s := newArchivedScript(t, 1)
+		if s.spoil = func(r *pb.Report) { r.Leaving = true }; isRevoked {
+			s.Revoke(archiveID)
 		}
-		return true
-	})
-	if !has {
-		t.Error("a step commits to one disk, though the archive would have had it in time")
-	}
-}
-
-// Its disk hangs in a sync, so it goes on reporting, and knows of no trouble.
-func TestAnArchiveThatHangsHoldsUpOneStepOnly(t *testing.T) {
-	s := newScript(t, fastLink)
-	s.config.LastReceipts = []*pb.Receipt{{Step: 20}}
-	s.takeOver()
-	var number, workDone uint64
-	waits := func() bool {
-		began := s.now
-		for s.outcome = nil; s.outcome == nil && s.now.Sub(began) < 3*scriptedDeadline; s.play(paceEvery, s.holding) {
-			number++
-			report := &pb.ArchiveReport{Stages: []*pb.Standing{{Spans: []*pb.Span{{ToStep: 20}}}}, WorkDone: workDone}
-			s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
-		}
-		if len(s.outcome.GetMembers()) != 1 {
-			t.Fatalf("the outcome is %v", s.outcome)
-		}
-		s.Stored(s.now, s.outcome)
-		s.Resume(s.now)
-		s.peers[0].handedInAt = time.Time{}
-		return s.now.Sub(began) > scriptedDeadline/2
-	}
-	if !waits() || waits() || waits() {
-		t.Error("not only the first step waits")
-	}
-	if workDone++; !waits() {
-		t.Error("no step waits for it once it gets on again")
-	}
-}
-
-// It always seems to get on, and never has the result.
-func TestNoArchiveCanMakeAStepAbort(t *testing.T) {
-	for members, longest := range map[int]time.Duration{1: scriptedDeadline*3/2 + 4*time.Second, 2: scriptedDeadline + 2*time.Second, 3: time.Second} {
-		s := newScript(t, slices.Repeat([]float32{fastLink}, members)...)
-		s.config.LastReceipts = []*pb.Receipt{{Step: 20}}
+		s.compute(2 * time.Second)
+		s.spoil = silent
 		s.takeOver()
-		var number uint64
-		for range 4 {
-			began := s.now
-			for s.outcome = nil; s.outcome == nil && s.now.Sub(began) < 3*scriptedDeadline; s.play(paceEvery, s.holding) {
-				number++
-				report := &pb.ArchiveReport{Stages: []*pb.Standing{{Spans: []*pb.Span{{ToStep: s.last.Step}}}}, WorkDone: number}
-				s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
-			}
-			if len(s.outcome.GetMembers()) != members || s.now.Sub(began) > longest {
-				t.Fatalf("with %d members, the outcome after %v is %v", members, s.now.Sub(began), s.outcome)
-			}
-			s.Stored(s.now, s.outcome)
-			s.Resume(s.now)
-			for i := range s.peers {
-				s.peers[i].handedInAt = time.Time{}
+		if s.play(3*time.Second, s.holding); !s.hasMember(0) {
+			t.Errorf("it is revoked: %v, and the outcome is %v", isRevoked, s.outcome)
+		}
+	}
+}
+
+func TestARoundWhoseArchiveFailsItAbortsAtTheDeadline(t *testing.T) {
+	for trouble, spoil := range map[string]func(*pb.Report){
+		"does not answer":        silent,
+		"did not get it in time": func(*pb.Report) {},
+		"cannot fetch it":        func(r *pb.Report) { r.Archive.FailingDeposits = []uint32{0} },
+	} {
+		for members := 1; members <= 3; members++ {
+			s := newArchivedScript(t, members)
+			s.play(time.Second, waiting)
+			s.spoil = spoil
+			s.play(scriptedDeadline, s.holding)
+			if s.outcome == nil || strings.Contains(s.outcome.Aborted, trouble) != (members < 3) || s.hasMember(0) != (members == 3) {
+				t.Errorf("the archive %s, and the outcome of %d members is %v", trouble, members, s.outcome)
 			}
 		}
+	}
+}
+
+func TestASafeMemberOfThreeThatDiesStaysAndTheArchiveIsTheThirdDisk(t *testing.T) {
+	s := newArchivedScript(t, 3)
+	s.play(2*time.Second, s.keptBy())
+	s.peers[2].dead = true
+	if s.play(scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 3 || !s.outcome.Members[2].Unconfirmed || !s.outcome.Deposited {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestTheFirstStepWaitsForAnArchiveThatIsConnectedAndHasYetToReport(t *testing.T) {
+	s := newScript(t, fastLink)
+	s.peers[0].standing = &pb.Standing{Trainer: &pb.Position{}, MakesFirst: true}
+	s.ExpectArchive(archiveID)
+	if s.play(2*scriptedHardEnd, s.holding); s.outcome != nil {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestAnArchiveThatCanGetNoOlderResultStopsNoStage(t *testing.T) {
+	s := newArchivedScript(t, 1)
+	s.spoil = func(r *pb.Report) {
+		r.Archive.Stages[0].Spans[0].ToStep, r.Archive.Stages[0].Lacking = 10, true
+		r.Archive.Deposits = []*pb.Snapshot{s.offer().GetSnapshot()}
+	}
+	s.compute(time.Second)
+	if s.play(3*time.Second, s.holding); !s.hasMember(0) || !s.outcome.Deposited {
+		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
 
@@ -200,81 +186,5 @@ func TestNoStepWaitsLongForAnArchiveToTakeAStateThatItIsNotOffered(t *testing.T)
 	last := &pb.Receipt{Step: 3, Aborted: "so", AbortsBefore: 2, Sketched: true}
 	if waits, _ := waitsForEmptyArchive(t, 1, last, &pb.Standing{Trainer: &pb.Position{Step: 3}, Saves: []*pb.Save{{Snapshot: &pb.Snapshot{Step: 2}}}}); waits {
 		t.Error("it waits")
-	}
-}
-
-// It always seems to get on, and never has the result.
-func TestNoArchiveHoldsALoneMemberPastTheDeadline(t *testing.T) {
-	testkit.KnownBug(t, "lone-member-waits-past-the-deadline", "it waits for the archive past the deadline")
-	took, _ := playBeside(t, 1, 20, func(since time.Duration, report *pb.ArchiveReport, _ *pb.Snapshot) bool {
-		report.WorkDone = uint64(since)
-		return true
-	})
-	if took > scriptedDeadline+2*time.Second {
-		t.Error("it waits for the archive past the deadline:", took)
-	}
-}
-
-// An archive names no stages until a conductor has answered it, which none does before there is a recipe.
-func TestTwoMembersWaitForAnArchiveThatANewConductorHasYetToAdvise(t *testing.T) {
-	advisedAfter := func(long time.Duration) func(time.Duration, *pb.ArchiveReport, *pb.Snapshot) bool {
-		return func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
-			if since < long {
-				report.Stages = nil
-			} else if offer != nil {
-				report.Deposits = []*pb.Snapshot{offer}
-			}
-			return true
-		}
-	}
-	if _, has := playBeside(t, 2, 20, advisedAfter(2*time.Second)); !has {
-		t.Error("a step commits to two disks, though the archive would have had it in a moment")
-	}
-	if took, _ := playBeside(t, 2, 20, advisedAfter(time.Hour)); took > 4*time.Second {
-		t.Errorf("they wait %v for one that goes on reading its disk", took)
-	}
-}
-
-func TestALoneMemberWaitsAMomentForAnArchiveThatNoReceiptShows(t *testing.T) {
-	for _, hasArchive := range []bool{true, false} {
-		s := newScript(t, fastLink)
-		s.config.LastReceipts, s.peers[0].standing = []*pb.Receipt{{Step: 20}}, &pb.Standing{Trainer: &pb.Position{Step: 20}, KnowsArchive: true}
-		s.takeOver()
-		began := s.now
-		for number := uint64(1); s.outcome == nil && s.now.Sub(began) < 4*time.Second; number++ {
-			if offer := s.offer().GetSnapshot(); hasArchive && offer != nil && s.now.Sub(began) >= 2*time.Second {
-				report := &pb.ArchiveReport{Stages: []*pb.Standing{{Spans: []*pb.Span{{ToStep: 20}}}}, Deposits: []*pb.Snapshot{offer}}
-				s.Hear(s.now, Arrival{ID: 99, Report: &pb.Report{Life: 1, Number: number, Archive: report}})
-			}
-			s.play(paceEvery, s.holding)
-		}
-		if len(s.outcome.GetMembers()) != 1 || s.outcome.Deposited != hasArchive {
-			t.Errorf("that there is an archive is %v, and the outcome is %v", hasArchive, s.outcome)
-		}
-	}
-}
-
-// Its link is full of its other fetches, so it takes one that has had no chunk for some seconds for stuck.
-func TestALoneMemberWaitsForAnArchiveWhoseFetchIsQueuedBehindItsOthers(t *testing.T) {
-	for name, stall := range map[string]func(*pb.ArchiveReport){
-		"the deposit":       func(r *pb.ArchiveReport) { r.FailingDeposits = []uint32{0} },
-		"the result before": func(r *pb.ArchiveReport) { r.Stages[0].Lacking, r.Stages[0].Spans[0].ToStep = true, 19 },
-	} {
-		play := func(busyFor, hasAfter time.Duration) (time.Duration, bool) {
-			return playBeside(t, 1, 20, func(since time.Duration, report *pb.ArchiveReport, offer *pb.Snapshot) bool {
-				if report.WorkDone = 1 + uint64(min(since, busyFor)/time.Second); since < hasAfter {
-					stall(report)
-				} else if offer != nil {
-					report.Deposits = []*pb.Snapshot{offer}
-				}
-				return true
-			})
-		}
-		if took, has := play(scriptedDeadline, scriptedDeadline); !has {
-			t.Errorf("a step commits to one disk after %v, while %s waits its turn", took, name)
-		}
-		if took, _ := play(0, time.Hour); took > 4*time.Second {
-			t.Errorf("it waits %v for %s, though nothing arrives", took, name)
-		}
 	}
 }

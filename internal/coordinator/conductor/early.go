@@ -42,7 +42,7 @@ func (s *stage) startFor(now time.Time, seat *seat) {
 		s.start(now, now)
 	default:
 		// Neither a trainer that runs ahead nor a time without a conductor counts, nor news that was long in coming.
-		s.start(now, latest(seat.handedInAt, s.openedAt, now.Add(-s.deadline/2)))
+		s.start(now, latest(seat.handedInAt, s.openedAt, s.awaitedAt, now.Add(-s.deadline/2)))
 	}
 }
 

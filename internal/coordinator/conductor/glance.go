@@ -79,6 +79,9 @@ func (s *stage) glanceAtPrecision(now time.Time, glance *pb.Glance_Stage) {
 
 func (s *stage) glance(now time.Time) *pb.Glance_Stage {
 	glance := &pb.Glance_Stage{Step: s.step, Plan: s.plan.GetVersion(), Attempt: s.round.Attempt(), Rehearsing: s.rehearsing(), Decided: s.isDecided(), Slices: s.schedule.GetSlices()}
+	if s.awaits != "" && s.count(func(seat *seat) bool { return seat.offer() != nil }) > 0 {
+		glance.Awaits = "fewer than three of its peers can keep a result, and " + s.awaits
+	}
 	intoRound := func(at time.Time) uint32 { return uint32(max(0, at.Sub(s.round.StartedAt()).Milliseconds())) }
 	if s.started() {
 		glance.ElapsedMs, glance.Early, glance.Unheard = new(intoRound(now)), s.isEarly(), s.recovering && s.legacy.reachedAt.IsZero()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
+	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 )
 
 func (s *stage) appointKeepers(now time.Time) {
@@ -24,6 +25,18 @@ func (s *stage) appointKeepers(now time.Time) {
 	for _, i := range keepers.Appoint(members, s.round.IsSettled()) {
 		s.seats[i].keeper = true
 	}
+	isShort := s.count(func(seat *seat) bool { return seat.isMember() && seat.disk(now) >= warrant.Awaited }) < commit.Copies
+	for _, seat := range s.seats {
+		seat.keeper = seat.keeper || (isShort && seat.attends())
+	}
+}
+
+// lacksKeepers reports whether no member's disk can take the result. One that is gone has until the deadline to return.
+func (s *stage) lacksKeepers(now time.Time) bool {
+	mayKeep := func(seat *seat) bool {
+		return seat.isMember() && !seat.progress.GetDiskFailed() && (!seat.isLost(now) || s.isInTime(now, seat))
+	}
+	return s.started() && !slices.ContainsFunc(s.seats, mayKeep)
 }
 
 // A member for want of whose copy a step has aborted is on notice for so many more.
@@ -74,7 +87,7 @@ const outOfFiles = "it has too many open files, and its volunteer must raise the
 func (s *stage) describeFullDisks(now time.Time) string {
 	full := those(s.seats, func(seat *seat) bool {
 		isThere := seat.last != nil && seat.silence(now) == nil
-		return isThere && (seat.last.OverLimitWithAside != nil || seat.full)
+		return isThere && (seat.last.OverLimitWithAside != nil || seat.full || seat.progress.GetDiskFailed())
 	})
 	if len(full) == 0 {
 		return ""

@@ -76,6 +76,6 @@ func (s *stage) needsSkip(now time.Time) bool {
 	case slices.ContainsFunc(coming, func(id uint64) bool { return s.plans.SeatsSoon(s.front(), id) }):
 		return false
 	}
-	isExposed := staying == 0 || (staying == 1 && !s.archives.AreCountedOn(now))
+	isExposed := staying == 0 || (staying == 1 && !s.archives.AreCountedOn())
 	return isExposed || !slices.ContainsFunc(present, func(seat *seat) bool { return !seat.sitsOut.offWork && !seat.weightless })
 }

@@ -87,13 +87,15 @@ func TestALaggingStageOfOneSkipsNoStepWhileItsArchiveRestarts(t *testing.T) {
 		p.reports[99] = &pb.Report{Life: 1, Archive: &pb.ArchiveReport{}}
 		p.pass(t, 2*time.Second)
 		if delete(p.reports, 99); leaderChanges {
-			p.takeOver(&pb.Receipt{Step: 75, Plan: 1}, &pb.Receipt{Stage: 1, Step: 10, Plan: 1, Deposited: true})
+			p.takeOver(&pb.Receipt{Step: 75, Plan: 1}, &pb.Receipt{Stage: 1, Step: 10, Plan: 1})
+			p.ExpectArchive(99) // a parade's ledger keeps no records
 		}
 		if p.pass(t, 2*time.Minute); p.steps[1] != 10 || len(p.present(0)) != 6 {
 			t.Fatalf("with a new leader: %v, after the steps %v, the first stage has %v", leaderChanges, p.steps, p.present(0))
 		}
+		p.Revoke(99)
 		if p.pass(t, 4*time.Minute); len(p.present(1)) < 2 {
-			t.Errorf("with a new leader: %v, the archive is gone for good, and the lagging stage still has %v", leaderChanges, p.present(1))
+			t.Errorf("with a new leader: %v, the archive is revoked, and the lagging stage still has %v", leaderChanges, p.present(1))
 		}
 	}
 }

@@ -315,7 +315,7 @@ func neverDone(s *script) *pb.Progress {
 func TestAnOwnerOfThreeThatReportsNoProgressAbortsNoStep(t *testing.T) {
 	for _, deadline := range []time.Duration{2 * time.Second, 10 * time.Second} {
 		for _, r := range besideAnOwnerThatKeepsNothing(t, deadline, func(*script) *pb.Progress { return nil }) {
-			if len(r.Members) != 2 || r.Dropped[0].Name != "mallory" {
+			if len(r.Members) != 3 || !r.Members[1].Unconfirmed {
 				t.Fatalf("with a deadline of %v the outcome is %v", deadline, r)
 			}
 		}
@@ -324,7 +324,7 @@ func TestAnOwnerOfThreeThatReportsNoProgressAbortsNoStep(t *testing.T) {
 
 func TestAMemberWhoseDownloadNeverEndsAbortsOneStepOnly(t *testing.T) {
 	for _, r := range besideAnOwnerThatKeepsNothing(t, 10*time.Second, neverDone)[1:] {
-		if len(r.Members) != 2 || r.Dropped[0].Name != "mallory" {
+		if len(r.Members) != 3 || !r.Members[1].Unconfirmed {
 			t.Fatalf("the outcome is %v", r)
 		}
 	}
@@ -337,7 +337,7 @@ func TestAMemberWhoseDownloadNeverEndsAbortsNoStep(t *testing.T) {
 	}
 }
 
-// The third member of three is needed for its disk, and the hard end can come before it is dropped. The organiser must be told whom to revoke.
+// The third member of three is needed for its disk, and the hard end can come before it is given up. The organiser must be told whom to revoke.
 func TestAnAbortForLackOfDisksNamesWhoHasNotKeptTheResult(t *testing.T) {
 	if r := besideAnOwnerThatKeepsNothing(t, 2*time.Second, neverDone)[0]; !strings.HasSuffix(r.Aborted, "It was not kept by mallory") {
 		t.Errorf("the outcome is %v", r)

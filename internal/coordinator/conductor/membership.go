@@ -27,14 +27,6 @@ func (s *stage) review(now time.Time) {
 			s.noteAbsent(now, seat)
 		case drop.Cause == commit.Late:
 			s.noteSlow(now, seat)
-		case seat.progress.GetDiskFailed() && seat.last.OutOfFiles:
-			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers can keep the result, and %s", outOfFiles))
-		case seat.progress.GetDiskFailed():
-			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers have room for the result, and it has none: free some space on its disk"))
-		case seat.unsynced:
-			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_DISK_FULL, "too few peers can keep the result, and its disk did not sync it in time: check that disk"))
-		default:
-			s.noteDrop(now, seat, seat.dropped(pb.Drop_REASON_TOO_SLOW, "too few peers can keep the result, and its download did not finish in time"))
 		}
 	}
 }
@@ -123,7 +115,7 @@ func (s *stage) blameDisputes(now time.Time) {
 }
 
 // blameDisks finds the keepers that are too slow to wait for, beside one that is not. A disk has until the deadline,
-// unless it has held a round up before. The round drops them only if it has too few others.
+// unless it has held a round up before.
 func (s *stage) blameDisks(now time.Time) {
 	kept := slices.ContainsFunc(s.seats, (*seat).keeps)
 	for _, seat := range s.seats {

@@ -2,7 +2,6 @@ package conductor
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -180,13 +179,13 @@ func TestADisputeThatPassesCostsNobodyItsPlace(t *testing.T) {
 	}
 }
 
-func TestAKeeperWhoseDiskHangsIsDroppedFromASmallStage(t *testing.T) {
+func TestAKeeperWhoseDiskHangsHoldsASmallStageUpOnce(t *testing.T) {
 	for _, peers := range []int{2, 3} {
 		s := newScript(t, slices.Repeat([]float32{fastLink}, peers)...)
 		for _, within := range []time.Duration{scriptedDeadline + 2*time.Second, scriptedDeadline / 4} { // it is known in the second step
 			s.play(time.Second, waiting)
 			s.play(within, s.keptBy(1, 2))
-			if r := s.outcome; len(r.GetMembers()) != peers-1 || r.Dropped[0].Id != 1 || !strings.Contains(r.Dropped[0].Detail, "disk") {
+			if r := s.outcome; len(r.GetMembers()) != peers || r.Members[0].OnDisk {
 				t.Fatalf("after %v, the outcome is %v", within, r)
 			}
 			s.Stored(s.now, s.outcome)

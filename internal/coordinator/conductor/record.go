@@ -12,15 +12,17 @@ import (
 )
 
 // What must outlive a leader goes to the ledger while the bytes move: each round's clock, its votes, and its membership
-// once that is fixed or a member has died. All stages share one write, and only one is under way. takeover.go reads it.
+// once that is fixed or a member has died. So do the archives that count. All stages
+// share one write, and only one is under way. takeover.go reads it.
 
 // A record has at most this many memberships. Other stages take their turn in the next.
 const mostMemberships = 32
 
 type recorder struct {
-	records    uint64 // so far
-	recordedAt time.Time
-	recording  bool // the last is not yet stored
+	records          uint64 // so far
+	recordedAt       time.Time
+	recordedArchives []uint64
+	recording        bool // the last is not yet stored
 }
 
 // recorded is what has been sent to the ledger of a round's membership.
@@ -44,7 +46,7 @@ func (c *Conductor) recordRounds(now time.Time) {
 	if c.recording || (now.Sub(c.recordedAt) < commit.RecordEvery && !slices.ContainsFunc(c.stages, hasNewCamp)) {
 		return
 	}
-	record := &pb.RoundRecord{Number: c.records + 1}
+	record := &pb.RoundRecord{Number: c.records + 1, Archives: c.archives.Counted()}
 	for i := range c.stages {
 		s := c.stages[(i+int(c.records)*mostMemberships)%len(c.stages)]
 		if s.round.IsTimed() {
@@ -54,8 +56,8 @@ func (c *Conductor) recordRounds(now time.Time) {
 			s.recorded, record.Memberships = news, append(record.Memberships, s.membership())
 		}
 	}
-	if len(record.Clocks)+len(record.Memberships) > 0 {
-		c.recorder, c.shared.out.Record = recorder{records: record.Number, recordedAt: now, recording: true}, record
+	if len(record.Clocks)+len(record.Memberships) > 0 || !slices.Equal(record.Archives, c.recordedArchives) {
+		c.recorder, c.shared.out.Record = recorder{records: record.Number, recordedAt: now, recordedArchives: record.Archives, recording: true}, record
 	}
 }
 
@@ -79,7 +81,7 @@ func Merge(held, written *pb.RoundRecord) *pb.RoundRecord {
 		return slices.ContainsFunc(written.Memberships, func(m *pb.Membership) bool { return m.Schedule.Stage == old.Schedule.Stage })
 	}
 	kept := slices.DeleteFunc(slices.Clone(held.GetMemberships()), replaced)
-	return proto.CloneOf(&pb.RoundRecord{Clocks: written.Clocks, Memberships: append(kept, written.Memberships...)})
+	return proto.CloneOf(&pb.RoundRecord{Clocks: written.Clocks, Archives: written.Archives, Memberships: append(kept, written.Memberships...)})
 }
 
 func (s *stage) clock(now time.Time) *pb.Clock {

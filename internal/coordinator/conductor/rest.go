@@ -1,6 +1,7 @@
 package conductor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/coordinator/rest"
@@ -71,7 +72,9 @@ func (s *stage) tendRest(now time.Time) {
 	for _, i := range news.Measured {
 		s.seats[i].measured = true
 	}
-	if news.WantsPlan {
+	// A rehearsal's plan is made before anybody has shown a state.
+	isExposed := func(seat *seat) bool { return seat.last.GetStanding() != nil && seat.restsUnder(s.plans.Newest()) }
+	if news.WantsPlan || (!s.archives.Any() && !s.archives.AreCountedOn() && slices.ContainsFunc(s.seats, isExposed)) {
 		s.surveyor.NoteWorkers()
 	}
 }

@@ -59,7 +59,7 @@ func (s *stage) mayReturn(now time.Time, seat *seat) bool {
 		return reachesAll && s.canMeetDeadline(seat) && !seat.IsQuiet(now)
 	case s.awaitsReturn(now, seat), reason == pb.Drop_REASON_CUT_OFF && s.isCutOnlyFromOutsiders(seat):
 		return true
-	case reason == pb.Drop_REASON_CUT_OFF, seat.isOutFor(pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_DISK_FULL) && seat.wasDroppedInRound():
+	case reason == pb.Drop_REASON_CUT_OFF, seat.isOutFor(pb.Drop_REASON_TOO_SLOW) && seat.wasDroppedInRound():
 		return false // nothing has shown that the cause is gone
 	}
 	// One that handed in for the last step just before this one began is heard of a moment too late.

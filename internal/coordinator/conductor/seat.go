@@ -160,10 +160,10 @@ func (s *seat) didMicrobatches() bool {
 
 func (s *seat) wasExcused() bool { return s.stint().WasExcused() }
 
-// handIn is the peer's offer, unless the step is paused or its key is held.
+// handIn is the peer's offer, unless the step is paused or may not begin, or its key is held.
 func (s *seat) handIn() *pb.HandIn {
 	offer := s.offer()
-	if controls.Halts(s.stage.plan) || s.stage.awaitsSettings() || s.isHeld(offer) {
+	if controls.Halts(s.stage.plan) || s.stage.awaitsSettings() || s.stage.awaits != "" || s.isHeld(offer) {
 		return nil
 	}
 	return offer

@@ -70,6 +70,11 @@ type attempt struct {
 	legacy   legacy
 	recorded recorded
 
+	awaits     string // why its round may not begin: see awaitArchive
+	awaitedAt  time.Time
+	objected   string // the last objection to its commit
+	objectedAt time.Time
+
 	lacksQuorum bool   // its members are too little of the stage
 	remeasured  bool   // a result over the bound on norms has been reduced again
 	weighedIn   uint32 // the last attempt whose hand-ins the guard has weighed
@@ -191,6 +196,7 @@ func (s *stage) tick(now time.Time) {
 	s.callGuests(now)
 	s.callAttendants(now)
 	s.hasRevoked = false
+	s.awaitArchive(now)
 	s.startForOutsiders(now)
 	s.liftHolds(now)
 	if s.startForDealer(now); due {
@@ -318,7 +324,7 @@ func (s *stage) startForDealer(now time.Time) {
 		return
 	}
 	mustEnd := s.holdsEditionUp() && !s.dealer().IsRunning()
-	if !mustEnd && (!s.dealer().HasEnded(s.index) || s.isForsaken) {
+	if !mustEnd && (!s.dealer().HasEnded(s.index) || s.isForsaken || s.awaits != "") {
 		s.closedAt = time.Time{}
 		return
 	}

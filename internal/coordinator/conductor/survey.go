@@ -27,7 +27,7 @@ func (c *Conductor) Survey(now time.Time) *survey.Survey {
 	}
 	newest, churn := c.plans.Newest(), c.pooledChurn() // of the whole run, as a peer would take its risk to another stage
 	swarm := survey.Swarm{
-		Links: c.estimator, Holders: c.registrar.Holders(), Work: c.work(), Pipeline: controls.Pipeline(c.settings, newest), CountsOnArchive: c.archives.AreCountedOn(now),
+		Links: c.estimator, Holders: c.registrar.Holders(), Work: c.work(), Pipeline: controls.Pipeline(c.settings, newest), CountsOnArchive: c.archives.AreCountedOn(),
 	}
 	swarm.Work.Archived = c.archives.Work(now)
 	swarm.Peers = each(begun.Present, func(id uint64) survey.Peer {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/coordinator/warrant"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -23,26 +24,57 @@ func (s *stage) objectTo(now time.Time, commitment *pb.Receipt) *warrant.Objecti
 func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
 	peers := each(s.peers, func(seat *seat) warrant.Peer {
 		return warrant.Peer{
-			Name: seat.name, IsMember: seat.isMember(), Holds: seat.works() && seat.holds(), IsAtWork: !seat.guest && s.isAtWork(now, seat), Disk: seat.disk(now),
+			Name: seat.name, IsMember: seat.isMember(), IsGone: seat.isLost(now), Holds: seat.works() && seat.holds(),
+			IsAtWork: !seat.guest && s.isAtWork(now, seat), Disk: seat.disk(now),
 		}
 	})
-	return warrant.Stage{
-		Receipt: commitment, Peers: peers, HasRevoked: s.hasRevoked, Shortfall: s.admission().Shortfall(true),
-		AwaitsArchive: s.awaitsArchive(now, commitment), BoundsNorms: s.settings.Bounds.GetNorm() > 0,
+	evidence := warrant.Stage{
+		Receipt: commitment, Peers: peers, HasRevoked: s.hasRevoked, Shortfall: s.admission().Shortfall(true), BoundsNorms: s.settings.Bounds.GetNorm() > 0,
 	}
+	if evidence.WantsArchive() {
+		evidence.Archive = s.deposit(now, commitment)
+	}
+	return evidence
+}
+
+// isLost is false of a peer that is only presumed gone, as nothing is decided on that.
+func (s *seat) isLost(now time.Time) bool {
+	return (s.gone != nil && !s.isPresumed()) || s.silence(now) != nil
 }
 
 func (s *seat) disk(now time.Time) warrant.Disk {
 	isNamed := s.hasKept() || (s.attends() && s.progress.GetOnDisk())
+	isSlow := s.download.lagging && !s.holds()
 	switch {
-	case s.guest || !s.works() || s.silence(now) != nil:
+	case s.guest || !s.receives() || s.isLost(now):
 		return warrant.NoDisk
 	case isNamed && !s.IsQuiet(now) && s.last.GetProgress().GetOnDisk():
 		return warrant.Synced
-	case isNamed || s.isMember() || (s.willWitness() && now.Before(s.stage.round.HardEnd())):
+	case s.progress.GetDiskFailed() || s.unsynced || s.download.givenUp:
+		return warrant.NoDisk
+	case isNamed || !isSlow:
 		return warrant.Awaited
+	case s.isMember() && s.stage.onClock(now) <= s.stage.deadline && !s.stage.isHopeless(s, inbound):
+		return warrant.Slow
 	}
 	return warrant.NoDisk
+}
+
+// onClock is elapsed, but stands still while a verdict waits.
+func (s *stage) onClock(now time.Time) time.Duration {
+	if s.isDecided() {
+		return s.took
+	}
+	return s.elapsed(now)
+}
+
+// hasWaitedOut reports whether a result has had its time to answer an objection: until the deadline, or longer if it was made late.
+func (s *stage) hasWaitedOut(now time.Time, objection *warrant.Objection) bool {
+	if s.objected != objection.Why {
+		s.objected, s.objectedAt = objection.Why, now
+	}
+	waited := now.Sub(latest(s.objectedAt, s.ripeAt, s.reprievedAt))
+	return s.elapsed(now) > s.deadline && waited > max(s.deadline/2, commit.SilentAfter+commit.QuietAfter)
 }
 
 // reconsider asks again about the commits that have yet to leave for the ledger: those that are about to, and those that wait

@@ -1,8 +1,11 @@
 package conductor
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 func TestAKeeperThatHasFallenQuietIsNoneOfTheThreeDisks(t *testing.T) {
@@ -16,6 +19,59 @@ func TestAKeeperThatHasFallenQuietIsNoneOfTheThreeDisks(t *testing.T) {
 		t.Fatalf("on the old word of a dead keeper, the outcome is %v", s.outcome)
 	}
 	if s.play(time.Second, s.keptBy(1, 2, 3)); len(s.outcome.GetMembers()) != 4 {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestMembersWithFullDisksStayInTheAverage(t *testing.T) {
+	for withRoom, members := range []int{0, 8, 8} {
+		s := newScript(t, slices.Repeat([]float32{fastLink}, 8)...)
+		s.play(3*time.Second, func(seat int) *pb.Progress {
+			p := s.holding(seat)
+			p.OnDisk, p.DiskFailed = seat < withRoom, seat >= withRoom
+			return p
+		})
+		if s.outcome == nil || len(s.outcome.Members) != members {
+			t.Errorf("%d have room, and the outcome is %v", withRoom, s.outcome)
+		}
+	}
+}
+
+func TestTheThirdDiskOfThreeIsAwaitedThroughAHiccupAndASlowDownload(t *testing.T) {
+	for _, hiccups := range []bool{false, true} {
+		s, span := newScript(t, fastLink, fastLink, fastLink), scriptedDeadline/2
+		s.play(time.Second, waiting)
+		if s.peers[2].dead = hiccups; hiccups {
+			span = 2 * time.Second
+		}
+		s.play(span, func(seat int) *pb.Progress {
+			if seat == 2 {
+				return waiting(seat)
+			}
+			return s.holding(seat)
+		})
+		s.peers[2].dead = false
+		if s.play(3*time.Second, s.holding); len(s.outcome.GetMembers()) != 3 || !s.outcome.Members[2].OnDisk {
+			t.Errorf("it has a hiccup: %v, and the outcome is %v", hiccups, s.outcome)
+		}
+	}
+}
+
+func TestALatePeerIsTheThirdDiskOfTwoMembers(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink)
+	s.peers[2].idle = true
+	if s.play(scriptedHardEnd, s.holding); len(s.outcome.GetMembers()) != 2 || !s.outcome.Dropped[0].OnDisk {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestALeaderThatIsCutOffWithOneMemberCommitsNothingToThatDisk(t *testing.T) {
+	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
+	s.play(2*time.Second, s.keptBy(0))
+	for _, p := range s.peers[1:] {
+		p.dead = true
+	}
+	if s.play(scriptedHardEnd, s.holding); s.outcome.GetAborted() == "" {
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }

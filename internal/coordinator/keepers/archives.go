@@ -15,18 +15,15 @@ import (
 const (
 	// SilentAfter is longer than a member's time, as an archive has no seat. It reports twice a second.
 	SilentAfter = 5 * time.Second
-	// An archive that is silent for less than this may only be restarting, with its machine.
-	awaitedFor = 5 * time.Minute
 	// An archive's machine may stall while its script builds a large model.
 	scriptStartsWithin = time.Minute
 )
 
-// Archives are what one leader has heard of them. Await may be called for different stages at once, while nothing else changes.
+// Archives are what one leader has heard of them. Deposit may be called for different stages at once, while nothing else changes.
 type Archives struct {
 	heard    map[uint64]heard
 	revoked  map[uint64]bool
-	hadOne   bool      // by the receipts from before this leader
-	workedAt time.Time // when there last was one that could keep a state
+	counted  map[uint64]bool
 	deposits []deposit // by stage
 }
 
@@ -36,22 +33,31 @@ type heard struct {
 }
 
 func (h heard) answers(now time.Time, within time.Duration) bool {
-	return !h.Leaving && now.Sub(h.at) <= within
+	return h.Report != nil && !h.Leaving && now.Sub(h.at) <= within
 }
 
-// NewArchives takes each stage's last receipt, or nil.
-func NewArchives(last []*pb.Receipt) *Archives {
-	return &Archives{
-		heard: map[uint64]heard{}, revoked: map[uint64]bool{}, deposits: make([]deposit, len(last)),
-		hadOne: slices.ContainsFunc(last, (*pb.Receipt).GetDeposited),
+// NewArchives takes those that the last leader counted.
+func NewArchives(stages int, counted []uint64) *Archives {
+	a := &Archives{heard: map[uint64]heard{}, revoked: map[uint64]bool{}, counted: map[uint64]bool{}, deposits: make([]deposit, stages)}
+	for _, id := range counted {
+		a.Expect(id)
 	}
+	return a
+}
+
+// Expect has an archive count before it is heard.
+func (a *Archives) Expect(id uint64) { a.counted[id] = true }
+
+// Counted lists, in order, those that have neither said goodbye nor been revoked. They may be silent, or full.
+func (a *Archives) Counted() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.counted)), func(id uint64) bool { return !a.counted[id] || a.revoked[id] })
 }
 
 // Hear takes a report, unless a later one has overtaken it.
 func (a *Archives) Hear(now time.Time, id uint64, report *pb.Report) {
 	assert.That(report.Archive != nil, "the report is an archive's")
 	if old := a.heard[id]; old.GetLife() != report.Life || old.GetNumber() < report.Number {
-		a.heard[id] = heard{report, now}
+		a.heard[id], a.counted[id] = heard{report, now}, !report.Leaving
 	}
 }
 
@@ -95,15 +101,8 @@ func (a *Archives) Work(now time.Time) bool {
 	return false
 }
 
-// Tick lets time pass.
-func (a *Archives) Tick(now time.Time) {
-	if a.hadOne || a.Work(now) {
-		a.hadOne, a.workedAt = false, now
-	}
-}
-
-// AreCountedOn reports whether one works, or has lately.
-func (a *Archives) AreCountedOn(now time.Time) bool { return now.Sub(a.workedAt) < awaitedFor }
+// AreCountedOn reports whether any counts.
+func (a *Archives) AreCountedOn() bool { return len(a.Counted()) > 0 }
 
 // MayCompute reports whether an archive may be there whose script makes first weights. It takes those that have yet to be heard.
 func (a *Archives) MayCompute(now time.Time, expected []uint64) bool {

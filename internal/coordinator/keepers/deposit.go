@@ -2,167 +2,106 @@ package keepers
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
-	"github.com/commonweal/swarmweave/internal/assert"
 	"github.com/commonweal/swarmweave/internal/checkpoint/registrar"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
-// Where a step has too few members for three disks, an archive is one more: it is offered the result before the commit,
-// which waits for it. No other step does.
+// Where a stage has fewer than three disks for a result, an archive must have it too before the commit. Any one will do.
 
 // A deposit is the result that a stage last offered.
 type deposit struct {
 	*pb.Source
-	offeredAt time.Time
-	told      bool
-	standstill
-	activity
+	told bool
 }
 
-// An activity is how much work the archives have done, for any stage, and when that was last seen to change.
-type activity struct {
-	workDone uint64
-	workedAt time.Time
-}
-
-// goesOn notes the archives' work, and reports whether they have just done some.
-func (a *activity) goesOn(now time.Time, workDone uint64) bool {
-	if workDone != a.workDone {
-		*a = activity{workDone, now}
-	}
-	return now.Sub(a.workedAt) <= commit.SilentAfter
-}
-
-// A standstill is how far the archives had got when a step last waited for them, and since when they have got no further.
-type standstill struct {
-	progress, fetchedBytes, step uint64
-	since                        time.Time
-}
-
-// outlasts notes the archives' progress, and reports whether they have made none since an earlier step waited.
-// An archive whose disk hangs still reports, and would otherwise hold up every step. So would a fetch that keeps starting over.
-func (s *standstill) outlasts(now time.Time, step, progress, fetchedBytes uint64) bool {
-	if s.since.IsZero() || progress != s.progress || fetchedBytes > s.fetchedBytes {
-		*s = standstill{progress, fetchedBytes, step, now}
-	}
-	return step > s.step && now.Sub(s.since) > commit.SilentAfter
-}
-
-// A Commit is one that only an archive's disk may still hold up.
-type Commit struct {
-	Receipt, Last *pb.Receipt
-	Source        *pb.Source // of its result
+// A Stage is one with too few disks.
+type Stage struct {
+	Index int
+	Last  *pb.Receipt
 	// HasStart says that an archive without a copy of the stage is given a state to begin one with.
 	HasStart bool
-	// NewLeader says that the last leader's archive may have yet to find this one, and MayHaveArchive that there is a sign of one.
-	NewLeader, MayHaveArchive  bool
-	PastDeadline, PastLastCall bool
 }
 
-// A Wait is how a commit stands with the archives.
-type Wait uint8
-
-const (
-	// GoesWithout means that none has the result, nor is waited for.
-	GoesWithout Wait = iota
-	Waits
-	Deposited
-)
-
-// NeedsArchive reports whether a commitment is one to Await.
-func NeedsArchive(r *pb.Receipt) bool { return len(r.Members) < commit.Copies && !r.Deposited }
-
-// Await has a commit wait while an archive that is able to has yet to put its result on disk.
-// One disk alone waits as long as a round can, and also for an archive that is behind. Two wait until the deadline.
-func (a *Archives) Await(now time.Time, c Commit) Wait {
-	assert.That(NeedsArchive(c.Receipt), "the members' disks are too few")
-	d := &a.deposits[c.Receipt.Stage]
-	var reports []*pb.Report
-	var workDone uint64
+// Have reports whether an archive has lately said that a commitment's result is on its disk.
+func (a *Archives) Have(now time.Time, r *pb.Receipt) bool {
+	isResult := func(named *pb.Snapshot) bool {
+		return named.GetStep() == r.Step && named.GetStage() == r.Stage && bytes.Equal(named.GetDigest(), r.Digest)
+	}
 	for _, report := range a.Heard(now, commit.SilentAfter) {
-		reports, workDone = append(reports, report), workDone+report.Archive.WorkDone
+		if slices.ContainsFunc(report.Archive.Deposits, isResult) {
+			return true
+		}
 	}
-	isOffered := c.isResult(d.GetSnapshot())
-	doubt := doubt{mayHaveFailed: isOffered && now.Sub(d.offeredAt) > commit.QuietAfter, mayBeQueued: c.isAlone() && d.goesOn(now, workDone)}
-	if slices.ContainsFunc(reports, func(r *pb.Report) bool { return slices.ContainsFunc(r.Archive.Deposits, c.isResult) }) {
-		d.standstill = standstill{}
-		return Deposited
+	return false
+}
+
+// Deposit offers a result that no archive has, and says why none has it. That is empty if none counts for the stage.
+func (a *Archives) Deposit(now time.Time, s Stage, result *pb.Source) string {
+	keepers := a.keepersOf(now, s)
+	if len(keepers) == 0 {
+		return ""
 	}
-	isExpected := len(reports) == 0 && c.MayHaveArchive && c.NewLeader
-	able, hasCopy := d.follow(now, c.Receipt, slices.DeleteFunc(reports, func(r *pb.Report) bool { return !c.suits(r, doubt) }))
-	if !able && !isExpected {
-		return GoesWithout
+	if d := &a.deposits[s.Index]; !proto.Equal(d.Source, result) {
+		*d = deposit{Source: result}
 	}
-	if !isOffered {
-		d.Source, d.offeredAt, d.told = c.Source, now, false
+	why := "did not get it in time: give it a faster link, or set a longer deadline"
+	if slices.Contains(a.heard[keepers[0]].GetArchive().GetFailingDeposits(), uint32(s.Index)) {
+		why = "cannot fetch it: see that it can dial the peers, or they it"
 	}
-	// An archive that has no copy, and does not get one, could make no use of the result.
-	isOfUse := hasCopy || !able || now.Sub(d.since) <= commit.SilentAfter
+	return cmp.Or(a.Unready(now, s), describe(keepers[0], why))
+}
+
+// Unready says why no archive that counts for a stage could take its next result. It is empty if one could, or none counts.
+func (a *Archives) Unready(now time.Time, s Stage) (why string) {
+	for _, id := range a.keepersOf(now, s) {
+		hindrance := a.heard[id].hindrance(now, s)
+		if hindrance == "" {
+			return ""
+		}
+		why = cmp.Or(why, describe(id, hindrance))
+	}
+	return why
+}
+
+func describe(id uint64, trouble string) string {
+	return fmt.Sprintf("the archive %s. To go on without it for good, run `swarmweave revoke %s`", trouble, identity.FormatID(id))
+}
+
+// keepersOf lists the archives that count, unless they have no use for the stage's results: it has no state, or none that they can get.
+func (a *Archives) keepersOf(now time.Time, s Stage) []uint64 {
+	return slices.DeleteFunc(a.Counted(), func(id uint64) bool {
+		hasCopy := s.Last.GetStateful() || s.Last.GetDeposited() // for all that is known
+		if standing := a.Standing(id, s.Index); standing != nil && a.heard[id].answers(now, SilentAfter) {
+			_, hasCopy = registrar.Reach(standing, uint32(s.Index))
+		}
+		return !hasCopy && !s.HasStart
+	})
+}
+
+func (h heard) hindrance(now time.Time, s Stage) string {
+	standing := StandingIn(h.Report, s.Index)
+	reach, hasCopy := registrar.Reach(standing, uint32(s.Index))
 	switch {
-	case c.PastLastCall:
-	case c.isAlone() && isOfUse, !c.PastDeadline, now.Sub(d.offeredAt) < commit.QuietAfter:
-		return Waits
+	case !h.answers(now, commit.RoundTrips):
+		return "does not answer: start it again"
+	case h.Archive.Trouble.GetWriteError() != "":
+		return "cannot write: free some space on its disk"
+	case standing == nil:
+		return "is still reading its disk"
+	case hasCopy && standing.Lacking: // nobody gives it some result, and only further steps bring the checkpoint that makes up for that
+	case !hasCopy || reach+s.Last.Aborts()+1 < s.Last.GetStep(): // it learns of the last commit with the next deposit, at the latest
+		return "is still catching up"
 	}
-	return GoesWithout
-}
-
-// follow takes the reports of the archives that could take a result. It says whether they get on, and whether one has a copy of the stage.
-func (d *deposit) follow(now time.Time, r *pb.Receipt, reports []*pb.Report) (getsOn, hasCopy bool) {
-	var progress, fetchedBytes uint64
-	for _, report := range reports {
-		standing := StandingIn(report, int(r.Stage))
-		reach, has := registrar.Reach(standing, r.Stage)
-		hasCopy = hasCopy || has
-		progress, fetchedBytes = progress+report.Archive.WorkDone+reach, fetchedBytes+standing.GetFetchedBytes()
-	}
-	return len(reports) > 0 && !d.outlasts(now, r.Step, progress, fetchedBytes), hasCopy
-}
-
-func (c Commit) isAlone() bool { return len(c.Receipt.Members) == 1 }
-
-func (c Commit) isResult(named *pb.Snapshot) bool {
-	r := c.Receipt
-	return named.GetStep() == r.Step && named.GetStage() == r.Stage && bytes.Equal(named.GetDigest(), r.Digest)
-}
-
-// A doubt is how to take an archive's word that it is in trouble.
-type doubt struct {
-	mayHaveFailed bool // or else it speaks of an earlier result
-	mayBeQueued   bool // its fetches share one link, and another is getting on
-}
-
-// suits reports whether an archive has a copy of the stage, or is given a state to begin one with, and knows of nothing in its way.
-func (c Commit) suits(report *pb.Report, doubt doubt) bool {
-	stage := c.Receipt.Stage
-	archive, standing := report.Archive, StandingIn(report, int(stage))
-	if archive.Trouble.GetWriteError() != "" {
-		return false
-	}
-	if standing == nil {
-		return c.isAlone() || c.NewLeader
-	}
-	fails := !doubt.mayBeQueued && slices.Contains(archive.FailingDeposits, stage)
-	reach, hasCopy := registrar.Reach(standing, stage)
-	if !hasCopy {
-		getsOne := c.HasStart || (c.isAlone() && standing.Fetching != nil)
-		return getsOne && !fails
-	}
-	if fails && doubt.mayHaveFailed {
-		return false
-	}
-	isUnhindered := !standing.Lacking || doubt.mayBeQueued
-	switch level := reach + c.Last.Aborts(); {
-	case level >= c.Last.GetStep(): // what it may lack is an older file
-		return true
-	case level+1 == c.Last.GetStep(): // it learns of a commit with the next deposit, at the latest
-		hasNext := slices.ContainsFunc(archive.Deposits, func(d *pb.Snapshot) bool { return d.GetStage() == stage && d.GetStep() == reach+1 })
-		return isUnhindered || hasNext
-	}
-	return isUnhindered && c.isAlone()
+	return ""
 }
 
 // Offer is the deposit of a stage's step, or nil.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -25,22 +24,28 @@ func TestKeepersAreReachableAtSeveralSitesAndTakeTurns(t *testing.T) {
 	}
 }
 
-func TestOneDiskWaitsLongerForAnArchiveThanTwo(t *testing.T) {
-	now, result := time.Unix(1e9, 0), &pb.Snapshot{Step: 1, Digest: []byte("sum")}
-	for members, overdue := range map[int]Wait{1: Waits, 2: GoesWithout} {
-		a := NewArchives([]*pb.Receipt{nil})
-		c := Commit{Receipt: &pb.Receipt{Step: 1, Digest: result.Digest, Members: make([]*pb.Receipt_Member, members)}, Source: &pb.Source{Snapshot: result}, HasStart: true}
-		got := []Wait{a.Await(now, c)}
-		a.Hear(now, 9, &pb.Report{Number: 1, Archive: &pb.ArchiveReport{Stages: []*pb.Standing{{}}}})
-		got = append(got, a.Await(now, c))
-		if !a.TakeNews(0, 1) || a.TakeNews(0, 1) {
+func TestAnArchiveCountsUntilItsGoodbyeOrRevocation(t *testing.T) {
+	now, a := time.Unix(1e9, 0), NewArchives(1, []uint64{7, 8})
+	a.Hear(now, 9, &pb.Report{Number: 1, Archive: &pb.ArchiveReport{Trouble: &pb.DiskTrouble{WriteError: "full"}}})
+	if got := a.Counted(); !slices.Equal(got, []uint64{7, 8, 9}) {
+		t.Errorf("of two silent ones and a full one, it counts %v", got)
+	}
+	a.Revoke(7)
+	a.Hear(now, 8, &pb.Report{Number: 1, Leaving: true, Archive: &pb.ArchiveReport{}})
+	if got := a.Counted(); !slices.Equal(got, []uint64{9}) {
+		t.Errorf("it still counts %v", got)
+	}
+}
+
+func TestAResultIsOfferedOnceAndOnlyIfItsStageHasAState(t *testing.T) {
+	now, a := time.Unix(1e9, 0), NewArchives(1, []uint64{9})
+	result := &pb.Source{Snapshot: &pb.Snapshot{Step: 1, Digest: []byte("sum")}}
+	if why := a.Deposit(now, Stage{}, result); why != "" || a.TakeNews(0, 1) {
+		t.Errorf("a plain average waits, as %s", why)
+	}
+	for _, isNews := range []bool{true, false} {
+		if a.Deposit(now, Stage{HasStart: true}, result) == "" || a.TakeNews(0, 1) != isNews {
 			t.Error("the offer is not news just once")
-		}
-		c.PastDeadline = true
-		got = append(got, a.Await(now.Add(commit.QuietAfter), c))
-		a.Hear(now, 9, &pb.Report{Number: 2, Archive: &pb.ArchiveReport{Deposits: []*pb.Snapshot{result}}})
-		if got = append(got, a.Await(now, c)); !slices.Equal(got, []Wait{GoesWithout, Waits, overdue, Deposited}) {
-			t.Errorf("with %d members: %v", members, got)
 		}
 	}
 }

@@ -47,7 +47,7 @@ type Swarm struct {
 	Holders  map[uint64]int       // as in placement.Swarm
 	Work     placement.Work       // without the microbatches
 	Pipeline *pb.Pipeline
-	// CountsOnArchive says that one keeps the states, or has lately done so.
+	// CountsOnArchive says that one keeps the states, though it may be away.
 	CountsOnArchive bool
 }
 
@@ -56,6 +56,7 @@ func (s *Surveyor) Describe(now time.Time, survey *Survey, run Run, swarm Swarm)
 	assert.That(len(swarm.Peers) == len(survey.Present), "all who are present are described")
 	survey.work, survey.previous = swarm.Work, plans.Placement(run.Plans.Newest())
 	survey.priceMoves(swarm.Peers)
+	survey.work.NobodyRests = !swarm.CountsOnArchive && slices.ContainsFunc(swarm.Peers, Peer.hasState)
 	survey.previous.Idled = swarm.Resting
 	survey.start, survey.swarm = survey.previous, placement.Swarm{Holders: swarm.Holders, Ports: map[int]placement.Port{}}
 	for _, p := range swarm.Peers {

@@ -11,8 +11,10 @@ import (
 type Disk uint8
 
 const (
-	// NoDisk is that of a peer that is gone, has no room, is not sent the result, or is too slow to wait for.
+	// NoDisk is that of a peer that is gone, has no room, is not sent the result, or has shown that it cannot keep one by the deadline.
 	NoDisk Disk = iota
+	// Slow has room, but is not likely to have the result by the deadline.
+	Slow
 	// Awaited has room, and has not lately said that it has the result.
 	Awaited
 	// Synced has, and the receipt names it.
@@ -30,27 +32,32 @@ func (s Stage) count(is func(Peer) bool) (count int) {
 
 func (s Stage) disks(state Disk) int { return s.count(func(p Peer) bool { return p.Disk == state }) }
 
-// isOnEnoughDisks wants three, or else all that there are.
+// WantsArchive reports whether too few of the peers can be expected to keep the result.
+func (s Stage) WantsArchive() bool { return s.disks(Synced)+s.disks(Awaited) < commit.Copies }
+
+// isOnEnoughDisks wants three. Where there are fewer, it wants all that there are, and the archive's.
 func isOnEnoughDisks(s Stage) *Objection {
-	synced := s.disks(Synced)
-	if needed := max(1, min(commit.Copies, synced+s.disks(Awaited))); synced < needed {
+	synced, able := s.disks(Synced), s.disks(Synced)+s.disks(Awaited)
+	if !s.Receipt.Deposited {
+		able += s.disks(Slow)
+	}
+	if needed := max(1, min(commit.Copies, able)); synced < needed {
 		return &Objection{Why: fmt.Sprintf("the result was on %d disks, and needed %d: check the peers' links and free space, or set a longer deadline", synced, needed)}
 	}
-	return nil
-}
-
-func isArchived(s Stage) *Objection {
-	if s.AwaitsArchive {
-		return &Objection{Why: "the result was on too few disks without the archive's"}
+	switch gone := s.count(func(p Peer) bool { return p.IsMember && p.IsGone }); {
+	case able >= commit.Copies || s.Receipt.Deposited:
+	case s.Archive != "":
+		return &Objection{Why: "fewer than three peers could keep the result, and " + s.Archive}
+	case 2*gone > len(s.Receipt.Members): // the leader may be on the small side of a cut
+		return &Objection{Why: fmt.Sprintf("%d of %d members were lost before three disks had the result: check their links", gone, len(s.Receipt.Members))}
 	}
 	return nil
 }
 
-// isMeasuredByAnother holds a lone member to a bound on norms for as long as another replica is at work: a liar need only
+// isMeasuredByAnother holds the only holder of a result to a bound on norms for as long as another replica is at work: a liar need only
 // be quick to be left alone, and then keep its result to itself.
 func isMeasuredByAnother(s Stage) *Objection {
-	isWitness := func(p Peer) bool { return !p.IsMember && p.Holds }
-	if len(s.Receipt.Members) > 1 || slices.ContainsFunc(s.Peers, isWitness) {
+	if s.count(func(p Peer) bool { return p.Holds }) > 1 {
 		return nil
 	}
 	if i := slices.IndexFunc(s.Peers, func(p Peer) bool { return p.IsAtWork }); i >= 0 && s.BoundsNorms {

@@ -27,15 +27,15 @@ type Stage struct {
 	HasRevoked bool
 	// Shortfall says why the members are too few of the stage, or is nil.
 	Shortfall error
-	// AwaitsArchive says that an archive should have the result on its disk, and has not.
-	AwaitsArchive bool
-	BoundsNorms   bool
+	// Archive says why no archive has the result on disk, if one counts for the stage. Otherwise it is empty.
+	Archive     string
+	BoundsNorms bool
 }
 
 // A Peer is what one machine has shown of the result.
 type Peer struct {
-	Name     string
-	IsMember bool
+	Name             string
+	IsMember, IsGone bool
 	// Holds says that it has the whole result, and has measured it.
 	Holds bool
 	// IsAtWork says that it is a replica that is out only for being late or cut off.
@@ -56,7 +56,7 @@ type Objection struct {
 // A clause is one condition on a stage. It returns nil if that holds.
 type clause func(Stage) *Objection
 
-var clauses = []clause{nobodyIsRevoked, hasQuorum, isOnEnoughDisks, isMeasuredByAnother, isArchived}
+var clauses = []clause{nobodyIsRevoked, hasQuorum, isOnEnoughDisks, isMeasuredByAnother}
 
 // Check returns each stage's first objection, or else those to the whole step. The step may commit if there are none.
 func Check(step Step) (objections []Objection) {

@@ -70,6 +70,10 @@ type judge struct {
 	summoned     map[summons]bool
 	woken        map[stepKey][]uint64
 
+	archiveOf  [mostStages]uint64 // the archive that last said that it has a copy of the stage, or 0
+	archivedBy map[stepKey]uint64 // the same, when a round ended
+	stalls     map[stepKey]span
+
 	casebook
 	admissions
 	verdicts map[stepKey][]verdict // by each conductor that has come to one
@@ -111,6 +115,7 @@ func newJudge(w *world) judge {
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
 		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
+		archivedBy: map[stepKey]uint64{}, stalls: map[stepKey]span{},
 		waitedUntil: map[uint64]time.Duration{},
 		casebook:    casebook{updated: map[update]uint64{}, appointments: map[appointment]bool{}, votes: map[stepKey][]vote{}},
 	}

@@ -62,21 +62,35 @@ func (j *judge) removedFromArchive(f *file) {
 	}
 }
 
-// checkDeposit holds that, once the faults are over, a step of one or two members commits before its deadline only what the archive has.
-// An archive that lacks the step before may be left behind.
+// checkDeposit holds that a step on fewer than three disks is on the archive's, from when that has had a copy of the stage until it is revoked.
 func (j *judge) checkDeposit(r *pb.Receipt) {
-	w, took := j.w, time.Duration(r.ElapsedMs)*time.Millisecond
-	if w.archive == nil || w.archive.peer == nil || len(r.Members) >= copiesOnDisk || w.now-took < w.calmAt+w.deadline() || took >= w.deadline() {
+	id := j.archivedBy[stepKey{r.Stage, r.Step}]
+	if id == 0 || slices.Contains(j.w.revoked, id) {
 		return
 	}
-	has := func(step uint64) bool {
-		return slices.ContainsFunc(w.archive.files, func(f *file) bool {
-			return f.synced != nil && f.snapshot == nil && f.step == step && bytes.Equal(f.synced, j.averages[stepKey{r.Stage, step}])
-		})
-	}
-	if r.Step > 2 && has(r.Step-2) && has(r.Step-1) && j.leadsTo(r.Stage, r.Step-1, w.archive.onDisk()) && !slices.ContainsFunc(w.archive.files, func(f *file) bool {
-		return !f.removed && f.isDeposit && bytes.Equal(f.synced, j.averageOf(r))
+	if !slices.ContainsFunc(j.synced, func(c copyOnDisk) bool {
+		return c.machine == j.w.archive && c.snapshot == nil && c.step == r.Step && (j.rotted[c.file] || bytes.Equal(c.synced, j.averageOf(r)))
 	}) {
-		j.violate(durable, "step %d of stage %d commits with %d members, and without the archive", r.Step, r.Stage, len(r.Members))
+		j.violate(durable, "step %d of stage %d commits to too few disks, and without the archive", r.Step, r.Stage)
 	}
+}
+
+// noteArchive takes its report to the conductor in office.
+func (j *judge) noteArchive(from *peer, report *pb.ArchiveReport) {
+	for stage, standing := range report.GetStages() {
+		if j.archiveOf[stage] = 0; slices.ContainsFunc(standing.Spans, func(s *pb.Span) bool { return s.ToStep > 0 }) {
+			j.archiveOf[stage] = from.id
+		}
+	}
+}
+
+// noteStall takes a time in which `status` says that a stage waits for the archive. Its round has not begun then.
+// The check of progress sees that this ends.
+func (j *judge) noteStall(stage uint32, lasts time.Duration) {
+	w, key := j.w, stepKey{stage, j.w.ledger.openStep(int(stage))}
+	if w.archive == nil {
+		j.violate(deadlines, "stage %d waits for an archive, and the run has none", stage)
+	}
+	j.stalls[key] = span{cmp.Or(j.stalls[key].from, w.now-lasts), w.now + lasts}
+	delete(j.clocks, key)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -40,7 +41,23 @@ func (j *judge) checkCopies(r *pb.Receipt) {
 			copies++
 		}
 	}
-	if copies < min(copiesOnDisk, len(r.Members)) {
+	for _, d := range r.Dropped {
+		if d.Reason == pb.Drop_REASON_DISK_FULL || strings.Contains(d.Detail, "can keep the result") {
+			j.violate(nobodyLeft, "%s is dropped from step %d so that fewer disks are needed", j.w.nameOf(d.Id), r.Step)
+		}
+		if d.OnDisk && j.hasCopy(d.Id, r) {
+			copies++
+		}
+	}
+	if copies >= copiesOnDisk {
+		return
+	}
+	// In a storm, any peer may pass for gone.
+	couldKeep := func(m *pb.Receipt_Member) bool {
+		machine := j.w.byID[m.Id]
+		return !m.OnDisk && !machine.struck && !machine.pathsTroubled && (j.w.climate != stormy || !m.Unconfirmed)
+	}
+	if copies == 0 || slices.ContainsFunc(r.Members, couldKeep) {
 		j.violate(durable, "step %d is committed by %d members, with %d copies on disk", r.Step, len(r.Members), copies)
 	}
 	j.checkDeposit(r)

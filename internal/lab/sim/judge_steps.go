@@ -25,6 +25,7 @@ func (j *judge) roundEnded(t *term, r *pb.Receipt) {
 		return // it can store nothing
 	}
 	key := stepKey{r.Stage, r.Step}
+	j.archivedBy[key] = j.archiveOf[r.Stage]
 	j.verdicts[key] = append(j.verdicts[key], verdict{Receipt: r, wait: span{j.w.now, stillWaits}})
 	if !j.w.isPipelined() {
 		j.endWait(key)
@@ -57,10 +58,13 @@ func (j *judge) endWait(key stepKey) {
 	}
 }
 
-// waitsForOthers lists the times in which a round was over, and another stage's was not.
+// waitsForOthers lists the times in which a round was over, and another stage's was not, or in which it waited to begin.
 func (j *judge) waitsForOthers(key stepKey) (waits []span) {
 	for _, v := range j.verdicts[key] {
 		waits = append(waits, span{v.wait.from, min(v.wait.to, j.w.now)})
+	}
+	if stall, has := j.stalls[key]; has {
+		waits = append(waits, stall)
 	}
 	return waits
 }

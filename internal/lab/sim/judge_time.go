@@ -41,6 +41,7 @@ func (j *judge) heard(t *term, from *peer, report *pb.Report) {
 	}
 	j.noteLeader()
 	j.checkHangs(report)
+	j.noteArchive(from, report.Archive)
 	if !from.isForger() { // its states are nothing that a stage could go on from
 		j.checkStep(t, report)
 	}

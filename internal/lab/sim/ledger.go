@@ -98,6 +98,9 @@ func (l *ledger) store(receipt *pb.Receipt) {
 func (l *ledger) storeCheckpoint(c *pb.Checkpoint, decidedAt time.Duration) {
 	l.say("ledger", "stores %s", l.describeCheckpoint(c))
 	l.judge.storedCheckpoint(c, decidedAt)
+	if slices.ContainsFunc(c.Files, func(f *pb.Checkpoint_File) bool { return f.Basis == pb.Checkpoint_BASIS_ACCEPTED }) {
+		delete(l.accepted, c.Step) // another stage may need the same word
+	}
 	l.checkpoints = append(slices.DeleteFunc(l.checkpoints, func(old *pb.Checkpoint) bool {
 		return old.Step == c.Step && old.Files[0].Stage == c.Files[0].Stage
 	}), c)

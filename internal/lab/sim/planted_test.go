@@ -61,7 +61,7 @@ var plantedBugs = []plantedBug{
 		{"member/cache.go", "\t\tif r.OnDisk || r.wasOnDisk {", "\t\tif false {"},
 	}},
 	{"a commit does not wait for the disks", []edit{
-		{"commit/decide.go", "if onDisk < max(1, r.copies()) {", "if onDisk < 1 {"},
+		{"commit/decide.go", "if onDisk < r.copies() {", "if onDisk < 1 {"},
 		{"../coordinator/warrant/copies.go", "synced < needed {", "synced < needed/3 {"},
 	}},
 	{"a receipt is announced before it is stored", []edit{
@@ -203,7 +203,7 @@ var plantedArchiveBugs = []plantedBug{
 		{"../checkpoint/shelf/fetch.go", "back != nil && back.ToStep != step {", "back != nil && back.ToStep > step {"},
 	}},
 	{"a stage never rolls back", []edit{
-		{"../checkpoint/registrar/wayback.go", "(isOffered || (s.isRewind(w)", "(isOffered && (s.isRewind(w)"},
+		{"../checkpoint/registrar/wayback.go", "(isOffered || s.rewindIsDue(w)", "(isOffered && s.rewindIsDue(w)"},
 	}},
 	{"a receipt forgets the earlier rollbacks", []edit{
 		{"../coordinator/conductor/decide.go", "Rollbacks: s.last.GetRollbacks(),", ""},

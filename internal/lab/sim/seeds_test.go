@@ -39,6 +39,7 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"a wrong save is of the step that is reloaded":          {States.AsHeavy().LookingAhead().WithEditions(), 520006308},
 		"a custodian is replaced as it takes a file":            {Ties.AsHeavy(), 540003358},
 		"a tie costs a checker the save that it has reported":   {Training.AsHeavy(), 530017371},
+		"ties put every checkpoint off":                         {Ties.LookingAhead(), 5046},
 		"slow steps take long to a checkpoint":                  {Ties.LookingAhead(), 5033},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -62,6 +62,7 @@ type Tally struct {
 type world struct {
 	beginning
 	organiser
+	vigil
 	agenda
 	dice
 	network

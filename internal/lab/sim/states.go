@@ -72,7 +72,7 @@ func (w *world) brewAbsence(own dice) {
 	w.after(own.upTo(w.calmAt/2), func() {
 		w.strikeOne(w.archive, fault{"@ dies", func(w *world, m *machine, until time.Duration) {
 			m.stop()
-			m.gone = true
+			m.gone, w.isArchiveLost = true, isForGood
 			if !isForGood {
 				w.after(until-w.now, func() {
 					m.gone = false

@@ -168,6 +168,7 @@ func (t *term) readLedger() {
 		if objection := t.conductor.Objection(); objection != nil {
 			w.object(objection)
 		}
+		w.endStalls(t)
 		w.attend(t)
 		w.beginEdition(t)
 	}

@@ -12,7 +12,7 @@ import (
 // RecordRounds stores what must outlive this Term of the open rounds, in one round trip. It fails, and may be repeated,
 // as Commit does. A record that a later one has overtaken counts as stored.
 func (t *Term) RecordRounds(ctx context.Context, record *pb.RoundRecord) error {
-	clocks, err := encode(&pb.RoundRecord{Clocks: record.Clocks})
+	clocks, err := encode(&pb.RoundRecord{Clocks: record.Clocks, Archives: record.Archives})
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/observe"
@@ -24,7 +25,8 @@ func TestAStoppedRunRollsBackWithOnlyItsArchiveThere(t *testing.T) {
 	s := newSwarm(t, testkit.CoordinatorAddress(t))
 	ada, ben, archive := s.enlist("ada", 1), s.enlist("ben", 3), s.startArchive("0")
 	s.archiveSteps(2, ada, ben)
-	killAll(archive)
+	archive.signal(syscall.SIGTERM) // without its goodbye, no step of two would commit
+	<-archive.exited
 	s.train(2, ada, ben)
 	s.finish(ada, ben)
 	s.say("stop", "--dir=run")

@@ -9,7 +9,8 @@ def nothing_lost(record):
         if lost := [step for step, at in record.known_at.items() if at < listing["asked_at"] and step not in listed]:
             yield f"{listing['name']} answered without the confirmed {lost[-1]}"
     for r in record.commits:
-        if (kept := sum(m.get("on_disk", False) for m in r["members"])) < min(3, len(r["members"])):
+        holders = sum(not m.get("unconfirmed") for m in r["members"])
+        if (kept := sum(m.get("on_disk", False) for m in r["members"])) < max(1, min(3, holders)):
             yield f"{key(r)} was confirmed with {len(r['members'])} members, but on {kept} disks"
 
 

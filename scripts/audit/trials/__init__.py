@@ -181,7 +181,7 @@ SWARMS = {
         Settings(large=True, peers=12, target_s=1.5, link_share=0.06, stateful=True),
         [training.late_joiners, disks.everything_dies, plans.mayhem],
     ),
-    "idling": (Settings(stateful=True, stages=2, peers=8, microbatches=24), [resting.slow_uplinks_rest, plans.mayhem]),
+    "idling": (Settings(stateful=True, archive=True, stages=2, peers=8, microbatches=24), [resting.slow_uplinks_rest, plans.mayhem]),
     "unvouched": (Settings(stateful=True, peers=3, coordinators=1), [archive.only_a_wrong_state_is_left]),
     "state": (
         Settings(stateful=True),
