@@ -183,7 +183,7 @@ class Alike:
     under_way, loads, false_guesses, state, values, bits, up_mbit, stage_peers = None, 0, 0, True, 0, 32, 0, 8
 
     def __init__(self, monkeypatch):
-        self.peer, self.part = self, SimpleNamespace(parameters=dict, updates=0)
+        self.peer, self.part = self, SimpleNamespace(parameters=dict, updates=0, figures=[0, 0], norm=float)
         self.now, self.begun, self.totals, self.lie = 0, False, [], None
         monkeypatch.setattr(batch, "time", SimpleNamespace(monotonic=lambda: self.now))
         self.gatherer = Gatherer(self, 800, 0)
@@ -237,6 +237,42 @@ def test_a_wrong_figure_stretches_only_the_next_step(monkeypatch):
     swarm.lie = [1, 1e9]
     swarm.train(until=8)
     assert swarm.totals[5:] == pytest.approx([800] * 3, rel=0.05)
+
+
+def test_the_global_batch_outlives_an_abort(monkeypatch):
+    (swarm := Alike(monkeypatch)).train(until=3)
+    with monkeypatch.context() as patch:
+        patch.setattr(swarm, "step", lambda weight, _: swarm.totals.append(8 * weight))
+        swarm.train(until=4)
+    swarm.train(until=7)
+    assert swarm.totals == pytest.approx([800] * 7, rel=0.02)
+
+
+@pytest.mark.parametrize("has_replayed", [False, True])
+def test_the_global_batch_outlives_a_restart_of_all_trainers(monkeypatch, has_replayed):
+    (swarm := Alike(monkeypatch)).train(until=3)
+    swarm.part.figures = swarm.part.figures if has_replayed else [0, 0]
+    swarm.gatherer = Gatherer(swarm, 800, 0)
+    swarm.train(until=6)
+    assert swarm.totals == pytest.approx([800] * 6, rel=0.02)
+
+
+def test_a_long_round_does_not_multiply_the_global_batch(monkeypatch):
+    swarm, given = Alike(monkeypatch), []
+    monkeypatch.setattr(batch.futures, "wait", lambda *_, **__: None)
+    monkeypatch.setattr(Alike, "next_step", property(lambda self: len(self.totals) + 1 + len(given)))
+
+    def begin(weight, _):
+        swarm.under_way = SimpleNamespace(done=lambda: False)
+        given.append(weight)
+
+    def finish():
+        swarm.under_way, swarm.now = None, swarm.now + 200
+        return swarm.step(given.pop(), None)
+
+    swarm.begin, swarm.finish, swarm.gatherer = begin, finish, Gatherer(swarm, 800, 100)
+    swarm.train(until=6)
+    assert swarm.totals == pytest.approx([800] * 6, rel=0.02)
 
 
 def diloco_optimizers(model):

@@ -1,6 +1,7 @@
 """Gathers a peer's batches into hand-ins: for a global batch, and for computing while a round is under way."""
 
 import collections
+import logging
 import math
 import time
 import warnings
@@ -12,6 +13,8 @@ import torch
 from ..messages import Receipt, Status
 from .passes import Loss, mean_loss
 from .replica import Replica
+
+log = logging.getLogger("swarmweave")
 
 # A batch that takes over so many times the upper quartile of the recent ones has had a pause, as for an evaluation.
 LONGEST, RECENT = 4, 9
@@ -30,6 +33,7 @@ class Pace:
         # From a step's result to the end of the next step's uploads, and when that is. Both are unknown to a newcomer.
         self._span_s: float | None = None
         self.due_at: float | None = None
+        self._speed = 0.0  # the swarm's, in weight a second
 
     def figures(self, compute_s: float, upload_s: float, is_full: bool = False) -> list[float]:
         """The first is this peer's speed over its weight, so its weighted average is the same of the whole swarm.
@@ -42,7 +46,8 @@ class Pace:
 
     def follow(self, figures: list[float], total_weight: float, result_at: float) -> None:
         """Lengthens the last step by the time in which the swarm would have computed what that lacked."""
-        speed, span_s = figures[0] * total_weight, figures[1]
+        self._speed = speed = figures[0] * total_weight
+        span_s = figures[1]
         self._span_s = max(0, span_s + (self.target - total_weight) / speed) if speed > 0 else 0
         self.due_at = result_at + self._span_s
 
@@ -50,8 +55,13 @@ class Pace:
         """How long after a result this peer may hand in, if the next step is like the last."""
         return math.inf if self._span_s is None else max(0, self._span_s - upload_s)
 
-    def forget(self) -> None:
-        self._span_s = self.due_at = None
+    def lose_track(self, figures: list[float]) -> None:
+        """Follows a step that did not count this peer. Any average that it has applied still tells the span."""
+        self.due_at, self._span_s = None, figures[1] if figures[0] > 0 else self._span_s
+
+    def has_share(self, weight: float, compute_s: float, peers: int) -> bool:
+        """Whether the swarm has the global batch, if all have computed for as long as this peer."""
+        return (compute_s * self._speed if self._speed > 0 else weight * peers) >= self.target
 
 
 class Gatherer:
@@ -60,6 +70,8 @@ class Gatherer:
     def __init__(self, replica: Replica, target: float | None, overlap_until: int) -> None:
         self._replica, self._overlap_until = replica, overlap_until
         self._pace = Pace(target) if target else None
+        if self._pace:
+            self._pace.lose_track(replica.part.figures)
         self._resumed_at = time.monotonic()
         # Of the last hand-in: when it was, how long its upload should take, and how long an answer took.
         self._given_at = self._upload_s = self._answer_s = 0.0
@@ -77,11 +89,12 @@ class Gatherer:
         batch_s = self._without_pauses_s([batch_s])  # what to expect of the next
         if replica.under_way:
             futures.wait([replica.under_way], timeout=self._patience_s(batch_s))
-        if replica.under_way and (replica.under_way.done() or self._is_full()):
+        if replica.under_way and (replica.under_way.done() or self._has_share(replica.peer.status())):
             receipt = self._conclude(replica.finish)
         if self._batches_s and not replica.under_way and self._is_due(status := replica.peer.status(), batch_s):
             total, loss = self._give(status)
-            if self._overlaps():
+            # A guess at a step that is over would be false, and make this peer late for the next one too.
+            if self._overlaps() and status.step <= replica.next_step:
                 replica.begin(total, loss)
             else:
                 receipt = self._conclude(lambda: replica.step(total, loss))
@@ -93,7 +106,11 @@ class Gatherer:
         return self._replica.part.updates + 1 < self._overlap_until
 
     def _is_full(self) -> bool:
-        return not self._pace or self._weight >= self._pace.target
+        return not self._pace or self._seen >= self._pace.target
+
+    def _has_share(self, status: Status) -> bool:
+        compute_s = self._without_pauses_s(self._batches_s)
+        return not self._pace or self._is_full() or self._pace.has_share(self._seen, compute_s, status.stage_peers)
 
     def _without_pauses_s(self, batches_s: list[float]) -> float:
         usual_s = sorted(self._recent_s)[(len(self._recent_s) - 1) * 3 // 4]
@@ -110,8 +127,13 @@ class Gatherer:
         if not self._pace or self._is_full() or status.step > self._replica.next_step:
             return True
         if self._pace.due_at is None:
-            # To go first would start the deadline for those who know when the step is due. In the first, nobody does.
-            return status.begun or (status.step == 1 and self._weight * status.stage_peers >= self._pace.target)
+            # To go sooner than a whole span would start the deadline for those who know when the step is due.
+            if (slack_s := self._pace.slack_s(0 if self._overlaps() else _upload_s(status))) < math.inf:
+                is_timed = len(self._recent_s) > 1  # the first batch has the script's start in it
+                return status.begun or (is_timed and self._without_pauses_s(self._batches_s) + batch_s > slack_s)
+            return status.begun or self._has_share(status)
+        if self._overlaps() and self._has_share(status):  # it began before the last result came
+            return True
         late_s = time.monotonic() + batch_s + _upload_s(status) - self._pace.due_at
         # If nobody has begun, the others have paused too, and all make up for it.
         return late_s > 0 and (status.begun or late_s > sum(self._batches_s) - self._without_pauses_s(self._batches_s))
@@ -125,7 +147,7 @@ class Gatherer:
             self._pace.follow(self._replica.part.figures, receipt.weight, self._replica.answered_at)
             self._answer_s = self._replica.answered_at - self._given_at
         elif self._pace:
-            self._pace.forget()
+            self._pace.lose_track(self._replica.part.figures)
         return receipt
 
     def _drop_if_outdated(self) -> None:
@@ -139,7 +161,7 @@ class Gatherer:
         self._sums: dict[str, torch.Tensor] = {}
         self._losses: list[Loss] = []
         self._batches_s: list[float] = []
-        self._weight = 0.0
+        self._weight = self._seen = 0.0  # the second counts batches that were left out too
 
     def _add(self, weight: float, loss: float | None, batch_s: float) -> None:
         if self._pace and weight > self._pace.target:
@@ -147,6 +169,10 @@ class Gatherer:
                 "one batch outweighs global_batch: give that in the weight's unit, such as tokens", stacklevel=1
             )
         purpose, self._purpose = self._purpose, None
+        self._seen += weight
+        if self._pace and weight and not math.isfinite(self._replica.part.norm()):
+            log.warning("a gradient has a NaN or an infinity, so its batch is left out")
+            weight, loss = 0, None
         self._losses += [] if loss is None else [Loss(loss, weight)]
         self._weight += weight
         self._batches_s.append(batch_s)

@@ -15,7 +15,7 @@ from torch.utils._pytree import tree_leaves
 from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer
-from . import arithmetic, checkpoint, factor, recipe, seal
+from . import arithmetic, checkpoint, factor, lookahead, recipe, seal
 from .optimizer import Optimizer
 from .part import Part
 from .wrapper import Wrapper
@@ -40,6 +40,8 @@ class DiLoCo(Wrapper):
     _scheduled: int  # the scheduler's steps
     _gathered: float  # their weight
     _start: list[torch.Tensor]  # the weights that they began from
+    _used: set[torch.Tensor]  # the weights that any of them had a gradient for
+    _factor: float  # the organiser's, on their rate
     _left: bytes  # the fingerprint of the weights as the last of them left them
     _settled: recipe.Dials  # likewise, of the inner optimizer
     _is_out: bool  # whether the model has `_start` and the local steps since, and is not the outer optimizer's
@@ -113,6 +115,15 @@ class DiLoCo(Wrapper):
     def updates(self) -> int:
         return (self.steps + self._outer.steps_under_way) * self._local_steps + self._taken
 
+    @contextlib.contextmanager
+    def run_weights(self) -> Iterator[None]:
+        """Gives the model the run's weights for a while, as for an evaluation. Do not step meanwhile."""
+        with contextlib.ExitStack() as afterwards:
+            if self._is_out:
+                lookahead.swap(self._weights, self._start)
+                afterwards.callback(lookahead.swap, self._weights, self._start)
+            yield afterwards.enter_context(self._outer.run_weights())
+
     def _step(self, weight: float, loss: float | None) -> Receipt | None:
         if recipe.dials(self._local).settings != self._settled.settings:
             recipe.check(self._peer, recipe.describe_changed(self._outer.part, 0, self._settled, self._local))
@@ -156,7 +167,8 @@ class DiLoCo(Wrapper):
         if self._local.has_moved():
             self._local.place_state()
         if math.isfinite(norm := self._local.norm()):
-            self._local.step_optimizer(norm=norm)
+            self._used.update(parameter for parameter in self._weights if parameter.grad is not None)
+            self._local.step_optimizer(self._factor, norm)
             if scheduler := self._local.scheduler:
                 with self._noting_changes():
                     scheduler.step()
@@ -169,16 +181,21 @@ class DiLoCo(Wrapper):
         self._schedule()
 
     def _go_back(self) -> None:
-        """Undoes the local steps, bit for bit, and leaves what they changed as the gradient."""
+        """Undoes the local steps, bit for bit, and leaves what they changed as the gradient.
+
+        The outer step has the organiser's factor too, so it is taken out here.
+        """
         for parameter, start in zip(self._weights, self._start, strict=True):
             start = start.to(parameter.device)  # the model may have been moved
-            parameter.grad = start - parameter.detach()
+            change = (start - parameter.detach()).div_(self._factor)
+            parameter.grad = change if parameter in self._used or change.is_meta or change.any() else None
             parameter.detach().copy_(start)
         self._is_out = False
 
     def _set_out(self) -> None:
         """Prepares the next local steps."""
-        self._taken, self._gathered = 0, 0.0
+        self._taken, self._gathered, self._used = 0, 0.0, set()
+        self._factor = self._outer.part.learning_rate_factor
         self._start, self._is_out = [parameter.detach().clone() for parameter in self._weights], True
         self._left = seal.fingerprint(self._weights)
         torch.clear_autocast_cache()

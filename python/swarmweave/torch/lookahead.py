@@ -1,6 +1,7 @@
 """A guess at the weights that a round will bring, on which a peer computes while that round is under way."""
 
 import collections
+import contextlib
 
 import torch
 
@@ -9,6 +10,8 @@ from .part import Part
 from .passes import seeded
 from .rehearsal import twin, twin_on, unread_rates
 from .seal import fingerprint
+from .twice import undo_of_step
+from .undo import note_draws
 
 # A pipeline looks so many updates ahead. One would only make up for the delay: journal/170-the-look-ahead.md.
 REACH = 2
@@ -62,26 +65,47 @@ class Lookahead:
     def __init__(self, part: Part) -> None:
         self._weights = list(part.parameters().values())
         self._others = [weight.clone() for weight in self._weights]
-        part.clip()
-        guesser = part.guesser or twin(part.optimizer)
-        unread = () if part.guesser else unread_rates(part)
-        with factor.applied(guesser, part.learning_rate_factor, unread), arithmetic.updating(self._weights):
-            guesser.step()
+        # Until an update has been made, nothing shows whether a hook only watches. One before the step seldom does.
+        if not part.guesser and (part.needs_hooks_or_draws or part.optimizer._optimizer_step_pre_hooks):
+            _step_and_keep_only(part, self._weights)
+        else:
+            part.clip()
+            guesser = part.guesser or twin(part.optimizer)
+            unread = () if part.guesser else unread_rates(part)
+            with factor.applied(guesser, part.learning_rate_factor, unread), arithmetic.updating(self._weights):
+                guesser.step()
         if not all(weight.isfinite().all() for weight in self._weights):  # or every later gradient would be NaN too
             for weight, old in zip(self._weights, self._others, strict=True):
                 weight.copy_(old)
         self._guess = fingerprint(self._weights)
 
-    @torch.no_grad()
     def swap(self) -> None:
         """Puts the run's weights in the guess's place, or the other way round."""
-        for weight, other in zip(self._weights, self._others, strict=True):
-            held = weight.clone()
-            weight.copy_(other)
-            other.copy_(held)
-        torch.clear_autocast_cache()
+        swap(self._weights, self._others)
 
     def end(self) -> None:
         """Puts the run's weights back. A change that the training loop has made is left for the seal to find."""
         if fingerprint(self._weights) == self._guess:
             self.swap()
+
+
+def _step_and_keep_only(part: Part, weights: list[torch.Tensor]) -> None:
+    """Hooks know the real optimizer and model, so no copy can take their step."""
+    undo, undo_draws = undo_of_step(part), note_draws({weight.device for weight in weights})
+    with contextlib.ExitStack() as afterwards:
+        afterwards.callback(undo)
+        afterwards.callback(undo_draws)
+        afterwards.callback(setattr, part, "arithmetic", part.arithmetic)
+        with undo.noting_writes():
+            part.step_optimizer(part.learning_rate_factor)
+        guesses = [weight.clone() for weight in weights]
+    swap(weights, guesses)
+
+
+@torch.no_grad()
+def swap(weights: list[torch.Tensor], others: list[torch.Tensor]) -> None:
+    for weight, other in zip(weights, others, strict=True):
+        held = weight.clone()
+        weight.copy_(other)
+        other.copy_(held)
+    torch.clear_autocast_cache()

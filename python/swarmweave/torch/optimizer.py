@@ -1,6 +1,7 @@
 """Data-parallel training."""
 
 import contextlib
+import time
 import warnings
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -66,6 +67,7 @@ class Optimizer(Wrapper):
         self._show_statistics(is_idle=True)
         self.zero_grad()
         self._gatherer = Gatherer(self._replica, global_batch, overlap_until) if global_batch or overlap_until else None
+        self._resumed_at, self._was_late = time.monotonic(), False
 
     @property
     def steps(self) -> int:
@@ -106,11 +108,7 @@ class Optimizer(Wrapper):
                 log.warning("a frozen norm layer had other peers' statistics, so this batch is left out")
                 weight, loss = 0, None
             try:
-                if self._gatherer:
-                    receipt = self._gatherer.step(weight, loss)
-                else:
-                    receipt = self._replica.step(weight, loss)
-                    self._replica.catch_up()
+                receipt = self._hand_in(weight, loss)
             except Stopped:
                 self._show_statistics(is_idle=True)
                 raise
@@ -119,6 +117,25 @@ class Optimizer(Wrapper):
         if len(set(hand_ins)) < len(hand_ins):
             warnings.warn("peers compute the same gradients: give each its own samples (torch.seed())", stacklevel=3)
         return receipt
+
+    def _hand_in(self, weight: float, loss: float | None) -> Receipt | None:
+        replica, batch_s = self._replica, time.monotonic() - self._resumed_at
+        is_late = replica.state is not None and replica.peer.status().step > replica.next_step
+        if self._gatherer:
+            receipt = self._gatherer.step(weight, loss)
+        else:
+            receipt = replica.step(weight, loss)
+            replica.catch_up()
+        if is_late and self._was_late and not replica.under_way:
+            self._fall_in(time.monotonic() + batch_s)
+        self._resumed_at, self._was_late = time.monotonic(), is_late
+        return receipt
+
+    def _fall_in(self, until: float) -> None:
+        """A batch that is begun amid a step is late again. So it waits for the next, if that comes within a batch."""
+        while time.monotonic() < until and self._replica.peer.status().step <= self._replica.next_step:
+            time.sleep(0.05)
+        self._replica.catch_up()
 
     def _show_statistics(self, *, is_idle: bool) -> None:
         for estimate in self.part.estimates:

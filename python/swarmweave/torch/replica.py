@@ -287,7 +287,7 @@ class Replica:
         self._check_dials()
         if self.state:
             self._follow_a_move()
-            self._give_up_if(self._seal.check_step())
+            self._give_up_if(self._seal.check_step(is_wary=self._reloads > 0))
 
     def _follow_a_move(self) -> None:
         """A script or a framework may move the model to its device after the wrapping."""
@@ -385,6 +385,7 @@ class Replica:
         receipt = Receipt.parse(reply["receipt"])
         if receipt.rolled_back_to is not None:
             log.warning("step %d: %s", receipt.step, receipt.aborted)
+            self.doubts += not self._departure
         self.doubts += any((drop.id, drop.reason) == (self._id, "bad_input") for drop in receipt.dropped)
         self.doubts += SPLIT in receipt.aborted
         if not receipt.aborted:

@@ -58,10 +58,11 @@ class Seal:
         exact = f"frozen, {idle} idle updates" if (idle := self._part.idle_updates) else "frozen"
         return [*sketch.of(self._kinds, self._part.arithmetic), sketch.exact(exact, self._frozen)]
 
-    def check_step(self) -> str | None:
-        """Says what has changed, before a gradient counts. A few frozen values may take 16 calls to find."""
+    def check_step(self, *, is_wary: bool = False) -> str | None:
+        """Says what has changed, before a gradient counts. Unless wary, it may take 16 calls to find frozen values."""
         rows, expected = next(self._stripes)
-        if fingerprint(self._part.frozen(), rows) != expected:
+        frozen = self._part.frozen()
+        if fingerprint(frozen, rows) != expected or (is_wary and fingerprint(frozen) != self._frozen):
             return FROZEN
         kinds, state = sketch.kinds(self._part), self._list_state()
         if hashed(map(sums, [*state, kinds["lr"]])) != [*self.buckets, self._rates]:

@@ -59,6 +59,13 @@ def _of_gradients(bucket: Bucket) -> Sums:
     return sums(weight.grad for weight in bucket if weight.grad is not None and weight.requires_grad)
 
 
+def undo_of_step(part: Part) -> Undo:
+    undo = Undo([part.optimizer, *part.updated_buffers().values()], but=part.frozen())
+    for module in part.module.modules():
+        undo.note_entries(module._buffers)
+    return undo
+
+
 class Twice:
     """One update. The second making must begin from what was sealed, and end where the first did."""
 
@@ -116,9 +123,7 @@ class Twice:
         """Hooks that only watch are called once, since not all that they do elsewhere can be undone."""
         part, arithmetic = self._part, self._part.arithmetic
         devices = {weight.device for weight in part.parameters().values()}
-        undo = Undo([part.optimizer, *part.updated_buffers().values()], but=part.frozen())
-        for module in part.module.modules():
-            undo.note_entries(module._buffers)
+        undo = undo_of_step(part)
 
         def step() -> None:
             with undo.noting_writes() if part.hooks() else contextlib.nullcontext():

@@ -1,0 +1,125 @@
+"""A global batch, overlap and local steps, with the batches, hooks and orders that a plain loop takes in its stride."""
+
+import copy
+import time
+
+import pytest
+import torch
+from test_slow_lines import adam, assert_same, loss_of, new_model
+
+import swarmweave
+from swarmweave.torch import DiLoCo, Optimizer
+
+
+def step(model, optimizer, sample, scale=1):
+    optimizer.zero_grad()
+    (scale * loss_of(model, sample)).backward()
+    return optimizer.step()
+
+
+def sgd(model, rate, **options):
+    return torch.optim.SGD(model.parameters(), rate, **options)
+
+
+def test_a_nan_spoils_only_its_own_batch_of_a_global_one(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    optimizer = Optimizer(ada, model := new_model(), sgd(model, 0.1), global_batch=3)
+    *_, receipt = (step(model, optimizer, sample, scale) for sample, scale in enumerate([1, torch.nan, 1]))
+    plain = sgd(alone := new_model(), 0.1)
+    ((loss_of(alone, 0) + loss_of(alone, 2)) / 2).backward()
+    plain.step()
+    assert receipt.weight == 2
+    assert_same([model], alone)
+
+
+def test_a_guess_has_the_hooks_of_the_update_and_leaves_no_other_trace(swarm_of, caplog):
+    def clipping(model):
+        optimizer = sgd(model, 1, momentum=0.9)
+        optimizer.register_step_pre_hook(lambda *_: torch.nn.utils.clip_grad_value_(model.parameters(), 0.01))
+        return optimizer
+
+    _, ada = swarm_of(None, "ada")
+    optimizer = Optimizer(ada, model := new_model(), clipping(model), overlap_until=5)
+    plain = clipping(alone := new_model())
+    for sample in range(5):  # a lone peer's guess is the update
+        step(model, optimizer, sample)
+        step(alone, plain, sample)
+        assert_same([model], alone)
+    assert "changed outside" not in caplog.text
+
+
+def test_local_steps_leave_an_unused_parameter_alone(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    optimizer = DiLoCo(ada, model := new_model(), adam(model), sgd(model, 0.7, momentum=0.9), local_steps=1)
+    model.spare.sum().backward()
+    optimizer.step()
+    trained = model.spare.tolist()
+    step(model, optimizer, 0)
+    assert optimizer.steps == 2
+    assert model.spare.tolist() == trained != [1, 1]
+
+
+def test_the_organisers_factor_is_on_the_rate_of_the_local_steps(swarm_of):
+    swarm, ada = swarm_of(None, "ada")
+    optimizer = DiLoCo(ada, model := new_model(), sgd(model, 0.3), sgd(model, 1), local_steps=3)
+    swarm.control("set", learning_rate_factor=0.25)
+    while [step(model, optimizer, sample) for sample in range(3)][-1].learning_rate_factor == 1:
+        pass
+    plain = sgd(alone := copy.deepcopy(model), 0.3 * 0.25)
+    for sample in range(3):
+        step(model, optimizer, sample)
+        step(alone, plain, sample)
+    assert_same([model], alone)
+
+
+@pytest.mark.parametrize("overlap_until", [0, 9])
+def test_the_runs_weights_can_be_read_amid_local_steps(swarm_of, overlap_until, caplog):
+    _, ada = swarm_of(None, "ada")
+    model = new_model()
+    optimizer = DiLoCo(ada, model, adam(model), sgd(model, 1), local_steps=3, overlap_until=overlap_until)
+    for sample in range(4 if overlap_until else 1):
+        step(model, optimizer, sample)
+    own = copy.deepcopy(model)
+    with optimizer.run_weights():
+        assert_same([model], new_model())
+    assert_same([model], own)
+    step(model, optimizer, 5)
+    assert "changed outside" not in caplog.text
+
+
+def test_a_rewind_renews_the_inner_optimizer_with_overlap(swarm_of, caplog):
+    swarm, ada = swarm_of(None, "ada")
+    inner = adam(model := new_model())
+    optimizer = DiLoCo(ada, model, inner, sgd(model, 1), local_steps=1, overlap_until=99)
+    for sample in range(3):
+        step(model, optimizer, sample, scale=1e6)
+    optimizer._outer._replica.under_way.result()
+    swarm.control("rewind", to=0, yes="true")
+    while optimizer.next_step < 8:
+        step(model, optimizer, 0)
+    assert max(state["exp_avg_sq"].max() for state in inner.state.values()) < 1
+
+
+@pytest.mark.parametrize("overlap_until", [0, 10**6])
+def test_a_peer_that_is_late_twice_begins_its_next_batch_with_the_others(swarm_of, monkeypatch, overlap_until):
+    _, ada, ben = swarm_of(None, "ada", "ben", deadline="1s")
+    quick = Optimizer(ada, hers := new_model(), adam(hers))
+    late = Optimizer(ben, his := new_model(), adam(his), overlap_until=overlap_until)
+    waits = []
+    monkeypatch.setattr(late, "_fall_in", lambda until, wait=late._fall_in: waits.append(wait(until)))
+    for sample in range(2):
+        while ben.status().step <= late.next_step:
+            step(hers, quick, sample)
+            time.sleep(0.1)
+        assert step(his, late, 9) is None
+        assert (late.steps_under_way, len(waits)) == (0, sample)
+
+
+def test_a_table_that_every_forward_pass_changes_is_declined(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    (model := new_model()).register_buffer("table", torch.zeros(64, 1024))
+    optimizer = Optimizer(ada, model, adam(model))
+    with pytest.raises(swarmweave.Error, match="keeps changing outside"):
+        for sample in range(60):
+            model.table[37] += 1
+            step(model, optimizer, sample)
