@@ -25,6 +25,7 @@ const (
 	// A folder has an export's name only while it is whole.
 	unfinished, discarded = ".unfinished", ".discarded"
 
+	scriptTakes                         = 2 * time.Minute
 	looksEvery, firstRetry, latestRetry = time.Second, 5 * time.Second, time.Hour
 )
 
@@ -40,9 +41,11 @@ type Exporter struct {
 	Evaluate, Publish Command
 	Log               *slog.Logger
 
-	seenStep uint64 // the archive's newest, when the list was last held against the ledger
-	doneStep uint64 // likewise, when a model was last chosen
-	report   atomic.Pointer[pb.Exports]
+	seenStep     uint64 // the archive's newest, when the list was last held against the ledger
+	doneStep     uint64 // likewise, when a model was last chosen
+	report       atomic.Pointer[pb.Exports]
+	awaitsScript atomic.Bool
+	awaitedSince time.Time
 
 	mu                            sync.Mutex // guards the list's file, and what follows
 	delivery                      *delivery
@@ -58,11 +61,15 @@ func (e *Exporter) Report() *pb.Exports {
 	return e.report.Load()
 }
 
+// AwaitScript says whether the archive's script has yet to start, and so to leave the files that go with a model.
+// Only the first export waits for that.
+func (e *Exporter) AwaitScript(awaits bool) { e.awaitsScript.Store(awaits) }
+
 // Run goes on until ctx ends. newestStep is that of the archive's newest model, or 0.
 func (e *Exporter) Run(ctx context.Context, newestStep func() uint64) {
 	var both sync.WaitGroup
 	both.Go(func() {
-		e.repeat(ctx, func() error { return e.Export(ctx, time.Now(), newestStep()) }, func() any { return newestStep() })
+		e.repeat(ctx, func() error { return e.Export(ctx, time.Now(), newestStep()) }, func() any { return [2]any{newestStep(), e.awaitsScript.Load()} })
 	})
 	both.Go(func() { e.repeat(ctx, func() error { return e.Deliver(ctx, time.Now()) }, e.lastFolder) })
 	both.Wait()
@@ -135,6 +142,12 @@ func (e *Exporter) advance(ctx context.Context, now time.Time, newestStep uint64
 	}
 	if err != nil {
 		return err
+	}
+	if last == nil && e.awaitsScript.Load() {
+		if e.awaitedSince = cmp.Or(e.awaitedSince, now); now.Sub(e.awaitedSince) > scriptTakes {
+			return errors.New("the first export waits for the archive's script, which has not got to work: mend it, or start the archive without it")
+		}
+		return nil
 	}
 	// A model that was given up is not left as the last to be published, and a clock that was wrong is not waited for.
 	if e.seenStep = newestStep; last == nil || last.GivenUp || newestStep != e.doneStep && now.Sub(last.At).Abs() >= e.Every {

@@ -193,3 +193,17 @@ func TestACommandThatHangsHoldsNoExportUpAndIsEnded(t *testing.T) {
 	a.after(0, 16, "kept [16 80] plotted [16] published [] cannot publish step 16:")
 	a.after(0, 80, "kept [80] plotted [16 80] published [80]")
 }
+
+func TestAScriptThatDoesNotStartHoldsUpOnlyTheFirstExportAndIsToldOf(t *testing.T) {
+	a := newArchive(t)
+	testkit.Check(t, os.Mkdir(a.To, 0o700))
+	a.checkpoint(16)
+	a.AwaitScript(true)
+	a.after(0, 16, "kept [] plotted [] published []")
+	a.after(3, 16, "kept [] plotted [] published [] the first export waits")
+	a.AwaitScript(false)
+	a.after(0, 16, "kept [16] plotted [16] published [16]")
+	a.checkpoint(32)
+	a.AwaitScript(true)
+	a.after(60, 32, "kept [16 32] plotted [16 32] published [16 32]")
+}

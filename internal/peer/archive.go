@@ -238,9 +238,7 @@ func (a *archivist) keep(ctx context.Context) {
 func (a *archivist) newestModel() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.config.Script != nil && !a.scriptCame {
-		return 0
-	}
+	a.config.Exporter.AwaitScript(a.config.Script != nil && !a.scriptCame)
 	return *cmp.Or(a.disk.exportStep, new(uint64))
 }
 
