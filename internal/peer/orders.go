@@ -23,6 +23,8 @@ func (p *Peer) obey(order *pb.Order) {
 	}
 	if p.archivist != nil {
 		p.archivist.heed(order)
+	} else {
+		p.seen.NotePlan(order.Testimony)
 	}
 	p.heed(order)
 	p.waiting = order.Waiting

@@ -107,7 +107,7 @@ func (p *Peer) tick(now time.Time) {
 
 func (p *Peer) newReport(now time.Time) *pb.Report {
 	p.number++
-	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, AddressSeal: p.proof, Seen: p.seen.Latest(), Testimonies: p.dossier.show()}
+	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, AddressSeal: p.proof, Seen: p.seen.Latest(), SeenPlan: p.seen.Plan(), Testimonies: p.dossier.show()}
 	report.Detour, report.RelayedNeighbours = p.detour, uint32(p.mesh.Relayed())
 	report.Leaving, report.Refusal = p.leaving || p.state.refusal != "", p.state.refusal
 	p.member.Report(now, report)

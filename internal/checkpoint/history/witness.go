@@ -13,7 +13,18 @@ const recentMarks = 64
 type Witness struct {
 	latest []*pb.Mark // one for each stage
 	recent []*pb.Mark
+	plan   *pb.Testimony
 }
+
+// NotePlan takes an order's testimony, which may be nil.
+func (w *Witness) NotePlan(t *pb.Testimony) {
+	if t.GetPlan() > 0 && t.Plan >= w.plan.GetPlan() {
+		w.plan = t
+	}
+}
+
+// Plan is the testimony of the newest, or nil.
+func (w *Witness) Plan() *pb.Testimony { return w.plan }
 
 // Note takes a mark.
 func (w *Witness) Note(mark *pb.Mark) {
