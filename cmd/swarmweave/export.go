@@ -40,7 +40,9 @@ func (c exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer model.Close()
-	if refusal := c.refusal(model, verdict); refusal != nil {
+	if refusal := c.refusal(model, verdict); refusal != nil && model.Doubted.IsUnaudited() {
+		return fmt.Errorf("nothing was exported, as %w. For the newest model that is not in doubt, add %s", refusal, flagsFor(model))
+	} else if refusal != nil {
 		return fmt.Errorf("nothing was exported, as %w. To take what the archive has all the same, add %s", refusal, flagsFor(model))
 	}
 	if err := model.Export(c.To); err != nil {
@@ -55,6 +57,9 @@ func (c exportCommand) Run(ctx context.Context) error {
 		warnings = behind(model, verdict.Last)
 	} else if !slices.Contains(verdict.Traces, history.ErrLost) {
 		verdict.Traces = nil // older checkpoints are meant to outlast the receipts
+	}
+	if err := verdict.Objection(model.Snapshots()); err != nil {
+		warnings = append(warnings, err.Error()+".")
 	}
 	for _, warning := range append(observe.TraceWarnings(model.Step, verdict.Traces), warnings...) {
 		fmt.Println("Warning:", warning)

@@ -31,3 +31,15 @@ func LastIndependent(records []*pb.Checkpoint, stage uint32, rollbacks Rollbacks
 	}
 	return step
 }
+
+// NeedsNoAudit reports whether an archive has computed a checkpoint's file, found it true or begun with it, or the organiser has taken it.
+func NeedsNoAudit(footing *pb.Footing, file *pb.Snapshot, basis pb.Checkpoint_Basis) bool {
+	return basis == pb.Checkpoint_BASIS_ARCHIVE || basis == pb.Checkpoint_BASIS_MIGRATED || basis == pb.Checkpoint_BASIS_ACCEPTED ||
+		Same(file, footing.GetAudited()) || Same(file, footing.GetTrusted())
+}
+
+// LacksAudit reports whether an archive was to audit a step, and has not. It takes the newest that needs no audit.
+func LacksAudit(footing *pb.Footing, step, borneOutStep uint64) bool {
+	missed := footing.GetMissedStep()
+	return footing.GetPromised() && (step > borneOutStep || 0 < missed && missed <= step)
+}

@@ -109,9 +109,15 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	for _, w := range c.Waivers {
 		next.Waivers = append(next.Waivers, &pb.Waiver{Id: w.ID, Stage: w.Stage, ToStep: w.ToStep, LastStep: w.LastStep, StalledAtMs: w.StalledAtMs, Rewinds: w.Rewinds, Accepts: w.Accepts})
 	}
+	if c.State != nil && *c.State == pb.Controls_STATE_RUNNING {
+		next.Objections = nil
+		for _, v := range old.GetObjections() {
+			next.Objections = append(next.Objections, marked(v, false))
+		}
+	}
 	if c.Objection != nil {
 		isReplaced := func(v *pb.Verdict) bool { return v.Compared.GetStage() == c.Objection.Compared.GetStage() }
-		next.Objections = append(slices.DeleteFunc(slices.Clone(next.Objections), isReplaced), c.Objection)
+		next.Objections = append(slices.DeleteFunc(slices.Clone(next.Objections), isReplaced), marked(c.Objection, true))
 		next.State = cmp.Or(next.State, pb.Controls_STATE_PAUSED)
 	}
 	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Begins != nil || c.Later != nil {
@@ -121,6 +127,12 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 	}
 	next.BackedUpBefore = pinnedBefore(old, next.BackedUp)
 	return next
+}
+
+func marked(objection *pb.Verdict, unanswered bool) *pb.Verdict {
+	objection = pb.ShallowCopy(objection)
+	objection.Unanswered = unanswered
+	return objection
 }
 
 // Objection returns the last of a stage for which the run has been paused, or nil. The controls may be nil.

@@ -45,7 +45,25 @@ func (c *Coordinator) ReadCheckpoints(ctx context.Context, request *pb.Checkpoin
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &pb.Checkpoints{Checkpoints: all, RunIsLive: c.isLive(ctx)}, nil
+	return &pb.Checkpoints{Checkpoints: all, RunIsLive: c.isLive(ctx), Disputes: c.disputes(ctx)}, nil
+}
+
+// disputes are the objections that an archive still makes, and those that the organiser has not answered.
+func (c *Coordinator) disputes(ctx context.Context) (all []*pb.Checkpoints_Dispute) {
+	add := func(v *pb.Verdict, stands bool) {
+		if stands {
+			all = append(all, &pb.Checkpoints_Dispute{Stage: v.Compared.GetStage(), Step: v.Compared.GetStep(), BorneOutStep: v.BorneOutStep})
+		}
+	}
+	c.watcher.WithRecord(func(r *observe.Record) {
+		for _, v := range r.Objections() {
+			add(v, v != nil)
+		}
+	})
+	for _, v := range c.controls(ctx).GetObjections() {
+		add(v, v.Unanswered)
+	}
+	return all
 }
 
 // isLive asks the controls too, as the last glance may be older than a stop.

@@ -110,6 +110,9 @@ func (e *Exporter) publish(ctx context.Context, due entry) error {
 	if due.isLost(verdict) {
 		return nil
 	}
+	if err := verdict.Objection(due.snapshots(len(verdict.Last))); err != nil {
+		return fmt.Errorf("cannot publish step %d, as %w", due.Step, err)
+	}
 	if err := e.Publish(ctx, filepath.Join(e.To, due.Folder)); err != nil {
 		return fmt.Errorf("cannot publish step %d: %w", due.Step, err)
 	}

@@ -30,6 +30,7 @@ type archive struct {
 	last       *pb.Receipt
 	lostStep   uint64
 	outage     error
+	disputes   []*pb.Checkpoints_Dispute
 }
 
 func newArchive(t *testing.T) *archive {
@@ -44,7 +45,7 @@ func newArchive(t *testing.T) *archive {
 func (a *archive) start(store archivestore.Store) {
 	a.Exporter = &exporter.Exporter{Store: store, To: filepath.Join(store.Dir, "out"), Every: time.Hour, Keep: 2, Log: slog.New(slog.DiscardHandler)}
 	a.Ledger = func(_ context.Context, model []*pb.Snapshot) (exporter.Verdict, error) {
-		verdict := exporter.Verdict{Last: []*pb.Receipt{a.last}, Traces: []error{nil}}
+		verdict := exporter.Verdict{Last: []*pb.Receipt{a.last}, Traces: []error{nil}, Disputes: a.disputes}
 		if model[0].Step == a.lostStep {
 			verdict.Traces[0] = history.ErrLost
 		}
@@ -65,7 +66,9 @@ func (a *archive) start(store archivestore.Store) {
 
 func stepOf(folder string) string { return strings.TrimLeft(strings.Split(folder, "-")[1], "0") }
 
-func (a *archive) checkpoint(step uint64) {
+func (a *archive) checkpoint(step uint64) { a.checkpointBy(pb.Checkpoint_BASIS_ARCHIVE, step) }
+
+func (a *archive) checkpointBy(basis pb.Checkpoint_Basis, step uint64) *pb.Snapshot {
 	data := testkit.Must(io.ReadAll(safetensors.File{Metadata: map[string]string{"of": fmt.Sprint(step)}}.Encode()))
 	path := filepath.Join(a.TempDir(), "state")
 	testkit.Check(a.T, os.WriteFile(path, data, 0o600))
@@ -74,8 +77,9 @@ func (a *archive) checkpoint(step uint64) {
 	file, _, err := a.Store.Snapshots().Save(input, int64(len(data)), &pb.Mark{Step: step}, nil, func() error { return nil })
 	testkit.Check(a.T, err)
 	file.Close()
-	named := []*pb.Checkpoint_File{{Digest: file.Snapshot.Digest, Basis: pb.Checkpoint_BASIS_ARCHIVE}}
+	named := []*pb.Checkpoint_File{{Digest: file.Snapshot.Digest, Basis: basis}}
 	testkit.Check(a.T, a.Store.Checkpoints().Put(&pb.Checkpoint{Step: step, Settled: true, Files: named}))
+	return file.Snapshot
 }
 
 // after tends the exports some minutes later, and compares what there then is.

@@ -19,8 +19,21 @@ type Verdict struct {
 	Traces []error
 	// IsLive says that trainers are known to be at work.
 	IsLive bool
+	// Disputes are any archive's, and may be about steps that were given up.
+	Disputes []*pb.Checkpoints_Dispute
 	// Unanswered is why there are only the receipts in the archive's folder to go by, or nil.
 	Unanswered error
+}
+
+// Objection says which dispute puts a model in doubt, or is nil.
+func (v Verdict) Objection(model []*pb.Snapshot) error {
+	for _, d := range v.Disputes {
+		isDoubted := func(at *pb.Snapshot) bool { return at.Stage == d.Stage && at.Step > d.BorneOutStep }
+		if slices.ContainsFunc(model, isDoubted) && !(archivestore.Choice{Last: v.Last}).IsGivenUp(&pb.Snapshot{Stage: d.Stage, Step: d.Step}) {
+			return fmt.Errorf("an archive's script has computed other weights of stage %d than the volunteers did, so all after step %d is in doubt", d.Stage, d.BorneOutStep)
+		}
+	}
+	return nil
 }
 
 // A Ledger is asked about each stage's state.
@@ -42,7 +55,7 @@ func Choose(ctx context.Context, store archivestore.Store, choice archivestore.C
 		return model, Verdict{}, err
 	}
 	verdict := ask.judge(ctx, store, model.Snapshots())
-	if choice.Last = verdict.Last; model.Damage == "" && !slices.ContainsFunc(model.Snapshots(), choice.IsGivenUp) {
+	if choice.Last = verdict.Last; model.Damage == "" && model.Doubted == nil && !slices.ContainsFunc(model.Snapshots(), choice.IsGivenUp) {
 		return model, verdict, nil
 	}
 	model.Close()
@@ -61,6 +74,8 @@ func Refusal(model archivestore.Model, verdict Verdict) error {
 	case slices.Contains(verdict.Traces, history.ErrLost):
 		return fmt.Errorf("the archive's newest model is not the run's step %d, but comes from steps that were lost when the run was restored or forced. "+
 			"Start the archive again, and export once `status` names a step", model.Step)
+	case model.Doubted.IsUnaudited():
+		return errors.New(model.Doubted.Offer())
 	}
-	return nil
+	return verdict.Objection(model.Snapshots())
 }

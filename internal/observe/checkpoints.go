@@ -131,20 +131,29 @@ func (r *Record) checkpointStrains() (strains []string) {
 				"Add a volunteer or run the script in the archive, or consider `swarmweave revoke`.", index, g.NewestStep, Printable(strings.Join(g.Failing, " and "))))
 		case 0 < g.IndependentStep && g.IndependentStep < g.UnauditedStep && r.lastStep(index) < g.UnauditedStep+newsSteps:
 			strains = append(strains, fmt.Sprintf("The archive could not audit stage %d's checkpoint of step %d, as results that lead to it are gone, so all since rests on volunteers. "+
-				"It keeps its own of step %d. If you do not trust them, %s.", index, g.UnauditedStep, g.IndependentStep, r.wayBackTo(g.IndependentStep)))
+				"It keeps its own of step %d. If you do not trust them, %s. If you do, start the archive with `--trust-step %[2]d`, or it exports nothing newer.",
+				index, g.UnauditedStep, g.IndependentStep, r.wayBackTo(g.IndependentStep)))
 		}
 	}
 	return strains[:min(len(strains), mostStrains)]
 }
 
-// objections say what an archive has found against the volunteers' states, and what the organiser can do.
+// Objections has, by stage, an archive's finding against the volunteers' states, or nil.
+func (r *Record) Objections() (all []*pb.Verdict) {
+	for _, g := range r.glance.GetArchive().GetStages() {
+		all = append(all, g.Objection)
+	}
+	return all
+}
+
+// objections say what those are, and what the organiser can do.
 func (r *Record) objections() (concerns []string) {
-	for index, g := range r.glance.GetArchive().GetStages() {
-		if v := g.Objection; v != nil {
-			concerns = append(concerns, fmt.Sprintf("The archive has computed another state of stage %d after step %d than the volunteers (%s). "+
-				"If its script, its settings and its hardware are sound, theirs is wrong: find an earlier step with `swarmweave checkpoints`, revoke who computed the later ones, "+
-				"and run `swarmweave rewind --to` that step. Otherwise start the archive again with the volunteers' script, or with none. Then run `swarmweave resume`.",
-				index, v.Compared.GetStep(), Printable(v.Detail)))
+	for index, v := range r.Objections() {
+		if v != nil {
+			concerns = append(concerns, fmt.Sprintf("The archive has computed another state of stage %d after step %d than the volunteers (%s), so all after step %d is in doubt. "+
+				"If its script, its settings and its hardware are sound, theirs is wrong: revoke who computed the later steps (see `swarmweave checkpoints`), "+
+				"and %s. Otherwise start the archive again with the volunteers' script, or with none. Then run `swarmweave resume`.",
+				index, v.Compared.GetStep(), Printable(v.Detail), v.BorneOutStep, r.wayBackTo(v.BorneOutStep)))
 		}
 	}
 	return concerns

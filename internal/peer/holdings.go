@@ -209,9 +209,12 @@ func (h *holdings) readBack(back *shelf.ReadBack) {
 
 func (h *holdings) compare(c *replica.Comparison) {
 	own, theirs := h.open(c.Own), h.open(c.Theirs)
-	err := errUnreadable
+	err, compare := errUnreadable, agreement.Compare
+	if c.IsInherited {
+		compare = agreement.CompareTensors
+	}
 	if own != nil && theirs != nil {
-		err = agreement.Compare(own, theirs)
+		err = compare(own, theirs)
 	}
 	if err != nil {
 		h.peer.log.Warn("two computations of a state were not found to agree", "stage", c.Own.Stage, "step", c.Own.Step, "why", err)

@@ -58,6 +58,6 @@ func judgeAt(ctx context.Context, address string, credentials *identity.Credenti
 		v.Last, v.Traces = append(v.Last, last), append(v.Traces, err)
 	}
 	reply, err := client.ReadCheckpoints(ctx, &pb.CheckpointsRequest{FromStep: math.MaxInt64})
-	v.IsLive = reply.GetRunIsLive()
+	v.IsLive, v.Disputes = reply.GetRunIsLive(), reply.GetDisputes()
 	return v, err
 }

@@ -102,19 +102,6 @@ func (a *Archive) Records() []*pb.Checkpoint { return slices.Clone(a.records) }
 // Names reports whether one of them names a state.
 func (a *Archive) Names(at *pb.Snapshot) bool { return a.named(at) != nil }
 
-// Objections lists the checkpoints' files that an export should pass over: the one that the last report has objected to,
-// and those that volunteers have gone on to.
-func (a *Archive) Objections() (all []*pb.Snapshot) {
-	for _, s := range a.advised() {
-		for _, named := range s.advice.Advice.Checkpoints {
-			if at := named.Source.GetSnapshot(); 0 < s.objectedAt && s.objectedAt <= at.GetStep() && named.Basis != pb.Checkpoint_BASIS_ARCHIVE {
-				all = append(all, at)
-			}
-		}
-	}
-	return all
-}
-
 // Inherit shelves a whole state that an older release had borne out.
 func (a *Archive) Inherit(of *pb.Snapshot, file member.File, fingerprint vector.Fingerprint, chunks vector.Set) {
 	s := a.Stage(of.Stage).Shelf
@@ -219,7 +206,7 @@ func (a *Archive) Report(now time.Time) *pb.ArchiveReport {
 		report.Stages = append(report.Stages, standing)
 	}
 	for _, m := range a.models(a.advised()) {
-		if m.isWhole {
+		if m.isWhole && !a.isInDoubt(m) {
 			report.ExportStep, report.ExportedUpTo = &m.step, math.MaxUint64
 		}
 	}

@@ -117,7 +117,7 @@ func (s *stage) isOwn(l listing, id uint64) bool {
 // AdviseArchive answers an archive's standing in one stage.
 func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *pb.ArchiveAdvice {
 	s := r.stages[stage]
-	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), MakesFirst: s.isBare, Pipelined: r.config.Pipelined}
+	advice := &pb.ArchiveAdvice{Advice: r.Advise(id, standing, stage), MakesFirst: s.isBare, Pipelined: r.config.Pipelined, Objection: r.Dispute(stage)}
 	if s.heldBack != nil { // even if it is full
 		advice.Advice.SafeStep = min(advice.Advice.SafeStep, s.heldBack.FromStep)
 	}

@@ -90,14 +90,17 @@ func (s *stage) draw(now time.Time) {
 	if !waitsForOthers || s.rests(now) {
 		s.hopedAt = now
 	}
-	isSaving := func(p *Peer) bool {
-		return s.isCandidate(p, s.step) && s.saveOf(p, s.step) == nil && !s.isSpared(p.id())
-	}
-	gathers := best.author != best.checker && slices.ContainsFunc(s.peers, isSaving) &&
-		now.Sub(s.begunAt) < gatherFor+moving(s.stateBytes(), savedBytesPerSecond, savedBytesPerSecond)
+	gathers := best.author != best.checker && s.awaitsSaves(now, gatherFor)
 	if !waitsForOthers && !gathers && s.isRested(now, best.author) && s.isRested(now, best.checker) {
 		s.team, s.since = best, now
 	}
+}
+
+// awaitsSaves reports whether somebody may yet bring one, given some time beside that of writing it.
+func (s *stage) awaitsSaves(now time.Time, within time.Duration) bool {
+	return now.Sub(s.begunAt) < within+moving(s.stateBytes(), savedBytesPerSecond, savedBytesPerSecond) && slices.ContainsFunc(s.peers, func(p *Peer) bool {
+		return s.isCandidate(p, s.step) && s.saveOf(p, s.step) == nil && !s.isSpared(p.id())
+	})
 }
 
 // isRested reports whether a key has had the time to hear of its last disagreement, and to drop its saves.
@@ -158,7 +161,10 @@ func (s *stage) heedLateVerdict(now time.Time) {
 // isAgreed notes the file if the team has done all that its basis asks.
 func (s *stage) isAgreed(now time.Time, author, checker *Peer) bool {
 	theirs, own := s.saveOf(author, s.step), s.saveOf(checker, s.step)
-	if theirs == nil || own == nil || !s.isCandidate(author, s.step) {
+	if theirs == nil || own == nil || !s.isCandidate(author, s.step) || s.isDisputed(s.step) {
+		return false
+	}
+	if author.Archive && len(s.shownBy(s.step)) == 0 && s.awaitsSaves(now, onceAfter) { // a member may yet oppose it
 		return false
 	}
 	// One machine that has come back with a new key must not agree with its dead one.
@@ -196,6 +202,9 @@ func (s *stage) isAgreed(now time.Time, author, checker *Peer) bool {
 func (s *stage) carriesOn(now time.Time, author, checker *Peer) bool {
 	theirs, own := s.saveOf(author, s.step), s.saveOf(checker, s.step)
 	if !s.isCandidate(author, s.step) || !s.isCandidate(checker, s.step) || (author == checker && !s.canReplay(author, s.step)) {
+		return false
+	}
+	if s.isDisputed(s.step) {
 		return false
 	}
 	if s.isLone() && slices.ContainsFunc(s.teams(s.step), func(t team) bool { return t.author != t.checker }) {

@@ -74,6 +74,9 @@ func (s *stage) canReplay(p *Peer, step uint64) bool {
 
 // isCandidate reports whether a peer has a computation of the step that its sketches allow, or can make one.
 func (s *stage) isCandidate(p *Peer, step uint64) bool {
+	if p.Archive && s.isOpposed(p, step) {
+		return false
+	}
 	if save := s.saveOf(p, step); save != nil {
 		return !differ(save.Sketch, s.sharedSketch(step))
 	}
@@ -99,6 +102,9 @@ func differ(a, b *pb.Sketch) bool {
 
 // teams lists those that could make the stage's file of a step, and would better what the ledger has. The best is first.
 func (s *stage) teams(step uint64) (teams []team) {
+	if s.isDisputed(step) {
+		return nil
+	}
 	var members []*Peer
 	var lastResort []team // an archive that has passed a lost result
 	for _, p := range those(s.peers, func(p *Peer) bool { return s.isCandidate(p, step) }) {

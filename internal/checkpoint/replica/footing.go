@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -14,16 +15,39 @@ import (
 // A footing is what an archive's state rests on. It outlasts the archive's life, as its saves do. A volunteer has none.
 type footing struct {
 	*pb.Footing
-	store func(*pb.Footing) error
+	mandate Mandate
+	store   func(*pb.Footing) error
+}
+
+// A Mandate is what the organiser has started an archive with.
+type Mandate struct {
+	HasScript bool
+	// TrustedStep is that of a volunteers' checkpoint up to which they do without the audit.
+	TrustedStep uint64
 }
 
 // Stand gives an archive's replica the footing of its last life, which may be nil, and the way to store the next for good.
 func (r *Replica) Stand(last *pb.Footing, store func(*pb.Footing) error) {
-	r.footing = footing{last, store}
+	r.footing.Footing, r.footing.store = last, store
 }
 
-func (f *footing) moveTo(next *pb.Footing) error {
-	if f.store == nil || proto.Equal(next, cmp.Or(f.Footing, &pb.Footing{})) {
+// Instruct must come before the first Tick.
+func (r *Replica) Instruct(mandate Mandate) { r.footing.mandate = mandate }
+
+// refoot stores a change, and lets lapse what is of steps that have been given up, or lost in a restore.
+func (r *Replica) refoot(change func(*pb.Footing)) error {
+	f := &r.footing
+	if f.store == nil {
+		return nil
+	}
+	last := cmp.Or(f.Footing, &pb.Footing{})
+	next := pb.ShallowCopy(last)
+	next.UnauditedStep, next.MissedStep = r.ifPresent(next.UnauditedStep), r.ifPresent(next.MissedStep)
+	change(next)
+	if next.Promised, next.Begun = f.mandate.HasScript, next.Begun && f.mandate.HasScript; !next.Begun || next.MissedStep <= f.mandate.TrustedStep {
+		next.MissedStep = 0
+	}
+	if proto.Equal(next, last) {
 		return nil
 	}
 	if err := f.store(next); err != nil {
@@ -33,9 +57,8 @@ func (f *footing) moveTo(next *pb.Footing) error {
 	return nil
 }
 
-// unauditedStep is 0 again once that step has been given up, or lost in a restore.
-func (r *Replica) unauditedStep() uint64 {
-	if step := r.footing.GetUnauditedStep(); step <= r.goal().GetStep() && !r.shelf.Rollbacks().Undid(step) {
+func (r *Replica) ifPresent(step uint64) uint64 {
+	if step <= r.goal().GetStep() && !r.shelf.Rollbacks().Undid(step) {
 		return step
 	}
 	return 0
@@ -43,13 +66,18 @@ func (r *Replica) unauditedStep() uint64 {
 
 // restOn comes before the trainer is given a file, so that nothing is ever computed on a footing that a restart would forget.
 func (r *Replica) restOn(file *shelf.Item) error {
-	f, n := &r.footing, file.Named
-	next := &pb.Footing{Trusted: f.GetTrusted(), AuditedStep: f.GetAuditedStep(), UnauditedStep: cmp.Or(r.unauditedStep(), n.GetUnauditedStep())}
+	n := file.Named
 	isArchives := n.GetBasis() == pb.Checkpoint_BASIS_ARCHIVE || n.GetOwn() && n.Basis != pb.Checkpoint_BASIS_MIGRATED
-	if file.Step > 0 && file.Save == nil && !isArchives && !checkpoint.Same(file.Snapshot, next.Trusted) {
+	wasChosen := slices.ContainsFunc(r.shelf.Rollbacks(), func(b *pb.Rollback) bool { return b.ToStep == file.Step })
+	return r.refoot(func(next *pb.Footing) {
+		if next.UnauditedStep = cmp.Or(next.UnauditedStep, n.GetUnauditedStep()); file.Step == 0 || file.Save != nil || isArchives || checkpoint.Same(file.Snapshot, next.Trusted) {
+			return
+		}
+		if next.Begun && !wasChosen && !checkpoint.NeedsNoAudit(next, file.Snapshot, n.GetBasis()) {
+			next.MissedStep = cmp.Or(next.MissedStep, file.Step)
+		}
 		next.Trusted, next.UnauditedStep = file.Snapshot, cmp.Or(next.UnauditedStep, file.Step)
-	}
-	return f.moveTo(next)
+	})
 }
 
 // trusts reports whether an archive has computed the state with which a way begins, or has found it like its own.
@@ -60,14 +88,34 @@ func (r *Replica) trusts(w way) bool {
 	return checkpoint.Same(w.source.Snapshot, r.footing.GetTrusted()) || slices.Contains(r.shelf.Saves(), r.shelf.State(w.source.Snapshot))
 }
 
-// trust notes a checkpoint that the archive has found like its own state. If that fails, it only has fewer to replay from.
-func (r *Replica) trust(file *pb.Snapshot) {
-	next := &pb.Footing{Trusted: file, AuditedStep: file.Step, UnauditedStep: r.unauditedStep()}
-	if next.UnauditedStep > 0 {
-		next.AuditedStep = r.footing.GetAuditedStep()
-	}
-	_ = r.footing.moveTo(next)
+// trust notes a checkpoint that the archive has found like its own state. If that fails, it has fewer to replay from, or to export.
+func (r *Replica) trust(file *shelf.Item) {
+	_ = r.refoot(func(next *pb.Footing) {
+		if next.Audited = file.Snapshot; !isSound(file.Named) { // no replay begins with it
+			return
+		}
+		if next.Trusted = file.Snapshot; next.UnauditedStep == 0 {
+			next.AuditedStep = file.Step
+		}
+	})
 }
 
 // AuditedStep is that of the last checkpoint of others which the archive has found true, with a state that rested on no volunteer.
 func (r *Replica) AuditedStep() uint64 { return r.footing.GetAuditedStep() }
+
+// borneOutBefore is the step of the last checkpoint on this disk, before another, that needs no audit, or 0.
+func (r *Replica) borneOutBefore(step uint64) (last uint64) {
+	for _, item := range r.shelf.States() {
+		isPresent := item.Step < step && !r.shelf.Rollbacks().Undid(item.Step)
+		if isPresent && item.Named != nil && checkpoint.NeedsNoAudit(r.footing.Footing, item.Snapshot, item.Named.Basis) {
+			last = max(last, item.Step)
+		}
+	}
+	return last
+}
+
+// LacksAudit reports whether the archive was to audit a step's checkpoint, and has not.
+func (r *Replica) LacksAudit(step uint64) bool {
+	isNamed := slices.ContainsFunc(r.shelf.States(), func(item *shelf.Item) bool { return item.Step == step && item.Named != nil })
+	return isNamed && checkpoint.LacksAudit(r.footing.Footing, step, r.borneOutBefore(math.MaxUint64))
+}

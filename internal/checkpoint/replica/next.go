@@ -72,6 +72,8 @@ type journey struct {
 	isWithheld bool
 	// isAdrift says that an archive's own computations lead no further.
 	isAdrift bool
+	// desertedAt is when it was last stuck with no volunteer to ask.
+	desertedAt time.Time
 	// currentAt is the state that it was last told is current, and appliedAt the last step that it was given to replay.
 	currentAt *pb.Position
 	appliedAt uint64
@@ -190,10 +192,13 @@ func (r *Replica) endure(now time.Time, err error) error {
 		j.stuckSince = time.Time{}
 		return err
 	}
+	if r.awaitsVolunteers() {
+		j.desertedAt = now
+	}
 	if j.stuckSince = cmp.Or(j.stuckSince, now); now.Sub(j.stuckSince) <= giveUpAfter {
 		return nil
 	}
-	j.stuckSince, j.isAdrift = now, true
+	j.stuckSince, j.isAdrift = now, now.Sub(j.desertedAt) > giveUpAfter
 	return fmt.Errorf("%w, or a later checkpoint; check that this disk is not full, bring back the stage's peers with their disks, "+
 		"or have the organiser see `swarmweave status` and give the lost steps up, and ask again", err)
 }

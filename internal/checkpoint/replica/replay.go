@@ -50,9 +50,7 @@ func (r *Replica) review() {
 		d.disagreedIn = advice.DisagreedIn
 		r.owe(wrong, 0, math.MaxUint64)
 	}
-	if r.shelf.Rollbacks().Undid(d.objection.GetCompared().GetStep()) {
-		d.objection, d.doubtedAt = nil, 0
-	}
+	r.reviewAudit()
 	step, isLive := r.live()
 	if !isLive {
 		return
@@ -123,6 +121,8 @@ func (r *Replica) errand(now time.Time) errand {
 		return errand{}
 	case !r.cannotReplay() && r.hasPassed(now, a, step):
 		return errand{again, 0, a.Step - 1}
+	case !r.cannotReplay() && r.passedAudit(now, step) > 0:
+		return errand{again, 0, r.passedAudit(now, step) - 1}
 	case r.trainer.Last:
 		return errand{}
 	}

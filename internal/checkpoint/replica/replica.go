@@ -169,7 +169,7 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 		Trainer: r.position(), Stuck: !j.stuckSince.IsZero() || o.lost, MovedAfter: r.movedAfter, AgeMs: uint64(now.Sub(r.bornAt).Milliseconds()),
 		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.IsParting(), KnowsArchive: r.knowsArchive,
 		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(), LoadedIn: r.lineage.loadedIn,
-		Verdict: r.duty.verdict, Objection: r.duty.objection, UnauditedStep: r.unauditedStep(),
+		Verdict: r.duty.verdict, Objection: r.duty.objection, UnauditedStep: r.ifPresent(r.footing.GetUnauditedStep()), InDoubt: len(r.duty.unlike) > 0,
 		Unattended: now.Sub(r.heardAt) > r.patience(),
 	}
 	if r.isArchive && standing.Trainer == r.trainer.At { // in a replay it is of an earlier step than the one that is reported

@@ -113,6 +113,7 @@ type rig struct {
 	asked   []uint64
 	reads   int
 	footing *pb.Footing
+	mandate replica.Mandate
 
 	failsSyncs bool
 
@@ -130,10 +131,11 @@ func newRig(t *testing.T, isArchive bool) *rig {
 	r := &rig{
 		T: t, now: time.Unix(1e9, 0), disk: newDisk(me), giver: newDisk(giver), ledger: map[uint64]*pb.Receipt{},
 		first: &pb.FirstWeightsReply{Unrecorded: true}, loses: func(uint64, wire.Frame) bool { return false },
-		advice: &pb.Advice{Goal: &pb.Position{}, ResultBytes: resultBytes, Floors: []uint64{0}},
+		advice: &pb.Advice{Goal: &pb.Position{}, ResultBytes: resultBytes, Floors: []uint64{0}}, mandate: replica.Mandate{HasScript: true},
 	}
 	r.Replica = replica.New(r.now, r.disk.member, r.disk.Shelf, isArchive)
 	if r.Use(); isArchive {
+		r.advice.Custodians = []*pb.Source_Holder{{Id: giver}}
 		r.restartArchive()
 	}
 	r.advise()
@@ -143,6 +145,7 @@ func newRig(t *testing.T, isArchive bool) *rig {
 // restartArchive leaves only what is on the disk.
 func (r *rig) restartArchive() {
 	r.Replica, r.at = replica.New(r.now, r.disk.member, r.disk.Shelf, true), nil
+	r.Instruct(r.mandate)
 	r.Stand(r.footing, func(next *pb.Footing) error { r.footing = next; return nil })
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -36,9 +37,7 @@ type duty struct {
 	isUnlike    bool   // its last save of a checkpoint's step had other bytes than the checkpoint
 	wrongUpTo   uint64 // its own checkpoints up to this step are of a state that it has given up as wrong
 
-	// An archive has audited the checkpoints up to a step. It has replayed to doubtedAt, as its first save was unlike that one.
-	auditedUpTo, doubtedAt uint64
-	objection              *pb.Verdict
+	audit
 }
 
 // A request is for one computation of a step.
@@ -191,15 +190,10 @@ func (r *Replica) AddSaved(item *shelf.Item, sketch *pb.Sketch) {
 // A Comparison is of a file that this replica has computed with one that is to be named, or has been.
 type Comparison struct {
 	Own, Theirs *shelf.Item
+	// IsInherited says that a release without checkpoints has decided the step, and so may have written either file.
+	IsInherited bool
 
 	attempt uint64 // or 0 in an audit
-}
-
-// unaudited lists the checkpoints that an archive has had no part in, and has yet to compare with its own state.
-func (r *Replica) unaudited() []*pb.Named {
-	return slices.DeleteFunc(slices.Clone(r.shelf.Advice().GetCheckpoints()), func(n *pb.Named) bool {
-		return !r.isArchive || n.Own || n.GetSource().GetSnapshot().GetStep() <= r.duty.auditedUpTo
-	})
 }
 
 // files lists those that comparisons need, and may have nils.
@@ -229,9 +223,9 @@ func (r *Replica) nextComparison(now time.Time) *Comparison {
 	if d.second != nil && (own == nil || d.second.Step != own.Step || d.second.Result() == nil) {
 		r.forgetSecond()
 	}
-	due := []*Comparison{{d.second, own, a.GetAttempt()}}
+	due := []*Comparison{{Own: d.second, Theirs: own, attempt: a.GetAttempt()}}
 	if check := a.GetCheck().GetSnapshot(); !r.hasJudged(check) {
-		due = append(due, &Comparison{own, r.shelf.State(check), a.GetAttempt()})
+		due = append(due, &Comparison{Own: own, Theirs: r.shelf.State(check), attempt: a.GetAttempt()})
 	}
 	for _, n := range r.unaudited() {
 		due = append(due, &Comparison{Own: r.shelf.Saved(d.stage, n.Source.Snapshot.Step), Theirs: r.shelf.State(n.Source.Snapshot)})
@@ -240,6 +234,8 @@ func (r *Replica) nextComparison(now time.Time) *Comparison {
 		if c.Own == nil || c.Theirs == nil {
 			continue
 		}
+		receipt := cmp.Or(r.shelf.Receipt(r.goal().Step), r.shelf.Receipt(c.Own.Step+1), r.shelf.Receipt(c.Own.Step))
+		c.IsInherited = c.Own.Step <= receipt.LastInherited()
 		if d.comparing = c; !checkpoint.Same(c.Own.Snapshot, c.Theirs.Snapshot) {
 			return c
 		}
@@ -255,7 +251,7 @@ func (r *Replica) NotCompared(now time.Time) {
 
 // Compared takes whether two files agree, and if not, what differs.
 func (r *Replica) Compared(c *Comparison, agrees bool, detail string) {
-	d, step := &r.duty, c.Theirs.Step
+	d := &r.duty
 	verdict := &pb.Verdict{Attempt: c.attempt, Compared: c.Theirs.Snapshot, Agrees: agrees, Detail: detail}
 	switch d.comparing = nil; {
 	case c.Theirs.Stage != d.stage:
@@ -266,16 +262,7 @@ func (r *Replica) Compared(c *Comparison, agrees bool, detail string) {
 		}
 	case c.attempt != 0:
 		d.verdict = verdict
-	case agrees:
-		if d.auditedUpTo, d.doubtedAt = step, 0; isSound(c.Theirs.Named) { // no replay begins with any other
-			r.trust(c.Theirs.Snapshot)
-		}
-	case d.doubtedAt == 0: // The mishap may be the archive's own. It replays only once, as the run may outpace that.
-		d.doubtedAt = step
-		r.owe(wrong, 0, step-1)
-	case d.objection.GetCompared().GetStep() >= d.doubtedAt: // The later ones follow from that one, which the organiser must go back past.
-		d.auditedUpTo = step
 	default:
-		d.auditedUpTo, d.objection = step, verdict
+		r.noteAudit(c, verdict)
 	}
 }

@@ -64,7 +64,7 @@ func (c *Conductor) glanceAtStates(now time.Time) *pb.ArchiveGlance {
 	glance := &pb.ArchiveGlance{Losses: c.Losses(), LastHolders: c.registrar.LastHolders(), Archives: c.archives.Glance(now)}
 	for _, s := range c.stages {
 		glance.Stages = append(glance.Stages, c.registrar.Glance(s.index))
-		glance.Stages[s.index].Objection = s.objection()
+		glance.Stages[s.index].Objection = cmp.Or(s.objection(), c.registrar.Dispute(s.index))
 	}
 	return glance
 }

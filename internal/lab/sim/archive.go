@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -88,6 +89,7 @@ func (p *peer) newArchivist() *archivist {
 func (a *archivist) NewStage(stage uint32) (*shelf.Shelf, *replica.Replica) {
 	t := &trainer{peer: a.peer, shelf: shelf.New(a.member, a.w.chunkValues, a)}
 	t.replica, a.scripts = replica.New(a.clock(), a.member, t.shelf, true), append(a.scripts, t)
+	t.replica.Instruct(replica.Mandate{HasScript: a.w.hasScript, TrustedStep: math.MaxUint64}) // the organiser accepts a missed audit
 	t.replica.Stand(a.footings[stage], func(next *pb.Footing) error {
 		if a.isFull() {
 			return errDiskFull

@@ -30,9 +30,14 @@ type notes struct {
 }
 
 // Compare is nil if theirs may stand for own. Any error but ErrUnlike is a failed read, and says nothing of the states.
-func Compare(own, theirs *io.SectionReader) error {
+func Compare(own, theirs *io.SectionReader) error { return watch(own, theirs, true) }
+
+// CompareTensors is Compare for a step whose state an older release may have saved, with other metadata.
+func CompareTensors(own, theirs *io.SectionReader) error { return watch(own, theirs, false) }
+
+func watch(own, theirs *io.SectionReader, withSettings bool) error {
 	ownSource, theirSource := &watched{source: own}, &watched{source: theirs}
-	err := compare(io.NewSectionReader(ownSource, 0, own.Size()), io.NewSectionReader(theirSource, 0, theirs.Size()))
+	err := compare(io.NewSectionReader(ownSource, 0, own.Size()), io.NewSectionReader(theirSource, 0, theirs.Size()), withSettings)
 	if failure := errors.Join(ownSource.failure, theirSource.failure); failure != nil {
 		return fmt.Errorf("cannot read a state to compare it: %w", failure)
 	} else if err != nil {
@@ -55,7 +60,7 @@ func (w *watched) ReadAt(b []byte, offset int64) (int, error) {
 	return n, err
 }
 
-func compare(own, theirs *io.SectionReader) error {
+func compare(own, theirs *io.SectionReader, withSettings bool) error {
 	ours, err := safetensors.Read(own, own.Size())
 	if err != nil {
 		if compareBytes(own, theirs) != nil {
@@ -80,6 +85,9 @@ func compare(own, theirs *io.SectionReader) error {
 		if err := known.compareTensors(tensor, other.Tensors[i]); err != nil {
 			return fmt.Errorf("%.200q %w", tensor.Name, err)
 		}
+	}
+	if !withSettings {
+		return nil
 	}
 	return compareSettings(ours.Metadata, other.Metadata)
 }

@@ -158,3 +158,12 @@ func BenchmarkCompare(b *testing.B) {
 		}
 	}
 }
+
+func TestAnOlderReleasesFileIsJudgedByItsTensors(t *testing.T) {
+	older := sound(100)
+	older.metadata = map[string]string{"optimizer": `{"lr": 0.0012345678}`}
+	testkit.Check(t, CompareTensors(sound(100).file(), older.file()))
+	if shift("w", move)(&older); !errors.Is(CompareTensors(sound(100).file(), older.file()), ErrUnlike) {
+		t.Error("a skipped step agrees")
+	}
+}

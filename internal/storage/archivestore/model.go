@@ -118,8 +118,6 @@ func (c Choice) excludes(state *State) bool {
 	return state.step() != c.Step
 }
 
-const wasGivenUp = "its step was given up, or lost in a restore"
-
 // states opens all that could be exported: the newest first, and of one step the best.
 func (s Store) states(records []*pb.Checkpoint, choice Choice) (all []*State, _ error) {
 	objections, err := s.Objections().All()
@@ -152,6 +150,7 @@ func (s Store) states(records []*pb.Checkpoint, choice Choice) (all []*State, _ 
 		}
 	}
 	slices.SortStableFunc(all, func(a, b *State) int { return cmp.Or(cmp.Compare(b.step(), a.step()), cmp.Compare(a.rank(), b.rank())) })
+	s.doubtUnaudited(all)
 	return all, nil
 }
 
@@ -164,8 +163,6 @@ func (s *State) rank() int {
 	}
 	return 0
 }
-
-const wasUnconfirmed = "an older release archived it, and had found nothing to bear it out"
 
 // stateOf is nil for a file that nothing names. First weights are no model.
 func stateOf(file *checkpointstore.File, records []*pb.Checkpoint, objections []*pb.Snapshot) *State {
@@ -183,8 +180,8 @@ func stateOf(file *checkpointstore.File, records []*pb.Checkpoint, objections []
 		return nil
 	case !isNamed && file.Origin == checkpointstore.Unconfirmed:
 		state.Doubt = wasUnconfirmed
-	case state.Basis != pb.Checkpoint_BASIS_ARCHIVE && slices.ContainsFunc(objections, isObjected):
-		state.Doubt = "the archive's own script has computed other weights than the volunteers did"
+	case slices.ContainsFunc(objections, isObjected):
+		state.Doubt = wasObjected
 	}
 	return state
 }

@@ -1,0 +1,63 @@
+package registrar
+
+import (
+	"slices"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// An archive's script may be the faulty side, and then errs twice alike. So it wins no disagreement, and loses none.
+
+// isOpposed reports whether an archive's state of a step is unlike that of all who trained it and have shown one.
+func (s *stage) isOpposed(archive *Peer, step uint64) bool {
+	own, shown := s.saveOf(archive, step).GetSketch(), s.shownBy(step)
+	isLike := func(theirs *pb.Sketch) bool { return !differ(own, theirs) }
+	return archive.InDoubt || s.stands(archive.Objection) || len(shown) > 0 && !slices.ContainsFunc(shown, isLike)
+}
+
+// shownBy lists the sketches that members have shown of the state after a step. A save without one is a nil.
+func (s *stage) shownBy(step uint64) (shown []*pb.Sketch) {
+	if sketch := s.receipts[step+1].GetSketch(); sketch != nil {
+		shown = append(shown, sketch)
+	}
+	for _, p := range s.peers {
+		if save := s.saveOf(p, step); save != nil && !p.Archive && s.hasTrained(p, step) {
+			shown = append(shown, save.Sketch)
+		}
+	}
+	return shown
+}
+
+// isDisputed reports whether an archive that is still at work was tied with the members after a step, and they have yet to agree.
+func (s *stage) isDisputed(step uint64) bool {
+	return slices.ContainsFunc(s.receipts[step+1].GetTie(), func(party *pb.Volunteer) bool {
+		p := find(s.peers, party.Id)
+		hasWon := s.decided() > step+1 && len(s.last.GetTie()) == 0
+		return p != nil && p.Archive && p.Computes && !hasWon && (s.saveOf(p, step) == nil || len(s.shownBy(step)) == 0 || s.isOpposed(p, step))
+	})
+}
+
+func (s *stage) stands(objection *pb.Verdict) bool {
+	return objection != nil && !s.rollbacks().Undid(objection.Compared.GetStep())
+}
+
+// Dispute is any archive's objection to a stage that stands, or nil. That archive's silence does not end it.
+func (r *Registrar) Dispute(stage int) *pb.Verdict {
+	s := r.stages[stage]
+	for _, p := range s.peers {
+		if p.Archive && s.stands(p.Objection) {
+			return p.Objection
+		}
+	}
+	if heeded := controls.Objection(s.view.Controls, s.index); heeded.GetUnanswered() && s.stands(heeded) {
+		return heeded
+	}
+	return nil
+}
+
+// LastIndependent is the step of a stage's newest checkpoint that rests on no volunteer, or 0.
+func (r *Registrar) LastIndependent(stage int) uint64 {
+	return checkpoint.LastIndependent(r.stages[stage].present, uint32(stage), nil)
+}

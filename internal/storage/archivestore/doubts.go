@@ -1,0 +1,51 @@
+package archivestore
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/commonweal/swarmweave/internal/checkpoint"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// Why a state may not be the run's.
+const (
+	wasGivenUp     = "its step was given up, or lost in a restore"
+	wasUnconfirmed = "an older release archived it, and had found nothing to bear it out"
+	wasObjected    = "the archive's own script has computed other weights than the volunteers did"
+)
+
+// IsUnaudited reports whether a state, which may be nil, has failed an audit or lacks one that was promised.
+func (s *State) IsUnaudited() bool {
+	return s != nil && s.Doubt != "" && s.Doubt != wasGivenUp && s.Doubt != wasUnconfirmed
+}
+
+// doubtUnaudited takes states of which the newest is first.
+func (s Store) doubtUnaudited(states []*State) {
+	borneOut := map[uint32]uint64{}
+	for _, state := range states {
+		at := state.Snapshot
+		footing, err := s.Footing(at.Stage)
+		if state.Doubt == wasObjected && checkpoint.Same(at, footing.Audited) { // a mended script has borne it out
+			state.Doubt = ""
+		}
+		if state.Doubt != "" {
+			continue
+		}
+		if state.Basis == pb.Checkpoint_BASIS_UNSPECIFIED || checkpoint.NeedsNoAudit(footing, at, state.Basis) {
+			borneOut[at.Stage] = max(borneOut[at.Stage], at.Step)
+		}
+		if checkpoint.Same(at, footing.Trusted) || checkpoint.Same(at, footing.Audited) {
+			state.UnauditedStep = cmp.Or(state.UnauditedStep, footing.UnauditedStep)
+		}
+		switch missed := footing.MissedStep; {
+		case err != nil && (state.Basis != pb.Checkpoint_BASIS_ARCHIVE || state.UnauditedStep > 0):
+			state.Doubt = fmt.Sprintf("the archive cannot read whether it has audited it (%v)", err)
+		case !checkpoint.LacksAudit(footing, at.Step, borneOut[at.Stage]):
+		case 0 < missed && missed <= at.Step:
+			state.Doubt = fmt.Sprintf("the archive could not audit the steps up to %d (if you trust the volunteers for those, start it with --trust-step %[1]d)", missed)
+		default:
+			state.Doubt = "the archive's script has yet to bear it out (keep the archive running until `swarmweave status` names that step)"
+		}
+	}
+}
