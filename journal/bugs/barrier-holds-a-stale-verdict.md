@@ -15,4 +15,8 @@ with its clock where it stopped. The same check closes a gap in every run: a mem
 **Tests.** `TestAVerdictThatWaitsIsMadeAgainWhenItsKeepersAreGone`, `TestAVerdictThatWaitsIsMadeAgainWithoutARevokedMember`, `TestAMemberThatIsRevokedBetweenTwoTicksDoesNotCount`,
 and on whole peers `TestAPeerThatIsRevokedWhileItsStageWaitsForTheOthersDoesNotCount`.
 
-**Cost.** A reopened round holds the other stages up, and aborts the step if it had no time left. As in any round, a keeper that died in the last 3 s still counts, and so does a peer that is revoked while the receipts are being written.
+**Cost.** A reopened round holds the other stages up, and aborts the step if it had no time left.
+
+**Later (K7).** A keeper that had died in the last 3 s still counted, and so did a peer that was revoked during the write. [One function](../310-one-warrant.md) is now asked just before the write, and counts no keeper that has been quiet for 1 s.
+The ledger's transaction refuses a revoked member or owner, which costs a new term. Tests: `TestAKeeperThatHasFallenQuietIsNoneOfTheThreeDisks`, `TestNoReceiptIsStoredWithAPeerThatWasRevokedFirst`.
+A keeper that dies within that second has synced its copy, like one that dies just after the commit.

@@ -14,4 +14,5 @@
 
 **Cost.** After a change of leader, a step of two may wait up to 3 s for an archive that does read its disk.
 
-**What stays.** An archive that no conductor has heard yet is not waited for in step 1, as nothing tells that the run has one.
+**Later (K8).** Step 1 still did not wait for an archive that no conductor had heard. One now [counts](../311-members-and-disks.md) from when it is connected, and the ledger remembers it. That replaces the wait of 3 s and its test,
+by `TestTheFirstStepWaitsForAnArchiveThatIsConnectedAndHasYetToReport`. An archive that has never reached a leader is unknown.

@@ -2,6 +2,9 @@
 
 **Assumed.** LOSS
 
+**With an archive this is fixed (K6).** [It counts](../311-members-and-disks.md) while it is silent, slow or full, and the stage waits: see `TestASmallStageBeginsNoRoundUntilItsArchiveIsReady` and `TestARoundWhoseArchiveFailsItAbortsAtTheDeadline`.
+What follows is the earlier account. It still holds for a run with no archive.
+
 **Found by** earlier tests and readings: the review of `394f3b0` listed it as known.
 
 **How it showed.** A step with fewer than three members was on fewer than three disks until the archive had copied it. A stage of two lost steps with its two disks, beside a sound archive.
