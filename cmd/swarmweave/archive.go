@@ -26,6 +26,9 @@ type archiveCommand struct {
 	archiveFlags
 	Port      int      `default:"7500" help:"The TCP port at which volunteers fetch from it, which must be open; 0 picks a free one."`
 	HistoryGB *float64 `name:"history-gb" placeholder:"GB" help:"The room for older checkpoints. The default is: half of what the disk has for them."`
+	// Off by default, as the model then rests on the volunteers' word. Give it once the script has missed steps, to have
+	// exports again (journal/325-nobody-wins.md).
+	TrustStep uint64 `placeholder:"N" help:"Export what follows the volunteers' checkpoint of this step, though the script could not audit it."`
 	announceFlag
 	// The two limits are off by default, as an archive that lags protects less. Set them to keep a part of a shared line free.
 	// Their gain was not measured, and the archive's entry does not discuss them (journal/43-the-archive.md).
@@ -78,7 +81,7 @@ func (c archiveCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Con
 		return errors.New("speeds cannot be negative")
 	}
 	config := peer.Config{
-		Invite: invite, Authority: authority, Name: identity.ArchiveName,
+		Invite: invite, Authority: authority, Name: identity.ArchiveName, TrustedStep: c.TrustStep,
 		Dir: c.Dir, Port: c.Port, Announce: c.Announce, AskRouter: true, UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, Log: log,
 	}
 	if config.Exporter, err = c.exporter(c.Dir, log, cli.Stderr); err != nil {

@@ -97,6 +97,7 @@ func (a *archivist) NewStage(index uint32) (*shelf.Shelf, *replica.Replica) {
 	if err != nil { // its second computations then begin only with its own checkpoints, whose records say as much
 		a.log.Error("cannot read what the archive's state rests on; check its disk", "stage", index, "error", err)
 	}
+	h.Instruct(replica.Mandate{HasScript: a.config.Script != nil, TrustedStep: a.config.TrustedStep})
 	h.Stand(footing, func(next *pb.Footing) error { return a.noteWrite(a.store.SetFooting(index, next)) })
 	a.stages = append(a.stages, h)
 	return h.shelf, h.Replica
@@ -239,7 +240,7 @@ func (a *archivist) newestModel() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.config.Exporter.AwaitScript(a.config.Script != nil && !a.scriptCame)
-	return *cmp.Or(a.disk.exportStep, new(uint64))
+	return max(*cmp.Or(a.disk.exportStep, new(uint64)), a.copies.NewestStep())
 }
 
 // awaitChange waits for a moment at most, and reports whether ctx is still live.

@@ -42,6 +42,8 @@ type Config struct {
 	Authority *identity.Authority
 	// Script, in an archive, runs the training script once, for the socket in a folder. It is nil in one that only stores.
 	Script func(ctx context.Context, dir string) error
+	// TrustedStep is that of a volunteers' checkpoint up to which the organiser does without the archive's audit.
+	TrustedStep uint64
 	// HistoryBytes bounds an archive's older checkpoints. If it is nil, the disk's room does.
 	HistoryBytes *uint64
 	// Exporter is nil unless this is an archive that exports on a schedule.
