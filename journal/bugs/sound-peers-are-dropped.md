@@ -47,7 +47,7 @@ That fits TCP's timeout, which is allowed to grow to 5 s behind a queue of 2 s. 
 In `attrition` 8159002506 `--target`, an owner's uplink falls to a fifteenth as a second owner dies. Its estimate jumps fivefold for a second, so its bits are chosen three times, and it sends parts again each time. It is dropped with under a second to go,
 as a peer whose own fall was a cause of the repairs gets no time for them. More time for it would shelter every straggler. That seed passes since a change of the senders' steering, which need not have ended the cause. `TestAMemberWhoseUplinkFallsAmidRepairsKeepsItsPlace` keeps it.
 In `attrition` 5600124 a step commits without three slow downloads. Those members fetch it for 11 s of the next round's 20, and their uploads need 10. To wait for their downloads or their uploads would be to wait past a deadline. `TestMembersWhoseDownloadsACommitLeftBehindCountInTheNextStep` runs that seed.
-In `beginning` 9410374027 `--target` the two members of a stage have four pauses or hiccups of 2 s in one round, and the step commits without the one that has the last. Nothing was tried, and `TestAMemberKeepsItsPlaceThroughFourHiccupsInOneRound` is expected to fail.
+In `beginning` 9410374027 `--target` the two members of a stage have four pauses or hiccups of 2 s in one round, and the step commits without the one that has the last. [Counting what has arrived](../340-stragglers-and-repairs.md) has mended that case, and `TestAMemberKeepsItsPlaceThroughFourHiccupsInOneRound` passes.
 In `hangs` 9410492005 `--target` a peer that is moved to a stage of one missed a third step as it caught up, as above. That seed passes since [a lone member's link is not taken for measured](../113-a-volunteer-alone.md), which need not have ended the cause. `TestAPeerThatIsMovedBesideALoneReplicaMissesTwoStepsAtMost` keeps it.
 
 **No fix is possible** when owners are lost one after another late in a round. A member's parts of a lost slice are then only on its own machine, and its uplink may need longer than the hard end leaves.

@@ -151,8 +151,8 @@ func (u *Uplink) steer(now time.Time, s Sample) {
 		u.window, u.trimmed = u.window[:0], 0 // a stall, or a sender with little to send, says nothing of the line
 		return
 	}
-	if len(u.window) == 1 && s.Queue > lossWait && s.Delivered > 3*u.window[0].Delivered {
-		u.window = nil // its first bytes were still in the queue then
+	if s.Queue > lossWait && !slices.ContainsFunc(u.window, func(was Sample) bool { return 3*was.Delivered >= s.Delivered }) {
+		u.window = nil // its first bytes were still in the queue, which may be several samples long
 	}
 	u.window = append(u.window[max(0, len(u.window)+1-windowSamples):], s)
 	if len(u.window) == 1 {

@@ -155,7 +155,8 @@ func TestLateAcknowledgementsBehindAHouseholdsQueueAreNoFall(t *testing.T) {
 	const mbit, needed = 1e6 / 8, 0.2e6
 	for name, samples := range map[string][]struct{ delivered, offered, waited, queue float64 }{
 		"a spurt begins": {{0.017, 7.44, 0.088, 0}, {1.56, 16.9, 0.265, 0.47}, {11.5, 15.1, 0.303, 0.404}},
-		"a lull":         {{6.12, 11.4, 0.372, 0.448}, {6.87, 5.58, 0.377, 0.532}, {1.13, 3.4, 0.459, 0.576}, {2.1, 2.7, 0.403, 0.557}},
+		"two samples pass before any acknowledgement": {{0.0383, 1.39, 0.193, 0}, {0.026, 1.82, 0.421, 0}, {1.13, 1.89, 0.477, 0.437}},
+		"a lull": {{6.12, 11.4, 0.372, 0.448}, {6.87, 5.58, 0.377, 0.532}, {1.13, 3.4, 0.459, 0.576}, {2.1, 2.7, 0.403, 0.557}},
 	} {
 		var u pacing.Uplink
 		u.Raise(25 * mbit)

@@ -43,6 +43,7 @@ func (s *stage) relieve(owner *seat) {
 	if !s.isLastOwner(owner) {
 		s.log.Info("relieved of its slices", "stage", s.index, "step", s.step, "peer", owner.name)
 		owner.relieved, owner.flush = true, true
+		s.acquitSenders(owner)
 	}
 }
 
@@ -97,7 +98,7 @@ func (s *stage) blameIntakes(now time.Time) {
 			missing, senders = missing+f.PartsMissing, senders+1
 			isFree := f.PartsSent == f.Parts || s.down(owner).Full || f.Rate*s.deadline.Seconds() > s.partsBytes(f, f.Parts)
 			if f.PartsMissing > 0 && hasDelivered[f.From] && isFree && !from.IsQuiet(now) {
-				waiting, isPlain = waiting+1, isPlain || (left < 0 && from.forOthers > -left && s.elapsed(s.disturbedAt) < s.deadline/2)
+				waiting, isPlain = waiting+1, isPlain || (left < 0 && from.repairs && s.elapsed(s.disturbedAt) < s.deadline/2)
 			}
 		}
 		if !owns[owner.index] || !s.canReceive(now, owner) || waiting == 0 || (left > s.deadline/2 && !isPlain) {
@@ -150,7 +151,7 @@ func (s *stage) blameUploads(now time.Time) {
 // One that has only just caught up is no witness for them: an owner's slow downlink may take its senders in turn.
 func (s *stage) isTheOnlyStraggler(now time.Time, member *seat) bool {
 	isDone := func(other *seat) bool {
-		return other.isSender() && other.owed == 0 && now.Sub(other.trailedAt) > commit.RoundTrips
+		return other.isSender() && other.owed.parts == 0 && now.Sub(other.trailedAt) > commit.RoundTrips
 	}
 	done := s.count(isDone)
 	return done >= 2 && done+1 == s.count((*seat).isActive) && member.upload.lagging

@@ -174,7 +174,12 @@ func TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline(t *testing.T) {
 		from := s.peers[pair].traffic
 		from.Neighbours = append(from.Neighbours, &pb.Traffic_Neighbour{Id: s.seats[2+pair].id, Unheard: true})
 	}
-	s.play(2*time.Second, wanting)
+	s.play(2*time.Second, func(i int) *pb.Progress {
+		if slices.ContainsFunc(s.seats, func(owner *seat) bool { return len(wanting(owner.index).Flows) > 0 }) {
+			return wanting(i)
+		}
+		return s.holding(i)
+	})
 	if s.outcome == nil && s.count((*seat).isMember) == len(s.seats) {
 		t.Errorf("after %v the round still waits for everybody", s.elapsed(s.now))
 	}
@@ -247,7 +252,7 @@ func TestNoOwnerIsWaitedForPastTheDeadlineWhileFewSendersAreLeft(t *testing.T) {
 		}
 		if seat == 0 && s.started() && len(s.outlook.Members) > 2 {
 			s.outlook.Members[1].Arrives, s.outlook.Members[2].Arrives = 3, 3
-			s.allowTime(s.now)
+			s.countUploads(s.now)
 		}
 		return p
 	})

@@ -22,47 +22,6 @@ const (
 	appealFor = 5500 * time.Millisecond
 )
 
-// allowTime keeps a punctual member from being late for others' faults: while its parts wait for an owner, and while they
-// move after that, or after slices have changed hands. One that turns out to be late by itself loses what it was given.
-func (s *stage) allowTime(now time.Time) {
-	unfit := each(s.peers, func(owner *seat) bool { return !s.canReceive(now, owner) || s.holdsPartsUp(owner) })
-	working := s.count((*seat).works)
-	for _, seat := range s.seats {
-		times := s.outlook.Members[seat.index]
-		owed, serves, held := 0, 0, times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2
-		for _, f := range seat.flows {
-			owed, serves, held = owed+f.PartsLeft(), serves+f.ResultsLeft(), held || (f.PartsLeft() > 0 && unfit[f.To])
-		}
-		if owed > 0 {
-			owed, held = owed+serves, held || !seat.contributes() // the owners may have to hear of that from a schedule
-		}
-		if held || owed == 0 || seat.owed == 0 { // and so whenever its flows are new
-			seat.upload.restart()
-		}
-		// The estimate of a link that has fallen can be many seconds behind.
-		seat.upload.lagging = seat.upload.isOverdue(now, owed, s.timePerChunk())
-		if seat.upload.lagging && seat.isActive() && seat.Unheard(now) < presumeAfter {
-			seat.trailedAt = now
-		}
-		seat.wasHeld = seat.wasHeld || held
-		switch moves := owed != seat.owed; {
-		case s.trickles(seat), seat.relieved && seat.falter.outlastsHiccup():
-			seat.forOthers = 0
-		case !seat.isMember():
-		case !s.isPunctual(seat) || seat.upload.lagging || 2*seat.cuts > max(working, 2):
-			seat.forOthers = 0
-		case !held && seat.wasLightened && s.elapsed(s.disturbedAt) < s.deadline/2:
-			seat.forOthers = 0 // the repairs were early, and its own fall was a cause
-		case !held && !seat.returnedAt.IsZero() && s.disturbedAt.Before(seat.returnedAt.Add(commit.RoundTrips/2)):
-			seat.forOthers = 0 // the last repair was for its own return
-		case held || (moves && (seat.wasHeld || s.isDisturbed())):
-			seat.forOthers = max(seat.forOthers, s.elapsed(now.Add(min(seconds(times.Arrives), s.deadline)+commit.RoundTrips))-s.deadline)
-		}
-		seat.owed = owed
-		s.round.Propose(seat.index, s.terms(seat))
-	}
-}
-
 // holdsPartsUp reports whether parts may wait on an owner's downlink for longer than the forecast says: behind its own
 // download after a fall, or behind other stages' parts if nobody else can own.
 func (s *stage) holdsPartsUp(owner *seat) bool {

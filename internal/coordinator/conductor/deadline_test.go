@@ -217,7 +217,7 @@ func TestAMemberThatKeepsSendingGetsNoTimeBeyondTheDeadline(t *testing.T) {
 	s.checkStragglerIsOut(late, trickling(late, scriptedChunks-4))
 }
 
-func TestAMemberThatTurnsOutSlowLosesTheTimeThatItWasGivenForAnOwner(t *testing.T) {
+func TestASlowMemberGetsNoTimeThoughAnOwnerHoldsItUpToo(t *testing.T) {
 	const slow, owner = 3, 2
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink)
 	s.peers[slow].address = ""
@@ -225,8 +225,8 @@ func TestAMemberThatTurnsOutSlowLosesTheTimeThatItWasGivenForAnOwner(t *testing.
 	s.relieve(s.seats[owner])
 	s.play(time.Second, trickling(slow, 30))
 	s.outlook.Members[slow].Arrives, s.outlook.Members[slow].Sent = 8, 1
-	if s.allowTime(s.now); s.round.Due(slow).Sub(s.round.StartedAt()) < scriptedDeadline+5*time.Second {
-		t.Fatal("it is given no time")
+	if s.countUploads(s.now); s.seats[slow].owed.held == 0 {
+		t.Fatal("no owner holds it up")
 	}
 	s.limp(slow)
 	s.checkStragglerIsOut(slow, trickling(slow, 26))

@@ -26,7 +26,7 @@ func (s *stage) route(now time.Time, layout forecast.Layout) {
 	round := s.situation(now).Round
 	s.pacer.Route(round, layout)
 	for i, seat := range s.peers {
-		seat.flows, seat.owed = s.pacer.From(i), 0
+		seat.flows, seat.owed = s.pacer.From(i), backlog{}
 	}
 	s.slices, s.mirrors = layout.Slices()
 	s.outlook = round.Forecast(layout)

@@ -65,7 +65,11 @@ func (s *seat) mayYetAbstain(now time.Time) bool {
 
 // terms are what the planning asks of the round for a seat.
 func (s *stage) terms(seat *seat) commit.Terms {
-	return commit.Terms{Allowance: max(seat.allowance, seat.forOthers), Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging, Unsynced: seat.unsynced || seat.download.givenUp, Attends: seat.attends()}
+	allowance := seat.allowance
+	if seat.repairs {
+		allowance = max(allowance, s.elapsed(s.round.LastCall())-s.deadline)
+	}
+	return commit.Terms{Allowance: allowance, Relieved: !s.mayOwn(seat), Lagging: seat.download.lagging, Unsynced: seat.unsynced || seat.download.givenUp, Attends: seat.attends()}
 }
 
 // evidenceIn takes a progress whose flows name seats that exist.
@@ -140,9 +144,6 @@ func (s *stage) refuse(now time.Time, seat *seat, why *pb.Drop) {
 func (s *stage) noteDrop(now time.Time, seat *seat, why *pb.Drop) {
 	if s.started() {
 		s.log.Info("dropped", "stage", s.index, "step", s.step, "after", s.elapsed(now), "peer", seat.name, "why", why.Detail)
-	}
-	if why.Reason != pb.Drop_REASON_SILENT {
-		seat.forOthers = 0 // so its appeal ends at the deadline
 	}
 	seat.drop, seat.droppedAt, seat.gone, seat.cutOff, seat.owing = why, now, nil, nil, false
 }

@@ -65,7 +65,7 @@ func (s *stage) peerToPace(now time.Time, seat *seat) pacer.Peer {
 	if s.started() {
 		peer.DueIn = s.round.Due(seat.index).Sub(now)
 	}
-	if seat.owed > 0 {
+	if seat.owed.parts > 0 {
 		wasJustLightened := seat.wasLightened && now.Sub(s.disturbedAt) < quietFor
 		peer.HasShed, peer.Lightened = now.Sub(seat.shedAt) < commit.RoundTrips, wasJustLightened && seat.isActive() && !s.owns(seat)
 	}
@@ -86,7 +86,7 @@ func (s *stage) mayRetryAtDeadline(now time.Time) bool {
 // isOverloaded reports whether a member with parts left could not send those and its results by the deadline.
 // Its own pace shows a slow uplink sooner than the estimate does.
 func (s *stage) isOverloaded(now time.Time, seat *seat) bool {
-	if !s.round.IsTimed() || seat.owed == 0 {
+	if !s.round.IsTimed() || seat.owed.parts == 0 {
 		return false
 	}
 	up := s.up(seat)

@@ -19,16 +19,11 @@ func (s *stage) readmit(now time.Time, seat *seat) {
 	if seat.hello == nil {
 		return // after a takeover everybody's silence starts anew, which is no sign of life
 	}
-	wasLate := s.wasLateAnyway(now, seat)
-	wasWronged := seat.isPresumed() && seat.Known() && !wasLate
+	wasWronged := seat.isPresumed() && seat.Known() && !s.wasLateAnyway(now, seat)
 	if wasWronged && s.isInTime(now, seat) && !s.trickles(seat) {
 		s.putOff(seat, now.Add(commit.RoundTrips)) // a wrong guess must not make it late
 	}
-	wasSilent := seat.wasDroppedInRound() && seat.isOutFor(pb.Drop_REASON_SILENT)
 	if s.mayReturn(now, seat) && s.admit(now, seat) {
-		if wasSilent && (wasLate || seat.wasAwayFor > commit.SilentAfter) {
-			seat.returnedAt = now
-		}
 		s.log.Info("admitted", "stage", s.index, "step", s.step, "peer", seat.name)
 		s.noteHandIn(now, seat)
 		seat.doomedAt, seat.appealUntil = time.Time{}, time.Time{}

@@ -57,12 +57,12 @@ type seat struct {
 	cutOff        *pb.Drop // why it can do no more while its cuts last
 	appealUntil   time.Time
 	allowance     time.Duration // on top of the deadline: see putOff
-	forOthers     time.Duration // likewise: see allowTime
-	wasHeld       bool          // its parts have waited for an owner
-	owed          int           // at the last tick: its parts that had yet to arrive, and what it had to send with them, along these flows
-	blamedAt      time.Time     // when the planner last thought about doing without it as an owner
-	wasLightened  bool          // it has lost slices because its link had fallen
-	returnedAt    time.Time     // when it was let back in after a silence that was no mere hiccup
+	margin        margin
+	repairs       bool      // it has until the last call: see countUploads
+	wasHeld       bool      // its parts have waited for an owner
+	owed          backlog   // at the last tick, along these flows
+	blamedAt      time.Time // when the planner last thought about doing without it as an owner
+	wasLightened  bool      // it has lost slices because its link had fallen
 	falter        falter
 	shedAt        time.Time // when it last lost slices with a full uplink, so that their results may be in its parts' way
 	trailedAt     time.Time // when its upload last lagged, though the peer was heard

@@ -115,7 +115,7 @@ func (s *stage) setLayout(now time.Time, layout forecast.Layout) {
 		s.log.Info("resliced", "stage", s.index, "step", s.step, "after", s.elapsed(now), "slices", len(owners),
 			"was_to_take", seconds(wasToTake), "takes", seconds(s.outlook.End))
 	}
-	s.allowTime(now)
+	s.countUploads(now)
 	for _, seat := range those(s.seats, func(seat *seat) bool { return chunksOf(seat, s.slices) < chunksOf(seat, was) }) {
 		if s.hasFallenLink(seat) {
 			seat.flush, seat.wasLightened = true, true // seconds of its line are taken up by the bytes of slices that it no longer owns

@@ -208,7 +208,7 @@ func (s *stage) tick(now time.Time) {
 			s.outlook = situation.Forecast(situation.Layout)
 			s.dropTheDoomed(now)
 		}
-		s.allowTime(now)
+		s.countUploads(now)
 		s.dropTheAbsent(now)
 		s.blameIntakes(now)
 		s.blameUploads(now)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // These open bugs are struck by a script. A seed that finds one by chance loses it with the next change to the protocol.
@@ -67,7 +66,6 @@ func TestASecondHangHoldsAStepUpNoLongerThanTheFirst(t *testing.T) {
 
 func TestAMemberKeepsItsPlaceThroughFourHiccupsInOneRound(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "sound-peers-are-dropped", "amid mere hiccups")
 	for _, uploadS := range []float64{2.1, 2.4, 2.8} { // each retry must outlast the time to the next hiccup
 		w := newScripted(Averaging, hiccups, 2, &pb.Settings{Stages: 1, DeadlineMs: 10000})
 		for _, m := range w.machines {

@@ -1,0 +1,101 @@
+package conductor
+
+import (
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// The deadline ends stragglers, and the last call ends repairs. The chunks that have arrived say which a member is.
+// An estimate of its link cannot, as a household's upload makes a sound line look fallen.
+
+// A margin is how far a member is ahead of the pace that the deadline asks, in the time in which nobody held it up.
+// It outlasts every layout, so churn shelters no straggler. It is at most a hiccup, so neither does a quick start.
+type margin struct {
+	by time.Duration
+	at time.Time
+}
+
+func (m *margin) add(by time.Duration) { m.by = min(m.by+by, longestHiccup) }
+
+// A backlog is what a member has yet to deliver, in chunks.
+type backlog struct {
+	parts int
+	held  int // those of the parts that wait for somebody else
+	all   int // the parts, and the results that share the uplink with them
+}
+
+func (s *stage) backlogOf(seat *seat, unfit []bool) (b backlog) {
+	results := 0
+	for _, f := range seat.flows {
+		if b.parts, results = b.parts+f.PartsLeft(), results+f.ResultsLeft(); unfit[f.To] {
+			b.held += f.PartsLeft()
+		}
+	}
+	// The owners may have to hear of a weight of 0 from a schedule.
+	if times := s.outlook.Members[seat.index]; !seat.contributes() || times.Arrives-times.Sent > commit.RoundTrips.Seconds()/2 {
+		b.held = b.parts
+	}
+	if b.parts > 0 {
+		b.all = b.parts + results
+	}
+	return b
+}
+
+// countUploads takes in what each member has delivered, and proposes when it is due: at the last call if others have
+// made work for it and it has a margin, and otherwise at the deadline.
+func (s *stage) countUploads(now time.Time) {
+	unfit := each(s.peers, func(owner *seat) bool { return !s.canReceive(now, owner) || s.holdsPartsUp(owner) })
+	working := s.count((*seat).works)
+	for _, seat := range s.seats {
+		owed := s.backlogOf(seat, unfit)
+		if owed.held > 0 || owed.all == 0 || seat.owed.all == 0 { // and so whenever its flows are new
+			seat.upload.restart()
+		}
+		seat.upload.lagging = seat.upload.isOverdue(now, owed.all, s.timePerChunk())
+		if seat.upload.lagging && seat.isActive() && seat.Unheard(now) < presumeAfter {
+			seat.trailedAt = now
+		}
+		if seat.Known() {
+			s.updateMargin(now, seat, owed)
+		}
+		seat.wasHeld, seat.owed = seat.wasHeld || owed.held > 0, owed
+		mayCount := seat.Known() && (seat.isMember() || seat.isOutFor(pb.Drop_REASON_SILENT))
+		seat.repairs = mayCount && (seat.wasHeld || s.isDisturbed()) && !s.causesRepairs(seat, working) && seat.margin.by >= 0
+		s.round.Propose(seat.index, s.terms(seat))
+	}
+}
+
+func (s *stage) updateMargin(now time.Time, seat *seat, owed backlog) {
+	from := latest(seat.handedInAt, s.round.StartedAt())
+	passed := max(0, now.Sub(latest(seat.margin.at, from)))
+	switch seat.margin.at = now; {
+	case !seat.isMember():
+		seat.margin.add(-passed)
+	case owed.parts > 0:
+		perChunk := max(0, s.deadline-s.elapsed(from)) / time.Duration(s.layout.Chunks())
+		arrived := max(0, seat.owed.all-owed.all)
+		parts := min(arrived, max(0, seat.owed.parts-owed.parts))
+		serving := min(paceEvery, time.Duration(arrived-parts)*perChunk) // results cost it nothing, and earn it nothing
+		free := passed * time.Duration(owed.parts-owed.held) / time.Duration(owed.parts)
+		seat.margin.add(time.Duration(parts)*perChunk + serving - free)
+	case !s.isStale(): // or it may only have no flows yet
+		seat.margin.by = longestHiccup
+	}
+}
+
+// acquitSenders is for an owner that is found to have held parts up. Their senders had only seemed slow.
+func (s *stage) acquitSenders(owner *seat) {
+	for _, out := range owner.flows {
+		if from, left := s.peers[out.To], out.Back.PartsLeft(); 2*left > from.owed.parts {
+			from.margin.by = max(from.margin.by, commit.RoundTrips)
+		}
+	}
+}
+
+// causesRepairs reports whether a member is cut from most of those that work, or has lost slices by its own fall. A late
+// fall is forgiven if its line still carries what the deadline needs, as it has had no time to make up for it.
+func (s *stage) causesRepairs(seat *seat, working int) bool {
+	return 2*seat.cuts > max(working, 2) || (seat.wasLightened && (s.trickles(seat) || s.elapsed(s.disturbedAt) < s.deadline/2))
+}
