@@ -998,8 +998,10 @@ type Standing struct {
 	HeldBack *Span `protobuf:"bytes,700,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// What its volunteer allows its folder, or 0 for no limit.
 	DiskLimitBytes uint64 `protobuf:"varint,701,opt,name=disk_limit_bytes,json=diskLimitBytes,proto3" json:"disk_limit_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its disk has some, though no span may show them.
+	HasResults    bool `protobuf:"varint,702,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
@@ -1254,6 +1256,13 @@ func (x *Standing) GetDiskLimitBytes() uint64 {
 		return x.DiskLimitBytes
 	}
 	return 0
+}
+
+func (x *Standing) GetHasResults() bool {
+	if x != nil {
+		return x.HasResults
+	}
+	return false
 }
 
 // A Source is a snapshot, and some of the peers that hold it.
@@ -1741,7 +1750,7 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\x05begun\x18\xe5\x05 \x01(\bR\x05begun\x122\n" +
 	"\aaudited\x18\xe6\x05 \x01(\v2\x17.swarmweave.v1.SnapshotR\aaudited\x12 \n" +
 	"\vmissed_step\x18\xe7\x05 \x01(\x04R\n" +
-	"missedStep\"\xc0\t\n" +
+	"missedStep\"\xe2\t\n" +
 	"\bStanding\x121\n" +
 	"\atrainer\x18\x01 \x01(\v2\x17.swarmweave.v1.PositionR\atrainer\x12-\n" +
 	"\x05saved\x18\x02 \x03(\v2\x17.swarmweave.v1.SnapshotR\x05saved\x123\n" +
@@ -1780,7 +1789,9 @@ const file_swarmweave_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"lacked_way\x18\xd1\x05 \x01(\v2\x12.swarmweave.v1.WayR\tlackedWay\x121\n" +
 	"\theld_back\x18\xbc\x05 \x01(\v2\x13.swarmweave.v1.SpanR\bheldBack\x12)\n" +
-	"\x10disk_limit_bytes\x18\xbd\x05 \x01(\x04R\x0ediskLimitBytes\"\xdd\x01\n" +
+	"\x10disk_limit_bytes\x18\xbd\x05 \x01(\x04R\x0ediskLimitBytes\x12 \n" +
+	"\vhas_results\x18\xbe\x05 \x01(\bR\n" +
+	"hasResults\"\xdd\x01\n" +
 	"\x06Source\x123\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x17.swarmweave.v1.SnapshotR\bsnapshot\x126\n" +
 	"\aholders\x18\x02 \x03(\v2\x1c.swarmweave.v1.Source.HolderR\aholders\x1af\n" +

@@ -190,6 +190,11 @@ func (m *Member) FindOwn(step uint64, digest []byte) *Result {
 	return nil
 }
 
+// KeepsAny reports whether some result of its own steps, in this life or an earlier one, is on its disk.
+func (m *Member) KeepsAny() bool {
+	return slices.ContainsFunc(m.cache.results, func(r *Result) bool { return r.OnDisk })
+}
+
 // Has is Find for the name that a vector, or an index, has on the wire.
 func (m *Member) Has(step, name uint64) bool {
 	named := func(r *Result) bool { return r.step == step && r.whole() && r.digest.Short() == name }

@@ -49,7 +49,8 @@ func (s *stage) isWanted(p *Peer, step uint64) bool {
 // heirs are the custodians, and those who cannot speak for themselves just now. One that nobody has heard yet has nothing.
 func (s *stage) heirs() []*Peer {
 	heirs := slices.Concat(s.custodians, those(s.view.Absent, func(p *Peer) bool { return p.Stage == int(s.index) }))
-	isToBeRefilled := len(heirs) == 0 && s.view.Staying >= len(s.stages)
+	mayCome := func(planned int) bool { return planned < 0 || planned == int(s.index) }
+	isToBeRefilled := len(heirs) == 0 && (len(s.view.Staying) >= len(s.stages) || slices.ContainsFunc(s.view.Staying, mayCome))
 	if s.view.Incomplete || isToBeRefilled {
 		heirs = append(heirs, &Peer{Standing: &pb.Standing{}})
 	}
@@ -78,6 +79,6 @@ func (s *stage) isOwed(leaver *Peer) bool {
 		claim = func(p *Peer) checkpoint.Proof { return s.furthestOf(p, func(*pb.Span) bool { return true }) }
 	}
 	heirs = those(heirs, func(p *Peer) bool { return p.Full || !p.isHeldUp() || own > 0 && !claim(p).Replaces(own) })
-	hasTrained := leaver.Trainer != nil || len(leaver.Saved)+len(leaver.Saves)+len(leaver.Spans) > 0
-	return hasTrained && s.partedAt[leaver.id()] > 0 && isOwed(heirs, s.partedAt[leaver.id()], claim)
+	hasFiles := leaver.HasResults || len(leaver.Saved)+len(leaver.Saves)+len(leaver.Spans) > 0
+	return hasFiles && s.partedAt[leaver.id()] > 0 && isOwed(heirs, s.partedAt[leaver.id()], claim)
 }

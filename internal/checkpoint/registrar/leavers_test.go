@@ -53,9 +53,11 @@ func TestALeaverStaysForAnHeirThatCannotSpeakForItself(t *testing.T) {
 
 func TestAStagesLastHolderStaysForWhoeverAPlanWillMoveThere(t *testing.T) {
 	s, _ := loneLeaver(t, 1, 2)
-	s.view.Staying = 2
+	s.view.Staying = []int{1, 1}
 	s.wantNeeded(true, "the other stage has two")
-	s.view.Staying = 1
+	s.view.Staying = []int{0}
+	s.wantNeeded(true, "a newcomer whose trainer is starting has been put there")
+	s.view.Staying = []int{1}
 	s.wantNeeded(false, "it can spare nobody")
 }
 
@@ -81,4 +83,12 @@ func TestALeaverStaysUntilOthersHaveTheResultsThatAreHeldBackForAnArchive(t *tes
 		p.HeldBack = s.advice(p).HeldBack
 	}
 	s.wantNeeded(false, "the custodians have done as they were advised")
+}
+
+func TestALeaverThatHasJustRestartedStaysForResultsThatNoSpanShowsYet(t *testing.T) {
+	s, leaver := loneLeaver(t, 1)
+	s.join(0).Standing, leaver.Standing = &pb.Standing{}, &pb.Standing{Parting: true}
+	s.wantNeeded(false, "its disk is empty")
+	leaver.HasResults = true
+	s.wantNeeded(true, "it has results")
 }

@@ -63,8 +63,8 @@ type View struct {
 	Peers []*Peer
 	// Absent are archives that count, and do not answer. Each has its last standing, or an empty one.
 	Absent []*Peer
-	// Staying is how many volunteers a plan could give a stage to train.
-	Staying  int
+	// Staying has, for each volunteer that could train, its stage in the newest plan, or -1.
+	Staying  []int
 	Controls *pb.Controls
 	// ResultBytes is by stage.
 	ResultBytes []uint64

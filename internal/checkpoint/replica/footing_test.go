@@ -36,3 +36,16 @@ func TestAnArchiveThatCannotAuditSaysSoInEveryLifeUntilThatStepIsGivenUp(t *test
 		t.Error("a rewind leaves the mark")
 	}
 }
+
+func TestARestartedArchiveGoesOnFromACheckpointThatItHasAudited(t *testing.T) {
+	r := newRig(t, true)
+	r.advice.Custodian = true
+	r.commit(50)
+	audited := r.name(16).Source.Snapshot
+	r.name(48).Basis = pb.Checkpoint_BASIS_ARCHIVE // another's
+	r.footing = &pb.Footing{Trusted: audited, AuditedStep: 16}
+	r.restartArchive()
+	if r.catchUp(); r.did[0] != "load 16" || r.standing().UnauditedStep != 0 {
+		t.Errorf("it did %v, and its footing is %v", r.did, r.footing)
+	}
+}

@@ -280,7 +280,7 @@ func (s *Shelf) isPresent(i *Item) bool { return s.isOfStage(i) && !s.Rollbacks(
 
 // Report says what the disk has.
 func (s *Shelf) Report(now time.Time, standing *pb.Standing) {
-	standing.Full = now.Before(s.fullUntil)
+	standing.Full, standing.HasResults = now.Before(s.fullUntil), len(s.results) > 0 || s.member.KeepsAny()
 	s.back.report(standing)
 	if s.advice.GetCustodian() {
 		standing.Lacking = !s.FailedAt(s.NewestStep(), s.advice.Goal.Step, false).IsZero()

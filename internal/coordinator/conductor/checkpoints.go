@@ -91,7 +91,7 @@ func (c *Conductor) view(now time.Time) registrar.View {
 	}
 	for _, v := range c.volunteers {
 		if v.hello != nil && !v.hello.NoTrainer && v.silence(now) == nil && !v.last.GetStanding().GetFinishing() {
-			view.Staying++
+			view.Staying = append(view.Staying, c.plans.StageOf(v.id))
 		}
 		if standing := v.standing(); standing != nil && v.serves(now) && now.Sub(v.ReportedAt) < unheardAfter {
 			view.Peers = append(view.Peers, &registrar.Peer{

@@ -69,7 +69,7 @@ func (j *judge) checkReplaced(removed *file) {
 // checkGoodbye holds that a peer which is let go takes no step with it that a disk which stays could have had.
 func (j *judge) checkGoodbye(p *peer) {
 	w := j.w
-	if !w.hasState() || p.isForger() || p.dead || !p.restored || p.advice == nil {
+	if !w.hasState() || p.isForger() || p.dead || !p.restored || p.advice == nil || slices.Contains(w.revoked, p.id) {
 		return
 	}
 	left := j.syncedFiles(func(c copyOnDisk) bool { return c.id != p.id && c.countsFor(p) && !c.machine.saidGoodbye })
