@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/peer"
@@ -55,6 +57,11 @@ func (c volunteerCommand) limit(v *volunteer.Volunteer, config peer.Config) (env
 	if bytes > 0 {
 		if v.Allowance, err = allowance.Open(c.Dir, allowance.Terms{Bytes: bytes, FirstDay: c.BillingDay}, traffic.Moved, traffic.Allow); err != nil {
 			return nil, nil, err
+		}
+		run, measure := v.Peer, sync.OnceFunc(func() { traffic.AllowMeasuring(v.Allowance.MeasuringBytes()) })
+		v.Peer = func(ctx context.Context) error {
+			measure() // after the packages have come, and not anew for each failure of the script
+			return run(ctx)
 		}
 	}
 	proxy, err := allowance.NewProxy(link.Outlet{Source: config.Bind})

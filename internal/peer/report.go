@@ -10,6 +10,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/quick"
 	"github.com/commonweal/swarmweave/internal/release"
 	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/transport/traffic"
 	"github.com/commonweal/swarmweave/internal/volunteer"
 )
 
@@ -118,6 +119,7 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 		report.Standing = p.state.Standing(now)
 	}
 	p.admitUnread(report)
+	report.Sparing = traffic.IsSparing()
 	if refusal := p.results.Quota.Refused(); refusal != nil {
 		report.OverLimitWithAside = new(uint64(refusal.AsideBytes))
 	}

@@ -23,8 +23,8 @@ def main() -> None:
             model="HuggingFaceTB/SmolLM2-135M",
             length=64,
             learning_rate=1e-4,
-            link_mbit=1000,
-            cap_gb=5,  # of which measuring the link takes up to half
+            link_mbit=2000,
+            cap_gb=6,
             deadline="60s",
             export_every="30s",
             requirements=requirements,

@@ -16,7 +16,7 @@ const (
 	connectionBytes = 6000
 )
 
-var moved, ceiling atomic.Int64
+var moved, ceiling, sparingFrom atomic.Int64
 
 // ErrCeiling fails every read and write once Moved has reached the ceiling.
 var ErrCeiling = errors.New("the month's traffic is used up")
@@ -28,10 +28,15 @@ func Moved() int64 { return moved.Load() }
 func Allow(bytes int64) { ceiling.Store(1 + Moved() + max(0, bytes)) }
 
 // IsSpent reports whether the ceiling has been reached.
-func IsSpent() bool {
-	limit := ceiling.Load()
-	return limit != 0 && Moved()+1 >= limit
-}
+func IsSpent() bool { return hasReached(ceiling.Load()) }
+
+// AllowMeasuring lets only so many more bytes, of any kind, go by while the link is measured.
+func AllowMeasuring(bytes int64) { sparingFrom.Store(1 + Moved() + bytes) }
+
+// IsSparing reports whether those have.
+func IsSparing() bool { return hasReached(sparingFrom.Load()) }
+
+func hasReached(limit int64) bool { return limit != 0 && Moved()+1 >= limit }
 
 // Counted returns a connection whose bytes count.
 func Counted(conn net.Conn) net.Conn {
