@@ -7,11 +7,11 @@ import math
 import pytest
 import torch
 from by_hand import do
-from safetensors.torch import load
+from safetensors.torch import load, save
 from torch import nn
 
 from swarmweave.torch import activations
-from swarmweave.torch.passes import Job, Passes, Work, mean_loss
+from swarmweave.torch.passes import Job, Passes, Work, mean_loss, receive
 
 
 class Layer(nn.Linear):
@@ -105,3 +105,12 @@ def test_no_codec_rounds_a_masked_bias(codec, length, name):
     parcel = activations.pack({"hidden": torch.randn(1, length, 48), name: bias}, codec)
     assert load(b"".join(parcel.copy_out()))[name].equal(bias)
     assert [mark["width"] for mark in parcel.coded] == ([] if codec == "bfloat16" else [48])
+
+
+@pytest.mark.parametrize(("tokens", "labels"), [(256, 2), (256, 256), (2, 2)])
+def test_a_gradients_size_does_not_depend_on_its_length_or_padding(tokens, labels):
+    gradient, task = torch.zeros(tokens, 4), {"most_size": 5}
+    gradient[:labels] = 1
+    data = save({"hidden": gradient, activations.LOSS: torch.tensor([1.0, labels])})
+    given = receive(torch.frombuffer(bytearray(data), dtype=torch.uint8), task, torch.device("cpu"))
+    assert isinstance(given, dict) and task["input_size"] == 4

@@ -140,6 +140,7 @@ class Passes:
             self._kept.pop(lost, None)
         microbatch, last = task["microbatch"], task["stage"] == task["stages"] - 1
         held_out = self._job.held_out and self._job.held_out(self.work.step, microbatch)
+        is_added = False
         try:
             if isinstance(given, Exception):
                 raise _Unfit from given
@@ -158,16 +159,21 @@ class Passes:
                     answer = self._backward(microbatch, given, last)
                 else:
                     answer = self._end(microbatch, given)
+            is_added = event != "forward"
             with _trusting_nothing() if given else contextlib.nullcontext():
                 output = self._pack(event, answer, task.get("most_bytes", math.inf))
         except _Unfit as unfit:
             self._give_up(microbatch, event, unfit.__cause__)
-            return self.lose(event, task)
+            output = self.lose(event, task)
+            task["lost"] = not is_added  # the sum has it, though the answer could not be packed
+            return output
+        task["weightless"] = self.weight == 0
         self.fitted |= bool(given)
         return output
 
     def lose(self, event: str, task: Json) -> Parcel:
         """The answer that has the other stages leave a task's microbatch out."""
+        task["lost"] = True
         ends_here = _has_loss(task) if event == "forward" else event == "backward" and self.work.stage == 0
         return Parcel() if ends_here else activations.pack({LOST: torch.empty(0, dtype=torch.uint8, device="cpu")})
 
@@ -361,10 +367,17 @@ def receive(data: torch.Tensor, task: Json, device: torch.device) -> Tensors | E
 def _screen(given: Tensors, task: Json) -> None:
     """Notes the size of what a neighbour has sent in the task, for the peer, and refuses what is wild."""
     floats = {name: x for name, x in given.items() if name != LOSS and x.is_floating_point() and x.numel()}
-    size = sizes.of(floats)
+    size = sizes.of(floats) * _values_per_weight(floats, given.get(LOSS))
     task["input_size"] = size if size <= LARGEST else LARGEST
     if task["input_size"] > (most := task.get("most_size", math.inf)):
         raise Error(f"its values have a size of {size:.3g}, and more than {most:.3g} is wild in this run")
+
+
+def _values_per_weight(gradients: Tensors, loss: torch.Tensor | None) -> float:
+    """A gradient is that of a summed loss. Its total grows with the weight, however long or padded it is."""
+    if loss is None or (loss.dtype, loss.shape) != (torch.float32, (2,)) or not 0 < loss[1].item() < math.inf:
+        return 1.0
+    return sum(x.numel() for x in gradients.values()) / loss[1].item()
 
 
 def _has_loss(task: Json) -> bool:
