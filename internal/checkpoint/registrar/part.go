@@ -257,6 +257,9 @@ func (s *stage) copies() int {
 // One that fetched it for an earlier check may have removed it since, so that takes a report from after the agreement.
 func (s *stage) hasTaken(p *Peer) bool {
 	isOwn := checkpoint.Same(s.saveOf(p, s.step).GetSnapshot(), s.take.Snapshot)
+	if isOwn && s.isLone() { // which has nobody to tie with
+		return true
+	}
 	return Holds(&pb.Standing{Saved: p.Saved}, s.take.Snapshot) && (isOwn || p.Unheard <= s.viewedAt.Sub(s.since))
 }
 

@@ -139,6 +139,7 @@ type puppetShow struct {
 	puppets    []*puppet
 	sketch     *pb.Sketch // that all trainers give
 	hasArchive bool
+	deposits   []*pb.Snapshot // that it was last offered
 	record     *observe.Record
 }
 
@@ -176,6 +177,7 @@ func (s *puppetShow) hearArchive() {
 	for s.dice.Rarely(4) {
 		s.dice.Message(report.Archive)
 	}
+	report.Archive.Deposits = append(report.Archive.Deposits, s.deposits...)
 	s.conductor.Hear(s.now, conductor.Arrival{ID: puppetArchive, Name: "archive", Report: report})
 }
 
@@ -197,6 +199,7 @@ func (s *puppetShow) beat() {
 				s.dice.Message(report)
 			}
 		}
+		report.Archive = nil // as a coordinator does to the report of any key that is no archive's
 		s.conductor.Hear(s.now, conductor.Arrival{ID: p.id, Name: "puppet", Report: report})
 	}
 	if s.hasArchive {
@@ -218,6 +221,13 @@ func (s *puppetShow) beat() {
 	for _, dispatch := range out.Orders {
 		if dispatch.To != puppetArchive {
 			s.obey(dispatch)
+			continue
+		}
+		s.deposits = nil
+		for _, advice := range dispatch.Order.ArchiveAdvice {
+			if advice.Deposit != nil {
+				s.deposits = append(s.deposits, advice.Deposit.Snapshot)
+			}
 		}
 	}
 	if out.Record != nil {
