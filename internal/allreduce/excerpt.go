@@ -156,7 +156,7 @@ func (s *Schedule) CountMembers() (count int) {
 // ExcerptReceipt returns what a receipt says of one group's peers, of that group's slices, and of the keepers.
 func ExcerptReceipt(whole *pb.Receipt, group int, isInGroup func(id uint64) bool) *pb.Receipt {
 	r := pb.ShallowCopy(whole)
-	r.Whole, r.Guard = whole.Totals(), nil
+	r.Whole, r.Guard, r.Voters = whole.Totals(), nil, nil
 	r.Members = without(r.Members, func(m *pb.Receipt_Member) bool { return !m.OnDisk && !isInGroup(m.Id) })
 	r.Dropped = without(r.Dropped, func(d *pb.Drop) bool { return !d.OnDisk && !isInGroup(d.Id) })
 	elsewhere := func(slice *pb.Slice) bool { return int(slice.Group) != group }

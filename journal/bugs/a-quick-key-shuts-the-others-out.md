@@ -1,20 +1,17 @@
-# One quick key commits alone, if the others compute for longer than the deadline
+# One quick key committed alone, if the others computed for longer than the deadline
 
-**Open.** SECURITY
+**Fixed.** WRONG
 
-**Found by** reading, while [the early hand-in](an-empty-hand-in-aborts-every-step.md) was fixed.
+**Found by** reading, while [the early hand-in](an-empty-hand-in-aborts-every-step.md) was fixed (K43, W5, W33).
 
-**How it shows.** One key hands in a vector with a weight as each step opens. The others miss the deadline. After at most one abort, every step commits with that key alone, and the others' work is thrown away.
-Each of them is told `dropped`, and why.
+**How it showed.** One key handed in a weight as each step opened, and the others missed the deadline. After at most one abort, every step committed with that key alone, even if its witness disputed the result.
 
-The guard does not judge a lone member, so a hostile one chooses those steps' gradients, up to 1,000 times the usual norm. A computing archive applies them too.
-With the defaults, all others must take over 2 minutes. When an edition begins they all restart, but no hand-in counts until [its settings are fixed](../232-published-codes-settings.md).
-If one peer gives those, or the run returns to an earlier edition, that can be before the others have started, and a longer deadline may not help.
+**Cause.** The quorum went by the last receipt, and an abort lists no members. A claimed weight could also stand in for numbers.
 
-**Why it stays.** That is what the third promise asks for beside stragglers, and nothing tells a made-up gradient from a fast machine's. A deadline above a step's computing prevents it.
+**Fix.** [A commit needs half of the voters](../312-half-of-the-voters.md), whom receipts carry. Such aborts earn the quick key a hold. A lone member's result aborts if its witness disputes it and no other bears it out.
 
-**What failed.** In `65d4df40`, a lone member's step aborted while two more trainers were there, and those aborts earned it a hold. The test below passed.
-But two idle trainers then stop a sound one for good, and `TestAWitnessThatAloneDisputesTheResultAbortsNoStep` failed. It also did nothing against two keys, or in a pipeline.
-[A hold](../240-who-may-begin-a-round.md) on such a key would have a sound member wait for stragglers.
+**Tests.** `TestOneQuickKeyWithAWeightShutsNobodyOut`, `TestHowManyStepsAMissingMajorityCosts`, `TestALoneMembersDisputedResultCommitsOnlyIfAnotherWitnessBearsItOut`, and the simulator's `checkQuorum`.
 
-**Test.** `TestOneQuickKeyWithAWeightShutsNobodyOut` is expected to fail.
+**Cost.** An idle majority costs eight aborts, not one. A heavy minority no longer commits. A lying witness can abort a lone member's steps, and is named.
+
+**What stays.** One of two is half. Peers that were silent at an abort, or idle for eight steps, have no vote until they have been members again, so a quick key can keep those out.

@@ -1,5 +1,5 @@
 // Package admission holds the rules that protect every run without being asked for: an absurd contribution is left
-// out, and a step with too little of its stage's weight does not commit.
+// out, and a step with under half of its stage's voters does not commit.
 //
 // The rules are pure functions of what the peers report, and of the stage's last receipt. They guard against accidents.
 // A peer that lies about its norm is caught only by the run's bounds. Journal 44 has the measurements behind them.
@@ -15,6 +15,8 @@ import (
 type Stage struct {
 	Seats []Seat
 	Last  *pb.Receipt // nil before the first step
+	// HasBatch says that the members have counted half of a pipeline's microbatches, so it does not matter how many they are.
+	HasBatch bool
 }
 
 // A Seat is one peer of the stage.
@@ -23,6 +25,12 @@ type Seat struct {
 	Drop         *pb.Drop // nil for a member
 	HandedIn     bool
 	Weight, Norm float64
+	// LateIn is the last step during which its trainer handed in for an earlier one, or 0.
+	LateIn uint64
+	// MissedFirstStep says that this was step 1, so it had a trainer then, though nobody knew.
+	MissedFirstStep bool
+	// HasResigned says that it has left, finished, moved or been put out, or rests.
+	HasResigned, HasTrainer, IsSilent bool
 }
 
 func (s Seat) isMember() bool { return s.Drop == nil }
@@ -31,12 +39,8 @@ func (s Seat) isMember() bool { return s.Drop == nil }
 func (s Stage) Scale() *pb.Scale {
 	members := Stage{Seats: slices.DeleteFunc(slices.Clone(s.Seats), func(seat Seat) bool { return !seat.isMember() })}
 	weight, norm := members.medians()
-	total := 0.0
-	for _, seat := range members.Seats {
-		total += seat.Weight
-	}
 	last := s.Last.GetScale()
-	return &pb.Scale{Weight: raise(last.GetWeight(), weight), Norm: raise(last.GetNorm(), norm), TotalWeight: raise(last.GetTotalWeight(), total)}
+	return &pb.Scale{Weight: raise(last.GetWeight(), weight), Norm: raise(last.GetNorm(), norm)}
 }
 
 // raise follows a peak, but at most doubles it, so that one wild step cannot blunt the rules for good.

@@ -3,7 +3,6 @@ package admission_test
 import (
 	"math"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
@@ -86,31 +85,63 @@ func TestAbsurd(t *testing.T) {
 }
 
 func TestShortfall(t *testing.T) {
-	const slow, silent = pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_SILENT
+	const slow, silent, late = pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_SILENT, pb.Drop_REASON_NO_HAND_IN
+	three := withWeights(1, 1, 1)
 	for name, c := range map[string]struct {
-		stage          admission.Stage
-		early, overdue bool // whether it falls short
+		stage   admission.Stage
+		isShort bool
 	}{
-		"alone":                      {withWeights(1), false, false},
-		"one of two":                 {keeping(1, silent, withWeights(1, 64)), false, false},
-		"one of three":               {keeping(1, silent, withWeights(1, 1, 1)), true, true},
-		"half of the weight":         {keeping(1, slow, withWeights(2, 1, 1)), false, false},
-		"the heaviest third dies":    {keeping(4, silent, withWeights(1, 1, 1, 1, 64, 64)), false, false},
-		"every uplink is too slow":   {keeping(1, slow, after(withWeights(1), withWeights(1, 1, 1))), true, true},
-		"the slow may yet hand in":   {keeping(1, slow, withWeights(1, awaited, awaited)), true, false},
-		"slow newcomers":             {keeping(2, slow, after(withWeights(1, 1), withWeights(1, 1, 1, 1, 1))), false, false},
-		"most have slowed down":      {keeping(2, slow, after(withWeights(1, 1, 1, 1, 1), withWeights(1, 1, 1, 1, 1))), true, true},
-		"most have just died":        {keeping(1, silent, after(withWeights(1, 1, 1), withWeights(1, awaited, awaited))), true, true},
-		"most died before that":      {keeping(1, silent, withWeights(1, awaited, awaited)), false, false},
-		"most have left":             {keeping(1, pb.Drop_REASON_LEFT, withWeights(1, 1, 1)), false, false},
-		"most handed in bad vectors": {keeping(1, pb.Drop_REASON_BAD_INPUT, withWeights(1, 1, 1)), false, false},
-		"most have no weight":        {keeping(1, slow, withWeights(1, 0, 0)), false, false},
+		"alone":                      {withWeights(1), false},
+		"one of two":                 {keeping(1, silent, withWeights(1, 64)), false},
+		"one of three":               {keeping(1, silent, withWeights(1, 1, 1)), true},
+		"one claims most weight":     {keeping(1, slow, withWeights(64, 1, 1)), true},
+		"the heaviest third dies":    {keeping(4, silent, withWeights(1, 1, 1, 1, 64, 64)), false},
+		"slow newcomers":             {keeping(2, slow, after(withWeights(1, 1), withWeights(1, 1, 1, 1, 1))), false},
+		"most have slowed down":      {keeping(2, slow, after(withWeights(1, 1, 1, 1, 1), withWeights(1, 1, 1, 1, 1))), true},
+		"most have just died":        {keeping(1, silent, after(three, withWeights(1, awaited, awaited))), true},
+		"most are late":              {keeping(1, late, after(three, withWeights(1, awaited, awaited))), true},
+		"most never had a trainer":   {keeping(1, late, withWeights(1, awaited, awaited)), false},
+		"most handed in bad vectors": {keeping(1, pb.Drop_REASON_BAD_INPUT, after(three, withWeights(1, 1, 1))), true},
+		"most have no weight":        {keeping(1, slow, withWeights(1, 0, 0)), false},
 	} {
-		if early, overdue := c.stage.Shortfall(false), c.stage.Shortfall(true); (early != nil) != c.early || (overdue != nil) != c.overdue {
-			t.Errorf("%s: got %v before the deadline, and %v after it", name, early, overdue)
+		if err := c.stage.Shortfall(); (err != nil) != c.isShort {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
-	if err := keeping(1, slow, withWeights(1, 1, 2)).Shortfall(true); !strings.Contains(err.Error(), "only 1 of 3 contributors, with 25%") {
-		t.Errorf("got %v", err)
+}
+
+func TestHowManyStepsAMissingMajorityCosts(t *testing.T) {
+	const steps = 20
+	for name, c := range map[string]struct {
+		change func(seat *admission.Seat, step uint64)
+		aborts int
+	}{
+		"resigned":    {func(seat *admission.Seat, _ uint64) { seat.HasResigned = true }, 0},
+		"dead":        {func(seat *admission.Seat, _ uint64) { seat.IsSilent, seat.Drop.Reason = true, pb.Drop_REASON_SILENT }, 1},
+		"idle":        {func(*admission.Seat, uint64) {}, 8},
+		"always late": {func(seat *admission.Seat, step uint64) { seat.LateIn = step - step%4 }, steps},
+	} {
+		for _, last := range []*pb.Receipt{nil, after(withWeights(1, 1, 1), admission.Stage{}).Last} {
+			aborts := 0
+			for step := uint64(1); step <= steps; step++ {
+				s := keeping(1, pb.Drop_REASON_NO_HAND_IN, withWeights(1, awaited, awaited))
+				for i := range s.Seats {
+					if s.Seats[i].HasTrainer = true; i > 0 {
+						c.change(&s.Seats[i], step)
+					}
+				}
+				if s.Last = last; s.Shortfall() == nil {
+					break
+				}
+				aborts, last = aborts+1, &pb.Receipt{Step: step, Aborted: "so", Scale: last.GetScale()}
+				for _, seat := range s.Seats[1:] {
+					last.Dropped = append(last.Dropped, &pb.Drop{Id: seat.ID, Reason: seat.Drop.Reason})
+				}
+				s.NoteVoters(last)
+			}
+			if aborts != c.aborts {
+				t.Errorf("two of three are %s, and %d steps abort", name, aborts)
+			}
+		}
 	}
 }

@@ -33,7 +33,7 @@ type bar struct {
 // Committed takes a step that has an average.
 func (h *Haste) Committed() { h.commits, h.suspects = h.commits+1, nil }
 
-// Aborted takes a step in which no member had a weight, the weights that were offered for it, by key, and how many trainers
+// Aborted takes a step without any weight or with too few voters, the weights that were offered for it, by key, and how many trainers
 // it went without. Anybody may be dropped once, so a weight is suspect only after another abort, and only in a minority.
 func (h *Haste) Aborted(receipt *pb.Receipt, offers map[uint64]float64, missing int) {
 	if h.suspects == nil {

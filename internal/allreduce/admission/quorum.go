@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,65 +8,76 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// Shortfall says why the members are too little of their stage to commit, or is nil. Ask once they have all handed in.
-// A step that falls short should take back whoever returns until its deadline, and abort when it is overdue.
-//
-// Half of the stage's weight is enough. So are half of its contributors, or a few heavy peers would have a veto. And so
-// is half of the most that a step has had, or slow newcomers could stop a healthy run. That does not excuse a lone
-// member, which may be left only because it has nothing to send.
-func (s Stage) Shortfall(overdue bool) error {
-	lastWeights := map[uint64]float64{}
+// A voter that hands in nothing for so many steps, aborted ones included, is one no longer.
+const votingSteps = 8
+
+// voters has the last step for which each handed in. They are the members with a weight of the stage's last steps, and before
+// any commit the peers with a trainer. Newcomers have no vote while anybody has, or slow ones could stop a sound run.
+func (s Stage) voters() map[uint64]uint64 {
+	step, enrolled, voters := s.Last.GetStep()+1, map[uint64]uint64{}, map[uint64]uint64{}
+	for _, voter := range s.Last.GetVoters() {
+		enrolled[voter.Id] = voter.Step
+	}
 	for _, member := range s.Last.GetMembers() {
-		lastWeights[member.Id] = member.Weight
+		if member.Weight > 0 {
+			enrolled[member.Id] = s.Last.Step
+		}
 	}
-	usual, _ := s.medians()
-	var members, missing tally
-	slow := 0
+	hopefuls := map[uint64]uint64{}
 	for _, seat := range s.Seats {
-		weight := seat.Weight
-		// An abort lists no members, so the dead cost one step at most.
-		if !seat.HandedIn {
-			weight = lastWeights[seat.ID]
+		renewed, votes := enrolled[seat.ID]
+		wasThere := (s.Last.GetScale() == nil && seat.HasTrainer) || seat.MissedFirstStep
+		isFounder := wasThere && s.Last.DropOf(seat.ID).GetReason() != pb.Drop_REASON_SILENT
+		if renewed = max(renewed, seat.LateIn); seat.HasResigned {
+			continue
 		}
-		switch reason := seat.Drop.GetReason(); {
-		case seat.isMember():
-			members.add(weight)
-		case reason == pb.Drop_REASON_TOO_SLOW:
-			if !seat.HandedIn && !overdue {
-				weight = cmp.Or(weight, usual) // nobody waits for its hand-in, so a short round would end before it
-			}
-			missing.add(weight)
-			slow++
-		case mayReturn(reason):
-			missing.add(weight)
+		if seat.Weight > 0 && seat.Drop.GetReason() != pb.Drop_REASON_BAD_INPUT && seat.Drop.GetReason() != pb.Drop_REASON_DIVERGED {
+			renewed, hopefuls[seat.ID] = step, step
+		}
+		if (votes || isFounder) && step <= renewed+votingSteps {
+			voters[seat.ID] = renewed
 		}
 	}
-	most := s.Last.GetScale().GetTotalWeight()
-	if members.weight >= missing.weight || members.peers >= missing.peers || (members.peers > 1 && most > 0 && 2*members.weight >= most) {
+	if len(voters) == 0 {
+		return hopefuls
+	}
+	return voters
+}
+
+// Shortfall says why the members are under half of the voters, or is nil. Ask once they have all handed in.
+// A step that falls short should take back whoever returns until its deadline, and abort then.
+func (s Stage) Shortfall() error {
+	voters, members, slow := s.voters(), 0, 0
+	for _, seat := range s.Seats {
+		switch _, votes := voters[seat.ID]; {
+		case votes && seat.isMember():
+			members++
+		case votes && seat.Drop.Reason == pb.Drop_REASON_TOO_SLOW:
+			slow++
+		}
+	}
+	if 2*members >= len(voters) || s.HasBatch {
 		return nil
 	}
-	advice := "see why the others were dropped; the next step does not wait for peers that are gone"
-	if 2*slow > missing.peers {
+	advice := fmt.Sprintf("see why the others were dropped. The next step does not wait for peers that are gone, and none waits for one that has been idle for %d", votingSteps)
+	if 2*slow > len(voters)-members {
 		advice = "the others' links are too slow for it, and `swarmweave status` says what would do"
 	}
-	return fmt.Errorf("only %d of %d contributors, with %.0f%% of the stage's weight, made the deadline: %s",
-		members.peers, members.peers+missing.peers, 100*members.weight/(members.weight+missing.weight), advice)
+	return fmt.Errorf("only %d of %d contributors made the deadline, and a step needs half: %s", members, len(voters), advice)
 }
 
-// mayReturn reports whether a peer that was dropped for this reason is worth waiting for.
-func mayReturn(reason pb.Drop_Reason) bool {
-	return reason == pb.Drop_REASON_SILENT || reason == pb.Drop_REASON_NO_HAND_IN || reason == pb.Drop_REASON_CUT_OFF
-}
-
-// A tally counts the peers that have any weight.
-type tally struct {
-	peers  int
-	weight float64
-}
-
-func (t *tally) add(weight float64) {
-	if weight > 0 {
-		t.peers, t.weight = t.peers+1, t.weight+weight
+// NoteVoters completes a receipt. An abort strikes off the silent, so that the dead cost one step at most.
+func (s Stage) NoteVoters(r *pb.Receipt) {
+	voters := s.voters()
+	for _, member := range r.Members {
+		if member.Weight > 0 {
+			delete(voters, member.Id) // it is listed already
+		}
+	}
+	for _, seat := range s.Seats {
+		if step, votes := voters[seat.ID]; votes && (r.Aborted == "" || !seat.IsSilent) {
+			r.Voters = append(r.Voters, &pb.Receipt_Voter{Id: seat.ID, Step: step})
+		}
 	}
 }
 

@@ -4,16 +4,23 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/admission"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 func (s *stage) admission() admission.Stage {
 	seats := each(s.seats, func(seat *seat) admission.Seat {
+		silence := seat.silence(s.tickedAt).GetReason()
+		isSilent := silence == pb.Drop_REASON_SILENT
+		isOff := (silence != pb.Drop_REASON_UNSPECIFIED && !isSilent) || seat.last.GetStanding().GetFinishing() || seat.hasMovedOn() || seat.rests()
 		return admission.Seat{
 			ID: seat.id, Drop: seat.drop, HandedIn: seat.Known(), Weight: seat.Weight(), Norm: float64(seat.norm),
+			LateIn: seat.lateIn, MissedFirstStep: seat.missedStep == 1,
+			HasResigned: isOff && !seat.isCounted(), HasTrainer: seat.last.GetHasTrainer() && seat.contributes(), IsSilent: isSilent,
 		}
 	})
-	return admission.Stage{Seats: seats, Last: s.last}
+	hasBatch := s.isPipelined() && 2*s.lostMicrobatches() <= controls.Pipeline(s.settings, s.plan).GetMicrobatches()
+	return admission.Stage{Seats: seats, Last: s.last, HasBatch: hasBatch}
 }
 
 // screen compares the hand-ins with each other, and reports whether it has left any out.
@@ -34,7 +41,7 @@ func (s *stage) reject(now time.Time, seat *seat, why string) {
 // If they are not by the deadline, it aborts the step.
 func (s *stage) hasQuorum(now time.Time) bool {
 	overdue := s.elapsed(now) > s.deadline
-	err := s.admission().Shortfall(overdue)
+	err := s.admission().Shortfall()
 	if s.lacksQuorum = err != nil; s.lacksQuorum && overdue {
 		s.abort(now, err.Error())
 	}

@@ -44,7 +44,7 @@ func (s *stage) sparingTheLastOwner(severed []int) []int {
 	}
 	// Cuts are found one by one, so one that has gone for them already may be on the owner's side.
 	reached := s.count(func(seat *seat) bool { return (seat.works() || seat.cutOff != nil) && !s.areCut(seat, owners[0]) })
-	if reached < len(others) && (reached == 1 || without.Shortfall(true) != nil) {
+	if reached < len(others) && (reached == 1 || without.Shortfall() != nil) {
 		return severed
 	}
 	return others

@@ -129,14 +129,15 @@ func TestAnOnlyOwnerThatIsCutFromBothOthersIsBlamedInTheirPlace(t *testing.T) {
 	}
 }
 
-func TestAnOnlyOwnerStaysIfItsSideOfACutHasMostOfTheWeight(t *testing.T) {
+func TestAnOnlyOwnerStaysIfItsSideOfACutHasHalfOfTheVoters(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink, fastLink, fastLink)
 	for i, p := range s.peers {
 		if p.traffic = (&pb.Traffic{IntervalUs: uint32(paceEvery.Microseconds())}); i > 0 {
 			p.address = ""
 		}
 	}
-	s.peers[1].extraWeight = 9
+	s.config.LastReceipts = []*pb.Receipt{{Step: 1, Plan: 1, Scale: &pb.Scale{}, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1}, {Id: 3, Weight: 1}}}}
+	s.takeOver()
 	wanting := func(seat int) *pb.Progress {
 		p := waiting(seat)
 		if seat == 0 {

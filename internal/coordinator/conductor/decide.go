@@ -86,11 +86,11 @@ func (s *stage) whyHopeless(now time.Time) string {
 	switch {
 	case s.count((*seat).isMember) == 0:
 		tooSlow := func(seat *seat) bool { return seat.drop.Reason == pb.Drop_REASON_TOO_SLOW }
-		if err := s.admission().Shortfall(true); err != nil && s.started() && s.elapsed(now) > s.deadline && slices.ContainsFunc(s.seats, tooSlow) {
+		if err := s.admission().Shortfall(); err != nil && s.started() && s.elapsed(now) > s.deadline && slices.ContainsFunc(s.seats, tooSlow) {
 			return err.Error()
 		}
 		return "every peer was dropped. " + s.admission().DescribeDrops()
-	case s.isWeightless() && s.admission().Shortfall(s.elapsed(now) > s.deadline) == nil: // or the weight is with peers that the step should wait for
+	case s.isWeightless() && (s.admission().Shortfall() == nil || (s.elapsed(now) > s.deadline && s.describeHaste() != "")): // or the weight is with peers that the step should wait for
 		// A replica that has found its weights changed throws its microbatches away, and may have had them all.
 		return cmp.Or(s.whyTainted(), "every weight was 0, so there is nothing to average: at least one trainer must hand in a weight above 0"+s.describeHaste())
 	case s.lacksKeepers(now):
@@ -156,6 +156,7 @@ func (s *stage) store(now time.Time, receipt *pb.Receipt) {
 		return
 	}
 	receipt.AbortsBefore, receipt.InheritedStep = s.last.Aborts(), new(s.last.LastInherited())
+	s.admission().NoteVoters(receipt)
 	s.noteSketches(receipt)
 	s.noteConducts(receipt)
 	receipt.Stateful = s.last.GetStateful() || slices.ContainsFunc(s.seats, s.hasFile)

@@ -22,7 +22,7 @@ func (s *stage) noteHaste(now time.Time, receipt *pb.Receipt) {
 		s.haste.Committed()
 		return
 	}
-	if !s.isWeightless() {
+	if !s.isWeightless() && s.admission().Shortfall() == nil {
 		return
 	}
 	offers, missing := map[uint64]float64{}, 0
@@ -42,7 +42,7 @@ func (s *stage) noteHaste(now time.Time, receipt *pb.Receipt) {
 // liftHolds ends each hold once the round has begun, or nobody else is likely to begin it, or its time is up.
 func (s *stage) liftHolds(now time.Time) {
 	mayBegin := func(seat *seat) bool {
-		isExpected := seat.isMember() || s.step <= seat.awaitedUntil
+		isExpected := seat.isMember() || (seat.lateIn > 0 && s.step <= seat.lateIn+stepsAwaited)
 		return isExpected && seat.contributes() && !seat.hold.GetAnyWeight() && seat.absence(now) == nil
 	}
 	for _, held := range s.seats {

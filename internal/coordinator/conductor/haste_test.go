@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 const hasty = 1
@@ -97,11 +96,22 @@ func TestAKeyThatIsHeldForEmptyHandInsBeginsARoundWithAWeight(t *testing.T) {
 }
 
 func TestOneQuickKeyWithAWeightShutsNobodyOut(t *testing.T) {
-	testkit.KnownBug(t, "a-quick-key-shuts-the-others-out", "it commits alone")
-	r := newRush(t)
-	r.peers[hasty].weightless = false
-	if r.untilACommit(); len(r.last.Members) == 1 {
-		t.Error("it commits alone")
+	for _, computing := range []time.Duration{scriptedDeadline * 3 / 2, 4 * scriptedDeadline} {
+		r, commits := newRush(t), 0
+		r.peers[hasty].weightless = false
+		for step := range 60 {
+			if step == 2 {
+				r.config.LastReceipts = []*pb.Receipt{r.last}
+				r.takeOver()
+			}
+			receipt, _ := r.decide(computing)
+			if commits += min(1, len(receipt.Members)); len(receipt.Members) == 1 {
+				t.Fatalf("it commits step %d alone", receipt.Step)
+			}
+		}
+		if t.Log(commits); commits < 40 {
+			t.Errorf("%d of 60 steps commit while the others compute for %v", commits, computing)
+		}
 	}
 }
 

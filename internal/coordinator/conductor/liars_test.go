@@ -272,16 +272,22 @@ func TestAKeysProbationOutlastsItsAbsence(t *testing.T) {
 	}
 }
 
-func TestAWitnessThatAloneDisputesTheResultAbortsNoStep(t *testing.T) {
+func TestALoneMembersDisputedResultCommitsOnlyIfAnotherWitnessBearsItOut(t *testing.T) {
 	for name, contradict := range contradictions {
-		s := newScript(t, fastLink, fastLink, fastLink)
-		s.peers[1].idle, s.peers[2].idle = true, true
-		for range 3 {
-			s.play(scriptedHardEnd, s.disputing(1, contradict))
-			if r := s.nextStep(); r.Aborted != "" {
-				t.Fatalf("it reports another %s, and step %d ends with %q", name, r.Step, r.Aborted)
+		for witnesses := 1; witnesses <= 2; witnesses++ {
+			s := newScript(t, slices.Repeat([]float32{fastLink}, 1+witnesses)...)
+			s.config.LastReceipts = []*pb.Receipt{{Step: 1, Plan: 1, Scale: &pb.Scale{}, Members: []*pb.Receipt_Member{{Id: 1, Weight: 1}}}}
+			s.takeOver()
+			for _, p := range s.peers[1:] {
+				p.idle = true
 			}
-			s.peers[0].handedInAt = time.Time{}
+			for range 3 {
+				s.play(scriptedHardEnd, s.disputing(1, contradict))
+				if r := s.nextStep(); (r.Aborted == "") != (witnesses == 2) {
+					t.Fatalf("one witness of %d reports another %s, and step %d ends with %q", witnesses, name, r.Step, r.Aborted)
+				}
+				s.peers[0].handedInAt = time.Time{}
+			}
 		}
 	}
 }

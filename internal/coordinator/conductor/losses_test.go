@@ -287,9 +287,9 @@ func TestAnObjectionPausesTheRunOnceAndLapsesWithItsStep(t *testing.T) {
 // Without it, the next step could commit with a small part of the stage, or with an absurd weight.
 func TestARollbackKeepsTheStagesScale(t *testing.T) {
 	o := newOutage(pb.Controls_STATE_RUNNING, 1)
-	o.stages[0].last.Scale = &pb.Scale{Weight: 1, Norm: 2, TotalWeight: 3}
+	o.stages[0].last.Scale = &pb.Scale{Weight: 1, Norm: 2}
 	o.waive(archivedStep, lostStep)
-	if len(o.wait()) != 1 || o.stored[len(o.stored)-1].Scale.GetTotalWeight() != 3 {
+	if len(o.wait()) != 1 || o.stored[len(o.stored)-1].Scale.GetNorm() != 2 {
 		t.Errorf("the receipts are %v", o.stored)
 	}
 }

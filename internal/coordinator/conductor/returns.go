@@ -143,7 +143,7 @@ func (s *stage) noteMiss(now time.Time, seat *seat) {
 	if miss.GetStep() <= seat.missedStep || miss.Step >= s.step {
 		return
 	}
-	seat.missedStep, seat.awaitedUntil = miss.Step, s.step+stepsAwaited
+	seat.missedStep, seat.lateIn = miss.Step, s.step
 	if miss.Step+s.last.Aborts() >= s.step {
 		s.haste.CameLate(seat.id)
 	}

@@ -60,7 +60,7 @@ type volunteer struct {
 	overdue       bool          // it was dropped as slow, and has not finished a step since
 	handedInFor   uint64        // the last step that had its hand-in
 	missedStep    uint64        // the last for which it handed in too late
-	awaitedUntil  uint64        // a step: see liftHolds
+	lateIn        uint64        // the step during which it did
 	liftedIn      uint64        // the last step in which its hold was lifted
 	lateBy        time.Duration // its last hand-in, after the stage's first
 	wasAwayFor    time.Duration // the length of its last quiet spell

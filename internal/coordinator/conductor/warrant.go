@@ -25,11 +25,11 @@ func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
 	peers := each(s.peers, func(seat *seat) warrant.Peer {
 		return warrant.Peer{
 			Name: seat.name, IsMember: seat.isMember(), IsGone: seat.isLost(now), Holds: seat.works() && seat.holds(),
-			IsAtWork: !seat.guest && s.isAtWork(now, seat), Disk: seat.disk(now),
+			IsAtWork: !seat.guest && s.isAtWork(now, seat), Disputes: !seat.isMember() && seat.Disputes() >= mostDisputes, Disk: seat.disk(now),
 		}
 	})
 	evidence := warrant.Stage{
-		Receipt: commitment, Peers: peers, HasRevoked: s.hasRevoked, Shortfall: s.admission().Shortfall(true), BoundsNorms: s.settings.Bounds.GetNorm() > 0,
+		Receipt: commitment, Peers: peers, HasRevoked: s.hasRevoked, Shortfall: s.admission().Shortfall(), BoundsNorms: s.settings.Bounds.GetNorm() > 0,
 	}
 	if evidence.WantsArchive() {
 		evidence.Archive = s.deposit(now, commitment)

@@ -54,10 +54,21 @@ func isOnEnoughDisks(s Stage) *Objection {
 	return nil
 }
 
+func (s Stage) isUnwitnessed() bool { return s.count(func(p Peer) bool { return p.Holds }) < 2 }
+
+// isUndisputed lets neither side win if it is one machine's word against another's.
+func isUndisputed(s Stage) *Objection {
+	if i := slices.IndexFunc(s.Peers, func(p Peer) bool { return p.Disputes }); i >= 0 && s.isUnwitnessed() {
+		return &Objection{IsFinal: true, Why: fmt.Sprintf("%s disputes the only member's result, and nobody bears that out: "+
+			"check their memory and versions, add a volunteer, or consider `swarmweave revoke`", s.Peers[i].Name)}
+	}
+	return nil
+}
+
 // isMeasuredByAnother holds the only holder of a result to a bound on norms for as long as another replica is at work: a liar need only
 // be quick to be left alone, and then keep its result to itself.
 func isMeasuredByAnother(s Stage) *Objection {
-	if s.count(func(p Peer) bool { return p.Holds }) > 1 {
+	if !s.isUnwitnessed() {
 		return nil
 	}
 	if i := slices.IndexFunc(s.Peers, func(p Peer) bool { return p.IsAtWork }); i >= 0 && s.BoundsNorms {

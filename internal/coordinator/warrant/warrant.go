@@ -40,6 +40,8 @@ type Peer struct {
 	Holds bool
 	// IsAtWork says that it is a replica that is out only for being late or cut off.
 	IsAtWork bool
+	// Disputes says that it is no longer asked, as it has contradicted the result again and again.
+	Disputes bool
 	Disk     Disk
 }
 
@@ -56,7 +58,7 @@ type Objection struct {
 // A clause is one condition on a stage. It returns nil if that holds.
 type clause func(Stage) *Objection
 
-var clauses = []clause{nobodyIsRevoked, hasQuorum, isOnEnoughDisks, isMeasuredByAnother}
+var clauses = []clause{nobodyIsRevoked, hasQuorum, isOnEnoughDisks, isUndisputed, isMeasuredByAnother}
 
 // Check returns each stage's first objection, or else those to the whole step. The step may commit if there are none.
 func Check(step Step) (objections []Objection) {

@@ -9,7 +9,7 @@ import (
 )
 
 // Haste is an averaging story in which trainers compute for longer than the deadline while the faults last, but for one.
-// That one hands in at once, and gives the steps no weight.
+// That one hands in at once.
 const Haste Story = "haste"
 
 const hasteDeadlines = 24 // for which the faults last
@@ -19,6 +19,7 @@ var hastes = []fault{
 	{"@ hands in a norm that overflows at once", func(_ *world, m *machine, until time.Duration) {
 		m.habits.absurdity, m.habits.absurdUntil = overflow, until
 	}},
+	{"@ hands in a weight at once", func(*world, *machine, time.Duration) {}},
 }
 
 func (w *world) brewHaste() {
@@ -61,7 +62,7 @@ func (t *trainer) isHeld(c *call) bool {
 type heldKey struct{ epoch, plan, step, id uint64 }
 
 // checkHold goes by the ledger. Each abort for which a key handed in, and gave no weight, may double its hold once.
-// Its weight may be held only if one of those dropped it.
+// So may one for too few voters. Its weight may be held only after such a one, or one that dropped it.
 func (j *judge) checkHold(t *term, p *peer, key stepKey) {
 	s := j.schedules[[2]uint64{t.epoch, uint64(key.stage)}]
 	i := slices.IndexFunc(s.GetSeats(), func(seat *pb.Seat) bool { return seat.Id == p.id && seat.Hold != nil && !seat.Hold.Lifted })
@@ -70,7 +71,7 @@ func (j *judge) checkHold(t *term, p *peer, key stepKey) {
 	}
 	aborts, wasDropped := 0, false
 	for _, r := range j.w.ledger.receipts[key.stage] {
-		isDropped := slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool { return d.Id == p.id })
+		isDropped := fellShort(r) || slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool { return d.Id == p.id })
 		isEmpty := slices.ContainsFunc(j.offersOf(p.id, r), func(o offer) bool { return o.Weight == 0 })
 		if r.Aborted != "" && (isDropped || isEmpty) {
 			aborts, wasDropped = aborts+1, wasDropped || isDropped

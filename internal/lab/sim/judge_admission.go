@@ -64,8 +64,7 @@ type offer struct {
 type admissions struct {
 	offers    map[[2]uint64][]offer      // by peer and step
 	schedules map[[2]uint64]*pb.Schedule // the newest, by epoch and stage
-	mostTotal [mostStages]float64
-	swamped   [mostStages]bool // an absurd majority has set the stage's scale
+	swamped   [mostStages]bool           // an absurd majority has set the stage's scale
 	heldAt    map[heldKey]time.Duration
 }
 
@@ -96,7 +95,7 @@ func (j *judge) checkAdmission(r *pb.Receipt) {
 	}
 }
 
-func fellShort(r *pb.Receipt) bool { return strings.Contains(r.Aborted, "of the stage's weight") }
+func fellShort(r *pb.Receipt) bool { return strings.Contains(r.Aborted, "a step needs half") }
 
 // checkNothingAbsurd lets an absurd hand-in count only where such hand-ins outnumber the honest members.
 func (j *judge) checkNothingAbsurd(r *pb.Receipt) {
@@ -125,81 +124,63 @@ func (j *judge) checkNothingAbsurd(r *pb.Receipt) {
 	j.swamped[r.Stage] = j.swamped[r.Stage] || counted != ""
 }
 
-// checkQuorum holds the members against the hand-ins of the slow, the silent and the cut off, as far as the schedule
-// shows that the conductor knew them.
-func (j *judge) checkQuorum(r *pb.Receipt) {
-	var members, missing int
-	var weight, missingWeight float64
-	for _, m := range r.Members {
-		if m.Weight > 0 {
-			members, weight = members+1, weight+m.Claim()
-		}
-	}
-	if s := j.schedules[[2]uint64{r.Epoch, uint64(r.Stage)}]; s.GetStep() == r.Step {
-		for _, seat := range s.Seats {
-			switch seat.Drop.GetReason() {
-			case pb.Drop_REASON_TOO_SLOW, pb.Drop_REASON_SILENT, pb.Drop_REASON_CUT_OFF:
-				if seat.Weight > 0 {
-					missing, missingWeight = missing+1, missingWeight+seat.Weight
-				}
-			default:
-			}
-		}
-	}
-	most := &j.mostTotal[r.Stage]
-	if members < missing && weight < missingWeight && (members == 1 || *most == 0 || 2*weight < *most) {
-		j.violate(enoughWeight, "step %d commits with %d members of weight %g, and without %d of weight %g", r.Step, members, weight, missing, missingWeight)
-	}
-	if *most > 0 {
-		weight = min(weight, 2**most)
-	}
-	*most = max(*most, weight)
+// A member has a vote for so many steps.
+const votingSteps = 8
+
+func (j *judge) hadWeight(id uint64, stage uint32, step uint64) bool {
+	return slices.ContainsFunc(j.w.ledger.receipt(int(stage), step).GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id && m.Weight > 0 })
 }
 
-// checkShortfall sees that such an abort waited for its deadline, and that most of the contributors, with most of the
-// weight, were missing.
-// Those who have neither handed in nor been in the last average are no excuse, so the dead cannot stop a run.
+// surelyVotes reports whether a peer has lately had a weight in the stage's average, and nothing can have struck it off since.
+func (j *judge) surelyVotes(id uint64, r *pb.Receipt) bool {
+	w := j.w
+	if p := w.running(id); w.isEnding || slices.Contains(w.revoked, id) || w.byID[id].gone || (p != nil && p.isForger()) {
+		return false
+	}
+	for step := r.Step; step > 1 && step+votingSteps > r.Step && slices.Contains(w.awake(r.Stage, step), id); step-- {
+		if j.hadWeight(id, r.Stage, step-1) {
+			return true
+		}
+		if w.story != Haste && w.ledger.receipt(int(r.Stage), step-1).GetAborted() != "" {
+			break // it may have been silent then
+		}
+	}
+	return false
+}
+
+// checkQuorum holds the members against the voters that a step goes without. Half of a pipeline's batch will do too.
+func (j *judge) checkQuorum(r *pb.Receipt) {
+	missing := 0
+	for _, d := range r.Dropped {
+		hasResigned := slices.Contains([]pb.Drop_Reason{pb.Drop_REASON_LEFT, pb.Drop_REASON_SUSPENDED, pb.Drop_REASON_WRONG_RECIPE, pb.Drop_REASON_RESTING}, d.Reason)
+		if !hasResigned && j.surelyVotes(d.Id, r) {
+			missing++
+		}
+	}
+	if hasBatch := j.w.isPipelined() && 2*r.LostMicrobatches <= r.Microbatches; len(r.Members) < missing && !hasBatch {
+		j.violate(enoughWeight, "step %d commits with %d members, and without %d voters", r.Step, len(r.Members), missing)
+	}
+}
+
+// checkShortfall sees that such an abort waited for its deadline, and that most of the voters may have been missing.
+// Those that were dead at the last abort are no excuse, so the dead cannot stop a run.
 func (j *judge) checkShortfall(r *pb.Receipt) {
 	last := j.w.ledger.receipt(int(r.Stage), r.Step-1)
 	members, missing, firstAt := 0, 0, j.w.now
-	var weight, missingWeight float64 // at least, and at most
 	for _, id := range j.w.awake(r.Stage, r.Step) {
-		offers := j.offersOf(id, r)
-		if len(offers) > 0 {
-			firstAt = min(firstAt, offers[0].at)
-		}
-		least, most := weightsOf(offers)
-		for _, m := range last.GetMembers() {
-			if m.Id == id {
-				most = max(most, m.Weight)
-			}
-		}
-		switch {
-		case !slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool { return d.Id == id }):
-			if !slices.ContainsFunc(offers, func(o offer) bool { return o.Weight == 0 }) {
-				members, weight = members+1, weight+least
-			}
-		case most > 0:
-			missing, missingWeight = missing+1, missingWeight+most
+		wasDead := last.GetAborted() != "" && last.DropOf(id).GetReason() == pb.Drop_REASON_SILENT && j.w.running(id) == nil && len(j.offersOf(id, r)) == 0
+		if isOut := r.DropOf(id) != nil; isOut && !wasDead {
+			missing++
+		} else if !isOut && j.surelyVotes(id, r) {
+			members++
 		}
 	}
 	for id := range j.w.byID { // a plan may since have moved the peer that began the round
-		if offers := j.offersOf(id, r); len(offers) > 0 && offers[0].stage == r.Stage {
+		if offers := j.offersOf(id, r); len(offers) > 0 && (offers[0].stage == r.Stage || slices.Contains(j.w.awake(r.Stage, r.Step), id)) {
 			firstAt = min(firstAt, offers[0].at)
 		}
 	}
-	if members >= missing || weight > missingWeight || j.w.now-firstAt < j.w.deadline() {
-		j.violate(enoughWeight, "step %d is aborted after %v, with %d members of weight %g and %d missing of weight %g: %s",
-			r.Step, j.w.now-firstAt, members, weight, missing, missingWeight, r.Aborted)
+	if members >= missing || j.w.now-firstAt < j.w.deadline() {
+		j.violate(enoughWeight, "step %d is aborted after %v, with %d voters and %d missing: %s", r.Step, j.w.now-firstAt, members, missing, r.Aborted)
 	}
-}
-
-func weightsOf(offers []offer) (least, most float64) {
-	for i, o := range offers {
-		if i == 0 || o.Weight < least {
-			least = o.Weight
-		}
-		most = max(most, o.Weight)
-	}
-	return least, most
 }

@@ -28,6 +28,7 @@ func isExcerpt(shown, stored *pb.Receipt, id uint64) bool {
 	bare := func(r *pb.Receipt) *pb.Receipt {
 		r = pb.ShallowCopy(r)
 		r.Whole, r.Members, r.Dropped, r.Slices, r.FirstSlices, r.Guard = r.Totals(), nil, nil, nil, nil, nil
+		r.Voters = nil
 		return r
 	}
 	return stored != nil && proto.Equal(bare(shown), bare(stored)) && isPart(shown.Members, stored.Members, id) && isPart(shown.Dropped, stored.Dropped, id)

@@ -105,16 +105,13 @@ var plantedBugs = []plantedBug{
 		{"admission/absurd.go", "weightFactor = 1e5", "weightFactor = 1e3"},
 	}},
 	{"a step commits with whoever is left", []edit{
-		{"admission/quorum.go", "if members.weight >= missing.weight ||", "if true ||"},
+		{"admission/quorum.go", "if 2*members >= len(voters) ||", "if true ||"},
 	}},
-	{"a few heavy peers have a veto", []edit{
-		{"admission/quorum.go", " || members.peers >= missing.peers", ""},
-	}},
-	{"many light peers have a veto", []edit{
-		{"admission/quorum.go", "members.weight >= missing.weight || ", ""},
+	{"a few voters have a veto", []edit{
+		{"admission/quorum.go", "2*members >= len(voters)", "members >= len(voters)"},
 	}},
 	{"the dead are waited for in every step", []edit{
-		{"admission/quorum.go", "weight = lastWeights[seat.ID]", "weight = cmp.Or(lastWeights[seat.ID], usual)"},
+		{"admission/quorum.go", " || !seat.IsSilent)", " || true)"},
 	}},
 	{"a hiccup counts as a death", []edit{
 		{"commit/detector.go", "now.Sub(d.SparedAt)) > SilentAfter", "now.Sub(d.SparedAt)) > QuietAfter"},

@@ -67,6 +67,11 @@ func (b *Barrier) abort(step []*pb.Receipt, why string) {
 	for stage, r := range step {
 		if r.Aborted == "" {
 			r.Aborted, r.Scale = why, b.last[stage].GetScale()
+			for _, member := range r.Members {
+				if member.Weight > 0 {
+					r.Voters = append(r.Voters, &pb.Receipt_Voter{Id: member.Id, Step: r.Step})
+				}
+			}
 			r.Members, r.Slices, r.Digest, r.Tag, r.Norm = nil, nil, nil, 0, 0
 		}
 	}

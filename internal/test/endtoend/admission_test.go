@@ -73,7 +73,7 @@ func TestStepsAbortIfEveryUplinkMissesTheDeadline(t *testing.T) {
 			handIns = append(handIns, s.handIn(v, step, gradient(), 1))
 		}
 		for _, h := range handIns {
-			s.wantRefusal(h, trainer.CodeAborted, "of the stage's weight", "`swarmweave status` says what would do")
+			s.wantRefusal(h, trainer.CodeAborted, "a step needs half", "`swarmweave status` says what would do")
 		}
 	}
 	testkit.Eventually(t, "status say what would do", func() bool {

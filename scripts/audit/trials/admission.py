@@ -55,4 +55,4 @@ def every_uplink_is_too_slow(s):
 
 def shortfalls(s):
     receipts = [c["reply"]["receipt"] for c in list(s.record["call"]) if "receipt" in c.get("reply", {})]
-    return {r["step"] for r in receipts if "of the stage's weight" in r.get("aborted", "")}
+    return {r["step"] for r in receipts if "a step needs half" in r.get("aborted", "")}
