@@ -59,16 +59,54 @@ func (of *distortions) note(chunk int, bits quantize.Bits, data []byte) {
 	(*of)[chunk] = bits.Distortion(data)
 }
 
-// atMost bounds the whole vector's squared error. It is 0 unless all its chunks were seen.
-func (of *distortions) atMost(chunks int) float64 {
-	if len(*of) < chunks {
-		return 0
-	}
+// atMost bounds the squared error of the chunks that were seen, among so many.
+func (of *distortions) atMost(chunks int) (bound float64, seen vector.Set) {
 	var sum quantize.Distortion
 	for chunk := range chunks {
-		sum.Add((*of)[chunk])
+		if one, has := (*of)[chunk]; has {
+			sum.Add(one)
+			seen.Add(chunk)
+		}
 	}
-	return sum.AtMost()
+	return sum.AtMost(), seen
+}
+
+// measureMeans notes what the groups' means have added to a chunk of the result, if this peer has them all.
+func (s *step) measureMeans(chunk int) {
+	var sum quantize.Distortion
+	total := 0.0
+	for _, held := range s.means {
+		total += held.Weight
+	}
+	for group, held := range s.means {
+		if !s.HasMembers(group) || (held.Known() && held.Weight == 0) {
+			continue
+		}
+		if !held.chunks.Has(chunk) {
+			return
+		}
+		mean, ok := s.store.Get(meanKey(group, chunk))
+		if !ok {
+			return
+		}
+		sum.AddScaled(s.MeanCoder(group).Bits.Distortion(mean), held.Weight/total)
+	}
+	if s.meansErrors == nil {
+		s.meansErrors = distortions{}
+	}
+	s.meansErrors[chunk] = sum
+}
+
+// reportErrors does not wait for the result, as the peer may not live to see it.
+func (s *step) reportErrors(p *pb.Progress) {
+	if chunks := s.Layout.Chunks(); len(s.ownErrors) == chunks {
+		bound, _ := s.ownErrors.atMost(chunks)
+		p.PartError = &bound
+	}
+	if len(s.meansErrors) > 0 {
+		bound, seen := s.meansErrors.atMost(s.Layout.Chunks())
+		p.MeansError, p.MeansChunks = bound, seen.Append(nil)
+	}
 }
 
 // measure sums a chunk's squares.
@@ -87,6 +125,9 @@ func (s *step) measure(chunk int, data []byte, coder quantize.Coding) float64 {
 // measureResult is for a chunk that has just been added, and so has mostly been decoded already.
 func (s *step) measureResult(chunk int, data []byte) {
 	s.result.errors.note(chunk, s.Layout.Bits, data)
+	if s.Layout.Bits.IsRate() && s.MeanCoder(0) != allreduce.ResultCoder(s) {
+		s.measureMeans(chunk)
+	}
 	if d := s.result.decoding; d != nil {
 		s.resultSquares.note(chunk, vector.Squares(d.last))
 	} else {
@@ -122,7 +163,7 @@ func (s *step) norms() *pb.Norms {
 		}
 	}
 	if s.result != nil {
-		t.ResultError, t.OwnError = s.result.errors.atMost(s.Layout.Chunks()), s.ownErrors.atMost(s.Layout.Chunks())
+		t.ResultError, _ = s.result.errors.atMost(s.Layout.Chunks())
 	}
 	largest := 0.0
 	for chunk := range s.Layout.Chunks() {

@@ -12,6 +12,7 @@ func (s *step) progress() *pb.Progress {
 	if len(s.mirroredFirst) > 0 && s.isMirror() {
 		p.MirroredSeats = s.mirroredFirst.Append(nil)
 	}
+	s.reportErrors(p)
 	if r := s.result; r != nil {
 		p.Tag, p.ResultsMissing = r.tag, uint32(r.missing)
 		if r.whole() {

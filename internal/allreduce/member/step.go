@@ -33,6 +33,7 @@ type step struct {
 	conflict      bool
 	resultSquares squares
 	ownErrors     distortions // of this peer's parts that were coded at a rate
+	meansErrors   distortions // of the groups' means, as they count in the result
 	sample        sample
 	recoded       vector.Set // the chunks whose codings were the last to change
 	recodedOwn    vector.Set // the same, of this peer's own coding
@@ -125,7 +126,7 @@ func (s *step) ownsAnyOf(chunks []vector.Set) bool {
 func (s *step) beginAttempt(now time.Time, ended uint32) {
 	s.keepDraft(&draft{Result: s.result, squares: s.resultSquares, sample: s.sample, attempt: ended, endedAt: now})
 	s.means, s.result, s.resultSquares, s.conflict = make([]pile, len(s.Members)), nil, nil, false
-	s.sample = sample{secret: uint64(now.UnixNano())}
+	s.sample, s.meansErrors = sample{secret: uint64(now.UnixNano())}, nil
 	for _, stream := range s.streams {
 		if stream != nil {
 			stream.results, stream.means, stream.standsIn = nil, nil, false

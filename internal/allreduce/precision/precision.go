@@ -56,6 +56,8 @@ type Situation struct {
 	Proven []float64
 	// Archived says that an archive takes each result from the members.
 	Archived bool
+	// Solitary says that all seats but one are empty.
+	Solitary bool
 }
 
 // A Choice is all the precisions of a round.
@@ -191,7 +193,7 @@ func (s Situation) Most() Choice {
 
 // servingTakes is how long the members would together need to serve the result to one who lacks it, if there is any such.
 func (s *Situation) servingTakes(result quantize.Bits) float64 {
-	if len(s.Peers) == 1 && !s.Archived {
+	if (len(s.Peers) == 1 || s.Solitary) && !s.Archived {
 		return 0
 	}
 	rate := 0.0

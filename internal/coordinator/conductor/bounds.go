@@ -34,12 +34,15 @@ func (s *stage) isWithinBounds(now time.Time) bool {
 			return false // its report of what it has measured is on its way
 		}
 	}
+	if !s.isWithinNoise(now) { // noise adds to the norms
+		return false
+	}
 	for _, member := range s.seats {
 		if len(reporters) > 0 && member.isMember() && s.enforceBound(now, member, reporters) {
 			return false
 		}
 	}
-	return s.isResultWithinBounds(now) && s.isWithinNoise(now)
+	return s.isResultWithinBounds(now)
 }
 
 // isResultWithinBounds hears those who have measured the result. An average of vectors within the bound is within it
@@ -87,6 +90,10 @@ func (s *stage) enforceBound(now time.Time, member *seat, reporters []*seat) boo
 		rest += seen
 	}
 	noise := member.Coding().MostNoise()
+	// The error that it owns up to is within the bound on the noise, so it can hide no more than that.
+	if member.partError != nil && *member.partError > 0 {
+		largest, rest = max(0, largest-max(0, *member.partError-rest)), max(0, rest-*member.partError)
+	}
 	err := s.checkNorm(noise, largest+rest)
 	if err == nil {
 		return false
@@ -109,7 +116,7 @@ func (s *stage) checkNorm(noise, squares float64) error {
 func (s *stage) resultNoise() (noise float64) {
 	for _, seat := range s.seats {
 		if seat.isMember() && s.hasTarget() {
-			noise = max(noise, seat.Coding().MostNoise()+2*s.round.ResultBits().Noise())
+			noise = max(noise, s.noiseBound(), seat.Coding().MostNoise()+2*s.round.ResultBits().Noise())
 		}
 	}
 	return noise

@@ -189,7 +189,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 		holds, onDisk := seat.Confirms()
 		member := &pb.Receipt_Member{
 			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.Contribution().HandIn, Weight: seat.Weight(),
-			Coding: seat.Coding().Message(), Unconfirmed: !holds, OnDisk: onDisk, Loss: cmp.Or(seat.handIn(), &pb.HandIn{}).Loss,
+			Coding: seat.Coding().Message(), Unconfirmed: !holds, OnDisk: onDisk, Loss: seat.loss,
 		}
 		if receipt.Members = append(receipt.Members, member); seat.Ceiling() > 0 {
 			member.Weight, member.ClaimedWeight = seat.Ceiling(), seat.Weight()

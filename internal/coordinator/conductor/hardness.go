@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/precision"
+	"github.com/commonweal/swarmweave/internal/vector"
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
@@ -42,10 +43,10 @@ func (s *stage) excess() precision.Excess {
 }
 
 // measureHardness hears those who hold the result. Each speaks for its own part alone, so a false word costs bits mainly to its speaker.
-func (s *stage) measureHardness() {
+func (s *stage) measureHardness(ofMeans float64) {
 	var allSquares, allErrors []float64
-	var weight, ofParts, independent float64
-	pulls, errors := s.pulls(), make([]float64, len(s.seats)) // as they go into the weighted sum
+	var weight, ofParts float64
+	errors := make([]float64, len(s.seats)) // as they go into the weighted sum
 	for i, seat := range s.seats {
 		norms := seat.progress.GetNorms()
 		holds, _ := seat.Confirms()
@@ -56,42 +57,43 @@ func (s *stage) measureHardness() {
 			continue
 		}
 		own := seat.Contribution().Under(seat.Ceiling()).Weight
-		if holds && norms.GetOwnError() > 0 {
-			errors[i] = own * own * norms.OwnError
+		if seat.partError != nil && *seat.partError > 0 {
+			errors[i] = own * own * *seat.partError
 		}
-		weight, ofParts, independent = weight+own, ofParts+errors[i], independent+pulls[i]*pulls[i]
+		weight, ofParts = weight+own, ofParts+errors[i]
 	}
 	squares, ofResult := upperMedian(allSquares), upperMedian(allErrors)
 	// Errors add to the squares. Where they are most of them, the rest is mere chance, and all that counts is that they are over the bound.
 	without := func(errors float64) float64 { return max(squares-errors, squares/4) }
 
 	bits := s.round.ResultBits()
-	noise := ofResult / without(ofResult)
-	if s.groups > 1 { // nobody reports on the groups' means, which are much like the result
-		noise *= 1 + quantize.MaxRate.Noise()/bits.Noise()
+	s.hardness.note(s.step, (ofResult+ofMeans)/without(ofResult+ofMeans), bits.Noise())
+	if noise := ofMeans / without(ofResult+ofMeans); noise > s.noiseBound()/4 { // the means get finer only with a lossless result
+		s.hardness.note(s.step, noise, quantize.MaxRate.Noise())
 	}
-	s.hardness.note(s.step, noise, bits.Noise())
 
-	sum := weight * weight * without(ofResult+ofParts/(weight*weight))
-	s.measureParts(errors, sum, max(1, s.hardness.factor)*independent/sum)
-}
-
-// measureParts holds the parts' errors against the squares of their sum. A part that nobody speaks for is taken to be
-// as hard as most, and at least as hard as some guess.
-func (s *stage) measureParts(errors []float64, squares, guess float64) {
-	var heard []float64
+	sum := weight * weight * without(ofResult+ofMeans+ofParts/(weight*weight))
 	shares := precision.Shares(s.pulls(), s.sends)
 	for i, seat := range s.seats {
-		if seat.hardness.note(s.step, errors[i]/squares, shares[i]*seat.Coding().Noise()); errors[i] > 0 {
-			heard = append(heard, seat.hardness.factor)
+		seat.hardness.note(s.step, errors[i]/sum, shares[i]*seat.Coding().Noise())
+	}
+}
+
+// meansError bounds what the coding of the groups' means has added to the result, and reports whether the owners have told it all.
+func (s *stage) meansError() (bound float64, isKnown bool) {
+	groups := slices.Compact(each(those(s.seats, (*seat).isMember), func(seat *seat) int { return seat.group }))
+	if len(groups) < 2 || !s.round.ResultBits().IsRate() {
+		return 0, true
+	}
+	var untold vector.Set
+	untold.AddRange(0, s.layout.Chunks())
+	for _, owner := range s.peers {
+		if chunks, _, _ := vector.ParseSet(owner.progress.GetMeansChunks()); untold.CountWithout(chunks) < untold.CountWithout() {
+			bound += max(0, owner.progress.MeansError)
+			untold.RemoveAll(chunks)
 		}
 	}
-	guess = max(guess, upperMedian(heard))
-	for i, seat := range s.seats {
-		if errors[i] == 0 && squares > 0 && s.sends(i) && seat.Coding().Noise() > 0 {
-			seat.hardness.note(s.step, guess, 1)
-		}
-	}
+	return bound, untold.CountWithout() == 0
 }
 
 // upperMedian is 0 for no values.

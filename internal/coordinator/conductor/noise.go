@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/precision"
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // In a run with a bound on its noise, the precisions follow the members and their weights, up to the commit.
@@ -38,16 +40,38 @@ func (s *stage) isTooNoisy() bool {
 	return s.choice().Exceeds(s.noiseBound(), s.pulls(), s.excess(), s.sends)
 }
 
-// isWithinNoise reports whether a result may be committed. If not, it has seen to a finer one.
+// isWithinNoise reports whether a result may be committed. If not, it waits for measurements, or has seen to another.
 func (s *stage) isWithinNoise(now time.Time) bool {
 	if !s.boundsNoise() {
 		return true
 	}
-	if s.measureHardness(); !s.isTooNoisy() {
+	ofMeans, areMeansKnown := s.meansError()
+	if untold := those(s.seats, (*seat).owesPartError); len(untold) > 0 || !areMeansKnown {
+		s.doWithout(now, untold)
+		return false
+	}
+	if s.measureHardness(ofMeans); !s.isTooNoisy() {
 		return true
 	}
 	s.reviseWithinNoise(now)
 	return false
+}
+
+func (s *seat) owesPartError() bool {
+	return s.sends() && s.Coding().At(0).IsRate() && s.partError == nil
+}
+
+// doWithout has a result made again if some of its noise is not told in time, and without the members whose parts that is of.
+// No guess will do: a coarse part's error may be thousands of times the usual.
+func (s *stage) doWithout(now time.Time, untold []*seat) {
+	mayYetTell := func(seat *seat) bool { return !seat.isLost(now) && seat.IsQuiet(now) }
+	if now.Sub(latest(s.ripeAt, s.announcedAt)) < commit.RoundTrips || slices.ContainsFunc(untold, mayYetTell) {
+		return
+	}
+	s.round.Dispute(slices.IndexFunc(s.peers, (*seat).holds))
+	for _, seat := range untold {
+		s.refuse(now, seat, seat.dropped(pb.Drop_REASON_SILENT, "it never told the error of its coded parts, without which the bound on the noise cannot be kept"))
+	}
 }
 
 func (s *stage) refine(now time.Time, next precision.Choice) {
@@ -60,6 +84,7 @@ func (s *stage) refine(now time.Time, next precision.Choice) {
 	for i, seat := range s.seats {
 		if !slices.Equal(was.Codings[i], next.Codings[i]) {
 			s.noteCoding(now, seat, was.Codings[i])
+			seat.partError = nil
 			seat.wasHeld = seat.wasHeld || s.started() // so it has time to send again
 		}
 	}

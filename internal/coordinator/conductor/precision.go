@@ -121,6 +121,7 @@ func (s *stage) precisions(now time.Time) precision.Situation {
 			p.Proven[len(p.Proven)-1] = max(1, link.Proven)
 		}
 	}
+	p.Solitary = s.count(func(seat *seat) bool { return seat.absence(now) == nil }) == 1
 	for i, seat := range s.seats {
 		if seat.pursuit.Behind && seat.absence(now) == nil {
 			p.Followers = append(p.Followers, i)

@@ -48,6 +48,7 @@ type scriptedPeer struct {
 	weightless  bool
 	extraWeight float64
 	norm        float32
+	loss        *float32
 	refused     string // if set, it has restarted, and has refused its trainer's next input
 	schedule    *pb.Schedule
 	reports     uint64
@@ -127,7 +128,7 @@ func (p *scriptedPeer) report(now time.Time, progress *pb.Progress) *pb.Report {
 	if s := p.schedule; s != nil {
 		p.handedInAt = cmp.Or(p.handedInAt, now)
 		r.Epoch, r.Serial, r.Plan, r.Step, r.Progress = s.Epoch, s.Serial, s.Plan, s.Step, progress
-		r.HandIn = &pb.HandIn{Id: 7, Weight: 1 + p.extraWeight, Norm: p.norm, Sketch: p.sketch, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
+		r.HandIn = &pb.HandIn{Id: 7, Weight: 1 + p.extraWeight, Norm: p.norm, Loss: p.loss, Sketch: p.sketch, AgeMs: uint32(now.Sub(p.handedInAt).Milliseconds())}
 	}
 	if p.weightless && r.HandIn != nil {
 		r.HandIn.Id, r.HandIn.Weight = allreduce.NoData, 0

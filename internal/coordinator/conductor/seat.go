@@ -40,6 +40,8 @@ type seat struct {
 	owing      bool         // as an owner, it was last seen with chunks unfinished
 
 	norm          float32  // of its hand-in, as it reported it
+	loss          *float32 // likewise
+	partError     *float64 // of its parts in their present coding, once it has told that
 	rejected      *pb.Drop // why its hand-in cannot count in this step
 	firstRefusal  *pb.Drop // its drop for an input that had no name, if another has followed
 	reportedAlone bool     // another was dropped for a norm that only this peer found too large
@@ -184,9 +186,10 @@ func (s *seat) message() *pb.Seat {
 	m := &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
 		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(), Ceiling: s.Ceiling(), Hold: s.holdMessage(),
+		Loss: s.loss, PartError: s.partError,
 	}
 	if s.isOutForUnnamedInput() {
-		m.HandIn, m.Weight, m.Norm = 0, 0, 0 // or a successor would take the drop for a finding against this one
+		m.HandIn, m.Weight, m.Norm, m.Loss = 0, 0, 0, nil // or a successor would take the drop for a finding against this one
 	}
 	return m
 }

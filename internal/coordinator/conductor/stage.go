@@ -289,7 +289,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 		}
 		expected := seat.contributes()
 		s.round.HandIn(seat.index, named)
-		if seat.norm = h.Norm; h.Norm > 0 && h.Norm <= math.MaxFloat32 && named.Weight > 0 {
+		if seat.norm, seat.loss = h.Norm, h.Loss; h.Norm > 0 && h.Norm <= math.MaxFloat32 && named.Weight > 0 {
 			seat.pull = named.Weight * float64(h.Norm)
 		}
 		if seat.contributes() != expected {

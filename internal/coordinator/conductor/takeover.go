@@ -175,6 +175,7 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		was := schedule.Seats[i]
 		reason := was.Drop.GetReason()
 		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
+		seat.loss, seat.partError = was.Loss, was.PartError
 		if reason == pb.Drop_REASON_SILENT {
 			seat.presumedAt = s.bornAt // the last conductor may only have presumed it gone
 		}

@@ -58,6 +58,12 @@ func (d *Distortion) Add(other Distortion) {
 	d.mean, d.variance = d.mean+other.mean, d.variance+other.variance
 }
 
+// AddScaled is Add for values that have since been multiplied by a factor.
+func (d *Distortion) AddScaled(other Distortion, factor float64) {
+	square := factor * factor
+	d.Add(Distortion{square * other.mean, square * square * other.variance})
+}
+
 // AtMost allows five standard deviations for chance, which matters where few values have most of the error.
 func (d *Distortion) AtMost() float64 { return d.mean + 5*math.Sqrt(d.variance) }
 
