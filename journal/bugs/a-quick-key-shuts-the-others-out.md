@@ -14,4 +14,4 @@
 
 **Cost.** An idle majority costs eight aborts, not one. A heavy minority no longer commits. A lying witness can abort a lone member's steps, and is named.
 
-**What stays.** One of two is half. Peers that were silent at an abort, or idle for eight steps, have no vote until they have been members again, so a quick key can keep those out.
+**What stays.** One of two is half. A peer that no trainer has used has no vote, until one hands in for step 1, however late. Peers that were silent at an abort, or idle for eight steps, have no vote until they have been members again, so a quick key can keep those out.

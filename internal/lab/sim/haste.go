@@ -19,7 +19,13 @@ var hastes = []fault{
 	{"@ hands in a norm that overflows at once", func(_ *world, m *machine, until time.Duration) {
 		m.habits.absurdity, m.habits.absurdUntil = overflow, until
 	}},
-	{"@ hands in a weight at once", func(*world, *machine, time.Duration) {}},
+	{"@ hands in a weight at once", func(w *world, _ *machine, _ time.Duration) {
+		for _, m := range w.machines {
+			if m.peer != nil {
+				m.peer.member.MeetTrainer() // a peer has no vote until a trainer has used it
+			}
+		}
+	}},
 }
 
 func (w *world) brewHaste() {
