@@ -116,7 +116,8 @@ def lose_everybody(swarm, script, steps, ahead):
         recruit(volunteers, "old", seed=0, steps=10**6)
         volunteers.await_step(steps // 2)
         if ahead:
-            archive.kill()
+            archive.process.terminate()  # without its goodbye, no small stage would go on
+            archive.process.wait()
             volunteers.await_step(steps // 2 + 3)
         for name, peer in list(volunteers.peers.items()):
             volunteers.kill(name)

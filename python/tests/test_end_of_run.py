@@ -70,7 +70,7 @@ def test_the_readmes_loop_leaves_its_last_step_in_the_archive(tmp_path):
 
 @pytest.fixture
 def behind(together):
-    """A run that has ended with step 3, an archive that was killed after step 2, and a way to run two volunteers."""
+    """A run that has ended with step 3, an archive that was stopped after step 2, and a way to run two volunteers."""
 
     def volunteer(name, steps):
         with swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20, timeout_s=120) as peer:
@@ -88,7 +88,8 @@ def behind(together):
     with swarmweave.LocalSwarm(deadline="4s") as swarm:
         archive = swarm.add_archive()
         archived = train(["ada", "ben"], steps=2)
-        archive.kill()
+        archive.process.terminate()  # without its goodbye, no step of two would commit
+        archive.process.wait()
         yield swarm, train, archived, train(["ada", "ben"], steps=3)
 
 

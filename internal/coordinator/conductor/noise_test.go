@@ -80,7 +80,7 @@ func TestTheErrorOfTheGroupsMeansCountsTowardsTheNoise(t *testing.T) {
 			c.Plans[0].Stages[0].Groups = []*pb.Plan_Group{{Peers: []uint64{1, 2, 3}}, {Peers: []uint64{4, 5}}}
 		})
 		var all vector.Set
-		all.AddRange(0, s.stage.layout.Chunks())
+		all.AddRange(0, s.layout.Chunks())
 		s.play(scriptedDeadline, func(seat int) *pb.Progress {
 			p := s.coded(1, true)(seat)
 			p.MeansError, p.MeansChunks = noise/noisyMembers, all.Append(nil)

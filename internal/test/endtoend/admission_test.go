@@ -36,7 +36,7 @@ func TestAnAbsurdHandInCostsOnlyThatContribution(t *testing.T) {
 		{1, poisoned(7, 3e38), 1, "too large to square", "check its loss"},
 		{1, gradient(), 1e15, "its weight of 1e+15 is absurd", "count samples or tokens"},
 		{2, scaled(65536), 1, "is absurd beside its stage's usual", "check its loss scaling"},
-		{3, poisoned(7, 3e38), 1, "too large to square", "check its loss"},
+		{2, poisoned(7, 3e38), 1, "too large to square", "check its loss"}, // three would leave under half of the voters
 	} {
 		step := uint64(i + 1)
 		var absurd []*handIn
