@@ -205,7 +205,7 @@ func (c *call) stale() error {
 	if c.Op != trainer.OpAverage || at == nil || !c.state.IsStale(at) {
 		return nil
 	}
-	return failure(trainer.CodeStale, "this peer has been moved, and is now in stage %d: catch up, and compute the step again", c.member.Schedule().Stage)
+	return failure(trainer.CodeStale, "this peer has been moved, or its state has come into doubt. It is now in stage %d: catch up, and compute the step again", c.member.Schedule().Stage)
 }
 
 // bind ties a hand-in to the stage that it was computed for, so that no other stage can count it.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
@@ -36,6 +37,9 @@ func (c *call) catchUp() (trainer.Reply, error) {
 
 // follow does a leg, and returns the reply if that ends the call.
 func (c *call) follow(leg replica.Leg, reading member.Reading) (*trainer.Reply, error) {
+	if slices.ContainsFunc(leg.Then, c.failsAudit) {
+		return nil, nil
+	}
 	switch leg.Move {
 	case replica.Wait:
 		c.emit(trainer.Reply{Event: trainer.EventNotice, Notice: c.notice})
@@ -55,6 +59,13 @@ func (c *call) follow(leg replica.Leg, reading member.Reading) (*trainer.Reply, 
 	default:
 		return &trainer.Reply{Current: true, Save: leg.Save}, nil
 	}
+}
+
+func (c *call) failsAudit(result *member.Result) bool {
+	c.mu.Lock()
+	reading := result.Reading()
+	c.mu.Unlock()
+	return !c.passes(result, audit(reading))
 }
 
 func (c *call) apply(leg replica.Leg, reading member.Reading) (_ *trainer.Reply, err error) {

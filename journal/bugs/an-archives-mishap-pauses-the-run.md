@@ -14,3 +14,5 @@ The run pauses, though no volunteer has erred. Nothing is lost.
 **Fix.** It keeps [what its state rests on](../146-what-an-archive-rests-on.md) on its disk.
 
 **Test.** `TestAnArchivesOwnMishapPausesNoRun`.
+
+**A second mishap** (K78, `states` 540004510), in the replay that was to rule the first out, still paused the run. An audit now objects only once two of its computations are the same, or after two replays (`TestAMishapInTheReplayThatWasToRuleOneOutIsNoObjection`). Two in a row that sketches show, in two tied steps, still pause it.

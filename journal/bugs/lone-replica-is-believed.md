@@ -63,3 +63,8 @@ A model that wrote neither the code nor the proof has read both, after checkpoin
 ## Each update twice
 
 The PyTorch wrappers now [make each update twice](../141-twice.md), which ends a mishap that does not recur (`test_twice.py`). The marked test stays, for a fault that does.
+
+## A follower votes again
+
+Beside a sound follower, 136 steps had committed on wrong weights (K28, W8, W31). A replica that keeps up with a lone member and hands nothing in now shows its sketch in its standing. The step waits for that until its deadline, and for good once the two have differed (`TestALoneMembersStepWaitsForTheVoteOfAFollower`).
+The audit's `a_follower_stops_a_faulty_member` is back, and no step commits on wrong weights in it. The cost: each such step waits for the follower's update, and a faulty follower stops a sound member. A member with no second replica at all is still believed.

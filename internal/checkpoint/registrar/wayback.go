@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
@@ -267,7 +266,10 @@ func (r *Registrar) Glance(stage int) *pb.ArchiveGlance_Stage {
 	for _, p := range those(s.peers, func(p *Peer) bool { return p.Archive }) {
 		glance.UnauditedStep = max(glance.UnauditedStep, p.UnauditedStep)
 	}
-	glance.IndependentStep, glance.Rewind = checkpoint.LastIndependent(s.present, s.index, nil), s.glanceAtRewind()
+	for _, p := range those(s.peers, func(p *Peer) bool { return p.InDoubt && !p.Archive }) {
+		glance.InDoubt = append(glance.InDoubt[:min(len(glance.InDoubt), mostAwaited-1)], p.Name)
+	}
+	glance.IndependentStep, glance.Rewind = r.LastIndependent(stage), s.glanceAtRewind()
 	return glance
 }
 

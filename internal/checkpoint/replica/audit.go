@@ -61,7 +61,7 @@ func (r *Replica) noteAudit(c *Comparison, verdict *pb.Verdict) {
 	recurs := slices.ContainsFunc(a.unlike, func(own *pb.Snapshot) bool { return own.Step != step || checkpoint.Same(own, c.Own.Snapshot) })
 	switch {
 	case verdict.Agrees:
-		r.trust(c.Theirs)
+		r.trust(c.Theirs) // if it is stranded, it can replay from that
 		if a.auditedUpTo, a.unlike = step, nil; step > a.objectedIn {
 			a.objection = nil
 		}

@@ -83,3 +83,18 @@ func TestTheSilenceOfAllVolunteersDoesNotEndAnAudit(t *testing.T) {
 		t.Errorf("it has done %q", r.did)
 	}
 }
+
+func TestOnlyAnOlderReleasesStepIsComparedByItsTensors(t *testing.T) {
+	for _, inherited := range []uint64{31, 32} {
+		r := auditing(t)
+		r.commit(40)
+		for _, receipt := range r.ledger {
+			receipt.InheritedStep = &inherited
+		}
+		r.nameAs(32, trueWeights(32)+1)
+		r.catchUp()
+		if r.wait(time.Second); r.compared.IsInherited != (inherited == 32) {
+			t.Errorf("after an upgrade at step %d, the comparison is %+v", inherited, r.compared)
+		}
+	}
+}

@@ -29,10 +29,15 @@ func (r *Replica) fits(stage uint32, s *pb.Schedule) bool {
 }
 
 // Bind comes before the hand-in of a gradient that was computed on a state, and sees that no other stage can count it.
-// It reports false if the peer is in another stage already.
+// It reports false if the peer is in another stage already, or that state has come into doubt.
 func (r *Replica) Bind(now time.Time, t Trainer) bool {
 	r.NoteTrainer(now, t)
-	r.journey.from = t.At.Step
+	r.journey.from, r.watch.idleFor = t.At.Step, 0
+	if _, isBound := r.madeIn[t.At.Step+1]; !isBound && r.goal() != nil && r.member.Schedule().Step == t.At.Step+1 {
+		if r.review(); r.isInDoubt() {
+			return false
+		}
+	}
 	return r.BindStage(t.At.Step+1, t.At.Stage)
 }
 

@@ -50,6 +50,8 @@ type Leg struct {
 	Receipt *pb.Receipt
 	Result  *member.Result
 	Request *pb.FirstWeightsRequest
+	// Then are the results that lead back to the state which the trainer gives up. Unless all pass an audit, ask again.
+	Then []*member.Result
 	// Save asks for the state that the trainer has after an Initialise or a Train. FromOrganiser goes with Initialise.
 	Save, FromOrganiser bool
 	// Again says that nothing was wrong with the state that a Load or an Initialise replaces.
@@ -130,7 +132,7 @@ func (r *Replica) next(now time.Time) (Leg, error) {
 		j.from = step
 	}
 	if e := r.errand(now); e.why != none {
-		if leg := r.prepare(now, e); leg.Move != Wait || r.duty.owed.why == wrong {
+		if leg := r.prepare(now, e); leg.Move != Wait || r.awaitsReplay() {
 			j.isWithheld = leg.Move == Wait
 			return leg, nil
 		}
@@ -207,6 +209,7 @@ func (r *Replica) endure(now time.Time, err error) error {
 func (r *Replica) arrive(now time.Time, step uint64) (Leg, error) {
 	j := &r.journey
 	j.stuckSince = time.Time{}
+	r.watch.noteCurrent(step)
 	switch s := r.member.Schedule(); {
 	case r.trainer.Last, r.isArchive:
 	case s == nil, s.Stage != r.goal().Stage, s.Step != step+1, r.member.IsPast(s.Step):
@@ -217,6 +220,11 @@ func (r *Replica) arrive(now time.Time, step uint64) (Leg, error) {
 	switch {
 	case !r.trainer.Last && !r.MayCompute(step+1):
 		return r.awaitEdition(now, step), nil
+	case r.isInDoubt() && !r.isArchive && !r.trainer.Last:
+		if r.wantsSaveAsItIs(now, step) {
+			return Leg{Move: Keep}, nil
+		}
+		return Leg{}, nil
 	case r.wantsSaveAsItIs(now, step):
 		return Leg{Move: Train, Save: true}, nil
 	case r.trainer.Last && !r.shelf.Advice().Released, r.isArchive && j.currentAt != nil:
@@ -241,7 +249,7 @@ func (r *Replica) Loaded(leg Leg) {
 	before := r.lineage
 	r.lineage = lineage{
 		loaded: leg.File, loadedAt: step, toldUpTo: step, gaveUpAt: reached, excusedUpTo: max(r.lineage.excusedUpTo, r.goal().Step),
-		loadedIn: r.goal().Step, sketches: map[uint64]*pb.Sketch{},
+		loadedIn: r.goal().Step, sketches: map[uint64]*pb.Sketch{}, isUnshown: leg.why == wrong,
 	}
 	if leg.why == none && step > 0 && !leg.File.Named.GetSettled() { // it is this replica's own, so those receipts may speak of it
 		r.lineage.excusedUpTo, r.lineage.sketches[step] = step-1, leg.File.Save.GetSketch()
@@ -253,8 +261,8 @@ func (r *Replica) Loaded(leg Leg) {
 			r.duty.savings[i].isWrong = true
 		}
 	}
-	if leg.why != none && leg.why != again {
-		r.duty.owed = errand{}
+	if leg.why != none && leg.why != again || r.duty.isStranded && leg.File != nil && isSound(leg.File.Named) {
+		r.duty.owed, r.duty.isStranded = errand{}, false
 	}
 	j.resumeAt, j.isAgain, j.isAdrift, j.appliedAt = reached, leg.Again, false, 0
 	r.takeOver(leg, before)

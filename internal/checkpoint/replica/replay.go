@@ -47,13 +47,20 @@ func (r *Replica) review() {
 		d.failedIn = nil
 	}
 	if advice.DisagreedIn != 0 && advice.DisagreedIn != d.disagreedIn {
-		d.disagreedIn = advice.DisagreedIn
+		d.disagreedIn, d.foundIn = advice.DisagreedIn, 0
+		r.owe(wrong, 0, math.MaxUint64)
+	}
+	if d.foundIn != 0 && d.foundIn != advice.Appointment.GetAttempt() { // its verdict came too late to be heard
+		d.foundIn = 0
 		r.owe(wrong, 0, math.MaxUint64)
 	}
 	r.reviewAudit()
 	step, isLive := r.live()
 	if !isLive {
 		return
+	}
+	if l.isUnshown { // or one that replays for longer than a tied step lasts would never arrive
+		l.excusedUpTo, l.isUnshown = max(l.excusedUpTo, advice.Goal.Step), step < advice.Goal.Step
 	}
 	for _, receipt := range []*pb.Receipt{r.shelf.Receipt(step), r.shelf.Receipt(step + 1)} {
 		if receipt.GetStep() > l.excusedUpTo && refuses(receipt, r.member.ID()) {
@@ -64,6 +71,7 @@ func (r *Replica) review() {
 	if r.isArchive { // it audits checkpoints by their files
 		return
 	}
+	r.reviewLoneMember(step)
 	// It may have gone wrong just before its end, which no hand-in then showed.
 	if next := r.shelf.Receipt(step + 1); step == l.loadedAt && next.GetStep() > l.excusedUpTo && differ(l.sketches[step], next.Sketch) {
 		l.excusedUpTo = next.Step
@@ -137,7 +145,7 @@ func (r *Replica) hasPassed(now time.Time, a *pb.Appointment, step uint64) bool 
 
 // cannotReplay holds until the next attempt.
 func (r *Replica) cannotReplay() bool {
-	return r.duty.failedIn != nil && *r.duty.failedIn == r.shelf.Advice().GetAppointment().GetAttempt()
+	return r.duty.isStranded || r.duty.failedIn != nil && *r.duty.failedIn == r.shelf.Advice().GetAppointment().GetAttempt()
 }
 
 // bases lists the ways from which an errand may begin.
@@ -191,16 +199,23 @@ func (r *Replica) prepare(now time.Time, e errand) Leg {
 		return Leg{}
 	}
 	leg.why, leg.Again = e.why, e.why == again || e.why == back
+	for step := w.step; step < upTo && leg.Move != Wait; step = r.shelf.Next(step).Step {
+		if result := r.shelf.Result(r.shelf.Next(step)); result != nil {
+			leg.Then = append(leg.Then, result)
+		}
+	}
 	return leg
 }
 
 func (r *Replica) abandon(e errand) Leg {
 	d := &r.duty
-	if d.stuckSince = (time.Time{}); e.why != again {
-		d.owed = errand{}
-	}
-	if e.why == again || e.why == wrong {
+	switch d.stuckSince = (time.Time{}); e.why {
+	case wrong:
+		r.strand()
+	case again:
 		d.failedIn = new(r.shelf.Advice().GetAppointment().GetAttempt())
+	default:
+		d.owed = errand{}
 	}
 	return Leg{}
 }

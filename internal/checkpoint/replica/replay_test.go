@@ -43,23 +43,6 @@ func TestAReplicaThatIsFoundWrongReplaysOnceFromACheckpoint(t *testing.T) {
 	}
 }
 
-func TestAWrongStateIsKeptIfWhatWouldReplaceItIsLost(t *testing.T) {
-	r := newRig(t, false)
-	r.commit(20)
-	r.name(8)
-	r.name(16)
-	r.at, r.weights, r.advice.SavesEachStep = &pb.Position{Step: 20}, trueWeights(20), true
-	r.want("save 20")
-	r.lose(18)
-	r.advice.DisagreedIn = 5
-	if testkit.Must(r.step()); r.standing().Trainer != nil {
-		t.Error("it counts as current while it waits")
-	}
-	if r.want(""); !r.standing().CannotReplay || len(r.standing().Saves) != 1 {
-		t.Errorf("it reports %v", r.standing())
-	}
-}
-
 func TestAForcedReplayDoesNotBeginWithTheReplicasOwnUnsettledCheckpoint(t *testing.T) {
 	r := afterACheckpoint(t)
 	r.advice.Checkpoints = append(r.advice.Checkpoints, &pb.Named{Source: r.offer(20, 666), Own: true, Basis: pb.Checkpoint_BASIS_ONCE})

@@ -45,6 +45,7 @@ type Replica struct {
 	duty       duty
 	footing    footing
 	editions   editions
+	watch      watch
 	binding
 	parting
 	origins map[uint32]*origin // by stage
@@ -64,6 +65,10 @@ type lineage struct {
 	sketches    map[uint64]*pb.Sketch // by step
 	// isExact says that it has computed the very state of the last checkpoint.
 	isExact bool
+	// isUnshown says that it has replaced a doubted state, and has yet to come to a step in which it could be judged.
+	isUnshown bool
+	// dissents says that it was last unlike the state of the stage's only member.
+	dissents bool
 }
 
 // New returns the replica of a peer that has just started. That of an archive has no seat, trusts its own computations
@@ -166,14 +171,16 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 	}
 	o, j := r.goalOrigin(), &r.journey
 	standing := &pb.Standing{
-		Trainer: r.position(), Stuck: !j.stuckSince.IsZero() || o.lost, MovedAfter: r.movedAfter, AgeMs: uint64(now.Sub(r.bornAt).Milliseconds()),
+		Trainer: r.position(), Stuck: !j.stuckSince.IsZero() || o.lost || r.duty.isStranded && !r.isArchive, MovedAfter: r.movedAfter, AgeMs: uint64(now.Sub(r.bornAt).Milliseconds()),
 		First: o.GetFirst().GetSnapshot(), MakesFirst: o.GetUnrecorded(), Parting: r.IsParting(), KnowsArchive: r.knowsArchive,
 		Computes: r.computes(now), Finishing: r.trainer.Last, CannotReplay: r.cannotReplay(), LoadedIn: r.lineage.loadedIn,
-		Verdict: r.duty.verdict, Objection: r.duty.objection, UnauditedStep: r.ifPresent(r.footing.GetUnauditedStep()), InDoubt: len(r.duty.unlike) > 0,
+		Verdict: r.duty.verdict, Objection: r.duty.objection, UnauditedStep: r.ifPresent(r.footing.GetUnauditedStep()), InDoubt: len(r.duty.unlike) > 0 || r.duty.isStranded,
 		Unattended: now.Sub(r.heardAt) > r.patience(),
 	}
 	if r.isArchive && standing.Trainer == r.trainer.At { // in a replay it is of an earlier step than the one that is reported
 		standing.Sketch = r.trainer.Sketch
+	} else if !r.isArchive {
+		r.testify(standing)
 	}
 	r.shelf.Report(now, standing)
 	if standing.MakesFirst && r.shelf.Floor() == 0 && !r.isArchive { // it needs no file to begin with

@@ -116,6 +116,7 @@ type rig struct {
 	mandate replica.Mandate
 
 	failsSyncs bool
+	compared   *replica.Comparison // the last
 
 	at      *pb.Position
 	weights uint64
@@ -213,6 +214,7 @@ func (r *rig) tick() {
 		r.disk.Sealed(r.now, item, !r.failsSyncs)
 	}
 	if c := chores.Compare; c != nil {
+		r.compared = c
 		own, theirs := numberIn(c.Own.File), numberIn(c.Theirs.File)
 		r.Compared(c, max(own, theirs)-min(own, theirs) < 10, "weights")
 	}
@@ -257,6 +259,12 @@ func (r *rig) save() {
 // step does one leg, and reports whether the trainer is current.
 func (r *rig) step() (bool, error) {
 	leg, err := r.Next(r.now, r.trainer())
+	for _, result := range leg.Then {
+		for _, chunk := range result.Reading().Audit() {
+			result.Forget(chunk)
+			leg.Move = replica.Wait
+		}
+	}
 	switch leg.Move {
 	case replica.Ask:
 		r.LearnFirst(leg.Request, r.first)

@@ -30,9 +30,11 @@ type duty struct {
 	verdict   *pb.Verdict
 
 	owed        errand
+	isStranded  bool // it is in doubt, and has found nothing to replay from
 	stuckSince  time.Time
 	failedIn    *uint64 // the attempt in which a replay was given up
 	disagreedIn uint64
+	foundIn     uint64 // the attempt in which it has found a disagreement that it has yet to replay for, or 0
 	judgedUpTo  uint64
 	isUnlike    bool   // its last save of a checkpoint's step had other bytes than the checkpoint
 	wrongUpTo   uint64 // its own checkpoints up to this step are of a state that it has given up as wrong
@@ -51,7 +53,7 @@ func (r *Replica) lacked() request {
 	a, d := r.shelf.Advice().GetAppointment(), &r.duty
 	first := r.shelf.Saved(d.stage, a.GetStep())
 	isSpared := a.GetSpared() && (d.isUnlike || !r.shelf.Advice().Custodian)
-	if isSpared || d.owed.why == wrong || first != nil && (!a.GetTwice() || d.second != nil || r.hasJudged(first.Snapshot)) {
+	if isSpared || r.awaitsReplay() || first != nil && (!a.GetTwice() || d.second != nil || r.hasJudged(first.Snapshot)) {
 		return request{}
 	}
 	return request{a.GetStep(), first != nil}
@@ -216,7 +218,7 @@ func (r *Replica) forgetSecond() {
 
 func (r *Replica) nextComparison(now time.Time) *Comparison {
 	a, d := r.shelf.Advice().GetAppointment(), &r.duty
-	if d.comparing != nil || d.owed.why == wrong || now.Before(d.compareAt) {
+	if d.comparing != nil || r.awaitsReplay() || now.Before(d.compareAt) {
 		return nil
 	}
 	own := r.shelf.Saved(d.stage, a.GetStep())
@@ -261,7 +263,9 @@ func (r *Replica) Compared(c *Comparison, agrees bool, detail string) {
 			r.owe(wrong, 0, math.MaxUint64)
 		}
 	case c.attempt != 0:
-		d.verdict = verdict
+		if d.verdict = verdict; !agrees {
+			d.foundIn = c.attempt
+		}
 	default:
 		r.noteAudit(c, verdict)
 	}

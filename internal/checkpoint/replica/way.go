@@ -41,7 +41,7 @@ func (w way) isOwn() bool { return w.start != named || w.named.Own || w.step == 
 
 // saves lists those of the trainer's that nothing speaks against.
 func (r *Replica) saves() []*shelf.Item {
-	return slices.DeleteFunc(r.shelf.Saves(), func(i *shelf.Item) bool { return r.duty.owed.why == wrong || r.hasGivenWay(i.Snapshot) })
+	return slices.DeleteFunc(r.shelf.Saves(), func(i *shelf.Item) bool { return r.awaitsReplay() || r.hasGivenWay(i.Snapshot) })
 }
 
 func (r *Replica) fromSaves() (ways []way) {

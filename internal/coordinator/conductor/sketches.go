@@ -2,6 +2,7 @@ package conductor
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +21,10 @@ import (
 func (v *volunteer) testify(report *pb.Report) {
 	if seat := v.seat; seat != nil && !seat.stage.isDecided() && report.Step == seat.stage.step && int(report.Stage) == seat.stage.index {
 		seat.stage.ballot.Vote(v.id, v.name, report.HandIn.GetSketch(), false)
+		hasSketches := seat.stage.last.GetSketch() != nil || len(seat.stage.last.GetTie()) > 0 // or one key could have all refused
+		if at := report.Standing.GetTrainer(); hasSketches && at.GetStep()+1 == report.Step && at.GetStage() == report.Stage {
+			seat.stage.ballot.Vote(v.id, v.name, report.Standing.GetSketch(), false)
+		}
 		seat.stage.ballot.Reloaded(v.id, report.Step-min(report.Step, report.Standing.GetLoadedIn()))
 	}
 }
@@ -38,10 +43,41 @@ func (s *seat) withholdsSketch() bool {
 	return s.sketch() == nil && s.hasNamed(s.handIn()) && drift.Check(s.handIn().GetSketch()) != nil
 }
 
+// owesVote reports whether the step waits for a seat's. That of a follower is all that can show a lone member's fault,
+// and once it has seen one, the deadline does not end the wait.
+func (s *seat) owesVote() bool {
+	if s.isActive() {
+		return s.sketch() == nil && !s.withholdsSketch()
+	}
+	standing, now := s.standing(), s.stage.tickedAt
+	isAwaited := standing.GetDissents() || standing.GetFollows() && s.stage.elapsed(now) < s.stage.deadline
+	return isAwaited && s.silence(now) == nil && s.stage.ballot.Of(s.id) == nil
+}
+
+// awaitedArchive is the party to the last step's tie whose script has yet to show its state again, or nil.
+// To have replayed sooner does not make the volunteers right.
+func (s *stage) awaitedArchive() *pb.Volunteer {
+	for _, party := range s.last.GetTie() {
+		if party.Name != identity.ArchiveName || s.auditor != 0 || s.revoked[party.Id] {
+			continue
+		}
+		hasScript := s.tickedAt.Sub(s.bornAt) < keepers.SilentAfter
+		for id, report := range s.archives.Heard(s.tickedAt, math.MaxInt64) {
+			if id == party.Id {
+				hasScript = report.Archive.HasScript
+			}
+		}
+		if hasScript {
+			return party
+		}
+	}
+	return nil
+}
+
 // countVotes brings the tally up to date.
 func (s *stage) countVotes() {
 	others := alarm.Others{
-		ToCome:     s.count(func(seat *seat) bool { return seat.isActive() && seat.sketch() == nil && !seat.withholdsSketch() }),
+		ToCome:     s.count((*seat).owesVote),
 		Unsketched: s.count(func(seat *seat) bool { return !s.last.GetSketched() && seat.Weight() > 0 && seat.withholdsSketch() }),
 	}
 	s.auditor = 0
@@ -53,6 +89,9 @@ func (s *stage) countVotes() {
 	s.tally = s.ballot.Count(others)
 	// To be the first to have replayed after a tie, or the last one left, does not make a replica right.
 	if lone := s.tally.Winner.GetVoters(); len(lone) == 1 && s.auditor == 0 && slices.ContainsFunc(s.parties(), func(p *pb.Volunteer) bool { return p.Id != lone[0].Id }) {
+		s.tally.Winner, s.tally.Tied = nil, true
+	}
+	if s.tally.Winner != nil && s.awaitedArchive() != nil {
 		s.tally.Winner, s.tally.Tied = nil, true
 	}
 }
@@ -141,6 +180,10 @@ func (s *stage) whyTied(now time.Time) string {
 	if len(tie) > mostNamed {
 		names += " and others"
 	}
+	if s.awaitedArchive() != nil {
+		return "the archive's weights have differed from the volunteers', and its script has yet to compute them again. " +
+			"Steps abort until it has, or the archive is started without a script"
+	}
 	if s.tally.Contradicted {
 		return fmt.Sprintf("the weights of %s differed from the archive's, so each replays from a checkpoint. If they differ again, the run pauses", names)
 	}
@@ -158,9 +201,12 @@ func (s *stage) noteSketches(receipt *pb.Receipt) {
 	}
 	if receipt.Tie = s.tie(); t.Contradicted {
 		receipt.Tie = append(receipt.Tie, &pb.Volunteer{Id: s.auditor, Name: identity.ArchiveName})
+	} else if archive := s.awaitedArchive(); archive != nil {
+		receipt.Tie = append(receipt.Tie, archive)
 	}
 	if t.Contradicted && isAmong(s.last.GetTie(), s.auditor) {
 		s.contradiction = &pb.Verdict{Compared: &pb.Snapshot{Stage: receipt.Stage, Step: s.last.Step}, Detail: "its state is unlike every trainer's, also after a replay"}
+		s.contradiction.BorneOutStep = s.registrar.LastIndependent(s.index)
 	}
 }
 

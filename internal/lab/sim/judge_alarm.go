@@ -93,6 +93,11 @@ func (j *judge) checkAlarm(r *pb.Receipt) {
 // checkRounding holds that a replica which no fault has hindered replays before its rounding is taken for an error.
 func (j *judge) checkRounding(id uint64, r *pb.Receipt) {
 	settled := j.settled(r.Stage)
+	for key, h := range j.handIns {
+		if key.id == id && key.step == r.Step { // it could not have loaded a later one
+			settled = slices.DeleteFunc(settled, func(n *named) bool { return n.storedAt > h.at })
+		}
+	}
 	if m := j.w.byID[id]; m.struck || !m.habits.roundsDifferently || newestStep(settled)+roundingSteps/2 < r.Step || len(settled) == 0 || j.w.forger != nil {
 		return
 	}

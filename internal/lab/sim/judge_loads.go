@@ -96,7 +96,7 @@ func (j *judge) checkGivenUp(p *peer, was, loaded model) {
 	for step := was.at.Step; step > loaded.at.Step; step = j.stepBefore(stage, step) {
 		average := j.averages[stepKey{stage, step}]
 		has := func(f *file) bool {
-			return f.step == step && f.snapshot == nil && !f.removed && (j.rotted[f] || bytes.Equal(f.data, average))
+			return f.step == step && f.snapshot == nil && !f.removed && bytes.Equal(f.data, average)
 		}
 		if average != nil && !slices.ContainsFunc(p.files, has) {
 			j.violate(stateKept, "%s gives up its live state of step %d for that of step %d, and lacks the result of step %d", p.name, was.at.Step, loaded.at.Step, step)

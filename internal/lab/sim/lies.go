@@ -79,6 +79,7 @@ type forger struct {
 	// missketches that its hand-ins have a false sketch in every other step.
 	falsifies, garbles, missketches bool
 	lies                            []lie
+	hasVotedFalsely                 bool // in its standing, as a follower would
 	forgedFor                       [mostStages]uint64
 }
 
@@ -175,7 +176,9 @@ func (p *peer) dump(m model) []byte {
 
 func (m *machine) isForger() bool { return m.w.forger != nil && m.w.forger.machine == m }
 
-func (m *machine) showsFalseSketches() bool { return m.isForger() && m.w.forger.missketches }
+func (m *machine) showsFalseSketches() bool {
+	return m.isForger() && (m.w.forger.missketches || m.w.forger.hasVotedFalsely)
+}
 
 // frame spoils the chunks of states, under a checksum that fits.
 func (f *forger) frame(from *peer, frame wire.Frame) wire.Frame {
@@ -255,5 +258,6 @@ func (f *forger) claimSpan(s *pb.Standing) {
 func (f *forger) object(s *pb.Standing) {
 	for _, n := range f.peer.advice.GetCheckpoints() {
 		s.Objection, s.Sketch = &pb.Verdict{Compared: proto.CloneOf(n.Source.Snapshot), Detail: "it says so"}, falseSketch
+		f.hasVotedFalsely = true
 	}
 }

@@ -63,6 +63,7 @@ type peer struct {
 	said           string     // of its standing, in the transcript
 	advice         *pb.Advice // the last that a volunteer has heeded
 	disagreedAfter uint64     // the last step when it last heard of a disagreement of its own
+	claimed        model      // the last that its trainer has named
 	advisedSince   time.Duration
 	hearsay        // of its last advice
 }
@@ -149,7 +150,9 @@ func (p *peer) report(traffic *pb.Traffic) {
 		report.Leaving, report.Refusal = true, "it has another recipe"
 	}
 	p.member.Report(p.clock(), report)
-	report.Standing = p.trainer.replica.Standing(p.clock())
+	if report.Standing = p.trainer.replica.Standing(p.clock()); report.Standing.GetSketch() != nil {
+		p.w.judge.shown(p, p.claimed)
+	}
 	report.Shift, report.NextShift = p.station.Report(p.clock())
 	if p.archivist != nil {
 		report.Archive = p.archivist.summary()
@@ -199,7 +202,7 @@ func (p *peer) obey(from *term, order *pb.Order, basis hearsay) {
 	if p.trainer.replica.Heed(order) {
 		p.noteAdvice(p.advice, order.Advice)
 		if order.Advice.DisagreedIn != p.advice.GetDisagreedIn() && order.Advice.DisagreedIn != 0 {
-			p.disagreedAfter = order.Advice.Goal.Step
+			p.disagreedAfter, p.trainer.doubted = order.Advice.Goal.Step, p.trainer.model.number
 		}
 		p.advice = order.Advice
 	}

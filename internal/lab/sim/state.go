@@ -24,7 +24,7 @@ const (
 func (t *trainer) word(m model) replica.Trainer {
 	said := replica.Trainer{At: m.at, Start: m.start, Last: t.isLast}
 	if m.at != nil {
-		said.Sketch = t.sketch(m)
+		said.Sketch, t.peer.claimed = t.sketch(m), m
 	}
 	return said
 }
@@ -51,7 +51,9 @@ func (t *trainer) catchUp() bool {
 		w.judge.shown(p, t.model)
 	}
 	leg, _ := t.replica.Next(p.clock(), t.word(t.model)) // after an error it asks again
-	p.tend()
+	if p.tend(); slices.ContainsFunc(leg.Then, func(r *member.Result) bool { return !passes(r, r.Reading().Audit()) }) {
+		return false
+	}
 	switch leg.Move {
 	case replica.Wait:
 		return false

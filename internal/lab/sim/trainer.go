@@ -47,6 +47,7 @@ type trainer struct {
 	busy     bool     // computing
 	life     int      // counts its restarts
 	model    model
+	doubted  int           // the lineage that it had when its peer last heard of a disagreement of its own, or 0
 	edition  *pb.Edition   // nil until it has been launched
 	savedAt  time.Duration // when its last save is done
 	// isLast says that it has done its last step, and isDone that it has since been told that it is current.
@@ -312,6 +313,9 @@ func (t *trainer) offer(at time.Time, c *call, data []byte, absurd absurdity, in
 		p.member.Refuse(p.clock(), step, err)
 	case bound && p.member.HandIn(at, step, input):
 		w.say(p.name, "hands in %016x for step %d, with weight %g", input.HandIn, step, input.Weight)
+		if t.doubted != 0 && t.doubted == t.model.number && c.model.at != nil {
+			w.judge.violate(nobodyWins, "%s hands in for step %d on a state that is in doubt", p.name, step)
+		}
 		p.sender.Start(p.clock(), 0)
 		w.judge.handedIn(p, step, input.Contribution, data)
 		w.judge.offered(p, step, input.Contribution, absurd, w.now-p.clock().Sub(at))

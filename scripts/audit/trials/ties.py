@@ -6,8 +6,6 @@ from programs import Stuck, wait_for
 
 from trials.door import bar
 
-BELIEVED_AFTER = 96  # steps
-
 
 def tie(s, faulty):
     """Steps must then abort, through a change of leader and a restart of the sound replica."""
@@ -74,27 +72,21 @@ def a_prompt_follower_goes_astray(s):
     a_follower_goes_astray(s)
 
 
-def a_follower_disputes_a_faulty_member(s):
-    """The only member spoils every update, for longer than it would be believed alone. Its gradients count meanwhile.
-    But the follower's states must keep its own from being settled, and a third replica must put it out."""
+def a_follower_stops_a_faulty_member(s):
+    """The only member spoils every update. The follower's states must make that a tie, which a third replica ends."""
     faulty, follower = s.trainers
     follower.only_follows = True
     s.await_steps(5)
-    s.note("faulty_alone", {"name": faulty.peer.name, "after": faulty.state["step"]})
-    faulty.faulty = faulty.believed = True
     try:
-        s.await_steps(BELIEVED_AFTER + 40)
-        s.checkpoints()
-        if not any(c.get("disagreeing") for c in s.overview()["checkpoints"]):
-            raise Stuck("status does not name the replicas that disagree")
+        tie(s, faulty)
     finally:
         follower.only_follows = False
     end_by_a_third(s, faulty)
 
 
-def a_prompt_follower_disputes_a_faulty_member(s):
+def a_prompt_follower_stops_a_faulty_member(s):
     slow_down(s.trainers[0])
-    a_follower_disputes_a_faulty_member(s)
+    a_follower_stops_a_faulty_member(s)
 
 
 def a_copy_wins_no_tie(s):
