@@ -6,6 +6,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 // besideAFaultyArchive has an archive whose script has gone wrong since step 16, alike in each computation.
@@ -54,5 +55,29 @@ func TestAnArchiveThatObjectsAuthorsNothingAndOthersAreToldUntilTheOrganiserAnsw
 		if told := s.AdviseArchive(other.Holder.Id, other.Standing, 0).Objection; (told == nil) != (change.Objection == nil) {
 			t.Errorf("under the controls %v, the other archive is told %v", s.controls, told)
 		}
+	}
+}
+
+func TestAMemberWhoseSaveIsUnlikeItsStepReplaysIfAnotherWaitsForIt(t *testing.T) {
+	s := newSwarm(t, 2)
+	s.train(15)
+	s.peers[0].lie = func(save *pb.Save) { save.Sketch = sketchOf(2) }
+	s.train(1)
+	s.peers[0].lie = nil
+	s.train(1)
+	s.pass(time.Minute)
+	s.expect("16 TWO_KEYS", "17 TWO_KEYS")
+}
+
+func TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep(t *testing.T) {
+	testkit.KnownBug(t, "unsaid-ends-leave-no-last-checkpoint", "the last step has no checkpoint")
+	s := newSwarm(t, 2)
+	s.peers[0].lie = func(save *pb.Save) { save.Sketch = sketchOf(1.002) }
+	s.train(5)
+	for _, p := range s.peers {
+		p.Parting, p.Computes = true, false
+	}
+	if s.pass(time.Minute); len(s.written) == 0 {
+		t.Error("the last step has no checkpoint")
 	}
 }

@@ -72,10 +72,29 @@ func (s *stage) advance(now time.Time) outcome {
 			return pending
 		}
 	}
+	if p := s.outlier(now); p != nil {
+		return s.disagree(now, "its save is unlike the state on which the next step was computed", p, p)
+	}
 	if s.draw(now); now.Sub(s.hopedAt) > hopelessAfter || s.timeouts >= mostTimeouts {
 		return hopeless
 	}
 	return pending
+}
+
+// outlier is a member whose save is ruled out by the sketches, and for whom a lone one would wait for ever, or nil.
+// While the run rests, no hand-in tells it to replay.
+func (s *stage) outlier(now time.Time) *Peer {
+	for _, p := range s.peers {
+		if p.Archive || !p.Computes || !differ(s.saveOf(p, s.step).GetSketch(), s.sharedSketch(s.step)) {
+			continue
+		}
+		teams := s.teams(s.step)
+		isAwaited := len(teams) > 0 && teams[0].isLone() && s.hasCompany(now, teams[0].author)
+		if isAwaited && s.hasTrained(p, s.step) && s.rests(now) && s.isRested(now, p.id()) {
+			return p
+		}
+	}
+	return nil
 }
 
 // draw appoints a team, unless it is too soon.
