@@ -18,7 +18,7 @@ func TestThePeerOfACopiedFolderExitsAndSaysWhy(t *testing.T) {
 	ada := s.join("ada", 1)
 	s.admit(ada)
 	testkit.Check(t, exec.Command("cp", "-a", filepath.Join(s.dir, "ada"), filepath.Join(s.dir, "copy")).Run())
-	twin := s.startPeer((*exec.Cmd).Start, "copy", 2, "--port=0")
+	twin := s.startPeer((*exec.Cmd).Start, "copy", 2, "--port=0", "--name=ada")
 	if <-twin.exited; twin.ProcessState.ExitCode() != 1 || !strings.Contains(twin.logged(), "its key is in use") {
 		t.Errorf("the copy ended with %v", twin.ProcessState)
 	}
