@@ -62,13 +62,13 @@ class Outcome:
     loss: float
     bad: list[str]
     member_steps: int
-    weighed_down: int  # of the honest members' steps
+    left_out: int  # of the honest members' gradients
     retried: int  # steps
     aborted: int
     least_bits: float
     named: dict[str, int]  # the last step that had ended when `status` first named each
     suspended: dict[str, tuple[int, str]]  # by name: the step, and the offence
-    bad_steps: dict[str, list[tuple[int, bool]]]  # the first in which each had weight, and whether that was cut
+    bad_steps: dict[str, list[tuple[int, bool]]]  # the first in which each had weight, and whether it was left out
     status: str
 
 
@@ -210,18 +210,20 @@ def sum_up(
     for stage, cut in enumerate(CUTS[trial.stages]):
         vector_to_parameters(weights[stage], model[cut].parameters())
     honest = [member for receipt in receipts for member in receipt.members if member.name not in bad and member.weight]
-    since = [(r.step, member) for r in receipts for member in r.members if r.step >= trial.turn and member.weight]
+    counted = [(r.step, member.name, False) for r in receipts for member in r.members if member.weight]
+    left_out = [(r.step, drop.name, True) for r in receipts for drop in r.dropped if drop.reason == "bad_input"]
+    since = sorted(entry for entry in counted + left_out if entry[0] >= trial.turn)
     return Outcome(
         loss=round(lm.held_out_loss(model), 4),
         bad=bad,
         member_steps=len(honest),
-        weighed_down=sum(member.claimed_weight is not None for member in honest),
+        left_out=sum(name not in bad for _, name, _ in left_out),
         retried=sum(receipt.attempt > 1 for receipt in receipts),
         aborted=sum(bool(receipt.aborted) for receipt in receipts),
         least_bits=min(member.bits for member in honest),
         named=named,
         suspended={one.name: (receipt.step, one.reason) for receipt in receipts for one in receipt.suspended},
-        bad_steps={name: [(step, bool(m.claimed_weight)) for step, m in since if m.name == name][:8] for name in bad},
+        bad_steps={name: [(step, is_out) for step, who, is_out in since if who == name][:8] for name in bad},
         status=swarm.control("status"),
     )
 

@@ -40,7 +40,7 @@ type setCommand struct {
 	controlFlags
 	Deadline           *time.Duration `env:"-" help:"How long a round waits for a straggler, from its first hand-in."`
 	LearningRateFactor *float64       `env:"-" placeholder:"FACTOR" help:"Multiplies the learning rate that the recipe and its scheduler give. 1 undoes it."`
-	Guard              *string        `env:"-" enum:"on,off" placeholder:"on|off" help:"Whether wild gradients count for less, and their peers are suspended. Off lifts every suspension."`
+	Guard              *string        `env:"-" enum:"on,off" placeholder:"on|off" help:"Whether wild gradients are left out, and their peers are suspended. Off lifts every suspension."`
 	Microbatches       *uint32        `env:"-" help:"How many go through all stages in each step."`
 	Noise              *float64       `env:"-" placeholder:"SHARE" help:"As for init, in a run that was created with --noise or --target."`
 	Target             *time.Duration `env:"-" help:"Likewise."`

@@ -87,7 +87,7 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		fmt.Printf("%d microbatches computed ahead, %d passes repeated for another stage's sake\n", s.Ahead, s.Repeats)
 	}
 	if s.RogueTally != (sim.RogueTally{}) {
-		fmt.Printf("%d hand-ins weighed down, %d suspensions, %d false means that too few members could see\n", s.WeighedDown, s.Suspended, s.Fooled)
+		fmt.Printf("%d wild hand-ins left out, %d suspensions, %d false means that too few members could see\n", s.LeftOut, s.Suspended, s.Fooled)
 	}
 	if s.StormSteps > 0 {
 		fmt.Printf("%d steps of averaging in seeds with storms: %d of %d drops and %d of %d aborts were avoidable (not judged)\n",

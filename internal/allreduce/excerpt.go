@@ -2,7 +2,6 @@ package allreduce
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -124,9 +123,7 @@ func (s *Schedule) summarize() {
 	for _, members := range s.Members {
 		s.whole.Members = append(s.whole.Members, uint32(len(members)))
 		for _, seat := range members {
-			if tag.add(uint64(seat)); s.Seats[seat].Ceiling > 0 {
-				tag.add(math.Float64bits(s.Seats[seat].Ceiling))
-			}
+			tag.add(uint64(seat))
 		}
 	}
 	s.whole.Membership = tag.Sum()

@@ -28,14 +28,6 @@ type Contribution struct {
 // Known reports whether the member has been heard to hand in.
 func (c Contribution) Known() bool { return c.HandIn != 0 }
 
-// Under returns the contribution as it is averaged. A ceiling of 0 is none.
-func (c Contribution) Under(ceiling float64) Contribution {
-	if ceiling > 0 {
-		c.Weight = min(c.Weight, ceiling)
-	}
-	return c
-}
-
 // A Tag hashes a membership. Every mean and result carries one, so that chunks made from different
 // members, hand-ins, weights or plans can never end up in one vector.
 type Tag struct{ words []byte }
@@ -70,7 +62,7 @@ func (s *Schedule) MembershipTag(attempt uint32) uint64 {
 	for _, members := range s.Members {
 		group := NewTag(s.Plan, s.Step, attempt)
 		for _, i := range members {
-			group.Member(s.Seats[i].Id, Contribution{s.Seats[i].HandIn, s.Seats[i].Weight}.Under(s.Seats[i].Ceiling))
+			group.Member(s.Seats[i].Id, Contribution{s.Seats[i].HandIn, s.Seats[i].Weight})
 		}
 		if len(members) > 0 {
 			tag.Group(group.Sum())

@@ -11,7 +11,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// A Suspect is a peer that is suspended, or on its way there.
+// A Suspect is a peer that is suspended, on its way there, or for the organiser to judge.
 type Suspect struct {
 	Who
 	Stage   int    `json:"stage"`
@@ -23,23 +23,24 @@ type Suspect struct {
 	// MayBeFramedBy is another peer that could have caused most of its alarms. It is not suspended while there is one.
 	MayBeFramedBy string `json:"may_be_framed_by,omitempty"`
 	id            uint64
+	mayBeHonest   bool
 }
 
 // suspects lists the newest first.
 func (r *Record) suspects() (suspects []Suspect) {
 	for stage, g := range r.guards {
-		add := func(id uint64, name string, offence pb.Offence, since, suspended uint64, framer string) {
-			suspects = append(suspects, Suspect{whoIs(id, name), stage, view.Offence(offence), guard.Describe(offence), since, suspended, framer, id})
+		add := func(id uint64, name string, offence pb.Offence, since, suspended uint64, framer string, mayBeHonest bool) {
+			suspects = append(suspects, Suspect{whoIs(id, name), stage, view.Offence(offence), guard.Describe(offence), since, suspended, framer, id, mayBeHonest})
 		}
 		for _, s := range g.GetSuspensions() {
 			if !controls.Lifts(r.lastPlan.GetControls(), s) {
-				add(s.Id, s.Name, s.Offence, s.SinceStep, s.Step, "")
+				add(s.Id, s.Name, s.Offence, s.SinceStep, s.Step, "", false)
 			}
 		}
 		for _, record := range g.GetRecords() {
 			if guard.IsSuspect(record) {
 				offence, since := guard.Suspicion(record)
-				add(record.Id, cmp.Or(r.peers[record.Id], &Peer{}).Name, offence, since, 0, r.framerOf(record))
+				add(record.Id, cmp.Or(r.peers[record.Id], &Peer{}).Name, offence, since, 0, r.framerOf(record), !guard.IsAlarming(record))
 			}
 		}
 	}
@@ -68,6 +69,9 @@ func (r *Record) accusations(suspects []Suspect) (strains, remarks []string) {
 		case s.SuspendedStep > 0:
 			strains = append(strains, fmt.Sprintf("%s is suspended since step %d, as %s. Use `swarmweave reinstate` once that is mended, or `swarmweave revoke`.",
 				name, s.SuspendedStep, s.Why))
+		case s.mayBeHonest:
+			strains = append(strains, fmt.Sprintf("%s is a suspect since step %d, as %s. It counts in full, since honest work on other data can look the same: "+
+				"if that is not the cause, use `swarmweave revoke`.", name, s.SinceStep, s.Why))
 		case s.MayBeFramedBy != "":
 			strains = append(strains, fmt.Sprintf("%s is a suspect since step %d, as %s. It is not suspended while what %s sends it may be the cause: "+
 				"find out which of them is at fault, and use `swarmweave revoke`.", name, s.SinceStep, s.Why, s.MayBeFramedBy))

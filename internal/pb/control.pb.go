@@ -473,8 +473,6 @@ type Seat struct {
 	Guest bool `protobuf:"varint,8,opt,name=guest,proto3" json:"guest,omitempty"`
 	// That of the hand-in.
 	Norm float32 `protobuf:"fixed32,80,opt,name=norm,proto3" json:"norm,omitempty"`
-	// The most weight with which it is averaged, or 0 for any. It changes only with the attempt.
-	Ceiling float64 `protobuf:"fixed64,210,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
 	// With a target: how finely it sends. It may change until the membership is fixed.
 	Coding []*Range `protobuf:"bytes,9,rep,name=coding,proto3" json:"coding,omitempty"`
 	// A seat that is dropped may attend: it sends no parts, but gets its group's result, and may own and mirror.
@@ -576,13 +574,6 @@ func (x *Seat) GetGuest() bool {
 func (x *Seat) GetNorm() float32 {
 	if x != nil {
 		return x.Norm
-	}
-	return 0
-}
-
-func (x *Seat) GetCeiling() float64 {
-	if x != nil {
-		return x.Ceiling
 	}
 	return 0
 }
@@ -3320,7 +3311,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x17\n" +
 	"\x06person\x18\xce\x04 \x01(\bR\x06person\x12$\n" +
-	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xc2\x03\n" +
+	"\x0eand_its_invite\x18\x02 \x01(\bR\fandItsInvite\"\xaf\x03\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3330,8 +3321,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\ahand_in\x18\x06 \x01(\x06R\x06handIn\x12\x16\n" +
 	"\x06weight\x18\a \x01(\x01R\x06weight\x12\x14\n" +
 	"\x05guest\x18\b \x01(\bR\x05guest\x12\x12\n" +
-	"\x04norm\x18P \x01(\x02R\x04norm\x12\x19\n" +
-	"\aceiling\x18\xd2\x01 \x01(\x01R\aceiling\x12,\n" +
+	"\x04norm\x18P \x01(\x02R\x04norm\x12,\n" +
 	"\x06coding\x18\t \x03(\v2\x14.swarmweave.v1.RangeR\x06coding\x12\x18\n" +
 	"\aattends\x18\n" +
 	" \x01(\bR\aattends\x12(\n" +
@@ -3340,7 +3330,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"part_error\x18\xb7\x02 \x01(\x01H\x01R\tpartError\x88\x01\x01B\a\n" +
 	"\x05_lossB\r\n" +
-	"\v_part_error\"^\n" +
+	"\v_part_errorJ\x06\b\xd2\x01\x10\xd3\x01\"^\n" +
 	"\x04Hold\x12\x1d\n" +
 	"\n" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +

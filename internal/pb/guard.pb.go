@@ -556,10 +556,11 @@ type Guard_Record struct {
 	Steps uint32 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
 	// Its usual weight in those.
 	Weight float32 `protobuf:"fixed32,3,opt,name=weight,proto3" json:"weight,omitempty"`
-	// The logarithm of its usual size in those, from a third to 2.
+	// The logarithm of its usual size in those, from a third to 5.
 	LogSize float32 `protobuf:"fixed32,11,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
-	// The steps in a row in which its direction has been in doubt.
-	Doubted uint32 `protobuf:"varint,12,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// The steps in a row in which its weight has been odd, though no alarm, and the first of them.
+	OddWeights     uint32 `protobuf:"varint,426,opt,name=odd_weights,json=oddWeights,proto3" json:"odd_weights,omitempty"`
+	OddWeightsStep uint64 `protobuf:"varint,427,opt,name=odd_weights_step,json=oddWeightsStep,proto3" json:"odd_weights_step,omitempty"`
 	// Running means of its agreement and of that figure's square, and how many steps they have had.
 	Agreement        float32 `protobuf:"fixed32,4,opt,name=agreement,proto3" json:"agreement,omitempty"`
 	AgreementSquared float32 `protobuf:"fixed32,5,opt,name=agreement_squared,json=agreementSquared,proto3" json:"agreement_squared,omitempty"`
@@ -570,7 +571,7 @@ type Guard_Record struct {
 	AlarmStep uint64  `protobuf:"varint,9,opt,name=alarm_step,json=alarmStep,proto3" json:"alarm_step,omitempty"`
 	// The first step of those alarms.
 	SinceStep uint64 `protobuf:"varint,10,opt,name=since_step,json=sinceStep,proto3" json:"since_step,omitempty"`
-	// Its alarms and its steps in doubt since then, and the other keys that could have caused some: the likeliest first.
+	// Its alarms since then, and the other keys that could have caused some: the likeliest first.
 	Charges uint32         `protobuf:"varint,421,opt,name=charges,proto3" json:"charges,omitempty"`
 	Causes  []*Guard_Cause `protobuf:"bytes,422,rep,name=causes,proto3" json:"causes,omitempty"`
 	// The logarithm of how much likelier a wrong sign has made its agreements than the right one would, since a step.
@@ -638,9 +639,16 @@ func (x *Guard_Record) GetLogSize() float32 {
 	return 0
 }
 
-func (x *Guard_Record) GetDoubted() uint32 {
+func (x *Guard_Record) GetOddWeights() uint32 {
 	if x != nil {
-		return x.Doubted
+		return x.OddWeights
+	}
+	return 0
+}
+
+func (x *Guard_Record) GetOddWeightsStep() uint64 {
+	if x != nil {
+		return x.OddWeightsStep
 	}
 	return 0
 }
@@ -932,7 +940,8 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"_agreement\x1a1\n" +
 	"\x05Slice\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x14\n" +
-	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\xe4\t\n" +
+	"\x05reach\x18\x02 \x01(\x02R\x05reach\"\x9d\n" +
+	"\n" +
 	"\x05Guard\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.swarmweave.v1.Guard.RecordR\arecords\x12;\n" +
 	"\vsuspensions\x18\x02 \x03(\v2\x19.swarmweave.v1.SuspensionR\vsuspensions\x128\n" +
@@ -942,13 +951,15 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\aforward\x18\x05 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\aforward\x126\n" +
 	"\bbackward\x18\x06 \x01(\v2\x1a.swarmweave.v1.Guard.UsualR\bbackward\x12%\n" +
 	"\x0eper_microbatch\x18\b \x01(\x02R\rperMicrobatch\x12)\n" +
-	"\x10spoilt_sums_step\x18\xa7\x03 \x01(\x04R\x0espoiltSumsStep\x1a\x85\x04\n" +
+	"\x10spoilt_sums_step\x18\xa7\x03 \x01(\x04R\x0espoiltSumsStep\x1a\xbe\x04\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x16\n" +
 	"\x06weight\x18\x03 \x01(\x02R\x06weight\x12\x19\n" +
-	"\blog_size\x18\v \x01(\x02R\alogSize\x12\x18\n" +
-	"\adoubted\x18\f \x01(\rR\adoubted\x12\x1c\n" +
+	"\blog_size\x18\v \x01(\x02R\alogSize\x12 \n" +
+	"\vodd_weights\x18\xaa\x03 \x01(\rR\n" +
+	"oddWeights\x12)\n" +
+	"\x10odd_weights_step\x18\xab\x03 \x01(\x04R\x0eoddWeightsStep\x12\x1c\n" +
 	"\tagreement\x18\x04 \x01(\x02R\tagreement\x12+\n" +
 	"\x11agreement_squared\x18\x05 \x01(\x02R\x10agreementSquared\x12\x1a\n" +
 	"\bmeasured\x18\x06 \x01(\rR\bmeasured\x12\x16\n" +
@@ -962,7 +973,7 @@ const file_swarmweave_v1_guard_proto_rawDesc = "" +
 	"\acharges\x18\xa5\x03 \x01(\rR\acharges\x123\n" +
 	"\x06causes\x18\xa6\x03 \x03(\v2\x1a.swarmweave.v1.Guard.CauseR\x06causes\x12\x1b\n" +
 	"\bevidence\x18\xa8\x03 \x01(\x02R\bevidence\x12$\n" +
-	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStepJ\x06\b\xf1\x04\x10\xf2\x04\x1a1\n" +
+	"\revidence_step\x18\xa9\x03 \x01(\x04R\fevidenceStepJ\x04\b\f\x10\rJ\x06\b\xf1\x04\x10\xf2\x04\x1a1\n" +
 	"\x05Cause\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\acharges\x18\x02 \x01(\rR\acharges\x1a\xaa\x01\n" +

@@ -67,9 +67,22 @@ def test_a_suspension_is_explained_outlives_the_leader_and_can_be_lifted(swarm_o
     for optimizer in optimizers.values():
         torch.testing.assert_close(optimizer.part.module.weight.detach(), expected)
     dees = {r.step: m for r in receipts for m in r.members if m.name == "dee"}
-    assert all(dees[step].size > 5 and dees[step].agreement < 0 for step in bad_steps)
-    assert all(dees[step].weight < 0.05 and dees[step].claimed_weight == 2 for step in bad_steps)
+    assert dees[8].size > 5 and dees[8].agreement < 0  # its record is too short to tell that from a spike
+    assert [r.step for r in receipts for drop in r.dropped if "is wild" in drop.detail] == [9, 10]
+    assert all((m.weight, m.claimed_weight) == (2, None) for r in receipts for m in r.members)
     assert (dees.keys() & range(11, 15), dees[18].weight) == (set(), 2)
+
+
+def test_a_peer_whose_gradients_are_absurd_is_suspended(swarm_of, together):
+    _, *peers = swarm_of(None, "ada", "ben", "cai")
+
+    def train(optimizer, name, factor):
+        while optimizer.steps < 15:
+            optimizer.part.module.weight.grad = gradient(name, optimizer.next_step) * factor
+            optimizer.step(weight=2)
+
+    with pytest.raises(swarmweave.Suspended, match="its gradients are far larger"):
+        together(train, together(wrap, peers), ["ada", "ben", "cai"], [1, 1, 65536])
 
 
 def test_plain_averages_are_not_judged(swarm_of, together):

@@ -42,14 +42,14 @@ def replay(receipts: Sequence[Json], jobs: Mapping[int, Job], worked: Worked) ->
 
 def _shares(receipt: Json, tokens: int, worked: Worked) -> list[Shares]:
     """Gives each microbatch's share of a stage's average, and likewise for a ring's ends."""
-    claimed = sum(member.get("claimed_weight", member["weight"]) for member in receipt["members"])
+    assert not any("claimed_weight" in member for member in receipt["members"]), receipt
     lost = receipt.get("lost_microbatches", 0)
-    assert lost == receipt["microbatches"] - claimed // tokens, receipt
-    if not lost and claimed == receipt["weight"]:
+    assert lost == receipt["microbatches"] - receipt["weight"] // tokens, receipt
+    if not lost:
         return [dict.fromkeys(range(receipt["microbatches"]), 1 / receipt["microbatches"])] * 2
     both: list[Shares] = [{}, {}]
     for member in filter(itemgetter("weight"), receipt["members"]):
-        share = tokens / receipt["weight"] * member["weight"] / member.get("claimed_weight", member["weight"])
+        share = tokens / receipt["weight"]
         for shares, numbers in zip(both, worked(receipt, member["name"]), strict=True):
             shares |= dict.fromkeys(numbers, share)
     return both

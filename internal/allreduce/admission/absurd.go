@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 type Rejection struct {
 	Seat int
 	Why  string
+	// Offence is what a training run holds against its key, if anything.
+	Offence pb.Offence
 }
 
 // Absurd lists the members whose norm or weight is far above the usual one. That is the stage's median, or the largest
@@ -50,17 +54,17 @@ func (s Stage) Split() error {
 func (s Stage) above(weight, norm float64) (rejections []Rejection) {
 	weight, norm = max(weight, s.Last.GetScale().GetWeight()), max(norm, s.Last.GetScale().GetNorm(), leastNorm)
 	for i, seat := range s.Seats {
-		reject := func(format string, args ...any) {
-			rejections = append(rejections, Rejection{i, fmt.Sprintf(format, args...)})
+		reject := func(offence pb.Offence, format string, args ...any) {
+			rejections = append(rejections, Rejection{i, fmt.Sprintf(format, args...), offence})
 		}
 		switch {
 		case !seat.isMember() || seat.Weight == 0:
 		case seat.overflows():
-			reject("its norm is absurd, too large to square in float32: check its loss, its data and its hardware")
+			reject(pb.Offence_OFFENCE_SIZE, "its norm is absurd, too large to square in float32: check its loss, its data and its hardware")
 		case seat.Norm > normFactor*norm:
-			reject("its norm of %.3g is absurd beside its stage's usual %.3g: check its loss scaling, its data and its hardware", seat.Norm, norm)
+			reject(pb.Offence_OFFENCE_SIZE, "its norm of %.3g is absurd beside its stage's usual %.3g: check its loss scaling, its data and its hardware", seat.Norm, norm)
 		case seat.Weight > weightFactor*weight:
-			reject("its weight of %.3g is absurd beside its stage's usual %.3g: count samples or tokens as the other trainers do", seat.Weight, weight)
+			reject(pb.Offence_OFFENCE_WEIGHT, "its weight of %.3g is absurd beside its stage's usual %.3g: count samples or tokens as the other trainers do", seat.Weight, weight)
 		}
 	}
 	return rejections

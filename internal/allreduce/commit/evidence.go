@@ -73,14 +73,6 @@ func (r *Round) Reject(i int, handIn allreduce.Contribution) bool {
 	return true
 }
 
-// Limit takes a finding that a member's hand-in may have only so much weight, which is above 0. If it had more, the members reduce again.
-func (r *Round) Limit(i int, weight float64) {
-	if p := &r.peers[i]; p.state != Dropped && weight > 0 && weight < p.Under(p.ceiling).Weight {
-		p.ceiling = weight
-		r.retry()
-	}
-}
-
 // Revoke takes the organiser's word against a peer. Neither its contribution counts, nor what it has reduced.
 // One that is no member may have done that under an earlier leader, or in an earlier attempt whose result the members have resumed.
 func (r *Round) Revoke(i int) {

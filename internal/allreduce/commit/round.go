@@ -71,7 +71,6 @@ type Round struct {
 type peer struct {
 	Seat
 	allreduce.Contribution
-	ceiling  float64 // on the weight with which it is averaged, or 0
 	state    State
 	presence Presence
 	terms    Terms
@@ -127,9 +126,6 @@ func (p Peer) Known() bool { return p.Contribution().Known() }
 
 // Weight is 0 until it has handed in.
 func (p Peer) Weight() float64 { return p.Contribution().Weight }
-
-// Ceiling is the most weight with which it is averaged, or 0 for any.
-func (p Peer) Ceiling() float64 { return p.round.peers[p.index].ceiling }
 
 // Confirms reports whether it can be named as holding the result, and whether on disk.
 func (p Peer) Confirms() (holds, onDisk bool) { return p.round.peers[p.index].confirms() }
@@ -199,7 +195,7 @@ func (r *Round) Tag() uint64 {
 		if groups[p.Group] == nil {
 			groups[p.Group] = allreduce.NewTag(r.plan, r.step, r.attempt)
 		}
-		groups[p.Group].Member(p.ID, p.Under(p.ceiling))
+		groups[p.Group].Member(p.ID, p.Contribution)
 	}
 	tag := allreduce.NewTag(r.plan, r.step, r.attempt)
 	for _, group := range groups {

@@ -65,7 +65,6 @@ type Handover struct {
 // An Inherited is one seat of a Handover.
 type Inherited struct {
 	allreduce.Contribution
-	Ceiling           float64
 	Dropped, Rejected bool
 }
 
@@ -78,7 +77,7 @@ func (r *Round) Resume(h Handover) {
 	r.codings, r.resultBits = slices.Clone(h.Codings), h.ResultBits
 	for i, was := range h.Seats {
 		p := &r.peers[i]
-		if p.Contribution, p.ceiling, p.rejected = was.Contribution, was.Ceiling, was.Rejected; was.Dropped {
+		if p.Contribution, p.rejected = was.Contribution, was.Rejected; was.Dropped {
 			p.state = Dropped
 		} else if p.Known() {
 			p.state = Delivered

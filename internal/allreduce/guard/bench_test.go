@@ -17,7 +17,7 @@ func BenchmarkMeasures(b *testing.B) {
 	}
 	var meter guard.Meter
 	for name, measure := range map[string]func(){
-		"two parts": func() { meter.AddParts(slices.All(parts), func(int) bool { return true }) },
+		"two parts": func() { meter.AddParts(slices.All(parts)) },
 		"result":    func() { meter.AddResult(guard.Share{}, parts[0], parts[1]) },
 		"residual":  func() { guard.AppendResidual(nil, vector.Digest{}, parts[0], parts[1]) },
 	} {

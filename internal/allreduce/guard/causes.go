@@ -7,8 +7,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// What a peer gives out rests on what others have sent it, and nothing shows which end of a link has lied. So every charge, be it an
-// alarm or a step in doubt, names the other keys that could each have caused it. Nobody is suspended while one key could have caused most.
+// What a peer gives out rests on what others have sent it, and nothing shows which end of a link has lied. So every alarm
+// names the other keys that could each have caused it. Nobody is suspended while one key could have caused most.
 
 // A record keeps the keys that are behind the most charges.
 const mostCauses = 16

@@ -1,18 +1,20 @@
 // Package guard keeps one bad volunteer from spoiling a training run's model. It is pure.
 //
-// It does two things. Within a step, a gradient that is far outside its stage's raises an alarm, and counts for less
-// if that is not its key's first or it is far beyond. A result that its members do not bear out is made again by other owners.
-// Across steps, alarms add up, and a key with too many is suspended.
+// A gradient counts whole or not at all, so that an honest run makes the steps of one process. Within a step, one that is large for
+// its stage raises an alarm, and a wild one is also left out. A result that its members do not bear out is made again by other owners.
+// Across steps, alarms add up, and a key with too many is suspended. What honest work can look like only names a suspect.
 //
 // Every comparison is with the middle of the stage, so no key moves the standard by itself. All that must outlive a step
-// is in its receipt. Journals 117, 118, 151 and 152 have the trials behind the figures.
+// is in its receipt. Journals 117, 118, 151, 152 and 335 have the trials behind the figures.
 package guard
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -26,8 +28,8 @@ type Peer struct {
 	Name     string
 	IsMember bool
 	Group    int
-	// Weight and Norm are its own word, and Ceiling is what has been imposed on it, or 0.
-	Weight, Norm, Ceiling float64
+	// Weight and Norm are its own word.
+	Weight, Norm float64
 	// Measures and Norms are what it has reported in the open attempt, or nil.
 	Measures *pb.Measures
 	Norms    *pb.Norms
@@ -41,23 +43,16 @@ type Peer struct {
 
 func (p Peer) contributes() bool { return p.IsMember && p.Weight > 0 }
 
-func (p Peer) counted() float64 { return min(p.Weight, cmp.Or(p.Ceiling, p.Weight)) }
-
-// A Limit is the most weight with which a member may be averaged.
-type Limit struct {
-	Seat   int
-	Weight float64
-}
-
 // A Step is the case of one stage's open step.
 type Step struct {
 	number  uint64
 	last    *pb.Guard
 	records map[uint64]*pb.Guard_Record
 
-	norms     map[int]float64   // by seat, where owners have refuted its own word
-	isHearsay bool              // some of those are the word of an owner that nobody could check
-	apart     map[uint64]uint64 // see ApartFrom
+	leftOut   map[int]pb.Offence // by seat
+	norms     map[int]float64    // by seat, where owners have refuted its own word
+	isHearsay bool               // some of those are the word of an owner that nobody could check
+	apart     map[uint64]uint64  // see ApartFrom
 
 	accused  []accusation
 	pending  map[vector.Digest][]accusation // for each result that has been in doubt: the owners that have yet to be replaced
@@ -87,7 +82,7 @@ func Of(receipt *pb.Receipt) *pb.Guard {
 // New takes what Of gives.
 func New(number uint64, last *pb.Guard) *Step {
 	s := &Step{
-		number: number, last: last, records: map[uint64]*pb.Guard_Record{},
+		number: number, last: last, records: map[uint64]*pb.Guard_Record{}, leftOut: map[int]pb.Offence{},
 		norms: map[int]float64{}, apart: map[uint64]uint64{}, pending: map[vector.Digest][]accusation{},
 	}
 	for _, record := range last.GetRecords() {
@@ -107,16 +102,22 @@ func (s *Step) Adopt(record *pb.Guard_Record) {
 	}
 }
 
-// Weigh lists the members that are to count for less than they now do. Ask once all members have handed in.
-// Each limit costs an attempt, so a member's second must halve its first.
-func (s *Step) Weigh(peers []Peer) (limits []Limit) {
+// Wild lists the members that are to be left out. Ask once all members have handed in.
+func (s *Step) Wild(peers []Peer) (wild []admission.Rejection) {
 	for seat, found := range s.weigh(peers).members {
-		if p := peers[seat]; p.contributes() && found.weight < cmp.Or(p.Ceiling/2, p.Weight) {
-			limits = append(limits, Limit{seat, found.weight})
+		if found.isWild {
+			why := fmt.Sprintf("its gradient is wild, at %.3g times its stage's usual size: check its loss scaling, its data and its hardware", math.Exp(found.logSize))
+			if found.offence == pb.Offence_OFFENCE_WEIGHT {
+				why = "its weight is wild, as " + Describe(found.offence)
+			}
+			wild = append(wild, admission.Rejection{Seat: seat, Why: why, Offence: found.alarm()})
 		}
 	}
-	return limits
+	return wild
 }
+
+// LeaveOut notes that a member's hand-in does not count, be it wild or absurd. Its offence, if it names one, is an alarm.
+func (s *Step) LeaveOut(r admission.Rejection) { s.leftOut[r.Seat] = r.Offence }
 
 // median is the upper one, so that in a tie the larger half is the standard and nobody is too large. Of nothing it is 0.
 func median(values []float64) float64 { return ranked(values, len(values)/2) }
@@ -131,14 +132,14 @@ func ranked(values []float64, rank int) float64 {
 }
 
 const (
-	// A vector is wild at so many times the usual size, or so many spreads from it if that is more. Where honest sizes are
-	// far apart, as when most samples are already learnt, nothing is wild.
+	// A vector raises an alarm at so many times the usual size, or so many spreads from it if that is more. Where honest sizes are
+	// far apart, as when most samples are already learnt, none does.
 	wildFactor, wildSpreads = 5, 7
 	// Running means go over about so many steps.
 	memorySteps = 16
 )
 
-// tolerance is the logarithm of the factor from which a vector is wild. Before any has been seen, it is that of about 1,000.
+// tolerance is the logarithm of the factor from which a vector raises an alarm. Before any has been seen, it is that of about 1,000.
 func tolerance(usual *pb.Guard_Usual) float64 {
 	if usual == nil {
 		return wildSpreads

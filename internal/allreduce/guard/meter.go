@@ -44,8 +44,7 @@ func (m *Meter) AddSquares(seat int, squares float64) {
 // AddParts takes every member's values of one chunk, by seat, after their squares. It goes through them twice.
 //
 // A member is held against the sum of the others' directions, so no weight and no norm gives a key more of a say in that.
-// One whose weight has been cut has none.
-func (m *Meter) AddParts(parts iter.Seq2[int, []float32], hasSay func(seat int) bool) {
+func (m *Meter) AddParts(parts iter.Seq2[int, []float32]) {
 	m.rest = m.rest[:0]
 	norms := map[int]float64{}
 	for seat, values := range parts {
@@ -56,21 +55,18 @@ func (m *Meter) AddParts(parts iter.Seq2[int, []float32], hasSay func(seat int) 
 		if !(norm > leastNorm && norm <= math.MaxFloat32) {
 			continue
 		}
-		if norms[seat] = norm; hasSay(seat) {
-			scale := float32(1 / norm)
-			for i, value := range values {
-				m.rest[i] += value * scale
-			}
+		norms[seat] = norm
+		scale := float32(1 / norm)
+		for i, value := range values {
+			m.rest[i] += value * scale
 		}
 	}
 	all := dot(m.rest, m.rest)
 	for seat, values := range parts {
 		const rounding = 1e-3
 		sums, norm := m.parts[seat], norms[seat]
-		along, others := dot(values, m.rest)/norm, all
-		if hasSay(seat) {
-			along, others = along-1, all-2*along+1
-		}
+		along := dot(values, m.rest) / norm
+		along, others := along-1, all-2*along+1
 		if norm > 0 && others > rounding {
 			sums.cosines, sums.norms = sums.cosines+norm*along/math.Sqrt(others), sums.norms+norm
 			m.parts[seat] = sums

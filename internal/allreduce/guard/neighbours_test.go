@@ -2,6 +2,7 @@ package guard_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
@@ -9,7 +10,7 @@ import (
 )
 
 // pipe closes a step in which each of four peers has sent two microbatches to each of three neighbours.
-func pipe(step uint64, last *pb.Guard, size func(sender, witness int) float64, weights ...float64) (*pb.Guard, []guard.Limit) {
+func pipe(step uint64, last *pb.Guard, size func(sender, witness int) float64, weights ...float64) *pb.Guard {
 	peers := make([]guard.Peer, 4)
 	for sender := range peers {
 		peers[sender] = guard.Peer{ID: uint64(sender + 1), IsMember: true, Weight: 6, Norm: 1}
@@ -23,14 +24,26 @@ func pipe(step uint64, last *pb.Guard, size func(sender, witness int) float64, w
 			peers[sender].Sightings = append(peers[sender].Sightings, guard.Sighting{Sighting: sighting, Witness: uint64(7 + witness)})
 		}
 	}
-	open := guard.New(step, last)
-	next, _ := open.Close(peers, guard.Outcome{Digest: make([]byte, 32), Lifted: func(*pb.Suspension) bool { return false }})
-	return next, open.Weigh(peers)
+	return closed(step, last, peers)
+}
+
+func closed(step uint64, last *pb.Guard, peers []guard.Peer) *pb.Guard {
+	next, _ := guard.New(step, last).Close(peers, guard.Outcome{Digest: make([]byte, 32), Lifted: func(*pb.Suspension) bool { return false }})
+	return next
+}
+
+func alarmed(g *pb.Guard) (ids []uint64) {
+	for _, record := range g.Records {
+		if record.Alarms > 0 {
+			ids = append(ids, record.Id)
+		}
+	}
+	return ids
 }
 
 func after(steps uint64, last *pb.Guard, size func(sender, witness int) float64) *pb.Guard {
 	for step := range steps {
-		last, _ = pipe(100+step, last, size)
+		last = pipe(100+step, last, size)
 	}
 	return last
 }
@@ -93,28 +106,28 @@ func TestTheLimitFollowsSizesThatAllHave(t *testing.T) {
 	}
 }
 
-func TestAWitnessThatMakesUpMicrobatchesCostsNobodyItsWeight(t *testing.T) {
+func TestAWitnessThatMakesUpMicrobatchesRaisesNoAlarm(t *testing.T) {
 	peers := make([]guard.Peer, 4)
 	for seat := range peers {
 		peers[seat] = guard.Peer{ID: uint64(seat + 1), IsMember: true, Weight: 2, Norm: 1}
 		peers[seat].Sightings = counts(1, 1, 1e9)
 	}
 	peers[0].Weight, peers[0].Sightings = 50, counts(25, 25)
-	if limits := guard.New(200, after(10, nil, all(2))).Weigh(peers); limits != nil {
-		t.Errorf("the limits are %v", limits)
+	if ids := alarmed(closed(200, after(10, nil, all(2)), peers)); ids != nil {
+		t.Errorf("%v have alarms", ids)
 	}
 }
 
 func TestAWeightIsForTheMicrobatchesThatNeighboursHaveSeen(t *testing.T) {
 	usual := after(10, nil, all(2))
-	if _, limits := pipe(200, usual, all(2), 300); len(limits) != 1 || limits[0] != (guard.Limit{Seat: 0, Weight: 7}) {
-		t.Errorf("fifty times its microbatches is limited to %v", limits)
+	if ids := alarmed(pipe(200, usual, all(2), 300)); !slices.Equal(ids, []uint64{1}) {
+		t.Errorf("with fifty times its microbatches, %v have alarms", ids)
 	}
-	if _, limits := pipe(200, usual, all(2), 300, 6, 0, 0); len(limits) != 1 || limits[0] != (guard.Limit{Seat: 0, Weight: 7}) {
-		t.Errorf("beside one other member, it is limited to %v", limits)
+	if ids := alarmed(pipe(200, usual, all(2), 300, 6, 0, 0)); !slices.Equal(ids, []uint64{1}) {
+		t.Errorf("beside one other member, %v have alarms", ids)
 	}
-	if _, limits := pipe(200, usual, all(2), 6000, 4000, 9000, 5000); limits != nil {
-		t.Errorf("weights in tokens are limited to %v", limits)
+	if ids := alarmed(pipe(200, usual, all(2), 6000, 4000, 9000, 5000)); ids != nil {
+		t.Errorf("with weights in tokens, %v have alarms", ids)
 	}
 }
 
@@ -123,7 +136,7 @@ func TestANewcomerHasTheWeightOfItsMicrobatches(t *testing.T) {
 		{ID: 1, IsMember: true, Weight: 1, Norm: 1, Sightings: counts(1)},
 		{ID: 9, IsMember: true, Weight: 99, Norm: 0.3, Sightings: counts(50, 49)},
 	}
-	if limits := guard.New(200, after(10, nil, all(2))).Weigh(peers); limits != nil {
-		t.Errorf("the limits are %v", limits)
+	if ids := alarmed(closed(200, after(10, nil, all(2)), peers)); ids != nil {
+		t.Errorf("%v have alarms", ids)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/allreduce"
+	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
@@ -55,10 +56,10 @@ func OwnersOf(all []allreduce.Slice, from, to int) (seats []int) {
 	return seats
 }
 
-// A Verdict is on a Result. With no limit, no accused and no abort, it may commit.
+// A Verdict is on a Result. With nobody wild, no accused and no abort, it may commit.
 type Verdict struct {
-	// Limits are on members whose norms are not what they said.
-	Limits []Limit
+	// Wild has members whose norms are not what they said.
+	Wild []admission.Rejection
 	// Accused is an owner whose slices others are to compute again, or nil. Cleared is one without which the result was the same.
 	Accused, Cleared *int
 	Abort            string
@@ -67,8 +68,8 @@ type Verdict struct {
 // Review has the suspects of a result replaced one by one, for as long as it comes out the same.
 func (s *Step) Review(peers []Peer, result Result) (verdict Verdict) {
 	seen := partNorms(peers)
-	if limits := s.refute(peers, seen, func(n seenNorm) float64 { return n.all - n.largest }); limits != nil {
-		return Verdict{Limits: limits}
+	if wild := s.refute(peers, seen, func(n seenNorm) float64 { return n.all - n.largest }); wild != nil {
+		return Verdict{Wild: wild}
 	}
 	pending, isRepeated := s.pending[result.Digest]
 	suspects, isRefuted := s.suspects(peers, result)
@@ -98,13 +99,13 @@ func (s *Step) Review(peers []Peer, result Result) (verdict Verdict) {
 	s.isSpoilt = s.isSpoilt || (isRepeated && isRefuted)
 	if norm, chunk := resultNorm(peers); s.isTooLarge(peers, norm) {
 		s.isHearsay = !isRepeated
-		verdict.Limits = s.refute(peers, seen, func(n seenNorm) float64 { return n.all }) // the result bears one owner's word out
-		if verdict.Limits == nil && s.isTooLarge(peers, norm) {
+		verdict.Wild = s.refute(peers, seen, func(n seenNorm) float64 { return n.all }) // the result bears one owner's word out
+		if verdict.Wild == nil && s.isTooLarge(peers, norm) {
 			verdict.Abort = fmt.Sprintf("the average is larger than its members' gradients can make it, most of all in a slice of %s: "+
 				"that peer or a member is broken or hostile, so consider `swarmweave revoke`", NamesOf(peers, result.ownersOf(chunk)))
 		}
 	}
-	if i := slices.IndexFunc(pending, func(a accusation) bool { return a.isGrave }); i >= 0 && verdict.Limits == nil {
+	if i := slices.IndexFunc(pending, func(a accusation) bool { return a.isGrave }); i >= 0 && verdict.Wild == nil {
 		verdict.Abort = cmp.Or(verdict.Abort, fmt.Sprintf("the members' gradients do not bear out the average in the slices of %q, and no other peer "+
 			"could compute those in time: that peer or a member is broken or hostile, so consider `swarmweave revoke`", peers[pending[i].seat].Name))
 	}
@@ -118,9 +119,10 @@ func (s *Step) isTooLarge(peers []Peer, norm float64) bool {
 	return norm > slack*s.meanNorm(peers)+leastNorm
 }
 
-// suspects lists the owners that may have spoilt a result, once each and the likeliest first.
+// suspects lists the owners that may have spoilt a result, once each and the likeliest first. The sums refute it only if
+// all members have spoken, as one chunk may be all a silent member's.
 func (s *Step) suspects(peers []Peer, result Result) (all []accusation, isRefuted bool) {
-	proofs, worstOwners := addUp(peers, result)
+	proofs, worstOwners, isComplete := addUp(peers, result)
 	if norm, chunk := resultNorm(peers); s.isTooLarge(peers, norm) {
 		for _, seat := range result.ownersOf(chunk) {
 			all = append(all, accusation{seat: seat, isAnswerable: true, causes: understaters(peers, seat)})
@@ -137,7 +139,7 @@ func (s *Step) suspects(peers []Peer, result Result) (all []accusation, isRefute
 		members := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() })
 		isSure := len(members) <= 2 && !slices.ContainsFunc(members, func(p Peer) bool { return p.Measures.GetResiduals() == nil })
 		for _, seat := range worstOwners {
-			all, isRefuted = append(all, accusation{seat: seat, isGrave: isSure || result.IsLate}), true
+			all, isRefuted = append(all, accusation{seat: seat, isGrave: isSure || result.IsLate}), isComplete
 		}
 	}
 	var once []accusation
@@ -203,13 +205,13 @@ func partNorms(peers []Peer) []seenNorm {
 }
 
 // refute puts the owners' word in place of a member's own, where that is far less, and weighs them all again.
-func (s *Step) refute(peers []Peer, seen []seenNorm, believed func(seenNorm) float64) []Limit {
+func (s *Step) refute(peers []Peer, seen []seenNorm, believed func(seenNorm) float64) []admission.Rejection {
 	for seat, p := range peers {
 		if p.contributes() && math.Sqrt(believed(seen[seat])) > slack*max(p.Norm, s.norms[seat], leastNorm) {
 			s.norms[seat] = math.Sqrt(believed(seen[seat]))
 		}
 	}
-	return s.Weigh(peers)
+	return s.Wild(peers)
 }
 
 // meanNorm bounds that of any true average.
@@ -217,8 +219,8 @@ func (s *Step) meanNorm(peers []Peer) (mean float64) {
 	total := 0.0
 	for seat, p := range peers {
 		if p.contributes() {
-			total += p.counted()
-			mean += (max(p.Norm, s.norms[seat]) - mean) * (p.counted() / total)
+			total += p.Weight
+			mean += (max(p.Norm, s.norms[seat]) - mean) * (p.Weight / total)
 		}
 	}
 	return mean
@@ -245,7 +247,7 @@ type vote struct {
 func objectedTo(peers []Peer, isMoved bool, proofs []proof) (accused []accusation) {
 	votes, reaches := make([][]vote, len(peers)), make([][]float64, len(peers))
 	for seat, p := range peers {
-		if !p.contributes() || p.Ceiling > 0 {
+		if !p.contributes() {
 			continue
 		}
 		var all []float64
@@ -266,7 +268,7 @@ func objectedTo(peers []Peer, isMoved bool, proofs []proof) (accused []accusatio
 		}
 	}
 	for seat, p := range peers {
-		objectors, isWeighty := mostObject(votes[seat], p.counted())
+		objectors, isWeighty := mostObject(votes[seat], p.Weight)
 		switch {
 		case proofs[seat] == addsUp && (len(objectors) < 2 || !isWeighty): // an owner can fit its own word to a lie, so more than that still count
 		case len(objectors) == 1: // which may send other parts the second time

@@ -54,6 +54,26 @@ func TestASilentMemberBluntsTheSumsOnlyByItsPart(t *testing.T) {
 	}
 }
 
+func TestASilentMemberHidesNoLieInAnOwnersOnlyChunk(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4, 4, 4, 4, 1)
+	s.volunteers[7].measures, s.volunteers[0].mean = (*pb.Measures).Reset, times(0.3) // which no reach objects to
+	if s.round(); !s.isTrue {
+		t.Error("its result commits")
+	}
+}
+
+// So it is with an embedding's row.
+func TestAChunkThatIsAllASilentMembersCostsARetryAndMutesNothing(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4, 4, 4, 4, 4)
+	for _, v := range s.volunteers[:7] {
+		v.gradient = func(values []float32) { clear(values[:chunkValues]) }
+	}
+	s.volunteers[7].measures = (*pb.Measures).Reset
+	if s.round(); s.attempts != 2 || s.aborted != "" || s.last.SpoiltSumsStep != 0 || alarmed(s.last) != nil {
+		t.Errorf("it takes %d attempts; aborted: %q; the guard is %v", s.attempts, s.aborted, s.last)
+	}
+}
+
 func TestFalseMeansThatNobodyCanComputeAgainAbortTheStep(t *testing.T) {
 	for _, isLate := range []bool{false, true} {
 		s := newStage(t, 4, 4, 4)
@@ -128,18 +148,16 @@ func TestAnOwnerCannotFrameItsCoOwner(t *testing.T) {
 }
 
 func TestNobodyIsSuspendedForWhatOneSourceOfMicrobatchesMayHaveCaused(t *testing.T) {
-	for offence, factor := range map[pb.Offence]float32{pb.Offence_OFFENCE_SIZE: -10, pb.Offence_OFFENCE_DIRECTION: -1} {
-		for sources, want := range map[uint64][]uint64{1: nil, 3: {0}} {
-			s := newStage(t, 4, 4, 4, 4)
-			s.run(30, nil)
-			s.volunteers[0].gradient = times(factor)
-			for range 100 {
-				s.volunteers[0].sources = guard.Sources{Forward: 100 + s.step%sources}
-				s.round()
-			}
-			if s.wantSuspended(offence, want...); want == nil && (!guard.IsSuspect(s.last.Records[0]) || s.used[0] > 0.25) {
-				t.Errorf("it counts for %g, and its record is %v", s.used[0], s.last.Records[0])
-			}
+	for sources, want := range map[uint64][]uint64{1: nil, 3: {0}} {
+		s := newStage(t, 4, 4, 4, 4)
+		s.run(30, nil)
+		s.volunteers[0].gradient = times(-10)
+		for range 100 {
+			s.volunteers[0].sources = guard.Sources{Forward: 100 + s.step%sources}
+			s.round()
+		}
+		if s.wantSuspended(pb.Offence_OFFENCE_SIZE, want...); want == nil && (!guard.IsSuspect(s.last.Records[0]) || s.used[0] > 0) {
+			t.Errorf("it counts for %g, and its record is %v", s.used[0], s.last.Records[0])
 		}
 	}
 }

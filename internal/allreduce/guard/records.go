@@ -21,14 +21,14 @@ const (
 	mostSuspensions = 256
 	// A heavy member's size may be as little as this of the most that is usual for its weight.
 	leastSize = 1.0 / 3
+	// So many odd weights in a row name a suspect.
+	tellingOddWeights = 3
 )
 
 // An Outcome is what a step's receipt has to say.
 type Outcome struct {
 	// Digest is nil if the step aborts.
 	Digest []byte
-	// IsLaterInDoubt is for a pipeline: see IsInDoubt.
-	IsLaterInDoubt bool
 	// Lifted reports whether a suspension no longer holds, or need not.
 	Lifted func(*pb.Suspension) bool
 	// Moved has the keys whose records another stage has adopted.
@@ -54,7 +54,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 	records := make([]*pb.Guard_Record, len(peers))
 	for seat, p := range peers {
 		found, record := w.members[seat], proto.CloneOf(cmp.Or(s.records[p.ID], &pb.Guard_Record{Id: p.ID}))
-		if records[seat], measures[seat].Agreement = record, agreed[seat].cosine; found.hasSize && w.hasStandard {
+		if records[seat], measures[seat].Agreement = record, agreed[seat]; found.hasSize && w.hasStandard {
 			measures[seat].Size = float32(min(math.Exp(found.logSize), math.MaxFloat32))
 		}
 		if offences[seat] != pb.Offence_OFFENCE_UNSPECIFIED {
@@ -63,9 +63,9 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 			charge(record, causes[seat])
 		} else if p.contributes() && outcome.Digest != nil && !s.isComplainedOf(next, p.ID) {
 			noteSound(record, p.Weight, found.logSize)
+			s.noteWeight(record, found.hasOddWeight)
 		}
 	}
-	doubt(records, agreed, outcome.IsLaterInDoubt)
 	s.noteEvidence(records, agreed)
 	next.Suspensions = slices.DeleteFunc(slices.Clone(s.last.GetSuspensions()), outcome.Lifted)
 	for seat, record := range records {
@@ -80,9 +80,13 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 // It notes in the next guard what the stage now passes on as a rule.
 func (s *Step) offences(peers []Peer, w weighing, digest []byte, next *pb.Guard) (offences []pb.Offence, causes [][]uint64) {
 	offences, causes = make([]pb.Offence, len(peers)), make([][]uint64, len(peers))
+	counting := len(slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.contributes() }))
 	for seat, found := range w.members {
-		if causes[seat] = peers[seat].Sources.both(); !found.isHearsay {
-			offences[seat] = found.offence
+		offences[seat], causes[seat] = found.alarm(), peers[seat].Sources.both()
+	}
+	for seat, offence := range s.leftOut {
+		if len(s.leftOut) <= counting { // or it is the model that has blown up
+			offences[seat] = offence
 		}
 	}
 	var forward, backward []wildSender
@@ -109,40 +113,45 @@ func noteSound(record *pb.Guard_Record, weight, logSize float64) {
 	record.Steps = min(record.Steps+1, memorySteps)
 	part, logWeight := 1/float64(record.Steps), math.Log(weight)
 	record.Weight = float32(math.Exp(float64(toward(float32(math.Log(cmp.Or(float64(record.Weight), weight))), logWeight, part))))
-	if logSize > math.Log(wildFactor) { // or a slip from a run's first step on would become its usual size
-		logSize = 0
+	// A minority's data comes to pull harder as the model learns, so the usual size follows it. It follows no leap, or a slip
+	// from a run's first step on would become usual.
+	if logSize > float64(record.LogSize)+math.Log(wildFactor) {
+		logSize = float64(record.LogSize)
 	}
-	record.LogSize = toward(record.LogSize, max(math.Log(leastSize), min(logSize, math.Log(largeSize))), part)
+	record.LogSize = toward(record.LogSize, max(math.Log(leastSize), min(logSize, math.Log(farBeyond))), part)
 	if record.Alarms *= fading; record.Alarms < faded {
 		record.Alarms = 0
 	}
 }
 
+func (s *Step) noteWeight(record *pb.Guard_Record, isOdd bool) {
+	if isOdd {
+		record.OddWeights, record.OddWeightsStep = record.OddWeights+1, cmp.Or(record.OddWeightsStep, s.number)
+	} else {
+		record.OddWeights, record.OddWeightsStep = 0, 0
+	}
+}
+
 // settle puts a key's record in the next guard, or else its suspension. One that is let back in is a newcomer.
 func (s *Step) settle(next *pb.Guard, p Peer, record *pb.Guard_Record) {
-	switch {
-	case record.Doubted > 0 && record.AlarmStep != s.number:
-		// It takes about as long as the mean remembers for a doubt to arise.
-		record.SinceStep = cmp.Or(record.SinceStep, s.number-min(s.number-1, 2*memorySteps))
-		s.alarm(record, pb.Offence_OFFENCE_DIRECTION)
-		if p.contributes() {
-			charge(record, p.Sources.both())
-		}
-	case record.Doubted == 0 && record.Alarms == 0:
+	if record.Alarms == 0 {
 		record.Offence, record.AlarmStep, record.SinceStep = pb.Offence_OFFENCE_UNSPECIFIED, 0, 0
 		record.Charges, record.Causes = 0, nil
 	}
-	most := float64(mostAlarms)
-	if record.Offence == pb.Offence_OFFENCE_SIZE {
-		most = sizeAlarms(s.last)
-	}
 	switch {
 	case slices.ContainsFunc(next.Suspensions, func(other *pb.Suspension) bool { return other.Id == p.ID }):
-	case (float64(record.Alarms) >= most || record.Doubted >= doubtedSteps) && MainCause(record) == 0:
+	case s.hasTooManyAlarms(record) && MainCause(record) == 0:
 		next.Suspensions = append(next.Suspensions, &pb.Suspension{Id: p.ID, Name: p.Name, Step: s.number, Offence: record.Offence, SinceStep: record.SinceStep})
 	case record.Steps > 0 || record.AlarmStep > 0:
 		next.Records = append(next.Records, record)
 	}
+}
+
+func (s *Step) hasTooManyAlarms(record *pb.Guard_Record) bool {
+	if record.GetOffence() == pb.Offence_OFFENCE_SIZE {
+		return float64(record.Alarms) >= sizeAlarms(s.last)
+	}
+	return record.GetAlarms() >= mostAlarms
 }
 
 // absentSuspects keep their records, or a key could be rid of its alarms by leaving for a moment.
@@ -180,15 +189,24 @@ func Explain(s *pb.Suspension) string {
 	return fmt.Sprintf("it is suspended since step %d, as %s. The organiser can let it back in with `swarmweave reinstate`", s.Step, Describe(s.Offence))
 }
 
-// IsSuspect reports whether there is more against a key than an honest one often has: one alarm, or a brief doubt.
+// IsSuspect reports whether there is more against a key than an honest one often has, which is one alarm.
 func IsSuspect(record *pb.Guard_Record) bool {
-	return record.Alarms > 1 || record.Doubted > memorySteps || record.Evidence >= tellingEvidence
+	offence, _ := Suspicion(record)
+	return offence != pb.Offence_OFFENCE_UNSPECIFIED
 }
 
-// Suspicion says what a suspect is suspected of, and the first step that it may have harmed.
+// IsAlarming reports whether a suspect is on its way to a suspension. Any other is for the organiser to judge.
+func IsAlarming(record *pb.Guard_Record) bool { return record.Alarms > 1 }
+
+// Suspicion says what a key is suspected of, if anything, and the first step that it may have harmed.
 func Suspicion(record *pb.Guard_Record) (offence pb.Offence, sinceStep uint64) {
-	if record.Alarms <= 1 && record.Evidence >= tellingEvidence {
+	switch {
+	case IsAlarming(record):
+		return record.Offence, record.SinceStep
+	case record.Evidence >= tellingEvidence:
 		return pb.Offence_OFFENCE_DIRECTION, record.EvidenceStep
+	case record.OddWeights >= tellingOddWeights:
+		return pb.Offence_OFFENCE_WEIGHT, record.OddWeightsStep
 	}
-	return record.Offence, record.SinceStep
+	return pb.Offence_OFFENCE_UNSPECIFIED, 0
 }

@@ -58,11 +58,11 @@ const (
 	refuted
 )
 
-// addUp returns each seat's proof, and the owners of the worst chunk if any is refuted.
-func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int) {
+// addUp returns each seat's proof, the owners of the worst chunk if any is refuted, and whether all members have spoken.
+func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int, isComplete bool) {
 	// One true chunk in 10^10 has over five times the error that is expected. A negated one has an error of three times its squares, or more.
 	const chance, telling = 4, 1.5
-	type tally struct{ errors, largest, chunks float64 }
+	type tally struct{ errors, chunks float64 }
 	tallies := make([]tally, len(peers))
 	proofs = make([]proof, len(peers))
 	drawn, worst := Draw(result.Digest, result.Chunks), 0.0
@@ -70,16 +70,13 @@ func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int) {
 	for i, relative := range chunkErrors {
 		for _, seat := range result.ownersOf(drawn[i]) {
 			t := tallies[seat]
-			tallies[seat] = tally{t.errors + relative, max(t.largest, relative), t.chunks + 1}
+			tallies[seat] = tally{t.errors + relative, t.chunks + 1}
 		}
 	}
 	for i, relative := range chunkErrors {
 		owners := result.ownersOf(drawn[i])
 		for _, seat := range owners {
 			t := tallies[seat]
-			if !isComplete { // one chunk may be all a silent member's, as an embedding's row is
-				t.errors -= t.largest
-			}
 			switch most := 1 + chance/math.Sqrt(t.chunks); {
 			case t.errors > most*t.chunks:
 				if proofs[seat] = refuted; relative > worst {
@@ -90,7 +87,7 @@ func addUp(peers []Peer, result Result) (proofs []proof, worstOwners []int) {
 			}
 		}
 	}
-	return proofs, worstOwners
+	return proofs, worstOwners, isComplete
 }
 
 // relativeErrors has each drawn chunk's squared error, over what a true mean is expected to have. It is complete if all members have spoken.
@@ -104,10 +101,10 @@ func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64, 
 		if !p.contributes() {
 			continue
 		}
-		if total += p.counted(); len(p.Measures.GetResiduals()) == chunks*(1+sketchValues) {
-			members, groups, heard = append(members, p), max(groups, p.Group+1), heard+p.counted()*p.Norm*p.Norm
+		if total += p.Weight; len(p.Measures.GetResiduals()) == chunks*(1+sketchValues) {
+			members, groups, heard = append(members, p), max(groups, p.Group+1), heard+p.Weight*p.Norm*p.Norm
 		} else {
-			isComplete, unheard = false, unheard+p.counted()*p.counted()*(p.Norm*p.Norm+whole*whole)
+			isComplete, unheard = false, unheard+p.Weight*p.Weight*(p.Norm*p.Norm+whole*whole)
 		}
 	}
 	if !isComplete && heard == 0 {
@@ -115,7 +112,7 @@ func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64, 
 	}
 	parts, sums := make([]float64, groups), make([]float64, groups)
 	for _, p := range members {
-		parts[p.Group] += p.counted() / total
+		parts[p.Group] += p.Weight / total
 	}
 	for chunk := range chunks {
 		first := chunk * (1 + sketchValues)
@@ -128,7 +125,7 @@ func relativeErrors(peers []Peer, chunks int, noise float64) (errors []float64, 
 			mean := 0.0
 			clear(sums)
 			for _, p := range members {
-				part, value := p.counted()/total, float64(p.Measures.Residuals[i])
+				part, value := p.Weight/total, float64(p.Measures.Residuals[i])
 				mean, sums[p.Group], ofMembers = mean+part*value, sums[p.Group]+part*value, ofMembers+part*value*value
 			}
 			for group, sum := range sums { // the groups' means are coded too, and may be larger than the result

@@ -13,8 +13,7 @@ import (
 // is the same for all where noise prevails: more energy than that is a sign of a weight that no samples are behind.
 
 const (
-	// A weight needs bearing out at so many times the member's own usual one, or the stage's. A newcomer has at most
-	// so many times that of the heaviest member with a record.
+	// A weight needs bearing out at so many times the member's own usual one, or the stage's.
 	farWeight = 20
 	// So it does at this many times what its neighbours' count of its microbatches is worth.
 	farFromSeen = 4
@@ -22,16 +21,10 @@ const (
 	borneEnergy = 4
 	// A gradient of this many times the usual size is large.
 	largeSize = 2
-	// A key has a record after so many steps without an alarm.
-	recordSteps = 8
-	// A first alarm cuts a weight only so many times beyond where it is raised.
+	// Size alone leaves a gradient out so many times beyond where it raises an alarm.
 	farBeyond = 5
 	// More than this is left of an alarm for a step or two.
 	freshAlarm = 0.5
-	// An honest spike has hardly a lower cosine to the rest.
-	opposed = -0.05
-	// A member whose direction is in doubt keeps this part of its weight.
-	doubtedPart = 1.0 / 16
 )
 
 // A weighing is what a step's weights and norms show.
@@ -40,19 +33,27 @@ type weighing struct {
 	// The standard is the medians of the weights and of the energies' logarithms. There is none without three voices.
 	weight, logEnergy float64
 	hasStandard       bool
-	// What a microbatch usually weighs, and how well a member usually agrees. Either may be 0.
+	// What a microbatch usually weighs, or 0, and how well a member usually agrees.
 	perMicrobatch, agreement float64
 }
 
 type finding struct {
-	weight      float64 // with which it should count
-	offence     pb.Offence
-	isHearsay   bool    // its norm is one owner's word, which is good for a cut but for no alarm
-	hasSize     bool    // its vector is not zeros
-	logNorm     float64 // by the owners' word, if that is more
-	logSize     float64 // over the most that is usual for its weight
-	opposes     bool    // as its owners have found in the open attempt
-	likeLogSize float64
+	offence      pb.Offence
+	isWild       bool    // it is to be left out
+	hasOddWeight bool    // which is no alarm, as a large batch of other data would look the same
+	isRefuted    bool    // its owners have seen a far larger norm than it said
+	isHearsay    bool    // that is one owner's word, which is good for no alarm
+	hasSize      bool    // its vector is not zeros
+	logNorm      float64 // by the owners' word, if that is more
+	logSize      float64 // over the most that is usual for its weight
+	likeLogSize  float64
+}
+
+func (f finding) alarm() pb.Offence {
+	if f.isHearsay {
+		return pb.Offence_OFFENCE_UNSPECIFIED
+	}
+	return f.offence
 }
 
 func (s *Step) weigh(peers []Peer) weighing {
@@ -61,8 +62,8 @@ func (s *Step) weigh(peers []Peer) weighing {
 	for seat, p := range peers {
 		found := &w.members[seat]
 		norm := max(p.Norm, s.norms[seat])
-		found.isHearsay = s.isHearsay && norm > p.Norm
-		if found.weight = p.Weight; p.contributes() && norm > leastNorm {
+		found.isRefuted, found.isHearsay = norm > p.Norm, s.isHearsay && norm > p.Norm
+		if p.contributes() && norm > leastNorm {
 			found.hasSize, found.logNorm = true, math.Log(norm)
 			weights, energies = append(weights, p.Weight), append(energies, math.Log(p.Weight)+2*found.logNorm)
 		}
@@ -74,17 +75,13 @@ func (s *Step) weigh(peers []Peer) weighing {
 	w.weight, w.logEnergy, w.hasStandard = median(weights), median(energies), len(weights) >= 3
 	w.size(peers)
 	w.perMicrobatch, w.agreement = s.weightPerMicrobatch(peers), s.usualAgreement(peers)
-	heaviest, agreed := s.heaviestWithRecord(peers), agreements(peers)
-	for seat, p := range peers {
-		found, record := &w.members[seat], s.records[p.ID]
-		if found.opposes = agreed[seat].cosine != nil && *agreed[seat].cosine < opposed; p.contributes() && w.hasStandard {
+	for seat, agreement := range agreements(peers) {
+		if p, found := peers[seat], &w.members[seat]; p.contributes() && w.hasStandard {
 			s.judge(found, w, p)
-		}
-		if seen, _ := microbatchesOf(p); record.GetSteps() < recordSteps {
-			found.weight = min(found.weight, heaviest*max(farWeight, farFromSeen*seen)) // that one has had a microbatch at least
-		}
-		if record.GetDoubted() > 0 {
-			found.weight *= doubtedPart
+			if record := s.records[p.ID]; found.offence != pb.Offence_OFFENCE_UNSPECIFIED {
+				// A key that may have been framed is not suspended for its alarms, but its gradients are no better for that.
+				found.isWild = found.isWild || s.hasTooManyAlarms(record) || (found.offence == pb.Offence_OFFENCE_SIZE && isReversed(record, agreement))
+			}
 		}
 	}
 	return w
@@ -112,51 +109,41 @@ func (w weighing) size(peers []Peer) {
 	}
 }
 
-// judge holds one member against the standard. Honest gradients raise an alarm now and then, and a cut would change an honest
-// run's average. So a key's first alarm costs it nothing, unless it is far beyond or opposes the rest.
+// judge holds one member against the standard. However heavy it is, a gradient of an ordinary size is never wild.
 func (s *Step) judge(found *finding, w weighing, p Peer) {
 	record, tolerated := s.records[p.ID], tolerance(s.last.GetGradients())
 	energy := math.Inf(-1)
 	if found.hasSize {
 		energy = math.Log(p.Weight) + 2*found.logNorm - w.logEnergy
 	}
-	isBorne := energy <= math.Log(borneEnergy)+2*(tolerated-math.Log(wildFactor))
-	earned, most := float64(record.GetWeight()), farWeight*float64(record.GetWeight())
+	if found.hasSize && found.logSize-w.ownLogSize(*found, p, record) > tolerated {
+		found.offence = pb.Offence_OFFENCE_SIZE
+		found.isWild = found.isRefuted || (found.logSize > tolerated && energy/2 > tolerated+math.Log(farBeyond))
+		return
+	}
+	// Signal adds energy with every sample. Its part of a usual gradient's squares is at most the usual agreement.
+	borne, leeway := borneEnergy+2*w.agreement*p.Weight/w.weight, 2*(tolerated-math.Log(wildFactor))
+	isBorne := energy <= math.Log(borne)+leeway
+	most, isOdd := farWeight*float64(record.GetWeight()), p.Weight > farWeight*w.weight && (!isBorne || energy/2 < -tolerated)
 	if seen, _ := microbatchesOf(p); w.perMicrobatch > 0 {
-		earned = w.perMicrobatch * (seen + 1) // one may be on its way
-		most = farFromSeen * earned
+		most = farFromSeen * w.perMicrobatch * (seen + 1) // one may be on its way
+		isOdd, isBorne = p.Weight > most, energy <= math.Log(borneEnergy)+leeway
 	}
-	ownSize := float64(record.GetLogSize())
-	if p.Weight > w.weight { // it is as small as it usually is, or as its like are, as far as its weight can make it
-		ownSize = max(min(ownSize, found.likeLogSize), math.Log(max(leastSize, math.Sqrt(w.weight/p.Weight))))
-	} else {
-		ownSize = max(ownSize, 0)
-	}
-	switch excess := found.logSize - ownSize; {
-	case found.hasSize && excess > tolerated:
-		isSpike := record.GetAlarms() <= freshAlarm && !found.opposes && !found.isHearsay && excess <= tolerated+math.Log(farBeyond)
-		if found.offence = pb.Offence_OFFENCE_SIZE; !isSpike {
-			found.weight = max(p.Weight*math.Exp(-2*excess), math.SmallestNonzeroFloat32) // as little as so much noise deserves
-		}
-	case !isBorne && earned > 0 && p.Weight > most:
-		if found.offence = pb.Offence_OFFENCE_WEIGHT; record.GetAlarms() > 0 || p.Weight > farBeyond*most {
-			found.weight = earned
-		}
-	case w.perMicrobatch > 0 && p.Weight > farBeyond*most: // a small norm is easily had, but is no sign of guilt
-		found.weight = earned
-	case w.perMicrobatch == 0 && len(p.Sightings) == 0 && p.Weight > farWeight*w.weight && (!found.hasSize || isNoSurer(record, w.agreement)):
-		found.weight = 2 * w.weight // and no alarm, as data of its own would look the same
+	if found.hasOddWeight = isOdd; !isBorne && most > 0 && p.Weight > most {
+		found.offence = pb.Offence_OFFENCE_WEIGHT
 	}
 }
 
-// isNoSurer reports whether a member agrees with the rest no better than is usual, as one with far more samples would.
-// Where all agree well, or none does, that shows nothing.
-func isNoSurer(record *pb.Guard_Record, usualAgreement float64) bool {
-	const leastSteps, surer, poorly, well = 4, 1.5, 3 * leastAgreement, 0.5
-	isTelling := record.GetMeasured() >= leastSteps && usualAgreement > poorly && usualAgreement < well
-	return isTelling && float64(record.Agreement) < surer*usualAgreement
+// ownLogSize is what a member is held against: its own usual size, or a newcomer's like's, as far as its weight can make it small.
+func (w weighing) ownLogSize(found finding, p Peer, record *pb.Guard_Record) float64 {
+	own := float64(record.GetLogSize())
+	if record.GetSteps() == 0 {
+		own = min(found.likeLogSize, 0)
+	}
+	return max(own, math.Log(max(leastSize, min(math.Sqrt(w.weight/p.Weight), 1))))
 }
 
+// usualAgreement is from 0 to 1, and is 1 until some member has been measured.
 func (s *Step) usualAgreement(peers []Peer) float64 {
 	var agreements []float64
 	for _, p := range peers {
@@ -164,18 +151,10 @@ func (s *Step) usualAgreement(peers []Peer) float64 {
 			agreements = append(agreements, float64(record.Agreement))
 		}
 	}
-	return median(agreements)
-}
-
-// heaviestWithRecord is infinite while no member has a record, as at the start of a run.
-func (s *Step) heaviestWithRecord(peers []Peer) float64 {
-	heaviest := 0.0
-	for _, p := range peers {
-		if p.contributes() && s.records[p.ID].GetSteps() >= recordSteps {
-			heaviest = max(heaviest, p.Weight)
-		}
+	if agreements == nil {
+		return 1
 	}
-	return cmp.Or(heaviest, math.Inf(1))
+	return max(0, median(agreements))
 }
 
 // standardAfter gives the next step the usual size, the weight that goes with it, and the spread.
@@ -210,7 +189,7 @@ func (w weighing) standardAfter(last *pb.Guard, peers []Peer) (*pb.Guard_Usual, 
 	return usualAfter(last.GetGradients(), logNorm/sound, spread, len(deviations)-1), float32(math.Exp(logWeight / sound))
 }
 
-// outliersAfter follows the part of the gradients that are large, but not wild.
+// outliersAfter follows the part of the gradients that are large, but raise no alarm.
 func (w weighing) outliersAfter(last *pb.Guard) float32 {
 	var large, all float64
 	for _, found := range w.members {
@@ -226,7 +205,7 @@ func (w weighing) outliersAfter(last *pb.Guard) float32 {
 	return toward(last.GetOutliers(), large/all, 1.0/memorySteps)
 }
 
-// sizeAlarms is how many in a row suspend a key. Real gradients have spells in which one in ten is wild, and those begin
+// sizeAlarms is how many in a row suspend a key. Real gradients have spells in which one in ten raises one, and those begin
 // without warning, so three will do only where sizes have been all but equal.
 func sizeAlarms(last *pb.Guard) float64 {
 	const equal, rare, common, usually, most = 0.05, 0.01, 0.03, 5, 10

@@ -141,7 +141,7 @@ func (s *step) measureParts(group, chunk int) {
 		if s.parts[seat].Weight == 0 {
 			continue
 		}
-		if part, ok := s.part(seat, chunk); ok {
+		if part, ok := s.part(seat, chunk, s.scratch); ok {
 			s.parts[seat].squares.note(chunk, s.measure(chunk, part, s.PartCoder(seat, chunk)))
 		}
 	}

@@ -1,10 +1,16 @@
 package member
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/transport/wire"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
+
+// An owner computes each chunk twice, from parts that it reads anew. All members get the same bytes from it, so none of them could
+// notice a bit that has flipped in its memory. A chunk that comes out otherwise goes nowhere, and the conflict retries the attempt.
 
 // work takes tasks until one makes progress.
 func (s *step) work() bool {
@@ -32,44 +38,67 @@ func (s *step) isReady(group, chunk int) bool {
 	return true
 }
 
-// reduce makes one chunk of a group's mean from its members' parts, in their order.
-func (s *step) reduce(group, chunk int) bool {
-	s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk))
+// reduce makes one chunk of a group's mean.
+func (s *step) reduce(group, chunk int) (ok bool) {
 	tag, total := allreduce.NewTag(s.Plan, s.Step, s.Attempt), 0.0
 	for _, seat := range s.Members[group] {
-		held := s.parts[seat].Under(s.Seats[seat].Ceiling)
-		tag.Member(s.Seats[seat].Id, held)
-		if held.Weight == 0 {
-			continue
-		}
-		part, ok := s.part(seat, chunk)
-		coder := s.PartCoder(seat, chunk)
-		if !ok || !s.mean.Add(coder, part, held.Weight) {
-			return false
-		}
+		tag.Member(s.Seats[seat].Id, s.parts[seat].Contribution)
+		total += s.parts[seat].Weight
+	}
+	s.scratch, ok = s.meanOfParts(s.scratch, group, chunk, func(seat int) {
 		if s.boundsNorms() {
 			s.parts[seat].squares.note(chunk, s.mean.LastSquares())
 		}
 		s.measurePart(seat)
-		total += held.Weight
+	})
+	if !ok {
+		return false
 	}
-	if !s.boundsNorms() && !s.mean.IsFinite() {
-		s.measureParts(group, chunk)
-	}
-	if s.scratch = s.scratch[:0]; total > 0 {
-		s.scratch = s.mean.Append(s.scratch, s.MeanCoder(group))
+	if s.again, ok = s.meanOfParts(s.again, group, chunk, func(int) {}); !ok {
+		return false
 	}
 	if !s.keepMean(group, chunk, allreduce.Contribution{HandIn: tag.Sum(), Weight: total}, s.scratch) {
 		return false
+	}
+	if !bytes.Equal(s.scratch, s.again) { // only now, as its checksum guards it from here on
+		s.means[group].chunks.Remove(chunk)
+		s.conflict = true
+		return false
+	}
+	if !s.boundsNorms() && !s.mean.IsFinite() {
+		s.measureParts(group, chunk)
 	}
 	s.offerToCoOwners(task{group, chunk})
 	s.sampleParts(group, chunk)
 	return true
 }
 
-func (s *step) part(seat, chunk int) ([]byte, bool) {
+// meanOfParts adds the members' parts in their order, and codes their mean in room. It is empty if none has weight.
+func (s *step) meanOfParts(room []byte, group, chunk int, added func(seat int)) ([]byte, bool) {
+	s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk))
+	hasWeight := false
+	room = slices.Grow(room[:0], s.Layout.Length(chunk)*vector.ValueBytes)
+	for _, seat := range s.Members[group] {
+		if s.parts[seat].Weight == 0 {
+			continue
+		}
+		part, ok := s.part(seat, chunk, room)
+		if !ok || !s.mean.Add(s.PartCoder(seat, chunk), part, s.parts[seat].Weight) {
+			return room, false
+		}
+		added(seat)
+		hasWeight = true
+	}
+	if !hasWeight {
+		return room, true
+	}
+	return s.mean.Append(room, s.MeanCoder(group)), true
+}
+
+// part needs room for this peer's own.
+func (s *step) part(seat, chunk int, room []byte) ([]byte, bool) {
 	if seat == s.me {
-		return s.ownPart(chunk, s.scratch[:0])
+		return s.ownPart(chunk, room[:0])
 	}
 	part, ok := s.store.Get(Key{seat, chunk})
 	if !ok {
@@ -128,28 +157,37 @@ func (s *step) combine(chunk int) bool {
 			weighty = append(weighty, group)
 		}
 	}
+	if len(weighty) == 0 {
+		return false // there is no average; the conductor will say so
+	}
+	var ok bool
+	if s.scratch, ok = s.meanOfGroups(s.scratch[:0], weighty, chunk); !ok {
+		return false
+	}
+	s.again, ok = s.meanOfGroups(s.again[:0], weighty, chunk)
+	return ok && s.finish(chunk, tag.Sum(), s.scratch, s.again)
+}
+
+// meanOfGroups appends a chunk of the result to room.
+func (s *step) meanOfGroups(room []byte, weighty []int, chunk int) ([]byte, bool) {
 	s.mean.Reset(s.Layout.Start(chunk), s.Layout.Length(chunk))
 	for _, group := range weighty {
 		mean, ok := s.groupMean(group, chunk)
 		if !ok {
-			return false
+			return room, false
 		}
 		if len(weighty) == 1 && s.MeanCoder(group) == allreduce.ResultCoder(s) {
-			return s.finish(chunk, tag.Sum(), mean)
+			return append(room, mean...), true
 		}
 		if !s.mean.Add(s.MeanCoder(group), mean, s.means[group].Weight) {
-			return false
+			return room, false
 		}
 	}
-	if len(weighty) == 0 {
-		return false // there is no average; the conductor will say so
-	}
-	s.scratch = s.mean.Append(s.scratch[:0], allreduce.ResultCoder(s))
-	return s.finish(chunk, tag.Sum(), s.scratch)
+	return s.mean.Append(room, allreduce.ResultCoder(s)), true
 }
 
-// finish adds a chunk to the result, wherever it was made, and passes it on if this peer owns it.
-func (s *step) finish(chunk int, tag uint64, data []byte) bool {
+// finish adds a chunk to the result, and passes it on if this peer owns it. One that was made here comes with its second computation.
+func (s *step) finish(chunk int, tag uint64, data, again []byte) bool {
 	if s.result == nil {
 		result, err := newResult(s.member.storage, s.Layout, s.Step, allreduce.CodedTag(tag, s.CodingsTag()))
 		if s.failed(err) {
@@ -165,6 +203,11 @@ func (s *step) finish(chunk int, tag uint64, data []byte) bool {
 		return false
 	}
 	if s.result.have.Has(chunk) || s.failed(s.result.add(chunk, data)) {
+		return false
+	}
+	if again != nil && !bytes.Equal(data, again) { // only now, as the fingerprint guards it from here on
+		s.result.Forget(chunk)
+		s.conflict = true
 		return false
 	}
 	delete(s.resultSquares, chunk) // it may have been here before, with other bytes

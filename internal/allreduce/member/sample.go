@@ -59,12 +59,12 @@ func (s *step) sampleParts(group, chunk int) {
 			if s.parts[seat].Weight == 0 {
 				continue
 			}
-			part, ok := s.part(seat, chunk)
+			part, ok := s.part(seat, chunk, s.scratch)
 			if ok && s.PartCoder(seat, chunk).Decode(values, part, s.Layout.Start(chunk)) && !yield(seat, values) {
 				return
 			}
 		}
-	}, func(seat int) bool { return s.Seats[seat].Ceiling == 0 })
+	})
 }
 
 // sampleResult is for a chunk that has just been added to the result.

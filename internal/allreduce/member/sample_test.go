@@ -89,7 +89,7 @@ func TestFalseMeansInChunksThatChangedHandsAreComputedAgain(t *testing.T) {
 				t.Fatalf("the verdict on false means is %+v", v)
 			}
 			honest := movedRound(t, -1)
-			if v := reviewed(step, honest, trueDigest); v.Accused != nil || v.Limits != nil || v.Abort != "" {
+			if v := reviewed(step, honest, trueDigest); v.Accused != nil || v.Wild != nil || v.Abort != "" {
 				t.Fatalf("the verdict on true means is %+v", v)
 			}
 			next, _ := step.Close(honest, guard.Outcome{Digest: trueDigest[:]})

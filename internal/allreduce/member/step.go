@@ -51,6 +51,7 @@ type step struct {
 	sweptAt        time.Time
 	mean           quantize.Mean
 	scratch, plain []byte
+	again          []byte // the second computation of a chunk
 	values         []float32
 }
 

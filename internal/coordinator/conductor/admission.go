@@ -25,10 +25,7 @@ func (s *stage) admission() admission.Stage {
 
 // screen compares the hand-ins with each other, and reports whether it has left any out.
 func (s *stage) screen(now time.Time) bool {
-	for _, r := range s.admission().Absurd() {
-		s.reject(now, s.peers[r.Seat], r.Why)
-	}
-	return s.round.IsRetrying()
+	return s.leaveOut(now, s.admission().Absurd())
 }
 
 // reject drops a member for the rest of the step, because of what it handed in.

@@ -79,7 +79,7 @@ func (s *stage) assess(now time.Time) bool {
 			return false
 		}
 	}
-	return handedIn && !s.weigh() && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now)
+	return handedIn && !s.weigh(now) && len(s.slices) > 0 && !s.awaitsSketch() && s.hasQuorum(now)
 }
 
 func (s *stage) whyHopeless(now time.Time) string {
@@ -191,9 +191,7 @@ func (s *stage) receipt(now time.Time) *pb.Receipt {
 			Id: seat.id, Name: seat.name, Group: uint32(seat.group), HandIn: seat.Contribution().HandIn, Weight: seat.Weight(),
 			Coding: seat.Coding().Message(), Unconfirmed: !holds, OnDisk: onDisk, Loss: seat.loss,
 		}
-		if receipt.Members = append(receipt.Members, member); seat.Ceiling() > 0 {
-			member.Weight, member.ClaimedWeight = seat.Ceiling(), seat.Weight()
-		}
+		receipt.Members = append(receipt.Members, member)
 	}
 	receipt.Guests = s.namedGuests(receipt)
 	return receipt

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/allreduce/commit"
 	"github.com/commonweal/swarmweave/internal/allreduce/guard"
 	"github.com/commonweal/swarmweave/internal/controls"
@@ -13,7 +14,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/vector/quantize"
 )
 
-// Package guard decides what a gradient may weigh, which owner is checked, and who is suspended. This file shows it the step,
+// Package guard decides which gradient is left out, which owner is checked, and who is suspended. This file shows it the step,
 // and does as it says.
 
 func (s *stage) isGuardOff() bool { return s.plan.GetControls().GetUnguarded() }
@@ -28,7 +29,7 @@ func (s *stage) guarded() []guard.Peer {
 	peers := make([]guard.Peer, len(s.peers))
 	for i, seat := range s.peers {
 		peers[i] = guard.Peer{
-			ID: seat.id, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm), Ceiling: seat.Ceiling(),
+			ID: seat.id, Name: seat.name, IsMember: seat.isMember(), Weight: seat.Weight(), Norm: float64(seat.norm),
 			Measures: seat.progress.GetMeasures(), Norms: seat.progress.GetNorms(),
 		}
 		if !seat.guest {
@@ -103,18 +104,19 @@ func (s *stage) witnesses(backward bool) []*seat {
 }
 
 // weigh is for a step whose members have all handed in. It reports whether that has begun a new attempt.
-func (s *stage) weigh() bool {
+func (s *stage) weigh(now time.Time) bool {
 	if s.weighedIn == s.round.Attempt() || !s.isGuarded() {
 		return false
 	}
 	s.weighedIn = s.round.Attempt()
-	return s.limit(s.guard.Weigh(s.guarded()))
+	return s.leaveOut(now, s.guard.Wild(s.guarded()))
 }
 
-func (s *stage) limit(limits []guard.Limit) bool {
-	for _, l := range limits {
-		s.round.Limit(l.Seat, l.Weight)
-		s.log.Info("weighed down", "stage", s.index, "step", s.step, "peer", s.peers[l.Seat].name, "from", s.peers[l.Seat].Weight(), "to", l.Weight)
+// leaveOut reports whether a new attempt is due.
+func (s *stage) leaveOut(now time.Time, rejections []admission.Rejection) bool {
+	for _, r := range rejections {
+		s.guard.LeaveOut(r)
+		s.reject(now, s.peers[r.Seat], r.Why)
 	}
 	return s.round.IsRetrying()
 }
@@ -139,7 +141,7 @@ func (s *stage) passesGuard(now time.Time, result commit.Decision) bool {
 		s.relieve(s.peers[*verdict.Accused])
 		s.round.Dispute(slices.IndexFunc(s.peers, (*seat).holds))
 	}
-	return !s.limit(verdict.Limits) && !s.isDecided()
+	return !s.leaveOut(now, verdict.Wild) && !s.isDecided()
 }
 
 // noteGuard completes a verdict.
@@ -150,10 +152,9 @@ func (s *stage) noteGuard(receipt *pb.Receipt) {
 		}
 		return
 	}
-	isInDoubt := func(later *stage) bool { return s.isPipelined() && guard.IsInDoubt(later.last.GetGuard()) }
 	var measures []guard.Measure
 	receipt.Guard, measures = s.guard.Close(s.guarded(), guard.Outcome{
-		Digest: receipt.Digest, IsLaterInDoubt: slices.ContainsFunc(s.stages[s.index+1:], isInDoubt),
+		Digest: receipt.Digest,
 		Moved:  s.membersElsewhere(),
 		Lifted: func(one *pb.Suspension) bool { return s.revoked[one.Id] || controls.Lifts(s.controls, one) },
 	})

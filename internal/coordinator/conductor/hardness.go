@@ -56,7 +56,7 @@ func (s *stage) measureHardness(ofMeans float64) {
 		if !s.sends(i) {
 			continue
 		}
-		own := seat.Contribution().Under(seat.Ceiling()).Weight
+		own := seat.Weight()
 		if seat.partError != nil && *seat.partError > 0 {
 			errors[i] = own * own * *seat.partError
 		}

@@ -176,10 +176,10 @@ func (s *stage) pulls() []float64 {
 	return pulls
 }
 
-// lastPull heeds the guard, which may have lowered the weight of this step's hand-in. A vector of zeros has next to none.
+// lastPull goes by this step's hand-in, if the noise is bounded. A vector of zeros has next to none.
 func (s *seat) lastPull() float64 {
 	if s.Known() && s.Weight() > 0 && s.norm <= math.MaxFloat32 && s.stage.boundsNoise() {
-		return s.Contribution().Under(s.Ceiling()).Weight * float64(max(s.norm, math.SmallestNonzeroFloat32))
+		return s.Weight() * float64(max(s.norm, math.SmallestNonzeroFloat32))
 	}
 	if s.stage.isPipelined() && s.stage.boundsNoise() {
 		return 0

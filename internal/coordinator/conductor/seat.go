@@ -185,7 +185,7 @@ func (s *seat) offer() *pb.HandIn {
 func (s *seat) message() *pb.Seat {
 	m := &pb.Seat{
 		Id: s.id, Name: s.name, Address: s.address(), Group: uint32(s.group), Drop: s.drop, HandIn: s.Contribution().HandIn, Weight: s.Weight(), Norm: s.norm,
-		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(), Ceiling: s.Ceiling(), Hold: s.holdMessage(),
+		Guest: s.guest, Attends: s.attends() || s.hasLeftSlices(), Coding: s.Coding().Message(), Hold: s.holdMessage(),
 		Loss: s.loss, PartError: s.partError,
 	}
 	if s.isOutForUnnamedInput() {

@@ -185,7 +185,6 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		}
 		handover.Seats = append(handover.Seats, commit.Inherited{
 			Contribution: allreduce.Contribution{HandIn: was.HandIn, Weight: was.Weight}, Dropped: was.Drop != nil, Rejected: seat.rejected != nil,
-			Ceiling: was.Ceiling,
 		})
 		if was.Attends {
 			seat.role = witness

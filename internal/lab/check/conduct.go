@@ -3,13 +3,14 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/commonweal/swarmweave/internal/lab/history"
 	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/trainer"
 )
 
-// Only a peer that has misbehaved may be weighed down or put out, and it then stays out.
+// A gradient counts whole or not at all. Only a peer that has misbehaved may be put out, and it then stays out.
 
 // An Ejection is a peer that the receipt of a round put out for its conduct.
 type Ejection struct {
@@ -59,44 +60,20 @@ func (r *run) checkEjections() {
 	}
 }
 
-// checkCuts also allows a newcomer's bound, and a cut of a gradient that a neighbour's forgery went into.
 func (r *round) checkCuts() {
-	const newcomersBound = 20
-	heaviest := 0.0
-	if !slices.ContainsFunc(r.receipt.Members, func(m trainer.Member) bool { return m.ClaimedWeight > 0 }) {
-		return
-	}
 	for _, m := range r.receipt.Members {
-		if r.hasRecord(m.ID) {
-			heaviest = max(heaviest, m.Claim())
+		if m.ClaimedWeight > 0 {
+			r.violate(WrongCut, "%s counts with weight %g of %g", m.Name, m.Weight, m.ClaimedWeight)
 		}
 	}
-	for _, m := range r.receipt.Members {
-		isBounded := !r.hasRecord(m.ID) && heaviest > 0 && m.Weight >= newcomersBound*heaviest
-		if m.ClaimedWeight > 0 && !isBounded && !r.hasMisbehaved(m.Name) && !r.wasMisled(m.Name) {
-			r.violate(WrongCut, "%s counts with weight %g of %g, but has done no wrong", m.Name, m.Weight, m.ClaimedWeight)
+	for _, drop := range r.receipt.Dropped {
+		if strings.Contains(drop.Detail, "is wild") && !r.hasMisbehaved(drop.Name) && !r.wasMisled(drop.Name) {
+			r.violate(WrongCut, "%s is left out, but has done no wrong: %s", drop.Name, drop.Detail)
 		}
 	}
 }
 
-// hasRecord reports whether a key has had weight in 8 of the stage's rounds since it last had no seat there.
-func (r *round) hasRecord(id string) bool {
-	const recordSteps = 8
-	steps := 0
-	for _, earlier := range r.rounds {
-		if earlier.stage != r.stage || earlier.step >= r.step || !earlier.committed() {
-			continue
-		}
-		switch i := slices.IndexFunc(earlier.receipt.Members, func(m trainer.Member) bool { return m.ID == id }); {
-		case i >= 0 && earlier.receipt.Members[i].Weight > 0:
-			steps++
-		case i < 0 && !slices.ContainsFunc(earlier.receipt.Dropped, func(d trainer.Drop) bool { return d.ID == id }):
-			steps = 0
-		}
-	}
-	return steps >= recordSteps
-}
-
+// wasMisled is true of a gradient that a neighbour's forgery went into.
 func (r *round) wasMisled(name string) bool {
 	return slices.ContainsFunc(r.worked[r.step], func(e history.Event) bool {
 		return e.Name == name && slices.ContainsFunc(e.Passes.Wrong, r.wasForgedNextDoor)

@@ -142,7 +142,15 @@ func TestOnlyAPeerThatMisbehavedMayBeEjectedAndItStaysOut(t *testing.T) {
 	}
 }
 
-func TestOnlyAPeerThatMisbehavedMayBeWeighedDown(t *testing.T) {
+func TestNoHonestGradientMayBeLeftOutAsWild(t *testing.T) {
+	r := newRecord(t, map[uint64][]string{2: {"helper-0"}})
+	r.receipt(2).Dropped = []trainer.Drop{{ID: idOf("helper-0"), Name: "helper-0", Reason: "bad_input", Detail: "its gradient is wild"}}
+	if got := r.judge(t).Violations; !slices.ContainsFunc(got, func(v check.Violation) bool { return v.Rule == check.WrongCut }) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestNobodyMayBeWeighedDown(t *testing.T) {
 	for _, isBad := range []bool{false, true} {
 		r := newRecord(t, nil)
 		cut := &r.receipt(2).Members[0]
@@ -151,7 +159,7 @@ func TestOnlyAPeerThatMisbehavedMayBeWeighedDown(t *testing.T) {
 			r.event(history.HandIn, cut.Name, 2).Gain = -1
 		}
 		got := r.judge(t).Violations
-		if slices.ContainsFunc(got, func(v check.Violation) bool { return v.Rule == check.WrongCut }) == isBad {
+		if !slices.ContainsFunc(got, func(v check.Violation) bool { return v.Rule == check.WrongCut }) {
 			t.Errorf("it is bad: %v; got %v", isBad, got)
 		}
 	}

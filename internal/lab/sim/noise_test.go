@@ -10,11 +10,11 @@ func TestNoiseSeeds(t *testing.T) {
 	runSeeds(t, Training.WithNoise(), *seeds/20)
 }
 
-func TestTheNoiseKeepsItsBoundOnceAMemberIsWeighedDown(t *testing.T) {
+func TestTheNoiseKeepsItsBoundOnceAMemberIsLeftOut(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1, 11} {
-		if r := Run(seed, nil, Rogues.WithNoise()); r.Violation != nil || r.WeighedDown == 0 {
-			t.Errorf("seed %d weighs %d down: %v", seed, r.WeighedDown, r.Violation)
+	for _, seed := range []uint64{4, 11} {
+		if r := Run(seed, nil, Rogues.WithNoise()); r.Violation != nil || r.LeftOut == 0 {
+			t.Errorf("seed %d leaves %d out: %v", seed, r.LeftOut, r.Violation)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/allreduce/member"
@@ -20,7 +21,7 @@ import (
 const Rogues Story = "rogues"
 
 const (
-	noneWronged Promise = "no honest peer is weighed down or suspended"
+	noneWronged Promise = "a gradient counts whole, and no honest peer is left out or suspended"
 	rogueKept   Promise = "a bad volunteer is kept out"
 )
 
@@ -29,7 +30,8 @@ type vice string
 
 const (
 	scales    vice = "multiplies its gradient by -10"
-	flips     vice = "multiplies its gradient by -1"
+	swamps    vice = "multiplies its gradient by 100"
+	flips     vice = "multiplies its gradient by -1" // as honest data of the other label can
 	boasts    vice = "claims 50 times its weight"
 	negates   vice = "negates the means of its slices"
 	overflows vice = "passes on values of ten times the size"
@@ -37,12 +39,12 @@ const (
 
 // A RogueTally counts what only that story has.
 type RogueTally struct {
-	// WeighedDown counts hand-ins. Fooled counts the stories that ended because no member could see a false mean.
-	WeighedDown, Suspended, Reinstated, Fooled int
+	// LeftOut counts hand-ins. Fooled counts the stories that ended because no member could see a false mean.
+	LeftOut, Suspended, Reinstated, Fooled int
 }
 
 func (t *RogueTally) add(other RogueTally) {
-	t.WeighedDown, t.Suspended = t.WeighedDown+other.WeighedDown, t.Suspended+other.Suspended
+	t.LeftOut, t.Suspended = t.LeftOut+other.LeftOut, t.Suspended+other.Suspended
 	t.Reinstated, t.Fooled = t.Reinstated+other.Reinstated, t.Fooled+other.Fooled
 }
 
@@ -60,7 +62,7 @@ type rogue struct {
 
 // chooseRogues overrules what was chosen for a training story, and returns the number of peers.
 func (w *world) chooseRogues(seed uint64) int {
-	vices := []vice{scales, boasts, negates, overflows, scales, negates, flips}
+	vices := []vice{scales, boasts, negates, overflows, swamps, negates, flips}
 	w.rogue = &rogue{
 		vice: vices[seed%uint64(len(vices))], fromStep: 8 + w.Uint64N(4),
 		suspensions: map[uint64]*pb.Suspension{}, wasOut: map[uint64]bool{}, badSteps: map[uint64]bool{}, wildPasses: map[pass]bool{},
@@ -119,6 +121,8 @@ func (m *machine) plausible(data []byte, stage uint32, step uint64, weight float
 	switch {
 	case m.indulges(scales, step):
 		factor = -10
+	case m.indulges(swamps, step):
+		factor = 100
 	case m.indulges(flips, step):
 		factor = -1
 	}
@@ -205,18 +209,23 @@ func (j *judge) checkGuard(r *pb.Receipt) {
 		if s := rogue.suspensions[m.Id]; s != nil && r.Step > s.Step {
 			j.violate(rogueKept, "%s counts in step %d, though it is suspended since step %d", m.Name, r.Step, s.Step)
 		}
-		if m.ClaimedWeight > 0 {
-			j.checkCut(r, m)
+		if !slices.ContainsFunc(j.offersOf(m.Id, r), func(o offer) bool { return o.Weight == m.Weight }) {
+			j.violate(noneWronged, "%s counts with weight %g in step %d, which it has not handed in", m.Name, m.Weight, r.Step)
 		}
 		if m.Id == rogue.machine.id && rogue.badSteps[r.Step] && m.Weight > 0 {
 			j.checkRogue(r, m)
+		}
+	}
+	for _, drop := range r.Dropped {
+		if isLeftOutAsWild(drop) {
+			j.checkLeftOut(r, drop)
 		}
 	}
 	for _, s := range r.Guard.GetSuspensions() {
 		if s.Step != r.Step {
 			continue
 		}
-		if m := w.byID[s.Id]; m != rogue.machine || len(rogue.badSteps) < 3 {
+		if m := w.byID[s.Id]; j.misdeeds(m) < 3 {
 			j.violate(noneWronged, "%s is suspended in step %d for %v", m.name, r.Step, s.Offence)
 		}
 		w.say("world", "%s is suspended", s.Name)
@@ -231,23 +240,38 @@ func (j *judge) checkGuard(r *pb.Receipt) {
 	}
 }
 
-// checkCut allows none but the rogue's, once it has been at a vice that shows in its hand-ins. The story's honest weights are too
-// close for a newcomer's bound.
-func (j *judge) checkCut(r *pb.Receipt, m *pb.Receipt_Member) {
-	if rogue := j.w.rogue; m.Name != rogue.machine.name || len(rogue.badSteps) == 0 || rogue.vice == negates {
-		j.violate(noneWronged, "%s counts with weight %g of %g in step %d", m.Name, m.Weight, m.ClaimedWeight, r.Step)
+// misdeeds counts the steps in which a machine has done what no honest one does.
+func (j *judge) misdeeds(m *machine) (steps int) {
+	if rogue := j.w.rogue; m == rogue.machine && rogue.vice != flips {
+		steps = len(rogue.badSteps)
 	}
-	j.w.tally.WeighedDown++
+	for key, offers := range j.offers {
+		if key[0] == m.id && slices.ContainsFunc(offers, isAbsurd) {
+			steps++
+		}
+	}
+	return steps
 }
 
-// checkRogue is for a step that counts the rogue's bad hand-in. Outside storms, any but the first must count for little, and not for long.
+func isLeftOutAsWild(drop *pb.Drop) bool { return strings.Contains(drop.Detail, "is wild") }
+
+// checkLeftOut allows only the rogue's: a gradient of over 25 times the size, one that is large and reversed, or any after three misdeeds.
+func (j *judge) checkLeftOut(r *pb.Receipt, drop *pb.Drop) {
+	rogue := j.w.rogue
+	if isWild := rogue.vice == swamps || rogue.vice == scales || j.misdeeds(rogue.machine) > 3; !isWild || drop.Id != rogue.machine.id || !rogue.badSteps[r.Step] {
+		j.violate(noneWronged, "%s is left out of step %d: %s", drop.Name, r.Step, drop.Detail)
+	}
+	j.w.tally.LeftOut++
+}
+
+// checkRogue is for a step that counts the rogue's bad hand-in. Outside storms, only the first reversed one may count, and no wild one.
 func (j *judge) checkRogue(r *pb.Receipt, m *pb.Receipt_Member) {
 	rogue := j.w.rogue
 	weighty := len(slices.DeleteFunc(slices.Clone(r.Members), func(other *pb.Receipt_Member) bool { return other.Weight == 0 }))
-	if j.w.climate == stormy || weighty < 4 || rogue.vice != scales {
+	if j.w.climate == stormy || weighty < 4 || (rogue.vice != scales && rogue.vice != swamps) {
 		return
 	}
-	if rogue.caught++; (rogue.caught > 1 && 10*m.Weight > m.Claim()) || rogue.caught > 5 {
-		j.violate(rogueKept, "%s counts with weight %g of %g in step %d, its bad step number %d", m.Name, m.Weight, m.Claim(), r.Step, rogue.caught)
+	if rogue.caught++; rogue.vice == swamps || rogue.caught > 1 {
+		j.violate(rogueKept, "%s %s, and counts in step %d, its bad step number %d", m.Name, rogue.vice, r.Step, rogue.caught)
 	}
 }

@@ -16,7 +16,7 @@ func TestRogueSeeds(t *testing.T) {
 	for _, story := range []Story{Rogues, Rogues.WithTarget()} {
 		s := runSeeds(t, story, max(7, *seeds/50))
 		t.Logf("%+v in %d seeds", s.RogueTally, s.Seeds)
-		if s.WeighedDown == 0 || s.Suspended == 0 || s.Reinstated != s.Suspended {
+		if s.LeftOut == 0 || s.Suspended == 0 || s.Reinstated != s.Suspended {
 			t.Errorf("the guard had little to do: %+v", s.RogueTally)
 		}
 	}

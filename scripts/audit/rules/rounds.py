@@ -13,8 +13,6 @@ NEWS_S, RETRY_S = 2, 2
 DRAIN_S = 10 * DEADLINE_S
 # A peer does not finish its old stage's steps if its new stage is more than this many ahead.
 FAR_STEPS = 20
-# Until it has a record, a member has at most so many times the weight of one that has.
-RECORD_STEPS, NEWCOMER_TIMES = 8, 20
 
 
 def one_outcome(record):
@@ -34,20 +32,14 @@ def counted_once(record):
             yield f"{key(r)} both counts and drops {both}"
 
 
-def is_cut_as_a_newcomer(record, receipt, member):
-    before = [r for r in record.commits if r["stage"] == receipt["stage"] and r["step"] < receipt["step"]]
-    steps = sum(m["id"] == member["id"] and m["weight"] > 0 for r in before for m in r["members"])
-    limits = [NEWCOMER_TIMES * m["weight"] for m in receipt["members"]]
-    return steps < RECORD_STEPS and member["weight"] < claimed(member) and any(math.isclose(member["weight"], w, rel_tol=0.02) for w in limits)
-
-
 def true_weights(record):
-    """The guard cuts the weight of a gradient that is far too large, in that very step, and else only that of a heavy newcomer."""
+    """A gradient counts with the weight that was handed in. One that is far too large does not count."""
     for r in record.commits:
         for m in r["members"]:
-            wild = any(c.get("scale", 1) > 1 for c in record.sent(r, m))
-            if m["weight"] > claimed(m) / 25 if wild else m["weight"] != claimed(m) and not is_cut_as_a_newcomer(record, r, m):
+            if m["weight"] != claimed(m):
                 yield f"{key(r)} gives {m['name']} the weight {m['weight']}, and not {claimed(m)}"
+            if any(c.get("scale", 1) > 1 and c["weight"] > 0 for c in record.sent(r, m)):
+                yield f"{key(r)} counts the wild gradient of {m['name']}"
 
 
 def true_average(record):

@@ -156,7 +156,7 @@ def only_a_running_trainer_is_ahead(s):
 
 
 def a_volunteer_goes_wild(s):
-    """Its gradients are 64 times too large. They must count for little, until it is suspended."""
+    """Its gradients are 64 times too large. They must be left out, until it is suspended."""
     s.await_steps(INTERVAL)
     wild = s.trainers[4]
     wild.scale = 64
