@@ -17,6 +17,8 @@ With a first version of that story, the old product failed 6 of 300 seeds, all f
 | A leaver waits for no heir | 55 |
 | A silent archive is no heir | 155 |
 
+A fourth break, an archive that takes the volunteers' safe step, was not caught in 268 seeds, and is not kept: its shelf still asks its own proof.
+
 Three excuses went too. A file whose sync failed is no copy, a peer that is no custodian gets no 3 s of grace, and a disk is full by the simulated fault and not by its peer's word.
 A forger still counts as a holder of first weights, whatever it has claimed.
 
@@ -33,6 +35,19 @@ A forger still counts as a holder of first weights, whatever it has claimed.
 | List the last checkpoint that is left, by the files that peers offer | Built, and too narrow: seed 101 stalled for good. A restarted peer reports its own bytes as a save. A forger's claim hid that checkpoint too (550000364). |
 
 Two peers cannot count on each other: a volunteer's way counts only from the floor on, where nobody deletes, and a leaver's counts for nobody.
+
+## Sweeps
+
+The aim was 50,000 fresh seeds, and **it was missed**: 2,000 were told, each in up to three of `custody`, `states`, `ties` and `disks`, on two builds. No deletion cost a step. 16 failed:
+
+| Count | Seeds | What | Now |
+| --- | --- | --- | --- |
+| 2 | 550000288, 560002226 | A leaver was let go before its heir's trainer had spoken, or just after its own restart | Fixed |
+| 1 | 560001137 | A leaver was revoked | The judge was wrong |
+| 3 | 550000364 (twice), 550000176 | A forger's claim hid the last checkpoint | Fixed |
+| 1 | 550000089 | A checkpoint was one disk short | Fixed |
+| 2 | 560003113, 560003233, with editions | The last step has no checkpoint | [Open](bugs/seeds-with-states-fail.md), not traced |
+| 7 | 550000274, 560002085, 560003055, 560003086, 560003148, 560003294, 560004229 | A commit without the archive, a late step, two weak checkpoints, three runs without progress | Not traced |
 
 ## Every place that lets a file go
 

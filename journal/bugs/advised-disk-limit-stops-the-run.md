@@ -4,7 +4,7 @@
 
 **Found by** a model testing the model's state from outside.
 
-**How it showed.** `--help` asked for 18 MB. A lone volunteer with 36 MB committed nothing after step 20.
+**How it showed.** `--help` asked for 18 MB. A lone volunteer with 36 MB committed nothing after step 20. Three with just what it asked for stopped at step 8.
 
 **Cause.** The advice counted a round and three states. A disk also holds every result since the older checkpoint, which for a lone member is 128 of them.
 

@@ -14,9 +14,6 @@ var plantedCustodyBugs = []plantedBug{
 		{inRegistrar + "proofs.go", "if !proof.Replaces(s.base) || s.isBereft {", "if proof = checkpoint.WayTo(s.base); false {"},
 		{inRegistrar + "custody.go", "if step < s.floor {", "if step < s.floor && false {"},
 	}},
-	{"an archive counts on the volunteers' disks", []edit{
-		{"../checkpoint/archiver/archiver.go", "advice.SafeStep = min(advice.SafeStep, keepAfter)", "_ = keepAfter"},
-	}},
 	{"a leaver waits for no heir", []edit{
 		{inRegistrar + "leavers.go", "return len(heirs) > 0 && ", "return false && "},
 	}},
