@@ -115,3 +115,13 @@ func TestACustodianFetchesAndKeepsTheCheckpointOnWhichAnEditionBegan(t *testing.
 	r.wait(10 * time.Second)
 	r.wantStates(16, 32, 48)
 }
+
+// Or a leaver would wait for it in vain.
+func TestACustodianWhoseTrainerHasNotAskedReportsItsResultsFromStepOne(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(3)
+	r.advice.Custodian = true
+	if r.wait(2 * time.Second); len(r.standing().Spans) != 1 || r.standing().Spans[0].ToStep != 3 {
+		t.Errorf("its spans are %v", r.standing().Spans)
+	}
+}

@@ -183,7 +183,8 @@ func (r *Replica) Standing(now time.Time) *pb.Standing {
 		r.testify(standing)
 	}
 	r.shelf.Report(now, standing)
-	if standing.MakesFirst && r.shelf.Floor() == 0 && !r.isArchive { // it needs no file to begin with
+	hasNotAsked := o.FirstWeightsReply == nil && r.shelf.IsBare() && r.shelf.Reach(0, 1) > 0
+	if (standing.MakesFirst || hasNotAsked) && r.shelf.Floor() == 0 && !r.isArchive { // it needs no file to begin with
 		standing.Spans = append(standing.Spans, r.shelf.Span(0, math.MaxUint64))
 	}
 	for _, item := range r.saves() {

@@ -158,6 +158,11 @@ func (s *Shelf) starts() (steps []uint64) {
 	return steps
 }
 
+// IsBare reports whether the advice names no start that anybody may load, so that every trainer makes the first weights.
+func (s *Shelf) IsBare() bool {
+	return s.advice != nil && s.Floor() == 0 && !slices.ContainsFunc(s.advice.Checkpoints, (*pb.Named).GetSettled)
+}
+
 // custodyFrom is the step after which custodians keep every result.
 func (s *Shelf) custodyFrom() uint64 {
 	if held := s.advice.HeldBack; held != nil {
