@@ -35,8 +35,6 @@ type ArchiveReport struct {
 	// The deposits that are on its disk, with all that leads to them, and the stages whose deposits it cannot get.
 	Deposits        []*Snapshot `protobuf:"bytes,140,rep,name=deposits,proto3" json:"deposits,omitempty"`
 	FailingDeposits []uint32    `protobuf:"varint,141,rep,packed,name=failing_deposits,json=failingDeposits,proto3" json:"failing_deposits,omitempty"`
-	// Grows with every chunk that it writes, and every file that it reads at its start.
-	WorkDone uint64 `protobuf:"varint,142,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
 	// It was given the training script, which may yet have to start.
 	HasScript     bool     `protobuf:"varint,400,opt,name=has_script,json=hasScript,proto3" json:"has_script,omitempty"`
 	Exports       *Exports `protobuf:"bytes,610,opt,name=exports,proto3" json:"exports,omitempty"`
@@ -114,13 +112,6 @@ func (x *ArchiveReport) GetFailingDeposits() []uint32 {
 		return x.FailingDeposits
 	}
 	return nil
-}
-
-func (x *ArchiveReport) GetWorkDone() uint64 {
-	if x != nil {
-		return x.WorkDone
-	}
-	return 0
 }
 
 func (x *ArchiveReport) GetHasScript() bool {
@@ -1086,7 +1077,7 @@ var File_swarmweave_v1_archive_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\xa6\x03\n" +
+	"\x1bswarmweave/v1/archive.proto\x12\rswarmweave.v1\x1a\x1eswarmweave/v1/checkpoint.proto\x1a\x1aswarmweave/v1/ledger.proto\x1a\x19swarmweave/v1/state.proto\"\x90\x03\n" +
 	"\rArchiveReport\x12/\n" +
 	"\x06stages\x18\x01 \x03(\v2\x17.swarmweave.v1.StandingR\x06stages\x12$\n" +
 	"\vexport_step\x18\x02 \x01(\x04H\x00R\n" +
@@ -1094,12 +1085,11 @@ const file_swarmweave_v1_archive_proto_rawDesc = "" +
 	"\x0eexported_up_to\x18\xac\x02 \x01(\x04R\fexportedUpTo\x124\n" +
 	"\atrouble\x18\x03 \x01(\v2\x1a.swarmweave.v1.DiskTroubleR\atrouble\x124\n" +
 	"\bdeposits\x18\x8c\x01 \x03(\v2\x17.swarmweave.v1.SnapshotR\bdeposits\x12*\n" +
-	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDeposits\x12\x1c\n" +
-	"\twork_done\x18\x8e\x01 \x01(\x04R\bworkDone\x12\x1e\n" +
+	"\x10failing_deposits\x18\x8d\x01 \x03(\rR\x0ffailingDeposits\x12\x1e\n" +
 	"\n" +
 	"has_script\x18\x90\x03 \x01(\bR\thasScript\x121\n" +
 	"\aexports\x18\xe2\x04 \x01(\v2\x16.swarmweave.v1.ExportsR\aexportsB\x0e\n" +
-	"\f_export_step\"\x88\x01\n" +
+	"\f_export_stepJ\x06\b\x8e\x01\x10\x8f\x01\"\x88\x01\n" +
 	"\aExports\x123\n" +
 	"\x06losses\x18\x01 \x03(\v2\x1b.swarmweave.v1.Exports.LossR\x06losses\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x1a.\n" +

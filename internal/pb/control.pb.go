@@ -1938,9 +1938,7 @@ type Norms struct {
 	// Of the result.
 	LargestChunk uint32 `protobuf:"varint,3,opt,name=largest_chunk,json=largestChunk,proto3" json:"largest_chunk,omitempty"`
 	// At a rate: the most squared error that the result's own coding is likely to have added, as its steps show.
-	ResultError float64 `protobuf:"fixed64,430,opt,name=result_error,json=resultError,proto3" json:"result_error,omitempty"`
-	// The same of the peer's own parts, unweighted. It is 0 unless the peer has coded them all.
-	OwnError      float64 `protobuf:"fixed64,431,opt,name=own_error,json=ownError,proto3" json:"own_error,omitempty"`
+	ResultError   float64 `protobuf:"fixed64,430,opt,name=result_error,json=resultError,proto3" json:"result_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1999,13 +1997,6 @@ func (x *Norms) GetLargestChunk() uint32 {
 func (x *Norms) GetResultError() float64 {
 	if x != nil {
 		return x.ResultError
-	}
-	return 0
-}
-
-func (x *Norms) GetOwnError() float64 {
-	if x != nil {
-		return x.OwnError
 	}
 	return 0
 }
@@ -3516,13 +3507,12 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"\x0fresults_missing\x18\x06 \x01(\rR\x0eresultsMissing\x12#\n" +
 	"\rcopies_unsent\x18\a \x01(\rR\fcopiesUnsent\x12%\n" +
 	"\x0ecopies_missing\x18\b \x01(\rR\rcopiesMissingB\r\n" +
-	"\v_part_error\"\xb8\x01\n" +
+	"\v_part_error\"\xa2\x01\n" +
 	"\x05Norms\x12!\n" +
 	"\fpart_squares\x18\x01 \x03(\x01R\vpartSquares\x12%\n" +
 	"\x0eresult_squares\x18\x02 \x01(\x01R\rresultSquares\x12#\n" +
 	"\rlargest_chunk\x18\x03 \x01(\rR\flargestChunk\x12\"\n" +
-	"\fresult_error\x18\xae\x03 \x01(\x01R\vresultError\x12\x1c\n" +
-	"\town_error\x18\xaf\x03 \x01(\x01R\bownError\"\x8b\x05\n" +
+	"\fresult_error\x18\xae\x03 \x01(\x01R\vresultErrorJ\x06\b\xaf\x03\x10\xb0\x03\"\x8b\x05\n" +
 	"\aTraffic\x12\x1f\n" +
 	"\vinterval_us\x18\x01 \x01(\rR\n" +
 	"intervalUs\x12'\n" +

@@ -1080,7 +1080,6 @@ type Scale struct {
 	// Medians over a step's members.
 	Weight        float64 `protobuf:"fixed64,1,opt,name=weight,proto3" json:"weight,omitempty"`
 	Norm          float64 `protobuf:"fixed64,2,opt,name=norm,proto3" json:"norm,omitempty"`
-	TotalWeight   float64 `protobuf:"fixed64,3,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,13 +1124,6 @@ func (x *Scale) GetWeight() float64 {
 func (x *Scale) GetNorm() float64 {
 	if x != nil {
 		return x.Norm
-	}
-	return 0
-}
-
-func (x *Scale) GetTotalWeight() float64 {
-	if x != nil {
-		return x.TotalWeight
 	}
 	return 0
 }
@@ -2640,11 +2632,10 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x0eREASON_REVOKED\x10(\x12\x17\n" +
 	"\x13REASON_WRONG_RECIPE\x102\x12\x15\n" +
 	"\x10REASON_SUSPENDED\x10\xd2\x01\x12\x13\n" +
-	"\x0eREASON_RESTING\x10\xd6\x03\"V\n" +
+	"\x0eREASON_RESTING\x10\xd6\x03\"9\n" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04norm\x18\x02 \x01(\x01R\x04norm\x12!\n" +
-	"\ftotal_weight\x18\x03 \x01(\x01R\vtotalWeight\"\xd1\x10\n" +
+	"\x04norm\x18\x02 \x01(\x01R\x04normJ\x04\b\x03\x10\x04\"\xd1\x10\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +

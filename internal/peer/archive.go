@@ -35,7 +35,6 @@ type archivist struct {
 	settings *pb.Settings
 	restored bool
 	disk     diskRecord
-	workDone uint64
 	// scriptCame says that the first stage's has been at work in this life, and so has left any files for the exports.
 	scriptCame bool
 }
@@ -166,7 +165,7 @@ func (a *archivist) HistoryBytes(heldBytes uint64) uint64 {
 // summary shows nothing until all the files of an earlier life are checked, as a part would understate what is safe.
 func (a *archivist) summary(now time.Time) *pb.ArchiveReport {
 	if !a.restored {
-		return &pb.ArchiveReport{WorkDone: a.workDone, HasScript: a.config.Script != nil}
+		return &pb.ArchiveReport{HasScript: a.config.Script != nil}
 	}
 	report := a.copies.Report(now)
 	a.scriptCame = a.scriptCame || (len(report.Stages) > 0 && report.Stages[0].Computes)
@@ -180,7 +179,7 @@ func (a *archivist) summary(now time.Time) *pb.ArchiveReport {
 		a.disk.exportStep, a.disk.exportedUpTo = report.ExportStep, report.ExportedUpTo
 	}
 	report.ExportStep, report.ExportedUpTo, report.Exports = a.disk.exportStep, a.disk.exportedUpTo, a.config.Exporter.Report()
-	report.Trouble, report.WorkDone = a.disk.trouble(), report.WorkDone+a.workDone
+	report.Trouble = a.disk.trouble()
 	a.copies.Assess(report.Trouble, a.disk.states, a.disk.results)
 	return report
 }

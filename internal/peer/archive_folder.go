@@ -38,7 +38,6 @@ func (a *archivist) restoreFolder(ctx context.Context) {
 				older = append(older, file)
 			} else {
 				a.restoreFile(ctx, k, file, false)
-				a.noteWork()
 			}
 		}
 	}
@@ -106,7 +105,6 @@ func (a *archivist) judgeAll(ctx context.Context, files []*checkpointstore.File,
 	for i, file := range files {
 		judging.Go(func() error {
 			verdicts[i] = judge(ctx, file.Snapshot)
-			a.noteWork()
 			return nil
 		})
 	}
@@ -118,12 +116,6 @@ func (a *archivist) hasRecent(stage uint32) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return int(stage) < len(a.stages) && len(a.stages[stage].shelf.States()) >= recentStates
-}
-
-func (a *archivist) noteWork() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.workDone++
 }
 
 // restoreFile takes up a file of the ledger's history, if it is whole or its fetch can go on.

@@ -117,9 +117,6 @@ func (m *Member) FetchCopy(now time.Time, c *Copy, holders []uint64) (asked []ui
 	return m.asked(f), now.Sub(f.gainedAt)
 }
 
-// Fetched counts the chunks that all fetches have gained. One that has started over adds none, as it may do so for ever.
-func (m *Member) Fetched() uint64 { return m.fetched }
-
 // Inflow is how many chunks a second the last copy that was fetched has had.
 func (m *Member) Inflow() float64 { return m.cache.inflow.chunksPerS }
 

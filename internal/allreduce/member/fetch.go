@@ -42,7 +42,6 @@ type fetch struct {
 	wantedUntil  time.Time
 	wantedInStep uint64
 	gainedAt     time.Time
-	fetched      *uint64 // its member's count
 	// A fetch that is rationed may ask for so many more chunks.
 	credit     float64
 	rationedAt time.Time
@@ -120,7 +119,7 @@ func (m *Member) asked(f *fetch) (holders []uint64) {
 }
 
 func (m *Member) newFetch(now time.Time, receipt *pb.Receipt) *fetch {
-	f := &fetch{name: vector.Digest(receipt.Digest).Short(), batch: batchChunks, gainedAt: now, fetched: &m.fetched, credit: math.Inf(1)}
+	f := &fetch{name: vector.Digest(receipt.Digest).Short(), batch: batchChunks, gainedAt: now, credit: math.Inf(1)}
 	f.add(m.Holders(receipt))
 	return f
 }
@@ -375,7 +374,6 @@ func (f *fetch) gain(now time.Time, r *Result, from *holder, chunk int, data []b
 	}
 	if !f.wary {
 		f.spent += min(now.Sub(f.gainedAt), holderPatience)
-		*f.fetched++
 	}
 	f.gainedAt = now
 	from.share++

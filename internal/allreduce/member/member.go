@@ -48,8 +48,6 @@ type Member struct {
 	letters   []Letter
 	stirred   bool
 	reading   bool
-
-	fetched uint64
 }
 
 // New returns a member that has heard nothing yet.

@@ -193,7 +193,7 @@ func (s *Stage) states() []*shelf.Item {
 
 // Report says what the archive has. Its host adds what it knows of its disk.
 func (a *Archive) Report(now time.Time) *pb.ArchiveReport {
-	report := &pb.ArchiveReport{WorkDone: a.member.Fetched()}
+	report := &pb.ArchiveReport{}
 	for index, s := range a.advised() {
 		standing := s.Replica.Standing(now)
 		standing.Spans, s.objectedAt = s.synced(standing.Spans), standing.Objection.GetCompared().GetStep()
