@@ -134,7 +134,7 @@ func TestAStageGetsPastTheResultOfALiarThatWasAloneInIt(t *testing.T) {
 // Mallory hands in as soon as a step opens, with the largest weight that the run allows, and names a result of NaNs.
 // The three honest trainers are still computing when the deadline passes.
 func TestNoTrainerIsGivenTheNaNsOfALiarThatIsTheOnlyMember(t *testing.T) {
-	for bound, want := range map[string]string{"--max-norm=2000": "was aborted", "--max-norm=0": "has the norm NaN"} {
+	for bound, want := range map[string]string{"--max-norm=2000": "was aborted", "--max-norm=0": "a step needs half"} {
 		t.Run(bound, func(t *testing.T) {
 			t.Parallel()
 			s := &siege{swarm: newSwarm(t, testkit.CoordinatorAddress(t), "--max-weight=4", bound, "--deadline=3s")}
