@@ -163,6 +163,16 @@ def test_no_edition_changes_the_model_or_the_tokenizer(tmp_path, swarm_of):
     assert wrap(ada, job_of(tmp_path, learning_rate=0.5)).steps == 1
 
 
+def test_the_first_trainer_must_have_the_model_that_init_had(tmp_path, swarm_of):
+    (first := tmp_path / "first").mkdir()
+    trial.write_first(job := job_of(tmp_path, small("llama")), first, with_weights=True)
+    _, ada = swarm_of(None, "ada", weights=first)
+    edit_config(tmp_path, hidden_act="relu")
+    with pytest.raises(swarmweave.WrongRecipe, match=r"first weights do not fit: fixed\.model_config is"):
+        wrap(ada, job_of(tmp_path))
+    assert step(wrap(ada, job))
+
+
 def test_a_run_goes_on_that_began_without_naming_its_model(tmp_path, swarm_of):
     job, (_, ada) = job_of(tmp_path, small("llama")), swarm_of(None, "ada")
     step(wrap(ada, job, {name: job.agreed[name] for name in ("data", "seed", "rows")}))

@@ -128,6 +128,11 @@ func fitOverlap(stage *pb.Recipe_Stage, others *pb.Recipe, run *pb.Settings) err
 // Where the file has a frozen base, what is trained on top of it may be new, as adapters are.
 func fitWeights(stage *pb.Recipe_Stage, file *pb.WeightsFile) error {
 	var differences []string
+	for _, name := range slices.Sorted(maps.Keys(file.Settings)) {
+		if own, has := stage.Settings[name]; has && own != file.Settings[name] {
+			differences = append(differences, fmt.Sprintf("%.120s is %.200s in place of %.200s", name, own, file.Settings[name]))
+		}
+	}
 	given := byName(file.Tensors)
 	hasBase := hasBase(stage)
 	for _, tensor := range stage.Tensors {

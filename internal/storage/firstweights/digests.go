@@ -189,7 +189,7 @@ func digestFor(given, weight *pb.Tensor) []byte {
 // AddDigests completes what Describe has returned.
 func (w *Weights) AddDigests(described *pb.WeightsFile) (err error) {
 	state, _ := json.Marshal(w.state) // it was read as JSON
-	described.OptimizerState = string(state)
+	described.OptimizerState, described.Settings = string(state), w.settings
 	for _, t := range w.tensors {
 		if weightOf(t.Name) != t.Name {
 			described.OptimizerTensors = append(described.OptimizerTensors, &pb.Tensor{Name: t.Name, Shape: t.Shape})

@@ -37,6 +37,8 @@ type Weights struct {
 	// state has what the optimizer keeps for a weight besides tensors.
 	state map[string]json.RawMessage
 	files []*os.File
+	// settings name the model that the weights are for, where the files say so.
+	settings map[string]string
 }
 
 // An optimizerState is the part of the optimizer's metadata that belongs to the weights.
@@ -50,7 +52,7 @@ func Open(path string) (*Weights, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Weights{state: map[string]json.RawMessage{}, places: map[string]int{}}
+	w := &Weights{state: map[string]json.RawMessage{}, places: map[string]int{}, settings: map[string]string{}}
 	if err := w.addAll(model); err != nil {
 		w.Close()
 		return nil, err
@@ -99,6 +101,9 @@ func (w *Weights) add(path string) error {
 		}
 	}
 	for key, text := range contents.Metadata {
+		if strings.HasPrefix(key, "fixed.") {
+			w.settings[key] = text
+		}
 		var optimizer optimizerState
 		if strings.HasSuffix(key, optimizerKey) && json.Unmarshal([]byte(text), &optimizer) == nil {
 			maps.Copy(w.state, optimizer.State)

@@ -33,7 +33,8 @@ class Job:
         # What all trainers must agree on, beside what any recipe has.
         self.agreed: dict[str, object] = {"data": index.digest(), "seed": settings.seed, rows: settings.rows}
         written, _ = PreTrainedConfig.get_config_dict(settings.model, revision=settings.revision)
-        self.agreed |= {"fixed.model_config": fingerprint(written), "fixed.data_tokenizer": index.tokenizer}
+        self.identity = {"fixed.model_config": fingerprint(written), "fixed.data_tokenizer": index.tokenizer}
+        self.agreed |= self.identity
 
     def fetch(self, kind: Any, **options: Any) -> Any:
         return fetch(kind, self.settings.model, revision=self.settings.revision, **options)

@@ -60,7 +60,8 @@ def write_first(job: Job, folder: Path, *, with_weights: bool) -> None:
         first = first_model(job) if with_weights else model
         _take_weights(model, first.state_dict())
         weights = Part(model, *job.optimize(model)).weights()
-        save_file({name: w.contiguous() for name, w in weights.items()}, folder / "model.safetensors", {"format": "pt"})
+        named = {"format": "pt"} | job.identity  # so that the run's first trainer cannot bring another model
+        save_file({name: weight.contiguous() for name, weight in weights.items()}, folder / "model.safetensors", named)
         for companion in job.companions():
             companion.save_pretrained(folder)
         wanted = _logits(first, tokens)  # only now, as RWKV changes its weights when it is evaluated
