@@ -49,6 +49,27 @@ SIZES = {
 }
 SMALL = {name: size for size, names in SIZES.items() for name in names.split()}
 SMALL |= {"is_decoder": True, "output_router_logits": True}
+# What some families need besides, so that their sizes fit each other.
+OWN: dict[str, dict[str, Any]] = {
+    "dots1": {"n_shared_experts": 1},
+    "falcon_h1": {"mamba_d_ssm": 128},
+    "gpt_neo": {"attention_types": [[["global", "local"], 2]]},
+    "lfm2_moe": {"layer_types": ["conv", "full_attention"] * 2},
+    "mamba2": {"num_heads": 8},
+    "mimo_v2_flash": {"num_key_value_heads": 2},
+    "reformer": {
+        "axial_pos_embds_dim": [32, 32],
+        "axial_pos_shape": [4, 4],
+        "attn_layers": ["local"] * 4,
+        "local_attn_chunk_length": 4,
+        "hidden_dropout_prob": 0.0,  # it seeds its dropout by itself
+        "local_attention_probs_dropout_prob": 0.0,
+    },
+    "xmod": {"default_language": "en_XX"},
+    "zamba": {"num_hidden_layers": 8, "attention_hidden_size": 128},
+    "zamba2": {"layers_block_type": ["mamba", "hybrid"] * 2, "attention_hidden_size": 128},
+    "zaya": {"num_experts_per_tok": 1},
+}
 
 
 def shrunk(config: Any) -> dict[str, Any]:
@@ -61,7 +82,7 @@ def shrunk(config: Any) -> dict[str, Any]:
 
 
 def save(family: str, folder: Path) -> Job:
-    config = AutoConfig.for_model(family, **shrunk(AutoConfig.for_model(family)))
+    config = AutoConfig.for_model(family, **shrunk(AutoConfig.for_model(family)) | OWN.get(family, {}))
     with torch.device("meta"):
         if (count := AutoModelForCausalLM.from_config(config).num_parameters()) > MOST_WEIGHTS:
             raise ValueError(f"it still has {count:,} weights")
@@ -91,12 +112,18 @@ def train(job: Job, folder: Path, tokens: torch.Tensor) -> float | None:
         return next(receipt.loss for receipt in swarm.receipts() if not receipt.aborted)
 
 
+def own_pass(model: Any, tokens: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor | None]:
+    torch.manual_seed(2)  # the same dropout as the trainer's
+    labels = None if model.config.model_type == "git" else tokens  # whose own loss needs an image
+    output = model.train()(input_ids=tokens, labels=labels, use_cache=False)
+    return output.logits, output.loss
+
+
 def judge(family: str, folder: Path) -> tuple[str, str]:
     try:
         tokens = (job := save(family, folder)).microbatch(0)
         named = AutoModelForCausalLM.from_pretrained(folder / "model", dtype=torch.float32)
-        torch.manual_seed(2)  # the same dropout as the trainer's
-        own = named.train()(input_ids=tokens, labels=tokens, use_cache=False)
+        own, own_loss = own_pass(named, tokens)
         wanted = named.eval()(input_ids=tokens, use_cache=False).logits
     except Exception as error:
         return UNBUILT, f"{type(error).__name__}: {error}"
@@ -110,10 +137,10 @@ def judge(family: str, folder: Path) -> tuple[str, str]:
     for loader in (kind, AutoModelForCausalLM):
         found = loader.from_pretrained(folder / "export")(input_ids=tokens, use_cache=False).logits
         torch.testing.assert_close(found, wanted)
-    entropy, wanted_loss = torch.nn.functional.cross_entropy, own.loss
-    if wanted_loss.isclose(entropy(own.logits[0], tokens[0])):  # such a family expects its labels to be shifted
-        wanted_loss = entropy(own.logits[0, :-1], tokens[0, 1:])
-    torch.testing.assert_close(loss, wanted_loss.item(), rtol=1e-5, atol=0)
+    entropy = torch.nn.functional.cross_entropy
+    if own_loss is None or own_loss.equal(entropy(own[0], tokens[0])):  # the latter expects its labels to be shifted
+        own_loss = entropy(own[0, :-1], tokens[0, 1:])
+    torch.testing.assert_close(loss, own_loss.item(), rtol=1e-5, atol=0)
     return SAME, ""
 
 

@@ -11,6 +11,7 @@ import transformers
 from safetensors.torch import load_file, save_file
 from transformers import AutoModelForCausalLM
 
+import families
 import swarmweave
 from life import serving, tiny
 from swarmweave.torch import Optimizer, Stage
@@ -93,6 +94,16 @@ def test_the_first_weights_with_an_exports_files_are_the_named_model(tmp_path, s
     wanted = AutoModelForCausalLM.from_pretrained(tmp_path / "model", dtype=torch.float32)(TOKENS).logits
     for kind in (getattr(transformers, json.loads(written)["architectures"][0]), AutoModelForCausalLM):
         torch.testing.assert_close(kind.from_pretrained(export)(TOKENS).logits, wanted, rtol=0, atol=1e-6)
+
+
+@pytest.mark.parametrize("family", ["gpt2", "camembert", "qwen3_5_moe"])
+def test_a_family_comes_out_of_a_run_as_it_went_in(tmp_path, family):
+    assert families.judge(family, tmp_path) == (families.SAME, "")
+
+
+def test_a_family_with_another_kind_of_loss_is_refused(tmp_path):
+    verdict, why = families.judge("prophetnet", tmp_path)
+    assert verdict == families.REFUSED and "its own loss" in why
 
 
 @pytest.mark.parametrize("is_given", [False, True])

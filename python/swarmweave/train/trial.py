@@ -12,7 +12,7 @@ from safetensors import safe_open
 from safetensors.torch import save_file
 
 from ..errors import Error
-from ..torch import Part
+from ..torch import Part, causal_lm
 from .job import Job
 from .model import fetch, first_line
 
@@ -67,6 +67,7 @@ def write_first(job: Job, folder: Path, *, with_weights: bool) -> None:
         wanted = _logits(first, tokens)  # only now, as RWKV changes its weights when it is evaluated
         _compare(_logits(model, tokens), wanted, "built from its configuration")
         _check_causal(model, tokens)
+        _check_loss(job, model, tokens)
         del model, first, weights
         _compare(_logits(load_export(folder), tokens), wanted, "loaded from an export")
 
@@ -116,6 +117,18 @@ def _logits(model: Any, tokens: torch.Tensor) -> torch.Tensor:
 def _compare(found: torch.Tensor, wanted: torch.Tensor, how: str) -> None:
     if not (gap := (found - wanted).norm()) <= ROUNDING * wanted.norm():
         raise Error(f"when it is {how}, its logits are off by {gap / wanted.norm():.2%}")
+
+
+@torch.no_grad()
+def _check_loss(job: Job, model: Any, tokens: torch.Tensor) -> None:
+    try:
+        own = model(input_ids=tokens, labels=tokens, use_cache=False)
+    except ValueError:  # it has no loss for text alone
+        return
+    added = job.whole_loss(model, tokens)[0] - job.loss(own.logits, tokens)[0]
+    unshifted = torch.nn.functional.cross_entropy(own.logits[0], tokens[0])  # BART's kind leaves that to its caller
+    if not any(own.loss.isclose(ours) for ours in (causal_lm.loss(own.logits, tokens)[0] + added, unshifted)):
+        raise Error("its own loss is not that of each next token: train it with a script of your own")
 
 
 def _check_causal(model: Any, tokens: torch.Tensor) -> None:
