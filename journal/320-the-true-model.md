@@ -13,10 +13,17 @@ That folder is loaded by the class that its config names. All three must give th
 
 `init` holds two float32 copies of the model, where it held one in the file's type.
 
+It also refuses a model that sees ahead, or whose own loss is not that of each next token.
+
+`scripts/families.py` took the 189 families of transformers 5.23.0, shrunk and saved in bfloat16, through this trial, a real step and an export. FIGURES
+The script found ProphetNet, whose loss over several tokens was replaced without a word. Its first version also accused Qwen3.5's experts, by a chance equality in its own check, and Reformer, which seeds its own dropout.
+
 ## The recipe fixes the config and the tokenizer
 
 - *Make every `config.` setting lasting.* That would cover older runs, and name the key that differs. But those settings include the defaults of the installed transformers, so an edition could no longer upgrade it.
 - *A digest of `config.json` as it is written.* Taken. An older run lacks it, and so goes on unchecked.
+
+That alone let the first trainer choose the model. So the first weights name both digests in their metadata, and a first recipe that has others is refused.
 
 ## An export has its own edition's files
 

@@ -1,6 +1,10 @@
 """The model that a run begins with is the one that was named, and an export is the one that was trained."""
 
+import http.server
 import json
+import os
+import re
+import subprocess
 import sys
 import threading
 from functools import partial
@@ -144,6 +148,20 @@ def test_init_pins_data_that_a_server_could_replace(tmp_path):
             Job(settings.read(tmp_path / "train.toml"))
 
 
+@pytest.mark.parametrize(("status", "ending"), [(404, "None"), (403, "cannot load the generation_config.json")])
+def test_only_a_hub_that_says_so_has_no_generation_config(tmp_path, status, ending):
+    class Hub(http.server.BaseHTTPRequestHandler):
+        def do_HEAD(self):
+            self.send_error(status)
+
+    code = "from swarmweave.train import model; print(model.generation_config('ada/model', 'main'))"
+    with serving.Server(Hub) as server:
+        env = {name: value for name, value in os.environ.items() if not re.search("^HF_|_proxy$", name, re.I)}
+        env |= {"HF_ENDPOINT": server.url, "HF_HOME": str(tmp_path)}
+        done = subprocess.run([sys.executable, "-c", code], env=env, capture_output=True, text=True)
+    assert ending in (done.stderr + done.stdout).splitlines()[-1]
+
+
 def wrap(peer, job, agreed=None):
     part = job.build(0, CPU)
     return Optimizer(peer, part.module, part.optimizer, part.scheduler, settings=agreed or job.agreed)
@@ -232,22 +250,13 @@ def test_a_token_that_the_model_lacks_matters_only_if_it_occurs(tmp_path):
     assert f"has token {space}, and the model's last is {space - 1}" in init(tmp_path)
 
 
-def test_a_pipelines_first_pass_over_new_data_is_whole(tmp_path, swarm_of, together, monkeypatch):
-    sizes = {"stages": 2, "microbatches": 1, "rows": 10}
-    job_of(tmp_path, small("llama"))
-    (tmp_path / "b.txt").write_text("a" * 16 * 40)
-    main(
-        [
-            "shard",
-            f"{tmp_path}/b.txt",
-            f"--model={tmp_path}/model",
-            f"--to={tmp_path}/new",
-            "--length=16",
-            "--held-out=0",
-        ]
-    )
-    swarm, *_ = swarm_of(None, stages=2, microbatches=1, activation_bytes=1 << 16)
-    peers, lock, read = [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")], threading.Lock(), []
+PIPELINE = {"stages": 2, "microbatches": 1, "rows": 10}
+
+
+@pytest.fixture
+def after_two_steps(tmp_path, swarm_of, together, monkeypatch):
+    """Trains a pipeline with the first edition's settings, and gives its peers once they wait for the next."""
+    stages, lock = [], threading.Lock()
 
     def build(*arguments, build=Job.build, **options):
         with lock:  # transformers builds in only one thread
@@ -257,16 +266,45 @@ def test_a_pipelines_first_pass_over_new_data_is_whole(tmp_path, swarm_of, toget
         with pytest.raises(swarmweave.WrongRecipe):
             list(iter(stage.step, None))
 
-    stages = []  # the first edition's must stay to save their states
+    def begin(**more):
+        jobs = [job_of(tmp_path, model, steps=2, **PIPELINE, **more) for model in (small("llama"), None)]
+        size = organiser._pipeline_flags(jobs[0])[-1].removeprefix("--activation-bytes=")
+        swarm, *_ = swarm_of(None, stages=2, microbatches=1, activation_bytes=size)
+        together(loops.train, jobs, peers := [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")])
+        swarm.control("set", recipe_from="ada")
+        together(give_way, stages)
+        return peers
+
     monkeypatch.setattr(loops, "Stage", lambda *given, **more: stages.append(new := Stage(*given, **more)) or new)
     monkeypatch.setattr(Job, "build", build)
-    together(loops.train, [job_of(tmp_path, steps=2, **sizes) for _ in peers], peers)
-    swarm.control("set", recipe_from="ada")
-    together(give_way, stages)
-    jobs = [job_of(tmp_path, steps=6, data="new", **sizes) for _ in peers]
+    return begin
+
+
+def test_a_pipelines_first_pass_over_new_data_is_whole(tmp_path, after_two_steps, together, monkeypatch):
+    peers, read = after_two_steps(), []
+    (text := tmp_path / "b.txt").write_text("a" * 16 * 40)
+    main(["shard", str(text), f"--model={tmp_path}/model", f"--to={tmp_path}/new", "--length=16", "--held-out=0"])
+    jobs = [job_of(tmp_path, steps=6, data="new", **PIPELINE) for _ in peers]
     monkeypatch.setattr(jobs[0], "samples", lambda rows: read.extend(rows := [*rows]) or Job.samples(jobs[0], rows))
     together(loops.train, jobs, peers)
     assert sorted(read[:40]) == list(range(40))
+
+
+class OverlapIsFixed(Exception):
+    pass
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"codec": "none"}, pytest.param({"overlap": True}, marks=pytest.mark.xfail(strict=True, raises=OverlapIsFixed))],
+)
+def test_a_pipeline_trains_on_with_another_codec_or_overlap(tmp_path, after_two_steps, together, change):
+    peers = after_two_steps(codec="compact")
+    try:
+        together(loops.train, [job_of(tmp_path, steps=4, **PIPELINE, **change) for _ in peers], peers)
+    except swarmweave.WrongRecipe as refusal:
+        raise OverlapIsFixed if "overlap is true, not false" in str(refusal) else refusal from None
+    assert min(peer.status().step for peer in peers) >= 4
 
 
 FOLLOWER = """

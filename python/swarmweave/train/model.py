@@ -65,7 +65,12 @@ def generation_config(name: str, revision: str) -> Any | None:
     try:
         return GenerationConfig.from_pretrained(name, revision=revision)
     except OSError as error:
-        status = getattr(getattr(error.__cause__, "response", None), "status_code", None)
-        if status == 404 or (is_offline_mode() and not Path(name).is_dir()):
+        if _is_not_found(error) or (is_offline_mode() and not Path(name).is_dir()):
             return None
         raise Error(f"cannot load the generation_config.json of {name}: {first_line(error)}") from error
+
+
+def _is_not_found(error: BaseException | None) -> bool:
+    """A mirror's 404 lacks the hub's own headers, and so comes wrapped as a failure to connect."""
+    status = getattr(getattr(error, "response", None), "status_code", None)
+    return error is not None and (status == 404 or _is_not_found(error.__cause__))

@@ -58,7 +58,9 @@ def _pins(job: Job) -> dict[str, str]:
 
 def _pipeline_flags(job: Job) -> list[str]:
     with torch.no_grad():
-        size = activation_bytes(job.build(0, torch.device("cpu")).module({"input_ids": job.microbatch(0)}), job.codec)
+        activation = job.build(0, torch.device("cpu")).module({"input_ids": job.microbatch(0)})
+    # A run takes up to twice its size, and a later edition may have no codec.
+    size = max(activation_bytes(activation, job.codec), activation_bytes(activation) // 2 + 1)
     flags = {"stages": job.settings.stages, "microbatches": job.settings.microbatches, "activation-bytes": size}
     return [f"--{name}={value}" for name, value in flags.items()]
 
