@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -61,9 +59,11 @@ type Database interface {
 
 // Found writes what a new run begins with.
 func Found(database Database, settings *pb.Settings) error {
-	if err := putSettings(database, settings); err != nil {
+	encoded, err := encode(settings)
+	if err != nil {
 		return err
 	}
+	database.Put(settingsKey, encoded)
 	database.Put(epochKey, number(0))
 	database.Put(firstStepKey(1), number(never))
 	for stage := range settings.Stages {
@@ -104,12 +104,7 @@ func Refound(database Database, coordinators uint32, clockMs uint64) (generation
 		return 0, 0, err
 	}
 	settings.Coordinators = coordinators
-	return epoch >> 10, max(1, numberIn(stored)>>10), putSettings(database, settings)
-}
-
-// putSettings has no bound on their size, which the first weights' tensors decide: they never pass through Raft's log.
-func putSettings(database Database, settings *pb.Settings) error {
-	encoded, err := proto.Marshal(settings)
-	database.Put(settingsKey, string(encoded))
-	return err
+	encoded, err := encode(settings)
+	database.Put(settingsKey, encoded)
+	return epoch >> 10, max(1, numberIn(stored)>>10), err
 }
