@@ -6,10 +6,10 @@
 
 **Found by** a model testing the clients from outside.
 
-**Cause.** `init` sized `--activation-bytes` by the first codec, and a run takes only twice that.
+**Cause.** `init` sized `--activation-bytes` by the first codec, and a trainer sends nothing larger.
 
-**Fix.** It gives at least half of the uncoded size.
+**Fix.** It gives the uncoded size.
 
 **Test.** `test_a_pipeline_trains_on_with_another_codec_or_overlap`.
 
-**Cost.** Placement takes an `int8` activation for twice its size, and a `compact` one for 3.6 times. What that does to speed was not measured. A run that exists keeps its size.
+**Cost.** Placement takes an `int8` activation for four times its size, and a `compact` one for seven times. What that does to speed was not measured. `init` still passes on an `--activation-bytes` of the organiser's own. A run that exists keeps its size.

@@ -59,8 +59,7 @@ def _pins(job: Job) -> dict[str, str]:
 def _pipeline_flags(job: Job) -> list[str]:
     with torch.no_grad():
         activation = job.build(0, torch.device("cpu")).module({"input_ids": job.microbatch(0)})
-    # A run takes up to twice its size, and a later edition may have no codec.
-    size = max(activation_bytes(activation, job.codec), activation_bytes(activation) // 2 + 1)
+    size = activation_bytes(activation)  # uncoded, as a later edition may have no codec
     flags = {"stages": job.settings.stages, "microbatches": job.settings.microbatches, "activation-bytes": size}
     return [f"--{name}={value}" for name, value in flags.items()]
 
