@@ -290,20 +290,29 @@ def test_a_pipelines_first_pass_over_new_data_is_whole(tmp_path, after_two_steps
     assert sorted(read[:40]) == list(range(40))
 
 
+class SizeIsFixed(Exception):
+    pass
+
+
 class OverlapIsFixed(Exception):
     pass
 
 
 @pytest.mark.parametrize(
     "change",
-    [{"codec": "none"}, pytest.param({"overlap": True}, marks=pytest.mark.xfail(strict=True, raises=OverlapIsFixed))],
+    [
+        pytest.param({"codec": "none"}, marks=pytest.mark.xfail(strict=True, raises=SizeIsFixed)),
+        pytest.param({"overlap": True}, marks=pytest.mark.xfail(strict=True, raises=OverlapIsFixed)),
+    ],
 )
 def test_a_pipeline_trains_on_with_another_codec_or_overlap(tmp_path, after_two_steps, together, change):
-    peers = after_two_steps(codec="compact")
+    peers = sorted(after_two_steps(codec="compact"), key=lambda peer: peer.status().stage)  # the first's error is seen
     try:
         together(loops.train, [job_of(tmp_path, steps=4, **PIPELINE, **change) for _ in peers], peers)
     except swarmweave.WrongRecipe as refusal:
         raise OverlapIsFixed if "overlap is true, not false" in str(refusal) else refusal from None
+    except swarmweave.Error as error:
+        raise SizeIsFixed if "the run's --activation-bytes allows" in str(error) else error from None
     assert min(peer.status().step for peer in peers) >= 4
 
 

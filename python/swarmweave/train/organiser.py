@@ -58,8 +58,7 @@ def _pins(job: Job) -> dict[str, str]:
 
 def _pipeline_flags(job: Job) -> list[str]:
     with torch.no_grad():
-        activation = job.build(0, torch.device("cpu")).module({"input_ids": job.microbatch(0)})
-    size = activation_bytes(activation)  # uncoded, as a later edition may have no codec
+        size = activation_bytes(job.build(0, torch.device("cpu")).module({"input_ids": job.microbatch(0)}), job.codec)
     flags = {"stages": job.settings.stages, "microbatches": job.settings.microbatches, "activation-bytes": size}
     return [f"--{name}={value}" for name, value in flags.items()]
 
