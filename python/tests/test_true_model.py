@@ -1,5 +1,6 @@
 """The model that a run begins with is the one that was named, and an export is the one that was trained."""
 
+import contextlib
 import http.server
 import json
 import os
@@ -334,7 +335,11 @@ def test_an_export_has_the_config_of_its_own_step(tmp_path, swarm_of):
         swarm.control("set", recipe_from="ada")  # which makes a checkpoint
         with pytest.raises(swarmweave.WrongRecipe):
             step(optimizer), step(optimizer)
-        swarm.export(tmp_path / activation, step=number)
+        until(lambda: is_held(activation, number))
+
+    def is_held(name, step):  # a refused script audits nothing, so only an export that names its step is made
+        with contextlib.suppress(swarmweave.Error):
+            return exported(name, step)
 
     def follow(activation):
         return swarm.add_archive(sys.executable, "-c", FOLLOWER, tmp_path, activation)
