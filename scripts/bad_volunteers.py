@@ -157,8 +157,6 @@ def run(trial: Trial) -> Outcome:
     if trial.stages > 1:
         size = activation_bytes(torch.empty(SAMPLES, lm.CONTEXT, lm.WIDTH))
         microbatches = 3 * trial.peers // trial.stages
-        # Otherwise one peer often takes all of a step, as these microbatches are over before any load is reported.
-        settings["sharing"] = "equal"
         settings |= {
             "stages": trial.stages,
             "microbatches": microbatches,

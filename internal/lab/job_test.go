@@ -14,7 +14,8 @@ import (
 func TestTheRealJobPutsOutItsBadVolunteersAndNobodyElse(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()
-	printed, err := labRun(t, "bad-volunteers-16.yaml", out).CombinedOutput()
+	// The planner would rest peers whose links read low on a busy machine, and one that rests cannot misbehave.
+	printed, err := labRun(t, "bad-volunteers-16.yaml", out, "--placement", "random").CombinedOutput()
 	mustHavePassed(t, printed, err)
 	var report check.Report
 	testkit.Check(t, json.Unmarshal(testkit.Must(os.ReadFile(filepath.Join(out, check.ReportName))), &report))

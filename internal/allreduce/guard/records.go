@@ -61,7 +61,7 @@ func (s *Step) Close(peers []Peer, outcome Outcome) (*pb.Guard, []Measure) {
 			s.alarm(record, offences[seat])
 			record.Alarms++
 			charge(record, causes[seat])
-		} else if p.contributes() && outcome.Digest != nil && !s.isComplainedOf(next, p.ID) {
+		} else if p.contributes() && outcome.Digest != nil && !s.isUncleared(next, p) {
 			noteSound(record, p.Weight, found.logSize)
 			s.noteWeight(record, found.hasOddWeight)
 		}

@@ -17,8 +17,8 @@ const (
 	complaintSteps = 8
 	// One witness's word lowers the logarithm of the usual size by at most this in a step.
 	loneFall = 0.02
-	// A lone sender's leap is believed after so many steps, as the others may be hung.
-	leapSteps = 4
+	// A lone sender's leap is believed after so many steps, as the others may be hung. It takes more if the sender has been seen to be wild.
+	leapSteps, suspectsLeapSteps = 4, 32
 )
 
 // A sender is a peer that neighbours on one side say they have had values from.
@@ -40,8 +40,12 @@ type wildSender struct {
 func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual *pb.Guard_Usual, wild []wildSender) {
 	senders := sendersOf(peers, backward)
 	sizes := standardSizes(senders, last)
-	if len(sizes) == 0 || s.isLoneLeap(peers, sizes, last) {
+	if len(sizes) == 0 {
 		return proto.CloneOf(last), nil
+	}
+	if busy := busyUpTo(senders, math.Inf(1)); s.isLoneLeap(peers, busy, last) {
+		usual = proto.CloneOf(last)
+		return usual, s.hearOfLeap(usual, busy[0], backward)
 	}
 	middle, tolerated := median(sizes), tolerance(last)
 	usual = passedOn(senders, middle, last)
@@ -50,31 +54,69 @@ func (s *Step) screen(peers []Peer, last *pb.Guard_Usual, backward bool) (usual 
 		middle, usual.LogSize = max(middle, float64(last.LogSize)), max(usual.LogSize, last.LogSize-loneFall)
 	}
 	for _, one := range senders {
-		earlier, witness := takeComplaint(usual, one.ID), one.words[0].Witness
-		if one.lower <= middle+tolerated {
-			continue
+		if one.lower > middle+tolerated {
+			wild = append(wild, s.hearOfWild(usual, one, backward)...)
+		} else {
+			takeComplaint(usual, one.ID)
 		}
-		if len(one.words) == 1 && (earlier == nil || earlier.Witness == witness) {
-			usual.Complaints = append(usual.Complaints, &pb.Guard_Complaint{Sender: one.ID, Witness: witness, Step: s.number})
-			continue
-		}
-		causes := []uint64{one.Sources.Forward}
-		if backward {
-			causes = append(causes, one.Sources.Backward)
-		}
-		wild = append(wild, wildSender{one.seat, causes})
 	}
 	return usual, wild
 }
 
+// hearOfWild returns the sender if two neighbours have now said that it is wild, and else notes a complaint.
+func (s *Step) hearOfWild(usual *pb.Guard_Usual, one sender, backward bool) []wildSender {
+	if earlier := takeComplaint(usual, one.ID); len(one.words) == 1 && (earlier == nil || earlier.Witness == one.words[0].Witness) {
+		s.complain(usual, one)
+		return nil
+	}
+	causes := []uint64{one.Sources.Forward}
+	if backward {
+		causes = append(causes, one.Sources.Backward)
+	}
+	return []wildSender{{one.seat, causes}}
+}
+
+// hearOfLeap holds a lone leap against its sender if others' sizes have been as usual since its last: the stage has then not risen.
+func (s *Step) hearOfLeap(usual *pb.Guard_Usual, one sender, backward bool) []wildSender {
+	switch since := s.lastWildStep(usual, one.ID); {
+	case since == 0:
+		s.complain(usual, one)
+	case since <= usual.Step:
+		return s.hearOfWild(usual, one, backward)
+	}
+	return nil
+}
+
+func (s *Step) complain(usual *pb.Guard_Usual, one sender) {
+	usual.Complaints = append(usual.Complaints, &pb.Guard_Complaint{Sender: one.ID, Witness: one.words[0].Witness, Step: s.number})
+}
+
+// lastWildStep is that of a sender's open complaint, or else of an alarm for wild values that has yet to fade, or 0.
+func (s *Step) lastWildStep(usual *pb.Guard_Usual, id uint64) uint64 {
+	if i := slices.IndexFunc(usual.Complaints, func(c *pb.Guard_Complaint) bool { return c.Sender == id }); i >= 0 {
+		return usual.Complaints[i].Step
+	}
+	if record := s.records[id]; record.GetOffence() == pb.Offence_OFFENCE_ACTIVATIONS {
+		return record.AlarmStep
+	}
+	return 0
+}
+
 // isLoneLeap reports whether one of several members has had all the microbatches, and has sent far more than was usual. Only another's
 // can show whether that is a true spike. If it became the standard, its like would be tolerated from then on.
-func (s *Step) isLoneLeap(peers []Peer, sizes []float64, last *pb.Guard_Usual) bool {
-	if len(sizes) > 1 || last == nil || last.Step+leapSteps < s.number {
+func (s *Step) isLoneLeap(peers []Peer, busy []sender, last *pb.Guard_Usual) bool {
+	if len(busy) > 1 || last == nil {
+		return false
+	}
+	patience, since := uint64(leapSteps), s.lastWildStep(last, busy[0].ID)
+	if s.records[busy[0].ID].GetOffence() == pb.Offence_OFFENCE_ACTIVATIONS || (since > 0 && since <= last.Step) {
+		patience = suspectsLeapSteps
+	}
+	if last.Step+patience < s.number {
 		return false
 	}
 	members := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.IsMember })
-	return len(members) > 1 && sizes[0] > float64(last.LogSize)+tolerance(last)
+	return len(members) > 1 && busy[0].upper > float64(last.LogSize)+tolerance(last)
 }
 
 func (s *Step) hasLapsed(c *pb.Guard_Complaint) bool { return c.Step+complaintSteps < s.number }
@@ -88,10 +130,17 @@ func takeComplaint(usual *pb.Guard_Usual, sender uint64) (complaint *pb.Guard_Co
 	return complaint
 }
 
-// isComplainedOf reports whether this step, though it has raised no alarm, is no sign that a key is sound.
-func (s *Step) isComplainedOf(next *pb.Guard, id uint64) bool {
-	isNew := func(c *pb.Guard_Complaint) bool { return c.Sender == id && c.Step == s.number }
-	return slices.ContainsFunc(next.Forward.GetComplaints(), isNew) || slices.ContainsFunc(next.Backward.GetComplaints(), isNew)
+// isUncleared reports whether this step, though it has raised no alarm, is no sign that a key is sound: a neighbour has complained
+// of it, or what it sent could not be judged.
+func (s *Step) isUncleared(next *pb.Guard, p Peer) bool {
+	isNew := func(c *pb.Guard_Complaint) bool { return c.Sender == p.ID && c.Step == s.number }
+	return slices.ContainsFunc(p.Sightings, func(word Sighting) bool {
+		usual := next.Forward
+		if word.Backward {
+			usual = next.Backward
+		}
+		return word.Measured > 0 && (usual.GetStep() != s.number || slices.ContainsFunc(usual.GetComplaints(), isNew))
+	})
 }
 
 func sendersOf(peers []Peer, backward bool) (senders []sender) {

@@ -99,6 +99,36 @@ func TestALoneSendersLeapIsBelievedOnlyAfterAWhile(t *testing.T) {
 	}
 }
 
+// On a busy machine, one peer often has all of a step's microbatches.
+func TestStepsAloneDoNotClearAWildSender(t *testing.T) {
+	for _, alone := range []int{2, 6} {
+		g := hear(0, settled(), 2, append(sound(1), sound(2)...)...)
+		for step := range 3 * (1 + alone) {
+			if step%(1+alone) == 0 {
+				g = hear(1+step, g, 2, append(both(1, 20), both(2, 2)...)...)
+			} else {
+				g = hear(1+step, g, 1, both(1, 20)...)
+			}
+		}
+		if len(g.Suspensions) != 1 || g.Suspensions[0].Id != 1 {
+			t.Errorf("with %d steps alone in a row, the suspensions are %v", alone, g.Suspensions)
+		}
+	}
+}
+
+func TestAWildSenderIsFoundWhereSendersTakeTurns(t *testing.T) {
+	for othersSize, want := range map[float64]int{2: 1, 20: 0} { // in the latter the whole stage has risen
+		g := hear(0, settled(), 2, append(sound(1), sound(2)...)...)
+		for turn := range 10 {
+			g = hear(2*turn+1, g, 2, both(1, 20)...)
+			g = hear(2*turn+2, g, 2, both(2, othersSize)...)
+		}
+		if len(g.Suspensions) != want || alarmsOf(g, 2) > 0 {
+			t.Errorf("beside a size of %g, the guard is %v", othersSize, g)
+		}
+	}
+}
+
 func TestOneWitnessOfTheStandardHasNobodySuspended(t *testing.T) {
 	for _, busy := range []int{2, 5} {
 		g := settled()
