@@ -64,7 +64,7 @@ type Member struct {
 	Name   string `json:"name"`
 	Group  int    `json:"group"`
 	HandIn string `json:"hand_in"`
-	// Weight is that with which it was averaged. ClaimedWeight is what it had handed in, if that was more.
+	// Weight is that with which it was averaged. ClaimedWeight is what it had handed in, if an earlier release cut that.
 	Weight        float64 `json:"weight"`
 	ClaimedWeight float64 `json:"claimed_weight,omitempty"`
 	// In a training run: its norm over the most that is usual for its weight, and its cosine to the others' gradients.

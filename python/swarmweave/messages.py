@@ -59,7 +59,7 @@ class Run(Message):
 class Member(Message):
     """One contribution to an average. `hand_in` names its values, and `bits` is how finely it sent them.
 
-    It was averaged with `weight`. If it had handed in more, that is `claimed_weight`. In a training run, `size` is its
+    It was averaged with `weight`. Only old receipts have a larger `claimed_weight`. In a training run, `size` is its
     norm over the most that is usual for its weight, and `agreement` its cosine to the other members' gradients.
     """
 
