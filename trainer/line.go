@@ -104,6 +104,7 @@ func (m *message) do(pass Pass) {
 			m.head.InputSize = math.MaxFloat32
 		}
 	}
+	m.Task.Lose = func() { m.head.Lost = true }
 	m.Task.Code = func(tensors ...Coded) { m.head.Coded = slices.Clone(tensors) }
 	m.output = pass(m.Event, *m.Task, m.input)
 }

@@ -316,6 +316,8 @@ type Task struct {
 	MostSize float32 `json:"most_size,omitempty"`
 	// Measured is for a Pass to tell that size, whether or not it takes the input. It is nil in a peer.
 	Measured func(size float64) `json:"-"`
+	// Lose is for a Pass to say that it has given the microbatch up. It is nil in a peer.
+	Lose func() `json:"-"`
 	// Repeat says that the stage has counted this microbatch already. Answer as usual, but add nothing to the sum.
 	Repeat bool `json:"repeat,omitempty"`
 	// Code is for a Pass to mark the tensors in its output. It is nil in a peer.
@@ -330,6 +332,10 @@ type Answer struct {
 	// InputSize is that of the task's input, or 0 if it was not measured. A wild one is held against its sender.
 	InputSize float64 `json:"input_size,omitempty"`
 	Coded     []Coded `json:"coded,omitempty"`
+	// Lost says that the microbatch was given up, here or in another stage, so that this pass has added nothing to the sum.
+	Lost bool `json:"lost,omitempty"`
+	// Weightless says that it is done, and adds nothing in any stage, as when it is held out.
+	Weightless bool `json:"weightless,omitempty"`
 	// TookS is how long the pass took, and BesideS how long its input and output spent in the trainer's other threads.
 	// A trainer that tells both is given tasks before it has answered the last. It answers them in order.
 	TookS   float64 `json:"took_s,omitempty"`
@@ -341,9 +347,9 @@ type Tally struct {
 	// InputBytes and OutputBytes are those of all its tasks, as they crossed the links.
 	InputBytes  uint64 `json:"input_bytes,omitempty"`
 	OutputBytes uint64 `json:"output_bytes,omitempty"`
-	// Finished counts its backward passes. It is the weight to hand in.
+	// Finished counts its backward passes, but for the lost. It is the weight to hand in.
 	Finished int `json:"finished"`
-	// Lost lists those that came to this peer and do not count here, because a peer with them was lost.
+	// Lost lists those that came to this peer and do not count here, because a peer with them was lost, or a trainer gave them up.
 	Lost []uint64 `json:"lost,omitempty"`
 	// Early says that this peer was let go before its stage, so as to upload while the others compute.
 	Early bool `json:"early,omitempty"`

@@ -415,8 +415,6 @@ type Shift struct {
 	Sketch *Sketch `protobuf:"bytes,15,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	// Tells that sitting from the peer's others, in any life.
 	Showing uint64 `protobuf:"fixed64,16,opt,name=showing,proto3" json:"showing,omitempty"`
-	// If the microbatches ended while backward passes waited for its trainer: the longest that one task was overdue.
-	StoodStillS float32 `protobuf:"fixed32,17,opt,name=stood_still_s,json=stoodStillS,proto3" json:"stood_still_s,omitempty"`
 	// The neighbour at which it first gave up microbatches, which later stages may count. Its own ID if its trainer left amid them,
 	// or had backward passes left when they ended.
 	LostAt uint64 `protobuf:"fixed64,18,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
@@ -427,8 +425,6 @@ type Shift struct {
 	// The XOR of the lives and the barred that its course names. So no other life can add to brought_below.
 	Heeds     uint64      `protobuf:"fixed64,200,opt,name=heeds,proto3" json:"heeds,omitempty"`
 	Sightings []*Sighting `protobuf:"bytes,210,rep,name=sightings,proto3" json:"sightings,omitempty"`
-	// Its trainer has measured an input that it was to refuse.
-	Refused bool `protobuf:"varint,211,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The X25519 public key of this life, for sealing what crosses a relay.
 	SealKey []byte `protobuf:"bytes,230,opt,name=seal_key,json=sealKey,proto3" json:"seal_key,omitempty"`
 	// That of its course.
@@ -440,8 +436,10 @@ type Shift struct {
 	// The serial of the last repeat that has arrived.
 	Repeated uint32  `protobuf:"varint,453,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	Census   *Census `protobuf:"bytes,454,opt,name=census,proto3" json:"census,omitempty"`
-	// The microbatches in the sum of the last trainer that sat down. In a ring's first stage, each visit counts.
-	Finished      uint32 `protobuf:"varint,455,opt,name=finished,proto3" json:"finished,omitempty"`
+	// Once its microbatches are over, and so in every report that has a hand-in.
+	Sum *Sum `protobuf:"bytes,456,opt,name=sum,proto3" json:"sum,omitempty"`
+	// A neighbour after that has long been silent, and for which microbatches wait.
+	WaitsFor      uint64 `protobuf:"fixed64,457,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,13 +586,6 @@ func (x *Shift) GetShowing() uint64 {
 	return 0
 }
 
-func (x *Shift) GetStoodStillS() float32 {
-	if x != nil {
-		return x.StoodStillS
-	}
-	return 0
-}
-
 func (x *Shift) GetLostAt() uint64 {
 	if x != nil {
 		return x.LostAt
@@ -628,13 +619,6 @@ func (x *Shift) GetSightings() []*Sighting {
 		return x.Sightings
 	}
 	return nil
-}
-
-func (x *Shift) GetRefused() bool {
-	if x != nil {
-		return x.Refused
-	}
-	return false
 }
 
 func (x *Shift) GetSealKey() []byte {
@@ -679,11 +663,81 @@ func (x *Shift) GetCensus() *Census {
 	return nil
 }
 
-func (x *Shift) GetFinished() uint32 {
+func (x *Shift) GetSum() *Sum {
 	if x != nil {
-		return x.Finished
+		return x.Sum
+	}
+	return nil
+}
+
+func (x *Shift) GetWaitsFor() uint64 {
+	if x != nil {
+		return x.WaitsFor
 	}
 	return 0
+}
+
+// A Sum names the microbatches that went into a gradient. Each list has the gaps between their numbers: see pipeline.Gaps.
+type Sum struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Backward []uint32               `protobuf:"varint,1,rep,packed,name=backward,proto3" json:"backward,omitempty"`
+	// In the first stage of a ring.
+	Losses []uint32 `protobuf:"varint,2,rep,packed,name=losses,proto3" json:"losses,omitempty"`
+	// Some of them have weight, so a hand-in without any has thrown them away.
+	HasWeight     bool `protobuf:"varint,3,opt,name=has_weight,json=hasWeight,proto3" json:"has_weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sum) Reset() {
+	*x = Sum{}
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sum) ProtoMessage() {}
+
+func (x *Sum) ProtoReflect() protoreflect.Message {
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sum.ProtoReflect.Descriptor instead.
+func (*Sum) Descriptor() ([]byte, []int) {
+	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Sum) GetBackward() []uint32 {
+	if x != nil {
+		return x.Backward
+	}
+	return nil
+}
+
+func (x *Sum) GetLosses() []uint32 {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *Sum) GetHasWeight() bool {
+	if x != nil {
+		return x.HasWeight
+	}
+	return false
 }
 
 // A Census says which of a step's microbatches a peer has. The bytes are sets of their numbers.
@@ -703,7 +757,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +769,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[3]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +782,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{3}
+	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Census) GetNumber() uint64 {
@@ -789,7 +843,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +855,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[4]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +868,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{4}
+	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Load) GetOpen() bool {
@@ -902,7 +956,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +968,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[5]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +981,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{5}
+	return file_swarmweave_v1_pipeline_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Note) GetLife() uint64 {
@@ -1038,7 +1092,7 @@ type Course_Neighbour struct {
 
 func (x *Course_Neighbour) Reset() {
 	*x = Course_Neighbour{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1104,7 @@ func (x *Course_Neighbour) String() string {
 func (*Course_Neighbour) ProtoMessage() {}
 
 func (x *Course_Neighbour) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[6]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1166,7 @@ type Course_Deal struct {
 
 func (x *Course_Deal) Reset() {
 	*x = Course_Deal{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1178,7 @@ func (x *Course_Deal) String() string {
 func (*Course_Deal) ProtoMessage() {}
 
 func (x *Course_Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[7]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1222,7 @@ type Course_Repeat struct {
 
 func (x *Course_Repeat) Reset() {
 	*x = Course_Repeat{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1234,7 @@ func (x *Course_Repeat) String() string {
 func (*Course_Repeat) ProtoMessage() {}
 
 func (x *Course_Repeat) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[8]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1281,7 @@ type Shift_Sender struct {
 
 func (x *Shift_Sender) Reset() {
 	*x = Shift_Sender{}
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1293,7 @@ func (x *Shift_Sender) String() string {
 func (*Shift_Sender) ProtoMessage() {}
 
 func (x *Shift_Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[10]
+	mi := &file_swarmweave_v1_pipeline_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1384,7 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
 	"LivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xdb\a\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xda\a\n" +
 	"\x05Shift\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x14\n" +
@@ -1348,26 +1402,30 @@ const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\x04link\x18\r \x01(\x02R\x04link\x125\n" +
 	"\asenders\x18\x0e \x03(\v2\x1b.swarmweave.v1.Shift.SenderR\asenders\x12-\n" +
 	"\x06sketch\x18\x0f \x01(\v2\x15.swarmweave.v1.SketchR\x06sketch\x12\x18\n" +
-	"\ashowing\x18\x10 \x01(\x06R\ashowing\x12\"\n" +
-	"\rstood_still_s\x18\x11 \x01(\x02R\vstoodStillS\x12\x17\n" +
+	"\ashowing\x18\x10 \x01(\x06R\ashowing\x12\x17\n" +
 	"\alost_at\x18\x12 \x01(\x06R\x06lostAt\x12#\n" +
 	"\rbrought_below\x18\x13 \x01(\x04R\fbroughtBelow\x12\x1c\n" +
 	"\tremembers\x18\x14 \x01(\bR\tremembers\x12\x15\n" +
 	"\x05heeds\x18\xc8\x01 \x01(\x06R\x05heeds\x126\n" +
-	"\tsightings\x18\xd2\x01 \x03(\v2\x17.swarmweave.v1.SightingR\tsightings\x12\x19\n" +
-	"\arefused\x18\xd3\x01 \x01(\bR\arefused\x12\x1a\n" +
+	"\tsightings\x18\xd2\x01 \x03(\v2\x17.swarmweave.v1.SightingR\tsightings\x12\x1a\n" +
 	"\bseal_key\x18\xe6\x01 \x01(\fR\asealKey\x12\x15\n" +
 	"\x05ahead\x18\xc2\x03 \x01(\bR\x05ahead\x12\x1b\n" +
 	"\bdeclines\x18\xc3\x03 \x01(\bR\bdeclines\x12\x1e\n" +
 	"\arepeats\x18\xc4\x03 \x01(\bH\x00R\arepeats\x88\x01\x01\x12\x1b\n" +
 	"\brepeated\x18\xc5\x03 \x01(\rR\brepeated\x12.\n" +
-	"\x06census\x18\xc6\x03 \x01(\v2\x15.swarmweave.v1.CensusR\x06census\x12\x1b\n" +
-	"\bfinished\x18\xc7\x03 \x01(\rR\bfinished\x1a<\n" +
+	"\x06census\x18\xc6\x03 \x01(\v2\x15.swarmweave.v1.CensusR\x06census\x12%\n" +
+	"\x03sum\x18\xc8\x03 \x01(\v2\x12.swarmweave.v1.SumR\x03sum\x12\x1c\n" +
+	"\twaits_for\x18\xc9\x03 \x01(\x06R\bwaitsFor\x1a<\n" +
 	"\x06Sender\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\"\n" +
 	"\fmicrobatches\x18\x02 \x01(\rR\fmicrobatchesB\n" +
 	"\n" +
-	"\b_repeats\"\x87\x01\n" +
+	"\b_repeatsJ\x04\b\x11\x10\x12J\x06\b\xd3\x01\x10\xd4\x01J\x06\b\xc7\x03\x10\xc8\x03\"X\n" +
+	"\x03Sum\x12\x1a\n" +
+	"\bbackward\x18\x01 \x03(\rR\bbackward\x12\x16\n" +
+	"\x06losses\x18\x02 \x03(\rR\x06losses\x12\x1d\n" +
+	"\n" +
+	"has_weight\x18\x03 \x01(\bR\thasWeight\"\x87\x01\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x16\n" +
 	"\x06moving\x18\x02 \x01(\fR\x06moving\x12\x18\n" +
@@ -1412,40 +1470,42 @@ func file_swarmweave_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_swarmweave_v1_pipeline_proto_rawDescData
 }
 
-var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_swarmweave_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_swarmweave_v1_pipeline_proto_goTypes = []any{
 	(*Pipeline)(nil),         // 0: swarmweave.v1.Pipeline
 	(*Course)(nil),           // 1: swarmweave.v1.Course
 	(*Shift)(nil),            // 2: swarmweave.v1.Shift
-	(*Census)(nil),           // 3: swarmweave.v1.Census
-	(*Load)(nil),             // 4: swarmweave.v1.Load
-	(*Note)(nil),             // 5: swarmweave.v1.Note
-	(*Course_Neighbour)(nil), // 6: swarmweave.v1.Course.Neighbour
-	(*Course_Deal)(nil),      // 7: swarmweave.v1.Course.Deal
-	(*Course_Repeat)(nil),    // 8: swarmweave.v1.Course.Repeat
-	nil,                      // 9: swarmweave.v1.Course.LivesEntry
-	(*Shift_Sender)(nil),     // 10: swarmweave.v1.Shift.Sender
-	(*Sketch)(nil),           // 11: swarmweave.v1.Sketch
-	(*Sighting)(nil),         // 12: swarmweave.v1.Sighting
+	(*Sum)(nil),              // 3: swarmweave.v1.Sum
+	(*Census)(nil),           // 4: swarmweave.v1.Census
+	(*Load)(nil),             // 5: swarmweave.v1.Load
+	(*Note)(nil),             // 6: swarmweave.v1.Note
+	(*Course_Neighbour)(nil), // 7: swarmweave.v1.Course.Neighbour
+	(*Course_Deal)(nil),      // 8: swarmweave.v1.Course.Deal
+	(*Course_Repeat)(nil),    // 9: swarmweave.v1.Course.Repeat
+	nil,                      // 10: swarmweave.v1.Course.LivesEntry
+	(*Shift_Sender)(nil),     // 11: swarmweave.v1.Shift.Sender
+	(*Sketch)(nil),           // 12: swarmweave.v1.Sketch
+	(*Sighting)(nil),         // 13: swarmweave.v1.Sighting
 }
 var file_swarmweave_v1_pipeline_proto_depIdxs = []int32{
 	0,  // 0: swarmweave.v1.Course.pipeline:type_name -> swarmweave.v1.Pipeline
-	6,  // 1: swarmweave.v1.Course.before:type_name -> swarmweave.v1.Course.Neighbour
-	6,  // 2: swarmweave.v1.Course.after:type_name -> swarmweave.v1.Course.Neighbour
-	7,  // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
-	9,  // 4: swarmweave.v1.Course.lives:type_name -> swarmweave.v1.Course.LivesEntry
-	8,  // 5: swarmweave.v1.Course.repeats:type_name -> swarmweave.v1.Course.Repeat
-	4,  // 6: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
-	10, // 7: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
-	11, // 8: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
-	12, // 9: swarmweave.v1.Shift.sightings:type_name -> swarmweave.v1.Sighting
-	3,  // 10: swarmweave.v1.Shift.census:type_name -> swarmweave.v1.Census
-	4,  // 11: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 1: swarmweave.v1.Course.before:type_name -> swarmweave.v1.Course.Neighbour
+	7,  // 2: swarmweave.v1.Course.after:type_name -> swarmweave.v1.Course.Neighbour
+	8,  // 3: swarmweave.v1.Course.deals:type_name -> swarmweave.v1.Course.Deal
+	10, // 4: swarmweave.v1.Course.lives:type_name -> swarmweave.v1.Course.LivesEntry
+	9,  // 5: swarmweave.v1.Course.repeats:type_name -> swarmweave.v1.Course.Repeat
+	5,  // 6: swarmweave.v1.Shift.load:type_name -> swarmweave.v1.Load
+	11, // 7: swarmweave.v1.Shift.senders:type_name -> swarmweave.v1.Shift.Sender
+	12, // 8: swarmweave.v1.Shift.sketch:type_name -> swarmweave.v1.Sketch
+	13, // 9: swarmweave.v1.Shift.sightings:type_name -> swarmweave.v1.Sighting
+	4,  // 10: swarmweave.v1.Shift.census:type_name -> swarmweave.v1.Census
+	3,  // 11: swarmweave.v1.Shift.sum:type_name -> swarmweave.v1.Sum
+	5,  // 12: swarmweave.v1.Note.load:type_name -> swarmweave.v1.Load
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_swarmweave_v1_pipeline_proto_init() }
@@ -1462,7 +1522,7 @@ func file_swarmweave_v1_pipeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_swarmweave_v1_pipeline_proto_rawDesc), len(file_swarmweave_v1_pipeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

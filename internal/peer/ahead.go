@@ -100,6 +100,7 @@ func (w *workbench) take(a answer) {
 	w.unanswered, w.outputBytes = w.unanswered-1, w.outputBytes+uint64(len(a.parcel))
 	w.station.MostTasks = w.tasksFor(a)
 	w.shift.Measured(a.InputSize)
+	w.shift.Added(a.Lost, a.Weightless)
 	w.shift.Took(time.Duration(min(max(0, a.TookS), time.Since(w.began).Seconds()) * float64(time.Second)))
 	if w.shift.Done(time.Now(), a.parcel); w.shift.Course().GetStage() == 0 && w.shift.IsEmpty() {
 		ring(w.reportBell) // the step may be waiting for just this

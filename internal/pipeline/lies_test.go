@@ -136,6 +136,7 @@ func TestAWitnessThatDiesOrDeniesDoesNotLeaveTheStepToASlowPeer(t *testing.T) {
 	} {
 		taking := func(computeS float64) *peer { return &peer{up: 1e7, down: 1e7, computeS: computeS} }
 		s := newSwarm(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, [][]*peer{{taking(0.1), taking(5)}, {taking(0.01), taking(0.05)}})
+		s.repeats = true
 		s.after(3*time.Second, func() { c.fault(s.stages[1][0]) })
 		if tookS := s.run(); slices.Min(s.finished()) < c.least || tookS > c.mostS {
 			t.Errorf("if it %s, the stages finish %v in %.0f s", name, s.finished(), tookS)

@@ -83,18 +83,13 @@ func TestWorkGoesAroundAPeerThatSlowsDown(t *testing.T) {
 	s.wantAll(30) // with its first share it would need two minutes
 }
 
-func TestADeathCostsOnlyWhatThePeerHad(t *testing.T) {
+func TestWithoutRepeatsADeadPeerIsAwaitedForOneDeadline(t *testing.T) {
 	for stage := range 3 {
+		const diesAt = 5 * time.Second
 		s := uneven(t)
-		victim, had := s.stages[stage][1], 0
-		s.after(5*time.Second, func() { victim.dead, had = true, int(s.describe(victim).Shift.Load.Taken) })
-		tookS := s.run()
-		const onTheirWay = 8
-		if lost := microbatches - slices.Min(s.finished()); lost > had+onTheirWay || tookS > 25 {
-			t.Errorf("stage %d: %d were lost with a peer that had %d, in %.1f s", stage, lost, had, tookS)
-		}
-		if _, _, lost := s.dealer.Account(s.now); lost != microbatches-s.finished()[0] {
-			t.Errorf("stage %d: the dealer reports %d lost, but the first stage finished %d", stage, lost, s.finished()[0])
+		s.after(diesAt, func() { s.stages[stage][1].dead = true })
+		if waited := seconds(s.run()) - diesAt; waited < deadline || waited > goneAfter+deadline+time.Second {
+			t.Errorf("stage %d: the step ended %v after the death", stage, waited)
 		}
 	}
 }
@@ -115,16 +110,6 @@ func TestAStalledConnectionToALivePeerLosesNothing(t *testing.T) {
 		return a == s.stages[2][0] && b == s.stages[1][0] && s.now.After(from) && s.now.Before(until)
 	}
 	s.wantAll(35)
-}
-
-func TestALaterStageIsLetGoWhileTheFirstStillWorks(t *testing.T) {
-	s, early := uneven(t), false
-	s.every(s.stages[2][0], 50*time.Millisecond, func() {
-		early = early || (s.stages[2][0].station.IsOver(1) && !s.stages[0][0].station.IsOver(1))
-	})
-	if s.wantAll(20); !early {
-		t.Error("the last stage waited for the first")
-	}
 }
 
 func TestAProbeThatLiedIsForgotten(t *testing.T) {
@@ -178,7 +163,7 @@ func TestANewDealerWaitsForAPeerThatMayHaveTheLastNumbers(t *testing.T) {
 		})
 		began := s.now
 		s.run()
-		if least := slices.Min(s.finished()); (least == microbatches) != c.whole || least == 0 || (!c.whole && endedAt.Sub(began) > deadline) {
+		if least := slices.Min(s.finished()); (least == microbatches) != c.whole || least == 0 || (!c.whole && endedAt.Sub(began) > 3*time.Second+goneAfter+deadline) {
 			t.Errorf("with a peer asleep for %v, the stages finished %v in %v", c.asleep, s.finished(), endedAt.Sub(began))
 		}
 	}
@@ -617,6 +602,7 @@ func TestAStepEndsInTimeWhenManyLeaveWhileOthersJoin(t *testing.T) {
 	for seed := range uint64(4) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := even(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, 6, peer{up: 1e7, down: 1e7, computeS: 0.5})
+		s.repeats = true
 		for _, stage := range s.stages {
 			stage[0].trainerAt = s.now.Add(seconds(60 * random.Float64())) // it still fetches its state
 			stage[0].station = station.New(stage[0].id, stage[0].life)
@@ -639,17 +625,16 @@ func TestATrainerWhosePauseLeavesTheStagesWithDifferentMicrobatchesIsReported(t 
 	s.after(2*time.Second, func() { s.stages[0][0].computeS = 0.1 })
 	s.run()
 	for _, p := range slices.Concat(s.stages...) {
-		if stoodS := float64(s.describe(p).Shift.StoodStillS); (stoodS > deadline.Seconds()/2) != (p == s.stages[0][0]) {
-			t.Errorf("the stages finished %v, and peer %d stood still for %v s", s.finished(), p.id, stoodS)
+		if shift := s.describe(p).Shift; (shift.LostAt == p.id) != (p == s.stages[0][0]) {
+			t.Errorf("the stages finished %v, and peer %d reports a loss at %d", s.finished(), p.id, shift.LostAt)
 		}
 	}
 }
 
-// Nobody dies, so the stages must count alike, unless somebody gives the conductor cause to abort.
+// Nobody dies, so nothing may be lost, though no trainer can repeat a microbatch.
 func TestAPeerThatIsBackWithinTheStepLeavesAllStagesWithTheSameMicrobatches(t *testing.T) {
 	for name, strike := range map[string]func(*swarm, *peer){
-		"its machine is paused":      func(s *swarm, p *peer) { p.pausedUntil = s.now.Add(5 * time.Second) },
-		"its trainer is interrupted": (*swarm).seatTrainer,
+		"its machine is paused": func(s *swarm, p *peer) { p.pausedUntil = s.now.Add(5 * time.Second) },
 		"a path to it is cut": func(s *swarm, p *peer) {
 			other, until := s.stages[0][0], s.now.Add(12*time.Second)
 			s.drops = func(a, b *peer) bool {
@@ -661,18 +646,13 @@ func TestAPeerThatIsBackWithinTheStepLeavesAllStagesWithTheSameMicrobatches(t *t
 			s := uneven(t)
 			s.after(5*time.Second, func() { strike(s, s.stages[1][0]) })
 			s.run()
-			aborts := slices.ContainsFunc(slices.Concat(s.stages...), func(p *peer) bool {
-				shift := s.describe(p).Shift
-				return float64(shift.StoodStillS) > deadline.Seconds()/2 || shift.LostAt == s.stages[1][0].id
-			})
-			if !aborts && slices.Min(s.finished()) != slices.Max(s.finished()) {
+			if slices.Min(s.finished()) != microbatches {
 				t.Errorf("the stages finished %v", s.finished())
 			}
 		})
 	}
 }
 
-// No single task is long enough to count as a standstill.
 func TestATrainerThatIsTooSlowForItsLastBackwardPassesIsReported(t *testing.T) {
 	s := even(t, &pb.Pipeline{Microbatches: 64, ActivationBytes: 1000}, 1, peer{up: 1e6, down: 4e6, computeS: 0.02})
 	slow := s.stages[0][0]

@@ -31,14 +31,49 @@ func TestAPeerThatIsBackAfterItsMicrobatchesWereDealtAgainHasNoGradient(t *testi
 	}
 }
 
-func TestOnlyACripplingDeathIsWaitedForOnceAllIsDealt(t *testing.T) {
-	for victim, isCrippling := range map[int]bool{1: true, 3: false} {
+func TestEvenASlowPeersDeathIsMendedOnceAllIsDealt(t *testing.T) {
+	for _, victim := range []int{1, 3} {
 		s := uneven(t)
 		s.repeats = true
 		s.whenDealt(microbatches-10, func() { s.stages[2][victim].dead = true })
-		if s.run(); (slices.Min(s.finished()) == microbatches) != isCrippling || (s.dealer.Repeated() > 0) != isCrippling {
-			t.Errorf("without peer %d the stages finished %v, and %d were dealt again", victim, s.finished(), s.dealer.Repeated())
+		s.wantAll(50)
+	}
+}
+
+func TestAPauseOfAStagesOnlyPeerCostsNoMicrobatch(t *testing.T) {
+	for stage := range 2 {
+		for _, ring := range []bool{false, true} {
+			s := even(t, &pb.Pipeline{Microbatches: 16, ActivationBytes: 1000, Ring: ring}, 1, peer{up: 1e6, down: 4e6, computeS: 0.1})
+			s.whenDealt(16, func() { s.stages[stage][0].pausedUntil = s.now.Add(7 * time.Second) })
+			s.run()
+			for _, p := range s.peers {
+				if sum := s.describe(p).Shift.Sum; len(sum.GetBackward()) != 16 || (ring && p.stage == 0 && len(sum.Losses) != 16) {
+					t.Errorf("after a pause in stage %d, stage %d has the sum %v", stage, p.stage, sum)
+				}
+			}
 		}
+	}
+}
+
+func TestOneEndOfACutPathIsBarred(t *testing.T) {
+	s := uneven(t)
+	s.repeats = true
+	from, to := s.stages[0][0], s.stages[1][0]
+	s.after(5*time.Second, func() {
+		s.drops = func(a, b *peer) bool { return (a == from && b == to) || (a == to && b == from) }
+	})
+	if s.wantAll(60); !slices.Equal(s.barred, []uint64{from.id}) {
+		t.Errorf("%v are barred", s.barred)
+	}
+}
+
+func TestAPeerThatNoNeighbourReachesIsBarredAlone(t *testing.T) {
+	s := uneven(t)
+	s.repeats = true
+	victim := s.stages[2][0]
+	s.after(5*time.Second, func() { s.drops = func(a, b *peer) bool { return a == victim || b == victim } })
+	if s.wantAll(60); !slices.Equal(s.barred, []uint64{victim.id}) {
+		t.Errorf("%v are barred", s.barred)
 	}
 }
 
@@ -128,5 +163,15 @@ func TestADeathIsMendedThoughThePeerNeverToldOfItsMicrobatches(t *testing.T) {
 	}
 	if s.run(); !victim.dead || slices.Min(s.finished()) != 6 {
 		t.Errorf("the stages finished %v", s.finished())
+	}
+}
+
+func TestAReleasedPeerStandsInForNobody(t *testing.T) {
+	s := even(t, &pb.Pipeline{Microbatches: microbatches, ActivationBytes: 1000}, 2, peer{up: 1e7, down: 1e7, computeS: 0.1})
+	fast, released := s.stages[1][0], s.stages[1][1]
+	s.repeats, released.leadS = true, 100
+	s.whenDealt(microbatches-30, func() { fast.pausedUntil = s.now.Add(5 * time.Second) })
+	if s.wantAll(40); !s.describe(released).Shift.Early || len(s.barred) > 0 {
+		t.Errorf("%v are barred, or nobody was released", s.barred)
 	}
 }

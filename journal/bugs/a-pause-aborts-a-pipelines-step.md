@@ -1,15 +1,15 @@
-# A peer that is paused amid its microbatches aborts a pipeline's step
+# A peer that was paused amid its microbatches aborted a pipeline's step
 
-**Open.** MINOR
+**Fixed.** PROMISE
 
 **Found by** the audit: `guests-pipeline`, step 25.
 
-**How it shows.** The trainers take no repeats. One peer is silent for over 4 s and comes back within the step, which then aborts in every stage. Its death would not have done that.
+**How it showed.** The trainers took no repeats. One peer was silent for over 4 s and came back within the step, which then aborted (K93).
 
-**Cause.** Its neighbours have given up microbatches that it has counted, and [a step whose stages differ so is refused](paused-machine-splits-the-stages.md).
+**Cause.** Its neighbours had given up microbatches that it went on to count.
 
-**Why it stays.** To drop that peer instead would commit the very difference that the abort is there to prevent. Its probation doubles each time, so one key aborts few steps.
+**Fix.** They give them up only when the dealer bars it, or ends the microbatches. See [the rule](../330-one-batch-for-all-stages.md).
 
-**What failed.** Nothing was built.
+**Tests.** `TestAPeerThatIsBackWithinTheStepLeavesAllStagesWithTheSameMicrobatches`, which now allows no loss. It replaces the marked test, whose script stated the very loss that no longer happens.
 
-**Test.** `TestAPausedPeerCostsAPipelineWithoutRepeatsNoStep` is expected to fail.
+**Cost.** Without repeats, a death costs a deadline and its step.

@@ -86,6 +86,7 @@ OF_MICROBATCHES = {
     overlap.one_base: lambda e, call, r: [c["state"].update(step=r["step"] - 3) for c in e["call"] if c["id"] == call["passes"]],
     overlap.true_repeats: lambda e, call, r: e["task"][0].update(repeat=True),
     overlap.dealt_again_once: lambda e, call, r: e.update(task=e["task"] * (2 + e["settings"][0]["repeats"])),
+    overlap.one_batch: lambda e, call, r: backward(e, call).update(microbatch=10**9),
     overlap.true_losses: lambda e, call, r: r.update(lost_microbatches=r.get("lost_microbatches", 0) + 1),
     overlap.activations_within_their_error: lambda e, call, r: backward(e, call).update(error=1),
 }

@@ -70,9 +70,10 @@ type accusation struct {
 }
 
 // Of is what a stage goes on with after a receipt, which may be nil. The model that a rollback returns to has other sizes.
+// Aborts in a row may mean that honest activations are refused, and only a commit could correct their usual size.
 func Of(receipt *pb.Receipt) *pb.Guard {
 	g := receipt.GetGuard()
-	if g != nil && receipt.Rollback() != nil {
+	if g != nil && (receipt.Rollback() != nil || (receipt.Aborts() > 1 && receipt.Microbatches > 0)) {
 		g = pb.ShallowCopy(g)
 		g.Forward, g.Backward, g.Weight = nil, nil, 0
 	}

@@ -140,3 +140,12 @@ func TestANewcomerHasTheWeightOfItsMicrobatches(t *testing.T) {
 		t.Errorf("%v have alarms", ids)
 	}
 }
+
+func TestSizesThatHaveEveryStepAbortedAreForgotten(t *testing.T) {
+	for before := range uint64(2) {
+		g := guard.Of(&pb.Receipt{Aborted: "split", AbortsBefore: before, Microbatches: 8, Guard: &pb.Guard{Backward: &pb.Guard_Usual{}}})
+		if _, most := guard.MostSizes(g, g); (most == 0) != (before == 1) {
+			t.Errorf("after %d aborts, the most is %v", before+1, most)
+		}
+	}
+}

@@ -69,10 +69,6 @@ func (s *stage) assess(now time.Time) bool {
 		return false
 	}
 	handedIn := s.count(func(seat *seat) bool { return seat.State() == commit.Expected }) == 0
-	if why := s.whyUneven(); why != "" && handedIn {
-		s.abort(now, why)
-		return false
-	}
 	if handedIn && s.started() && s.last.GetScale() == nil {
 		if err := s.admission().Split(); err != nil {
 			s.abort(now, err.Error())

@@ -30,6 +30,7 @@ type puppet struct {
 	quarrelsome bool
 	ownsNothing bool
 	leaving     bool
+	excused     bool
 }
 
 // A role is a puppet's part in one stage.
@@ -47,7 +48,23 @@ func (r *role) follow(schedule *pb.Schedule, pace *pb.Pace) {
 }
 
 func (p *puppet) contribution() allreduce.Contribution {
+	if p.show.config.Settings.Pipeline != nil && !p.sum().HasWeight {
+		return allreduce.Contribution{HandIn: allreduce.NoData}
+	}
 	return allreduce.Contribution{HandIn: 10 + p.id, Weight: 1}
+}
+
+// sum has all the microbatches for one puppet of each round: the first that is seen to be fit for them.
+func (p *puppet) sum() *pb.Sum {
+	s := p.schedule
+	round := [3]uint64{s.GetPlan(), s.GetStep(), uint64(s.GetStage())}
+	if p.show.workers[round] == 0 && !p.excused && p.id > 1 && p.beats > 1 {
+		p.show.workers[round] = p.id
+	}
+	if p.show.workers[round] != p.id {
+		return &pb.Sum{}
+	}
+	return &pb.Sum{Backward: make([]uint32, p.show.config.Settings.Pipeline.GetMicrobatches()), HasWeight: true}
 }
 
 // account is the part of a report that is about one stage.
@@ -62,7 +79,7 @@ func (p *puppet) account(role *role) *pb.Report {
 		})
 	}
 	if role.beats++; role.beats >= holdAt+int(p.id) && s != nil { // one after another, so that some stand in
-		r.Progress = &pb.Progress{Tag: puppetsTag(whole), Digest: make([]byte, len(vector.Digest{})), OnDisk: true, Conflict: p.quarrelsome}
+		r.Progress = &pb.Progress{Tag: puppetsTag(p.show, whole), Digest: make([]byte, len(vector.Digest{})), OnDisk: true, Conflict: p.quarrelsome}
 		if s.Bounds.GetNorm() > 0 {
 			r.Progress.Norms = &pb.Norms{PartSquares: slices.Repeat([]float64{0.1}, len(whole.Seats)), ResultSquares: 1}
 		}
@@ -81,6 +98,7 @@ func (p *puppet) report() *pb.Report {
 		Plan: s.GetPlan(), Step: s.GetStep(), Asked: true, ComputeS: 0.1,
 		Load: &pb.Load{Open: true, Rate: 10, ServiceS: 0.1, Down: 1e6},
 	}
+	r.Shift.Sum = p.sum()
 	if p.id > 1 { // the first has no state
 		r.Standing = standingAt(s.GetStage(), max(1, s.GetStep())-1)
 	}
@@ -111,12 +129,12 @@ func standingAt(stage uint32, step uint64) *pb.Standing {
 	}
 }
 
-func puppetsTag(s *pb.Schedule) uint64 {
+func puppetsTag(show *puppetShow, s *pb.Schedule) uint64 {
 	tag, schedule := allreduce.NewTag(s.Plan, s.Step, s.Attempt), testkit.Must(allreduce.Read(s, vector.ChunkValues))
 	for _, members := range schedule.Members {
 		group := allreduce.NewTag(s.Plan, s.Step, s.Attempt)
 		for _, seat := range members {
-			group.Member(s.Seats[seat].Id, (&puppet{id: s.Seats[seat].Id}).contribution())
+			group.Member(s.Seats[seat].Id, (&puppet{show: show, id: s.Seats[seat].Id, role: role{schedule: s}}).contribution())
 		}
 		if len(members) > 0 {
 			tag.Group(group.Sum())
@@ -137,7 +155,8 @@ type puppetShow struct {
 	barrier    *barrier.Barrier
 	wholes     map[[2]uint64]*pb.Schedule // by epoch and serial
 	puppets    []*puppet
-	sketch     *pb.Sketch // that all trainers give
+	workers    map[[3]uint64]uint64 // see sum
+	sketch     *pb.Sketch           // that all trainers give
 	hasArchive bool
 	deposits   []*pb.Snapshot // that it was last offered
 	record     *observe.Record
@@ -156,7 +175,7 @@ func newPuppetShow(t *testing.T, dice *garble.Dice) *puppetShow {
 	for id := range uint64(2 + 2*run.Stages) {
 		s.puppets = append(s.puppets, &puppet{show: s, id: id + 1, life: 1, ownsNothing: hasOneOwner && id != 1})
 	}
-	s.record = observe.New(run)
+	s.record, s.workers = observe.New(run), map[[3]uint64]uint64{}
 	s.takeOver()
 	return s
 }
@@ -255,7 +274,7 @@ func (s *puppetShow) beat() {
 func (s *puppetShow) obey(dispatch conductor.Dispatch) {
 	p, order := s.puppets[dispatch.To-1], dispatch.Order
 	s.check(order.Schedule, order.Pace)
-	p.introduce = order.Introduce
+	p.introduce, p.excused = order.Introduce, order.Course.GetExcused()
 	p.follow(order.Schedule, order.Pace)
 	var duties []*role
 	for _, duty := range order.Duties {

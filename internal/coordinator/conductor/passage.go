@@ -93,7 +93,7 @@ func (s *seat) shift() *pb.Shift {
 // passagesToRecord returns the stage's part in each.
 func (s *stage) passagesToRecord() (passages []*pb.Passage) {
 	for _, p := range s.passages {
-		passages = append(passages, pb.ShallowCopy(p.crews[s.index].Recorded))
+		passages = append(passages, p.crews[s.index].ToRecord())
 	}
 	return passages
 }

@@ -124,15 +124,22 @@ func (s *seat) isBarred() bool {
 	return s.stage.passage != nil && slices.Contains(s.stage.passage.crews[s.stage.index].Recorded.Barred, s.id)
 }
 
-// refuseBarred drops the barred that hand in a gradient all the same, and reports whether there were any.
+// refuseBarred drops those that hand in a gradient though they are barred or on probation, and reports whether there were any.
 // It must come before each attempt to commit.
 func (s *stage) refuseBarred(now time.Time) (wait bool) {
 	for _, seat := range s.seats {
-		if seat.isMember() && seat.Weight() > 0 && seat.isBarred() {
-			seat.rejected = seat.dropped(pb.Drop_REASON_SILENT, "it was silent or restarted amid the microbatches, so its own were dealt again")
-			s.refuse(now, seat, seat.rejected)
-			wait = true
+		switch {
+		case !seat.isMember() || seat.Weight() == 0 || !s.isPipelined():
+			continue
+		case seat.isBarred():
+			seat.rejected = seat.dropped(pb.Drop_REASON_SILENT, "it was silent, cut off or restarted amid the microbatches, so its own were dealt again")
+		case seat.wasExcused():
+			seat.rejected = seat.dropped(pb.Drop_REASON_BAD_INPUT, "it was given no microbatches, so its weight must be 0")
+		default:
+			continue
 		}
+		s.refuse(now, seat, seat.rejected)
+		wait = true
 	}
 	return wait
 }

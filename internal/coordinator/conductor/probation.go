@@ -20,7 +20,7 @@ func (s *seat) showing(receipt *pb.Receipt) probation.Showing {
 			return probation.Spoilt
 		}
 		return probation.Astray
-	case s.stoodStill() || s.stint().HasSplit != "" || s.stage.workedUnchecked(s): // or it could abort every step
+	case s.stint().HasSplit != "" || s.stage.workedUnchecked(s): // or it could abort every step
 		return probation.Spoilt
 	case s.isCounted() && receipt.Aborted == "":
 		return probation.Sound

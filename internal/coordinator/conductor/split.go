@@ -1,33 +1,43 @@
 package conductor
 
 import (
-	"cmp"
-
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline/crew"
 )
 
+func (s *stage) microbatches() uint32 { return controls.Pipeline(s.settings, s.plan).GetMicrobatches() }
+
 func (s *stage) workers() []crew.Worker {
+	microbatches := s.microbatches()
 	return each(s.seats, func(seat *seat) crew.Worker {
 		return crew.Worker{
 			Stint: seat.stint(), ID: seat.id, PresentLife: seat.last.GetLife(), Name: seat.name, Stage: s.index, Shift: seat.shift(), Weight: seat.Weight(),
-			IsMember: seat.isMember(), IsBarred: seat.isBarred(), DidMicrobatches: seat.didMicrobatches(),
+			Sum: seat.sum(), Microbatches: microbatches, IsMember: seat.isMember(), DidMicrobatches: seat.didMicrobatches(),
 		}
 	})
 }
 
-// lostMicrobatches counts those that the stage's average lacks. Each visits a ring's first stage twice, and halves round up.
+// noteSum takes the microbatches that are named in the same report as the hand-in that counts.
+func (s *seat) noteSum(h *pb.HandIn) {
+	if sum := s.shift().GetSum(); sum != nil && s.hasNamed(h) {
+		s.stint().NoteSum(h.Id, sum)
+	}
+}
+
+// sum is what the average has from the seat, or nil.
+func (s *seat) sum() *pb.Sum {
+	sum := s.stint().SumOf(s.Contribution().HandIn)
+	if !s.isCounted() || s.isBarred() || s.wasExcused() || (s.Weight() == 0 && sum.GetHasWeight()) {
+		return nil
+	}
+	return sum
+}
+
+// lostMicrobatches counts those that the stage's average lacks.
 func (s *stage) lostMicrobatches() uint32 {
-	visits := uint32(1)
-	if s.index == 0 && s.settings.Pipeline.GetRing() {
-		visits = 2
+	if !s.isPipelined() {
+		return 0
 	}
-	lost := visits * controls.Pipeline(s.settings, s.plan).GetMicrobatches()
-	for _, seat := range s.seats {
-		if seat.isMember() && seat.Weight() > 0 {
-			// A member that died before this conductor's time has only its weight to go by.
-			lost -= min(lost, cmp.Or(seat.stint().Finished, uint32(min(float64(visits)*seat.Weight(), float64(lost)))))
-		}
-	}
-	return (lost + visits - 1) / visits
+	return s.microbatches() - uint32(crew.Join(s.workers(), crew.Worker.Backward).CountWithout())
 }

@@ -296,6 +296,7 @@ func (s *stage) noteHandIn(now time.Time, seat *seat) {
 			s.reroute(now)
 		}
 	}
+	seat.noteSum(h)
 	if !seat.revoked {
 		s.ballot.Vote(seat.id, seat.name, h.Sketch, seat.hasNamed(h))
 	}

@@ -1,9 +1,6 @@
 package conductor
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
 // A step is tainted if some replica did microbatches on wrong weights: see package crew.
 
@@ -44,19 +41,4 @@ func (s *stage) workedUnchecked(seat *seat) bool {
 
 func (s *stage) hasSpoilt(seat *seat) bool {
 	return s.workedAstray(seat) || (s.hasDiverged(seat) && seat.didMicrobatches())
-}
-
-// stoodStill reports whether a member's trainer stopped for so long that the microbatches were ended without its backward passes.
-// The later stages have counted those, and cannot take them out again. A patience is a deadline at least, and may begin before the pause.
-func (s *seat) stoodStill() bool {
-	return s.stage.isPipelined() && s.isCounted() && !s.wasExcused() && float64(s.shift().GetStoodStillS()) > s.stage.deadline.Seconds()/2
-}
-
-// whyUneven says why the stages have counted different microbatches though a receipt would not show it, or is empty.
-func (s *stage) whyUneven() string {
-	if i := slices.IndexFunc(s.seats, (*seat).stoodStill); i >= 0 {
-		return fmt.Sprintf("the trainer of %s stood still for %.0f s, so the stages have counted different microbatches: "+
-			"if that recurs, find out what holds it up, or set a longer deadline", s.seats[i].name, s.seats[i].shift().StoodStillS)
-	}
-	return ""
 }

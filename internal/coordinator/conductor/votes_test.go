@@ -181,59 +181,6 @@ func TestAWrongReplicaWhosePeerRestartsAmidItsMicrobatchesSpoilsTheStep(t *testi
 	}
 }
 
-func TestAStepAbortsIfAMembersTrainerStoodStillUntilItsMicrobatchesWereEnded(t *testing.T) {
-	for stood, aborts := range map[time.Duration]bool{time.Second: false, scriptedDeadline: true} {
-		s := newPipelineScript(t, 3)
-		s.peers[2].shift = &pb.Shift{Plan: 1, Step: 1, StoodStillS: float32(stood.Seconds())}
-		if s.play(scriptedHardEnd, s.holding); s.outcome == nil || (s.outcome.Aborted != "") != aborts || (len(s.outcome.Conducts) > 0) != aborts {
-			t.Errorf("after %v, the outcome is %v", stood, s.outcome)
-		}
-	}
-}
-
-func TestAKeyThatAlwaysClaimsToHaveStoodStillAbortsFewSteps(t *testing.T) {
-	s, aborts := newPipelineScript(t, 3), 0
-	s.peers[0].idle = true
-	s.play(5*time.Second, waiting) // until the other stage is given up
-	s.peers[0].idle = false
-	for step := uint64(1); step <= 18; step++ {
-		s.peers[2].shift = &pb.Shift{Plan: 1, Step: step, StoodStillS: 1e3}
-		if s.play(scriptedHardEnd, s.holding); s.outcome.Aborted != "" {
-			aborts++
-		}
-		s.Stored(s.now, s.outcome, &pb.Receipt{Stage: 1, Step: step, Plan: 1, Aborted: s.outcome.Aborted})
-		for _, p := range s.peers {
-			p.handedInAt, s.outcome = time.Time{}, nil
-		}
-	}
-	if aborts > 4 {
-		t.Errorf("%d of 18 steps abort", aborts)
-	}
-}
-
-func TestAKeyThatTakesItsClaimBackAfterTheVerdictAbortsFewSteps(t *testing.T) {
-	s, aborts := newPipelineScript(t, 3), 0
-	s.peers[0].idle = true
-	s.play(5*time.Second, waiting) // until the other stage is given up
-	s.peers[0].idle = false
-	for step := uint64(1); step <= 18; step++ {
-		liar := s.peers[2]
-		liar.shift = &pb.Shift{Plan: 1, Step: step, StoodStillS: 1e3}
-		if s.play(scriptedHardEnd, s.holding); s.outcome.Aborted != "" {
-			aborts++
-		}
-		liar.shift = &pb.Shift{Plan: 1, Step: step}
-		s.Hear(s.now, Arrival{ID: 3, Report: liar.report(s.now, s.holding(2))})
-		s.Stored(s.now, s.outcome, &pb.Receipt{Stage: 1, Step: step, Plan: 1, Aborted: s.outcome.Aborted})
-		for _, p := range s.peers {
-			p.handedInAt, s.outcome = time.Time{}, nil
-		}
-	}
-	if aborts > 4 {
-		t.Errorf("%d of 18 steps abort", aborts)
-	}
-}
-
 func TestAWrongReplicaThatDidAllTheMicrobatchesIsNamed(t *testing.T) {
 	s := newPipelineScript(t, 3)
 	for _, p := range s.peers {

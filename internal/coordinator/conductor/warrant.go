@@ -83,7 +83,7 @@ func (c *Conductor) reconsider(now time.Time) {
 	isLeaving := func(s *stage) bool { return slices.Contains(c.shared.out.Receipts, s.verdict) }
 	decided := those(c.stages, (*stage).isDecided)
 	asked := those(decided, func(s *stage) bool { return s.verdict.Aborted == "" })
-	step := warrant.Step{IsWhole: c.isPipelined() && len(asked) == len(c.stages), Overlaps: c.settings.Pipeline.GetOverlap()}
+	step := warrant.Step{IsWhole: c.isPipelined() && len(asked) == len(c.stages), IsRing: c.settings.Pipeline.GetRing()}
 	switch {
 	case !c.isPipelined():
 		asked = those(asked, isLeaving)

@@ -13,7 +13,7 @@ import (
 type Step struct {
 	Stages []Stage
 	// IsWhole says that they are all the stages of a pipeline, in order.
-	IsWhole, Overlaps bool
+	IsWhole, IsRing bool
 }
 
 // A Stage is the latest evidence for one stage's commit.
@@ -89,16 +89,4 @@ func hasQuorum(s Stage) *Objection {
 		return &Objection{Why: s.Shortfall.Error()}
 	}
 	return nil
-}
-
-func countsTheSameMicrobatches(step Step) (objections []Objection) {
-	workers, weights := make([][]crew.Worker, len(step.Stages)), make([]float64, len(step.Stages))
-	for i, stage := range step.Stages {
-		workers[i], weights[i] = stage.Workers, stage.Receipt.ClaimedWeight()
-	}
-	suspects, why := crew.Split(workers, weights, step.Overlaps)
-	for _, suspect := range suspects {
-		objections = append(objections, Objection{Stage: uint32(suspect.Stage), Why: why, IsFinal: true, Suspects: []crew.Worker{suspect}})
-	}
-	return objections
 }

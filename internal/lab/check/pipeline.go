@@ -42,6 +42,7 @@ func (r *round) checkMicrobatches() {
 	if r.Work.Microbatches == 0 {
 		return
 	}
+	r.checkBatch()
 	finishedNext := map[uint64]bool{}
 	for _, e := range r.worked[r.step] {
 		if wrong := slices.DeleteFunc(slices.Clone(e.Passes.Wrong), r.wasForgedNextDoor); slices.Contains(e.Passes.Stages, r.stage) && len(wrong) > 0 {
@@ -96,5 +97,29 @@ func (r *round) checkAllOrNone() {
 		if r.Work.Microbatches > 0 && r.committed() && !other.committed() {
 			r.violate(SplitStep, "it committed, but stage %d did not", other.stage)
 		}
+	}
+}
+
+// batch lists the microbatches in the round's average, by its trainers' own records.
+func (r *round) batch() (numbers []uint64) {
+	for _, m := range r.receipt.Members {
+		if handIns := r.candidates(m); m.Weight > 0 && len(handIns) > 0 {
+			if work := r.workBehind(handIns[0]); work != nil {
+				numbers = append(numbers, work.Passes.Backward...)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// checkBatch excuses no fault: a step that cannot have one batch must abort.
+func (r *round) checkBatch() {
+	own := r.batch()
+	if 2*len(own) < r.Work.Microbatches {
+		r.violate(SplitStep, "it committed with %d of %d microbatches", len(own), r.Work.Microbatches)
+	}
+	if first := r.round(r.step, 0); first.committed() && !slices.Equal(own, first.batch()) {
+		r.violate(SplitStep, "it counts other microbatches than stage 0")
 	}
 }

@@ -50,6 +50,7 @@ func TestPlantedMicrobatchesAreFound(t *testing.T) {
 		"fewer than the weight":   {func(p *history.Passes) { p.Backward = p.Backward[:1] }, check.FalseMember},
 		"wrong bytes":             {func(p *history.Passes) { p.Wrong = []uint64{5} }, check.WrongMicrobatch},
 		"a gradient from nowhere": {func(p *history.Passes) { p.Backward[0] = 99 }, check.WrongMicrobatch},
+		"not the next stage's":    {func(p *history.Passes) { p.Backward = p.Backward[:1] }, check.SplitStep},
 		"two plans":               {func(p *history.Passes) { p.Plans = []uint64{1, 2} }, check.MixedPlans},
 		"another stage":           {func(p *history.Passes) { p.Stages = []int{1} }, check.MixedPlans},
 	} {

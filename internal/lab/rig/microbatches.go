@@ -104,7 +104,7 @@ func (t *trainee) beginWork(step uint64) {
 		stage.Lost, stage.InputBytes, stage.OutputBytes = tally.Lost, tally.InputBytes, tally.OutputBytes
 		event := history.Event{
 			Kind: history.Worked, Name: t.peer.Name, ID: t.status.Load().ID, Step: step, Passes: &stage.Passes,
-			Microbatches: max(0, tally.Finished-stage.givenUp), Early: tally.Early,
+			Microbatches: tally.Finished, Early: tally.Early,
 		}
 		event.Code, event.Message = codeOf(err)
 		t.rig.tell(event)

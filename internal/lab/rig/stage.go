@@ -18,11 +18,10 @@ var lostMark = []byte("lost")
 type stageModel struct {
 	*trainee
 	history.Passes
-	step    uint64
-	kept    map[uint64]bool // the microbatches between their two passes
-	lost    map[uint64]bool // those of them that were refused, here or earlier
-	givenUp int             // the backward passes that added nothing
-	output  []byte
+	step   uint64
+	kept   map[uint64]bool // the microbatches between their two passes
+	lost   map[uint64]bool // those of them that were refused, here or earlier
+	output []byte
 }
 
 func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte {
@@ -38,7 +37,7 @@ func (m *stageModel) pass(event string, task trainer.Task, input []byte) []byte 
 	}
 	m.output = slices.Grow(m.output[:0], m.sizeBytes(out))[:m.sizeBytes(out)]
 	if m.lost[task.Microbatch] = backward && m.lost[task.Microbatch] || m.refuses(task, input); m.lost[task.Microbatch] {
-		m.giveUp(backward && !task.Repeat)
+		m.giveUp(task)
 	} else {
 		if m.take(in, input); backward && !task.Repeat {
 			m.Backward = append(m.Backward, task.Microbatch)
@@ -86,13 +85,11 @@ func (m *stageModel) refuses(task trainer.Task, input []byte) bool {
 	return task.MostSize > 0 && size > float64(task.MostSize)
 }
 
-func (m *stageModel) giveUp(wouldCount bool) {
+func (m *stageModel) giveUp(task trainer.Task) {
 	if len(m.output) > 0 {
 		m.output = append(m.output[:0], lostMark...)
 	}
-	if wouldCount {
-		m.givenUp++
-	}
+	task.Lose()
 }
 
 // take holds an input against what the neighbour made. Another microbatch's values would have an error of about 2.

@@ -28,6 +28,7 @@ const (
 	durable      Promise = "a committed result is kept"
 	allOrNone    Promise = "every stage applies a step, or none"
 	countedOnce  Promise = "a stage counts a microbatch once"
+	sameBatch    Promise = "all stages count the same microbatches"
 	rightState   Promise = "gradients come from the stage's state"
 	nobodyLeft   Promise = "nobody is dropped without cause"
 	recordKept   Promise = "what is recorded outlives its leader"

@@ -110,4 +110,7 @@ func (j *judge) checkAllOrNone(step uint64) {
 			j.w.tally.Vetoed++
 		}
 	}
+	if !failed {
+		j.checkBatch(receipts)
+	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -125,6 +126,30 @@ func (j *judge) checkOrigins(r *pb.Receipt) {
 	w.tally.Microbatches += len(countedBy)
 	if w.climate == hiccups && w.now > warmUp && !j.isComplete(r) {
 		j.violate(nobodyLeft, "stage %d has only %d microbatches in step %d, amid mere hiccups", r.Stage, len(countedBy), r.Step)
+	}
+}
+
+// checkBatch holds a committed step's stages to one batch, by what their trainers have summed.
+func (j *judge) checkBatch(step []*pb.Receipt) {
+	counted := make([][]uint64, j.w.positions())
+	for _, r := range step {
+		for _, m := range r.Members {
+			if m.Weight == 0 {
+				continue
+			}
+			for _, at := range j.origins[handInKey{m.Id, r.Step, allreduce.Contribution{HandIn: m.HandIn, Weight: m.Claim()}}].finished {
+				counted[at.stage] = append(counted[at.stage], at.microbatch)
+			}
+		}
+	}
+	for position, numbers := range counted {
+		r, all := step[position%len(step)], int(j.w.settings.Pipeline.Microbatches)
+		if slices.Sort(numbers); !slices.Equal(numbers, counted[0]) {
+			j.violate(sameBatch, "step %d has the microbatches %v in stage 0, and %v in stage %d", r.Step, counted[0], numbers, position)
+		}
+		if 2*len(numbers) < all || int(r.LostMicrobatches) != all-len(numbers) {
+			j.violate(sameBatch, "step %d has %d of %d microbatches, and its receipt calls %d lost", r.Step, len(numbers), all, r.LostMicrobatches)
+		}
 	}
 }
 

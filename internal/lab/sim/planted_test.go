@@ -154,7 +154,10 @@ var plantedTrainingBugs = []plantedBug{
 		{"../pipeline/station/assembly.go", " && n.fates[ticket] == 0 && !n.isVoid(ticket))", ")"},
 	}},
 	{"a stage closes before its microbatches are done", []edit{
-		{"../pipeline/dealer/dealer.go", "if settled >= d.Pipeline.Microbatches && !holds && !coming {", "if settled+1 >= d.Pipeline.Microbatches {"},
+		{"../pipeline/dealer/deal.go", "underWay == 0 && !awaits", "underWay <= 1 && !awaits"},
+	}},
+	{"the stages' microbatches are not compared", []edit{
+		{"../coordinator/warrant/batch.go", `if why == "" {`, `if why == "" || step.IsWhole {`},
 	}},
 	{"a moved peer's hand-in counts in its new stage", []edit{
 		{"../checkpoint/replica/binding.go", "\t\tr.member.Withdraw(s.Step)\n", ""},

@@ -20,7 +20,7 @@ type Crew struct {
 	// IDs are in the plan's order.
 	IDs    []uint64
 	Stints map[uint64]*Stint
-	// Recorded is what the next leader is to be left, and Stored how much of that the ledger has.
+	// Recorded is what the ledger must have before it takes effect, and Stored how much of that it has.
 	Recorded, Stored *pb.Passage
 
 	mostCamps int
@@ -31,10 +31,11 @@ type Stint struct {
 	// Life is that in which it first had a microbatch, or 0.
 	Life    uint64
 	WasAway bool
-	// Finished is as in pb.Shift. A hand-in may outlast the life that counted them.
-	Finished uint32
 	// HasSplit says why the stages' counts differ, if this peer may be the cause.
 	HasSplit string
+
+	handIn uint64
+	sum    *pb.Sum // of that hand-in
 
 	unshown bool // it had a microbatch without showing a sketch
 	// At some time its probation has kept microbatches from it, and at some time it could have had some.
@@ -63,6 +64,11 @@ func (c *Crew) Inherit(stored *pb.Passage) {
 			}
 		}
 	}
+	for _, share := range stored.Shares {
+		if stint := c.Stints[share.Id]; stint != nil {
+			stint.NoteSum(share.HandIn, share.Sum)
+		}
+	}
 	c.Recorded.Barred, c.Stored = slices.Clone(stored.Barred), stored
 }
 
@@ -73,7 +79,7 @@ func (c *Crew) Hear(id, life uint64, shift *pb.Shift) {
 		return
 	}
 	shows := shift.Sketch != nil && drift.Check(shift.Sketch) == nil
-	if stint.Finished = cmp.Or(shift.Finished, stint.Finished); shows {
+	if shows {
 		c.noteWorking(id, life, shift.Sketch)
 		stint.showing = shift.Showing
 	}

@@ -10,21 +10,18 @@ import (
 )
 
 // A peer that dies takes with it all that it has counted, and strands the microbatches that were passing through it.
-// While the step is dealing, they are dealt again, each to count only in the stages that lack it:
+// They are dealt again, like any others that are lost, each to count only in the stages that lack it:
 //
-//  1. The ledger bars the peer. Should it be alive, no leader will count its gradient, and no station deals with it.
+//  1. The ledger bars a peer that is gone. Should it be alive, no leader will count its gradient, and no station deals with it.
 //  2. All others say which microbatches they have counted, and which are moving.
 //  3. They say so again. A sender holds a microbatch until every later stage is done with it, or else calls it moving for
 //     good. The first answers are of different moments, so one that is given up between them shows only in the second.
 //     One that nobody called moving either time was at rest when the second began, whose counts are exact.
 //
-// A peer that does not answer costs only the repeats.
+// A peer that does not answer costs the repeats, and the step aborts if its stages then differ.
 
-// A step that has dealt all else waits this long after a death for its first two censuses.
+// A step that has dealt all else waits this long for its censuses, once nothing moves.
 const censusWithin = 3 * time.Second
-
-// A step that has dealt all goes without what a death takes, unless that is more than this share of its microbatches.
-const crippling = 0.15
 
 // A repeat has one bit for each stage, one for a ring's loss, and one that the stations set.
 const mostStages = 62
@@ -33,9 +30,11 @@ type census struct {
 	lives  map[uint64]uint64 // of those who may have had microbatches, as first seen
 	gone   []uint64          // the peers that are to be barred
 	barred []uint64
-	goneAt time.Time // when the last of them was found
-	taken  int       // since the last was barred
-	// soundAt is when nobody last seemed gone whose loss would be crippling.
+	losses int // that the peers have owned up to
+	// isOwed says that some stage may lack a microbatch that can still be dealt again.
+	isOwed    bool
+	stirredAt time.Time // when that was last news, or a microbatch last moved
+	// soundAt is when nobody last seemed gone.
 	soundAt time.Time
 
 	number  uint64     // of the one that is under way, or 0
@@ -56,14 +55,15 @@ func (d *Dealer) Repeated() int { return d.census.repeated.CountWithout() }
 // bar takes the ledger's word, and returns all peers if that is new.
 func (d *Dealer) bar(now time.Time, stages [][]Peer) (news []uint64) {
 	c := &d.census
+	if !d.begun && !d.Inherited {
+		clear(c.lives) // a life that ends before the step begins takes nothing along
+	}
 	for _, peers := range stages {
 		for _, p := range peers {
 			if p.Barred && !slices.Contains(c.barred, p.ID) {
 				c.barred = append(slices.Clip(c.barred), p.ID) // a new one, as the last may be on its way in an order
-				c.number, c.resting, c.taken, news = 0, nil, 0, idsOf(stages)
-				if !slices.Contains(c.gone, p.ID) { // the dealer that found it may not have lived to deal again
-					c.goneAt = now
-				}
+				c.number, c.resting, news = 0, nil, idsOf(stages)
+				c.owe(now)
 			}
 			if (p.Present && !p.Idled && !p.Excused) || (d.Inherited && !p.Present) || d.shift(p).GetLoad().GetTaken() > 0 {
 				c.lives[p.ID] = cmp.Or(c.lives[p.ID], p.Life)
@@ -82,11 +82,15 @@ func idsOf(stages [][]Peer) (ids []uint64) {
 
 // takeCensus returns the peers that are asked anew.
 func (d *Dealer) takeCensus(now time.Time, stages [][]Peer) (news []uint64) {
-	// A step that waits for some repeats may as well have those that come to rest meanwhile.
-	c, isDealing := &d.census, d.hasMore() || (d.open == d.stages && (d.unsure || d.Repeated() > 0))
-	d.findGone(now, stages, isDealing)
-	d.barStrangers(stages)
-	if len(c.barred) == 0 || d.unsure || (!isDealing && !c.isAwaited(now)) {
+	c := &d.census
+	if d.canRepeat(stages) {
+		d.findGone(now, stages)
+		d.findLosses(now, stages)
+		d.barStrangers(stages)
+	} else {
+		c.soundAt = now
+	}
+	if !c.isOwed || d.unsure || d.open < d.stages {
 		c.number = 0
 		return nil
 	}
@@ -105,8 +109,10 @@ func (d *Dealer) takeCensus(now time.Time, stages [][]Peer) (news []uint64) {
 	return slices.DeleteFunc(idsOf(stages), func(id uint64) bool { return c.lives[id] == 0 })
 }
 
+func (c *census) owe(now time.Time) { c.isOwed, c.stirredAt = true, now }
+
 func (c *census) isAwaited(now time.Time) bool {
-	return c.taken < 2 && now.Sub(c.goneAt) < censusWithin
+	return c.isOwed && now.Sub(c.stirredAt) < censusWithin
 }
 
 // isInDoubt reports whether the step should stay open until some peers are heard, or count as gone. Their round would wait for that too.
@@ -131,75 +137,81 @@ func (d *Dealer) mayBeGone(p Peer) bool {
 	return d.isGone(p) || (isUnheard && !p.Idled && !p.HasHandedIn)
 }
 
-// findGone notes the peers that are gone, if others can do their work.
-func (d *Dealer) findGone(now time.Time, stages [][]Peer, isDealing bool) {
+// isOut reports whether a peer is barred, or is to be.
+func (d *Dealer) isOut(p Peer) bool { return p.Barred || slices.Contains(d.census.gone, p.ID) }
+
+// findGone notes the peers that are gone or cut off, if others can do their work.
+func (d *Dealer) findGone(now time.Time, stages [][]Peer) {
 	c := &d.census
-	suspects := d.replaceable(stages, d.mayBeGone)
-	if !d.isCrippling(stages, suspects) || c.soundAt.IsZero() {
+	if d.replaceable(stages, d.mayBeGone) == nil || c.soundAt.IsZero() {
 		c.soundAt = now
 	}
-	gone := slices.DeleteFunc(suspects, func(p Peer) bool { return !d.isGone(p) })
-	if !isDealing && !d.isCrippling(stages, gone) {
-		return
+	gone := d.replaceable(stages, d.isGone)
+	if gone == nil {
+		gone = d.cutOff(now, stages)
 	}
 	for _, p := range gone {
-		c.gone, c.goneAt, c.taken = append(c.gone, p.ID), now, 0
+		c.gone = append(c.gone, p.ID)
+		c.owe(now)
 	}
+}
+
+// findLosses calls for a census whenever a peer has given something up. One that is owed waits for what still moves.
+func (d *Dealer) findLosses(now time.Time, stages [][]Peer) {
+	c, losses := &d.census, 0
+	for _, peers := range stages {
+		for _, p := range peers {
+			shift := d.shift(p)
+			if losses += int(shift.GetLost()); shift.GetLostAt() == p.ID {
+				losses++
+			}
+			if p.Present && !p.Barred && shift.GetLoad().GetHeld() > 0 {
+				c.stirredAt = now
+			}
+		}
+	}
+	if losses > c.losses {
+		c.owe(now)
+	}
+	c.losses = losses
 }
 
 // barStrangers is for the resting peers that are too new to vouch for an inherited step. They have nothing to lose,
 // and in a large run some such would spoil every census.
 func (d *Dealer) barStrangers(stages [][]Peer) {
 	c := &d.census
-	if !d.Inherited || len(c.gone)+len(c.barred) == 0 {
+	if !d.Inherited || !c.isOwed {
 		return
 	}
 	for _, p := range slices.Concat(stages...) {
 		isStranger := p.Idled && !p.HasHandedIn && !d.shift(p).GetRemembers()
-		if isStranger && !p.Barred && !slices.Contains(c.gone, p.ID) {
+		if isStranger && !d.isOut(p) {
 			c.gone = append(c.gone, p.ID)
 		}
 	}
 }
 
+// canRepeat reports whether every stage could still pass a microbatch without counting it.
+func (d *Dealer) canRepeat(stages [][]Peer) bool {
+	neverRepeats := func(p Peer) bool { return d.shift(p) != nil && p.Shift.Repeats != nil && !*p.Shift.Repeats }
+	cannot := func(peers []Peer) bool { return slices.ContainsFunc(peers, neverRepeats) }
+	return d.open == d.stages && d.stages <= mostStages && !slices.ContainsFunc(stages, cannot)
+}
+
 // replaceable lists the peers of a kind whose microbatches could be dealt again, and have yet to be.
 func (d *Dealer) replaceable(stages [][]Peer, is func(Peer) bool) (found []Peer) {
-	neverRepeats := func(p Peer) bool { return d.shift(p) != nil && p.Shift.Repeats != nil && !*p.Shift.Repeats }
 	standsIn := func(p Peer) bool {
-		return p.Present && !d.isGone(p) && p.TakesMicrobatches() && d.shift(p).GetAsked() && p.Shift.GetRepeats()
+		isReleased := d.released[p.ID] || d.shift(p).GetEarly() || p.HasHandedIn
+		return p.Present && !isReleased && !d.isOut(p) && !is(p) && !d.isGone(p) && p.TakesMicrobatches() && d.shift(p).GetAsked() && p.Shift.GetRepeats()
 	}
 	for _, peers := range stages {
-		if len(stages) > mostStages || slices.ContainsFunc(peers, neverRepeats) {
-			return nil
-		}
 		for _, p := range peers {
-			isNew := !p.Barred && !slices.Contains(d.census.gone, p.ID)
-			if is(p) && isNew && slices.ContainsFunc(peers, standsIn) {
+			if is(p) && !d.isOut(p) && slices.ContainsFunc(peers, standsIn) {
 				found = append(found, p)
 			}
 		}
 	}
 	return found
-}
-
-// isCrippling reports whether some peers may have had so much that the step should deal once more without them, and it still can.
-// Their own last word may be old, so it goes by what the others have taken. What they held is lost to the earlier stages too.
-func (d *Dealer) isCrippling(stages [][]Peer, lost []Peer) bool {
-	most, stranded := 0, 0
-	for _, peers := range slices.Backward(stages) {
-		lacking, isHit := int(d.next)+d.Repeated()+stranded, false
-		for _, p := range peers {
-			if load := d.shift(p).GetLoad(); slices.ContainsFunc(lost, func(other Peer) bool { return other.ID == p.ID }) {
-				stranded, isHit = stranded+int(load.GetHeld()), true
-			} else {
-				lacking -= int(load.GetTaken())
-			}
-		}
-		if isHit {
-			most = max(most, lacking)
-		}
-	}
-	return d.open == d.stages && float64(most) > crippling*float64(d.Pipeline.Microbatches)
 }
 
 // count reports whether all have answered the census. If so, it finds the microbatches that some stage lacks.
@@ -223,8 +235,11 @@ func (d *Dealer) count(stages [][]Peer) bool {
 			c.due = append(c.due, repeat)
 		}
 	}
-	c.resting, c.taken = nil, c.taken+1
+	c.resting = nil
 	c.resting.AddRange(0, int(d.Pipeline.Microbatches))
+	lacksSome := func(set vector.Set) bool { return c.resting.CountWithout(set, c.repeated, c.seen) > 0 }
+	isUnbarred := func(id uint64) bool { return !slices.Contains(c.barred, id) }
+	c.isOwed = slices.ContainsFunc(counted, lacksSome) || slices.ContainsFunc(c.gone, isUnbarred)
 	c.resting.RemoveAll(moving)
 	c.resting.RemoveAll(c.undealt)
 	return true

@@ -89,7 +89,7 @@ func (d *Dealer) takeStock(first []Peer) (candidates []pipeline.Candidate, under
 			took = min(took, d.hands[p.ID].dealt)
 		}
 		held := min(load.GetHeld(), took)
-		if p.Present && !p.Barred {
+		if !p.Barred { // one that is silent may return, and nobody else can do its work
 			underWay += int(held) + candidates[i].Unseen
 			d.finished += int(took) - int(held) - int(d.shift(p).GetLost())
 		}

@@ -77,7 +77,9 @@ type Dealer struct {
 	senders  map[int]map[uint64]uint64 // by receiving stage: see pb.Course.Lives
 	census   census
 
-	needsSpares bool
+	complainedAt map[path]time.Time // see cutOff
+	presentAt    map[uint64]time.Time
+	needsSpares  bool
 
 	next     uint64 // counts from 0
 	unsure   bool   // another dealer may have dealt that
@@ -105,7 +107,7 @@ func New(config Config) *Dealer {
 	d := &Dealer{
 		Config: config, stageOf: map[uint64]int{}, hands: map[uint64]*hand{}, released: map[uint64]bool{}, backlogs: map[uint64]backlog{},
 		debts: debts{map[uint64]int{}, map[[2]uint64]word{}}, open: math.MaxInt, heldUpBy: -1, unsure: config.Inherited,
-		senders: map[int]map[uint64]uint64{}, census: census{lives: map[uint64]uint64{}},
+		senders: map[int]map[uint64]uint64{}, presentAt: map[uint64]time.Time{}, census: census{lives: map[uint64]uint64{}},
 	}
 	if config.Previous != nil && config.Previous.Plan == config.Plan {
 		d.wiring = config.Previous.wiring.clone()
@@ -151,6 +153,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 	}
 	if now.Sub(d.tickedAt) > time.Second || d.Before != nil {
 		d.movedAt, d.unableAt = now, now // the dealer's own pause is nobody's fault, nor is the wait for the step before
+		clear(d.presentAt)
 	}
 	d.tickedAt, mayBegin = now, mayBegin && (d.Before == nil || d.Before.HasDealtAll())
 	tellAll := d.stages == 0
@@ -171,8 +174,7 @@ func (d *Dealer) Tick(now time.Time, stages [][]Peer, mayBegin bool) (news []uin
 		news = append(news, d.takeCensus(now, stages)...)
 		news = append(news, d.deal(now, stages[0], nodes)...)
 		news = append(news, d.release(nodes)...)
-		d.closeSettled(now, stages)
-		if slices.ContainsFunc(stages, isDeclined) {
+		if slices.ContainsFunc(stages, isDeclined) || d.waitsInVain(now, stages) {
 			d.Close(0)
 		}
 	} else if d.open < d.stages {
@@ -213,30 +215,6 @@ func (d *Dealer) announce(stages [][]Peer, all bool) (news []uint64) {
 func isDeclined(peers []Peer) bool {
 	return slices.ContainsFunc(peers, func(p Peer) bool { return p.Declines }) &&
 		!slices.ContainsFunc(peers, func(p Peer) bool { return p.Present && p.TakesMicrobatches() })
-}
-
-// closeSettled lets the stages that have passed back every microbatch average, while the earlier ones drain.
-func (d *Dealer) closeSettled(now time.Time, stages [][]Peer) {
-	if d.Pipeline.Overlap || d.census.isInDoubt(now) {
-		return // a death's repeats need every stage, and with overlap no link is idle meanwhile
-	}
-	if d.Inherited || len(d.census.gone)+len(d.census.barred) > 0 || d.wiring.needsLaterStages {
-		return // nobody knows how many there are, or a stage that is done may have to relay
-	}
-	// One peer's count may be false, so nobody else may have a microbatch that is in the stage, or on its way there.
-	coming := d.next < uint64(d.Pipeline.Microbatches) || slices.ContainsFunc(stages[0], func(p Peer) bool { return d.unconfirmed(p) > 0 })
-	for stage, peers := range stages[:d.open] {
-		var settled uint32
-		var holds, queues bool
-		for _, p := range peers {
-			shift := d.shift(p)
-			settled, holds, queues = settled+shift.GetSettled(), holds || shift.GetLoad().GetHeld() > 0, queues || shift.GetLoad().GetQueued() > 0
-		}
-		if settled >= d.Pipeline.Microbatches && !holds && !coming {
-			d.Close(stage)
-		}
-		coming = coming || queues
-	}
 }
 
 func (d *Dealer) course() *pb.Course {

@@ -52,6 +52,22 @@ func (d *Dealer) isOverdue(now time.Time, nodes [][]node) bool {
 	return exceeds(w.claimedS) || uncrossedS > w.mostS || d.grantedS > w.mostS
 }
 
+// waitsInVain reports whether a peer has been silent for a deadline with microbatches that nobody else can do again.
+// The step cannot commit without it.
+func (d *Dealer) waitsInVain(now time.Time, stages [][]Peer) bool {
+	for _, peers := range stages {
+		for _, p := range peers {
+			isMissed := !p.Present && !p.HasHandedIn && !d.isOut(p) && d.shift(p).GetLoad().GetTaken() > 0
+			if !isMissed || d.presentAt[p.ID].IsZero() {
+				d.presentAt[p.ID] = now
+			} else if now.Sub(d.presentAt[p.ID]) > d.Deadline {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // crossings counts the microbatches that have entered each stage, and left it again. No claim counts for more than were dealt.
 func (d *Dealer) crossings(nodes [][]node) uint64 {
 	crossed := min(uint64(max(0, d.finished)), d.next)

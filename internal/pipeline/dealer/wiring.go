@@ -42,8 +42,6 @@ type wiring struct {
 	relayed       map[uint64]int     // edges, by relay
 	// boundaries counts the stages that hand microbatches on. In a ring, the last hands them to the first.
 	boundaries int
-	// needsLaterStages is set once an edge has had a relay from a stage after its own two.
-	needsLaterStages bool
 }
 
 func newWiring(nodes [][]node, matched [][2]uint64, ring bool) *wiring {
@@ -237,15 +235,9 @@ func (w *wiring) recruits(n node, edges []*edge, others []node) []node {
 	return strangers[:min(lacking, len(strangers))]
 }
 
-// mendRelay reports whether it has given an edge another relay. The stages after the edge's own are the last resort:
-// they are done sooner, and then need their links for averaging.
+// mendRelay reports whether it has given an edge another relay. The stages after the edge's own are the last resort.
 func (w *wiring) mendRelay(e *edge, upToOwn, later [][]node) bool {
-	if w.findRelay(e, upToOwn) {
-		return true
-	}
-	found := w.findRelay(e, later)
-	w.needsLaterStages = w.needsLaterStages || found
-	return found
+	return w.findRelay(e, upToOwn) || w.findRelay(e, later)
 }
 
 // findRelay gives an edge between two peers behind NAT the relay with the most link to spare, preferring one that is

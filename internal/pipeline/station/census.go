@@ -4,17 +4,18 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/pipeline"
 	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 // accounts are what the dealer needs to know to deal a microbatch again. See its census.go.
 type accounts struct {
-	counted  [passes]vector.Set // by the pass that counts them
-	repeats  vector.Set         // see pb.Census
-	doubts   []doubt
-	barred   []uint64 // all that its courses have named
-	finished uint32   // see pb.Shift
-	repeated uint32   // see pb.Shift
+	counted   [passes]vector.Set // by the pass that counts them
+	repeats   vector.Set         // see pb.Census
+	doubts    []doubt
+	barred    []uint64 // all that its courses have named
+	hasWeight bool     // see pb.Sum
+	repeated  uint32   // see pb.Shift
 }
 
 // A doubt is a microbatch that was given up while a neighbour may have had it.
@@ -69,6 +70,14 @@ func (s *Shift) enter(set *vector.Set, number uint64) {
 	if number < uint64(s.course.Pipeline.Microbatches) {
 		set.Add(int(number))
 	}
+}
+
+// sum is nil while the trainer may add to it.
+func (s *Shift) sum() *pb.Sum {
+	if !s.isOver() || s.oldestTask() != nil {
+		return nil
+	}
+	return &pb.Sum{Backward: pipeline.Gaps(s.counted[Backward]), Losses: pipeline.Gaps(s.counted[Loss]), HasWeight: s.hasWeight}
 }
 
 // census is nil unless the course asks for one.

@@ -41,7 +41,7 @@ type Task struct {
 
 // A Tally is what came of a trainer's step.
 type Tally struct {
-	// Finished counts the backward passes, and so is the weight to hand in.
+	// Finished counts the backward passes that were not lost, and so is the weight to hand in.
 	Finished int
 	// Lost lists the microbatches that came here and will not count here.
 	Lost []uint64
@@ -64,10 +64,8 @@ type sitting struct {
 	satAt     *pb.Course // nil while nobody is seated
 	worked    bool       // it has had a task
 	void      bool       // its gradient must not count
-	stoodS    float64    // the longest of its tasks that took far longer than usual
 	forgotten []uint64
 	tally     Tally
-	visits    uint32 // the tally's finished microbatches, and a ring's losses
 }
 
 func (d *sitting) serves() bool { return d.satAt != nil && !d.void }
@@ -88,15 +86,6 @@ func (d *sitting) lose(number uint64) {
 func (d *sitting) turn(course *pb.Course) {
 	needsOtherWeights := d.HasState && (d.satAt.Stage != course.Stage || d.satAt.Ahead != course.Ahead)
 	d.void = d.void || d.worked || needsOtherWeights
-}
-
-// noteStandstill is for a task that ends, or is given up.
-func (s *Shift) noteStandstill(now time.Time) {
-	const unusual = 4
-	t := &s.trainer
-	if tookS := now.Sub(t.busyAt).Seconds(); len(t.tasks) > 0 && tookS > unusual*t.passS[t.tasks[0].pass] {
-		s.desk.stoodS = max(s.desk.stoodS, tookS)
-	}
 }
 
 // An Admission is the answer to a trainer that asks for a step's microbatches.
@@ -178,7 +167,7 @@ func (s *Station) HasTask() bool { return s.find((*Shift).HasTask) != nil }
 // Rise ends the trainer's sitting. What it had begun is gone with it.
 func (s *Shift) Rise() Tally {
 	if s.desk.worked && s.desk.serves() && !s.isOver() {
-		s.lostAt, s.counted = s.id, [passes]vector.Set{}
+		s.lostAt, s.counted, s.hasWeight = s.id, [passes]vector.Set{}, false
 	}
 	for _, m := range slices.Clone(s.held) {
 		switch {
@@ -257,16 +246,19 @@ func (s *Shift) rank(m *microbatch) int {
 
 // Measured takes the size that the trainer has found its oldest task's input to have, or 0. It comes before Done.
 func (s *Shift) Measured(size float64) {
-	task := s.oldestTask()
-	if m := task.microbatch; m.sighting != nil && len(m.data) > 0 {
+	if m := s.oldestTask().microbatch; m.sighting != nil && len(m.data) > 0 {
 		guard.Sight(m.sighting, size)
-		most := float64(s.mostSize(task.pass))
-		s.refused = s.refused || (most > 0 && size > most)
 	}
 }
 
 // Took may come before Done too, and says how long the trainer was at that task.
 func (s *Shift) Took(took time.Duration) { s.oldestTask().took = took }
+
+// Added may come before Done too. It says whether the trainer has given the task's microbatch up, or has done it and found no weight in it.
+func (s *Shift) Added(isLost, isWeightless bool) {
+	task := s.oldestTask()
+	task.isLost, task.isWeightless = isLost, isWeightless
+}
 
 func (s *Shift) mostSize(pass Pass) float32 {
 	if pass == Backward {
@@ -279,7 +271,6 @@ func (s *Shift) mostSize(pass Pass) float32 {
 func (s *Shift) Done(now time.Time, output []byte) {
 	task := s.oldestTask()
 	m := task.microbatch
-	s.noteStandstill(now)
 	s.takeBack(task)
 	s.trainer.time(now, task)
 	if task.pass != Forward && !s.isRepeat(m) {
@@ -300,13 +291,28 @@ func (s *Shift) Done(now time.Time, output []byte) {
 }
 
 func (s *Shift) count(task *given) {
-	number, tally := task.microbatch.number, &s.desk.tally
+	m, tally := task.microbatch, &s.desk.tally
+	if task.isLost {
+		if slices.Contains(s.held, m) && task.pass == Backward {
+			s.lost, s.lostAt = s.lost+1, cmp.Or(s.lostAt, s.sourceOfGradient(m))
+			s.desk.lose(m.number)
+		}
+		return
+	}
 	if task.pass == Backward {
 		tally.Finished++
-		tally.Lost = slices.DeleteFunc(tally.Lost, func(lost uint64) bool { return lost == number })
+		tally.Lost = slices.DeleteFunc(tally.Lost, func(lost uint64) bool { return lost == m.number })
 	}
-	if s.desk.visits++; !s.desk.void {
-		s.hasCounted, s.finished = true, s.desk.visits
-		s.enter(&s.counted[task.pass], number)
+	if !s.desk.void {
+		s.hasCounted, s.hasWeight = true, s.hasWeight || !task.isWeightless
+		s.enter(&s.counted[task.pass], m.number)
 	}
+}
+
+// sourceOfGradient is the neighbour that has sent the input of a backward pass, or 0.
+func (s *Shift) sourceOfGradient(m *microbatch) uint64 {
+	if s.isLast() {
+		return 0
+	}
+	return m.sighting.GetId()
 }

@@ -1,6 +1,7 @@
 package station_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,6 +35,24 @@ func TestATrainerThatHearsOfAnAbortBeforeItsStationStillWorksOnTheNextStep(t *te
 	for state, want := range map[uint64]station.Admission{1: station.Behind, 2: station.Admitted} {
 		if got := s.At(3).Admit(now, &pb.Position{Step: state}); got != want {
 			t.Errorf("on the state after step %d: %v, want %v", state, got, want)
+		}
+	}
+}
+
+func TestASumHasOnlyWhatTheTrainerHasCounted(t *testing.T) {
+	for _, isHeldOut := range []bool{false, true} {
+		now, s, pipeline := time.Unix(1e9, 0), station.New(1, 1), &pb.Pipeline{Microbatches: 3}
+		s.Follow(now, &pb.Course{Plan: 1, Step: 1, Stages: 1, Pipeline: pipeline, Life: 1, Deals: []*pb.Course_Deal{{To: 3}}})
+		shift := s.At(1)
+		shift.Sit(now, station.Sitter{})
+		for task := shift.Task(now); task != nil; task = shift.Task(now) {
+			shift.Added(task.Microbatch == 1, isHeldOut)
+			shift.Done(now, nil)
+		}
+		s.Follow(now, &pb.Course{Plan: 1, Step: 1, Stages: 1, Pipeline: pipeline, Closed: true})
+		tally := shift.Rise()
+		if report, _ := s.Report(now); !slices.Equal(report.Sum.Backward, []uint32{0, 1}) || report.Sum.HasWeight == isHeldOut || tally.Finished != 2 {
+			t.Errorf("the sum is %v, and the tally %+v", report.Sum, tally)
 		}
 	}
 }

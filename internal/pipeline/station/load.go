@@ -34,10 +34,10 @@ func (s *Shift) report(now time.Time) *pb.Shift {
 	shift := s.describe()
 	shift.Plan, shift.Step, shift.Ahead, shift.Asked, shift.Closed = s.course.Plan, s.course.Step, s.course.Ahead, !s.begunAt.IsZero(), s.closed
 	shift.Early, shift.Link, shift.Sketch = s.early, float32(s.access.link()), s.sketch
-	shift.StoodStillS, shift.LostAt, shift.Refused = float32(s.stoodStillS), s.lostAt, s.refused
+	shift.LostAt, shift.WaitsFor = s.lostAt, s.waitsFor(now)
 	shift.BroughtBelow, shift.Remembers = s.broughtBelow, s.remembers()
 	shift.Heeds, shift.Census, shift.Repeated = pipeline.Heeding(s.course.Lives, s.course.Barred), s.census(), s.repeated
-	shift.Finished, shift.Declines, shift.Repeats = s.finished, s.declines, s.trainer.repeats
+	shift.Sum, shift.Declines, shift.Repeats = s.sum(), s.declines, s.trainer.repeats
 	if s.sketch != nil {
 		shift.Showing = s.showing
 	}

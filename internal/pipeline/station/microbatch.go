@@ -136,7 +136,7 @@ func (m *microbatch) reroute() {
 	m.phase, m.to = unrouted, nil
 }
 
-// withdraw takes back what a quiet neighbour cannot have yet. If it is gone, the rest is lost.
+// withdraw takes back what a quiet neighbour cannot have yet. If it is barred or has restarted, the rest is lost.
 func (s *Shift) withdraw(n *neighbour, gone bool) {
 	for _, m := range slices.Clone(s.held) {
 		switch {
@@ -159,10 +159,7 @@ func (s *Shift) noteLossAt(m *microbatch) {
 
 // shed hands back the microbatches that would do better elsewhere.
 func (s *Shift) shed(now time.Time, load *pb.Load) {
-	stranded, patience := s.early || now.Sub(s.openAt) > quietAfter, silentAfter
-	if slices.ContainsFunc(s.neighbours, (*neighbour).isRelayed) {
-		patience = cutOffAfter // notes may be long in crossing a full relay
-	}
+	stranded := s.early || now.Sub(s.openAt) > quietAfter
 	isBacklogged := float64(load.Queued) > resendingS*float64(load.Rate) && !s.course.Pipeline.EqualMicrobatches
 	for _, m := range slices.Clone(s.held) {
 		switch {
@@ -170,8 +167,8 @@ func (s *Shift) shed(now time.Time, load *pb.Load) {
 		case !s.canCompute(m):
 			s.lose(m)
 		case !m.canGoBack():
-			if now.Sub(s.openAt) > patience {
-				s.lose(m)
+			if !s.desk.serves() && now.Sub(s.openAt) > silentAfter {
+				s.lose(m) // no later stage has it, so the dealer can give it to a peer that has a trainer
 			}
 		case stranded || (m.phase == forward && isBacklogged && slowdown*float64(load.Rate) < m.takenAt):
 			s.handBack(m)

@@ -13,7 +13,7 @@ import (
 const (
 	// A quiet neighbour gets no more microbatches.
 	quietAfter = 1500 * time.Millisecond
-	// The microbatches at a silent one are lost. A hiccup of 2 s, a heartbeat and TCP's next retry fit in this.
+	// The dealer is told of a silent one. A hiccup of 2 s, a heartbeat and TCP's next retry fit in this.
 	silentAfter = 4 * time.Second
 	// One that the dealer still hears has longer: on a full link, a connection can stall and have to be made anew.
 	cutOffAfter = 10 * time.Second
@@ -96,8 +96,21 @@ func (n *neighbour) keep(ticket uint32) {
 	}
 }
 
-// isGone reports whether a neighbour in the next stage is given up.
-func (s *Shift) isGone(now time.Time, n *neighbour) bool {
+// waitsFor is as in pb.Shift. Only the dealer can say that a neighbour will not count what it has had.
+func (s *Shift) waitsFor(now time.Time) uint64 {
+	isStuck := now.Sub(s.openAt) > silentAfter
+	for _, listed := range s.course.After {
+		n := s.neighbour(listed.Id, true)
+		waits := func(m *microbatch) bool { return m.to == n || (isStuck && m.phase == unrouted) }
+		if n != nil && now.Sub(n.heardAt) > silentAfter && slices.ContainsFunc(s.held, waits) {
+			return n.id
+		}
+	}
+	return 0
+}
+
+// isSilent reports whether a neighbour in the next stage has been unheard for longer than a full link explains.
+func (s *Shift) isSilent(now time.Time, n *neighbour) bool {
 	if slices.ContainsFunc(s.course.After, func(listed *pb.Course_Neighbour) bool { return listed.Id == n.id }) {
 		return now.Sub(n.heardAt) > cutOffAfter
 	}

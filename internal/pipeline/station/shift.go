@@ -40,9 +40,7 @@ type work struct {
 	next                 uint64 // dealt microbatches below this have arrived
 	broughtBelow         uint64 // see pb.Shift
 	taken, lost, settled int
-	takenAgain           int  // for their loss, in the first stage of a ring
-	refused              bool // see pb.Shift
-	stoodStillS          float64
+	takenAgain           int    // for their loss, in the first stage of a ring
 	lostAt               uint64 // see pb.Shift
 	declines, hasCounted bool
 	accounts
@@ -105,10 +103,6 @@ func (s *Shift) takeDeals() {
 
 // close ends the step's microbatches here. Those that are unfinished are lost.
 func (s *Shift) close() {
-	if slices.ContainsFunc(s.held, func(m *microbatch) bool { return m.phase == backward }) {
-		s.noteStandstill(s.tickedAt)
-		s.stoodStillS = s.desk.stoodS
-	}
 	// Later stages have counted these. One that is with the trainer will still count here.
 	if slices.ContainsFunc(s.held, func(m *microbatch) bool { return m.phase == backward && !m.withTrainer && !s.isLast() }) {
 		s.lostAt = cmp.Or(s.lostAt, s.id)
@@ -149,8 +143,8 @@ func (s *Shift) tick(now time.Time) {
 	}
 	for _, n := range s.neighbours {
 		// Notes may be long in crossing a full relay, and to begin a parcel anew would only fill it more.
-		if gone := s.isGone(now, n); n.after && now.Sub(n.heardAt) > quietAfter && (gone || !n.isRelayed()) {
-			s.withdraw(n, gone)
+		if n.after && now.Sub(n.heardAt) > quietAfter && (s.isSilent(now, n) || !n.isRelayed()) {
+			s.withdraw(n, false)
 		}
 	}
 	if s.canWork(now, false) {

@@ -28,6 +28,8 @@ type given struct {
 	microbatch *microbatch
 	pass       Pass
 	took       time.Duration // if the shell knows better than the clock
+
+	isLost, isWeightless bool // see Added
 }
 
 // turn is the change to another step or plan.

@@ -3,6 +3,7 @@ package endtoend_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -63,10 +64,7 @@ func TestAPeerThatIsRevokedWhileItsStageWaitsForTheOthersDoesNotCount(t *testing
 
 	honest := handIns[stages[1][1]]
 	<-honest.answered
-	testkit.Check(t, honest.err)
-	for _, member := range honest.reply.Receipt.Members {
-		if member.ID == rogue.id {
-			t.Errorf("step 1 committed after %s was revoked, and counts it with weight %v", member.Name, member.Weight)
-		}
+	if honest.err == nil || !strings.Contains(honest.err.Error(), rogue.config.Name+" was left out") {
+		t.Errorf("the step must abort without the revoked peer's microbatches, and ends with %v: %+v", honest.err, honest.reply.Receipt)
 	}
 }

@@ -56,6 +56,8 @@ var rules = map[protoreflect.FullName]rule{
 	"Hello.version":               {longest: 64},
 	"Hello.schedule":              {sealed: true},
 	"Schedule.moved_chunks":       {longest: unbounded},
+	"Sum.backward":                {most: unbounded},
+	"Sum.losses":                  {most: unbounded},
 	"Filler.bytes":                {longest: unbounded},
 
 	"Tensor.shape":                     {most: 64},

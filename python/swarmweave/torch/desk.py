@@ -153,6 +153,7 @@ class Sitting:
         head = {"coded": task.parcel.coded, "input_size": task.fields.get("input_size", 0), "took_s": task.took_s}
         if self.has_changed:
             head["coded"], file = [], self.passes.lose(task.event, task.fields).copy_out()
+        head |= {flag: True for flag in ("lost", "weightless") if task.fields.get(flag)}
         head["beside_s"] = task.receiving_s + time.monotonic() - task.ended_at
         self._line.send(head | {"bytes": sum(piece.nbytes for piece in file)}, *file)
 

@@ -61,6 +61,18 @@ def dealt_again_once(record: Record) -> Iterator[str]:
             yield f"microbatch {microbatch} of step {step} was dealt {len(times)} times"
 
 
+def one_batch(record: Record) -> Iterator[str]:
+    """By the trainers' own records, all stages of a step count the same microbatches, and half of them at least."""
+    tasks, batches = tasks_by_call(record), dict[int, list[int]]()
+    for r in record.commits:
+        done = (t for call in counted_calls(record, r) for t in tasks[call])
+        own = sorted(t["microbatch"] for t in done if t["event"] == "backward" and not t.get("repeat"))
+        if own != batches.setdefault(r["step"], own):
+            yield f"{key(r)} counts the microbatches {own}, and another stage {batches[r['step']]}"
+        if 2 * len(own) < record.in_force("microbatches", r["step"]):
+            yield f"{key(r)} counts only {len(own)} microbatches"
+
+
 def true_losses(record: Record) -> Iterator[str]:
     """A receipt owns up to every microbatch that its stage lacks."""
     for r in record.commits:
