@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -91,36 +92,26 @@ func (c *Coordinator) vote(ctx context.Context, who identity.Party, edition *pb.
 	}
 	for _, stage := range unsettled(kept, theirs) {
 		begun, _, err := c.progress(ctx, stage.Stage)
-		members, unread := c.membersBefore(ctx, stage.Stage, edition.FirstStep)
-		if err = errors.Join(err, unread); err != nil {
+		members, unread := recipe.MembersBefore(edition.FirstStep, func(step uint64) (*pb.Receipt, error) {
+			receipt, err := c.ledger.ReceiptAtHand(ctx, stage.Stage, step)
+			if errors.Is(err, records.ErrPruned) || errors.Is(err, records.ErrUndecided) {
+				return nil, nil
+			}
+			return receipt, err
+		})
+		plan, unplanned := c.ledger.PlanFor(ctx, math.MaxUint64)
+		if err = errors.Join(err, unread, unplanned); err != nil {
 			return err
 		}
 		poll := recipe.Poll{
 			Now: time.Now(), ID: who.ID, Name: who.Name, RunsCode: bytes.Equal(theirs.Code, edition.Code),
-			Members: members, IsNew: !begun && members == nil, IsRevoked: c.isRevoked,
+			Members: members, Plan: plan, IsNew: !begun && members == nil, IsRevoked: c.isRevoked,
 		}
 		if _, err := c.changeSettings(ctx, edition, run, func(kept *pb.Recipe) *pb.Recipe { return poll.Vote(kept, stage) }); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// membersBefore lists those of a stage's last commit before a step, or nobody if that is long ago.
-func (c *Coordinator) membersBefore(ctx context.Context, stage uint32, step uint64) (ids []uint64, _ error) {
-	const mostAborts = 64
-	for back := uint64(1); ids == nil && back < min(step, mostAborts); back++ {
-		receipt, err := c.ledger.ReceiptAtHand(ctx, stage, step-back)
-		if err != nil && !errors.Is(err, records.ErrPruned) && !errors.Is(err, records.ErrUndecided) {
-			return nil, err
-		}
-		if receipt.GetAborted() == "" {
-			for _, member := range receipt.GetMembers() {
-				ids = append(ids, member.Id)
-			}
-		}
-	}
-	return ids, nil
 }
 
 // unsettledStages lists those that have no settings yet, for the present edition and the coming one. A run without recipes needs none.

@@ -25,7 +25,9 @@ type Poll struct {
 	Name     string
 	RunsCode bool
 	// Members are those of the stage's last commit before the edition.
-	Members   []uint64
+	Members []uint64
+	// Plan is the newest. Its seats vote if no member is known, or all are revoked.
+	Plan      *pb.Plan
 	IsRevoked func(id uint64) bool
 	// IsNew says that the stage has never committed. It has no model to lose, so the first word stands, as for its tensors.
 	IsNew bool
@@ -64,7 +66,7 @@ func withVote(kept *pb.Recipe, own *pb.Recipe_Vote) *pb.Recipe {
 // hasWon lets a volunteer's own script second the code's settings. Others that it may still have are no rival.
 func (p Poll) hasWon(own *pb.Recipe_Vote, all []*pb.Recipe_Vote) bool {
 	votes := slices.DeleteFunc(slices.Clone(all), func(v *pb.Recipe_Vote) bool { return v.Stage != own.Stage || p.IsRevoked(v.Id) })
-	members := slices.DeleteFunc(slices.Clone(p.Members), p.IsRevoked)
+	members := p.electorate(own.Stage)
 	backers, ofMembers := map[string]int{}, 0
 	for _, v := range votes {
 		if backers[string(v.Digest)]++; bytes.Equal(v.Digest, own.Digest) && slices.Contains(members, v.Id) {
@@ -79,4 +81,32 @@ func (p Poll) hasWon(own *pb.Recipe_Vote, all []*pb.Recipe_Vote) bool {
 		return true
 	}
 	return slices.ContainsFunc(votes, isOld) && !slices.ContainsFunc(votes, isRival)
+}
+
+func (p Poll) electorate(stage uint32) []uint64 {
+	ids := slices.DeleteFunc(slices.Clone(p.Members), p.IsRevoked)
+	if len(ids) > 0 {
+		return ids
+	}
+	for id, seatedIn := range p.Plan.StagesByPeer() {
+		if uint32(seatedIn) == stage && !p.IsRevoked(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// MembersBefore lists those of a stage's last commit before a step. The receipt of a step that is no longer kept is nil.
+func MembersBefore(step uint64, receiptOf func(step uint64) (*pb.Receipt, error)) (ids []uint64, _ error) {
+	for step > 1 && ids == nil {
+		receipt, err := receiptOf(step - 1)
+		if receipt == nil {
+			return nil, err
+		}
+		for _, member := range receipt.Members { // an abort has none
+			ids = append(ids, member.Id)
+		}
+		step -= min(step, max(1, receipt.Aborts()))
+	}
+	return ids, nil
 }

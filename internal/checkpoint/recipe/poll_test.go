@@ -56,3 +56,32 @@ func TestTheKeyThatCompletesAMajorityAddsNoSettingOfItsOwn(t *testing.T) {
 		t.Errorf("it has fixed %v", fixed.Settings)
 	}
 }
+
+func TestThePollsMembersAreFoundBehindAnyNumberOfAborts(t *testing.T) {
+	reads := 0
+	members, err := recipe.MembersBefore(1000, func(step uint64) (*pb.Receipt, error) {
+		if reads++; step > 5 {
+			return &pb.Receipt{Step: step, Aborted: "every peer was dropped", AbortsBefore: step - 6}, nil
+		}
+		return &pb.Receipt{Step: step, Members: []*pb.Receipt_Member{{Id: step}}}, nil
+	})
+	if err != nil || len(members) != 1 || members[0] != 5 || reads != 2 {
+		t.Errorf("after %d reads, they are %v (%v)", reads, members, err)
+	}
+}
+
+func TestMostOfTheSeatsDecideIfNoMemberIsLeft(t *testing.T) {
+	const revoked = 9
+	plan := &pb.Plan{Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: []uint64{1, 2, 3}}}}}}
+	kept := &pb.Recipe{}
+	for id := uint64(1); id <= 2; id++ {
+		poll := recipe.Poll{
+			Now: time.Unix(1, 0), ID: id, RunsCode: true, Members: []uint64{revoked}, Plan: plan,
+			IsRevoked: func(id uint64) bool { return id == revoked },
+		}
+		kept = poll.Vote(kept, &pb.Recipe_Stage{Settings: map[string]string{"lr": "1"}})
+		if isFixed := recipe.Of(kept, 0) != nil; isFixed != (id == 2) {
+			t.Errorf("after %d of 3 votes, the settings are fixed: %v", id, isFixed)
+		}
+	}
+}
