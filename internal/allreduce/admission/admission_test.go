@@ -110,6 +110,17 @@ func TestShortfall(t *testing.T) {
 	}
 }
 
+func TestANewcomerStandsInOnlyForAVoterThatIsSilent(t *testing.T) {
+	for _, areSilent := range []bool{false, true} {
+		s := keeping(2, pb.Drop_REASON_NO_HAND_IN, withWeights(1, 1, awaited, awaited))
+		s.Last = &pb.Receipt{Scale: &pb.Scale{}, Voters: []*pb.Receipt_Voter{{Id: 2}, {Id: 3}}}
+		s.Seats[3].IsSilent, s.Seats[2].IsSilent = areSilent, areSilent
+		if err := s.Shortfall(); (err == nil) != areSilent {
+			t.Errorf("they are silent: %v, and it gets %v", areSilent, err)
+		}
+	}
+}
+
 func TestHowManyStepsAMissingMajorityCosts(t *testing.T) {
 	const steps = 20
 	for name, c := range map[string]struct {

@@ -47,16 +47,22 @@ func (s Stage) voters() map[uint64]uint64 {
 // Shortfall says why the members are under half of the voters, or is nil. Ask once they have all handed in.
 // A step that falls short should take back whoever returns until its deadline, and abort then.
 func (s Stage) Shortfall() error {
-	voters, members, slow := s.voters(), 0, 0
+	voters := s.voters()
+	var members, slow, silent, newcomers int
 	for _, seat := range s.Seats {
 		switch _, votes := voters[seat.ID]; {
 		case votes && seat.isMember():
 			members++
 		case votes && seat.Drop.Reason == pb.Drop_REASON_TOO_SLOW:
 			slow++
+		case votes && seat.IsSilent:
+			silent++
+		case seat.isMember() && seat.Weight > 0:
+			newcomers++
 		}
 	}
-	if 2*members >= len(voters) || s.HasBatch {
+	standIns := min(newcomers, silent) // an abort would only strike those off
+	if standIns+2*members >= len(voters) || s.HasBatch {
 		return nil
 	}
 	advice := fmt.Sprintf("see why the others were dropped. The next step does not wait for peers that are gone, and none waits for one that has been idle for %d", votingSteps)
