@@ -14,4 +14,6 @@
 
 **What it turned up.** The simulator's organiser accepted each step's checkpoint in one stage only, which stalled seed 401017890 once its course changed. A rehearsal's plan idles peers before any has shown a state, so a run without an archive is planned again at once.
 
+**What it broke.** In `ties` 572000058, one of two members had bad memory. The other disputed four attempts and left, and the fifth committed a wrong average, with both as members. Such a step now aborts: `TestOneOfTwoDoesNotWinADisputeByOutlastingTheOther`.
+
 **Cost.** A stage of one or two stops while its archive is away, and aborts every step if that cannot fetch a result within the deadline. Step times were not measured.

@@ -25,7 +25,7 @@ func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
 	peers := each(s.peers, func(seat *seat) warrant.Peer {
 		return warrant.Peer{
 			Name: seat.name, IsMember: seat.isMember(), IsGone: seat.isLost(now), Holds: seat.works() && seat.holds(),
-			IsAtWork: !seat.guest && s.isAtWork(now, seat), Disputes: !seat.isMember() && seat.Disputes() >= mostDisputes, Disk: seat.disk(now),
+			IsAtWork: !seat.guest && s.isAtWork(now, seat), Disputes: seat.hasLastDisputed(), Disk: seat.disk(now),
 		}
 	})
 	evidence := warrant.Stage{
@@ -35,6 +35,14 @@ func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
 		evidence.Archive = s.deposit(now, commitment)
 	}
 	return evidence
+}
+
+// hasLastDisputed reports whether a peer has differed over this step's result, and has not borne the present one out.
+func (s *seat) hasLastDisputed() bool {
+	if holds, _ := s.Confirms(); s.isMember() {
+		return !holds && s.stage.round.Disagreements() > 0
+	}
+	return s.Disputes() >= mostDisputes
 }
 
 // isLost is false of a peer that is only presumed gone, as nothing is decided on that.

@@ -75,3 +75,13 @@ func TestALeaderThatIsCutOffWithOneMemberCommitsNothingToThatDisk(t *testing.T) 
 		t.Errorf("the outcome is %v", s.outcome)
 	}
 }
+
+func TestOneOfTwoDoesNotWinADisputeByOutlastingTheOther(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.play(time.Second, waiting)
+	s.play(time.Second, s.disputing(0, func(p *pb.Progress) { p.Digest[0]++ }))
+	s.peers[1].dead = true
+	if s.play(scriptedHardEnd, s.holding); s.outcome.GetAborted() == "" {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
