@@ -228,33 +228,3 @@ func (c *backupCommand) change(ctx context.Context, change controls.Change) erro
 	defer cancel()
 	return local.PostJSON(ctx, filepath.Join(c.Dir, coordinator.SocketName), coordinator.ControlsPath, change, new(uint64))
 }
-
-type restoreCommand struct {
-	File         string `arg:"" type:"path" help:"A backup."`
-	Dir          string `required:"" type:"path" help:"A new folder for the run's first coordinator."`
-	Address      string `required:"" placeholder:"HOST:PORT" help:"Where others reach it. Keep an old address, and old invites still work."`
-	Coordinators uint32 `default:"1" help:"How many the run will have. It serves once most have joined. With 1, no other can ever join."`
-	// Off by default, as the run's peers and archive cannot follow a ledger under a new key. Turn it on to try a backup while
-	// the run is live, which a real restore could stop. The gain was not measured
-	// (journal/bugs/a-trial-passes-for-a-restore.md).
-	Trial bool `help:"Only try the backup out, under a new key, so that the live run is not affected. Without this, the live ledger is given up."`
-}
-
-func (c *restoreCommand) Run() error {
-	if c.Trial {
-		err := ledger.RestoreTrial(c.File, c.Dir, c.Address, c.Coordinators)
-		if err == nil {
-			fmt.Fprintf(os.Stderr, "Restored a trial, in which none of the live run's invites, tokens or peers count. Start it with:\n"+
-				"  swarmweave coordinator --dir %s\nand give it peers of its own with `swarmweave invite`.\n", c.Dir)
-		}
-		return err
-	}
-	err := ledger.Restore(c.File, c.Dir, c.Address, c.Coordinators)
-	if err == nil {
-		fmt.Fprintf(os.Stderr, "Restored the run. Stop all its old coordinators, then:\n  swarmweave coordinator --dir %s\n"+
-			"and join any others again with --join. If the run began with `init --weights`, see that this folder has\n"+
-			"first-weights.safetensors: a backup has it if its coordinator had.\n"+
-			"Starting it gives up the old ledger. To try the backup out instead, restore it again with --trial.\n", c.Dir)
-	}
-	return err
-}

@@ -22,7 +22,10 @@ type coordinatorCommand struct {
 	// Off by default, as it can lose confirmed receipts. It ends a wait for disks that will not return, which has no other end,
 	// so there is no figure for its gain. Give it once, and only when they are gone for good (journal/06-the-ledger.md,
 	// journal/bugs/lone-old-disk-carries-on.md).
-	Force     bool    `help:"After an outage, start from a bare majority's disks without waiting for the rest, and give up whatever the peers have seen that they lack. May lose receipts."`
+	Force bool `help:"After an outage, start from a bare majority's disks without waiting for the rest, and give up whatever the peers have seen that they lack. May lose receipts. It holds for one start."`
+	// Off by default, as an old disk would then decide steps again until a witness returns. It ends a wait that has no other end,
+	// so there is no figure for its gain. Give it when you know that no disk was put back (journal/307-words-that-hold-once.md).
+	UpToDate  bool    `help:"Say that this folder is the newest, so that it waits for no peer or coordinator that is gone. A peer that has seen more still stops the run. It holds for one start."`
 	Page      string  `placeholder:"HOST:PORT" help:"Where to serve the read-only page, /metrics, /healthz and /readyz, or 'off'. The default is PORT+2, on 127.0.0.1."`
 	RelayMbit float32 `default:"200" help:"The most that it passes on between peers that cannot connect directly. With 0 it helps no two peers to connect."`
 	// Off, as only the supervisor may turn it on, for its child. A crash of etcd then ends the child alone. The gain was not
@@ -49,10 +52,8 @@ func (c coordinatorCommand) supervise(ctx context.Context, log *slog.Logger, cli
 		return fmt.Errorf("cannot find this program's file (%w): start it by its full path", err)
 	}
 	code, err := supervisor.Job{
-		Command: func(restarted bool) *exec.Cmd {
-			// --force is the operator's word for one outage.
-			force := fmt.Sprint("--force=", c.Force && !restarted)
-			worker := exec.Command(program, append(withoutToken(os.Args[1:], c.Join), "--worker", "--tethered", force)...) //nolint:gosec,noctx // ourselves
+		Command: func(bool) *exec.Cmd {
+			worker := exec.Command(program, append(withoutToken(os.Args[1:], c.Join), "--worker", "--tethered")...) //nolint:gosec,noctx // ourselves
 			worker.Env = append(os.Environ(), tokenVariable+"="+c.Join)
 			return worker
 		},

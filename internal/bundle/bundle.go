@@ -99,16 +99,32 @@ func (f File) mode() fs.FileMode {
 	return 0o600
 }
 
-// Open reads a bundle, but only if it has this digest and this run's signature. All its errors are ErrRefused.
+// Countersignature is what a run with another key puts before a bundle to make it its own, or nil if the first did not sign it.
+// The bundle cannot be signed anew, as its digest, which covers the signature, is part of the run's history.
+func Countersignature(bundle []byte, first identity.Pin, next *identity.Authority) []byte {
+	if _, isSigned := unwrap(bundle, first); !isSigned {
+		return nil
+	}
+	return next.SignCode(sha256.Sum256(bundle))
+}
+
+func unwrap(bundle []byte, run identity.Pin) (inner []byte, isSigned bool) {
+	cut := min(len(bundle), ed25519.SignatureSize)
+	return bundle[cut:], run.SignedCode(sha256.Sum256(bundle[cut:]), bundle[:cut])
+}
+
+// Open reads a bundle, but only if it has this digest and this run's signature or countersignature. All its errors are ErrRefused.
 func Open(bundle []byte, digest string, run identity.Pin) (Code, error) {
-	if Digest(bundle) != digest {
+	packed, isSigned := unwrap(bundle, run)
+	if Digest(packed) == digest {
+		packed, _ = unwrap(packed, run)
+	} else if Digest(bundle) != digest {
 		return Code{}, fmt.Errorf("%w: it has been changed since it was published as %.12s", ErrRefused, digest)
 	}
-	cut := min(len(bundle), ed25519.SignatureSize)
-	if !run.SignedCode(sha256.Sum256(bundle[cut:]), bundle[:cut]) {
+	if !isSigned {
 		return Code{}, fmt.Errorf("%w: it is not signed with the run's key %s", ErrRefused, run.Fingerprint())
 	}
-	code, err := read(bundle[cut:])
+	code, err := read(packed)
 	if err != nil {
 		return Code{}, fmt.Errorf("%w: %w", ErrRefused, err)
 	}

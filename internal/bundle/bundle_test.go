@@ -167,3 +167,16 @@ func TestACommandThatNoVolunteerCouldRunIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestATrialOpensOnlyWhatItHasCountersigned(t *testing.T) {
+	signed, trial := testkit.Must(codeWith(nil).Sign(run)), identity.NewAuthority()
+	taken := append(Countersignature(signed, run.Pin(), trial), signed...)
+	testkit.Must(Open(taken, Digest(signed), trial.Pin()))
+	_, err := Open(taken, Digest(signed), run.Pin())
+	wantError(t, err, "not signed")
+	_, err = Open(signed, Digest(signed), trial.Pin())
+	wantError(t, err, "not signed")
+	if Countersignature(signed, trial.Pin(), run) != nil {
+		t.Error("a stranger's code is countersigned")
+	}
+}

@@ -60,6 +60,7 @@ type Coordinator struct {
 func Run(ctx context.Context, config ledger.Config) error { return run(ctx, config, time.Now) }
 
 func run(ctx context.Context, config ledger.Config, clock func() time.Time) error {
+	config = withoutUsedWord(config)
 	var warnedAt time.Time
 	for ctx.Err() == nil {
 		l, err := ledger.Open(ctx, config)
@@ -68,7 +69,7 @@ func run(ctx context.Context, config ledger.Config, clock func() time.Time) erro
 				err = nil // opening it again replaces the copy
 			}
 			l.Close()
-			config.Force = false // it is the operator's word for one outage
+			config.Force, config.UpToDate = false, false
 		}
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			if time.Since(warnedAt) > time.Minute {
@@ -105,6 +106,9 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock fu
 	if c.revoked, err = l.Revoked(ctx); err != nil {
 		return err
 	}
+	if err := c.useWord(ctx, config); err != nil {
+		return err
+	}
 	if config.Force {
 		if err := l.Pardon(ctx, time.Now()); err != nil {
 			return err
@@ -116,7 +120,7 @@ func serve(ctx context.Context, l *ledger.Ledger, config ledger.Config, clock fu
 	if err := c.openMemo(ctx, config.MemoryDir); err != nil {
 		return err
 	}
-	if err := c.openRollCall(ctx, config.Force); err != nil {
+	if err := c.openRollCall(ctx, config); err != nil {
 		return err
 	}
 	w := &watcher{Coordinator: c}

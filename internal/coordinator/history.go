@@ -29,6 +29,9 @@ func (c *Coordinator) sharesHistory(t *term, s *session, report *pb.Report) bool
 		defer cancel()
 		sealed := c.believe(report.Testimonies)
 		err := c.trace(ctx, report.Seen, sealed)
+		if err == nil && c.isLostPlan(report.SeenPlan) {
+			c.drive(t, func(time.Time) { t.conductor.NoteLostPlan(report.SeenPlan.Plan) })
+		}
 		if err == nil {
 			err = c.outbid(ctx, t, sealed)
 		}
@@ -46,6 +49,11 @@ func (c *Coordinator) sharesHistory(t *term, s *session, report *pb.Report) bool
 		s.send(&pb.Order{Epoch: s.tracedIn, HistoryLost: true})
 	}
 	return !s.historyLost
+}
+
+func (c *Coordinator) isLostPlan(seen *pb.Testimony) bool {
+	record := c.credence.record.Load()
+	return seen.GetEpoch() < record.GetPardonedBelow() && seen.GetPlan() > record.PardonedPlan && c.isSealed(seen)
 }
 
 // showsNews reports whether a peer shows something that its stream has not shown before, and that this term does not know.

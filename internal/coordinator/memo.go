@@ -24,6 +24,8 @@ import (
 type memo struct {
 	path string // empty if none is kept
 	log  *slog.Logger
+	// hasConducted says that an earlier start has, since the machine booted. Only then does the memo prove the disk.
+	hasConducted bool
 
 	mu        sync.Mutex
 	kept      pb.Dossier
@@ -43,18 +45,24 @@ func (c *Coordinator) openMemo(ctx context.Context, dir string) error {
 	}
 	m := &c.memo
 	m.path, m.log = MemoPath(dir, c.authority, c.ledger.Address()), c.log
-	var sealed []*pb.Testimony
-	found := readMemo(m.path)
-	for _, t := range append(found.Steps, found.Plan, found.Deal) {
-		if t != nil && c.isSealed(t) {
-			sealed = append(sealed, t)
-			m.take(t)
-		}
+	sealed := c.recall(dir)
+	for _, t := range sealed {
+		m.take(t)
 	}
+	m.hasConducted = m.kept.Plan != nil
 	if err := c.answerTo(ctx, sealed); !errors.Is(err, errOldLedger) {
 		return err
 	}
 	return nil
+}
+
+// recall returns the testimonies in the memo.
+func (c *Coordinator) recall(dir string) []*pb.Testimony {
+	if dir == "" {
+		return nil
+	}
+	found := readMemo(MemoPath(dir, c.authority, c.ledger.Address()))
+	return slices.DeleteFunc(append(found.Steps, found.Plan, found.Deal), func(t *pb.Testimony) bool { return t == nil || !c.isSealed(t) })
 }
 
 // readMemo does not trust the file, as anybody on the machine may have made it.
@@ -80,7 +88,11 @@ func (m *memo) note(t *pb.Testimony) {
 	if !m.take(t) {
 		return
 	}
-	if err := m.write(); err != nil && !m.hasWarned {
+	err := m.write()
+	if err != nil {
+		_ = os.Remove(m.path) // one that is behind would pass for proof
+	}
+	if err != nil && !m.hasWarned {
 		m.hasWarned = true
 		m.log.Warn("cannot note what is confirmed in this machine's memory, so only peers could tell an old disk: make the folder writable, with room", "error", err)
 	}

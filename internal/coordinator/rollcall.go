@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/commonweal/swarmweave/internal/ledger"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -36,9 +37,12 @@ type roll struct {
 	absent map[identity.ID]bool // of the ledger's newest plan
 	// A ledger that is a copy may well be old, so it waits for them all, however long they take.
 	isCopy bool
-	// One that has been off for long may be an image, or have been left behind. It waits for most of them.
-	isStale bool
-	known   int
+	// A lone one that cannot prove its disk may be an image, or have been left behind. It waits for over half of each stage's voters.
+	isUnproved bool
+	voters     [][]identity.ID
+	// The organiser's word stands in for those who do not come.
+	isVouchedFor bool
+	known        int
 	// Until the first peer is heard, all may be cut off.
 	begun            bool
 	sinceFirst, open time.Duration
@@ -53,9 +57,27 @@ func newRoll(known []identity.ID) roll {
 	return r
 }
 
+// addStage takes its peers in the plan, and its last receipt. A commit needs half of that receipt's voters, so any more than
+// half include one who saw the next. If the plan has none of them, all its peers stand in.
+func (r *roll) addStage(planned []identity.ID, last *pb.Receipt) {
+	planned = slices.DeleteFunc(planned, func(id identity.ID) bool { return !r.absent[id] })
+	voters := slices.DeleteFunc(slices.Clone(planned), func(id identity.ID) bool {
+		return !slices.ContainsFunc(last.GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id && m.Weight > 0 }) &&
+			!slices.ContainsFunc(last.GetVoters(), func(v *pb.Receipt_Voter) bool { return v.Id == id })
+	})
+	if len(voters) == 0 {
+		voters = planned
+	}
+	r.voters = append(r.voters, voters)
+}
+
 // lacksWitnesses reports whether no time ends the wait, but only more peers.
 func (r *roll) lacksWitnesses() bool {
-	return len(r.absent) > 0 && (r.isCopy || r.isStale && 2*len(r.absent) >= r.known)
+	lacksMost := func(voters []identity.ID) bool {
+		absent := len(slices.DeleteFunc(slices.Clone(voters), func(id identity.ID) bool { return !r.absent[id] }))
+		return absent > 0 && 2*absent >= len(voters)
+	}
+	return !r.isVouchedFor && len(r.absent) > 0 && (r.isCopy || r.isUnproved && slices.ContainsFunc(r.voters, lacksMost))
 }
 
 func (r *roll) hear(id identity.ID) {
@@ -66,7 +88,7 @@ func (r *roll) hear(id identity.ID) {
 // look lets time pass. It says whether steps may be decided, and whether those who are no peers may be answered. The
 // organiser of a run that all have left must be.
 func (r *roll) look(passed time.Duration) (over, overdue bool) {
-	if r.open += passed; r.begun {
+	if r.open += passed; r.begun || r.isVouchedFor {
 		r.sinceFirst += passed
 	}
 	over = r.sinceFirst > longestRollCall && !r.lacksWitnesses() || len(r.absent) == 0 && r.sinceFirst > leastRollCall
@@ -97,10 +119,10 @@ func isClosed(channel <-chan struct{}) bool {
 }
 
 // openRollCall ends it at once if the organiser has given up whatever the ledger lacks.
-func (c *Coordinator) openRollCall(ctx context.Context, forced bool) error {
+func (c *Coordinator) openRollCall(ctx context.Context, config ledger.Config) error {
 	r := &c.rollCall
 	r.over, r.overdue, r.glance = make(chan struct{}), make(chan struct{}), c.emptyGlance()
-	if forced {
+	if config.Force {
 		c.ledger.Adopt()
 		close(r.over)
 		close(r.overdue)
@@ -111,17 +133,24 @@ func (c *Coordinator) openRollCall(ctx context.Context, forced bool) error {
 		return err
 	}
 	r.roll, r.glance.NewestPlan = newRoll(slices.DeleteFunc(slices.Collect(maps.Keys(plan.StagesByPeer())), c.isRevoked)), plan.GetVersion()
-	r.roll.isCopy, r.roll.isStale, r.lastEpoch = c.ledger.IsCopy(), c.ledger.IsStale(), math.MaxUint64
+	r.roll.isCopy, r.roll.isVouchedFor, r.lastEpoch = c.ledger.IsCopy(), config.UpToDate, math.MaxUint64
 	if c.ledger.Voters() == 1 {
 		if r.lastEpoch, err = c.ledger.LastEpoch(ctx); err != nil {
 			return err
 		}
+		isJustRestored := r.lastEpoch == c.credence.record.Load().GetPardonedBelow()
+		r.roll.isUnproved = c.ledger.IsStale() || !c.memo.hasConducted && !isJustRestored
+	}
+	planned := map[int][]identity.ID{}
+	for id, stage := range plan.StagesByPeer() {
+		planned[stage] = append(planned[stage], id)
 	}
 	for stage, shown := range r.glance.Stages {
 		last, err := c.ledger.LastReceipt(ctx, uint32(stage))
 		if err != nil && !errors.Is(err, records.ErrUndecided) {
 			return err
 		}
+		r.roll.addStage(planned[stage], last)
 		if shown.Step = last.GetStep() + 1; last.GetStateful() || last.GetSketched() {
 			r.glance.Archive = &pb.ArchiveGlance{} // There is a state, and no archive is known to have it.
 		}
@@ -162,16 +191,16 @@ func (c *Coordinator) callTheRoll(ctx context.Context) {
 func (r *rollCall) whyWaiting() string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !isClosed(r.overdue) || isClosed(r.over) || (!r.roll.isCopy && !r.roll.lacksWitnesses()) {
+	if !isClosed(r.overdue) || isClosed(r.over) || r.roll.isVouchedFor || (!r.roll.isCopy && !r.roll.lacksWitnesses()) {
 		return ""
 	}
-	what, whom := "The ledger has been off for over a minute", "most"
+	what, whom := "The ledger has been off for over a minute, or its machine has restarted", "over half of each stage's trainers among"
 	if r.roll.isCopy {
-		what, whom = "The ledger's files are a copy, or were left behind by one", "all"
+		what, whom = "The ledger's files are a copy, or were left behind by one", "all of"
 	}
-	return fmt.Sprintf("%s, and may be out of date, so nothing is decided until %s of the peers of its last plan "+
-		"have called: %d of %d have not. Start them, or start the coordinator on the folder that it last ran on. If this is the newest "+
-		"that is left, start it once with --force, which gives up all that it may lack.", what, whom, len(r.roll.absent), r.roll.known)
+	return fmt.Sprintf("%s, and may be out of date, so nothing is decided until %s the peers of its last plan "+
+		"have called: %d of %d have not. Start them, or start the coordinator on the folder that it last ran on. If it is this one, start it once with "+
+		"--up-to-date. If a newer one is gone for good, start it once with --force, which gives up all that this lacks.", what, whom, len(r.roll.absent), r.roll.known)
 }
 
 // whyRefusing is whyWaiting, for a copy. One that is only stale answers the organiser, whose run may have ended long ago.

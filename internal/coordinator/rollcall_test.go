@@ -36,12 +36,24 @@ func TestWhenARollCallEnds(t *testing.T) {
 	want(surveyEvery, true, true)
 
 	r = newRoll([]identity.ID{1, 2, 3, 4})
-	r.isStale = true
+	r.isUnproved = true
+	r.addStage([]identity.ID{1, 2, 3, 4}, nil)
 	r.hear(1)
 	r.hear(2)
 	r.hear(5)
 	want(time.Hour, false, true)
 	r.hear(3)
+	want(surveyEvery, true, true)
+
+	r = newRoll([]identity.ID{1, 2, 3, 4, 5})
+	r.isUnproved = true
+	r.addStage([]identity.ID{1, 2}, nil)
+	r.addStage([]identity.ID{3, 4, 5}, &pb.Receipt{Members: []*pb.Receipt_Member{{Id: 4}, {Id: 5, Weight: 1}}})
+	for id := range identity.ID(5) {
+		r.hear(id)
+	}
+	want(time.Hour, false, true) // the last may have committed alone
+	r.isVouchedFor = true
 	want(surveyEvery, true, true)
 
 	r = newRoll(nil)

@@ -189,7 +189,7 @@ func CheckBackup(path string) (needs Needs, err error) {
 	defer os.RemoveAll(scratch)
 	var settings *pb.Settings
 	f := &folder{dir: scratch, address: "127.0.0.1:7300", authority: identity.NewAuthority()} // nothing listens there
-	err = f.found(database, 1, func(d records.Database) (generation uint64, err error) {
+	err = f.found(database, func(d records.Database) (generation uint64, err error) {
 		if settings, err = records.ReadSettings(d.Get); err == nil {
 			needs.State, err = records.HasState(d, settings.Stages)
 		}
@@ -240,55 +240,4 @@ func restoreFirstWeights(archive fs.FS, dir string) error {
 		return err
 	}
 	return atomicfile.Write(path, weights)
-}
-
-// Restore makes dir the folder of the first of so many coordinators of the run in a backup. Invites, tokens and
-// certificates stay valid. What was confirmed after the backup is lost, so stop all the old coordinators first.
-func Restore(path, dir, address string, coordinators uint32) error {
-	return restore(path, dir, address, coordinators, false)
-}
-
-// RestoreTrial is Restore under a new key. So it makes a run of its own, which the backup's peers and coordinators
-// can neither reach nor be reached by.
-func RestoreTrial(path, dir, address string, coordinators uint32) error {
-	return restore(path, dir, address, coordinators, true)
-}
-
-func restore(path, dir, address string, coordinators uint32, trial bool) error {
-	unreadable := func(err error) error {
-		return fmt.Errorf("cannot read the backup (%w): check the path, or use another", err)
-	}
-	archive, err := zip.OpenReader(path)
-	if err != nil {
-		return unreadable(err)
-	}
-	defer archive.Close()
-	text, err := fs.ReadFile(archive, tokenFile)
-	if err != nil {
-		return unreadable(err)
-	}
-	token, err := identity.ParseToken(string(text))
-	if err != nil {
-		return unreadable(err)
-	}
-	if trial {
-		token = identity.Token{Authority: identity.NewAuthority()}
-	}
-	database, err := archive.Open(databaseFile)
-	if err != nil {
-		return unreadable(err)
-	}
-	defer database.Close()
-	f := &folder{dir: dir, address: address, authority: token.Authority, former: token.Coordinators}
-	if err := f.refound(database, coordinators); err != nil {
-		return err
-	}
-	marked := f.writeBirthmark()
-	if err := restoreFirstWeights(archive, dir); err != nil {
-		return fmt.Errorf("the run is restored, but not its first weights (%w): unzip %s from the backup into %s", err, firstweights.FileName, dir)
-	}
-	if marked != nil {
-		return fmt.Errorf("the run is restored, but its folder is not marked as the original (%w): check the free space, and start it before you copy it", marked)
-	}
-	return nil
 }

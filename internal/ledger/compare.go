@@ -134,5 +134,5 @@ func checkEnough(voters map[string]types.ID, reports map[string]report, force bo
 			"their folders, or accept that and restart the coordinators with --force", exposed, count)
 	}
 	return fmt.Errorf("%d of %d logs must be compared, in case one disk is out of date: start %v; if "+
-		"they are gone for good and no disk was rolled back, restart the rest with --force", enough, count, silent)
+		"they are gone for good and no disk was rolled back, restart the rest with --up-to-date", enough, count, silent)
 }

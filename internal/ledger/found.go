@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,22 +30,22 @@ func Init(dir, address string, settings *pb.Settings) error {
 		return err
 	}
 	f := &folder{dir: dir, address: address, authority: identity.NewAuthority()}
-	return f.found(nil, settings.Coordinators, func(d records.Database) (uint64, error) { return firstGeneration, records.Found(d, settings) })
+	return f.found(nil, func(d records.Database) (uint64, error) { return firstGeneration, records.Found(d, settings) })
 }
 
 // refound makes f the first coordinator of a run that goes on from a copy of its database.
-func (f *folder) refound(database io.Reader, coordinators uint32) error {
-	return f.found(database, coordinators, func(d records.Database) (generation uint64, err error) {
+func (f *folder) refound(database io.Reader, coordinators uint32, adapt func(records.Database) error) error {
+	return f.found(database, func(d records.Database) (generation uint64, err error) {
 		generation, f.restoredFrom, err = records.Refound(d, coordinators, uint64(max(0, time.Now().UnixMilli())))
 		if generation > lastGeneration {
 			err = errors.New("this machine's clock is far in the future: set it")
 		}
-		return generation, err
+		return generation, cmp.Or(err, adapt(d))
 	})
 }
 
 // found fills a new folder with a database, in which it is the only member. Edit changes that, and gives its generation.
-func (f *folder) found(database io.Reader, coordinators uint32, edit func(records.Database) (uint64, error)) error {
+func (f *folder) found(database io.Reader, edit func(records.Database) (uint64, error)) error {
 	if err := checkAddress(f.address); err != nil {
 		return err
 	}
@@ -55,6 +56,7 @@ func (f *folder) found(database io.Reader, coordinators uint32, edit func(record
 		return fmt.Errorf("%s is in the way: move it, or choose another --dir", f.dataDir())
 	}
 	founder := newMember(f.address)
+	var settings *pb.Settings
 	prepare := func(store backend.Backend) (raftLog, error) {
 		if err := leaveOnly(founder, store); err != nil {
 			return raftLog{}, err
@@ -62,9 +64,12 @@ func (f *folder) found(database io.Reader, coordinators uint32, edit func(record
 		keys := mvcc.New(zap.NewNop(), store, &lease.FakeLessor{}, mvcc.StoreConfig{})
 		transaction := keys.Write(traceutil.TODO())
 		generation, err := edit(unserved{transaction})
+		if err == nil {
+			settings, err = records.ReadSettings(unserved{transaction}.Get)
+		}
 		transaction.Put([]byte(integrity.MarkerKey), integrity.NewMarker(), lease.NoLease)
 		transaction.End()
-		return raftLog{Cluster: newClusterID(generation, coordinators)}, errors.Join(err, keys.Close())
+		return raftLog{Cluster: newClusterID(generation, settings.GetCoordinators())}, errors.Join(err, keys.Close())
 	}
 	switch err := (seed{member: founder.ID, database: database, prepare: prepare}).install(f.dataDir()); {
 	case errors.Is(err, ErrDamaged):
@@ -72,7 +77,7 @@ func (f *folder) found(database io.Reader, coordinators uint32, edit func(record
 	case err != nil:
 		return fmt.Errorf("cannot create the ledger (%w): check --dir and its free space", err)
 	}
-	f.coordinators, f.alone = []string{f.address}, coordinators <= 1
+	f.coordinators, f.alone = []string{f.address}, settings.Coordinators <= 1
 	return f.save()
 }
 
@@ -107,6 +112,14 @@ func (u unserved) Get(key string) ([]byte, error) {
 		return nil, records.ErrNoRecord
 	}
 	return integrity.Unseal(found.KVs[0])
+}
+
+func (u unserved) LastKey(from, to string) ([]byte, error) {
+	found, err := u.keys.Range(context.Background(), []byte(from), []byte(to), mvcc.RangeOptions{})
+	if err != nil || len(found.KVs) == 0 {
+		return nil, cmp.Or(err, records.ErrNoRecord)
+	}
+	return found.KVs[len(found.KVs)-1].Key, nil
 }
 
 func (u unserved) Put(key, value string) {

@@ -51,7 +51,10 @@ func (rep *replica) checkGeneration(source report, force bool) error {
 	rep.saving.Lock()
 	later := rep.folder.laterGeneration
 	rep.saving.Unlock()
-	switch {
+	switch own := rep.stopped.End.Generation; {
+	case force && 0 < own && own < later && later <= source.End.Generation: // only clocks say that it is the later, and one may be wrong
+		return fmt.Errorf("%s has the ledger of another restore, which would replace this one: to keep this one, stop that coordinator, "+
+			"and move `ledger` out of its folder; to take that one, restart this one without --force", source.Address)
 	case source.End.Generation >= later:
 		return nil
 	case force:

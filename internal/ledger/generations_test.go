@@ -217,6 +217,27 @@ func TestTheFirstDiskOfAnotherRestoreReplacesNoLedger(t *testing.T) {
 	wantSteps(t, 3, nodes...)
 }
 
+func TestForceDoesNotTakeTheLedgerOfTheRestoreThatItIsToGiveUp(t *testing.T) {
+	rep := &replica{folder: &folder{laterGeneration: 9}, stopped: report{End: position{Generation: 5}}}
+	rival := report{Address: "a:7300", End: position{Generation: 9}}
+	if forced, unforced := rep.checkGeneration(rival, true), rep.checkGeneration(rival, false); forced == nil || unforced != nil {
+		t.Errorf("forced it says %v, and otherwise %v", forced, unforced)
+	}
+}
+
+func TestARestoreKeepsTheNumberOfCoordinators(t *testing.T) {
+	t.Parallel()
+	nodes := newRun(t, 3)
+	backup := backUp(nodes[0])
+	for _, n := range nodes {
+		n.kill()
+		n.config.Dir = t.TempDir()
+	}
+	testkit.Check(t, Restore(backup, nodes[0].config.Dir, nodes[0].config.Address, 0))
+	open(nodes...)
+	awaitVoters(nodes)
+}
+
 // A trial of a backup calls the backup's coordinators. It answers sooner than the run does, which is further away.
 func TestATrialOfABackupTakesNoCoordinatorFromTheLiveRun(t *testing.T) {
 	t.Parallel()

@@ -35,6 +35,8 @@ type Config struct {
 	JoinToken string
 	// Force trusts the disks of a bare majority after an outage. If one is out of date, receipts are lost.
 	Force bool
+	// UpToDate trusts them too, but gives up nothing that a peer can show.
+	UpToDate bool
 	// MemoryDir is where a lone coordinator notes what it has confirmed. It is no part of the disk that Dir is on, and may be empty.
 	MemoryDir string
 	// RelayRate is the most that the coordinator passes on between peers, in bytes a second.
@@ -80,6 +82,7 @@ func Open(ctx context.Context, config Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
+	replica.isVouchedFor = config.UpToDate
 	server, err := replica.rejoin(ctx, config.Force)
 	if err != nil {
 		replica.close()

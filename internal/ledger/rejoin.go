@@ -118,9 +118,9 @@ func (rep *replica) decide(ctx context.Context, force, patient bool) (string, re
 	if patient && electing(reports) {
 		return "", resumption{}, errors.New("the others are electing a leader")
 	}
-	r, err := compareLogs(rep.stopped, reports, force)
+	r, err := compareLogs(rep.stopped, reports, force || rep.isVouchedFor)
 	if err == nil && len(r.silent) > 0 {
-		r, err = compareLogs(rep.stopped, rep.fence(ctx, reports, r.electionTerm), force)
+		r, err = compareLogs(rep.stopped, rep.fence(ctx, reports, r.electionTerm), force || rep.isVouchedFor)
 	}
 	if err == nil {
 		err = rep.checkGeneration(r.best, force)

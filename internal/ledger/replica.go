@@ -26,6 +26,7 @@ import (
 // A replica is a coordinator's etcd member and the port in front of it. It answers other coordinators' questions whether or not its member runs, and passes
 // etcd's own traffic on when it does. Only holders of the run's authority get through its TLS.
 type replica struct {
+	isVouchedFor bool // as Config.UpToDate
 	caller
 	drainer
 	folder *folder

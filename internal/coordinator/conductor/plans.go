@@ -33,6 +33,9 @@ func (c *Conductor) Control(latest *pb.Controls) {
 	}
 }
 
+// NoteLostPlan takes the number of one that a peer had before a restore or a forced start.
+func (c *Conductor) NoteLostPlan(version uint64) { c.plans.NoteLost(version) }
+
 // Propose takes a placed survey, and returns the plan to store, or nil if the old one stays.
 // Call PlanStored when the ledger has it, or discard the conductor.
 func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
@@ -45,7 +48,7 @@ func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
 	}
 	c.matched, c.leadsS, c.spareIDs = found.Matched, found.LeadsS, found.Spares
 	found.Log(c.log, c.hasBegun())
-	if !c.surveyor.Conclude(found, c.hasBegun()) && !controls.Lacks(c.plans.Newest(), c.controls) {
+	if !c.surveyor.Conclude(found, c.hasBegun()) && !controls.Lacks(c.plans.Newest(), c.controls) && !c.plans.IsOutnumbered() {
 		return nil
 	}
 	return c.plans.Propose(found.Placed, c.settings, c.controls, each(c.stages, (*stage).front), reached)

@@ -12,6 +12,7 @@ import (
 
 // A Book has every plan that is, or will be, in force for an undecided step.
 type Book struct {
+	lostUpTo uint64
 	plans    []*pb.Plan
 	stageOf  map[uint64]int // in the newest
 	proposal *pb.Plan       // on its way into the ledger
@@ -156,3 +157,9 @@ func Placement(plan *pb.Plan) placement.Plan {
 	}
 	return placed
 }
+
+// NoteLost takes the number of a plan that a peer had before a restore or a forced start.
+func (b *Book) NoteLost(version uint64) { b.lostUpTo = max(b.lostUpTo, version) }
+
+// IsOutnumbered reports whether a peer would refuse the newest plan as older than its own. That calls for another.
+func (b *Book) IsOutnumbered() bool { return b.Newest().GetVersion() < b.lostUpTo }

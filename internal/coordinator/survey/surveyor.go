@@ -103,7 +103,7 @@ func (s *Surveyor) Begin(now time.Time, run Run, answers []Answer) *Survey {
 	switch {
 	case len(roll.present) == 0:
 		return nil
-	case roll.hasBarred || controls.Lacks(run.Plans.Newest(), run.Controls) || s.callsForPlan(now, run, roll.turnover):
+	case roll.hasBarred || run.Plans.IsOutnumbered() || controls.Lacks(run.Plans.Newest(), run.Controls) || s.callsForPlan(now, run, roll.turnover):
 		survey.tidies, s.trials, s.settled = true, 0, false
 	case run.Begun:
 		if !s.isRoutineDue(now, run) {

@@ -2,6 +2,8 @@ package records
 
 import (
 	"context"
+	"encoding/hex"
+	"errors"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -38,4 +40,40 @@ func (b *Book) BundlePiece(ctx context.Context, digest string, index uint32) (*p
 		return nil, err
 	}
 	return decode[pb.BundlePiece](found.Value(0))
+}
+
+// PrefixBundles puts before each edition's bundle what prefix makes of it. The bundle keeps its name.
+func PrefixBundles(database Database, prefix func(bundle []byte) []byte) error {
+	stored, err := database.Get(controlsKey)
+	if err != nil && !errors.Is(err, ErrNoRecord) {
+		return err
+	}
+	controls, err := decode[pb.Controls](stored)
+	done := map[string]bool{"": true}
+	for _, edition := range controls.GetEditions() {
+		if digest := hex.EncodeToString(edition.Code); err == nil && !done[digest] {
+			done[digest], err = true, prefixBundle(database, digest, prefix)
+		}
+	}
+	return err
+}
+
+func prefixBundle(database Database, digest string, prefix func([]byte) []byte) error {
+	var pieces []*pb.BundlePiece
+	var whole []byte
+	for isWhole := false; !isWhole; {
+		stored, err := database.Get(bundleKey(digest, uint32(len(pieces))))
+		if err != nil {
+			return err
+		}
+		piece, err := decode[pb.BundlePiece](stored)
+		if err != nil {
+			return err
+		}
+		pieces, whole, isWhole = append(pieces, piece), append(whole, piece.Data...), piece.Last
+	}
+	pieces[0].Data = slices.Concat(prefix(whole), pieces[0].Data)
+	encoded, err := encode(pieces[0])
+	database.Put(bundleKey(digest, 0), encoded)
+	return err
 }

@@ -18,11 +18,11 @@ func epochAfterLoss(known, clockMs uint64) uint64 { return max(known+epochLeap, 
 
 // pardoned is the record after the organiser's word. An earlier word's doubts remain. A ledger that was shown to be old
 // may have gone on unnoticed before that, and nothing says since when.
-func pardoned(before *pb.Credence, epoch uint64) *pb.Credence {
+func pardoned(before *pb.Credence, epoch, plan uint64) *pb.Credence {
 	if before.GetLacks() != nil {
-		return &pb.Credence{PardonedBelow: epoch, DoubtfulFrom: 1}
+		return &pb.Credence{PardonedBelow: epoch, PardonedPlan: plan, DoubtfulFrom: 1}
 	}
-	return &pb.Credence{PardonedBelow: epoch, DoubtfulFrom: cmp.Or(before.GetDoubtfulFrom(), epoch)}
+	return &pb.Credence{PardonedBelow: epoch, PardonedPlan: plan, DoubtfulFrom: cmp.Or(before.GetDoubtfulFrom(), epoch)}
 }
 
 // CredenceAtHand returns what this coordinator's copy says of the ledger's own age.
@@ -40,7 +40,7 @@ func (b *Book) Discredit(ctx context.Context, lacks *pb.Testimony) error {
 		if lacks.Epoch < max(kept.GetPardonedBelow(), kept.GetLacks().GetEpoch()+1) {
 			return kept
 		}
-		return &pb.Credence{PardonedBelow: kept.GetPardonedBelow(), DoubtfulFrom: kept.GetDoubtfulFrom(), Lacks: lacks}
+		return &pb.Credence{PardonedBelow: kept.GetPardonedBelow(), PardonedPlan: kept.GetPardonedPlan(), DoubtfulFrom: kept.GetDoubtfulFrom(), Lacks: lacks}
 	})
 	return err
 }
@@ -56,7 +56,11 @@ func (b *Book) Pardon(ctx context.Context, now time.Time) error {
 		return err
 	}
 	epoch := epochAfterLoss(max(numberIn(found.Value(0)), before.Lacks.GetEpoch()), uint64(max(0, now.UnixMilli())))
-	after, err := encode(pardoned(before, epoch))
+	plan, err := b.NewestPlan(ctx)
+	if err != nil {
+		return err
+	}
+	after, err := encode(pardoned(before, epoch, plan))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -54,6 +55,8 @@ var ErrNoRecord = errors.New("the database holds no run")
 // A Database is a ledger that no coordinator runs yet.
 type Database interface {
 	Get(key string) ([]byte, error)
+	// LastKey returns the last of a range, which is without its end.
+	LastKey(from, to string) ([]byte, error)
 	Put(key, value string)
 }
 
@@ -73,7 +76,7 @@ func Found(database Database, settings *pb.Settings) error {
 	return nil
 }
 
-// Refound lets a run go on from a copy of its records, with so many coordinators. It returns the new generation, and
+// Refound lets a run go on from a copy of its records, with so many coordinators unless that is 0. It returns the new generation, and
 // one that the copy's does not exceed.
 //
 // The run may have gone on after the copy, and the copy may have been restored before. So epochs leap, and
@@ -90,7 +93,11 @@ func Refound(database Database, coordinators uint32, clockMs uint64) (generation
 		return 0, 0, err
 	}
 	epoch := epochAfterLoss(max(numberIn(stored), before.Lacks.GetEpoch()), clockMs)
-	pardon, err := encode(pardoned(before, epoch))
+	nextPlan, err := database.LastKey(firstStepKey(0), firstStepKey(never))
+	if err != nil {
+		return 0, 0, err
+	}
+	pardon, err := encode(pardoned(before, epoch, numberIn(nextPlan)-1))
 	if err != nil {
 		return 0, 0, err
 	}
@@ -103,7 +110,7 @@ func Refound(database Database, coordinators uint32, clockMs uint64) (generation
 	if err := pinBackup(database, settings.Stages); err != nil {
 		return 0, 0, err
 	}
-	settings.Coordinators = coordinators
+	settings.Coordinators = cmp.Or(coordinators, settings.Coordinators, 1)
 	encoded, err := encode(settings)
 	database.Put(settingsKey, encoded)
 	return epoch >> 10, max(1, numberIn(stored)>>10), err

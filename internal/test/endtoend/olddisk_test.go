@@ -117,6 +117,7 @@ func TestALoneCoordinatorOnAnOldDiskDecidesNothingUntilItHasTheRightOne(t *testi
 
 	stop()
 	newcomer.stop()
+	s.founder.UpToDate = true // one of three cannot prove that
 	s.coordinate(s.founder)
 	s.restart(all[:1]...)
 	if loaded := s.wantToCatchUp(all[0], whole); loaded != lostStep {
@@ -317,6 +318,7 @@ func TestAStateWithoutAHistoryIsRefusedWhereAnOldDiskWentOnUnnoticed(t *testing.
 
 	unaware, witness := all[0], all[1]
 	testkit.Check(t, os.Remove(filepath.Join(unaware.config.Dir, "seen.bin")))
+	old.UpToDate = true // the organiser is mistaken
 	stop = s.coordinate(old)
 	s.restart(unaware)
 	s.train(common, lostStep, all[:1])
@@ -437,27 +439,36 @@ func (s *swarm) coordinateAll(configs []ledger.Config) (stop func()) {
 
 // secondOutcome puts every coordinator's old disk back, and has a peer that was away take the next step. It returns that
 // hand-in, and the peer that saw the step decided, which is stopped.
-func secondOutcome(t *testing.T, coordinators int, images bool) (s *swarm, again *handIn, witness *volunteer) {
+func secondOutcome(t *testing.T, coordinators, known int, images bool) (s *swarm, again *handIn, witness *volunteer) {
 	s = newRun(t, oneGroup, func(settings *pb.Settings) { settings.Coordinators = uint32(coordinators) })
+	s.founder.MemoryDir = t.TempDir()
 	right := []ledger.Config{s.founder}
 	for i := 1; i < coordinators; i++ {
 		right = append(right, ledger.Config{Dir: fmt.Sprint(s.founder.Dir, i), Address: testkit.CoordinatorAddress(t), JoinToken: s.token.Encode(), Log: s.log})
 	}
 	stop := s.coordinateAll(right)
 	testkit.Eventually(t, "all serving", func() bool { return s.countLines("msg=serving") == coordinators })
-	all := s.add(2)
+	all := s.add(known)
 	s.settle()
 	s.wantAverage(s.handInAll(1, all)...)
 	stop()
-	old, unaware, witness := slices.Clone(right), all[0], all[1]
+	old, unaware := slices.Clone(right), all[0]
 	for i := range old {
-		old[i].Dir += "-old"
+		old[i].Dir, old[i].MemoryDir = old[i].Dir+"-old", "" // their machines restart
 		if testkit.Check(t, os.CopyFS(old[i].Dir, os.DirFS(right[i].Dir))); images {
 			s.asImage(old[i])
 		}
 	}
 	unaware.stop()
 	stop = s.coordinateAll(right)
+	if known == 1 { // the witness joins after the copies were made
+		s.start(unaware)
+		all = append(all, s.add(1)...)
+		s.settle()
+		unaware.stop()
+		testkit.Check(t, os.Remove(filepath.Join(unaware.config.Dir, "seen.bin")))
+	}
+	witness = all[1]
 	s.wantAverage(s.handInAll(2, all[1:])...)
 	stop()
 	witness.stop()
@@ -484,7 +495,7 @@ func TestOldDisksWaitForAPeerThatIsSlowToComeBack(t *testing.T) {
 	t.Parallel()
 	for _, coordinators := range []int{1, 3} {
 		t.Run(fmt.Sprint(coordinators), func(t *testing.T) {
-			s, again, witness := secondOutcome(t, coordinators, true)
+			s, again, witness := secondOutcome(t, coordinators, 2, true)
 			time.Sleep(4 * time.Second) // A line that went dead takes so long to be dialled again.
 			s.start(witness)
 			if <-again.answered; again.reply.Receipt != nil {
@@ -496,7 +507,7 @@ func TestOldDisksWaitForAPeerThatIsSlowToComeBack(t *testing.T) {
 }
 
 func TestACopiedFolderWaitsForAllItsPeersHoweverLongTheyTake(t *testing.T) {
-	s, again, witness := secondOutcome(t, 1, false)
+	s, again, witness := secondOutcome(t, 1, 2, false)
 	select {
 	case <-again.answered:
 		t.Fatal("step 2 has a second outcome")
@@ -526,6 +537,7 @@ func TestAFolderThatHasMovedIsTheOriginalOnceItIsVouchedFor(t *testing.T) {
 			s.wantAverage(s.handInAll(1, all)...)
 			stop()
 			moved := s.copyFoundersFiles()
+			moved.MemoryDir = t.TempDir()
 			moved.Force = forced
 			stop = s.coordinate(moved)
 			s.wantAverage(s.handInAll(2, all)...)
@@ -632,9 +644,18 @@ func TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer(t *testing.T) {
 	})
 }
 
+func TestAYoungImageWaitsForMostOfEachStage(t *testing.T) {
+	s, again, witness := secondOutcome(t, 1, 2, true)
+	s.wantNoSeat(s.volunteers[0], "its machine has restarted", 1)
+	s.start(witness)
+	if <-again.answered; again.reply.Receipt != nil {
+		t.Fatal("step 2 has a second outcome")
+	}
+}
+
 func TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway(t *testing.T) {
 	testkit.KnownBug(t, "lone-old-disk-carries-on", "step 2 has a second outcome")
-	_, again, _ := secondOutcome(t, 1, true)
+	_, again, _ := secondOutcome(t, 1, 1, true)
 	select {
 	case <-again.answered:
 		if again.reply.Receipt != nil {

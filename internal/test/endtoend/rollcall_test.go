@@ -104,6 +104,7 @@ func TestAnExportTakesNoVerdictFromALedgerThatItsFolderProvesOld(t *testing.T) {
 
 func TestACoordinatorStaysReadyWhileNoPeerAnswersItsRoll(t *testing.T) {
 	s := newRun(t, oneGroup)
+	s.founder.MemoryDir = t.TempDir()
 	stop, all := s.coordinate(s.founder), s.add(1)
 	s.settle()
 	s.wantAverage(s.handInAll(1, all)...)

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"archive/zip"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/commonweal/swarmweave/internal/bundle"
+	"github.com/commonweal/swarmweave/internal/ledger/records"
+	"github.com/commonweal/swarmweave/internal/storage/firstweights"
+	"github.com/commonweal/swarmweave/internal/transport/identity"
+)
+
+// Restore makes dir the folder of the first of so many coordinators of the run in a backup, or with 0 of as many as it had.
+// Invites, tokens and certificates stay valid. What was confirmed after the backup is lost, so stop all the old coordinators first.
+func Restore(path, dir, address string, coordinators uint32) error {
+	return restore(path, dir, address, coordinators, false)
+}
+
+// RestoreTrial is Restore under a new key. So it makes a run of its own, which the backup's peers and coordinators
+// can neither reach nor be reached by.
+func RestoreTrial(path, dir, address string, coordinators uint32) error {
+	return restore(path, dir, address, coordinators, true)
+}
+
+func tokenIn(archive fs.FS) (identity.Token, error) {
+	text, err := fs.ReadFile(archive, tokenFile)
+	if err != nil {
+		return identity.Token{}, err
+	}
+	return identity.ParseToken(string(text))
+}
+
+// LiveCoordinators lists those that a backup names, and that answer with its run's key. It leaves a bad file for Restore to tell of.
+func LiveCoordinators(ctx context.Context, path string) []string {
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return nil
+	}
+	defer archive.Close()
+	token, err := tokenIn(archive)
+	if err != nil {
+		return nil
+	}
+	credentials, err := token.Authority.NewCoordinator()
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	defer cancel()
+	live := make([]string, len(token.Coordinators))
+	var dials sync.WaitGroup
+	for i, address := range token.Coordinators {
+		dials.Go(func() {
+			if conn, err := (&tls.Dialer{Config: credentials.DialCoordinator()}).DialContext(ctx, "tcp", address); err == nil {
+				live[i], _ = address, conn.Close()
+			}
+		})
+	}
+	dials.Wait()
+	return slices.DeleteFunc(live, func(address string) bool { return address == "" })
+}
+
+func restore(path, dir, address string, coordinators uint32, trial bool) error {
+	unreadable := func(err error) error {
+		return fmt.Errorf("cannot read the backup (%w): check the path, or use another", err)
+	}
+	archive, err := zip.OpenReader(path)
+	if err != nil {
+		return unreadable(err)
+	}
+	defer archive.Close()
+	token, err := tokenIn(archive)
+	if err != nil {
+		return unreadable(err)
+	}
+	database, err := archive.Open(databaseFile)
+	if err != nil {
+		return unreadable(err)
+	}
+	defer database.Close()
+	f, adapt := &folder{dir: dir, address: address, authority: token.Authority, former: token.Coordinators}, func(records.Database) error { return nil }
+	if trial {
+		f.authority, f.former = identity.NewAuthority(), nil
+		adapt = func(d records.Database) error {
+			return records.PrefixBundles(d, func(signed []byte) []byte { return bundle.Countersignature(signed, token.Authority.Pin(), f.authority) })
+		}
+	}
+	if err := f.refound(database, coordinators, adapt); err != nil {
+		return err
+	}
+	marked := f.writeBirthmark()
+	if err := restoreFirstWeights(archive, dir); err != nil {
+		return fmt.Errorf("the run is restored, but not its first weights (%w): unzip %s from the backup into %s", err, firstweights.FileName, dir)
+	}
+	if marked != nil {
+		return fmt.Errorf("the run is restored, but its folder is not marked as the original (%w): check the free space, and start it before you copy it", marked)
+	}
+	return nil
+}

@@ -1,0 +1,44 @@
+package outside_test
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/trainer"
+)
+
+func TestARestoreIsRefusedOnlyWhileTheRunAnswers(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.coordinator.awaitLine(t, "msg=serving")
+	s.say("backup", "--dir=run", "backup.zip")
+	s.wantRefusal("still answers at "+s.address, "restore", "backup.zip", "--dir=one", "--address="+s.address)
+	s.say("restore", "backup.zip", "--dir=one", "--address="+s.address, "--yes")
+	s.say("restore", "backup.zip", "--dir=two", "--address="+s.address, "--trial")
+	s.restore("backup.zip", 0)
+}
+
+func TestAPeerGoesOnAfterARestoreThatHasLostOnlyPlans(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	ada := s.join("ada", 1)
+	s.wantCommit(ada)
+	s.say("backup", "--dir=run", "backup.zip")
+	for range 5 {
+		s.say("set", "--dir=run", "--deadline=100s")
+	}
+	s.say("pause", "--dir=run")
+	s.await(ada, "paused", func(status trainer.Status) bool { return status.Paused })
+	s.restore("backup.zip", 1)
+	s.wantCommit(ada)
+}
+
+func TestForceHoldsForOneStart(t *testing.T) {
+	s := newSwarm(t, testkit.CoordinatorAddress(t))
+	s.wantCommit(s.join("ada", 1))
+	for _, start := range [][2]string{{"--force", "last_step=1"}, {"--force", "so it is ignored"}, {"--force=false", "msg=serving"}, {"--force", "last_step=1"}} {
+		killAll(s.coordinator)
+		s.coordinator = s.start((*exec.Cmd).Start, "coordinator", "--dir=run", start[0])
+		s.coordinator.awaitLine(t, start[1])
+		s.coordinator.awaitLine(t, "msg=serving")
+	}
+}
