@@ -15,4 +15,5 @@ Whoever threw that file away had only a backup whose states the archive then del
 
 **Cost.** A backup that others have overtaken says so 10 s later.
 
-**Limits.** A `backup` that is killed just after that write can say nothing. Its file is whole by then, so keep it.
+**A `backup` that is killed just after that write** can say nothing (K19). So the archive now keeps the ways to the last two backups, at the cost of one more model on its disk.
+`TestTheBackupBeforeTheLastStaysPinnedThoughAWriteIsRepeated` and `TestTheWaysToTheLastTwoBackupsStayAndAreReported` show it.

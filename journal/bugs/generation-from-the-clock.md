@@ -16,3 +16,5 @@ was made. It says to move the unwanted one away.
 an earlier clock, a disk of the first that comes back stops the run until it is taken away and the others are forced. No ledger is deleted.
 
 **Attacked** by somebody else: by reading only. With the clocks wrong as above, the advice to force is a trap while the first restore's disk still runs: the run goes back to that disk, and the others' ledgers are set aside.
+
+**That trap is closed** (K18). A forced coordinator that has heard of the other restore no longer takes its ledger, but waits, and says to stop that one. `TestForceDoesNotTakeTheLedgerOfTheRestoreThatItIsToGiveUp` shows it. Unforced ones still go by the clocks.

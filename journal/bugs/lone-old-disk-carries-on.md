@@ -1,6 +1,6 @@
 # A lone coordinator on an old disk decided committed steps again
 
-**Assumed.** LOSS, WRONG: only after a reboot, on another machine or with no `/dev/shm` to write in, while every peer that saw more is away, and the disk is under a minute old, or most of its plan are back and saw nothing
+**Assumed.** LOSS, WRONG: only after a reboot, on another machine or with no `/dev/shm` to write in, while every peer that saw more is away, and over half of each stage's voters are back and saw nothing
 
 **Found by** the review of `394f3b0`.
 
@@ -66,3 +66,8 @@ With the mark of copies and the seed 47, on an overloaded machine, the same held
 
 A model that wrote neither the code nor the proof has read both, after checkpoints came. It followed the two runs of A and B, and looked for anything that tells them apart: the disks, the clock, the boot ID and the peers' testimonies. Nothing does while B is cut off.
 **The proof holds**, given that a run of one coordinator must outlive a reboot and a volunteer's departure unaided. It is now [an assumption](../../docs/promises.md#what-all-of-them-assume), and its test stays.
+
+## A young disk is no proof (K1)
+
+A lone coordinator whose memory does not prove its disk [now waits for over half of each stage's voters](../307-words-that-hold-once.md), however young the disk looks. So it waits in both runs of A and B, as `TestAYoungImageWaitsForMostOfEachStage` shows.
+What is left is a witness that is not among those, such as one that joined after the image was made. The test that is expected to fail now has that case.
