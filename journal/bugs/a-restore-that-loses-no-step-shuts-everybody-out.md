@@ -12,4 +12,4 @@
 
 **Tests.** `TestAPeerGoesOnAfterARestoreThatHasLostOnlyPlans`.
 
-**Cost.** One plan for each that was lost, and some 50 bytes in each report.
+**Cost.** The first step may abort. One plan for each that was lost, and some 50 bytes in each report.

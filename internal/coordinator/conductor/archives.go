@@ -16,6 +16,7 @@ func (c *Conductor) orderArchive(id uint64) {
 	for _, s := range c.stages {
 		advice := c.registrar.AdviseArchive(id, cmp.Or(c.archives.Standing(id, s.index), &pb.Standing{}), s.index)
 		advice.BackedUp, advice.BackingUp = controls.Pins(c.controls, uint32(s.index))
+		advice.BackedUpBefore, advice.InheritedStep = controls.PinBefore(c.controls, uint32(s.index)), s.last.LastInherited()
 		advice.Boundaries = c.controls.GetBoundaries()
 		advice.Deposit, advice.MakesFirst = s.offer(), advice.MakesFirst || s.makesFirst()
 		order.ArchiveAdvice = append(order.ArchiveAdvice, advice)

@@ -2,6 +2,7 @@ package outside_test
 
 import (
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -29,6 +30,10 @@ func TestAPeerGoesOnAfterARestoreThatHasLostOnlyPlans(t *testing.T) {
 	s.say("pause", "--dir=run")
 	s.await(ada, "paused", func(status trainer.Status) bool { return status.Paused })
 	s.restore("backup.zip", 1)
+	if _, err := s.handIn(ada)(); err != nil && !strings.Contains(err.Error(), "was aborted") { // that step may have begun under a plan which it refuses
+		t.Fatal(err)
+	}
+	s.step++
 	s.wantCommit(ada)
 }
 
