@@ -18,9 +18,9 @@ If a whole stage is on probation, those with the least of it left now work. Othe
 **What lost.** To abort on a peer's word that it had slept. Of 24 simulated pauses of 3.4 or 3.6 s, none lost a microbatch, and 16 would have aborted. It did not see a cut path either.
 To abort whenever the weights differ would abort every step for one key that hands in an odd weight, with nobody to blame.
 
-**Tests.** `TestAStepAbortsIfItsStagesCountDifferentMicrobatchesThoughNobodyHasDied`, `TestAKeyThatAlwaysClaimsALossAbortsFewSteps` and `TestAPeerThatIsBackWithinTheStepLeavesAllStagesWithTheSameMicrobatches`.
+**Tests.** `TestAStepAbortsIfItsStagesCountDifferentMicrobatches`, `TestAKeyThatAlwaysSpoilsTheBatchAbortsFewSteps` and `TestAPeerThatIsBackWithinTheStepLeavesAllStagesWithTheSameMicrobatches`.
 The last was the marked one. It allowed different counts if a station gave the conductor cause to abort, and now knows the new cause, which must name the peer that was struck.
 
 **Cost.** A new field, `Shift.lost_at`. Such a fault costs its step, and that peer gets no microbatches in the next two, or twice as many each time. A trainer that dies and is back within the step counts as interrupted.
 The sound end of a bad path serves the same probation, and so does a neighbour whom a liar names. If a fault splits every step and its peers have no stand-ins, the run stops, and the receipts say why.
-A step in which some peer with microbatches also dies commits, as the documents allow.
+[One rule](../330-one-batch-for-all-stages.md) has since replaced this comparison, and its exception for deaths.
