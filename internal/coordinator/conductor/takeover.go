@@ -176,6 +176,9 @@ func (s *stage) adopt(now time.Time, schedule *allreduce.Schedule) {
 		reason := was.Drop.GetReason()
 		seat.drop, seat.droppedAt, seat.norm = was.Drop, now, was.Norm
 		seat.loss, seat.partError = was.Loss, was.PartError
+		if reason != pb.Drop_REASON_RESTING && seat.rests() {
+			seat.repose.Wake(s.plans.Newest()) // as the last conductor did
+		}
 		if reason == pb.Drop_REASON_SILENT {
 			seat.presumedAt = s.bornAt // the last conductor may only have presumed it gone
 		}

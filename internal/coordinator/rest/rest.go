@@ -39,6 +39,9 @@ func (r *Repose) IsUnder(plan *pb.Plan, id uint64) bool {
 	return idled && r.wokenUpTo < plan.Version
 }
 
+// Wake has the volunteer work under a plan and all before it, whatever they say.
+func (r *Repose) Wake(plan *pb.Plan) { r.wokenUpTo = plan.Version }
+
 // IsProbed reports whether its uplink is being measured.
 func (r *Repose) IsProbed() bool { return !r.probingAt.IsZero() }
 
@@ -102,7 +105,7 @@ func (s Stage) wakeWanted() {
 		wasNamed := s.Last.GetPlan() == s.Plan.Version && s.Last.Names(seat.ID)
 		isWanted := seat.Stays && !seat.rests(s.Newest)
 		if hasWorked || wasNamed || isWanted {
-			seat.wokenUpTo = s.Newest.Version
+			seat.Wake(s.Newest)
 		}
 	}
 }
@@ -125,7 +128,7 @@ func (s Stage) wakeNeeded() (woken []int) {
 	})
 	woken = woken[:min(max(0, lacking), len(woken))]
 	for _, i := range woken {
-		s.Seats[i].wokenUpTo = s.Newest.Version
+		s.Seats[i].Wake(s.Newest)
 	}
 	return woken
 }
