@@ -20,6 +20,13 @@ Nothing else has to be right for safety. The dealer's census only makes aborts r
 The simulator's judge came first, with `training`, `exodus`, `overlap` and `ring`, all `--ahead`. Before, 165 of 240 seeds broke the rule. After, none of 120 did, with 609 aborts to 9,893 commits, each of one stage.
 One of those seeds, 75 of `training`, failed the hard end. By reading, the judge there dates a hand-in of weight 0 from an earlier life's, as all such have one name.
 
+Two storms on real processes, judged by the trainers' own records, had no split step. They are a small sample, on a machine with a load of 30 to 50.
+
+| Storm | Faults | Steps committed | Aborted, for any cause |
+| --- | --- | --- | --- |
+| 5 stages, without repeats, seed 7 | 114 | 39 | 4 |
+| A ring of 3, with overlap and repeats, seed 8 | 39 | 103 | 5 |
+
 ## Costs
 
 - A death between the last microbatch and the upload aborts the step. So can a second death in a step, as no microbatch is dealt a third time.
