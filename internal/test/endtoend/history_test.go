@@ -37,8 +37,8 @@ func (s *swarm) train(p past, lastStep uint64, volunteers []*volunteer) past {
 	p = slices.Clone(p)
 	for step := uint64(len(p)); step <= lastStep; step++ {
 		var handIns []*handIn
-		for i, v := range volunteers { // the first has most of the weight, and so may go on alone
-			handIns = append(handIns, s.handIn(v, step, gradient(), 1/float64(1+2*i)))
+		for i, v := range volunteers { // the third has no vote, so the first may go on alone
+			handIns = append(handIns, s.handIn(v, step, gradient(), []float64{1, 1.0 / 3, 0}[i]))
 		}
 		s.wantAverage(handIns...)
 		p = append(p, p[step-1].after(handIns[0].reply))
