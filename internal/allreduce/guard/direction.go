@@ -46,15 +46,16 @@ func agreements(peers []Peer) []*float32 {
 	return agreed
 }
 
-// isReversed tells a large gradient from an honest spike. It opposes the rest straight after an alarm, or by far more than chance has
-// ever made its member's.
+// isReversed tells a large gradient from an honest spike. It opposes the rest by far more than chance has made its member's, or
+// straight after an alarm, unless chance often makes those oppose.
 func isReversed(record *pb.Guard_Record, agreement *float32) bool {
-	const opposed, deviations = -0.05, 4
-	if agreement == nil || *agreement > opposed || record.GetMeasured() == 0 {
+	const opposed, deviations, narrow, steady = -0.05, 4, 0.25, 0.6
+	if agreement == nil || *agreement > opposed || record.GetMeasured() < memorySteps/4 {
 		return false
 	}
 	spread := math.Sqrt(float64(max(0, record.AgreementSquared-record.Agreement*record.Agreement)))
-	return record.Alarms >= 1 || (record.Measured >= memorySteps/2 && float64(record.Agreement-*agreement) > deviations*spread)
+	isBeyondChance := record.Measured >= memorySteps/2 && float64(record.Agreement-*agreement) > deviations*spread
+	return isBeyondChance || (record.Alarms >= 1 && (spread < narrow || steadiness(record) > steady))
 }
 
 func noteAgreement(record *pb.Guard_Record, agreement float64) {

@@ -276,6 +276,22 @@ func TestSpikesCountUnlessTheyAreWild(t *testing.T) {
 	}
 }
 
+// So it is in a tiny model, or where few values prevail.
+func TestSpikesCountWhereChanceOftenMakesThemOppose(t *testing.T) {
+	s := newStage(t, 4, 4, 4, 4)
+	for seat, v := range s.volunteers {
+		v.gradient = func(values []float32) {
+			factor := float32(2*s.dice.IntN(2) - 1)
+			if seat == 0 && s.step%20 >= 18 {
+				factor *= 10
+			}
+			times(factor)(values)
+		}
+	}
+	s.signal = 5
+	s.run(200, s.allCount)
+}
+
 func TestAbsurdHandInsSuspendTheirPeersUnlessMostAreSo(t *testing.T) {
 	for absurd, want := range map[int]int{1: 1, 2: 2, 3: 0, 4: 0} {
 		var g *pb.Guard
