@@ -36,3 +36,11 @@ This was tried in one process: five members with batches of 512, a small model o
 So direction alone names a suspect, and [the attack stays open](bugs/attacks-that-look-like-honest-work.md).
 
 The last row is honest work that the guard still keeps out. It cannot be told from a loss that was not unscaled.
+
+## What it costs
+
+[The trials](../docs/benchmarks.md#the-guard) miss their aim where the attack begins in step 50 of 150. Noise and a false weight were then not suspended at all.
+The cause was not found. The guess is that the limits are still wide there, so that the attack becomes the key's usual size or weight. To let a size drift beyond 2 only while its member opposes the rest has yet to be tried.
+
+Norms and cosines of honest training in one process were also replayed through the guard's core: batches of 1, batches of 1 to 400 with joiners and a spike, and two shards of Go among twelve. Their 16,983 member-steps raised no alarm.
+On real processes, one honest gradient in a pipeline's trial was left out, at 30 times the usual size.
