@@ -15,4 +15,4 @@ The run pauses, though no volunteer has erred. Nothing is lost.
 
 **Test.** `TestAnArchivesOwnMishapPausesNoRun`.
 
-**A second mishap** (K78, `states` 540004510), in the replay that was to rule the first out, still paused the run. An audit now objects only once two of its computations are the same, or after two replays (`TestAMishapInTheReplayThatWasToRuleOneOutIsNoObjection`). Two in a row that sketches show, in two tied steps, still pause it.
+**A second mishap** (K78, `states` 540004510), in the replay that was to rule the first out, still paused the run. An audit now objects only once two of its computations are the same, or after two replays (`TestAMishapInTheReplayThatWasToRuleOneOutIsNoObjection`). So does a tie (`TestAnArchivePausesTheRunOnlyForAStateThatItHasComeToTwice`). An archive that has nothing to replay from still objects on one computation.

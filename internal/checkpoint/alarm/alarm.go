@@ -18,6 +18,8 @@ type Ballot struct {
 	votes map[uint64]vote
 	// equalFor is, by key, in how many commits in a row before this step it has had the very sketch that won.
 	equalFor map[uint64]int
+	// contradictedBy are the states that an archive has shown against all trainers, in the tie that stands.
+	contradictedBy []*pb.Sketch
 	// These are of the last count, which is repeated only when something has changed.
 	counted bool
 	others  Others
@@ -50,6 +52,8 @@ type Tally struct {
 	Winner *pb.Camp
 	// Tied means that all voters must replay. Contradicted means that this is because none is like the archive.
 	Tied, Contradicted bool
+	// Recurs means that the archive has come to that state twice, or has contradicted them three times.
+	Recurs bool
 }
 
 // Vote takes a key's sketch, if it is sound. One that binds came with the hand-in that counts, and no other replaces it.
@@ -70,7 +74,7 @@ func (b *Ballot) Vote(id uint64, name string, sketch *pb.Sketch, binds bool) {
 
 // Unbound returns a ballot with the same votes, which later hand-ins may replace.
 func (b *Ballot) Unbound() (kept Ballot) {
-	kept.votes, kept.equalFor = maps.Clone(b.votes), b.equalFor
+	kept.votes, kept.equalFor, kept.contradictedBy = maps.Clone(b.votes), b.equalFor, b.contradictedBy
 	for id, v := range kept.votes {
 		v.binds = false
 		kept.votes[id] = v
@@ -112,6 +116,7 @@ func (b *Ballot) Count(others Others) Tally {
 		}
 	default:
 		t.Tied, t.Contradicted = t.Settled, t.Settled && others.Archive != nil
+		t.Recurs = t.Contradicted && (len(b.contradictedBy) > 1 || len(b.contradictedBy) == 1 && agree(b.contradictedBy[0], others.Archive))
 	}
 	for _, id := range b.keys(true) {
 		t.Camps = append(t.Camps, &pb.Camp{Sketch: b.Of(id), Voters: []*pb.Volunteer{{Id: id, Name: b.votes[id].name}}})

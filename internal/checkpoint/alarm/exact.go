@@ -14,6 +14,11 @@ const ExactAfter = 16
 // Following returns an empty ballot for the step after this one's, whose receipt is given.
 func (b *Ballot) Following(receipt *pb.Receipt) Ballot {
 	next := Ballot{equalFor: map[uint64]int{}}
+	if len(receipt.GetTie()) > 0 {
+		if next.contradictedBy = b.contradictedBy; b.tally.Contradicted && len(b.contradictedBy) < 2 {
+			next.contradictedBy = append(slices.Clip(b.contradictedBy), b.others.Archive)
+		}
+	}
 	for id, v := range b.votes {
 		if receipt.GetSketch() != nil && drift.Between(v.sketch, receipt.Sketch).None() {
 			if next.equalFor[id] = b.equalFor[id]; receipt.Aborted == "" {

@@ -99,3 +99,12 @@ func TestACheckerReplaysThoughNobodyHasHeardItsVerdict(t *testing.T) {
 	r.advice.Appointment = &pb.Appointment{Attempt: 3, Step: 32}
 	r.want("load 16")
 }
+
+func TestASaveThatWasPutOffIsNotKeptOnceItsStateIsGivenUp(t *testing.T) {
+	r := afterACheckpoint(t)
+	r.train(21)
+	r.advice.DisagreedIn = 5
+	r.want("load 16")
+	r.AddSaved(r.disk.Hold(filled(21, 666, stateBytes)), nil)
+	r.wantStates(16)
+}

@@ -254,6 +254,9 @@ func (r *Replica) Loaded(leg Leg) {
 	if leg.why == none && step > 0 && !leg.File.Named.GetSettled() { // it is this replica's own, so those receipts may speak of it
 		r.lineage.excusedUpTo, r.lineage.sketches[step] = step-1, leg.File.Save.GetSketch()
 	}
+	if d := &r.duty; leg.why == wrong && d.lastAsked > 0 && d.lastAskedAt.IsZero() && r.shelf.Saved(d.stage, d.lastAsked) == nil {
+		d.savings = append(d.savings, saving{step: d.lastAsked, askedAt: r.heardAt}) // one that could wait may have begun
+	}
 	if r.duty.lastAsked = 0; leg.why == wrong {
 		r.shelf.Disown(step, leg.File)
 		r.duty.asked, r.duty.wrongUpTo = request{}, reached

@@ -63,3 +63,15 @@ func TestNoGradientOfUnnamedWeightsCountsAfterARollback(t *testing.T) {
 		t.Error("gradients of unnamed weights count")
 	}
 }
+
+func TestAnArchivePausesTheRunOnlyForAStateThatItHasComeToTwice(t *testing.T) {
+	s := newScript(t, fastLink, fastLink)
+	s.peers[0].sketch, s.peers[1].sketch = sketchOf(1), sketchOf(1)
+	for i, state := range []float32{2, 3, 3} {
+		s.playBesideAuditor(state)
+		if s.nextStep(); (s.Objection() != nil) != (i == 2) {
+			t.Fatalf("after %d computations, the objection is %v", i+1, s.Objection())
+		}
+		s.peers[0].handedInAt, s.peers[1].handedInAt = time.Time{}, time.Time{}
+	}
+}

@@ -204,7 +204,7 @@ func (s *stage) noteSketches(receipt *pb.Receipt) {
 	} else if archive := s.awaitedArchive(); archive != nil {
 		receipt.Tie = append(receipt.Tie, archive)
 	}
-	if t.Contradicted && isAmong(s.last.GetTie(), s.auditor) {
+	if t.Recurs {
 		s.contradiction = &pb.Verdict{Compared: &pb.Snapshot{Stage: receipt.Stage, Step: s.last.Step}, Detail: "its state is unlike every trainer's, also after a replay"}
 		s.contradiction.BorneOutStep = s.registrar.LastIndependent(s.index)
 	}
