@@ -23,3 +23,5 @@
 
 The judge's new rule, no hand-in on a doubted state, failed 6 of 40 `ties` seeds before the change.
 On the same 300 seeds of `states`, 737 of 11,244 steps aborted before it, and 852 of 10,695 after. Other changes to the commit came between those two builds, so that is an upper bound.
+
+Afterwards, 2,247 of 2,250 fresh seeds from 572000000 passed (`states`, with and without `--heavy`, `ties`, `training`, `lies`, `archive`), and in none did the judge find a replica that kept a wrong state. Two failed on the count of voters. In `ties` 572000058, an owner with bad memory committed a wrong average once its only witness had left.

@@ -96,10 +96,14 @@ func (a *archivist) NewStage(index uint32) (*shelf.Shelf, *replica.Replica) {
 	if err != nil { // its second computations then begin only with its own checkpoints, whose records say as much
 		a.log.Error("cannot read what the archive's state rests on; check its disk", "stage", index, "error", err)
 	}
-	h.Instruct(replica.Mandate{HasScript: a.config.Script != nil, TrustedStep: a.config.TrustedStep})
+	a.instruct(h)
 	h.Stand(footing, func(next *pb.Footing) error { return a.noteWrite(a.store.SetFooting(index, next)) })
 	a.stages = append(a.stages, h)
 	return h.shelf, h.Replica
+}
+
+func (a *archivist) instruct(h *holdings) {
+	h.Instruct(replica.Mandate{HasScript: a.config.Script != nil, IsRefused: h.refusal != "", TrustedStep: a.config.TrustedStep})
 }
 
 func (a *archivist) newFile(k kind, s *pb.Snapshot) (member.File, error) {
@@ -264,6 +268,7 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 		if work.Seal != nil {
 			a.running.Go(func() { a.sealDeposit(work.Seal) })
 		}
+		a.instruct(a.stages[stage])
 		a.stages[stage].tend(now)
 		changed := a.changed
 		a.mu.Unlock()

@@ -12,4 +12,4 @@
 
 **Test.** `TestAModelThatIsDoubtedOrLacksAPromisedAuditIsRefused`, `TestAMissedAuditStandsUntilTheOrganiserTrustsThatStep`, `TestAnArchiveAuditsALastCheckpointWhoseStepItHadNotSaved`.
 
-**Cost.** A script that always lags by a checkpoint ends the scheduled exports. One that starts late has promised nothing of earlier steps, and its exports only have a note. The bound of 2 GiB was not scaled with the vector.
+**Cost.** A script that always lags by a checkpoint ends the scheduled exports. One that starts late has promised nothing of earlier steps, and its exports only have a note. Nor has one that was refused for its recipe from the start. The bound of 2 GiB was not scaled with the vector.

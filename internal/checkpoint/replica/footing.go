@@ -21,7 +21,8 @@ type footing struct {
 
 // A Mandate is what the organiser has started an archive with.
 type Mandate struct {
-	HasScript bool
+	// A script that IsRefused has another recipe. It has promised no audit, unless it has been at work before.
+	HasScript, IsRefused bool
 	// TrustedStep is that of a volunteers' checkpoint up to which they do without the audit.
 	TrustedStep uint64
 }
@@ -31,7 +32,7 @@ func (r *Replica) Stand(last *pb.Footing, store func(*pb.Footing) error) {
 	r.footing.Footing, r.footing.store = last, store
 }
 
-// Instruct must come before the first Tick.
+// Instruct must come before the first Tick, and may come again.
 func (r *Replica) Instruct(mandate Mandate) { r.footing.mandate = mandate }
 
 // refoot stores a change, and lets lapse what is of steps that have been given up, or lost in a restore.
@@ -44,7 +45,9 @@ func (r *Replica) refoot(change func(*pb.Footing)) error {
 	next := pb.ShallowCopy(last)
 	next.UnauditedStep, next.MissedStep = r.ifPresent(next.UnauditedStep), r.ifPresent(next.MissedStep)
 	change(next)
-	if next.Promised, next.Begun = f.mandate.HasScript, next.Begun && f.mandate.HasScript; !next.Begun || next.MissedStep <= f.mandate.TrustedStep {
+	next.Begun = next.Begun && f.mandate.HasScript
+	next.Promised = next.Begun || f.mandate.HasScript && !f.mandate.IsRefused
+	if !next.Begun || next.MissedStep <= f.mandate.TrustedStep {
 		next.MissedStep = 0
 	}
 	if proto.Equal(next, last) {

@@ -147,9 +147,8 @@ func TestAnArchiveThatReturnsObjectsToWhatTwoKeysHaveAgreedOn(t *testing.T) {
 	s.awaitStatus("rewind")
 	s.await(eve.volunteer, "paused", func(status trainer.Status) bool { return status.Paused })
 	s.wantRefusal("add --step 2", "export", "--dir=archive", "model")
-	if printed := s.wantExport(2, "--offline"); !strings.Contains(printed, "own script has computed other weights") {
-		t.Errorf("it prints %q", printed)
-	}
+	s.wantRefusal("own script has computed other weights", "export", "--dir=archive", "model", "--offline")
+	s.wantExport(2, "--step=2")
 	s.rewind(2)
 	s.say("resume", "--dir=run")
 	s.archiveSteps(1, eve, mal)
