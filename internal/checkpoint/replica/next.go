@@ -255,7 +255,7 @@ func (r *Replica) Loaded(leg Leg) {
 		r.lineage.excusedUpTo, r.lineage.sketches[step] = step-1, leg.File.Save.GetSketch()
 	}
 	if d := &r.duty; leg.why == wrong && d.lastAsked > 0 && d.lastAskedAt.IsZero() && r.shelf.Saved(d.stage, d.lastAsked) == nil {
-		d.savings = append(d.savings, saving{step: d.lastAsked, askedAt: r.heardAt}) // one that could wait may have begun
+		d.putOff = d.lastAsked
 	}
 	if r.duty.lastAsked = 0; leg.why == wrong {
 		r.shelf.Disown(step, leg.File)

@@ -21,6 +21,8 @@ type duty struct {
 	lastAsked   uint64
 	lastAskedAt time.Time
 	savings     []saving
+	// putOff is the step of a save that was allowed to wait, and may have begun before its state was given up as wrong.
+	putOff uint64
 	// Until then it may yet bring a save twice, which must not pass for a second computation.
 	repeatsUntil time.Time
 	// second is its second computation of the appointed step, which is on no shelf.
@@ -151,6 +153,8 @@ func (d *duty) brought(step uint64) (isLast, isWrong bool) {
 	if i := slices.IndexFunc(d.savings, isOfStep); i >= 0 {
 		isWrong = d.savings[i].isWrong
 		d.savings = slices.Delete(d.savings, i, i+1)
+	} else if step > 0 && step == d.putOff {
+		isWrong, d.putOff = true, 0
 	}
 	return !slices.ContainsFunc(d.savings, isOfStep), isWrong
 }
