@@ -91,6 +91,9 @@ func (c publishCommand) gather(ctx context.Context) (code bundle.Code, selection
 	if info, err := os.Stat(c.Folder); err != nil || !info.IsDir() {
 		return code, nil, fmt.Errorf("%s is no folder: give the one that has the run's code", c.Folder)
 	}
+	if err := checkExclusions(os.Args[:max(0, len(os.Args)-len(c.Command)+1)]); err != nil {
+		return code, nil, err
+	}
 	code.By, code.Python = c.By, cmp.Or(c.Python, ">="+python.Oldest)
 	if code.Command, err = commandOf(c.Command); err != nil {
 		return code, nil, err
@@ -107,4 +110,20 @@ func (c publishCommand) gather(ctx context.Context) (code bundle.Code, selection
 	err = selection.TakeNamed(code.Manifest)
 	code.Files = selection.Files
 	return code, selection, cmp.Or(err, code.CheckCommand(), code.CheckWheels())
+}
+
+// checkExclusions refuses what a shell makes of a pattern without quotes: its first match is left out, and the others
+// are published and begin the command. It takes the arguments up to the command's first.
+func checkExclusions(arguments []string) error {
+	last := arguments[max(0, len(arguments)-3):]
+	if len(last) < 3 || last[0] != "--exclude" {
+		return nil
+	}
+	first, _ := os.Lstat(last[1])
+	second, _ := os.Lstat(last[2])
+	if first == nil || second == nil || strings.HasPrefix(last[1], "./") != strings.HasPrefix(last[2], "./") {
+		return nil
+	}
+	return fmt.Errorf("the command begins with %q, which may be a second match: --exclude takes one pattern, so put one with a * in quotes. "+
+		"If that is the program, write --exclude=%s", last[2], last[1])
 }

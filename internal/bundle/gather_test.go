@@ -89,7 +89,13 @@ func TestWhatIsSentIsWhatGitDoesNotIgnore(t *testing.T) {
 			ofIgnoredFolders += len(got)
 			testkit.Check(t, os.WriteFile(filepath.Join(top, ".gitignore"), append(tree["top/.gitignore"].Data, "!/code/\n"...), 0o600))
 			named = runGit(t, folder, append([]string{"check-ignore"}, names...)...)
-			named = slices.DeleteFunc(named, func(name string) bool { return hasClone && strings.HasPrefix("top/code/"+name, clone+"/") })
+		}
+		if len(named) == len(names) { // ignored whole, so the rules from above for all that is in it do not hold
+			rest := slices.DeleteFunc(strings.Fields(string(tree["top/.gitignore"].Data)), func(rule string) bool {
+				return rule == "*" || rule == "code/*" || rule == "code/**"
+			})
+			testkit.Check(t, os.WriteFile(filepath.Join(top, ".gitignore"), []byte(strings.Join(append(rest, "!/code/"), "\n")), 0o600))
+			named = runGit(t, folder, append([]string{"check-ignore"}, names...)...)
 		}
 		for _, name := range names {
 			_, isSent := got[name]
@@ -101,6 +107,27 @@ func TestWhatIsSentIsWhatGitDoesNotIgnore(t *testing.T) {
 	}
 	if min(sent, ignored, ofIgnoredFolders) < 50 {
 		t.Errorf("the trees show too little: %d sent, %d ignored, %d sent from ignored folders", sent, ignored, ofIgnoredFolders)
+	}
+}
+
+func TestOtherRulesHoldInAFolderThatIsIgnoredWhole(t *testing.T) {
+	for _, rules := range [][2]string{{"/out/", ""}, {"out/**", ""}, {"out/job/*", ""}, {"", "*"}, {"out/**\r\n/out/", "\ufeff*\r\n"}} {
+		tree := fstest.MapFS{
+			".gitignore": {Data: []byte("local.yaml\n" + rules[0])}, "out/.gitignore": {Data: []byte(rules[1])},
+			"out/job/.gitignore": {Data: []byte("mine")}, "out/job/lib/.git/info/exclude": {Data: []byte("theirs")},
+		}
+		for name := range strings.FieldsSeq("a.py mine local.yaml lib/b.py lib/theirs lib/local.yaml lib/in/c.py lib/in/local.yaml") {
+			tree["out/job/"+name] = &fstest.MapFile{}
+		}
+		top := onDisk(t, tree)
+		for _, dir := range []string{".", "out/job/lib", "out/job/lib/in"} {
+			runGit(t, filepath.Join(top, dir), "init")
+		}
+		if s, err := Gather(t.Context(), filepath.Join(top, "out", "job"), nil, nil); err != nil {
+			t.Errorf("under %q: %v", rules, err)
+		} else if got := namesOf(s); got != "a.py lib/b.py lib/in/c.py" {
+			t.Errorf("under %q it takes %s", rules, got)
+		}
 	}
 }
 
@@ -181,6 +208,9 @@ func TestSecretsAreFoundInAllTheirForms(t *testing.T) {
 		"pg://ada:a,1@db": true, "pg://ada:a(1)@db": true, "https://ada@lab.org:word@host": true, "redis://:a%40b@host": true, "pg://ada:pä:ss;@db": true,
 		"ASIA" + strings.Repeat("X", 16): true, "ghr_" + strings.Repeat("x", 76): true, "PuTTY-User-Key-File-3: ssh": true,
 		"---- BEGIN SSH2 ENCRYPTED PRIVATE KEY ----": true, string(zipped(token)): true, string(zipped(string(gzipped(token)))): true,
+		"pg://ada:it's@db": true, "pg://ada:$9-a@db": true, "pg://ada:a#1@db": true, "pg://ada:a[1]?|@db": true, `"pg:\/\/ada:word@db"`: true,
+		"pg://ada:$WORD@db": false, "'pg://ada:'+word+'@db'": false, "pg://ada:[YOUR-WORD]@db": false, "pg://ada:%(word)s@db": false,
+		"['http://host:80','ada@lab.org']": false, "http://host:80?to=ada@lab.org": false,
 		"pg://ada:${WORD}@db": false, "pg://{user}:{word}@db": false, "pg://ada:<word>@db": false, "pg://%s:%s@db": false,
 		`["http://host:80","ada@lab.org"]`: false, "https://host:80/@ada": false, string(zipped("plain")): false,
 	} {

@@ -63,6 +63,8 @@ func exists(name string) bool {
 
 var wildcards = regexp.MustCompile(`[\\*?[]`)
 
+func exceptionFor(dir string) string { return "!/" + wildcards.ReplaceAllString(dir, `\$0`) + "/" }
+
 // keptByGit lists the files of a folder that git does not ignore. The folder itself counts as not ignored, as the organiser has named it.
 func keptByGit(ctx context.Context, folder string) (kept []string, err error) {
 	scratch, err := os.MkdirTemp("", "swarmweave-git")
@@ -76,42 +78,56 @@ func keptByGit(ctx context.Context, folder string) (kept []string, err error) {
 	}
 	list := []string{"ls-files", "-z", "--others", "--exclude-standard", "--exclude=.*"}
 	for dir := path.Clean(place); dir != "."; dir = path.Dir(dir) {
-		list = append(list, "--exclude=!/"+wildcards.ReplaceAllString(dir, `\$0`)+"/")
+		list = append(list, "--exclude="+exceptionFor(dir))
 	}
 	names, err := git.ask(ctx, nil, list...)
+	if err == nil && len(names) == 0 && place != "" {
+		if git, err = git.withoutBlankets(ctx, place, filepath.Join(scratch, "tree")); err == nil {
+			names, err = git.ask(ctx, nil, list...)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
+	var ofClones []string
 	for _, name := range names {
-		inner := []string{name}
-		if strings.HasSuffix(name, "/") {
-			if inner, err = git.keptInClone(ctx, name); err != nil {
-				return nil, err
-			}
+		if !strings.HasSuffix(name, "/") {
+			kept = append(kept, name)
+			continue
 		}
-		kept = append(kept, inner...)
+		inner, err := keptByGit(ctx, filepath.Join(folder, name))
+		if err != nil {
+			return nil, err
+		}
+		for _, file := range inner {
+			ofClones = append(ofClones, name+file)
+		}
 	}
-	return kept, nil
+	if len(ofClones) > 0 {
+		ofClones, err = git.alsoListed(ctx, list, place, ofClones)
+	}
+	return append(kept, ofClones...), err
 }
 
-// keptInClone lists the files of a repository within this one that neither ignores.
-func (g git) keptInClone(ctx context.Context, clone string) ([]string, error) {
-	names, err := keptByGit(ctx, filepath.Join(g.dir, clone))
+// alsoListed holds the files of repositories within this one to its rules too. Git lists what is in such a
+// repository only if its index has an entry there, so the scratch index gets a hidden one beside each file.
+func (g git) alsoListed(ctx context.Context, list []string, place string, names []string) ([]string, error) {
+	empty, err := g.line(ctx, "hash-object", "--stdin")
 	if err != nil {
 		return nil, err
 	}
-	asked := []string{"./" + path.Clean(clone)} // a leading colon would have a meaning
-	for i, name := range names {
-		names[i], asked = clone+name, append(asked, "./"+clone+name)
+	var entries []string
+	for _, name := range names {
+		entries = append(entries, "100644 "+empty+"\t"+path.Join(place, path.Dir(name), ".entry"))
 	}
-	ignored, err := g.ask(ctx, asked, "check-ignore", "-z", "--no-index", "--stdin")
-	if slices.Contains(ignored, asked[0]) { // by the rule for the published folder, or it would not have been listed
-		return names, err
+	if _, err := g.ask(ctx, entries, "-c", "core.splitIndex=false", "-c", "core.hooksPath="+os.DevNull, "update-index", "-z", "--index-info"); err != nil {
+		return nil, err
 	}
-	slices.Sort(ignored)
+	listed, err := g.ask(ctx, nil, list...)
+	slices.Sort(listed)
 	return slices.DeleteFunc(names, func(name string) bool {
-		_, isIgnored := slices.BinarySearch(ignored, "./"+name)
-		return isIgnored
+		_, isListed := slices.BinarySearch(listed, name)
+		return !isListed
 	}), err
 }
 
@@ -127,12 +143,17 @@ var ofAnotherRepository = regexp.MustCompile(`^GIT_(DIR|WORK_TREE|COMMON_DIR|CEI
 func gitIn(ctx context.Context, folder, scratch string) (g git, place string, err error) {
 	g = git{folder, append(slices.DeleteFunc(os.Environ(), ofAnotherRepository.MatchString), "LC_ALL=C", "GIT_DISCOVERY_ACROSS_FILESYSTEM=1",
 		"GIT_INDEX_FILE="+filepath.Join(scratch, "index"))} // with an empty index, the rules hold for tracked files too
-	answer, err := g.ask(ctx, nil, "rev-parse", "--show-prefix")
+	place, err = g.line(ctx, "rev-parse", "--show-prefix")
 	if err != nil && strings.Contains(err.Error(), "not a git repository (or any") {
 		_, err = g.ask(ctx, nil, "init", "--quiet", "--bare", "--template=", scratch)
 		g.env = append(g.env, "GIT_DIR="+scratch, "GIT_WORK_TREE="+folder)
 	}
-	return g, strings.TrimSuffix(strings.Join(answer, ""), "\n"), err
+	return g, place, err
+}
+
+func (g git) line(ctx context.Context, arguments ...string) (string, error) {
+	answer, err := g.ask(ctx, nil, arguments...)
+	return strings.TrimSuffix(strings.Join(answer, ""), "\n"), err
 }
 
 func (g git) ask(ctx context.Context, paths []string, arguments ...string) ([]string, error) {

@@ -26,8 +26,28 @@ var secrets = map[string]*regexp.Regexp{
 	"a Hugging Face token":   regexp.MustCompile(`hf_([A-Za-z0-9]{34}|(oauth|jwt)_[A-Za-z0-9]{20})`),
 	"a GitHub token":         regexp.MustCompile(`g(h[pousr]|ithub_pat)_\w{36}`),
 	"an AWS key":             regexp.MustCompile(`A[KS]IA[A-Z0-9]{16}\b`),
-	// What begins with $, or has braces or angle brackets, stands for a password and is none.
-	"a password in a URL": regexp.MustCompile(`://[\w.%~+@-]*:([\pL\d_.~!*+=&,;-]|%[[:xdigit:]]{2}|\(\w)[\pL\d_.%~!*+=$&,;:()^-]*@`),
+}
+
+var (
+	// People do not escape a password, so it is all up to the @. JSON may escape the slashes.
+	urlPassword = regexp.MustCompile(`:\\?/\\?/[\pL\w.%~+@$!-]*:([^\s/"@]+)@`)
+	// A variable, a template's field, a format's verb, strings being joined, or a port with what follows it.
+	noPassword = regexp.MustCompile(`^(\\?\$([A-Za-z_]\w*|env:\w+|\d|\(.*\))|[$#%]?\{.*\}|<.*>|&lt;.*&gt;|\[[A-Za-z_-]+\]|%(\(\w+\))?[a-z]|%[A-Z_]+%|'.*'|\d+(['\x60][,:\])].*|\?\w+=.*))$`)
+)
+
+// secretIn says what secret a text has, if any.
+func secretIn(text []byte) string {
+	for what, form := range secrets {
+		if form.Match(text) {
+			return what
+		}
+	}
+	for _, found := range urlPassword.FindAllSubmatch(text, -1) {
+		if !noPassword.Match(found[1]) {
+			return "a password in a URL"
+		}
+	}
+	return ""
 }
 
 // CheckPublic refuses data that has a secret of a well-known form. It looks into zip and gzip files, as wheels are.
@@ -39,10 +59,8 @@ func CheckPublic(name string, data []byte) error {
 // search unpacks no more bytes than are left.
 func search(name string, data []byte, left *int64) error {
 	plain := bytes.ReplaceAll(data, []byte{0}, nil) // PowerShell writes UTF-16
-	for what, form := range secrets {
-		if form.Match(plain) {
-			return fmt.Errorf("%q has %s, which every volunteer would get: take that out, or leave the file out with --exclude", name, what)
-		}
+	if what := secretIn(plain); what != "" {
+		return fmt.Errorf("%q has %s, which every volunteer would get: take that out, or leave the file out with --exclude", name, what)
 	}
 	within := func(name string, packed io.Reader, err error) error {
 		var data []byte
