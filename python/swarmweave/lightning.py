@@ -1,5 +1,7 @@
 """Training with Lightning. docs/frameworks.md is the guide."""
 
+import functools
+import itertools
 import operator
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -11,10 +13,13 @@ from torch.utils._pytree import tree_leaves
 
 from .errors import Error
 from .peer import Peer
+from .torch.bookmark import Bookmark, Place
+from .torch.checkpoint import parameters_of
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
 
 TRANSFER_HOOKS = ("on_before_batch_transfer", "transfer_batch_to_device", "on_after_batch_transfer")
+NOT_REPLAYED = "cannot be overridden, as a peer replays the steps that it has missed without Lightning"
 HOW_TO_COUNT = 'say how to count them, as in Callback(peer, samples=lambda batch: len(batch["labels"]))'
 
 
@@ -23,6 +28,7 @@ class Callback(lightning.Callback):
 
     `global_batch` counts samples. With `local_steps`, the trainer's steps are the local ones, and `outer` makes the
     outer optimizer of some parameters. `samples` counts those of a batch, where the script has a hand in making it.
+    A run that goes on with another iterable dataset gives that a `dataset_name`. With None, no place is kept.
     """
 
     optimizer: Wrapper
@@ -43,10 +49,20 @@ class Callback(lightning.Callback):
         local_steps: int | None = None,
         outer: Outer = nesterov,
         samples: Callable[[Any], int] | None = None,
+        dataset_name: str | None = "",
     ) -> None:
         self._method = Method(global_batch, overlap, local_steps, outer)
         self.peer, self._samples, self._loss = peer, 0, 0.0
-        self._batch_size, self._count = 0, samples
+        self._batch_size, self._batches, self._count = 0, 0, samples
+        self._restored_counts: dict[str, int] = {}
+        self._dataset_name = dataset_name
+        self._bookmark: Bookmark | None = None
+        self._place = Place()  # after the last batch of an iterable dataset
+
+    def on_load_checkpoint(self, trainer: lightning.Trainer, module: Any, checkpoint: dict[str, Any]) -> None:
+        """Lightning restores these after `on_fit_start`, and would end at once if they had reached `max_steps`."""
+        progress = checkpoint["loops"]["fit_loop"]["epoch_loop.automatic_optimization.optim_progress"]
+        self._restored_counts = progress["optimizer"]["step"]["total"]
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
@@ -57,20 +73,48 @@ class Callback(lightning.Callback):
             raise Error('give the scheduler "interval": "step", as an epoch is of another length on every peer')
         if trainer.world_size > 1:
             raise Error("a peer serves one process: start a peer and a trainer for each device")
+        if is_overridden("configure_gradient_clipping", module):
+            raise Error(f"configure_gradient_clipping {NOT_REPLAYED}: use gradient_clip_val, or an optimizer's hook")
+        if schedules and is_overridden("lr_scheduler_step", module):
+            raise Error(f"lr_scheduler_step {NOT_REPLAYED}: put its rule into the scheduler, as with LambdaLR")
+        settings = {}
         optimizer, limit, trainer.gradient_clip_val = trainer.optimizers[0], trainer.gradient_clip_val or None, None
         if limit and trainer.gradient_clip_algorithm == "value":
             weights, value, limit = list(module.parameters()), limit, None
             optimizer.register_step_pre_hook(lambda *_: torch.nn.utils.clip_grad_value_(weights, value))
+            settings["max_grad_value"] = value
         scheduler = schedules[0].scheduler if schedules else None
         self.optimizer = self._method.wrap(
-            self.peer, module, optimizer, scheduler, max_grad_norm=limit, max_steps=trainer.max_steps
+            self.peer, module, optimizer, scheduler, max_grad_norm=limit, max_steps=trainer.max_steps, settings=settings
         )
+        self._restored_counts.update(ready=self.optimizer.updates, completed=self.optimizer.updates)
         trainer.optimizers = [self.optimizer]
         for schedule in schedules:
             schedule.scheduler = self.optimizer.scheduler
 
     def on_train_start(self, trainer: lightning.Trainer, *_: Any) -> None:
         self._follow(trainer)
+        loader, *others = tree_leaves(trainer.train_dataloader)
+        is_stream = isinstance(getattr(loader, "dataset", None), torch.utils.data.IterableDataset)
+        if self._dataset_name is None or not is_stream or others or hasattr(loader, "state_dict"):
+            return
+        self._bookmark = Bookmark(self.peer, self._dataset_name, self.optimizer, Place())
+        self._place = Place(self._bookmark.place.epoch)
+        if self._bookmark.place.samples:
+            loop: Any = trainer.fit_loop
+            loop._combined_loader.flattened = [_Unread(loader, functools.partial(self._passes_over, trainer))]
+            iter(loop._data_fetcher)  # it has read ahead
+
+    def _passes_over(self, trainer: lightning.Trainer, batch: Any) -> bool:
+        """Whether an earlier trainer has had this batch."""
+        assert self._bookmark
+        if is_old := self._place < self._bookmark.place:
+            batch = trainer.strategy.batch_to_device(trainer.lightning_module._on_before_batch_transfer(batch))
+            self._place = Place(self._place.epoch, self._place.samples + self._size(batch))
+        return is_old
+
+    def on_train_epoch_end(self, *_: Any) -> None:
+        self._place = Place(self._place.epoch + 1) if self._place.samples else self._place
 
     def on_train_epoch_start(self, trainer: lightning.Trainer, *_: Any) -> None:
         """Each epoch may have other loaders. No batch's shape tells what is a sample, so none is guessed from it."""
@@ -80,20 +124,34 @@ class Callback(lightning.Callback):
             )
 
     def on_train_batch_start(self, trainer: lightning.Trainer, module: Any, batch: Any, index: int) -> None:
+        self._batch_size = self._size(batch)
+        if self._bookmark:
+            self._place = Place(self._place.epoch, self._place.samples + self._batch_size)
+            self._bookmark.advance(self._place)
+
+    def _size(self, batch: Any) -> int:
         count = self._count(batch) if self._count else next(_stacked_lengths(batch), None)
         if count is None:
             raise Error(f"this batch shows no number of samples: {HOW_TO_COUNT}")
-        self._batch_size = operator.index(count)
+        return operator.index(count)
 
     def on_before_backward(self, trainer: lightning.Trainer, module: Any, loss: torch.Tensor) -> None:
         """The loss comes divided by the number of batches in a step, and multiplied by any scaler's scale."""
         self._samples += self._batch_size  # only now, as `training_step` may skip a batch
+        self._batches += 1
         scaler = getattr(trainer.precision_plugin, "scaler", None)
         self._loss += loss.item() / (scaler.get_scale() if scaler else 1)
 
-    def on_before_optimizer_step(self, *_: Any) -> None:
-        self.optimizer.loss, self._loss = self._loss if self._samples else None, 0.0
-        self.optimizer.weight, self._samples = self._samples, 0
+    def on_before_optimizer_step(self, trainer: lightning.Trainer, *_: Any) -> None:
+        """Hands in a mean, though Lightning has divided by a whole step's batches where it has had fewer."""
+        factor = trainer.accumulate_grad_batches / self._batches if self._batches else 1
+        for weight in parameters_of(self.optimizer) if factor != 1 else ():
+            if weight.grad is not None:
+                weight.grad = weight.grad * factor
+        self.optimizer.weight, self.optimizer.loss = self._samples, self._loss * factor if self._samples else None
+        self._samples, self._batches, self._loss = 0, 0, 0.0
+        if self._bookmark:
+            self._bookmark.note()
 
     def on_train_batch_end(self, trainer: lightning.Trainer, *_: Any) -> None:
         self._follow(trainer)
@@ -102,6 +160,19 @@ class Callback(lightning.Callback):
         """Sets `global_step`, and so what `max_steps` and checkpoints go by, to the swarm's steps."""
         counts = trainer.fit_loop.epoch_loop.automatic_optimization.optim_progress.optimizer.step.total
         counts.ready = counts.completed = self.optimizer.updates
+
+
+class _Unread:
+    """Stands in for a loader, less its first batches."""
+
+    def __init__(self, loader: Any, is_old: Callable[[Any], bool]) -> None:
+        self._loader, self._is_old = loader, is_old
+
+    def __iter__(self) -> Iterator[Any]:
+        return itertools.dropwhile(self._is_old, self._loader)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(vars(self).get("_loader"), name)
 
 
 def _own_maker_of_batches(trainer: lightning.Trainer) -> str | None:

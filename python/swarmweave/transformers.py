@@ -1,19 +1,29 @@
 """Training with Hugging Face's `Trainer`. docs/frameworks.md is the guide."""
 
+import itertools
+import json
+import os
+import re
 import sys
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import torch
 import transformers
 
+from .client import log
 from .errors import Error
 from .peer import Peer
 from .torch import Sampler
+from .torch.bookmark import Bookmark, Place
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
 
-PLACE = "swarmweave_stream"  # under this name a checkpoint has the place in an iterable dataset
+# A checkpoint has a copy of the place in an iterable dataset, for a peer whose folder has none.
+PLACE = "swarmweave_stream"
+CHECKPOINT = re.compile(r"checkpoint-(\d+)")
+WRITTEN_LAST = "trainer_state.json"
 
 
 class Trainer(transformers.Trainer):
@@ -53,12 +63,14 @@ class Trainer(transformers.Trainer):
         if self.args.world_size > 1:
             raise Error("a peer serves one process: start a peer and a trainer for each device")
         self._stream: Iterator[Any] | None = None
+        self._bookmark: Bookmark | None = None
+        self._index = int(os.environ.get("SWARMWEAVE_TRAINER_INDEX", "0"))
         self.peer, self._method = peer, Method(global_batch, overlap, local_steps, outer)
         self.dataset_name, self._follower = dataset_name, _Follower(self)
         self.add_callback(self._follower)
         self._made_for_steps: int | None = None  # `max_steps`, unless the script gave the optimizer or the scheduler
 
-    def train(self, *arguments: Any, **settings: Any) -> Any:
+    def train(self, resume_from_checkpoint: str | bool | None = None, *arguments: Any, **settings: Any) -> Any:
         """A new model, optimizer or `max_steps` takes a new wrapper, which the run's recipe may refuse."""
         if wrapper := self._follower.optimizer:
             is_kept = getattr(self.optimizer, "optimizer", self.optimizer) is wrapper  # accelerate wraps it in turn
@@ -67,7 +79,30 @@ class Trainer(transformers.Trainer):
             if not is_kept:
                 self._follower.optimizer, self._created_lr_scheduler = None, False
                 self.lr_scheduler = None if self.lr_scheduler is wrapper.scheduler else self.lr_scheduler
-        return super().train(*arguments, **settings)
+        return super().train(self._whole_checkpoint(resume_from_checkpoint), *arguments, **settings)
+
+    def _whole_checkpoint(self, wanted: str | bool | None) -> str | None:
+        """Passes over a checkpoint whose saving was interrupted. The run has all that training needs."""
+        if not wanted:
+            return None
+        if wanted is True:
+            return _last_whole(Path(self._get_output_dir(None))) or _last_whole(Path(self.args.output_dir))
+        folder = Path(wanted)
+        if not (CHECKPOINT.fullmatch(folder.name) and folder.is_dir()) or _is_whole(folder):
+            return wanted
+        log.warning("%s is half written, so it is passed over", folder)
+        return _last_whole(folder.parent)
+
+    def _get_output_dir(self, trial: Any) -> str:
+        """A machine's trainers run one script, and would write to the same files at once."""
+        return str(Path(super()._get_output_dir(trial), f"trainer-{self._index}" if self._index else ""))
+
+    def _save_checkpoint(self, model: torch.nn.Module, trial: Any) -> None:
+        # A step that is taken again is saved over its old checkpoint, which must not pass for whole meanwhile.
+        Path(self._get_output_dir(trial), f"checkpoint-{self.state.global_step}", WRITTEN_LAST).unlink(missing_ok=True)
+        place = self._bookmark.place if self._bookmark else self._first_place
+        self.state.stateful_callbacks[PLACE] = place._asdict() | {"of": [self.dataset_name, self._index]}
+        super()._save_checkpoint(model, trial)
 
     def create_optimizer(self, *arguments: Any, **settings: Any) -> Wrapper:
         if self._follower.optimizer is None:
@@ -111,34 +146,35 @@ class Trainer(transformers.Trainer):
         return loss
 
     def _init_training_state(self, *arguments: Any, **settings: Any) -> Any:
-        self._place: dict[str, int] = {"epoch": 0, "samples": 0}
+        self._first_place, self._bookmark = Place(), None
         epochs, _ = super()._init_training_state(*arguments, **settings)
-        if isinstance(self.train_dataset, torch.utils.data.IterableDataset):
-            self.state.stateful_callbacks[PLACE], self._stream = self._place, self._read_stream()
+        self._stream = self._read_stream() if isinstance(self.train_dataset, torch.utils.data.IterableDataset) else None
         # The trainer would skip batches by the swarm's steps. Dealt samples are new, and a stream keeps its own place.
         return epochs, 0
 
     def _load_callback_state(self) -> None:
         """A checkpoint that has no place is taken to have had one batch in each step, as the trainer takes it."""
         samples = self.state.global_step * self.args.gradient_accumulation_steps * self.args.train_batch_size
-        place = self.state.stateful_callbacks.pop(PLACE, {"samples": samples})
-        self._place |= {} if self.args.ignore_data_skip else place
+        place, own = self.state.stateful_callbacks.pop(PLACE, {"samples": samples}), [self.dataset_name, self._index]
+        if place.pop("of", own) == own:
+            self._first_place = Place(**place)
         super()._load_callback_state()
 
     def _read_stream(self) -> Iterator[Any]:
         """Goes on from its place, also after `max_steps` batches, where the trainer would begin anew."""
-        loader, place = self.callback_handler.train_dataloader, self._place
-        while True:
+        if not self.args.ignore_data_skip:
+            self._bookmark = Bookmark(self.peer, self.dataset_name, self.create_optimizer(), self._first_place)
+        loader, bookmark = self.callback_handler.train_dataloader, self._bookmark
+        for epoch in itertools.count(bookmark.place.epoch if bookmark else 0):
             if hasattr(loader, "set_epoch"):
-                loader.set_epoch(place["epoch"])
+                loader.set_epoch(epoch)
             samples = 0
             for batch in loader:
-                if (samples := samples + _samples(batch)) > place["samples"]:
-                    place["samples"] = samples
+                samples += _samples(batch)
+                if not bookmark or bookmark.advance(Place(epoch, samples)):
                     yield batch
             if not samples:
                 return
-            place.update(epoch=place["epoch"] + 1, samples=0)
 
     def _get_train_sampler(self, *arguments: Any, **settings: Any) -> torch.utils.data.Sampler[int]:
         if self.args.train_sampling_strategy != "random":
@@ -148,6 +184,18 @@ class Trainer(transformers.Trainer):
 
     def _clip_grad_norm(self, model: torch.nn.Module) -> None:
         """The average is clipped instead, as one process would clip the whole batch's. Local steps clip their own."""
+
+
+def _is_whole(checkpoint: Path) -> bool:
+    try:
+        return bool(json.loads((checkpoint / WRITTEN_LAST).read_bytes()))
+    except (FileNotFoundError, ValueError):
+        return False
+
+
+def _last_whole(folder: Path) -> str | None:
+    steps = {int(name[1]): path for path in folder.glob("*/") if (name := CHECKPOINT.fullmatch(path.name))}
+    return next((str(steps[step]) for step in sorted(steps, reverse=True) if _is_whole(steps[step])), None)
 
 
 def _samples(batch: Any) -> int:
@@ -173,6 +221,10 @@ class _Follower(transformers.TrainerCallback):
         """While gradients are gathered, the trainer would log, evaluate and save the same step after every batch."""
         if state.global_step == self._counted:
             control.should_log = control.should_evaluate = control.should_save = False
+
+    def on_pre_optimizer_step(self, *_: Any, **__: Any) -> None:
+        if bookmark := self._trainer._bookmark:
+            bookmark.note()
 
     def on_optimizer_step(self, *_: Any, **__: Any) -> None:
         self._follow(yet_to_count=1)

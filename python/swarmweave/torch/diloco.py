@@ -6,7 +6,7 @@ import logging
 import math
 import warnings
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import torch
@@ -33,7 +33,7 @@ class DiLoCo(Wrapper):
 
     The model and `outer` are the run's state. `inner` is each peer's own, and `scheduler` is that of `inner`.
     `max_grad_norm` clips each local step's gradient, and the organiser is shown the last one's loss.
-    With `overlap_until`, the next local steps run while a change is averaged, as with `Optimizer`.
+    With `overlap_until`, the next local steps run while a change is averaged. That and `settings` are as in `Optimizer`.
     """
 
     _taken: int  # local steps since the last outer one
@@ -65,6 +65,7 @@ class DiLoCo(Wrapper):
         # averaging takes about as long as the local steps. The time that it gains was not measured
         # (journal/66-overlap-and-local-steps.md).
         overlap_until: int = 0,
+        settings: Mapping[str, object] | None = None,
     ) -> None:
         super().__init__(inner, scheduler, weight)
         self._peer, self._local, self._local_steps = peer, Part(model, inner, scheduler), local_steps
@@ -79,10 +80,10 @@ class DiLoCo(Wrapper):
         if recipe.forget_if_set_anew(self._local, self._id) and scheduler:
             _beginnings.pop(scheduler, None)
         described = recipe.describe(self._local, 0, saved=False)["settings"]
-        settings = {
+        inner_settings = {
             f"inner.{name}": text for name, text in described.items() if not name.startswith(("config", "adapters"))
         }
-        settings["local_steps"] = local_steps
+        settings = {**(settings or {}), **inner_settings, "local_steps": local_steps}
         self._first_masters = self._masters = _masters(inner)
         if self._masters and all(weight.eq(weight.flatten()[:1]).all() for weight in self._local.parameters().values()):
             raise Error(
@@ -105,6 +106,10 @@ class DiLoCo(Wrapper):
     def steps(self) -> int:
         """The swarm's committed steps, which are the outer ones."""
         return self._outer.steps
+
+    @property
+    def steps_under_way(self) -> int:
+        return self._outer.steps_under_way
 
     @property
     def next_step(self) -> int:

@@ -1,6 +1,6 @@
 """Chooses the wrapper for a framework, which makes the optimizer itself."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
 import torch
@@ -37,6 +37,7 @@ class Method:
         *,
         max_grad_norm: float | None,
         max_steps: int,
+        settings: Mapping[str, object] | None = None,
     ) -> Wrapper:
         if self.global_batch and self.local_steps:
             raise Error("choose global_batch or local_steps: a local step has only its own peer's batch")
@@ -55,6 +56,7 @@ class Method:
                 global_batch=self.global_batch,
                 max_grad_norm=max_grad_norm,
                 overlap_until=overlap_until,
+                settings=settings,
             )
         return DiLoCo(
             peer,
@@ -65,4 +67,5 @@ class Method:
             local_steps=self.local_steps,
             max_grad_norm=max_grad_norm,
             overlap_until=overlap_until,
+            settings=settings,
         )

@@ -56,7 +56,8 @@ class Optimizer(Wrapper):
             raise Error("this run is a pipeline: use swarmweave.torch.Stage")
         self.part = Part(model, optimizer, scheduler)
         self.part.max_grad_norm = max_grad_norm
-        self.part.settings = {**(settings or {}), "global_batch": global_batch}
+        # A hook may clip by value. That none does is said too, as only an older run may lack the setting.
+        self.part.settings = {"max_grad_value": "None", **(settings or {}), "global_batch": global_batch}
         self.part.figures = [0.0] * Pace.FIGURES if global_batch else []
         usage.fit_to_run(self.part, run, 0)
         recipe.forget_if_set_anew(self.part, peer.status().id)
@@ -76,7 +77,6 @@ class Optimizer(Wrapper):
 
     @property
     def steps_under_way(self) -> int:
-        """Is 1 while a step is being averaged, with overlap."""
         return int(self._replica.under_way is not None)
 
     @property

@@ -50,10 +50,10 @@ def level(optimizer: torch.optim.Optimizer, scheduler: object) -> None:
 
 
 def implied(settings: Mapping[str, str]) -> list[str]:
-    """Names those that an older run lacks: what `level` would have given on its torch, and the ready trainer's."""
+    """Names those that an older run lacks: what `level` would have given on its torch, and our own new ones."""
     found = filter(None, map(GAINED.fullmatch, settings))
     gained = [name[0] for name in found if (settings[f"{name[1]}optimizer"], settings[name[0]]) != ("Adam", "True")]
-    return gained + sorted(settings.keys() & {"fixed.model_config", "fixed.data_tokenizer"})
+    return gained + sorted(settings.keys() & {"max_grad_value", "fixed.model_config", "fixed.data_tokenizer"})
 
 
 def schedule(state: dict[str, Any], *, is_inner: bool = False) -> dict[str, Any]:

@@ -32,6 +32,16 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
 
     @property
     @abc.abstractmethod
+    def steps(self) -> int:
+        """The swarm's committed steps, which the model contains."""
+
+    @property
+    @abc.abstractmethod
+    def steps_under_way(self) -> int:
+        """Is 1 while a step is being averaged, with overlap."""
+
+    @property
+    @abc.abstractmethod
     def updates(self) -> int:
         """How far the run has come in the scheduler's steps, which are those that a framework counts."""
 

@@ -1,0 +1,66 @@
+"""Keeps a trainer's place in an iterable dataset by the run's committed steps: journal/341-a-streams-place.md."""
+
+import contextlib
+import sqlite3
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from ..errors import Error
+from ..peer import Peer
+from .wrapper import Wrapper
+
+FILE = "streams.sqlite"
+
+
+class Place(NamedTuple):
+    epoch: int = 0
+    samples: int = 0  # that have been read in it
+
+
+class Bookmark:
+    """Notes in the peer's folder how far each step has read. A machine's trainers have a folder each.
+
+    `place` begins where the steps that are in the model have left it, or at `first` if the folder knows of none.
+    """
+
+    def __init__(self, peer: Peer, dataset: str, optimizer: Wrapper, first: Place) -> None:
+        status = peer.status()
+        self._path, self._stream, self._optimizer = peer.dir / FILE, f"{status.id} {dataset}", optimizer
+        with self._marks() as marks:
+            marks.execute("CREATE TABLE IF NOT EXISTS marks (stream, step, epoch, samples, PRIMARY KEY (stream, step))")
+            marks.execute("INSERT OR IGNORE INTO marks VALUES (?, 0, ?, ?)", (self._stream, *first))
+        step = optimizer.steps
+        self.place = self._after(step)
+        # What an earlier trainer has handed in for the open step stands, whatever this one reads for that.
+        self._standing = step + 1, self._after(step + status.handed_in)
+
+    def note(self) -> None:
+        """Call it before each step of the optimizer, so that no sample gets into the model unnoted."""
+        step = self._next_step()
+        place = max(self.place, self._standing[1]) if step == self._standing[0] else self.place
+        with self._marks() as marks:
+            marks.execute("DELETE FROM marks WHERE stream = ? AND step >= ?", (self._stream, step))  # as after a rewind
+            marks.execute("INSERT INTO marks VALUES (?, ?, ?, ?)", (self._stream, step, *place))
+
+    def advance(self, place: Place) -> bool:
+        """Moves to the end of a batch, and says whether that batch is a new one."""
+        if self._next_step() > self._standing[0]:
+            self.place = max(self.place, self._standing[1])
+        is_new, self.place = place > self.place, max(place, self.place)
+        return is_new
+
+    def _next_step(self) -> int:
+        return self._optimizer.steps + self._optimizer.steps_under_way + 1
+
+    def _after(self, step: int) -> Place:
+        last = "SELECT epoch, samples FROM marks WHERE stream = ? AND step <= ? ORDER BY step DESC LIMIT 1"
+        with self._marks() as marks:
+            return Place(*marks.execute(last, (self._stream, step)).fetchone())
+
+    @contextlib.contextmanager
+    def _marks(self) -> Iterator[sqlite3.Connection]:
+        try:
+            with contextlib.closing(sqlite3.connect(self._path)) as marks, marks:
+                yield marks
+        except sqlite3.Error as error:
+            raise Error(f"the place in this dataset cannot be kept in {self._path}: {error}") from error

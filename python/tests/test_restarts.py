@@ -1,0 +1,164 @@
+"""A framework's data and its count of steps follow the run, whatever its own checkpoints say."""
+
+import shutil
+from types import SimpleNamespace
+
+import lightning
+import pytest
+import torch
+import transformers
+
+from swarmweave import Error, WrongRecipe
+from swarmweave.lightning import Callback
+from swarmweave.transformers import Trainer
+
+QUIET = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False, "accelerator": "cpu"}
+SIZE = 12
+
+
+class Stream(torch.utils.data.IterableDataset):
+    def __iter__(self):
+        return ({"x": row} for row in torch.eye(SIZE))
+
+
+class Tally(torch.nn.Module):
+    """Its weights count how often each sample is in the model."""
+
+    def __init__(self):
+        super().__init__()
+        self.weight = torch.nn.Parameter(torch.zeros(SIZE))
+
+    def forward(self, x):
+        return {"loss": -(x @ self.weight).mean()}
+
+
+class Module(Tally, lightning.LightningModule):
+    def training_step(self, batch):
+        loss = self(**batch)["loss"]
+        return loss - loss.detach() + 3
+
+    def configure_optimizers(self):
+        optimizer = torch.optim.SGD(self.parameters(), lr=1)
+        return [optimizer], [{"scheduler": torch.optim.lr_scheduler.StepLR(optimizer, 99), "interval": "step"}]
+
+
+def train(peer, folder, steps, resume=None, **options):
+    plain = {"optim": "sgd", "learning_rate": 1, "lr_scheduler_type": "constant", "max_grad_norm": 0, "use_cpu": True}
+    args = transformers.TrainingArguments(folder, max_steps=steps, save_steps=2, per_device_train_batch_size=1, **plain)
+    Trainer(model := Tally(), args, train_dataset=Stream(), peer=peer, **options).train(resume)
+    return model.weight.round().tolist()
+
+
+def fit(peer, steps, module=None, resume=None, options=None, **settings):
+    trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(peer, **options or {})], **settings, **QUIET)
+    trainer.fit(module or Module(), torch.utils.data.DataLoader(Stream()), ckpt_path=resume)
+    return trainer
+
+
+def first(samples):
+    return [len(range(index, samples, SIZE)) for index in range(SIZE)]
+
+
+LOCAL = {"local_steps": 2, "outer": lambda weights: torch.optim.SGD(weights, lr=1)}
+
+
+@pytest.mark.parametrize("options", [{}, {"overlap": True}, LOCAL], ids=["plain", "overlap", "local"])
+def test_a_trainers_stream_goes_on_with_no_checkpoint(swarm_of, tmp_path, options):
+    _, ada = swarm_of(None, "ada")
+    for steps in (4, 14, 18):
+        assert train(ada, tmp_path / str(steps), steps, **options) == first(steps)
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_so_does_lightnings(swarm_of, tmp_path, resumes):
+    (_, ada), file = swarm_of(None, "ada"), tmp_path / "last.ckpt"
+    for steps in (4, 12, 15, 26, 28):
+        trainer = fit(ada, steps, resume=file if resumes and file.exists() else None)
+        assert trainer.model.weight.tolist() == first(steps)
+        trainer.save_checkpoint(file)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/several-loaders-repeat-their-streams.md")
+def test_so_do_several_loaders_of_lightnings(swarm_of):
+    class Paired(Module):
+        def training_step(self, batch):
+            return super().training_step(batch[1])
+
+    _, ada = swarm_of(None, "ada")
+    for steps in (2, 4):
+        loaders = [torch.utils.data.DataLoader(Stream()) for _ in range(2)]
+        lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **QUIET).fit(module := Paired(), loaders)
+    assert module.weight.tolist() != [2, 2] + [0] * 10
+
+
+@pytest.mark.parametrize("left", [None, '{"epoch": '], ids=["missing", "torn"])
+def test_a_half_saved_checkpoint_is_passed_over_and_an_older_one_repeats_nothing(swarm_of, tmp_path, left):
+    _, ada = swarm_of(None, "ada")
+    for steps, resume in [(4, True), (6, True), (8, str(tmp_path / "checkpoint-6"))]:
+        assert train(ada, tmp_path, steps, resume) == first(steps)
+        (state := tmp_path / f"checkpoint-{steps}" / "trainer_state.json").unlink()
+        if left:
+            state.write_text(left)
+
+
+def test_another_dataset_begins_at_its_start(swarm_of, tmp_path):
+    _, ada = swarm_of(None, "ada")
+    train(ada, tmp_path, 4)
+    assert train(ada, tmp_path, 6, True, dataset_name="second") == [2, 2, 1, 1] + [0] * 8
+
+
+@pytest.mark.parametrize(("index", "expected"), [(0, first(6)), (1, [2, 2, 1, 1] + [0] * 8)])
+def test_a_folder_with_no_place_takes_only_its_own_trainers(swarm_of, tmp_path, monkeypatch, index, expected):
+    _, ada = swarm_of(None, "ada")
+    train(ada, tmp_path, 4)
+    shutil.move(ada.dir / "streams.sqlite", tmp_path)
+    monkeypatch.setenv("SWARMWEAVE_TRAINER_INDEX", str(index))
+    assert train(ada, tmp_path, 6, True) == expected
+    assert (tmp_path / "checkpoint-6").exists() == (index == 0)
+
+
+@pytest.mark.parametrize(
+    ("committed", "handed_in", "begins_at", "goes_on_at"), [(1, False, 10, 12), (2, False, 20, 22), (2, True, 20, 31)]
+)
+def test_a_place_is_that_of_the_steps_in_the_model(tmp_path, committed, handed_in, begins_at, goes_on_at):
+    from swarmweave.torch.bookmark import Bookmark, Place
+
+    peer = SimpleNamespace(dir=tmp_path, status=lambda: SimpleNamespace(id="ada", handed_in=handed_in))
+    optimizer = SimpleNamespace(steps=0, steps_under_way=0)
+    bookmark = Bookmark(peer, "", optimizer, Place())
+    for optimizer.steps in range(3):
+        bookmark.advance(Place(0, 10 * optimizer.steps + 10))
+        bookmark.note()
+    optimizer.steps = committed
+    bookmark = Bookmark(peer, "", optimizer, Place())
+    assert [bookmark.advance(Place(0, begins_at + more)) for more in (0, 1)] == [False, True]
+    bookmark.note()
+    optimizer.steps += 1
+    assert next(samples for samples in range(99) if bookmark.advance(Place(0, samples))) == goes_on_at
+
+
+def test_lightning_goes_on_from_a_checkpoint_that_is_ahead_of_the_run(swarm_of, tmp_path):
+    fit(swarm_of(None, "ada")[1], 5).save_checkpoint(tmp_path / "end.ckpt")
+    _, ben = swarm_of(None, "ben")
+    fit(ben, 2)
+    assert fit(ben, 5, resume=tmp_path / "end.ckpt").model.weight.sum() == 5
+
+
+def test_lightnings_short_accumulation_is_a_mean_too(swarm_of):
+    swarm, ada = swarm_of(None, "ada")
+    assert fit(ada, 2, accumulate_grad_batches=8).model.weight.tolist() == [1 / 8] * 8 + [1 / 4] * 4
+    assert [(receipt.weight, receipt.loss) for receipt in swarm.receipts()] == [(8, 3), (4, 3)]
+
+
+@pytest.mark.parametrize(("runs", "own", "options"), [(0.5, 0.1, {}), (None, 0.1, {}), (0.5, None, LOCAL)])
+def test_lightnings_clipping_by_value_is_in_the_recipe(swarm_of, runs, own, options):
+    _, ada = swarm_of(None, "ada")
+    fit(ada, 2, options=options, gradient_clip_val=runs, gradient_clip_algorithm="value")
+    with pytest.raises(WrongRecipe, match="max_grad_value"):
+        fit(ada, 4, options=options, gradient_clip_val=own, gradient_clip_algorithm="value")
+
+
+@pytest.mark.parametrize("hook", ["configure_gradient_clipping", "lr_scheduler_step"])
+def test_a_modules_hook_that_no_replay_has_is_declined(swarm_of, hook):
+    with pytest.raises(Error, match=hook):
+        fit(swarm_of(None, "ada")[1], 1, type("Own", (Module,), {hook: lambda *_, **__: None})())
