@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"sync"
 )
 
@@ -32,6 +33,10 @@ type Client struct {
 	Device sync.Locker
 	// Output, if set, is as in a Request. After a call that got no reply, the peer may still write to it, so take a new file.
 	Output string
+	// Folder, if set, is as in a Request. A trainer in a container needs it.
+	Folder string
+	// Since, if set, goes with a recipe, as in a Request.
+	Since *uint64
 }
 
 // Status asks the peer about itself.
@@ -63,8 +68,17 @@ func (c Client) Result(ctx context.Context, step uint64) (Reply, error) {
 
 // CheckRecipe returns an *Error with CodeWrongRecipe unless the stages' recipes are the run's.
 func (c Client) CheckRecipe(ctx context.Context, stages ...Recipe) (*Run, error) {
-	reply, err := c.call(ctx, Request{Op: OpRecipe, Recipe: stages}, nil)
+	reply, err := c.call(ctx, Request{Op: OpRecipe, Recipe: stages, Code: os.Getenv(CodeVariable), Since: c.Since}, nil)
 	return reply.Run, err
+}
+
+// Deal returns the first of count places in a dataset, which no other trainer is given.
+func (c Client) Deal(ctx context.Context, count uint32, dataset, description string) (uint64, error) {
+	reply, err := c.call(ctx, Request{Op: OpDeal, Count: count, Dataset: dataset, Description: description}, nil)
+	if err != nil {
+		return 0, err
+	}
+	return reply.Dealt - uint64(count), nil
 }
 
 // Save gives the peer the client's State as the file input, and returns once it is on disk.

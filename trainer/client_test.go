@@ -51,6 +51,33 @@ func TestALossThatIsNotFiniteStopsNoHandIn(t *testing.T) {
 	}
 }
 
+func TestARecipeNamesThePublishedCodeAndADealItsDataset(t *testing.T) {
+	t.Setenv(trainer.CodeVariable, "digest")
+	t.Chdir(t.TempDir())
+	listener := testkit.Must(net.Listen("unix", trainer.SocketName))
+	defer listener.Close()
+	requests := make(chan trainer.Request, 2)
+	go func() {
+		for range cap(requests) {
+			var request trainer.Request
+			conn := testkit.Must(listener.Accept())
+			_ = json.NewDecoder(conn).Decode(&request)
+			requests <- request
+			_, _ = conn.Write([]byte(`{"dealt":10}` + "\n"))
+			conn.Close()
+		}
+	}()
+	client := trainer.Client{Socket: trainer.SocketName, Folder: "/peer", Since: new(uint64(2))}
+	testkit.Must(client.CheckRecipe(t.Context()))
+	if got := <-requests; got.Code != "digest" || got.Folder != "/peer" || got.Since == nil || *got.Since != 2 {
+		t.Errorf("the recipe came as %+v", got)
+	}
+	first := testkit.Must(client.Deal(t.Context(), 4, "books", "shuffled"))
+	if got := <-requests; first != 6 || got.Count != 4 || got.Dataset != "books" || got.Description != "shuffled" {
+		t.Errorf("the deal came as %+v, and begins at %d", got, first)
+	}
+}
+
 func TestACallEndsWithItsContext(t *testing.T) {
 	replies := make(chan []byte)
 	defer close(replies)

@@ -65,6 +65,7 @@ func (p *Peer) answer(ctx context.Context, conn net.Conn, held *holdings) {
 	c.watchCaller = func() {
 		go func() {
 			_, _ = io.Copy(io.Discard, conn)
+			caller.AwaitHangUp(conn)
 			hangUp() // a hand-in that has been read stands all the same
 		}()
 	}

@@ -1,4 +1,6 @@
+import json
 import os
+import socket
 import threading
 import time
 
@@ -137,3 +139,13 @@ def test_a_trainer_that_has_asked_for_its_new_stage_is_not_told_that_it_is_stale
         return average.receipt.step, average.tensors[0] - average.receipt.stage
 
     assert together(average_after_a_move, peers) == [(1, 0), (1, 0)]
+
+
+def test_a_client_that_has_closed_its_sending_half_is_answered(swarm_of):
+    _, ada = swarm_of(1024, "ada")
+    with socket.socket(socket.AF_UNIX) as line:
+        line.connect(str(ada.dir / "peer.sock"))
+        line.sendall(b'{"op":"deal","count":4}\n')
+        line.shutdown(socket.SHUT_WR)
+        with line.makefile() as replies:
+            assert json.loads(replies.readlines()[-1]).get("dealt") == 4

@@ -183,3 +183,17 @@ def test_a_peers_folder_may_begin_at_home_but_leaves_no_key_behind(swarm_of, tmp
     (tmp_path / "~" / "old").mkdir(parents=True)
     with pytest.raises(swarmweave.Error, match=r"move \./~/old to"):
         swarmweave.Peer.start(swarm.invite, "~/old")
+
+
+def test_a_sharded_model_is_declined_by_name():
+    from torch.distributed.device_mesh import init_device_mesh
+    from torch.distributed.fsdp import fully_shard
+    from torch.testing._internal.distributed.fake_pg import FakeStore
+
+    torch.distributed.init_process_group("fake", store=FakeStore(), rank=0, world_size=1)
+    try:
+        model = fully_shard(torch.nn.Linear(2, 2), mesh=init_device_mesh("cpu", (1,)))
+        with pytest.raises(swarmweave.Error, match="FSDP"):
+            Part(model, torch.optim.SGD(model.parameters()))
+    finally:
+        torch.distributed.destroy_process_group()

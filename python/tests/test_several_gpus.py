@@ -42,6 +42,18 @@ def train_whole(peer, index):
     return {"weight": part.module.weight.tolist()}
 
 
+def train_with_nans(peer, index):
+    part = build(0)
+    optimizer = Optimizer(peer, part.module, part.optimizer)
+    for spoilt in [(0,), (1,), (0, 1), ()]:
+        for weight in part.module.parameters():
+            weight.grad = torch.full_like(weight, 1 + 4 * index)
+        if index in spoilt:
+            part.module.weight.grad[0, 0] = [torch.nan, torch.inf][index]
+        optimizer.step(weight=1 + 2 * index, loss=4 * index)
+    return (build(0).module.bias - part.module.bias).mean().item()
+
+
 def train_stage(peer, overlap):
     stage, done = Stage(peer, build, batch, torch.nn.functional.mse_loss, overlap=overlap), []
     while stage.steps < STEPS:
@@ -82,6 +94,13 @@ def test_two_gpus_hand_in_one_weighted_mean_and_mend_a_mishap(tmp_path, settings
     torch.testing.assert_close(torch.tensor(first["weight"]), part.module.weight, rtol=0, atol=tolerance)
 
 
+def test_one_gpus_nan_leaves_the_others_gradient_in(tmp_path):
+    with swarmweave.LocalSwarm() as swarm:
+        [moved] = volunteer(swarm, tmp_path, "nans", "ada")
+        assert [(r.step, r.weight, r.loss) for r in swarm.receipts() if not r.aborted] == [(1, 3, 4), (2, 1, 0), (4, 4, 3)]
+    assert moved == pytest.approx([5 + 3.5 + 5.75] * 2)  # the averages 5, 1 and 4, with momentum
+
+
 @pytest.mark.parametrize("mode", ["stage", "overlap"])
 def test_two_gpus_share_a_stages_microbatches(tmp_path, mode):
     size = activation_bytes(torch.empty(4, 64))
@@ -107,5 +126,6 @@ def test_two_gpus_share_a_stages_microbatches(tmp_path, mode):
 if __name__ == "__main__":
     torch.set_num_threads(1)
     mode, own, index = sys.argv[1], swarmweave.Peer.start(), int(os.environ["SWARMWEAVE_TRAINER_INDEX"])
-    outcome = train_whole(own, index) if mode == "whole" else train_stage(own, mode == "overlap")
+    whole = {"whole": train_whole, "nans": train_with_nans}.get(mode)
+    outcome = whole(own, index) if whole else train_stage(own, mode == "overlap")
     Path(f"{sys.argv[2]}.{os.environ['CUDA_VISIBLE_DEVICES']}").write_text(json.dumps(outcome))

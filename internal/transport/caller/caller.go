@@ -11,6 +11,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/trainer"
@@ -96,6 +98,14 @@ func (c *Caller) Close() {
 func Check(conn net.Conn) error {
 	_, err := conn.Write(nil)
 	return err
+}
+
+// AwaitHangUp follows the end of a trainer's input. It may have closed only its sending half, and then nothing
+// announces that it closes the other.
+func AwaitHangUp(conn net.Conn) {
+	for runtime.GOOS != "windows" && Check(conn) == nil { // there, an empty write is not known to tell them apart
+		time.Sleep(50 * time.Millisecond)
+	}
 }
 
 // OpenInput also returns the file's size.

@@ -20,7 +20,8 @@ type line struct {
 	ctx      context.Context // ends with it
 	hangUp   context.CancelFunc
 	answers  chan answer
-	finished int // microbatches
+	finished int  // microbatches
+	leftOut  bool // its input is, of the machine's
 }
 
 // An answer has been read up to its output. Close taken once that has been too.
@@ -106,9 +107,9 @@ func (c *team) passOn(one *call) {
 		return
 	}
 	c.running.Go(func() {
-		if _, err := io.Copy(peer, one.Conn); err == nil || caller.Check(one.Conn) != nil { // or else the peer has refused a save, and says why
-			one.hangUp()
-		}
+		_, _ = io.Copy(peer, one.Conn) // if the peer has refused a save, it says why
+		caller.AwaitHangUp(one.Conn)
+		one.hangUp()
 	})
 	reply := peer.await(func(event trainer.Reply) error {
 		one.Tell(event)
@@ -129,7 +130,7 @@ func (c *team) askForAll(v verdict) (reply *trainer.Reply) {
 		}
 		giveUp()
 	})
-	vector, refused := c.combine(&v.request, v.calls)
+	vector, refused := c.combine(&v)
 	if refused != nil {
 		return &trainer.Reply{Error: refused}
 	}

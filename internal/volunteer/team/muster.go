@@ -45,6 +45,7 @@ type verdict struct {
 	calls   []*call // in the trainers' order
 	request trainer.Request
 	reply   *trainer.Reply
+	isWhole bool // no input may be left out, as other stages count the same microbatches
 }
 
 // A muster keeps the trainers in step. It is pure.
@@ -137,7 +138,7 @@ func (m *muster) reconcile(held []*call) []verdict {
 // join makes one request of some waiting calls.
 func (m *muster) join(calls []*call) []verdict {
 	m.take(func(c *call) bool { return slices.Contains(calls, c) })
-	joint := verdict{calls: calls, request: calls[0].Request}
+	joint := verdict{calls: calls, request: calls[0].Request, isWhole: m.sharers[calls[0].Step] > 0}
 	if joint.request.Op == trainer.OpCatchUp {
 		// A call that is still waiting was made on the state before, and the others will make none like it.
 		return []verdict{m.catchUp(joint), outOfStep(m.take((*call).isAhead))}

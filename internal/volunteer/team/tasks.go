@@ -93,11 +93,12 @@ type given struct {
 	at     time.Time
 }
 
+func hasTasks(r trainer.Request) bool { return r.Op == trainer.OpPipeline || r.Op == trainer.OpTrial }
+
 // relay gives every event to all trainers, and each task to one. It returns the final reply, or nil.
 func relay(peer upstream, v verdict) *trainer.Reply {
 	f, tasks, room := newForeman(v.calls), make(chan given, 16*MostTrainers), newRoom()
-	hasTasks := v.request.Op == trainer.OpPipeline || v.request.Op == trainer.OpTrial
-	if hasTasks {
+	if hasTasks(v.request) {
 		for _, one := range v.calls { // the others' sums are of no use without its own
 			defer context.AfterFunc(one.ctx, func() { peer.Close() })()
 		}
@@ -115,7 +116,7 @@ func relay(peer upstream, v verdict) *trainer.Reply {
 		tasks <- given{w, time.Now()}
 		return pass(w.Conn, event, peer.incoming, event.Task.Bytes, room())
 	})
-	if hasTasks && slices.ContainsFunc(v.calls, func(one *call) bool { return caller.Check(one.Conn) != nil || one.isGone() }) {
+	if hasTasks(v.request) && slices.ContainsFunc(v.calls, func(one *call) bool { return caller.Check(one.Conn) != nil || one.isGone() }) {
 		return outOfStep(nil).reply
 	}
 	return reply

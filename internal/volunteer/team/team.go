@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/commonweal/swarmweave/internal/transport/caller"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -106,7 +108,13 @@ func (c *team) answer(one *call) {
 		c.passOn(one)
 		return
 	}
-	one.listen()
+	if hasTasks(one.Request) {
+		one.listen()
+	} else {
+		_, _ = io.Copy(io.Discard, one.Conn)
+		caller.AwaitHangUp(one.Conn)
+		one.hangUp()
+	}
 	c.settle(func(m *muster) []verdict {
 		m.take(func(waiting *call) bool { return waiting == one })
 		return nil
@@ -143,6 +151,9 @@ func (c *team) conclude(v verdict) {
 		default:
 			reply := *v.reply
 			reply.Save, reply.SaveMayWait = reply.Save && i == 0, reply.SaveMayWait && i == 0
+			if one.leftOut {
+				reply.Given = ""
+			}
 			if reply.Tally != nil {
 				reply.Tally = new(*reply.Tally)
 				reply.Tally.Finished = one.finished

@@ -19,7 +19,8 @@ import (
 )
 
 // combine gives a joint request one file in place of the trainers', with the weighted mean of their inputs. It may need none.
-func (c *team) combine(request *trainer.Request, calls []*call) (*os.File, *trainer.Error) {
+func (c *team) combine(v *verdict) (*os.File, *trainer.Error) {
+	request, calls := &v.request, v.calls
 	givers := slices.DeleteFunc(slices.Clone(calls), func(one *call) bool { return one.Op != trainer.OpAverage || one.Weight == 0 })
 	inputs, sizeBytes, err := openInputs(givers)
 	for _, input := range inputs {
@@ -36,7 +37,17 @@ func (c *team) combine(request *trainer.Request, calls []*call) (*os.File, *trai
 		return nil, nil
 	}
 	file := c.vectorOf(sizeBytes)
-	if err := writeMean(file, sizeBytes, inputs, givers); err != nil {
+	spoilt, err := writeMean(file, sizeBytes, inputs, givers)
+	if err == nil && !v.isWhole && len(spoilt) > 0 && len(spoilt) < len(givers) { // or else the peer refuses the mean
+		for _, i := range slices.Backward(spoilt) {
+			givers[i].leftOut = true
+			givers[i].Tell(trainer.Reply{Event: trainer.EventNotice, Notice: "this trainer's values have a NaN or an infinity, so they are left out"})
+			inputs, givers = slices.Delete(inputs, i, i+1), slices.Delete(givers, i, i+1)
+		}
+		request.Weight, request.Loss = totals(givers)
+		_, err = writeMean(file, sizeBytes, inputs, givers)
+	}
+	if err != nil {
 		c.keep(file)
 		return nil, &trainer.Error{Code: trainer.CodeUnavailable, Message: fmt.Sprintf("cannot average this machine's trainers (%v): ask again", err)}
 	}
@@ -100,15 +111,17 @@ type workspace struct {
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-func writeMean(to *os.File, sizeBytes int64, inputs []*os.File, givers []*call) error {
+// writeMean returns the indices of the inputs that are not finite.
+func writeMean(to *os.File, sizeBytes int64, inputs []*os.File, givers []*call) (spoilt []int, _ error) {
 	if to == nil {
-		return errors.New("the system gives no file in memory")
+		return nil, errors.New("the system gives no file in memory")
 	}
 	if len(givers) == 0 {
-		return nil
+		return nil, nil
 	}
 	defer quick.Hurry()()
 	var differ atomic.Bool
+	isSpoilt := make([]atomic.Bool, len(inputs))
 	layout := vector.Layout{Values: int(sizeBytes / vector.ValueBytes), ChunkValues: 4 * vector.ChunkValues}
 	err := vector.EachChunk(layout, func(_ *vector.Decoder, chunk int) error {
 		w := workspaces.Get().(*workspace)
@@ -118,6 +131,9 @@ func writeMean(to *os.File, sizeBytes int64, inputs []*os.File, givers []*call) 
 			w.chunk, w.before = slices.Grow(w.before[:0], layout.Size(chunk))[:layout.Size(chunk)], w.chunk
 			if _, err := input.ReadAt(w.chunk, layout.Offset(chunk)); err != nil {
 				return err
+			}
+			if !quantize.Plain.IsFinite(w.chunk) {
+				isSpoilt[i].Store(true)
 			}
 			if w.mean.Add(quantize.Plain, w.chunk, givers[i].Weight); i > 0 && !bytes.Equal(w.chunk, w.before) {
 				differ.Store(true)
@@ -129,8 +145,10 @@ func writeMean(to *os.File, sizeBytes int64, inputs []*os.File, givers []*call) 
 	if len(givers) > 1 && givers[0].State != nil && !differ.Load() {
 		givers[0].Tell(trainer.Reply{Event: trainer.EventNotice, Notice: "this machine's trainers compute the same gradients: give each its own samples"})
 	}
-	for _, one := range givers {
-		err = cmp.Or(err, caller.Check(one.Conn))
+	for i, one := range givers {
+		if err = cmp.Or(err, caller.Check(one.Conn)); isSpoilt[i].Load() {
+			spoilt = append(spoilt, i)
+		}
 	}
-	return err
+	return spoilt, err
 }

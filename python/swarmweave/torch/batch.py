@@ -101,6 +101,12 @@ class Gatherer:
         self._resumed_at = time.monotonic()
         return receipt
 
+    def finish(self) -> Receipt | None:
+        """Waits for the step that is under way, and applies it."""
+        receipt = self._conclude(self._replica.finish)
+        self._resumed_at = time.monotonic()
+        return receipt
+
     def _overlaps(self) -> bool:
         """Whether the next hand-in goes on without its average. Ask while none is under way."""
         return self._replica.part.updates + 1 < self._overlap_until

@@ -22,6 +22,8 @@ from .wrapper import Wrapper
 
 log = logging.getLogger("swarmweave")
 
+# A scaler has then lowered its scale 256-fold, so the fault is with the weights.
+MOST_OVERFLOWS = 8
 # Each scheduler's state and its optimizer's groups before the first step. No scheduler can step backwards.
 _beginnings: weakref.WeakKeyDictionary[object, tuple[Any, list[dict[str, Any]]]] = weakref.WeakKeyDictionary()
 # The settings that each has changed. An optimizer may keep what it has learnt beside them, as Prodigy does.
@@ -46,6 +48,7 @@ class DiLoCo(Wrapper):
     _settled: recipe.Dials  # likewise, of the inner optimizer
     _is_out: bool  # whether the model has `_start` and the local steps since, and is not the outer optimizer's
     _was_interrupted = False
+    _overflows = 0  # batches in a row
     _masters: set[str]  # the keys under which it keeps copies of the weights
 
     def __init__(
@@ -144,7 +147,19 @@ class DiLoCo(Wrapper):
             self._settle()
             raise
 
+    @property
+    def _has_own_weights(self) -> bool:
+        return self._taken + self.steps_under_way > 0
+
+    def _overflow(self) -> None:
+        self._overflows += 1
+        if self._overflows >= MOST_OVERFLOWS:
+            log.warning("batches keep overflowing, so the local steps start anew from the run's weights")
+            self._doubts = -1  # of the inner optimizer too
+            self.load_state_dict({})
+
     def _go_on(self, weight: float, loss: float | None) -> Receipt | None:
+        self._overflows = 0
         if seal.fingerprint(self._weights) != self._left:
             # The change is left in place, for the outer optimizer to find and to mend as it does any other.
             self._is_out = False

@@ -2,6 +2,8 @@
 
 import collections
 import contextlib
+import functools
+from collections.abc import Callable
 
 import torch
 
@@ -27,6 +29,9 @@ def move_on(part: Part, copies: Copies, sums: Copies, total_weight: float) -> No
     The replicas' guesses differ, but their mean is near the true update. With no microbatch, momentum alone moves them.
     """
     own = {weight: sums[weight] for weight in part.parameters().values() if weight in sums and total_weight}
+    if part.hooks() and _needs_hooks(part):
+        _move_on_with_hooks(part, copies, own, total_weight)
+        return
     divisor = max(total_weight, arithmetic.norm(own.values()) / part.max_grad_norm if part.max_grad_norm else 0)
     optimizer, weights = part.optimizer, checkpoint.parameters_of(part.optimizer)
     # torch's own update each weight by itself, so only a part of their state needs to be copied at a time.
@@ -44,6 +49,30 @@ def move_on(part: Part, copies: Copies, sums: Copies, total_weight: float) -> No
             for copy, old in zip(moved.values(), before, strict=True):
                 copy.sub_(old).nan_to_num_(0, 0, 0).mul_(REACH * part.learning_rate_factor).add_(old)
                 copy.grad = None
+
+
+def _needs_hooks(part: Part) -> bool:
+    """Until an update has been made, nothing shows whether a hook only watches. One before the step seldom does."""
+    return part.needs_hooks_or_draws or bool(part.optimizer._optimizer_step_pre_hooks)
+
+
+def _move_on_with_hooks(part: Part, copies: Copies, sums: Copies, total_weight: float) -> None:
+    """Takes whole steps, since a lengthened one would pass any bounds that a hook keeps the weights in."""
+    weights = list(part.parameters().values())
+
+    def step() -> None:
+        for _ in range(REACH):
+            for w in weights:
+                is_moved = w in sums or part.optimizer.state.get(w)
+                w.grad = torch.zeros_like(w) if is_moved else None
+                if w in sums:
+                    torch.div(sums[w], total_weight, out=w.grad)
+            part.step_optimizer(part.learning_rate_factor)
+
+    with seeded(part.updates, weights[0].device):
+        guesses = _weights_after(step, part, weights)
+    for weight, guess in zip(weights, guesses, strict=True):
+        copies[weight].copy_(guess.where(guess.isfinite(), copies[weight]))
 
 
 def _step_copies(optimizer: torch.optim.Optimizer, bucket: set[torch.Tensor], copies: Copies) -> None:
@@ -65,9 +94,9 @@ class Lookahead:
     def __init__(self, part: Part) -> None:
         self._weights = list(part.parameters().values())
         self._others = [weight.clone() for weight in self._weights]
-        # Until an update has been made, nothing shows whether a hook only watches. One before the step seldom does.
-        if not part.guesser and (part.needs_hooks_or_draws or part.optimizer._optimizer_step_pre_hooks):
-            _step_and_keep_only(part, self._weights)
+        if not part.guesser and _needs_hooks(part):
+            step = functools.partial(part.step_optimizer, part.learning_rate_factor)
+            swap(self._weights, _weights_after(step, part, self._weights))
         else:
             part.clip()
             guesser = part.guesser or twin(part.optimizer)
@@ -89,17 +118,16 @@ class Lookahead:
             self.swap()
 
 
-def _step_and_keep_only(part: Part, weights: list[torch.Tensor]) -> None:
-    """Hooks know the real optimizer and model, so no copy can take their step."""
+def _weights_after(step: Callable[[], None], part: Part, weights: list[torch.Tensor]) -> list[torch.Tensor]:
+    """Hooks know the real optimizer and model, so no copy can take their step. It is taken, and undone."""
     undo, undo_draws = undo_of_step(part), note_draws({weight.device for weight in weights})
     with contextlib.ExitStack() as afterwards:
         afterwards.callback(undo)
         afterwards.callback(undo_draws)
         afterwards.callback(setattr, part, "arithmetic", part.arithmetic)
         with undo.noting_writes():
-            part.step_optimizer(part.learning_rate_factor)
-        guesses = [weight.clone() for weight in weights]
-    swap(weights, guesses)
+            step()
+        return [weight.clone() for weight in weights]
 
 
 @torch.no_grad()

@@ -59,6 +59,8 @@ class Optimizer(Wrapper):
         # A hook may clip by value. That none does is said too, as only an older run may lack the setting.
         self.part.settings = {"max_grad_value": "None", **(settings or {}), "global_batch": global_batch}
         self.part.figures = [0.0] * Pace.FIGURES if global_batch else []
+        if not global_batch and not run.values:  # a later edition may have one, but no other vector
+            self.part.spare_blocks = usage.COPIES * Pace.FIGURES
         usage.fit_to_run(self.part, run, 0)
         recipe.forget_if_set_anew(self.part, peer.status().id)
         # Check before catching up, so that no step comes to wait for a peer with the wrong recipe.
@@ -117,6 +119,18 @@ class Optimizer(Wrapper):
         if len(set(hand_ins)) < len(hand_ins):
             warnings.warn("peers compute the same gradients: give each its own samples (torch.seed())", stacklevel=3)
         return receipt
+
+    @property
+    def _has_own_weights(self) -> bool:
+        return self.steps_under_way > 0
+
+    def _overflow(self) -> Receipt | None:
+        assert self._gatherer
+        with self._replica.in_use():
+            try:
+                return self._gatherer.finish()
+            finally:
+                self._show_statistics(is_idle=True)
 
     def _hand_in(self, weight: float, loss: float | None) -> Receipt | None:
         replica, batch_s = self._replica, time.monotonic() - self._resumed_at

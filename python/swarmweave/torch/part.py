@@ -48,6 +48,7 @@ class Part:
     model: InitVar[torch.nn.Module | None] = None  # it is not kept, so the other stages' memory can be freed
 
     def __post_init__(self, model: torch.nn.Module | None) -> None:
+        setups.refuse_shards(self.module)
         if model is not None:
             ties.refuse(self.module, model)
         setups.level(self.optimizer, self.scheduler)

@@ -24,6 +24,15 @@ def uncompiled(function: Function) -> Function:
     return cast(Function, torch.compiler.disable(function))
 
 
+def refuse_shards(module: torch.nn.Module) -> None:
+    kinds = {kind.__name__ for item in (*module.modules(), *module.parameters()) for kind in type(item).__mro__}
+    if kinds & {"FSDPModule", "FullyShardedDataParallel", "DTensor"}:
+        raise Error(
+            "this model is sharded, as by FSDP, but each trainer must hold its whole stage: leave it whole, or "
+            "split it into a pipeline's stages with swarmweave.torch.Stage"
+        )
+
+
 def plain_names(module: torch.nn.Module, prefix: str = "", plain: str = "") -> Iterator[tuple[str, str]]:
     """Pairs the name of each tensor within a wrapper with the one that it would have without any."""
     if prefix != plain:

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 import torch
 
 from .. import vectors
+from ..errors import WrongRecipe
 from ..messages import Json, Run
 from ..peer import Peer
 from .norms import BLOCK
@@ -33,6 +34,8 @@ def fit_to_run(part: Part, run: Run, stage: int) -> None:
     part.take_names(run.names_digests[stage])
     own, *of_norms, _ = _counts(part)
     room = run.extra_values[stage] // BLOCK - own
+    if part.figures and 0 <= room + COPIES * len(part.figures) <= sum(of_norms) and room != 0:
+        raise WrongRecipe("this run began with no global_batch, and its vector has no room for one: leave it out")
     if room == 0:
         part.estimates = []
     part.spare_blocks = max(0, room - sum(of_norms))

@@ -10,14 +10,13 @@ import torch
 from ..errors import BadInput, Error
 from ..messages import Receipt
 from . import setups
+from .checkpoint import parameters_of
 from .replica import LATE_HOOK
 
 
 class Wrapper(torch.optim.Optimizer, abc.ABC):
     """Shows the wrapped optimizer's groups and state. `scheduler` is what to give a framework in place of one."""
 
-    # A GradScaler then unscales the gradients before they are handed in, even for a fused optimizer.
-    _step_supports_amp_scaling = False
     # For the next `step`, if that is given none.
     loss: torch.Tensor | float | None = None
 
@@ -48,6 +47,21 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
     @abc.abstractmethod
     def _step(self, weight: float, loss: float | None) -> Receipt | None: ...
 
+    @property
+    @abc.abstractmethod
+    def _has_own_weights(self) -> bool:
+        """Whether the model has a guess or local steps, which the run has not checked."""
+
+    @abc.abstractmethod
+    def _overflow(self) -> Receipt | None:
+        """Follows a batch that has overflowed on such weights. They may be the cause, and then every batch will."""
+
+    @property
+    def _step_supports_amp_scaling(self) -> bool:
+        """If not, a GradScaler unscales the gradients, or skips `step`. If so, it sets `found_inf` and calls that."""
+        gradients = (weight.grad for weight in parameters_of(self._wrapped) if weight.grad is not None)
+        return self._has_own_weights and not all(gradient.isfinite().all() for gradient in gradients)
+
     @setups.uncompiled
     def step(  # type: ignore[override]
         self,
@@ -72,6 +86,9 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
         mean_loss = None if loss is None else torch.as_tensor(loss).detach().float().mean().item()
         if not 0 <= (weight := float(self.weight if weight is None else weight)) < math.inf:  # before it is summed
             raise BadInput(f"the weight is {weight}: give a finite one, from 0 up")
+        if vars(self).get("found_inf"):
+            vars(self)["found_inf"] = False  # a scaler leaves it if this call raises
+            return self._overflow()
         return self._step(weight, mean_loss)
 
     def zero_grad(self, set_to_none: bool = True) -> None:
