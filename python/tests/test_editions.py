@@ -15,6 +15,7 @@ from torch.optim.lr_scheduler import ExponentialLR, LambdaLR, OneCycleLR
 
 import swarmweave
 from swarmweave.torch import Optimizer, Part
+from swarmweave.torch.method import Method
 
 # Each is a weight decay, a rate, and a scheduler.
 FIRST = 0.01, 0.05, lambda optimizer: ExponentialLR(optimizer, 0.9)
@@ -244,3 +245,29 @@ def test_with_overlap_an_edition_that_never_ran_is_taken_back(swarm_of, together
     await_edition(peers, 0)
     together(commit_two, together(start, peers))
     assert {receipt.edition for receipt in swarm.receipts() if not receipt.aborted} == {0}
+
+
+def count_steps(peer, until, global_batch=None, overlap=False, local_steps=None):
+    """Returns the wrapper, and how many steps are in the model."""
+    model = torch.nn.ParameterList([torch.zeros(1)])
+    sgd = functools.partial(torch.optim.SGD, lr=1)
+    method = Method(global_batch, overlap, local_steps, sgd)
+    optimizer = method.wrap(peer, model, sgd(model.parameters()), None, max_grad_norm=None, max_steps=until)
+    while optimizer.updates < until:
+        model[0].grad = -torch.ones(1)
+        optimizer.step()
+    return optimizer, model[0].item()
+
+
+def test_an_edition_may_bring_a_global_batch_or_drop_it(swarm_of):
+    swarm, ada = swarm_of(None, "ada")
+    for until, size in (2, None), (4, 3), (6, None):
+        optimizer, steps = count_steps(ada, until, global_batch=size)
+        assert steps == until
+        end_edition(swarm, optimizer)
+
+
+def end_edition(swarm, optimizer):
+    swarm.control("set", recipe_from="ada")
+    with pytest.raises(swarmweave.WrongRecipe, match="start the run's new script"):
+        [optimizer.step() for _ in range(99)]

@@ -97,7 +97,11 @@ def test_two_gpus_hand_in_one_weighted_mean_and_mend_a_mishap(tmp_path, settings
 def test_one_gpus_nan_leaves_the_others_gradient_in(tmp_path):
     with swarmweave.LocalSwarm() as swarm:
         [moved] = volunteer(swarm, tmp_path, "nans", "ada")
-        assert [(r.step, r.weight, r.loss) for r in swarm.receipts() if not r.aborted] == [(1, 3, 4), (2, 1, 0), (4, 4, 3)]
+        assert [(r.step, r.weight, r.loss) for r in swarm.receipts() if not r.aborted] == [
+            (1, 3, 4),
+            (2, 1, 0),
+            (4, 4, 3),
+        ]
     assert moved == pytest.approx([5 + 3.5 + 5.75] * 2)  # the averages 5, 1 and 4, with momentum
 
 

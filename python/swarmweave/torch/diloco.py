@@ -35,7 +35,7 @@ class DiLoCo(Wrapper):
 
     The model and `outer` are the run's state. `inner` is each peer's own, and `scheduler` is that of `inner`.
     `max_grad_norm` clips each local step's gradient, and the organiser is shown the last one's loss.
-    With `overlap_until`, the next local steps run while a change is averaged. That and `settings` are as in `Optimizer`.
+    With `overlap_until`, the next local steps run while a change is averaged. See `Optimizer`, also for `settings`.
     """
 
     _taken: int  # local steps since the last outer one

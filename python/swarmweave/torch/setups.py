@@ -7,6 +7,8 @@ from typing import Any, TypeVar, cast
 
 import torch
 
+from ..errors import Error
+
 # The classes that only change how a module runs, and the name under which each holds it.
 WRAPPERS = {
     "OptimizedModule": "_orig_mod",

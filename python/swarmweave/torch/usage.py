@@ -14,6 +14,7 @@ from .. import vectors
 from ..errors import WrongRecipe
 from ..messages import Json, Run
 from ..peer import Peer
+from . import setups
 from .norms import BLOCK
 from .part import Part
 
@@ -29,12 +30,13 @@ def extra_values(part: Part) -> int:
 
 def fit_to_run(part: Part, run: Run, stage: int) -> None:
     """A run that an older release began may have no room for running statistics, or more than they take."""
-    if stage in run.missing:
+    if not run.extra_values[stage]:  # it has no recipe. One that is `missing` may only lack a new edition's settings.
         return
     part.take_names(run.names_digests[stage])
     own, *of_norms, _ = _counts(part)
     room = run.extra_values[stage] // BLOCK - own
-    if part.figures and 0 <= room + COPIES * len(part.figures) <= sum(of_norms) and room != 0:
+    is_alike = run.names_digests[stage] == setups.names_digest(part.weights())  # or else the run says what differs
+    if is_alike and part.figures and 0 <= room + COPIES * len(part.figures) <= sum(of_norms) and room != 0:
         raise WrongRecipe("this run began with no global_batch, and its vector has no room for one: leave it out")
     if room == 0:
         part.estimates = []
