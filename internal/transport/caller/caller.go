@@ -103,7 +103,8 @@ func Check(conn net.Conn) error {
 // AwaitHangUp follows the end of a trainer's input. It may have closed only its sending half, and then nothing
 // announces that it closes the other.
 func AwaitHangUp(conn net.Conn) {
-	for runtime.GOOS != "windows" && Check(conn) == nil { // there, an empty write is not known to tell them apart
+	_, hasHalves := conn.(*net.UnixConn)
+	for hasHalves && runtime.GOOS != "windows" && Check(conn) == nil { // there, an empty write is not known to tell
 		time.Sleep(50 * time.Millisecond)
 	}
 }
