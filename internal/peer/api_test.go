@@ -40,6 +40,15 @@ func (p *Peer) serveLate(t *testing.T, request trainer.Request, how string) {
 		testkit.Check(t, caller.Close())
 	case "going":
 		conn = fickleConn{conn, caller.Close}
+	case "listening":
+		go func() { // until its input is taken, as no step is decided here
+			defer caller.Close()
+			for replies := json.NewDecoder(caller); ; {
+				if reply := (trainer.Reply{}); replies.Decode(&reply) != nil || reply.Given != "" {
+					return
+				}
+			}
+		}()
 	}
 	p.answer(t.Context(), conn, p.state)
 }
