@@ -287,6 +287,8 @@ type Run struct {
 	Edition uint64 `json:"edition,omitempty"`
 	// Changed names the settings that were otherwise in the request's Since.
 	Changed []string `json:"changed,omitempty"`
+	// Earlier has what each of those was then, or "" if it was not set.
+	Earlier []string `json:"earlier,omitempty"`
 }
 
 // A SketchPart is a few random projections of one kind of tensor in a state, which all trainers of a stage make alike.

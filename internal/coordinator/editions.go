@@ -33,6 +33,9 @@ func (c *Coordinator) checkEdition(ctx context.Context, who identity.Party, run,
 		earlier, err = c.ledger.ChangeEditionRecipe(ctx, *theirs.Since, func(kept *pb.Recipe) *pb.Recipe { return kept })
 	}
 	reply.Changed = recipe.Changed(recipe.Of(earlier, stage), recipe.Of(kept, stage))
+	for _, name := range reply.Changed {
+		reply.Earlier = append(reply.Earlier, recipe.Of(earlier, stage).GetSettings()[name])
+	}
 	return nil, err
 }
 

@@ -283,6 +283,8 @@ type RecipeReply struct {
 	NamesDigests []string `protobuf:"bytes,201,rep,name=names_digests,json=namesDigests,proto3" json:"names_digests,omitempty"`
 	// The names of the settings that are not as they were in the request's earlier edition.
 	Changed []string `protobuf:"bytes,590,rep,name=changed,proto3" json:"changed,omitempty"`
+	// What each of those was then.
+	Earlier []string `protobuf:"bytes,592,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Another trainer has yet to give the edition's recipe, so this one is neither accepted nor refused.
 	Awaited       bool `protobuf:"varint,591,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	Overlap       bool `protobuf:"varint,450,opt,name=overlap,proto3" json:"overlap,omitempty"`
@@ -365,6 +367,13 @@ func (x *RecipeReply) GetNamesDigests() []string {
 func (x *RecipeReply) GetChanged() []string {
 	if x != nil {
 		return x.Changed
+	}
+	return nil
+}
+
+func (x *RecipeReply) GetEarlier() []string {
+	if x != nil {
+		return x.Earlier
 	}
 	return nil
 }
@@ -1061,7 +1070,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"tied_names\x18\a \x03(\tR\ttiedNames\x12\x18\n" +
 	"\adigests\x18\b \x01(\fR\adigests\x12 \n" +
 	"\ftype_in_file\x18\t \x01(\tR\n" +
-	"typeInFile\"\x95\x02\n" +
+	"typeInFile\"\xb0\x02\n" +
 	"\vRecipeReply\x12\x16\n" +
 	"\x06stages\x18\x01 \x01(\rR\x06stages\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\rR\amissing\x12\x16\n" +
@@ -1070,6 +1079,7 @@ const file_swarmweave_v1_recipe_proto_rawDesc = "" +
 	"\fextra_values\x18\xc8\x01 \x03(\x04R\vextraValues\x12$\n" +
 	"\rnames_digests\x18\xc9\x01 \x03(\tR\fnamesDigests\x12\x19\n" +
 	"\achanged\x18\xce\x04 \x03(\tR\achanged\x12\x19\n" +
+	"\aearlier\x18\xd0\x04 \x03(\tR\aearlier\x12\x19\n" +
 	"\aawaited\x18\xcf\x04 \x01(\bR\aawaited\x12\x19\n" +
 	"\aoverlap\x18\xc2\x03 \x01(\bR\aoverlap\"\xa8\x01\n" +
 	"\fFirstWeights\x123\n" +

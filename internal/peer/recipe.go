@@ -50,7 +50,8 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	}
 	return trainer.Reply{Run: &trainer.Run{
 		Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues,
-		ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests, Overlap: reply.Overlap, Edition: edition.Number, Changed: reply.Changed,
+		ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests, Overlap: reply.Overlap, Edition: edition.Number,
+		Changed: reply.Changed, Earlier: reply.Earlier,
 	}}, nil
 }
 

@@ -53,6 +53,7 @@ class Run(Message):
     names_digests: Sequence[str] = ()  # likewise, of its tensors' names
     edition: int = 0
     changed: Sequence[str] = ()
+    earlier: Sequence[str] = ()  # what each of those settings was
 
 
 @dataclass(frozen=True)

@@ -271,3 +271,12 @@ def end_edition(swarm, optimizer):
     swarm.control("set", recipe_from="ada")
     with pytest.raises(swarmweave.WrongRecipe, match="start the run's new script"):
         [optimizer.step() for _ in range(99)]
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_other_local_steps_count_only_from_their_edition_on(swarm_of, overlap):
+    swarm, ada = swarm_of(None, "ada")
+    for until, local_steps in (8, 2), (20, 4), (23, 1):
+        optimizer, steps = count_steps(ada, until, overlap=overlap, local_steps=local_steps)
+        assert (steps, optimizer.steps_under_way) == (until, 0)
+        end_edition(swarm, optimizer)

@@ -68,7 +68,7 @@ class Gatherer:
     """Sums gradients until they are due. With no `target`, each is due at once."""
 
     def __init__(self, replica: Replica, target: float | None, overlap_until: int) -> None:
-        self._replica, self._overlap_until = replica, overlap_until
+        self._replica, self.overlap_until = replica, overlap_until
         self._pace = Pace(target) if target else None
         if self._pace:
             self._pace.lose_track(replica.part.figures)
@@ -109,7 +109,7 @@ class Gatherer:
 
     def _overlaps(self) -> bool:
         """Whether the next hand-in goes on without its average. Ask while none is under way."""
-        return self._replica.part.updates + 1 < self._overlap_until
+        return self._replica.part.updates + 1 < self.overlap_until
 
     def _is_full(self) -> bool:
         return not self._pace or self._seen >= self._pace.target

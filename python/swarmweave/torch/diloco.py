@@ -48,6 +48,7 @@ class DiLoCo(Wrapper):
     _settled: recipe.Dials  # likewise, of the inner optimizer
     _is_out: bool  # whether the model has `_start` and the local steps since, and is not the outer optimizer's
     _was_interrupted = False
+    _last_update = 0
     _overflows = 0  # batches in a row
     _masters: set[str]  # the keys under which it keeps copies of the weights
 
@@ -121,7 +122,17 @@ class DiLoCo(Wrapper):
 
     @property
     def updates(self) -> int:
-        return (self.steps + self._outer.steps_under_way) * self._local_steps + self._taken
+        return (self.steps + self.steps_under_way + self._offset()) * self._local_steps + self._taken
+
+    def _offset(self) -> int:
+        """Makes up for editions with other local steps, in whole outer steps, so that a framework ends with one."""
+        return self._outer.part.local_offset // self._local_steps
+
+    def end_at(self, updates: int) -> None:
+        """Has any overlap end there, for a framework, which counts no outer steps."""
+        self._last_update = updates
+        if updates and (gatherer := self._outer._gatherer):
+            gatherer.overlap_until = updates // self._local_steps - self._offset()
 
     @contextlib.contextmanager
     def run_weights(self) -> Iterator[None]:
@@ -220,6 +231,7 @@ class DiLoCo(Wrapper):
         self._left = seal.fingerprint(self._weights)
         torch.clear_autocast_cache()
         self._outer.zero_grad()
+        self.end_at(self._last_update)  # a rewind may have changed the offset
         self._renew_if_spoilt()
         for weight in checkpoint.parameters_of(self._local.optimizer):  # or its next step would undo the outer one
             for key in self._masters & (state := self._local.optimizer.state.get(weight, {})).keys():

@@ -21,7 +21,8 @@ def load(peer: Peer, part: Part, stage: int, path: str) -> None:
         part.load(path)
         return
     described = recipe.describe(part, stage)
-    changed = recipe.check(peer, described, since=saved.get("edition", 0)).changed
+    run = recipe.check(peer, described, since=saved.get("edition", 0))
+    changed = dict(zip(run.changed, run.earlier, strict=True))
     may_differ_unseen = any(".lr_lambda." in name for name in described["settings"])  # a recipe has only some values
     if not changed and not may_differ_unseen:  # a trainer that has gone on without a restart must have the same
         part.load(path)
@@ -44,6 +45,8 @@ def load(peer: Peer, part: Part, stage: int, path: str) -> None:
             else:
                 del group[key]
     part.inherited = training
+    if earlier := changed.get("local_steps"):
+        part.local_offset += part.updates * (int(earlier) - int(described["settings"].get("local_steps", earlier)))
     # Such a step would commit, and no trainer could apply it.
     if can_rehearse and isinstance(missed := rehearsal.missed_state(part), str):
         raise Error(

@@ -58,7 +58,7 @@ class Method:
                 overlap_until=overlap_until,
                 settings=settings,
             )
-        return DiLoCo(
+        wrapper = DiLoCo(
             peer,
             model,
             optimizer,
@@ -69,3 +69,5 @@ class Method:
             overlap_until=overlap_until,
             settings=settings,
         )
+        wrapper.end_at(max_steps)
+        return wrapper

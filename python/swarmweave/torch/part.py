@@ -74,6 +74,7 @@ class Part:
         self.arithmetic: str | None = None
         self.updates = 0  # one for each committed step. It is saved too.
         self.idle_updates = 0  # those that touched no weight. Likewise.
+        self.local_offset = 0  # the local steps that earlier editions took, over this one's for each update. Likewise.
         self.edition = 0  # the run's, in the last update. Likewise.
         self.inherited: Json = {}  # another edition's settings, which are the saved state's until the next update
         self.needs_hooks_or_draws = False  # whether an update comes out the same again only with those
@@ -252,6 +253,8 @@ class Part:
         notes: Json = {"arithmetic": self.arithmetic, "updates": self.updates} | (
             {"idle_updates": self.idle_updates} if self.idle_updates else {}
         )
+        if offset := self.inherited["optimizer"].get("local_offset") if self.inherited else self.local_offset:
+            notes["local_offset"] = offset
         if self.overlaps:
             notes["learning_rate_factor"] = float(self.learning_rate_factor)
         schedule = self.scheduler.state_dict() if self.scheduler else None
@@ -276,6 +279,7 @@ class Part:
         notes = checkpoint.load(path, self.weights(), self.optimizer, self.scheduler)
         self.arithmetic, self.idle_updates = notes.get("arithmetic"), notes.get("idle_updates", 0)
         self.learning_rate_factor = notes.get("learning_rate_factor", 1.0)
+        self.local_offset = notes.get("local_offset", 0)
         self.edition, self.inherited = notes.get("edition", 0), {}
         self.updates, self._moves = notes.get("updates", self.updates), {}
         self._places = _places(self.optimizer)
@@ -297,7 +301,7 @@ class Part:
                 "from a folder that it has written with save_original_format=False"
             )
         self.load(path)
-        self.updates, self.learning_rate_factor = 0, 1.0  # an export has those of its own run
+        self.updates, self.local_offset, self.learning_rate_factor = 0, 0, 1.0  # an export has those of its own run
         for name in draws.replaceable(new, surely=False):
             draws.redraw(name, new[name])
         self.beginning().complete(self.optimizer)
@@ -309,6 +313,7 @@ class Part:
             checkpoint.load_checked(file, checked, self.weights(), self.optimizer)
         self.beginning().complete(self.optimizer)
         self.arithmetic, self.updates, self.idle_updates, self._places = None, 0, 0, _places(self.optimizer)
+        self.local_offset = 0
 
 
 def _tensors(module: torch.nn.Module) -> Iterator[tuple[str, torch.Tensor]]:
