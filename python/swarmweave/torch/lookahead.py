@@ -57,22 +57,19 @@ def _needs_hooks(part: Part) -> bool:
 
 
 def _move_on_with_hooks(part: Part, copies: Copies, sums: Copies, total_weight: float) -> None:
-    """Takes whole steps, since a lengthened one would pass any bounds that a hook keeps the weights in."""
     weights = list(part.parameters().values())
 
     def step() -> None:
-        for _ in range(REACH):
-            for w in weights:
-                is_moved = w in sums or part.optimizer.state.get(w)
-                w.grad = torch.zeros_like(w) if is_moved else None
-                if w in sums:
-                    torch.div(sums[w], total_weight, out=w.grad)
-            part.step_optimizer(part.learning_rate_factor)
+        for weight in weights:
+            weight.grad = torch.zeros_like(weight) if weight in sums or part.optimizer.state.get(weight) else None
+            if weight in sums:
+                torch.div(sums[weight], total_weight, out=weight.grad)
+        part.step_optimizer(part.learning_rate_factor)
 
     with seeded(part.updates, weights[0].device):
         guesses = _weights_after(step, part, weights)
     for weight, guess in zip(weights, guesses, strict=True):
-        copies[weight].copy_(guess.where(guess.isfinite(), copies[weight]))
+        copies[weight].add_(guess.sub_(weight).nan_to_num_(0, 0, 0), alpha=REACH)
 
 
 def _step_copies(optimizer: torch.optim.Optimizer, bucket: set[torch.Tensor], copies: Copies) -> None:
