@@ -178,3 +178,26 @@ func TestAVolunteerOutlastsAnEditionWithoutCode(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAScriptWroteOutlastsItsCode(t *testing.T) {
+	for script, want := range map[string]string{
+		"echo 1 > results":                                 "results",
+		"echo >> train":                                    "train",
+		"/bin/mkdir logs empty; echo 1 > logs/a":           "logs",
+		"/bin/mkdir __pycache__; echo > __pycache__/a.pyc": "",
+	} {
+		r := newRun(t)
+		old := r.sign(r.authority, script)
+		r.name(old, "")
+		testkit.Check(t, r.Train(t.Context(), r.Dir))
+		r.name(r.sign(r.authority, "true"), "")
+		testkit.Check(t, r.Prepare(t.Context()))
+		var kept []string
+		if want != "" {
+			kept = []string{filepath.Join(r.Dir, short(old), want)}
+		}
+		if left := testkit.Must(filepath.Glob(filepath.Join(r.Dir, short(old), "*"))); !slices.Equal(left, kept) {
+			t.Errorf("%s leaves %q", script, left)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/commonweal/swarmweave/internal/bundle"
 	"github.com/commonweal/swarmweave/internal/volunteer/python"
 )
 
@@ -36,10 +37,19 @@ func (l *Launcher) sweep(digests ...string) {
 	for _, entry := range entries {
 		switch name := entry.Name(); {
 		case kept[strings.TrimSuffix(name, ".bundle")] || !ofSomeCode.MatchString(name):
-		case !strings.HasPrefix(name, envPrefix):
-			_ = os.RemoveAll(filepath.Join(l.Dir, name))
-		case knowsEnvs:
+		case strings.HasSuffix(name, ".bundle"):
+			l.remove(filepath.Join(l.Dir, name))
+		case strings.HasPrefix(name, envPrefix) && knowsEnvs:
 			python.Remove(filepath.Join(l.Dir, name))
 		}
 	}
+}
+
+// remove deletes a bundle and its files. If it does not open, they cannot be told from a script's own, and stay.
+func (l *Launcher) remove(path string) {
+	signed, _ := os.ReadFile(path)
+	if code, err := bundle.Open(signed, bundle.Digest(signed), l.Run); err == nil {
+		code.Remove(strings.TrimSuffix(path, ".bundle"))
+	}
+	_ = os.Remove(path)
 }
