@@ -8,8 +8,8 @@
 
 **Cause.** Nothing noted which data `init` had seen.
 
-**Fix.** For data at a URL, `init` adds `data_sha256` to the settings file, which is what gets published.
+**Fix.** For data at a URL, `init` adds `pinned_data` to the settings file, which is what gets published.
 
 **Test.** `test_init_pins_data_that_a_server_could_replace`.
 
-**Cost.** Whoever changes `data` must change that line too.
+**Cost.** Other data at that URL needs `data_sha256`. [A later URL is pinned only by that setting](new-data-as-the-release-says-stops-the-run.md).

@@ -149,6 +149,18 @@ def test_init_pins_data_that_a_server_could_replace(tmp_path):
             Job(settings.read(tmp_path / "train.toml"))
 
 
+def test_the_pin_of_init_gives_way_to_a_new_url_or_a_given_digest(tmp_path):
+    with serving.Server(partial(serving.Ranges, directory=tmp_path)) as server:
+        job_of(tmp_path, small("llama"), data=f"{server.url}/tokens")
+        assert init(tmp_path) == 0
+        main(["shard", f"{tmp_path}/a.txt", f"--model={tmp_path}/model", f"--to={tmp_path}/more", "--length=8"])
+        pinned = (file := tmp_path / "train.toml").read_text()
+        file.write_text(pinned.replace("/tokens", "/more"))
+        assert Job(settings.read(file)).data.index.length == 8
+        file.write_text(f'{pinned}data_sha256 = "{"0" * 64}"')
+        assert settings.read(file).data_sha256 == "0" * 64
+
+
 @pytest.mark.parametrize(("status", "ending"), [(404, "None"), (403, "cannot load the generation_config.json")])
 def test_only_a_hub_that_says_so_has_no_generation_config(tmp_path, status, ending):
     class Hub(http.server.BaseHTTPRequestHandler):

@@ -50,7 +50,9 @@ def _given_weights(flags: Sequence[str]) -> str:
 
 def _pins(job: Job) -> dict[str, str]:
     """Names what has just been checked, where it comes from a server that could give something else later."""
-    pins = {"data_sha256": job.data.index.digest()} if "://" in job.settings.data else {}
+    pins = {}
+    if "://" in job.settings.data and not job.settings.data_sha256:
+        pins["pinned_data"] = f"{settings.url_mark(job.settings.data)}:{job.data.index.digest()}"
     if not Path(job.settings.model).is_dir():
         pins["revision"] = commit_of(job.settings.model, job.settings.revision)
     return pins

@@ -2,6 +2,7 @@
 
 import dataclasses
 import difflib
+import hashlib
 import math
 import re
 import tomllib
@@ -42,6 +43,7 @@ BETAS = Rule(
     "two numbers below 1, such as [0.9, 0.95]",
     lambda value: isinstance(value, list) and [_is_number(beta, 1) for beta in value] == [True, True],
 )
+PIN = Rule("what `init` wrote", lambda value: bool(re.fullmatch("[0-9a-f]{16}:[0-9a-f]{64}", str(value))))
 DIGEST = Rule("the 64 digits that `shard` printed", lambda value: bool(re.fullmatch("[0-9a-fA-F]{64}", str(value))))
 
 
@@ -56,6 +58,7 @@ class Settings:
     revision: Annotated[str, TEXT] = "main"
     pretrained: Annotated[bool, SWITCH] = True
     data_sha256: Annotated[str, DIGEST] = ""
+    pinned_data: Annotated[str, PIN] = ""
     seed: Annotated[int, _whole(0)] = 0
     stages: Annotated[int, _whole(1)] = 1
     microbatches: Annotated[int, _whole(1)] = 32
@@ -95,11 +98,18 @@ def read(path: Path) -> Settings:
     except Error as error:
         raise Error(f"{path}: {error}") from None
     model, data = (path.absolute().parent / Path(name).expanduser() for name in (settings.model, settings.data))
+    place, _, digest = settings.pinned_data.partition(":")
     return dataclasses.replace(
         settings,
+        data_sha256=settings.data_sha256 or (digest if place == url_mark(settings.data) else ""),
         model=str(model) if model.is_dir() else settings.model,
         data=settings.data if "://" in settings.data else str(data),
     )
+
+
+def url_mark(url: str) -> str:
+    """Names the URL that a pin is for, in a form that replacing the URL throughout the file leaves alone."""
+    return hashlib.sha256(url.rstrip("/").encode()).hexdigest()[:16]
 
 
 def pin(path: Path, values: Mapping[str, str]) -> None:

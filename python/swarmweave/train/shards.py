@@ -84,7 +84,9 @@ class Data:
         except (ValueError, KeyError, TypeError) as error:
             raise Error(f"{INDEX} in {place} is damaged, or not from `swarmweave-train shard`: {error!r}") from error
         if digest and digest.lower() != self.index.digest():
-            raise Error(f"{place} has other data than data_sha256 names: its digest is {self.index.digest()}")
+            raise Error(
+                f"{place} has other data than data_sha256 names, or `init` pinned: its digest is {self.index.digest()}"
+            )
         self.training = Samples(place, source, self.index, self.index.training)
         self.held_out = Samples(place, source, self.index, self.index.held_out)
 
