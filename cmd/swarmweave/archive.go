@@ -10,6 +10,8 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
+	"github.com/commonweal/swarmweave/internal/transport/link"
+	"github.com/commonweal/swarmweave/internal/volunteer/allowance"
 )
 
 type archiveFlags struct {
@@ -93,14 +95,25 @@ func (c archiveCommand) Run(ctx context.Context, log *slog.Logger, cli *kong.Con
 		}
 		config.HistoryBytes = new(uint64(*c.HistoryGB * 1e9))
 	}
+	env := scriptEnv()
+	if config.UpLimit+config.DownLimit > 0 && (len(c.Script) > 0 || c.PublishedCode) {
+		link.LimitProcess(config.UpLimit, config.DownLimit)
+		proxy, err := allowance.NewProxy(link.Outlet{})
+		if err != nil {
+			return err
+		}
+		defer proxy.Close()
+		env = append(env, proxy.Env...)
+	}
 	if len(c.Script) > 0 {
 		script, err := scriptOf(c.Script, cli.Stderr)
 		if err != nil {
 			return err
 		}
+		script.Env = env
 		config.Script = func(ctx context.Context, dir string) error { return script.ForPeer(dir).Run(ctx) }
 	} else if c.PublishedCode {
-		published, err := c.launcher(config, scriptEnv(), cli.Stderr)
+		published, err := c.launcher(config, env, cli.Stderr)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,32 @@
+package link_test
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/transport/link"
+)
+
+func TestManyConnectionsTakeNoMoreThanTheLimit(t *testing.T) {
+	testkit.KnownBug(t, "many-packages-outrun-the-speed-limit", "a megabyte has crossed")
+	link.LimitProcess(0, 100)
+	defer link.LimitProcess(0, 0)
+	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	defer listener.Close()
+	for range 60 {
+		client := testkit.Must(link.Outlet{}.Dial(t.Context(), "tcp", listener.Addr().String()))
+		defer client.Close()
+		server := testkit.Must(listener.AcceptTCP())
+		defer server.Close()
+		testkit.Check(t, server.SetWriteBuffer(1)) // so a write waits for those before it to cross
+		testkit.Check(t, server.SetDeadline(time.Now().Add(testkit.Patience)))
+		for range 3 {
+			if _, err := server.Write(make([]byte, 10_000)); err != nil {
+				return
+			}
+		}
+	}
+	t.Error("a megabyte has crossed a line that is limited to 100 bytes a second")
+}
