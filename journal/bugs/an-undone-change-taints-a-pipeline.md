@@ -1,0 +1,11 @@
+# A change of weights that is undone within a task taints a pipeline
+
+**Open.** WRONG
+
+**Found by** a model reading [the project's records](changed-replica-dies-unchecked.md) (K40).
+
+**How it shows.** The weights are checked before an output leaves, and are right again by then. Buffers outside the state are never checked.
+
+**Not tried yet.** Compare the tensors' version counters too. Writes through `.data` would still need a second pass.
+
+**Test.** None.

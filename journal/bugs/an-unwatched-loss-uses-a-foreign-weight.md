@@ -1,0 +1,11 @@
+# A loss can use a weight of no stage unseen
+
+**Open.** WRONG
+
+**Found by** a model reading [the project's records](a-loss-uses-a-weight-of-no-stage.md) (K36).
+
+**How it shows.** Without `Part(model=)`, or if it is compiled, the loss trains against values that its own script drew. A cut through a copied model's tied weights is unseen too.
+
+**Not tried yet.** Watch every parameter, and not only the model's. That would refuse losses with sound constants.
+
+**Test.** None.
