@@ -156,3 +156,18 @@ func TestHowManyStepsAMissingMajorityCosts(t *testing.T) {
 		}
 	}
 }
+
+func TestPunctualNewcomersOutweighLateVotersAfterOneAbortIfTheyAreAsMany(t *testing.T) {
+	for newcomers, weights := range map[int][]float64{1: {1, awaited, awaited}, 2: {1, 1, awaited, awaited}} {
+		s := keeping(newcomers, pb.Drop_REASON_NO_HAND_IN, withWeights(weights...))
+		s.Last = &pb.Receipt{Scale: &pb.Scale{}, Voters: []*pb.Receipt_Voter{{Id: uint64(newcomers)}, {Id: uint64(newcomers + 1)}}}
+		if s.Shortfall() == nil {
+			t.Fatal("the first step commits")
+		}
+		abort := &pb.Receipt{Step: 1, Aborted: "so", Scale: s.Last.Scale}
+		s.NoteVoters(abort)
+		if s.Last = abort; (s.Shortfall() == nil) != (newcomers == 2) {
+			t.Errorf("%d newcomers beside two late voters get %v", newcomers, s.Shortfall())
+		}
+	}
+}

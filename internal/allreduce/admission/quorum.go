@@ -73,8 +73,14 @@ func (s Stage) Shortfall() error {
 }
 
 // NoteVoters completes a receipt. An abort strikes off the silent, so that the dead cost one step at most.
+// It gives its members a vote, as a commit does, or no number of newcomers could outweigh a late majority.
 func (s Stage) NoteVoters(r *pb.Receipt) {
 	voters := s.voters()
+	for _, seat := range s.Seats {
+		if seat.isMember() && seat.Weight > 0 && !seat.HasResigned {
+			voters[seat.ID] = r.Step
+		}
+	}
 	for _, member := range r.Members {
 		if member.Weight > 0 {
 			delete(voters, member.Id) // it is listed already
