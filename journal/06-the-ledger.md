@@ -5,7 +5,7 @@
 Raft assumes that a disk never forgets. Ours may: a machine is rebuilt, or restored from last night's image. Take
 three coordinators. A receipt is confirmed on A and B while C lags. A goes down, and B returns on an old disk. B and C
 are a majority that never heard of the receipt, so they elect a leader and decide the step again.
-`TestForceTrustsABareMajority` does just that with the safeguard off, and loses 3 of 6 confirmed receipts.
+`TestAForcedOldDiskLosesNoReceipt` does just that with the safeguard off, and loses 3 of 6 confirmed receipts.
 
 ## What a coordinator does at every start
 

@@ -80,7 +80,7 @@ new one through 7, in which no successor ever stood by agreement.
 
 ## A run that never formed
 
-`TestForceTrustsABareMajority` once found no leader for 60 s on a loaded machine, while it set up its three members.
+`TestAForcedOldDiskLosesNoReceipt` once found no leader for 60 s on a loaded machine, while it set up its three members.
 It was a real fault, in two parts, read from the log. The founder stopped itself a second after its first joiner came.
 That happens if the joiner applies its own promotion first: the founder then sees two voters there and one at home, and
 takes its own disk for an old one. The second joiner, a learner, went on naming the founder as its leader, which kept

@@ -142,12 +142,43 @@ func TestABadDiskWhileTheLeaderIsDownAndTheRestLag(t *testing.T) {
 }
 
 // This also shows that the trap is real: without the comparison, confirmed receipts are lost.
-func TestForceTrustsABareMajority(t *testing.T) {
+func TestAForcedOldDiskLosesNoReceipt(t *testing.T) {
 	t.Parallel()
+	testkit.KnownBug(t, "a-forced-old-disk-loses-receipts", "confirmed receipts are gone")
 	forgetful, _, laggards := amnesia(t, 3, "old")
 	forgetful.config.Force = true
 	open(forgetful)
-	wantSteps(t, 3, forgetful, laggards[0])
+	wantSixSteps(t, 3, forgetful, laggards[0])
+}
+
+func TestAFoundersOldDiskLosesNoReceipt(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "a-founders-old-disk-is-a-second-bad-one", "confirmed receipts are gone")
+	founder, settings := newNode(t, ""), testSettings()
+	settings.Coordinators = 3
+	testkit.Check(t, Init(founder.config.Dir, founder.config.Address, settings))
+	token, old := testkit.Must(ReadToken(founder.config.Dir)).Encode(), founder.copyDisk()
+	second, third := newNode(t, token), newNode(t, token)
+	open(founder, second)
+	awaitVoters([]*node{founder, second})
+	_, _, term := lead([]*node{founder, second})
+	commit(t, term, 0, 6)
+	wantSteps(t, 6, founder, second)
+	second.kill()
+	founder.kill()
+	founder.config.Dir = old
+	open(founder, third)
+	wantSixSteps(t, 0, founder, third)
+}
+
+// wantSixSteps tells the loss of just the steps that an old disk lacks from any other failure.
+func wantSixSteps(t *testing.T, onOldDisk uint64, nodes ...*node) {
+	t.Helper()
+	if len(testkit.Must(nodes[0].Receipts(within(t, longWait), 0, 0))) < 6 {
+		wantSteps(t, onOldDisk, nodes...)
+		t.Fatal("confirmed receipts are gone")
+	}
+	wantSteps(t, 6, nodes...)
 }
 
 // twoOldDisks has steps 3 to 5 confirmed on two disks, and puts both back. The third coordinator has missed those steps.

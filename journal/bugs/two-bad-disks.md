@@ -16,7 +16,7 @@ The disks' dates do not help: they fit a run whose three machines lost power at 
 To wait longer for those, as a lone coordinator does, was not built. It would bring no receipt back, and a sound run would need `--force` after an outage, which with three coordinators can itself lose receipts.
 
 **With no leader, [all three must be back](two-of-three-wait-after-a-restart.md).** Two that answer cannot tell a fresh disk from one that has forgotten what it confirmed
-together with the third. `TestForceTrustsABareMajority` shows the receipts that are lost if they go on. Waiting is the price of allowing for one old disk.
+together with the third. `TestAForcedOldDiskLosesNoReceipt` shows the receipts that are lost if they go on. Waiting is the price of allowing for one old disk.
 
 ## A second check
 

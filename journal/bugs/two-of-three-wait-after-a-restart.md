@@ -10,4 +10,4 @@ Progress was to need only a majority of the coordinators.
 **Tests.** `TestTwoOfThreeGoOnAfterOneOfThemRestarts` is expected to fail.
 
 **Why no fix is possible** among three coordinators, as long as one may have an old disk. The two cannot tell a sound disk from one that has forgotten what it confirmed together with the third.
-`TestForceTrustsABareMajority` shows the receipts that are lost if they go on.
+`TestAForcedOldDiskLosesNoReceipt` shows the receipts that are lost if they go on.

@@ -448,8 +448,12 @@ def with_a_head(_):
     return nn.Sequential(nn.Linear(32, 32).requires_grad_(False), nn.Linear(32, 4))
 
 
+class Chosen(Exception):
+    """Another trainer has been given the values that the first one picked."""
+
+
 UNCHECKED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/first-trainer-picks-other-new-tensors.md"
+    strict=True, raises=Chosen, reason="journal/bugs/first-trainer-picks-other-new-tensors.md"
 )
 
 
@@ -463,7 +467,8 @@ def test_the_first_trainer_does_not_choose_the_values_of_new_adapters(swarm_of, 
         with forging(lambda part: part.module.get_parameter(name).detach().copy_(chosen)):
             wrap(mallory, with_adapters(name))
         wrap(ada, model)
-    assert not model.get_parameter(name).equal(chosen)
+    if model.get_parameter(name).equal(chosen):
+        raise Chosen
 
 
 @UNCHECKED
@@ -476,7 +481,8 @@ def test_the_first_trainer_does_not_choose_the_values_of_a_new_head(swarm_of, tm
         with forging(lambda part: part.module.get_parameter(name).detach().copy_(chosen)):
             wrap(mallory, with_a_head(name))
         wrap(ada, model)
-    assert not model.get_parameter(name).equal(chosen)
+    if model.get_parameter(name).equal(chosen):
+        raise Chosen
 
 
 LATE_SCRIPT = """

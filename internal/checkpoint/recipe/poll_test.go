@@ -6,6 +6,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestMostOfAStagesMembersFixPublishedCodesSettings(t *testing.T) {
@@ -83,5 +84,40 @@ func TestMostOfTheSeatsDecideIfNoMemberIsLeft(t *testing.T) {
 		if isFixed := recipe.Of(kept, 0) != nil; isFixed != (id == 2) {
 			t.Errorf("after %d of 3 votes, the settings are fixed: %v", id, isFixed)
 		}
+	}
+}
+
+// isFixedWithin has some of a stage's two members ask for the same settings once a minute. Only they still have seats.
+func isFixedWithin(t *testing.T, minutes int64, runsCode bool, seated ...uint64) bool {
+	plan := &pb.Plan{Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: seated}}}}}
+	poll := recipe.Poll{RunsCode: runsCode, Members: []uint64{1, 2}, Plan: plan, IsRevoked: func(uint64) bool { return false }}
+	kept := &pb.Recipe{}
+	for minute := range minutes {
+		poll.Now = time.Unix(1e9+60*minute, 0)
+		for _, poll.ID = range seated {
+			kept = poll.Vote(kept, &pb.Recipe_Stage{Settings: map[string]string{"rate": "a"}})
+		}
+	}
+	fixed := recipe.Of(kept, 0)
+	if fixed != nil && fixed.Settings["rate"] != "a" || fixed == nil && len(kept.Votes) != len(seated) {
+		t.Fatalf("their votes have become %v", kept)
+	}
+	return fixed != nil
+}
+
+func TestAPollDoesNotWaitForAMemberThatHasLeft(t *testing.T) {
+	testkit.KnownBug(t, "a-tied-poll-waits-half-an-hour", "it waits for the other")
+	if !isFixedWithin(t, 1, true, 1, 2) {
+		t.Fatal("not even both members fix the settings")
+	}
+	if !isFixedWithin(t, 29, true, 1) {
+		t.Error("it waits for the other")
+	}
+}
+
+func TestAPollEndsThoughAllMembersRunTheirOwnScripts(t *testing.T) {
+	testkit.KnownBug(t, "own-scripts-wait-for-ever-after-a-publish", "they have waited for a day")
+	if !isFixedWithin(t, 24*60, false, 1, 2) {
+		t.Error("they have waited for a day")
 	}
 }

@@ -98,3 +98,20 @@ func TestOnlyAnOlderReleasesStepIsComparedByItsTensors(t *testing.T) {
 		}
 	}
 }
+
+func TestALateArchiveDoesNotPassOffWhatItFindsAsAudited(t *testing.T) {
+	testkit.KnownBug(t, "a-late-archive-audits-nothing-earlier", "it would export the volunteers' word")
+	r := newRig(t, true)
+	r.advice.Custodian = true
+	r.commit(66)
+	r.lose(1)
+	r.name(48)
+	r.name(64)
+	_ = r.tryToCatchUp() // it may first say that it is stuck
+	if r.at.GetStep() < 48 {
+		t.Fatalf("it stands at %v", r.at)
+	}
+	if !r.LacksAudit(48) && !r.LacksAudit(64) {
+		t.Error("it would export the volunteers' word")
+	}
+}

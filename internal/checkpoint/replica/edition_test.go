@@ -53,3 +53,18 @@ func TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled(t *testing
 	_, err := joinAfterOwnScripts(t, false)
 	testkit.Check(t, err)
 }
+
+func TestATrainerOfALostEditionIsNotOfTheNextWithItsNumber(t *testing.T) {
+	testkit.KnownBug(t, "a-recipe-that-a-restore-lost-trains-the-model", "the lost recipe may train on")
+	r, lost := newRig(t, false), &pb.Edition{Number: 1, Author: 7, FirstStep: 5}
+	r.NoteEdition(lost)
+	r.Admit(r.EditionFor(r.now, false), false)
+	if !r.IsOf(lost) || r.IsOf(&pb.Edition{Number: 2}) {
+		t.Fatal("it is not of just the edition to which it was admitted")
+	}
+	r.NoteEdition(nil) // the restored ledger's
+	next := &pb.Edition{Number: 1, Author: 8, FirstStep: 5}
+	if r.NoteEdition(next); r.IsOf(next) {
+		t.Error("the lost recipe may train on")
+	}
+}

@@ -337,7 +337,7 @@ func TestAMemberWhoseDownloadNeverEndsAbortsOneStepOnly(t *testing.T) {
 }
 
 func TestAMemberWhoseDownloadNeverEndsAbortsNoStep(t *testing.T) {
-	testkit.KnownBug(t, "faked-progress-aborts-a-step-of-three", "the step is aborted")
+	testkit.KnownBug(t, "faked-progress-aborts-a-step-of-three", "the step is aborted: the result was not on 3 disks by the hard end")
 	if r := besideAnOwnerThatKeepsNothing(t, 2*time.Second, neverDone)[0]; r.Aborted != "" {
 		t.Errorf("the step is aborted: %s", r.Aborted)
 	}

@@ -470,3 +470,22 @@ func TestTheSilentPeersOfAStageThatWasGivenOthersKeepTheirSeats(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortPauseAbortsNoStepOfALaggingStage(t *testing.T) {
+	testkit.KnownBug(t, "a-pause-aborts-a-lagging-stages-steps", "the pause has cost it the steps")
+	p := newParade([]uint64{10, 49}, []uint64{1, 2}, []uint64{3, 4})
+	p.Conductor = conductor.New(p.now, conductor.Config{
+		Settings:    &pb.Settings{Values: 1000, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: 30_000},
+		ChunkValues: vector.ChunkValues, Epoch: 1, Log: slog.New(slog.DiscardHandler),
+		Plans:        []*pb.Plan{p.plan, {Version: 2, FirstStep: 50, Stages: p.plan.Stages}},
+		LastReceipts: []*pb.Receipt{{Step: 10, Plan: 1}, {Stage: 1, Step: 49, Plan: 1}},
+	})
+	p.handsIn = func(uint64) bool { return false }
+	if p.pass(t, 40*time.Second); p.steps[0] != 10 {
+		t.Fatalf("with no pause, it has come to step %d", p.steps[0])
+	}
+	p.silence(1, 2)
+	if p.pass(t, 5*time.Second); p.steps[0] != 10 {
+		t.Errorf("the pause has cost it the steps up to %d", p.steps[0])
+	}
+}

@@ -47,7 +47,7 @@ func firstOfEdition(t *testing.T, settings *pb.Settings) *pb.Receipt {
 
 func TestWithOverlapAnEditionsFirstStepCommits(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "an-editions-first-step-aborts-with-overlap", "was aborted")
+	testkit.KnownBug(t, "an-editions-first-step-aborts-with-overlap", "was aborted: every weight was 0")
 	pipeline := &pb.Pipeline{Microbatches: 8, ActivationBytes: 2560, Overlap: true}
 	if r := firstOfEdition(t, &pb.Settings{Stages: 2, DeadlineMs: 6000, Pipeline: pipeline}); r.Aborted != "" {
 		t.Errorf("step %d was aborted: %s", r.Step, r.Aborted)

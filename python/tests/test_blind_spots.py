@@ -1,0 +1,108 @@
+"""What the PyTorch wrappers cannot see yet. Each test accepts only the wrong result of its own open bug."""
+
+import pytest
+import safetensors.torch
+import torch
+from torch import nn
+
+import swarmweave
+from swarmweave.torch import DiLoCo, Optimizer, Part, Stage
+from swarmweave.torch.seal import Seal
+
+
+class Symptom(Exception):
+    """The bug has shown. A failed assertion is something else, and fails the suite."""
+
+
+def known_bug(name):
+    return pytest.mark.xfail(strict=True, raises=Symptom, reason=f"journal/bugs/{name}.md")
+
+
+@known_bug("a-hidden-rate-misses-the-factor")
+def test_the_factor_reaches_an_optimizer_that_stops_reading_its_rate():
+    class Settling(torch.optim.Optimizer):
+        def __init__(self, parameters):
+            super().__init__(parameters, {"lr": 0.5})
+
+        @torch.no_grad()
+        def step(self):
+            for weight in self.param_groups[0]["params"]:
+                state = self.state[weight]
+                state["step"] = state.get("step", 0) + 1
+                if state["step"] <= 5:
+                    state["rate"] = self.param_groups[0]["lr"]
+                weight.sub_(weight.grad, alpha=state["rate"])
+
+    model = nn.Linear(4, 4, bias=False)
+    nn.init.ones_(model.weight)
+    part = Part(model, Settling(model.parameters()))
+    for factor in (0.25, 1, 1, 1, 1, 0.25):
+        model.weight.grad = torch.ones(4, 4)
+        part.update(factor)
+    if model.weight.eq(1 - 5.25 * 0.5).all():
+        raise Symptom
+    assert model.weight.eq(1 - 4.5 * 0.5).all()
+
+
+@known_bug("hidden-master-weights-undo-the-outer-step")
+def test_master_weights_outside_the_state_follow_the_runs(swarm_of, tmp_path):
+    class Hiding(torch.optim.SGD):
+        @torch.no_grad()
+        def step(self):
+            masters = vars(self).setdefault("masters", {})
+            for weight in self.param_groups[0]["params"]:
+                weight.copy_(masters.setdefault(weight, weight.clone()).sub_(weight.grad, alpha=0.01))
+
+    safetensors.torch.save_model(given := nn.Linear(4, 4), tmp_path / "model.safetensors")
+    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    outer = torch.optim.SGD((model := nn.Linear(4, 4)).parameters(), lr=0.5)
+    optimizer = DiLoCo(ada, model, Hiding(model.parameters(), lr=0.01), outer, local_steps=2)
+    while optimizer.steps < 3:
+        for weight in model.parameters():
+            weight.grad = torch.ones_like(weight)
+        optimizer.step()
+    if torch.allclose(model.weight, given.weight - 0.0425, atol=1e-5):  # halfway to the masters, three times
+        raise Symptom
+    torch.testing.assert_close(model.weight, given.weight - 0.03)
+
+
+@known_bug("an-undone-change-taints-a-pipeline")
+def test_an_output_of_weights_that_were_changed_and_put_back_is_held():
+    model, inputs = nn.Linear(4, 4), torch.eye(4)
+    seal, true = Seal(Part(model, torch.optim.SGD(model.parameters()))), model(inputs)
+    with torch.no_grad():
+        model.weight.neg_()
+        assert not model(inputs).equal(true)
+        assert seal.check_output()
+        model.weight.neg_()
+    if not seal.check_output():
+        raise Symptom
+
+
+@known_bug("an-unwatched-loss-uses-a-foreign-weight")
+def test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too(swarm_of):
+    _, ada = swarm_of(None, "ada", microbatches=2, activation_bytes=1000)
+    body, head = nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4).requires_grad_(False))
+    part = Part(body, torch.optim.SGD(body.parameters()))
+    stage = Stage(ada, lambda _: part, lambda *_: (torch.ones(2, 4),) * 2, lambda x, y: (head(x) - y).square().mean())
+    with pytest.raises(swarmweave.Error, match="the loss uses"):
+        stage.step()
+        raise Symptom
+
+
+@known_bug("other-code-trains-along")
+def test_a_model_that_computes_something_else_is_refused(swarm_of):
+    def wrap(peer, activation):
+        class Model(nn.Linear):
+            def forward(self, inputs):
+                return activation(super().forward(inputs))
+
+        torch.manual_seed(0)
+        model = Model(4, 4)
+        return Optimizer(peer, model, torch.optim.SGD(model.parameters()))
+
+    _, ada, ben = swarm_of(None, "ada", "ben")
+    wrap(ada, torch.relu)
+    with pytest.raises(swarmweave.Error, match="recipe"):
+        wrap(ben, torch.tanh)
+        raise Symptom
