@@ -8,4 +8,4 @@
 
 **Not tried yet.** Let a hand-in name its tensors' ends. Until then a trainer must align them.
 
-**Test.** None.
+**Test.** `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` is expected to fail.

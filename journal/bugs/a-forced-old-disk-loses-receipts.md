@@ -8,4 +8,4 @@
 
 **Not tried yet.** The two have no trace of the lost steps. Only a peer's testimony or the absent disk can show them.
 
-**Test.** None.
+**Test.** `TestAForcedOldDiskLosesNoReceipt` is expected to fail.

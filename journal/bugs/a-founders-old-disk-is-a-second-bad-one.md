@@ -4,8 +4,8 @@
 
 **Found by** a model reading [the project's records](../06-the-ledger.md) (K4).
 
-**How it shows.** Until a second coordinator has joined, receipts are on one disk. If that comes back old, the next coordinator copies it.
+**How it shows.** Two of three coordinators have joined, and commit. The second goes down, and the first comes back on an image from when it was alone. The third then joins it, and they go on with no receipts.
 
-**Not tried yet.** Commit no step of a run for three until two vote. The first steps would wait for that.
+**Not tried yet.** Commit no step of a run for three until all three have joined. The first steps would wait for that.
 
-**Test.** None.
+**Test.** `TestAFoundersOldDiskLosesNoReceipt` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Not tried yet.** Scale the change itself for every class that is not torch's. Replays of stored runs need the old rule.
 
-**Test.** None.
+**Test.** `test_the_factor_reaches_an_optimizer_that_stops_reading_its_rate` is expected to fail.

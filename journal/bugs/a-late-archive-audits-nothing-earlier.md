@@ -8,4 +8,4 @@
 
 **Not tried yet.** Demand `--trust-step` there too, as after a gap.
 
-**Test.** None.
+**Test.** `TestALateArchiveDoesNotPassOffWhatItFindsAsAudited` is expected to fail.

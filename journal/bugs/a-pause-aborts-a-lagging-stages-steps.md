@@ -8,4 +8,4 @@
 
 **Not tried yet.** Wait for a silent peer while it has its seat.
 
-**Test.** None.
+**Test.** `TestAShortPauseAbortsNoStepOfALaggingStage` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Not tried yet.** Strike off those that have said goodbye, and name the others in `status`.
 
-**Test.** None.
+**Test.** `TestAPollDoesNotWaitForAMemberThatHasLeft` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Not tried yet.** Compare the tensors' version counters too. Writes through `.data` would still need a second pass.
 
-**Test.** None.
+**Test.** `test_an_output_of_weights_that_were_changed_and_put_back_is_held` is expected to fail.

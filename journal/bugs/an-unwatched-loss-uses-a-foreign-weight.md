@@ -8,4 +8,4 @@
 
 **Not tried yet.** Watch every parameter, and not only the model's. That would refuse losses with sound constants.
 
-**Test.** None.
+**Test.** `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Not tried yet.** Rehearse a step after changing a weight, and decline a class that undoes the change.
 
-**Test.** None.
+**Test.** `test_master_weights_outside_the_state_follow_the_runs` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Not tried yet.** Compare a gradient on a fixed batch. Until then, publish the code.
 
-**Test.** None.
+**Test.** `test_a_model_that_computes_something_else_is_refused` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Not tried yet.** Let equal scripts decide, or say that one volunteer must run the published code, which ends the wait.
 
-**Test.** None.
+**Test.** `TestAPollEndsThoughAllMembersRunTheirOwnScripts` is expected to fail.

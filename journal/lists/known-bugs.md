@@ -1,0 +1,137 @@
+# Known bugs
+
+K1 to K114 are what a model found in the project's records at `15125bd6`. Each state is by the linked files, which name the fixes' tests.
+
+| | State | Journal | Marked test |
+| --- | --- | --- | --- |
+| K1 | partly fixed | [A lone coordinator on an old disk decided committed steps again](../bugs/lone-old-disk-carries-on.md) | `TestAnOldDiskDecidesNoStepAgainWhileAllWhoSawItAreAway` |
+| K2 | open | [A lone coordinator cannot tell that its log has lost its end](../bugs/a-lone-log-loses-its-end.md) | no test |
+| K3 | open | [Two old disks of three can lose confirmed receipts](../bugs/two-bad-disks.md) | `TestTwoOldImagesWaitForAnOriginal` |
+| K4 | open | [The first coordinator's old disk is believed while it is alone](../bugs/a-founders-old-disk-is-a-second-bad-one.md) | `TestAFoundersOldDiskLosesNoReceipt` |
+| K5 | partly fixed | [The organiser's word for an old disk loses receipts](../bugs/a-forced-old-disk-loses-receipts.md); [A `--force` that was left in a variable held at every start](../bugs/force-holds-at-every-start.md) | `TestAForcedOldDiskLosesNoReceipt` |
+| K6 | partly fixed | [A step can be committed to one disk](../bugs/three-disks-can-be-one.md) | `TestNoStepCommitsToFewerThanThreeDisks` |
+| K7 | fixed | [A verdict that waited for the other stages committed on no disk, or with a revoked peer](../bugs/barrier-holds-a-stale-verdict.md) |  |
+| K8 | fixed | [Step 1 of a stage of two did not wait for an archive that the conductor had yet to advise](../bugs/pair-does-not-wait-for-a-new-conductors-archive.md) |  |
+| K9 | fixed | [Without an archive, a stage's steps went with its few workers](../bugs/resting-peers-keep-no-copy.md) |  |
+| K10 | fixed | [A replaced custodian deleted a copy on which a checkpoint counted](../bugs/a-replaced-custodian-deletes-a-counted-copy.md) |  |
+| K11 | fixed | [A checkpoint was written one disk short](../bugs/a-checkpoint-is-written-one-disk-short.md) |  |
+| K12 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | no test |
+| K13 | open | [Two trainers that end unannounced, and then differ, leave no last checkpoint](../bugs/unsaid-ends-leave-no-last-checkpoint.md) | `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` |
+| K14 | partly fixed | [`export` succeeded with another model than the one asked for](../bugs/export-succeeds-with-another-model.md); [Two trainers that end unannounced, and then differ, leave no last checkpoint](../bugs/unsaid-ends-leave-no-last-checkpoint.md) | no test |
+| K15 | fixed | [A replay through a rotten result cost the live state](../bugs/a-replay-costs-the-live-state.md) |  |
+| K16 | fixed | [A pipeline rolled back to a state that no disk had synced the way to](../bugs/replayed-results-are-not-synced.md) |  |
+| K17 | fixed | [`peer`, `archive` and `export` deleted the user's own files](../bugs/foreign-files-deleted.md) |  |
+| K18 | fixed | [A restore's generation came from the clock alone](../bugs/generation-from-the-clock.md) |  |
+| K19 | fixed | [A backup that lost its last answer said to rely on the one before, which had lost its weights](../bugs/a-backups-last-answer-is-lost.md) |  |
+| K20 | fixed | [Undoing an edition deleted the step before it](../bugs/undoing-an-edition-deletes-the-step-before-it.md) |  |
+| K21 | fixed | [A peer that died before its upload took its share from one stage only](../bugs/a-late-death-splits-a-step.md) |  |
+| K22 | fixed | [A pause of 4.5 s committed 37 microbatches in one stage, and 17 in the next](../bugs/a-pause-commits-a-split-step.md) |  |
+| K23 | fixed | [The guard kept cutting a large honest batch](../bugs/guard-keeps-cutting-a-large-honest-batch.md) |  |
+| K24 | fixed | [The guard suspended a volunteer with other data](../bugs/guard-suspends-an-honest-shard.md) |  |
+| K25 | fixed | [The guard cut a heavy newcomer's weight](../bugs/guard-changes-an-honest-average.md) |  |
+| K26 | fixed | [Replicas in doubt trained on](../bugs/replicas-in-doubt-train-on.md) |  |
+| K27 | open | [A lone member with bad memory commits a wrong digest](../bugs/lone-member-wrong-digest.md) | `TestALoneMembersWrongDigestIsNotCommitted` |
+| K28 | partly fixed | [A replica that hands in alone is believed](../bugs/lone-replica-is-believed.md) | `TestNoGradientCountsOnWeightsThatNoSecondReplicaHasBorneOut` |
+| K29 | open | [A mishap within the tolerance passes for rounding](../bugs/small-mishap-passes-for-rounding.md) | `TestAMishapWithinTheToleranceIsRefused` |
+| K30 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | `TestAMovedMembersSaveIsComparedBeforeAnotherIsBelievedAlone` |
+| K31 | partly fixed | [An archive that starts late trusts the checkpoint that it finds](../bugs/a-late-archive-audits-nothing-earlier.md); [An export did not wait for the audit](../bugs/run-ends-before-the-archive-has-audited.md) | `TestALateArchiveDoesNotPassOffWhatItFindsAsAudited` |
+| K32 | open | [With overlap, a frame is sent under an older plan](../bugs/a-frame-leaves-under-an-older-plan.md) | no test |
+| K33 | open | [A coded block gives a small tensor a large neighbour's error](../bugs/a-block-straddles-two-tensors.md) | `TestASmallTensorsErrorDoesNotDependOnItsNeighbour` |
+| K34 | open | [A trainer that names no state may ignore a rollback](../bugs/a-stateless-trainer-ignores-a-rollback.md) | `TestNoGradientOfUnnamedWeightsCountsAfterARollback` |
+| K35 | open | [A trainer that names no stage has its values counted in another](../bugs/a-trainer-that-names-no-stage-is-believed.md) | no test |
+| K36 | open | [A loss can use a weight of no stage unseen](../bugs/an-unwatched-loss-uses-a-foreign-weight.md) | `test_a_loss_with_a_weight_of_no_stage_is_refused_without_the_whole_model_too` |
+| K37 | fixed | [In Lightning, a short batch's fields can pass for its samples](../bugs/fields-pass-for-samples.md) |  |
+| K38 | open | [Master weights outside an optimizer's state undo DiLoCo's outer step](../bugs/hidden-master-weights-undo-the-outer-step.md) | `test_master_weights_outside_the_state_follow_the_runs` |
+| K39 | open | [An optimizer that stops reading its rate misses the organiser's factor](../bugs/a-hidden-rate-misses-the-factor.md) | `test_the_factor_reaches_an_optimizer_that_stops_reading_its_rate` |
+| K40 | open | [A change of weights that is undone within a task taints a pipeline](../bugs/an-undone-change-taints-a-pipeline.md) | `test_an_output_of_weights_that_were_changed_and_put_back_is_held` |
+| K41 | open | [An export's running statistics are one machine's](../bugs/an-exports-statistics-are-one-machines.md) | no test |
+| K42 | open | [Volunteers with another loss train along unnoticed](../bugs/other-code-trains-along.md) | `test_a_model_that_computes_something_else_is_refused` |
+| K43 | fixed | [One quick key committed alone, if the others computed for longer than the deadline](../bugs/a-quick-key-shuts-the-others-out.md) |  |
+| K44 | partly fixed | [One flipped bit in an owner's memory committed](../bugs/an-owners-flipped-bit-commits.md); [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K45 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K46 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K47 | open | [A flipped sign, or a weight that was always false, counts until it is revoked](../bugs/attacks-that-look-like-honest-work.md) | `TestAWeightThatWasAlwaysFalseIsKeptOut`, `TestAWrongSignIsKeptOut` |
+| K48 | open | [A flipped sign, or a weight that was always false, counts until it is revoked](../bugs/attacks-that-look-like-honest-work.md) | `TestAWeightThatWasAlwaysFalseIsKeptOut`, `TestAWrongSignIsKeptOut` |
+| K49 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K50 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K51 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K52 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K53 | open | [One invite makes many keys](../bugs/one-invite-makes-many-keys.md) | no test |
+| K54 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
+| K55 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
+| K56 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
+| K57 | open | [The first trainer picks the values of a new head](../bugs/first-trainer-picks-other-new-tensors.md) | `test_the_first_trainer_does_not_choose_the_values_of_a_new_head` |
+| K58 | open | [A few keys can choose or lose a stage's weights](../bugs/few-keys-choose-the-weights.md) | no test |
+| K59 | open | [A member of three that fakes its progress aborts one step in 65](../bugs/faked-progress-aborts-a-step-of-three.md) | `TestAMemberWhoseDownloadNeverEndsAbortsNoStep` |
+| K60 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K61 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K62 | open | [A lying member can bias a stage's average, or stop the stage](../bugs/a-liar-can-bias-or-stop-a-stage.md) | no test |
+| K63 | open | [A restore gives an invite its uses back, and forgets bans for a while](../bugs/a-restore-gives-an-invite-its-uses-back.md) | `TestASpentInviteStaysSpentAfterARestore` |
+| K64 | partly fixed | [A backup can sign code for every volunteer](../bugs/a-backup-can-sign-code.md) | `TestABackupCannotSignCode` |
+| K65 | fixed | [Invites and tokens showed in `ps` for the whole run](../bugs/invites-and-tokens-show-in-ps.md) |  |
+| K66 | open | [Members and local users see too much](../bugs/members-and-local-users-see-too-much.md) | no test |
+| K67 | open | [Members and local users see too much](../bugs/members-and-local-users-see-too-much.md) | no test |
+| K68 | open | [While one of three coordinators is away, a second that restarts waits](../bugs/two-of-three-wait-after-a-restart.md) | `TestTwoOfThreeGoOnAfterOneOfThemRestarts` |
+| K69 | open | [A lone coordinator that has been off for over a minute waits for the organiser if half of its peers are gone](../bugs/a-lone-coordinator-waits-for-the-organiser.md) | `TestALoneCoordinatorThatHasBeenOffForLongGoesOnWithOnePeer` |
+| K70 | open | [A stage whose last steps are lost with all their holders waits for the organiser](../bugs/a-wiped-stage-waits-for-the-organiser.md) | `TestAStageWhoseHoldersAreGoneForGoodGoesOnUnaided` |
+| K71 | fixed | [`restore` asked nothing beside a live run, and made a run of three one of one](../bugs/a-restore-stops-the-live-run.md) |  |
+| K72 | partly fixed | [A wrong save held a halted run for good](../bugs/a-wrong-save-holds-a-halted-run.md); [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | no test |
+| K73 | open | [Some seeds with states still fail](../bugs/seeds-with-states-fail.md) | no test |
+| K74 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | no test |
+| K75 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | `TestASlowJoinerBesideALoneMemberGetsIn` |
+| K76 | open | [Nobody can replay the steps of an earlier edition that had no published code](../bugs/own-scripts-cannot-replay-across-an-edition.md) | `TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled` |
+| K77 | open | [A stage waits half an hour for an edition's settings](../bugs/a-tied-poll-waits-half-an-hour.md) | `TestAPollDoesNotWaitForAMemberThatHasLeft` |
+| K78 | fixed | [An archive's own mishap can pause the run](../bugs/an-archives-mishap-pauses-the-run.md) |  |
+| K79 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
+| K80 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
+| K81 | open | [bfloat16 replicas with unlike kernels agree for only 16 steps](../bugs/bfloat16-replicas-part.md) | no test |
+| K82 | open | [A stage has no owner once the run's only one has been moved far ahead](../bugs/an-only-owner-moves-on-early.md) | `TestAStageStillHasAnOwnerWhenTheOnlyOneIsMovedFarAhead` |
+| K83 | open | [Results fill a small disk while a trainer without a state is away](../bugs/an-absent-trainer-fills-a-small-disk.md) | no test |
+| K84 | open | [Without an archive, the first weights leave with their maker](../bugs/no-archive-keeps-the-first-weights.md) | no test |
+| K85 | open | [A hung script is never restarted](../bugs/a-hung-script-is-never-restarted.md) | no test |
+| K86 | open | [A buffer that changes its shape crashes the trainer](../bugs/a-growing-buffer-crashes-a-trainer.md) | no test |
+| K87 | open | [Under several faults at once, a round can end over 2 s past its deadline](../bugs/repairs-run-past-the-deadline.md) | `TestARoundEndsSoonAfterItsDeadlineThoughOwnersAreLostAroundThen` |
+| K88 | open | [Rounds end late beside slow joiners, and on an overloaded machine](../bugs/rounds-end-late-without-a-fault.md) | no test |
+| K89 | open | [Rounds end late beside slow joiners, and on an overloaded machine](../bugs/rounds-end-late-without-a-fault.md) | no test |
+| K90 | fixed | [A lone member waits for a slow archive past the deadline](../bugs/lone-member-waits-past-the-deadline.md) |  |
+| K91 | partly fixed | [A sound peer can still be left out of a step](../bugs/sound-peers-are-dropped.md) | `TestASoundMemberKeepsItsPlaceHoweverManyOwnersAreLost` |
+| K92 | partly fixed | [A member behind a household's upload was dropped during a late repair](../bugs/a-household-makes-a-sound-member-late.md); [A sound peer can still be left out of a step](../bugs/sound-peers-are-dropped.md) | no test |
+| K93 | fixed | [A peer that was paused amid its microbatches aborted a pipeline's step](../bugs/a-pause-aborts-a-pipelines-step.md) |  |
+| K94 | open | [With overlap, a trainer's restart costs two steps](../bugs/a-restart-with-overlap-costs-two-steps.md) | no test |
+| K95 | open | [A lagging stage skipped steps, or kept the peers that were sent to it waiting](../bugs/lagging-stage-skips-steps.md) | `TestALaggingStageOfOneSkipsNoStep` |
+| K96 | open | [An edition can begin later than was printed](../bugs/an-edition-begins-later-than-was-printed.md) | `TestAnEditionBeginsAtTheStepOfItsHalt` |
+| K97 | open | [A member that is moved amid a change leaves its checkpoint unsettled](../bugs/a-move-leaves-a-changes-checkpoint-unsettled.md) | `TestAMemberThatIsMovedAmidAChangeStillChecksItsOldStage` |
+| K98 | open | [With overlap, an edition's first step aborts](../bugs/an-editions-first-step-aborts-with-overlap.md) | `TestWithOverlapAnEditionsFirstStepCommits` |
+| K99 | open | [A refused trainer is served once another edition is coming](../bugs/a-refused-trainer-is-served-before-an-edition.md) | no test |
+| K100 | open | [A joiner fetches no result until it has a seat](../bugs/a-joiner-fetches-nothing-without-a-seat.md) | `TestAJoinerGetsAMissedResultBeforeItHasASeat` |
+| K101 | open | [A member on a rough line gets its result after twice the floor](../bugs/a-rough-line-gets-its-result-late.md) | `TestARoundWithATargetOnRoughLinesEndsNearTheFloor` |
+| K102 | open | [A slow downlink empties its stage](../bugs/a-slow-downlink-empties-its-stage.md) | `TestOneSlowDownlinkDoesNotEmptyItsStage`, `TestJoinersOfARunThatOnlyAveragesGoWhereOthersHaveFallenSilent` |
+| K103 | open | [A member that is away for long never gets its step's result](../bugs/missed-commit-is-lost.md) | `TestAResultIsKeptHoweverLongItsMemberIsAway` |
+| K104 | open | [A microbatch can be dealt a third time](../bugs/a-blackout-deals-a-step-afresh.md) | no test |
+| K105 | partly fixed | [Measuring the link spent most of a monthly cap](../bugs/measuring-the-link-spends-the-cap.md) | no test |
+| K106 | not seen | A second invite for one person: `TestCreditAndBansAreForAPerson` enrols with two. | |
+| K107 | open | [An export of 50,000 tensors cannot begin a run](../bugs/a-large-export-cannot-begin-a-run.md) | `test_a_run_begins_from_an_export_of_50_000_weights_with_their_moments` |
+| K108 | open |  | no test |
+| K109 | fixed | [A member behind a household's upload was dropped during a late repair](../bugs/a-household-makes-a-sound-member-late.md) |  |
+| K110 | fixed | [A write to the ledger gave up after 7 s, however long its caller allowed](../bugs/a-slow-disk-fails-a-patient-write.md) |  |
+| K111 | fixed | [`retire` failed though it had worked, and then said that there was no such coordinator](../bugs/a-slow-retirement-is-called-a-failure.md) |  |
+| K112 | fixed | [A sender of wild activations was now and then not suspended](../bugs/a-wild-sender-that-works-alone.md) |  |
+| K113 | open | [Two tests failed once each](../bugs/status-lags-behind-damage.md), and that was never reproduced. | no test |
+| K114 | open | [A planted break of the sketches' check is not caught](../bugs/a-planted-sketch-is-not-caught.md) | no test |
+
+## Other open bugs
+
+The proofs and later finds that are not fixed.
+
+| Journal | Marked test |
+| --- | --- |
+| [A short pause aborts a lagging stage's steps](../bugs/a-pause-aborts-a-lagging-stages-steps.md) | `TestAShortPauseAbortsNoStepOfALaggingStage` |
+| [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
+| [A recipe that a restore has lost trains the model](../bugs/a-recipe-that-a-restore-lost-trains-the-model.md) | `TestATrainerOfALostEditionIsNotOfTheNextWithItsNumber` |
+| [A second Ctrl-C leaves torchrun's workers](../bugs/a-second-ctrl-c-leaves-torchruns-workers.md) | `TestAWorkerWithItsOwnSessionEndsWithItsScript` |
+| [An archive's invite cannot be withdrawn](../bugs/an-archives-invite-outlasts-its-revoking.md) | `TestAnArchivesInviteCanBeWithdrawn` |
+| [Another codec stops the ready trainer's pipeline](../bugs/another-codec-stops-a-pipeline.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
+| [Many packages at once outrun the speed limit](../bugs/many-packages-outrun-the-speed-limit.md) | `TestManyConnectionsTakeNoMoreThanTheLimit` |
+| [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
+| [Volunteers' own scripts wait for ever after a publish](../bugs/own-scripts-wait-for-ever-after-a-publish.md) | `TestAPollEndsThoughAllMembersRunTheirOwnScripts` |
+| [With several loaders, Lightning reads its streams anew after a restart](../bugs/several-loaders-repeat-their-streams.md) | `test_so_do_several_loaders_of_lightnings` |
