@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/allreduce/admission"
 	"github.com/commonweal/swarmweave/internal/checkpoint/alarm"
 	"github.com/commonweal/swarmweave/internal/checkpoint/drift"
 	"github.com/commonweal/swarmweave/internal/coordinator/keepers"
@@ -128,6 +129,10 @@ func (s *stage) refuseDiverged(now time.Time) (wait bool) {
 			seat.rejected = why
 			s.refuse(now, seat, why)
 			wait = true
+		} else if why.GetReason() == pb.Drop_REASON_DIVERGED && seat.rejected.GetReason() == pb.Drop_REASON_BAD_INPUT {
+			// Wrong weights explain a wild gradient. So it must reload, and has earned no alarm.
+			seat.rejected, seat.drop = why, why
+			s.guard.LeaveOut(admission.Rejection{Seat: seat.index})
 		}
 	}
 	return wait
