@@ -1,5 +1,5 @@
-# The real job's keys in a minute: an archive, a joiner, and four volunteers that misbehave, each in another way.
-# A flipped sign takes too many steps to show.
+# The real job's keys in two minutes: an archive, a joiner, and four volunteers that misbehave, each in another way.
+# A flipped sign takes too many steps to show. One that spoils a step sits the next few out, so its third alarm can be 12 steps away.
 name: bad-volunteers-16
 seed: 5
 network:
@@ -13,7 +13,7 @@ peers:
   - {name: uni, count: 4, site: here, up_mbit: 300, down_mbit: 300}
   - {name: late, site: here, up_mbit: 100, down_mbit: 100, joins_at_round: 3}
 work:
-  {stages: 2, vector_mb: 1, state_mb: 3, values: gradients, deadline_s: 20, rounds: 18,
+  {stages: 2, vector_mb: 1, state_mb: 3, values: gradients, deadline_s: 20, rounds: 30,
    microbatches: 80, microbatch_tokens: 128, activation_values: 16384, compute_s: 0.05}
 faults:
   - {round: 6, at: pipeline, do: misbehave, with: scale, who: home-0}

@@ -4,25 +4,40 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
 	"github.com/commonweal/swarmweave/internal/lab/check"
+	"github.com/commonweal/swarmweave/internal/lab/scenario"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
+
+var onlyAborts = regexp.MustCompile(`error: \d+ of \d+ rounds did not commit; see the logs\n$`)
 
 func TestTheRealJobPutsOutItsBadVolunteersAndNobodyElse(t *testing.T) {
 	t.Parallel()
 	out := t.TempDir()
 	// The planner would rest peers whose links read low on a busy machine, and one that rests cannot misbehave.
 	printed, err := labRun(t, "bad-volunteers-16.yaml", out, "--placement", "random").CombinedOutput()
-	mustHavePassed(t, printed, err)
+	if !onlyAborts.Match(printed) {
+		mustHavePassed(t, printed, err)
+	}
 	var report check.Report
 	testkit.Check(t, json.Unmarshal(testkit.Must(os.ReadFile(filepath.Join(out, check.ReportName))), &report))
+	// A step aborts if one stage loses a share of its microbatches, or weighs them falsely. A lying owner does neither.
+	spoilt := []uint64{11} // by the kill
+	for _, bad := range report.Misbehaved {
+		if bad.With != scenario.Lies {
+			spoilt = append(spoilt, bad.BadRounds...)
+		}
+	}
 	for what, ok := range map[string]bool{
+		"promises":    len(report.Violations) == 0,
+		"aborts":      !slices.ContainsFunc(report.Rounds, func(r check.Round) bool { return !r.Committed && !slices.Contains(spoilt, r.Round) }),
 		"ejections":   len(report.Ejected) == 4,
 		"joiners":     len(report.Joiners) == 1,
-		"archive":     len(report.ArchiveBehind) == 18 && report.ArchiveBehind[17] < 16,
+		"archive":     len(report.ArchiveBehind) == 30 && report.ArchiveBehind[29] < 16,
 		"checkpoints": slices.ContainsFunc(report.Checkpoints, func(c check.Checkpoint) bool { return c.Round >= 16 }),
 	} {
 		if !ok {
