@@ -1,0 +1,41 @@
+# What the new rules cost
+
+**The question.** A pipeline's step now commits only if all stages counted the same microbatches. What do that and the other new rules cost in aborts and time? Under churn, four steps in five must still commit.
+
+**The answer is partial.** No step aborted, and the worst step was 6 to 7.5 s longer. But **no run was judged**, so violations, omissions and the emulator's overload are unknown.
+
+## Method
+
+`15125bd6` and `36052546` ran in turn, three times each, in an otherwise idle sandbox with 32 cores of an AMD EPYC and 128 GiB. Its host had other tenants.
+To fit 22 minutes, `real-job-160` was cut from 40 steps to 6, and its states from 195 MB to 20. The death of 5% was moved from step 12 to step 4. Churn stayed at 1% a minute, and the leader lived.
+
+    sed 's/round: 12,/round: 4,/' scenarios/real-job-160.yaml > job.yaml
+    timeout 158 swarmweave lab run job.yaml --seed 31 --rounds 6 --state-mb 20 --out out/job
+
+**The wrong guess** was that 158 s would do. The first commit came only after 69 to 83 s. The timeout ended four runs after their sixth step but before their report, and two before their sixth step.
+So the times below are from the coordinators' logs: from one step's last decision to the next one's. They are not the lab's `step_s`, and include steps that it leaves out as settling.
+
+## Results
+
+| Seed | Build | Committed | Aborted | Steps 2 to 6, s | Median of 2 to 5 | Mean of 2 to 5 | Worst | Waited for the host, core-seconds |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | `15125bd6` | 6 | 0 | 11.1, 22.4, 5.2, 20.1, 6.6 | 15.6 | 14.7 | 22.4 | 20 |
+| 31 | `36052546` | 6 | 0 | 11.0, 29.9, 11.8, 19.4, 7.5 | 15.6 | 18.0 | 29.9 | 300 |
+| 32 | `15125bd6` | 6 | 0 | 13.4, 18.9, 16.8, 20.4, 14.2 | 17.9 | 17.4 | 20.4 | 5 |
+| 32 | `36052546` | 6 | 0 | 10.5, 27.6, 7.0, 16.1, 12.2 | 13.3 | 15.3 | 27.6 | 2 |
+| 33 | `15125bd6` | 5 | 0 | 16.9, 14.6, 23.4, 13.1 | 15.8 | 17.0 | 23.4 | 79 |
+| 33 | `36052546` | 5 | 0 | 17.5, 7.9, 29.4, 20.2 | 18.9 | 18.8 | 29.4 | 5 |
+
+Each run took 1,940 to 2,170 core-seconds. The host slowed the new build's first run most.
+
+- Each build committed all 17 steps that it decided, in all eight stages. That agrees with four in five, but is too few to show it.
+- The mean steps overlap: 14.7 to 17.4 s before, and 15.3 to 18.8 s now. Both miss the aim of 12 s.
+- **The worst step is longer with every seed**: 27.6 to 29.9 s, against 20.4 to 23.4. It falls near the death of 5%. Waiting for microbatches that are dealt again would explain it, but that was not checked.
+
+The only abort was in a check of the command, on a busy machine, with four peers in two stages. One was killed just after its hand-in. That step aborted, as the stages had counted 4 and 8 microbatches of 8.
+The next took 5.5 s, where the four before had taken 0.2 to 0.6. That run was judged, and broke no promise.
+
+## Not done
+
+- A judged run of `real-job-160`, with all 40 steps, its full states and the leader's death.
+- `commonweal-640-tenth`. Two of its rounds take [over 5,000 core-seconds](208-cruising-on-a-slow-line.md), so six more runs did not fit.
