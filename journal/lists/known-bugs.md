@@ -111,7 +111,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K105 | partly fixed | [Measuring the link spent most of a monthly cap](../bugs/measuring-the-link-spends-the-cap.md) | no test |
 | K106 | not seen | A second invite for one person: `TestCreditAndBansAreForAPerson` enrols with two. | |
 | K107 | open | [An export of 50,000 tensors cannot begin a run](../bugs/a-large-export-cannot-begin-a-run.md) | `test_a_run_begins_from_an_export_of_50_000_weights_with_their_moments` |
-| K108 | open |  | no test |
+| K108 | open | This version is untested on GPUs, macOS and Windows. | no test |
 | K109 | fixed | [A member behind a household's upload was dropped during a late repair](../bugs/a-household-makes-a-sound-member-late.md) |  |
 | K110 | fixed | [A write to the ledger gave up after 7 s, however long its caller allowed](../bugs/a-slow-disk-fails-a-patient-write.md) |  |
 | K111 | fixed | [`retire` failed though it had worked, and then said that there was no such coordinator](../bugs/a-slow-retirement-is-called-a-failure.md) |  |
