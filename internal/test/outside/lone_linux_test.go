@@ -132,24 +132,34 @@ func TestAStageGetsPastTheResultOfALiarThatWasAloneInIt(t *testing.T) {
 }
 
 // Mallory hands in as soon as a step opens, with the largest weight that the run allows, and names a result of NaNs.
-// The three honest trainers are still computing when the deadline passes.
+// The honest trainers are still computing when the deadline passes. Her first step aborts, and gives her a vote:
+// beside one of them she is then half of the voters.
 func TestNoTrainerIsGivenTheNaNsOfALiarThatIsTheOnlyMember(t *testing.T) {
-	for bound, want := range map[string]string{"--max-norm=2000": "was aborted", "--max-norm=0": "a step needs half"} {
-		t.Run(bound, func(t *testing.T) {
+	for want, c := range map[string]struct {
+		bound  string
+		honest int
+	}{"was aborted": {"--max-norm=2000", 1}, "has the norm NaN": {"--max-norm=0", 1}, "a step needs half": {"--max-norm=0", 3}} {
+		t.Run(want, func(t *testing.T) {
 			t.Parallel()
-			s := &siege{swarm: newSwarm(t, testkit.CoordinatorAddress(t), "--max-weight=4", bound, "--deadline=3s")}
-			s.ada, s.ben, s.pin = s.join("ada", 1), s.join("ben", 2), testkit.Must(identity.ParseInvite(s.invite)).Pin
-			cyd := s.join("cyd", 3)
-			s.admit(s.ada, s.ben, cyd)
+			s := &siege{swarm: newSwarm(t, testkit.CoordinatorAddress(t), "--max-weight=4", c.bound, "--deadline=3s")}
+			var honest []*volunteer
+			for i, name := range []string{"ada", "ben", "cyd"}[:c.honest] {
+				honest = append(honest, s.join(name, float32(1+i)))
+			}
+			s.ada, s.pin = honest[0], testkit.Must(identity.ParseInvite(s.invite)).Pin
+			s.admit(honest...)
 
-			key, schedule := s.claimAlone(float32(math.NaN()), s.step+1)
+			key, schedule := s.claimAlone(float32(math.NaN()), s.step+2)
 
 			// The parts that she sends to the owners are sound, so that she is not late.
-			testkit.Eventually(t, "her seat", func() bool { return schedule.Load() != nil })
-			s.last = &trainer.Receipt{Plan: schedule.Load().Plan}
-			for _, owner := range []*volunteer{s.ada, s.ben, cyd} {
-				deliver(s.lane(owner, key), s.forge(wire.Part, s.step+1, 7, 4, 1))
+			for step := s.step + 1; step <= s.step+2; step++ {
+				testkit.Eventually(t, "her seat", func() bool { return schedule.Load().GetStep() >= step })
+				s.last = &trainer.Receipt{Plan: schedule.Load().Plan}
+				for _, owner := range honest {
+					deliver(s.lane(owner, key), s.forge(wire.Part, step, 7, 4, 1))
+				}
 			}
+			s.step++
 
 			// This is what a trainer that was dropped is told to do.
 			client, told := s.ada.Client, ""
