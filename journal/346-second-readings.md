@@ -1,0 +1,21 @@
+# Second readings of the tests that the new rules changed
+
+Where a rule outdated a test or a judge, a model that had written neither read its replacement. Most are as strict, or stricter. These are not.
+
+| What | How it is weaker | Now |
+| --- | --- | --- |
+| `TestNoTrainerIsGivenTheNaNsOfALiarThatIsTheOnlyMember` | The step aborted for want of voters, so the NaNs were never met. | Restored, with one honest trainer |
+| `bundle_test.go` | It had lost its oversized binary file. | Restored |
+| `TestWhatIsSentIsWhatGitDoesNotIgnore` | It excused a clone in an ignored folder, which hid a leak. | The excuse is gone |
+| `TestCutsThatAreFoundOneByOneHoldNoRoundPastItsDeadline` | Its peers now get a result once nobody lacks a part. That is fair, but the old script, which never gave one, fails. | Left |
+| The simulator's `checkShortfall` | It counts dropped peers without a vote as missing, and no punctual newcomer as present. | Open |
+| `checkQuorum`, and the audit's `enough_weight` | They count members that have no vote. | Open |
+| `checkHold` | It excuses any key's hold after a shortfall. | Open |
+| `judge_disks.go` | One copy passes at a commit if the other members are faulted. | Open |
+| `judge_archive.go` | It accepts copies that have since gone, and resets its clocks on the product's word. | Open |
+| The audit's `nothing_lost` | It excuses every unconfirmed member, and demands no archive. | Open |
+| `FuzzHear` | A volunteer no longer sends an archive's reports. With those, a run could stall. | Open |
+| `TestAPeerThatIsBack…`, in `pipeline` | It lost its case of an interrupted trainer. | Open |
+
+Not read by a second model: the simulator's `checkRounding`, which now ignores checkpoints that were stored after a hand-in, and two successors of deleted tests in `checkpoint`.
+The conductor's tests of deposits and of split steps were read mostly by name.
