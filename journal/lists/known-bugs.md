@@ -129,9 +129,15 @@ The proofs and later finds that are not fixed.
 | [A pipeline stalls if an edition changes its overlap](../bugs/a-pipeline-cannot-change-its-overlap.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
 | [A recipe that a restore has lost trains the model](../bugs/a-recipe-that-a-restore-lost-trains-the-model.md) | `TestATrainerOfALostEditionIsNotOfTheNextWithItsNumber` |
 | [A second Ctrl-C leaves torchrun's workers](../bugs/a-second-ctrl-c-leaves-torchruns-workers.md) | `TestAWorkerWithItsOwnSessionEndsWithItsScript` |
+| [A loop that skips `step()` can stay on a false guess](../bugs/a-skipped-step-stays-on-a-false-guess.md) | no test |
 | [An archive's invite cannot be withdrawn](../bugs/an-archives-invite-outlasts-its-revoking.md) | `TestAnArchivesInviteCanBeWithdrawn` |
+| [An archive's recurring error that no sketch shows is unseen](../bugs/an-archives-unsketched-error-is-unseen.md) | no test |
+| [An honest joiner with very different data can be suspended](../bugs/an-honest-joiner-can-be-suspended.md) | no test |
 | [Another codec stops the ready trainer's pipeline](../bugs/another-codec-stops-a-pipeline.md) | `test_a_pipeline_trains_on_with_another_codec_or_overlap` |
+| [Switching between one trainer and several restarts the streams](../bugs/another-count-of-trainers-restarts-the-streams.md) | no test |
+| [With overlap, lone members' checkpoints abort every fourth step](../bugs/lone-members-checkpoints-abort-steps-with-overlap.md) | no test |
 | [Many packages at once outrun the speed limit](../bugs/many-packages-outrun-the-speed-limit.md) | `TestManyConnectionsTakeNoMoreThanTheLimit` |
 | [A bound on the noise drops a dead member whose parts had arrived](../bugs/noise-drops-a-safe-member.md) | `TestABoundOnTheNoiseDropsNoSafeMember` |
+| [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | no test |
 | [Volunteers' own scripts wait for ever after a publish](../bugs/own-scripts-wait-for-ever-after-a-publish.md) | `TestAPollEndsThoughAllMembersRunTheirOwnScripts` |
 | [With several loaders, Lightning reads its streams anew after a restart](../bugs/several-loaders-repeat-their-streams.md) | `test_so_do_several_loaders_of_lightnings` |
