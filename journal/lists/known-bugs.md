@@ -141,3 +141,4 @@ The proofs and later finds that are not fixed.
 | [In a pipeline, one GPU's NaN spoils its machine's work](../bugs/one-gpus-nan-spoils-a-pipelines-machine.md) | no test |
 | [Volunteers' own scripts wait for ever after a publish](../bugs/own-scripts-wait-for-ever-after-a-publish.md) | `TestAPollEndsThoughAllMembersRunTheirOwnScripts` |
 | [With several loaders, Lightning reads its streams anew after a restart](../bugs/several-loaders-repeat-their-streams.md) | `test_so_do_several_loaders_of_lightnings` |
+| [A backup of `394f3b0` stalls if it is restored after the upgrade](../bugs/a-backup-of-394f3b0-stalls-after-the-upgrade.md) | no test |
