@@ -1,11 +1,13 @@
-# A stage waits half an hour for an edition's settings
+# A stage whose vote on an edition's settings ties waits half an hour
 
 **Open.** HANG
 
-**Found by** a model reading [the project's records](../232-published-codes-settings.md) (K77).
+**Found by** a model reading the project's own records (K77), and by a run of the suite, in which a volunteer's month ran out just as code was published.
 
-**How it shows.** It has lost half of its members at the change, or their votes tie. `status` does not say why it waits.
+**How it shows.** No step commits, and `status` does not say why.
 
-**Not tried yet.** Strike off those that have said goodbye, and name the others in `status`.
+**Cause.** The settings need over half of the members of the stage's last commit.
 
-**Test.** `TestAPollDoesNotWaitForAMemberThatHasLeft` is expected to fail.
+**Fixed in part.** A member that has lost its seat no longer counts. `TestAPollDoesNotWaitForAMemberThatHasLeft` was marked for that, and now passes.
+
+**Left.** A true tie waits for the poll's half hour, or for `set --recipe-from`. It has no marked test.

@@ -80,7 +80,7 @@ K1 to K114 are what a model found in the project's records at `15125bd6`. Each s
 | K74 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | no test |
 | K75 | open | [A joiner on a very slow line trails a lone member for minutes](../bugs/a-slow-joiner-trails-a-lone-member.md) | `TestASlowJoinerBesideALoneMemberGetsIn` |
 | K76 | open | [Nobody can replay the steps of an earlier edition that had no published code](../bugs/own-scripts-cannot-replay-across-an-edition.md) | `TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled` |
-| K77 | open | [A stage waits half an hour for an edition's settings](../bugs/a-tied-poll-waits-half-an-hour.md) | `TestAPollDoesNotWaitForAMemberThatHasLeft` |
+| K77 | partly fixed | [A stage waits half an hour for an edition's settings](../bugs/a-tied-poll-waits-half-an-hour.md) | no test, for the tie that is left |
 | K78 | fixed | [An archive's own mishap can pause the run](../bugs/an-archives-mishap-pauses-the-run.md) |  |
 | K79 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |
 | K80 | open | [Two kinds of seed fail with overlap or a bound on the noise](../bugs/seeds-with-overlap-or-noise-fail.md) | no test |

@@ -26,7 +26,7 @@ type Poll struct {
 	RunsCode bool
 	// Members are those of the stage's last commit before the edition.
 	Members []uint64
-	// Plan is the newest. Its seats vote if no member is known, or all are revoked.
+	// Plan is the newest. Only members that still have their seats vote, or all its seats if none has.
 	Plan      *pb.Plan
 	IsRevoked func(id uint64) bool
 	// IsNew says that the stage has never committed. It has no model to lose, so the first word stands, as for its tensors.
@@ -84,16 +84,17 @@ func (p Poll) hasWon(own *pb.Recipe_Vote, all []*pb.Recipe_Vote) bool {
 }
 
 func (p Poll) electorate(stage uint32) []uint64 {
-	ids := slices.DeleteFunc(slices.Clone(p.Members), p.IsRevoked)
-	if len(ids) > 0 {
-		return ids
-	}
+	var seated []uint64
 	for id, seatedIn := range p.Plan.StagesByPeer() {
 		if uint32(seatedIn) == stage && !p.IsRevoked(id) {
-			ids = append(ids, id)
+			seated = append(seated, id)
 		}
 	}
-	return ids
+	isOut := func(id uint64) bool { return p.IsRevoked(id) || (seated != nil && !slices.Contains(seated, id)) }
+	if members := slices.DeleteFunc(slices.Clone(p.Members), isOut); len(members) > 0 {
+		return members
+	}
+	return seated
 }
 
 // MembersBefore lists those of a stage's last commit before a step. The receipt of a step that is no longer kept is nil.

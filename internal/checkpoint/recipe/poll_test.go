@@ -106,7 +106,6 @@ func isFixedWithin(t *testing.T, minutes int64, runsCode bool, seated ...uint64)
 }
 
 func TestAPollDoesNotWaitForAMemberThatHasLeft(t *testing.T) {
-	testkit.KnownBug(t, "a-tied-poll-waits-half-an-hour", "it waits for the other")
 	if !isFixedWithin(t, 1, true, 1, 2) {
 		t.Fatal("not even both members fix the settings")
 	}
@@ -119,5 +118,18 @@ func TestAPollEndsThoughAllMembersRunTheirOwnScripts(t *testing.T) {
 	testkit.KnownBug(t, "own-scripts-wait-for-ever-after-a-publish", "they have waited for a day")
 	if !isFixedWithin(t, 24*60, false, 1, 2) {
 		t.Error("they have waited for a day")
+	}
+}
+
+func TestAMemberThatHasLostItsSeatIsNotWaitedFor(t *testing.T) {
+	for _, seated := range [][]uint64{{1, 2}, {1}} {
+		poll := recipe.Poll{
+			Now: time.Unix(1, 0), ID: 1, RunsCode: true, Members: []uint64{1, 2}, IsRevoked: func(uint64) bool { return false },
+			Plan: &pb.Plan{Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: seated}}}}},
+		}
+		kept := poll.Vote(&pb.Recipe{}, &pb.Recipe_Stage{Settings: map[string]string{"lr": "1"}})
+		if isFixed := recipe.Of(kept, 0) != nil; isFixed != (len(seated) == 1) {
+			t.Errorf("with %v seated, the settings are fixed: %v", seated, isFixed)
+		}
 	}
 }
