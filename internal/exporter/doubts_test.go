@@ -1,8 +1,12 @@
 package exporter_test
 
 import (
+	"os"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/exporter"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -59,5 +63,55 @@ func TestAnExportIsNotPublishedOnceAnotherArchiveDisputesIt(t *testing.T) {
 	a.disputes = []*pb.Checkpoints_Dispute{{Step: 48, BorneOutStep: 16}}
 	if err := a.Deliver(t.Context(), a.now); err == nil || len(a.published) > 0 {
 		t.Errorf("it has published %v (%v)", a.published, err)
+	}
+}
+
+func TestAModelIsExportedAsSoonAsItsAuditEnds(t *testing.T) {
+	a := newArchive(t)
+	a.checkpoint(16)
+	theirs := a.checkpointBy(pb.Checkpoint_BASIS_TWO_KEYS, 32)
+	testkit.Check(t, a.Store.SetFooting(0, &pb.Footing{Promised: true}))
+	synctest.Test(t, func(t *testing.T) {
+		go a.Exporter.Run(t.Context(), func() uint64 { return 32 })
+		time.Sleep(3 * time.Minute)
+		testkit.Check(t, a.Store.SetFooting(0, &pb.Footing{Promised: true, Audited: theirs}))
+		time.Sleep(3 * time.Second)
+	})
+	if !slices.Equal(a.published, []string{"32"}) {
+		t.Errorf("it has published %v", a.published)
+	}
+}
+
+func TestDamageToALostStepStopsNoExport(t *testing.T) {
+	a := newArchive(t)
+	testkit.Check(t, os.Mkdir(a.To, 0o700))
+	a.checkpoint(96)
+	testkit.Must(a.Store.Snapshots().Files()[0].SetAside(a.Store.Damaged().Snapshots().Dir))
+	a.checkpoint(60)
+	a.after(0, 60, "kept [] plotted [] published [] stage 0's state of step")
+	a.lostStep = 96
+	a.after(0, 60, "kept [60] plotted [60] published [60]")
+
+	a.checkpoint(96) // without the ledger, the mended copy tells
+	testkit.Must(a.Store.Snapshots().Files()[1].SetAside(a.Store.Lost().Snapshots().Dir))
+	model := testkit.Must(a.Store.Choose(archivestore.Choice{}))
+	if model.Close(); model.Damage != "" {
+		t.Error(model.Damage)
+	}
+}
+
+func TestALostStepIsNotGivenForTheRunsOwnOfThatNumber(t *testing.T) {
+	a := newArchive(t)
+	a.checkpoint(48)
+	testkit.Must(a.Store.Snapshots().Files()[0].SetAside(a.Store.Lost().Snapshots().Dir))
+	a.lostStep = 48
+	for _, a.last.Step = range []uint64{47, 48} {
+		testkit.Check(t, a.Store.Receipts().Put(a.last))
+		for _, a.outage = range []error{nil, os.ErrDeadlineExceeded} {
+			model, _, err := exporter.Choose(t.Context(), a.Store, archivestore.Choice{Step: 48}, a.Ledger)
+			if model.Close(); (err != nil) != (a.last.Step == 48) {
+				t.Errorf("at step %d, with the outage %v, it gives %v", a.last.Step, a.outage, err)
+			}
+		}
 	}
 }

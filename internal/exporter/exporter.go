@@ -69,10 +69,21 @@ func (e *Exporter) AwaitScript(awaits bool) { e.awaitsScript.Store(awaits) }
 func (e *Exporter) Run(ctx context.Context, newestStep func() uint64) {
 	var both sync.WaitGroup
 	both.Go(func() {
-		e.repeat(ctx, func() error { return e.Export(ctx, time.Now(), newestStep()) }, func() any { return [2]any{newestStep(), e.awaitsScript.Load()} })
+		e.repeat(ctx, func() error { return e.Export(ctx, time.Now(), newestStep()) }, func() any { return [3]any{newestStep(), e.awaitsScript.Load(), e.audits()} })
 	})
 	both.Go(func() { e.repeat(ctx, func() error { return e.Deliver(ctx, time.Now()) }, e.lastFolder) })
 	both.Wait()
+}
+
+// audits changes whenever the archive's script has borne a checkpoint out.
+func (e *Exporter) audits() string {
+	var steps []uint64
+	stages, _ := e.Store.Stages() // what cannot be read is no news
+	for stage := range uint32(stages) {
+		footing, _ := e.Store.Footing(stage)
+		steps = append(steps, footing.GetAudited().GetStep(), footing.GetTrusted().GetStep())
+	}
+	return fmt.Sprint(steps)
 }
 
 // repeat tries what has failed less and less often, until there is news.
@@ -81,6 +92,9 @@ func (e *Exporter) repeat(ctx context.Context, task func() error, news func() an
 	var failedAt time.Time
 	for wait := time.Duration(0); ctx.Err() == nil; {
 		if on := news(); on != failedOn || time.Since(failedAt) >= wait {
+			if on != failedOn {
+				wait = 0
+			}
 			err := task()
 			if failedOn, failedAt, wait = on, time.Now(), min(max(firstRetry, 2*wait), latestRetry); err == nil {
 				wait = 0

@@ -48,8 +48,37 @@ func (ask Ledger) judge(ctx context.Context, store archivestore.Store, model []*
 }
 
 // Choose returns the archive's model of a choice, which the caller must close. It passes over steps that were given up
-// while the archive was off.
+// while the archive was off, and never gives a lost step for the run's own of that number.
 func Choose(ctx context.Context, store archivestore.Store, choice archivestore.Choice, ask Ledger) (archivestore.Model, Verdict, error) {
+	model, verdict, err := ask.choose(ctx, store, choice)
+	if i := slices.IndexFunc(model.Stages, verdict.hasReplaced); i >= 0 {
+		model.Close()
+		return archivestore.Model{}, verdict, fmt.Errorf("the archive's model is not the run's step %d, but one that was lost when the run was restored or forced. "+
+			"Keep the archive running, and export the step that `status` names. The lost state stays in %s", model.Stages[i].Snapshot.Step, model.Stages[i].Name())
+	}
+	return model, verdict, err
+}
+
+// hasReplaced reports whether the run has decided a state's step again. After a rollback, no number is used twice.
+func (v Verdict) hasReplaced(state *archivestore.State) bool {
+	at := state.Snapshot
+	if v.Last[at.Stage].GetStep() < at.Step || (archivestore.Choice{Last: v.Last}).IsGivenUp(at) {
+		return false
+	}
+	if v.Unanswered != nil || errors.Is(v.Traces[at.Stage], history.ErrTooOld) {
+		return state.IsGivenUp()
+	}
+	return errors.Is(v.Traces[at.Stage], history.ErrLost)
+}
+
+// hasLost asks about a state in the place of the model's of its stage.
+func (ask Ledger) hasLost(ctx context.Context, model []*pb.Snapshot, at *pb.Snapshot) bool {
+	model[at.Stage] = at
+	verdict, err := ask(ctx, model)
+	return err == nil && errors.Is(verdict.Traces[at.Stage], history.ErrLost)
+}
+
+func (ask Ledger) choose(ctx context.Context, store archivestore.Store, choice archivestore.Choice) (archivestore.Model, Verdict, error) {
 	model, err := store.Choose(choice)
 	if err != nil {
 		return model, Verdict{}, err
@@ -59,6 +88,10 @@ func Choose(ctx context.Context, store archivestore.Store, choice archivestore.C
 		return model, verdict, nil
 	}
 	model.Close()
+	if choice.Step == 0 && model.Damaged != nil && verdict.Unanswered == nil && ask.hasLost(ctx, model.Snapshots(), model.Damaged) {
+		choice.Lost = append(choice.Lost, model.Damaged)
+		return ask.choose(ctx, store, choice)
+	}
 	if model, err = store.Choose(choice); err == nil && verdict.Unanswered == nil {
 		verdict = ask.judge(ctx, store, model.Snapshots())
 	}

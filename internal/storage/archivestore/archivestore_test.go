@@ -306,3 +306,22 @@ func TestAStateInDoubtIsExportedOnlyByItsStep(t *testing.T) {
 	a.wantModel(archivestore.Choice{}, "w=0@32")
 	a.wantModel(archivestore.Choice{Last: []*pb.Receipt{{Rollbacks: []*pb.Rollback{{ToStep: 16, AtStep: 40}}}}}, "w=0@16")
 }
+
+func TestAFileThatTheFirstReleaseHadYetToFetchIsNoDamage(t *testing.T) {
+	for _, isSetAside := range []bool{false, true} {
+		a := newArchiveOfOneStage(t)
+		file := a.saveUnnamed(0, 32, "w")
+		path := file.Name()
+		if isSetAside {
+			path = testkit.Must(file.SetAside(a.Damaged().Snapshots().Dir))
+		}
+		testkit.Check(t, errors.Join(os.Truncate(path, 0), os.Rename(path, strings.Replace(path, "own-", "", 1))))
+		if model := a.wantModel(archivestore.Choice{}, "w=0@16"); model.Damage != "" {
+			t.Error(model.Damage)
+		}
+		a.name(file, pb.Checkpoint_BASIS_MIGRATED)
+		if model := a.wantModel(archivestore.Choice{}, "w=0@16"); model.Damage == "" {
+			t.Error("a checkpoint's emptied file is passed over")
+		}
+	}
+}

@@ -20,6 +20,9 @@ func (s *State) IsUnaudited() bool {
 	return s != nil && s.Doubt != "" && s.Doubt != wasGivenUp && s.Doubt != wasUnconfirmed
 }
 
+// IsGivenUp reports whether a state was set aside as lost, or a receipt has given its step up.
+func (s *State) IsGivenUp() bool { return s.Doubt == wasGivenUp }
+
 // doubtUnaudited takes states of which the newest is first.
 func (s Store) doubtUnaudited(states []*State) {
 	borneOut := map[uint32]uint64{}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +26,8 @@ type Model struct {
 	Stages []*State
 	// Damage says which newer state was passed over as damaged or unreadable, if any was.
 	Damage string
+	// Damaged is that state, or nil.
+	Damaged *pb.Snapshot
 	// HasLater says that Choice.Latest would give some stage a later state.
 	HasLater bool
 	// Doubted is a newer state that only Choice.Step would give, or nil.
@@ -69,6 +72,8 @@ type Choice struct {
 	Latest bool
 	// Last has the stages' last receipts, as far as they are known.
 	Last []*pb.Receipt
+	// Lost has states that are not of the ledger's history, so that their damage does not matter.
+	Lost []*pb.Snapshot
 }
 
 // IsGivenUp reports whether the last receipts say so of a state's step.
@@ -101,7 +106,7 @@ func (s Store) Choose(choice Choice) (Model, error) {
 		model.Doubted = model.firstBeyond(all, func(state *State) bool { return state.Doubt != "" && state.Doubt != wasGivenUp })
 	}
 	_, unread := s.Checkpoints().Since(model.Step + 1)
-	if model.Damage = s.damage(model, all, choice); model.Damage == "" && unread != nil {
+	if model.Damaged, model.Damage = s.damage(model, all, records, choice); model.Damage == "" && unread != nil {
 		model.Damage = fmt.Sprintf("a checkpoint's record cannot be read (%v), so a state may have been passed over", unread)
 	}
 	if model.Stages == nil {
@@ -234,26 +239,43 @@ func (m Model) firstBeyond(states []*State, fits func(*State) bool) *State {
 	return nil
 }
 
+// plainName fits a file whose name says nothing of its origin, as in the first release.
+var plainName = regexp.MustCompile(`-history-[0-9a-f]+-\d+$`)
+
+// isUnbegun is true of a file that the first release had yet to fetch, which it left empty until then.
+func isUnbegun(file *checkpointstore.File, records []*pb.Checkpoint) bool {
+	info, err := os.Stat(file.Name())
+	state := stateOf(file, records, nil)
+	return err == nil && info.Size() == 0 && plainName.MatchString(file.Name()) && (state == nil || state.Basis == pb.Checkpoint_BASIS_UNSPECIFIED)
+}
+
 // damage describes the newest state that would have been taken but for the disk.
-func (s Store) damage(model Model, all []*State, choice Choice) string {
-	var newest *pb.Snapshot
-	flawed := model.firstBeyond(all, (*State).isFlawed)
+func (s Store) damage(model Model, all []*State, records []*pb.Checkpoint, choice Choice) (newest *pb.Snapshot, _ string) {
+	lost := slices.Concat(choice.Lost, s.Lost().Snapshots().List())
+	matters := func(file *checkpointstore.File) bool {
+		isIt := func(at *pb.Snapshot) bool { return checkpoint.Same(at, file.Snapshot) }
+		return !isUnbegun(file, records) && (file.Snapshot.Step == choice.Step || !slices.ContainsFunc(lost, isIt))
+	}
+	flawed := model.firstBeyond(all, func(state *State) bool { return state.isFlawed() && matters(state.File) })
 	if flawed != nil {
 		newest = flawed.Snapshot
 	}
-	for _, at := range s.Damaged().Snapshots().List() {
-		if model.isBehind(at) && !choice.IsGivenUp(at) && at.Step > newest.GetStep() && (choice.Step == 0 || at.Step == choice.Step) {
+	damaged := s.Damaged().Snapshots()
+	damaged.ReadOnly = true
+	for _, file := range damaged.Files() {
+		if at := file.Snapshot; matters(file) && model.isBehind(at) && !choice.IsGivenUp(at) && at.Step > newest.GetStep() && (choice.Step == 0 || at.Step == choice.Step) {
 			newest, flawed = at, nil
 		}
+		file.Close()
 	}
 	switch {
 	case newest == nil:
-		return ""
+		return nil, ""
 	case flawed != nil && flawed.contents.Err != nil:
-		return fmt.Sprintf("stage %d's state of step %d cannot be read (%v), but may be sound. Check the disk and the file's "+
+		return newest, fmt.Sprintf("stage %d's state of step %d cannot be read (%v), but may be sound. Check the disk and the file's "+
 			"permissions, and export again", newest.Stage, newest.Step, flawed.contents.Err)
 	}
-	return fmt.Sprintf("stage %d's state of step %d is damaged. A running archive replaces it "+
+	return newest, fmt.Sprintf("stage %d's state of step %d is damaged. A running archive replaces it "+
 		"if any peer has it, and keeps the damaged file in %s", newest.Stage, newest.Step, s.Damaged().Dir)
 }
 

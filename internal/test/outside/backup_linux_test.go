@@ -35,9 +35,7 @@ func TestAnExportRefusesAStepThatARestoreHasLost(t *testing.T) {
 	s.restore("backup.zip", 0)
 	s.wantCommit(s.join("ben", 2))
 	s.wantRefusal("not the run's step 1", "export", "--dir=archive", "model")
-	if printed := s.wantExport(1, "--step=1"); !strings.Contains(printed, "not the run's step 1") {
-		t.Errorf("it prints %q", printed)
-	}
+	s.wantRefusal("not the run's step 1", "export", "--dir=archive", "--step=1", "model")
 }
 
 // outgrow goes on until an archive that keeps no older checkpoints has let some go.
