@@ -163,6 +163,7 @@ func TestALastStateThatNobodyHasSavedFailsTheExportUntilTwoNewcomersReplayIt(t *
 	s.archiveSteps(1, ada)
 	s.noteTruth(s.wantCommit(ada.volunteer), []*learner{ada})
 	killAll(ada.process)
+	s.awaitStatus("No peer is here") // a glance from before her first step shows no live run either
 	testkit.Eventually(t, "the run to be seen to have ended", func() bool { return s.command("export", "--dir=archive", t.TempDir()).Run() != nil })
 	s.wantRefusal("two new trainers", "export", "--dir=archive", "model")
 	s.wantExport(1, "--step=1")
