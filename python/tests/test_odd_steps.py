@@ -8,6 +8,7 @@ import torch
 from test_slow_lines import adam, assert_same, loss_of, new_model
 
 import swarmweave
+from swarmweave.local_swarm import OVERVIEW
 from swarmweave.torch import DiLoCo, Optimizer
 
 
@@ -94,6 +95,7 @@ def test_a_rewind_renews_the_inner_optimizer_with_overlap(swarm_of, caplog):
     for sample in range(3):
         step(model, optimizer, sample, scale=1e6)
     optimizer._outer._replica.under_way.result()
+    swarm._find(lambda run: run["stages"][0]["step"] == 4, "the status to show those steps", OVERVIEW)
     swarm.control("rewind", to=0, yes="true")
     while optimizer.next_step < 8:
         step(model, optimizer, 0)

@@ -402,9 +402,8 @@ def test_a_run_that_was_begun_with_other_room_goes_on(swarm_of, monkeypatch, kin
         return nn.Sequential(nn.BatchNorm1d(256), Centred().eval())
 
     with monkeypatch.context() as patch:
-        if had_room:
-            patch.setattr(usage, "fit_to_run", lambda part, *_: setattr(part, "spare_blocks", 3))
-        else:
+        patch.setattr(usage, "fit_to_run", lambda part, *_: setattr(part, "spare_blocks", 3 * had_room))
+        if not had_room:
             patch.setattr(norms, "of", lambda _: [])
         train_as(kind, ada, model(), 2)
     assert bool(train_as(kind, ada, model(), 4).part.estimates) == had_room
