@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 Files are numbered as they were begun, and their figures are those of the day.
-The bugs have [a list of their own](bugs/README.md).
+The bugs have [a list of their own](bugs/README.md), and [the lists](lists) say where each promise and each known bug stands.
 
 ## The averaging
 
@@ -202,3 +202,27 @@ The bugs have [a list of their own](bugs/README.md).
 - [Second readings](227-second-readings.md)
 - [What checks each promise](270-what-checks-each-promise.md)
 - [How the lab judges](271-how-the-lab-judges.md)
+
+## The rules that replaced cases
+
+- [A copy goes only once its replacement is proved](300-a-copy-goes-only-once-it-is-replaced.md)
+- [A rewind in two words](305-a-rewind-in-two-words.md)
+- [The model that was asked for, or none](306-the-model-that-was-asked-for.md)
+- [Words that hold once](307-words-that-hold-once.md)
+- [310. One function says whether a step may commit](310-one-warrant.md)
+- [311. Members and disks are counted apart](311-members-and-disks.md)
+- [312. A commit needs half of the voters](312-half-of-the-voters.md)
+- [313. Noise that nobody measured is no evidence](313-noise-that-nobody-measured.md)
+- [What is in doubt stays behind](315-what-is-in-doubt-stays-behind.md)
+- [Who can sign code](316-who-can-sign-code.md)
+- [A volunteer's limits hold for all that it starts](317-a-volunteers-limits.md)
+- [The model that goes in, and the one that comes out](320-the-true-model.md)
+- [Where new data begins](321-a-datasets-place.md)
+- [Nobody wins a disagreement](325-nobody-wins.md)
+- [All stages count one batch, or the step aborts](330-one-batch-for-all-stages.md)
+- [A gradient counts whole, or not at all](335-a-gradient-counts-whole.md)
+- [Stragglers and repairs](340-stragglers-and-repairs.md)
+- [Where a stream's place is kept](341-a-streams-place.md)
+- [Hearing of a batch that a scaler skips](342-overflows-on-a-guess.md)
+- [What the new rules cost](345-what-the-new-rules-cost.md)
+- [Second readings of the tests that the new rules changed](346-second-readings.md)

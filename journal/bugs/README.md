@@ -1,12 +1,10 @@
 # The bugs
 
-One file for each bug that was found in `394f3b0`, or in the fixes since: how it showed, its cause, its fix, its test and its cost.
+One file for each bug that was found in `394f3b0` or since: how it showed, its cause, its fix, its test and its cost.
 [What the fixes cost](../100-what-the-fixes-cost.md) sums the costs up.
 
 ## Open
 
-- [A peer that is paused amid its microbatches aborts a pipeline's step](a-pause-aborts-a-pipelines-step.md)
-- [One quick key commits alone, if the others compute for longer than the deadline](a-quick-key-shuts-the-others-out.md)
 - [Some seeds with states still fail](seeds-with-states-fail.md)
 - [A joiner fetches no result until it has a seat](a-joiner-fetches-nothing-without-a-seat.md)
 - [A joiner on a very slow line trails a lone member for minutes](a-slow-joiner-trails-a-lone-member.md)
@@ -17,7 +15,6 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A stage has no owner once the run's only one has been moved far ahead](an-only-owner-moves-on-early.md)
 - [A member of three that fakes its progress aborts one step in 65](faked-progress-aborts-a-step-of-three.md)
 - [A lagging stage skipped steps, or kept the peers that were sent to it waiting](lagging-stage-skips-steps.md)
-- [A lone member waits for a slow archive past the deadline](lone-member-waits-past-the-deadline.md)
 - [Under several faults at once, a round can end over 2 s past its deadline](repairs-run-past-the-deadline.md)
 - [An edition can begin later than was printed](an-edition-begins-later-than-was-printed.md)
 - [With overlap, an edition's first step aborts](an-editions-first-step-aborts-with-overlap.md)
@@ -25,6 +22,58 @@ One file for each bug that was found in `394f3b0`, or in the fixes since: how it
 - [A member that is moved amid a change leaves its checkpoint unsettled](a-move-leaves-a-changes-checkpoint-unsettled.md)
 - [A sound peer can still be left out of a step](sound-peers-are-dropped.md)
 - [While one of three coordinators is away, a second that restarts waits](two-of-three-wait-after-a-restart.md)
+- [A backup can sign code for every volunteer](a-backup-can-sign-code.md)
+- [A backup of `394f3b0` stalls if it is restored after the upgrade](a-backup-of-394f3b0-stalls-after-the-upgrade.md)
+- [A microbatch can be dealt a third time](a-blackout-deals-a-step-afresh.md)
+- [A coded block gives a small tensor a large neighbour's error](a-block-straddles-two-tensors.md)
+- [The organiser's word for an old disk loses receipts](a-forced-old-disk-loses-receipts.md)
+- [The first coordinator's old disk is believed while it is alone](a-founders-old-disk-is-a-second-bad-one.md)
+- [With overlap, a frame is sent under an older plan](a-frame-leaves-under-an-older-plan.md)
+- [A buffer that changes its shape crashes the trainer](a-growing-buffer-crashes-a-trainer.md)
+- [An optimizer that stops reading its rate misses the organiser's factor](a-hidden-rate-misses-the-factor.md)
+- [A hung script is never restarted](a-hung-script-is-never-restarted.md)
+- [An export of 50,000 tensors cannot begin a run](a-large-export-cannot-begin-a-run.md)
+- [An archive that starts late trusts the checkpoint that it finds](a-late-archive-audits-nothing-earlier.md)
+- [A lying member can bias a stage's average, or stop the stage](a-liar-can-bias-or-stop-a-stage.md)
+- [A lone coordinator cannot tell that its log has lost its end](a-lone-log-loses-its-end.md)
+- [A short pause aborts a lagging stage's steps](a-pause-aborts-a-lagging-stages-steps.md)
+- [A pipeline stalls if an edition changes its overlap](a-pipeline-cannot-change-its-overlap.md)
+- [A planted break of the sketches' check is not caught](a-planted-sketch-is-not-caught.md)
+- [A recipe that a restore has lost trains the model](a-recipe-that-a-restore-lost-trains-the-model.md)
+- [A refused trainer is served once another edition is coming](a-refused-trainer-is-served-before-an-edition.md)
+- [With overlap, a trainer's restart costs two steps](a-restart-with-overlap-costs-two-steps.md)
+- [A restore gives an invite its uses back, and forgets bans for a while](a-restore-gives-an-invite-its-uses-back.md)
+- [A second Ctrl-C leaves torchrun's workers](a-second-ctrl-c-leaves-torchruns-workers.md)
+- [A loop that skips `step()` can stay on a false guess](a-skipped-step-stays-on-a-false-guess.md)
+- [A slow downlink empties its stage](a-slow-downlink-empties-its-stage.md)
+- [A trainer that names no state may ignore a rollback](a-stateless-trainer-ignores-a-rollback.md)
+- [A stage whose vote on an edition's settings ties waits half an hour](a-tied-poll-waits-half-an-hour.md)
+- [A trainer that names no stage has its values counted in another](a-trainer-that-names-no-stage-is-believed.md)
+- [Results fill a small disk while a trainer without a state is away](an-absent-trainer-fills-a-small-disk.md)
+- [An archive's invite cannot be withdrawn](an-archives-invite-outlasts-its-revoking.md)
+- [An archive's recurring error that no sketch shows is unseen](an-archives-unsketched-error-is-unseen.md)
+- [An export's running statistics are one machine's](an-exports-statistics-are-one-machines.md)
+- [An honest joiner with very different data can be suspended](an-honest-joiner-can-be-suspended.md)
+- [A change of weights that is undone within a task taints a pipeline](an-undone-change-taints-a-pipeline.md)
+- [A loss can use a weight of no stage unseen](an-unwatched-loss-uses-a-foreign-weight.md)
+- [Another codec stops the ready trainer's pipeline](another-codec-stops-a-pipeline.md)
+- [Switching between one trainer and several restarts the streams](another-count-of-trainers-restarts-the-streams.md)
+- [A flipped sign, or a weight that was always false, counts until it is revoked](attacks-that-look-like-honest-work.md)
+- [bfloat16 replicas with unlike kernels agree for only 16 steps](bfloat16-replicas-part.md)
+- [A few keys can choose or lose a stage's weights](few-keys-choose-the-weights.md)
+- [Master weights outside an optimizer's state undo DiLoCo's outer step](hidden-master-weights-undo-the-outer-step.md)
+- [With overlap, lone members' checkpoints abort every fourth step](lone-members-checkpoints-abort-steps-with-overlap.md)
+- [Many packages at once outrun the speed limit](many-packages-outrun-the-speed-limit.md)
+- [Members and local users see too much](members-and-local-users-see-too-much.md)
+- [Without an archive, the first weights leave with their maker](no-archive-keeps-the-first-weights.md)
+- [A bound on the noise drops a dead member whose parts had arrived](noise-drops-a-safe-member.md)
+- [In a pipeline, one GPU's NaN spoils its machine's work](one-gpus-nan-spoils-a-pipelines-machine.md)
+- [One invite makes many keys](one-invite-makes-many-keys.md)
+- [Volunteers with another loss train along unnoticed](other-code-trains-along.md)
+- [Volunteers' own scripts wait for ever after a publish](own-scripts-wait-for-ever-after-a-publish.md)
+- [Rounds end late beside slow joiners, and on an overloaded machine](rounds-end-late-without-a-fault.md)
+- [With several loaders, Lightning reads its streams anew after a restart](several-loaders-repeat-their-streams.md)
+- [Two trainers that end unannounced, and then differ, leave no last checkpoint](unsaid-ends-leave-no-last-checkpoint.md)
 
 ## Assumed, as no fix is possible
 
@@ -133,6 +182,30 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A failed read at the archive deleted the files beside it](unread-state-takes-others.md)
 - [A state that had rotted went on counting among the three disks](volunteers-never-scrub.md)
 - [The organiser's word for a rollback was used in a later stall](waiver-outlives-its-stall.md)
+- [A run that blew up deleted its last sound checkpoint](a-blow-up-deletes-the-last-sound-checkpoint.md)
+- [A new edition deleted what the script had written](a-new-edition-deletes-what-the-script-wrote.md)
+- [A step with leading zeros was read as octal](a-padded-step-is-read-as-octal.md)
+- [A replay through a rotten result cost the live state](a-replay-costs-the-live-state.md)
+- [`restore` asked nothing beside a live run, and made a run of three one of one](a-restore-stops-the-live-run.md)
+- [One step past a scheduler's end cost the steps before it](a-spent-schedule-costs-the-last-steps.md)
+- [The ledger forgot checkpoints while their archive was away](an-archives-absence-costs-its-checkpoints.md)
+- [A backup from just before an upgrade lost its weights](backup-before-an-upgrade-stalls.md)
+- [One flipped bit in a record cost a backup's weights](damaged-record-costs-a-backups-weights.md)
+- [A rewind that had failed was carried out later](failed-rewind-fires-later.md)
+- [A `--force` that was left in a variable held at every start](force-holds-at-every-start.md)
+- [An archive whose disk filled deleted steps that it had](full-archive-deletes-steps-that-it-had.md)
+- [A peer in another stage deleted steps that were given up](given-up-steps-are-deleted-in-another-stage.md)
+- [A lone volunteer left while its joiner was still replaying](leaver-does-not-wait-for-a-fetching-joiner.md)
+- [A stage's last volunteer left before another was moved there](leaver-goes-before-anybody-is-moved.md)
+- [Volunteers left while the archive was reading its folder](leavers-do-not-wait-for-a-reading-archive.md)
+- [A restarted archive forgot steps that were in its folder](restarted-archive-forgets-steps-that-it-has.md)
+- [Without an archive, a stage's steps went with its few workers](resting-peers-keep-no-copy.md)
+- [A volunteer that came back deleted the last weights](returning-volunteer-deletes-the-last-weights.md)
+- [A rewind went to a checkpoint that had just been deleted](rewind-to-a-deleted-checkpoint.md)
+- [A rewind went to a checkpoint that had rotted](rewind-to-a-rotten-checkpoint.md)
+- [One flipped bit had the schedule delete the last sound export](rotten-bit-publishes-an-older-model.md)
+- [A run ended without its archive, which was paused for 8 s](run-ends-while-the-archive-is-paused.md)
+- [Undoing an edition deleted the step before it](undoing-an-edition-deletes-the-step-before-it.md)
 
 ## Fixed: wrong answers
 
@@ -301,6 +374,69 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A sound replica's vote was lost with its leader](vote-lost-with-leader.md)
 - [The other stages applied the microbatches of a replica whose weights changed amid them](weights-changed-amid-microbatches-taint-a-pipeline.md)
 - [Gradients of zeros had every real one refused as absurd](zero-gradient-refuses-the-real-ones.md)
+- [A table that the forward pass changed was wiped again and again, with no error](a-changing-table-is-wiped.md)
+- [A death broke the bound on the noise](a-death-breaks-the-noise-bound.md)
+- [A failing hub left exports without their stop tokens](a-failing-hub-drops-the-generation-config.md)
+- [A peer that died before its upload took its share from one stage only](a-late-death-splits-a-step.md)
+- [The schedule published a model that a restore had lost](a-model-that-a-restore-lost-is-published.md)
+- [A pause of 4.5 s committed 37 microbatches in one stage, and 17 in the next](a-pause-commits-a-split-step.md)
+- [A pause of the volunteers ended the audit](a-pause-of-the-volunteers-ends-the-audit.md)
+- [A pause of 6 s committed 2 microbatches of 32](a-pause-shrinks-a-pipelines-batch.md)
+- [A pipeline's guess skipped the optimizer's hooks](a-pipelines-guess-has-no-hooks.md)
+- [One quick key committed alone, if the others computed for longer than the deadline](a-quick-key-shuts-the-others-out.md)
+- [A receipt's loss left out a member that had restarted](a-receipts-loss-omits-a-member.md)
+- [A restarted script read its iterable dataset from the start](a-restart-repeats-a-stream.md)
+- [A resume repeated every sample since its checkpoint](a-resume-trains-a-stream-twice.md)
+- [With overlap, a rewind kept the spike in DiLoCo's inner optimizer](a-rewind-keeps-dilocos-inner-state.md)
+- [A ring's stages counted 48, 47 and 46 microbatches, and passed for equal](a-rings-split-passes-for-equal.md)
+- [A second archive exported what the first had contradicted](a-second-archive-exports-what-the-first-contradicts.md)
+- [A server could replace the shards along with their index](a-server-replaces-unpinned-data.md)
+- [Publishing again sent every volunteer to the start of its stream](an-edition-repeats-a-stream.md)
+- [A restart between two steps let the next commit split](an-idle-peers-restart-excuses-a-split.md)
+- [One flipped bit in an owner's memory committed](an-owners-flipped-bit-commits.md)
+- [Autocast reached a stage's backward pass](autocast-reaches-a-stages-backward-pass.md)
+- [A mixture of experts lost its balancing loss](balancing-loss-is-dropped.md)
+- [Another model of the same shapes was accepted in mid-run](changed-model-is-accepted.md)
+- [Every codec rounded a bias under an attention mask](codecs-round-a-masked-bias.md)
+- [`evaluate` took pretrained weights for the first model of a run without them](evaluate-ignores-pretrained-false.md)
+- [After an objection, an export had the same error](export-after-an-objection-is-wrong-too.md)
+- [An export with a nested config loaded in bfloat16](export-keeps-bfloat16-in-text-config.md)
+- [An export lacked its tensors under the class that its config named](export-loads-random-under-its-own-class.md)
+- [`export --step` gave a lost step for the run's own](export-of-a-step-gives-its-lost-twin.md)
+- [`export` succeeded with another model than the one asked for](export-succeeds-with-another-model.md)
+- [A faulty archive's weights became the model](faulty-archives-weights-become-the-model.md)
+- [A float32 export claimed to be FP8](fp8-config-is-carried-into-the-export.md)
+- [Full disks let one member of eight commit alone](full-disks-let-one-of-eight-commit.md)
+- [The schedule published a model that the run had given up](given-up-model-is-published.md)
+- [After an abort, each peer gathered the whole global batch](global-batch-after-an-abort.md)
+- [The guard cut a heavy newcomer's weight](guard-changes-an-honest-average.md)
+- [The guard kept cutting a large honest batch](guard-keeps-cutting-a-large-honest-batch.md)
+- [The guard suspended a volunteer with other data](guard-suspends-an-honest-shard.md)
+- [`init` rounded float32 first weights to 16 bits](init-rounds-the-first-weights.md)
+- [After a rewind, Lightning ended by its own checkpoint's count](lightning-ends-by-its-checkpoint-after-a-rewind.md)
+- [A LightningModule's own clipping and scheduling had no effect](lightning-ignores-a-modules-clipping-and-scheduling.md)
+- [Lightning's short accumulation was handed in at a fraction of its size](lightning-shrinks-an-epochs-last-step.md)
+- [DiLoCo moved parameters that no local step had used](local-steps-move-an-unused-parameter.md)
+- [A long document got other tokens than its tokenizer gives](long-document-gets-other-tokens.md)
+- [A microbatch with many labels counted in the last stage only](long-microbatch-counts-in-one-stage.md)
+- [`lost_microbatches` omitted those that a trainer had given up](lost-microbatches-is-false.md)
+- [A model that sees ahead was trained as a causal one](model-that-sees-ahead-is-trained.md)
+- [New data began amid an epoch](new-data-begins-in-mid-epoch.md)
+- [The groups' means broke the bound on the noise](noise-bound-with-several-groups.md)
+- [Old weights were exported with a newer config, even a refused one](older-export-gets-a-newer-config.md)
+- [An edition with more local steps ended the run early](other-local-steps-end-the-run-early.md)
+- [Data of another tokenizer was trained on in mid-run](other-tokenizers-data-is-trained-on.md)
+- [Overlap's guess skipped the optimizer's hooks](overlap-guesses-without-the-hooks.md)
+- [With overlap, a long round multiplied the global batch](overlap-multiplies-the-global-batch.md)
+- [Replicas in doubt trained on](replicas-in-doubt-train-on.md)
+- [The schedule overlooked a rewind of any stage but the first](rewind-of-one-stage-publishes-the-given-up-model.md)
+- [An export did not wait for the audit](run-ends-before-the-archive-has-audited.md)
+- [`shard` packed JSON lines as prose](shard-trains-on-raw-json.md)
+- [The organiser's factor did not reach DiLoCo's local steps](the-factor-misses-dilocos-scheduler.md)
+- [Two trainers of a machine resumed from one place](two-gpus-resume-from-one-checkpoint.md)
+- [A head was thrown away if the config said that it was tied](untied-head-is-thrown-away.md)
+- [An upgrade accused sound volunteers](upgrade-with-a-script-accuses-volunteers.md)
+- [Biases and norms of two dimensions decayed](wide-biases-and-norms-decay.md)
 
 ## Fixed: security
 
@@ -353,6 +489,22 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A stranger's certificates took gigabytes of a coordinator or a peer](stranger-certificate-bomb.md)
 - [One key could fill a coordinator's memory with answers that it never read](unread-answers.md)
 - [A save without a sketch passed for vouched](unsketched-save-poisons-archive.md)
+- [A clone in an ignored folder escaped the project's rules](a-clone-in-an-ignored-folder-escapes-gitignore.md)
+- [A token in a left-out file travelled in the lock](a-left-out-files-token-travels-in-the-lock.md)
+- [A used folder ignored a personal invite](a-personal-invite-is-ignored.md)
+- [A name with a trailing space had the wrong volunteer banned](a-trailing-space-bans-the-wrong-volunteer.md)
+- [An unquoted `--exclude` published its second folder](an-unquoted-exclude-publishes-the-second-folder.md)
+- [`SWARMWEAVE_DRY_RUN` published for real](dry-run-variable-is-ignored.md)
+- [Invites and tokens showed in `ps` for the whole run](invites-and-tokens-show-in-ps.md)
+- [An allow-list above the published folder kept nothing out](publish-drops-an-allow-list.md)
+- [`--dry-run` at the end of the command published for real](publish-dry-run-at-the-end-publishes.md)
+- [An `--exclude` could match nothing, with no word](publish-exclude-matches-nothing.md)
+- [`publish` read some ignore patterns otherwise than git](publish-misreads-ignore-patterns.md)
+- [`publish` missed secrets of the kinds that it names](publish-misses-promised-secrets.md)
+- [A `run.tar.gz` gave every volunteer the run's key](publish-sends-a-packed-run-folder.md)
+- [`publish` missed the `info/exclude` of a worktree or an inner clone](publish-skips-a-worktrees-exclude-file.md)
+- [`publish` sent what git's global ignore file names](publish-skips-the-global-ignore-file.md)
+- [A URL's password with an unusual character was published](url-passwords-are-still-published.md)
 
 ## Fixed: crashes
 
@@ -387,6 +539,17 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A weight that was a tensor crashed a trainer with a global batch](tensor-weight-crashes-a-global-batch.md)
 - [VeRA adapters crashed after a cut](vera-crashes-after-a-cut.md)
 - [A pause of the run counted toward the timeout of `wait_for`](wait-for-counts-a-pause.md)
+- [A stop amid a `Trainer`'s save ended the volunteer for good](a-half-saved-checkpoint-ends-a-volunteer.md)
+- [A view of one value, or a conjugate one, crashed a stage](a-microbatch-of-one-crashes-a-stage.md)
+- [An edition with a new `global_batch` stalled the run](a-new-global-batch-stops-the-run.md)
+- [A float that was only passed on crashed the stage that used it](a-passed-on-float-crashes-a-stage.md)
+- [An upgrade of the system's Python ended a volunteer for good](an-upgraded-python-ends-a-volunteer.md)
+- [`DiLoCo` had no `run_weights`](diloco-has-no-run-weights.md)
+- [`set --edition 0` ended every volunteer](edition-0-ends-every-volunteer.md)
+- [A rate limit ended the trainer](rate-limit-ends-the-trainer.md)
+- [`shard` into a volume or a link threw its work away](shard-throws-its-work-away.md)
+- [A model that FSDP had sharded ended in a raw error of torch's](sharded-model.md)
+- [A SOCKS proxy crashed the trainer](socks-proxy-crashes-the-trainer.md)
 
 ## Fixed: hangs
 
@@ -487,6 +650,22 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [Among unlike machines the census stalled the conductor, and one key could repeat it at will](unlike-machines-stall-the-census.md)
 - [A leader whose first port was cut kept the lead, and stopped the run](unreachable-leader-keeps-the-lead.md)
 - [After an upgrade, one mishap took back every state of the run](upgrade-then-tie-voids-all-states.md)
+- [Code that was published after 64 aborts waited for half an hour](a-fix-after-64-aborts-waits-half-an-hour.md)
+- [One command that hung ended all exports](a-hung-upload-ends-all-exports.md)
+- [A published Go trainer never made a step](a-published-go-trainer-never-starts.md)
+- [A restore that lost only plans shut every running volunteer out](a-restore-that-loses-no-step-shuts-everybody-out.md)
+- [A volunteer that could not install never heard of `stop`](a-stopped-run-keeps-a-failing-volunteer.md)
+- [A wrong save held a halted run for good](a-wrong-save-holds-a-halted-run.md)
+- [Twice the advised `--disk-mb` stopped a run](advised-disk-limit-stops-the-run.md)
+- [An absent archive filled the volunteers' disks](an-absent-archive-fills-the-volunteers-disks.md)
+- [Code that could not be installed could not be replaced after a restart](code-that-cannot-install-cannot-be-replaced.md)
+- [A new URL for the data stopped every trainer](new-data-as-the-release-says-stops-the-run.md)
+- [With a bound on the noise, clipped gradients were refused as too large](noise-and-max-norm-refuse-honest-vectors.md)
+- [One late voter aborted every step, however many newcomers were on time](one-late-voter-stops-all-newcomers.md)
+- [A trainer that had been late once stayed late](overlap-never-lets-a-late-peer-back.md)
+- [After a rewind behind the receipts, restarted volunteers never got in](rewind-behind-the-receipts-hangs.md)
+- [A `GradScaler` never left a guess that overflowed](scaler-never-leaves-a-false-guess.md)
+- [A replica whose weights had gone wrong was suspended, and never told to reload](wrong-weights-get-an-honest-peer-suspended.md)
 
 ## Fixed: other promises
 
@@ -584,6 +763,52 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [A stage whose trainers hung for good was mended, and then left to them again](overlap-mends-hung-stages-slowly.md)
 - [With overlap, a joiner beside a slow holder never got in](overlap-keeps-a-joiner-out-for-good.md)
 - [With the organiser's weights, a recipe that named no types was refused](untyped-recipe-is-refused.md)
+- [A checkpoint was written one disk short](a-checkpoint-is-written-one-disk-short.md)
+- [A closed terminal left the trainer running](a-closed-terminal-leaves-the-trainer-running.md)
+- [An archive's script that could not start ended the exports, unseen](a-failing-script-ends-the-exports-unseen.md)
+- [A client that closed its sending half was told that the peer was stopping](a-half-closed-request-is-refused.md)
+- [The survivor of two kept coding coarsely](a-lone-member-stays-coarse.md)
+- [A new `--billing-day` was ignored](a-new-billing-day-is-ignored.md)
+- [A new leader forgot an archive that was away](a-new-leader-forgets-the-absent-archive.md)
+- [A new leader forgot who had been woken](a-new-leader-forgets-who-was-woken.md)
+- [A used folder ignored `--name`](a-new-name-is-ignored.md)
+- [A peer that was paused amid its microbatches aborted a pipeline's step](a-pause-aborts-a-pipelines-step.md)
+- [A replaced custodian deleted a copy on which a checkpoint counted](a-replaced-custodian-deletes-a-counted-copy.md)
+- [A resting volunteer had no status](a-resting-volunteer-has-no-status.md)
+- [A second archive ended the first one's audit](a-second-archive-ends-the-firsts-audit.md)
+- [A slow backup of a fast run always failed](a-slow-backup-of-a-fast-run-always-fails.md)
+- [A script that took 5 s to start cost the audit](a-slow-starting-script-costs-the-audit.md)
+- [A backup's trial refused the run's published code](a-trial-refuses-its-own-code.md)
+- [An archive's packages ignored its speed limit](an-archives-packages-ignore-its-speed-limit.md)
+- [One microbatch without labels, or with a NaN, spoilt its stage's whole gradient](an-empty-microbatch-aborts-the-step.md)
+- [An old archive's empty files made `export` fail](an-old-archives-empty-files-stop-exports.md)
+- [`--and-its-invite` voided a person's later invites](and-its-invite-voids-a-persons-later-invites.md)
+- [An archive that was restarted as it caught up stopped auditing](archive-stops-auditing-after-a-restart.md)
+- [The results that were held back for an archive left with their volunteers](archive-stops-auditing-after-a-turnover.md)
+- [Downloads ignored `--bind`](bind-is-not-kept-for-downloads.md)
+- [Extras in a `-r` file were not pinned](extras-in-an-included-file-are-dropped.md)
+- [The first weights ignored `--disk-mb`](first-weights-ignore-the-disk-limit.md)
+- [A Gemma 3 was refused with its own shards](gemma3-is-refused.md)
+- [GPUs' numbers were read in another order than CUDA's](gpu-numbers-are-read-in-another-order.md)
+- [`--hours` went by UTC if `TZ` had a rule](hours-follow-another-clock.md)
+- [A GPU that was left out stayed visible](left-out-gpu-stays-visible.md)
+- [Lightning's clipping by value was in no recipe](lightnings-clip-by-value-is-in-no-recipe.md)
+- [The lock did not install on a newer Python](lock-fails-on-a-newer-python.md)
+- [A lone member waits for a slow archive past the deadline](lone-member-waits-past-the-deadline.md)
+- [Measuring the link spent most of a monthly cap](measuring-the-link-spends-the-cap.md)
+- [Damage to a lost step stopped exports after a restore](mended-damage-stops-exports-after-a-restore.md)
+- [`--monthly-gb` took the script around the volunteer's own proxy](monthly-cap-bypasses-own-proxy.md)
+- [One NaN spoilt all the batches that a peer had gathered](nan-batch-spoils-a-global-batch.md)
+- [Old code was never deleted](old-code-fills-the-disks.md)
+- [One GPU's NaN spoilt its whole machine's gradient](one-gpus-nan-spoils-its-machine.md)
+- [The organiser's own index made a lock that nobody could install](own-index-makes-a-lock-nobody-can-install.md)
+- [Packages were installed outside the hours, at any speed](packages-ignore-hours-and-speed-limit.md)
+- [Revoking a machine banned its person](revoking-a-machine-bans-its-person.md)
+- [A safe member of three was dropped when it died](safe-member-of-three-is-dropped.md)
+- [The doctor moved three times the month's cap](the-doctor-spends-the-months-cap.md)
+- [The last model waited up to an hour after its audit](the-last-model-waits-an-hour-after-its-audit.md)
+- [The README's `publish` was refused under `out/**`](the-readmes-folder-is-refused-under-an-ignore-all.md)
+- [The wildest gradient was never suspended](the-wildest-gradient-is-never-suspended.md)
 
 ## Fixed: tests and scripts
 
@@ -601,9 +826,15 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [The simulator's tests starved the real swarms beside them](test-script-starves.md)
 - [The audit took a peer's early move for a false drop](the-audit-blames-an-early-move.md)
 - [The late volunteer of the optimizers' example could miss the whole run](the-late-optimizer-misses-its-run.md)
+- [A member behind a household's upload was dropped during a late repair](a-household-makes-a-sound-member-late.md)
+- [A write to the ledger gave up after 7 s, however long its caller allowed](a-slow-disk-fails-a-patient-write.md)
+- [`retire` failed though it had worked, and then said that there was no such coordinator](a-slow-retirement-is-called-a-failure.md)
+- [A sender of wild activations was now and then not suspended](a-wild-sender-that-works-alone.md)
+- [The lab's bad volunteers rested, and so could not misbehave](bad-volunteers-that-rest.md)
 
 ## Refuted, or with no possible fix
 
 - [A coordinator that decides nothing, or whose disk hangs, was suspected of stopping the run unseen](coordinator-stalls-unseen.md)
 - [A key without a seat may be dealt samples](deal-without-a-seat.md)
 - [Some 18,000 seats were thought to fill one write to the ledger](seats-fill-a-write.md)
+- [A run of version 6 cannot be upgraded one machine at a time](upgrade-from-6-waits-for-ever.md)
