@@ -16,6 +16,9 @@ Where a rule outdated a test or a judge, a model that had written neither read i
 | The audit's `nothing_lost` | It excuses every unconfirmed member, and demands no archive. | Open |
 | `FuzzHear` | A volunteer no longer sends an archive's reports. With those, a run could stall. | Open |
 | `TestAPeerThatIsBack…`, in `pipeline` | It lost its case of an interrupted trainer. | Open |
+| `TestTheRealJobPutsOutItsBadVolunteersAndNobodyElse` | Its placement is random, so the planner is not tried with bad volunteers. It also has 30 rounds in place of 18, and lets spoilt steps abort. | Open |
+| `train`, in `endtoend` | Its third peer weighs nothing. | Left |
 
-Not read by a second model: the simulator's `checkRounding`, which now ignores checkpoints that were stored after a hand-in, and two successors of deleted tests in `checkpoint`.
+Not read by a second model: the set-ups of `TestNoTrainerIsGivenTheNaNs…`, `TestALastStateThatNobodyHasSaved…`, `TestAnExportRefusesAStepThatARestoreHasLost`, `TestAForcedOldDiskLosesNoReceipt`,
+`test_a_run_that_was_begun_with_other_room_goes_on` and `test_an_export_has_the_config_of_its_own_step`; the simulator's `checkRounding`, which now ignores checkpoints that were stored after a hand-in, and two successors of deleted tests in `checkpoint`.
 The conductor's tests of deposits and of split steps were read mostly by name.

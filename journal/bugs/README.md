@@ -74,6 +74,10 @@ One file for each bug that was found in `394f3b0` or since: how it showed, its c
 - [Rounds end late beside slow joiners, and on an overloaded machine](rounds-end-late-without-a-fault.md)
 - [With several loaders, Lightning reads its streams anew after a restart](several-loaders-repeat-their-streams.md)
 - [Two trainers that end unannounced, and then differ, leave no last checkpoint](unsaid-ends-leave-no-last-checkpoint.md)
+- [A second `fit` of one Lightning trainer begins its stream anew](a-second-fit-repeats-a-stream.md)
+- [Lightning trains the samples of a standing hand-in again](lightning-repeats-a-standing-hand-ins-samples.md)
+- [A resumed Lightning run skips the rest of a stream that has a length](lightning-skips-the-rest-of-a-sized-stream.md)
+- [The organiser's factor does not reach DiLoCo's local steps](the-factor-misses-dilocos-scheduler.md)
 
 ## Assumed, as no fix is possible
 
@@ -432,7 +436,6 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [The schedule overlooked a rewind of any stage but the first](rewind-of-one-stage-publishes-the-given-up-model.md)
 - [An export did not wait for the audit](run-ends-before-the-archive-has-audited.md)
 - [`shard` packed JSON lines as prose](shard-trains-on-raw-json.md)
-- [The organiser's factor did not reach DiLoCo's local steps](the-factor-misses-dilocos-scheduler.md)
 - [Two trainers of a machine resumed from one place](two-gpus-resume-from-one-checkpoint.md)
 - [A head was thrown away if the config said that it was tied](untied-head-is-thrown-away.md)
 - [An upgrade accused sound volunteers](upgrade-with-a-script-accuses-volunteers.md)

@@ -12,4 +12,4 @@
 
 **Test.** `TestPunctualNewcomersOutweighLateVotersAfterOneAbortIfTheyAreAsMany`.
 
-**Cost.** One step aborts first.
+**Cost.** One step aborts first. A quick newcomer then equals a lone veteran. By reading, and untried: an early abort also gives votes to newcomers whose uploads would never have finished.

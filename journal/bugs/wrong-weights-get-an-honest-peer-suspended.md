@@ -12,4 +12,4 @@
 
 **Test.** `test_momentum_from_local_steps_on_refused_weights_does_not_reach_the_run`, which is unchanged.
 
-**Cost.** None.
+**Cost.** A hostile key escapes its alarm by a false sketch, though its gradient then never counts.

@@ -142,3 +142,12 @@ The proofs and later finds that are not fixed.
 | [Volunteers' own scripts wait for ever after a publish](../bugs/own-scripts-wait-for-ever-after-a-publish.md) | `TestAPollEndsThoughAllMembersRunTheirOwnScripts` |
 | [With several loaders, Lightning reads its streams anew after a restart](../bugs/several-loaders-repeat-their-streams.md) | `test_so_do_several_loaders_of_lightnings` |
 | [A backup of `394f3b0` stalls if it is restored after the upgrade](../bugs/a-backup-of-394f3b0-stalls-after-the-upgrade.md) | no test |
+
+## Found in the fixes to the client
+
+| Bug | Marked test |
+| --- | --- |
+| [The factor misses DiLoCo's local steps](../bugs/the-factor-misses-dilocos-scheduler.md) | `test_the_organisers_factor_is_on_the_rate_of_the_local_steps` |
+| [Lightning repeats a standing hand-in's samples](../bugs/lightning-repeats-a-standing-hand-ins-samples.md) | no test |
+| [Lightning cuts a sized stream short](../bugs/lightning-skips-the-rest-of-a-sized-stream.md) | no test |
+| [A second `fit` repeats a stream](../bugs/a-second-fit-repeats-a-stream.md) | no test |

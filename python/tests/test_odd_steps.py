@@ -60,16 +60,24 @@ def test_local_steps_leave_an_unused_parameter_alone(swarm_of):
     assert model.spare.tolist() == trained != [1, 1]
 
 
+class OnlyTheOuterStepHasIt(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OnlyTheOuterStepHasIt, reason="the-factor-misses-dilocos-scheduler")
 def test_the_organisers_factor_is_on_the_rate_of_the_local_steps(swarm_of):
     swarm, ada = swarm_of(None, "ada")
     optimizer = DiLoCo(ada, model := new_model(), sgd(model, 0.3), sgd(model, 1), local_steps=3)
     swarm.control("set", learning_rate_factor=0.25)
     while [step(model, optimizer, sample) for sample in range(3)][-1].learning_rate_factor == 1:
         pass
-    plain = sgd(alone := copy.deepcopy(model), 0.3 * 0.25)
+    start, alone, unscaled = (copy.deepcopy(model) for _ in range(3))
     for sample in range(3):
         step(model, optimizer, sample)
-        step(alone, plain, sample)
+        step(alone, sgd(alone, 0.3 * 0.25), sample)
+        step(unscaled, sgd(unscaled, 0.3), sample)
+    if model[0].weight.allclose(start[0].weight.lerp(unscaled[0].weight, 0.25), atol=1e-5):
+        raise OnlyTheOuterStepHasIt
     assert_same([model], alone)
 
 

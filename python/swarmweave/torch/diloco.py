@@ -43,7 +43,6 @@ class DiLoCo(Wrapper):
     _gathered: float  # their weight
     _start: list[torch.Tensor]  # the weights that they began from
     _used: set[torch.Tensor]  # the weights that any of them had a gradient for
-    _factor: float  # the organiser's, on their rate
     _left: bytes  # the fingerprint of the weights as the last of them left them
     _settled: recipe.Dials  # likewise, of the inner optimizer
     _is_out: bool  # whether the model has `_start` and the local steps since, and is not the outer optimizer's
@@ -199,7 +198,7 @@ class DiLoCo(Wrapper):
             self._local.place_state()
         if math.isfinite(norm := self._local.norm()):
             self._used.update(parameter for parameter in self._weights if parameter.grad is not None)
-            self._local.step_optimizer(self._factor, norm)
+            self._local.step_optimizer(norm=norm)
             if scheduler := self._local.scheduler:
                 with self._noting_changes():
                     scheduler.step()
@@ -212,13 +211,10 @@ class DiLoCo(Wrapper):
         self._schedule()
 
     def _go_back(self) -> None:
-        """Undoes the local steps, bit for bit, and leaves what they changed as the gradient.
-
-        The outer step has the organiser's factor too, so it is taken out here.
-        """
+        """Undoes the local steps, bit for bit, and leaves what they changed as the gradient."""
         for parameter, start in zip(self._weights, self._start, strict=True):
             start = start.to(parameter.device)  # the model may have been moved
-            change = (start - parameter.detach()).div_(self._factor)
+            change = start - parameter.detach()
             parameter.grad = change if parameter in self._used or change.is_meta or change.any() else None
             parameter.detach().copy_(start)
         self._is_out = False
@@ -226,7 +222,6 @@ class DiLoCo(Wrapper):
     def _set_out(self) -> None:
         """Prepares the next local steps."""
         self._taken, self._gathered, self._used = 0, 0.0, set()
-        self._factor = self._outer.part.learning_rate_factor
         self._start, self._is_out = [parameter.detach().clone() for parameter in self._weights], True
         self._left = seal.fingerprint(self._weights)
         torch.clear_autocast_cache()
