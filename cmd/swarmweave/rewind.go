@@ -24,11 +24,7 @@ type rewindCommand struct {
 }
 
 func (c rewindCommand) Run(ctx context.Context) error {
-	all, overview, err := askForCheckpoints(ctx, c.Dir)
-	if err != nil {
-		return err
-	}
-	waivers, err := c.waivers(all, overview)
+	waivers, err := c.askForWaivers(ctx)
 	if err != nil {
 		return err
 	}
@@ -50,6 +46,22 @@ func (c rewindCommand) Run(ctx context.Context) error {
 	return c.giveUp(ctx, waivers)
 }
 
+var errNoLaterStep = errors.New("there is nothing to give up")
+
+// askForWaivers looks again if it finds no later step, as an overview trails the ledger by a glance.
+func (c rewindCommand) askForWaivers(ctx context.Context) ([]controls.Waiver, error) {
+	const someGlances = 3 * time.Second
+	for began := time.Now(); ; time.Sleep(askAgainAfter) {
+		all, overview, err := askForCheckpoints(ctx, c.Dir)
+		if err != nil {
+			return nil, err
+		}
+		if waivers, err := c.waivers(all, overview); !errors.Is(err, errNoLaterStep) || time.Since(began) > someGlances {
+			return waivers, err
+		}
+	}
+}
+
 func (c rewindCommand) waivers(all []observe.Checkpoint, o observe.Overview) (waivers []controls.Waiver, _ error) {
 	switch {
 	case !o.InTouch:
@@ -69,7 +81,7 @@ func (c rewindCommand) waivers(all []observe.Checkpoint, o observe.Overview) (wa
 		case c.Stage != nil && stage != *c.Stage:
 			continue
 		case c.To >= last:
-			return nil, fmt.Errorf("stage %d has decided no step after %d, so there is nothing to give up", stage, c.To)
+			return nil, fmt.Errorf("stage %d has decided no step after %d, so %w", stage, c.To, errNoLaterStep)
 		case i < 0 && !mayBeHad:
 			return nil, fmt.Errorf("stage %d has no checkpoint of step %d: choose one that `swarmweave checkpoints` lists, or any step after %d", stage, c.To, shown.FloorStep)
 		case !mayBeHad:

@@ -834,6 +834,7 @@ Each has a proof that was checked a second time, a line among [the assumptions](
 - [`retire` failed though it had worked, and then said that there was no such coordinator](a-slow-retirement-is-called-a-failure.md)
 - [A sender of wild activations was now and then not suspended](a-wild-sender-that-works-alone.md)
 - [The lab's bad volunteers rested, and so could not misbehave](bad-volunteers-that-rest.md)
+- [A `rewind` just after some steps said that there was nothing to give up](a-rewind-misses-the-newest-steps.md)
 
 ## Refuted, or with no possible fix
 
