@@ -11,7 +11,6 @@ import (
 )
 
 func TestAWorkerWithItsOwnSessionEndsWithItsScript(t *testing.T) {
-	testkit.KnownBug(t, "a-second-ctrl-c-leaves-torchruns-workers", "the worker still answers")
 	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 	defer listener.Close()
 	const launcher = `import socket, subprocess, sys

@@ -11,4 +11,4 @@ func ownGroup() *syscall.SysProcAttr { return nil }
 
 func interrupt(leader *os.Process) error { return leader.Kill() }
 
-func tether(*os.Process) (end func()) { return func() {} }
+func tether(*os.Process, string) (end func()) { return func() {} }

@@ -3,6 +3,7 @@ package volunteer
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"os/exec"
@@ -37,11 +38,13 @@ func (s Script) Run(ctx context.Context) error {
 	defer output.flush()
 	cmd := exec.CommandContext(ctx, s.Command[0], s.Command[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.WaitDelay, cmd.SysProcAttr = s.Env, output, output, goodbyeTakes, ownGroup()
+	mark := "STARTED_BY_SWARMWEAVE=" + rand.Text()
+	cmd.Env = append(cmd.Environ(), mark)
 	cmd.Dir, cmd.Cancel = s.Dir, func() error { return interrupt(cmd.Process) }
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	defer tether(cmd.Process)()
+	defer tether(cmd.Process, mark)()
 	if err := cmd.Wait(); !errors.Is(err, exec.ErrWaitDelay) { // it only left a child behind
 		return err
 	}

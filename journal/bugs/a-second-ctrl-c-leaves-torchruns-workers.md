@@ -1,6 +1,6 @@
 # A second Ctrl-C leaves torchrun's workers
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **How it showed.** A trainer under `torchrun` that was slow to end outlived the volunteer.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `tether` kills one process group, and torchrun gives each worker a session.
 
-**Fix.** None has been tried. It needs a supervisor that adopts the script's orphans and outlives the volunteer.
+**Fix.** Each start of a script gets a random mark in its environment. The shell that outlives the volunteer also kills whatever has inherited that.
 
-**Test.** `TestAWorkerWithItsOwnSessionEndsWithItsScript`, marked as expected to fail, shows the cause without torchrun.
+**Test.** `TestAWorkerWithItsOwnSessionEndsWithItsScript`, which shows the cause without torchrun.
+
+**Left.** It needs Linux's `/proc`, and misses a process that leaves the group and also clears its environment.
