@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"syscall"
 
 	"golang.org/x/net/http/httpproxy"
 
@@ -25,7 +26,7 @@ func (Outlet) Proxy(to *url.URL) (*url.URL, error) {
 
 // Dial uses no proxy.
 func (o Outlet) Dial(ctx context.Context, _, address string) (net.Conn, error) {
-	return within(dial(ctx, dialerAt(o.Source), address, nil))
+	return within(dial(ctx, o.dialer(), address, nil))
 }
 
 // Tunnel never goes around a proxy, as its owner may have set that so as not to be seen.
@@ -34,9 +35,29 @@ func (o Outlet) Tunnel(ctx context.Context, address string) (net.Conn, error) {
 	case err != nil:
 		return nil, err
 	case at != nil:
-		return within(dialThrough(ctx, dialerAt(o.Source), at, address))
+		return within(dialThrough(ctx, o.dialer(), at, address))
 	}
 	return o.Dial(ctx, "tcp", address)
+}
+
+// dialer keeps a low limit's receive buffers small, as each fills at the line's full speed before a byte is paid for.
+// Under a higher limit the system sizes them, by what is read.
+func (o Outlet) dialer() *net.Dialer {
+	const roundTripS, usualBytes = 0.125, 64 << 10
+	dialer := dialerAt(o.Source)
+	if processDown == nil || processDown.Limit()*roundTripS > usualBytes {
+		return dialer
+	}
+	bytes := int(processDown.Limit() * roundTripS)
+	dialer.Control = func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { sizeReceiveBuffer(syscall.SetsockoptInt, fd, max(1, bytes)) })
+	}
+	return dialer
+}
+
+// sizeReceiveBuffer is generic because Windows has another type for a socket.
+func sizeReceiveBuffer[Socket ~int | ~uintptr](set func(Socket, int, int, int) error, fd uintptr, bytes int) {
+	_ = set(Socket(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, bytes) // reads are limited all the same
 }
 
 func within(conn net.Conn, err error) (net.Conn, error) {

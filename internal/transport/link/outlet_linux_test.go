@@ -10,7 +10,6 @@ import (
 )
 
 func TestManyConnectionsTakeNoMoreThanTheLimit(t *testing.T) {
-	testkit.KnownBug(t, "many-packages-outrun-the-speed-limit", "a megabyte has crossed")
 	link.LimitProcess(0, 100)
 	defer link.LimitProcess(0, 0)
 	listener := testkit.Must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
@@ -21,7 +20,7 @@ func TestManyConnectionsTakeNoMoreThanTheLimit(t *testing.T) {
 		server := testkit.Must(listener.AcceptTCP())
 		defer server.Close()
 		testkit.Check(t, server.SetWriteBuffer(1)) // so a write waits for those before it to cross
-		testkit.Check(t, server.SetDeadline(time.Now().Add(testkit.Patience)))
+		testkit.Check(t, server.SetDeadline(time.Now().Add(10*time.Second))) // a write that is held back must end
 		for range 3 {
 			if _, err := server.Write(make([]byte, 10_000)); err != nil {
 				return

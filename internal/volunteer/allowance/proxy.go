@@ -54,6 +54,7 @@ func NewProxy(outlet Outlet) (*Proxy, error) {
 	for _, name := range []string{"HTTP_PROXY", "HTTPS_PROXY", "http_proxy", "https_proxy"} {
 		p.Env = append(p.Env, name+"=http://"+login+"@"+listener.Addr().String())
 	}
+	p.Env = append(p.Env, "UV_CONCURRENT_DOWNLOADS=4") // its usual 50 buffers, filled at once, would outrun a speed limit
 	// Only this machine's own servers may be reached around it. The outlet heeds the other exceptions.
 	around := slices.DeleteFunc(strings.Split(cmp.Or(os.Getenv("NO_PROXY"), os.Getenv("no_proxy")), ","), func(host string) bool {
 		return strings.TrimSpace(host) != "localhost" && !net.ParseIP(strings.TrimSpace(host)).IsLoopback()
