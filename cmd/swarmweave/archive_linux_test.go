@@ -42,10 +42,10 @@ func TestAnArchivesScriptKeepsToItsLimit(t *testing.T) {
 	}
 }
 
-// revokeArchive returns what enrols one more with the same invite.
-func revokeArchive(t *testing.T) (enrol func(folder string) error) {
+func TestAnArchivesInviteCanBeWithdrawn(t *testing.T) {
+	t.Parallel()
 	dir, invite := inviteArchive(t)
-	enrol = func(folder string) error {
+	enrol := func(folder string) error {
 		_, err := peer.Enrol(t.Context(), peer.Config{
 			Dir: filepath.Join(dir, folder), Name: identity.ArchiveName, Invite: testkit.Must(identity.ParseInvite(invite)), Log: slog.New(slog.DiscardHandler),
 		})
@@ -53,19 +53,10 @@ func revokeArchive(t *testing.T) (enrol func(folder string) error) {
 	}
 	testkit.Check(t, enrol("first"))
 	id := identity.FormatID(testkit.Must(identity.Load(filepath.Join(dir, "first"))).ID)
-	wantAdvice(t, dir, "no invite was withdrawn", "An archive's invite cannot be", "revoke", id, "--and-its-invite", "--dir=run")
-	return enrol
-}
-
-func TestRevokingAnArchiveSaysThatItsInviteStays(t *testing.T) {
-	t.Parallel()
-	revokeArchive(t)
-}
-
-func TestAnArchivesInviteCanBeWithdrawn(t *testing.T) {
-	t.Parallel()
-	testkit.KnownBug(t, "an-archives-invite-outlasts-its-revoking", "the invite still enrols")
-	if revokeArchive(t)("second") == nil {
+	testkit.Must(swarmweave(t, dir, "revoke", id, "--and-its-invite", "--dir=run"))
+	if enrol("second") == nil {
 		t.Error("the invite still enrols")
 	}
+	invite = testkit.Must(swarmweave(t, dir, "invite", "--dir=run", "--archive"))
+	testkit.Check(t, enrol("third"))
 }

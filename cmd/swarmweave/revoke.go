@@ -20,7 +20,7 @@ type revokeCommand struct {
 	// Off by default, as honest newcomers may hold the same invite. Turn it on for a hostile peer, so that it cannot return
 	// with a new key. The gain was not measured, and it has no entry of its own in the journal; revoking is in
 	// journal/24-hostile-members.md.
-	AndItsInvite bool `help:"Also enrol nobody else with the invite that this volunteer used. Those who already have stay. An archive's cannot be withdrawn."`
+	AndItsInvite bool `help:"Also enrol nobody else with the invite that this volunteer or archive used. Those who already have stay."`
 	// Off by default, as it bans a name for good. Turn it on when the owner is at fault, and not one machine.
 	// There is no gain to measure (journal/216-persons.md).
 	Person bool `env:"-" help:"The name is a person's: revoke all their machines, and withdraw all their invites."`
@@ -43,7 +43,7 @@ func (c *revokeCommand) Run(ctx context.Context) error {
 	if c.AndItsInvite && revoked.Ticket == 0 {
 		return fmt.Errorf("%s is revoked, but no invite was withdrawn, as the roster does not have that peer, or no longer. Check the ID. "+
 			"If a volunteer returns with a new key, revoke that with --and-its-invite. "+
-			"An archive's invite cannot be withdrawn: whoever has it can enrol another archive", c.Peer)
+			"An archive that was given the run's own token has no invite", c.Peer)
 	}
 	if revoked.Name == "" {
 		fmt.Fprintf(os.Stderr, "Revoked %s. The roster does not have it, or no longer: check the ID.\n", c.Peer)

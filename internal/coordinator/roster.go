@@ -35,14 +35,8 @@ func (c *Coordinator) Enrol(ctx context.Context, request *pb.EnrolRequest) (*pb.
 	if err != nil {
 		return nil, err
 	}
-	if ticket, _ := c.authority.Pin().ReadTicket(request.Ticket); ticket.ID == identity.ArchiveTicket { // the ledger refuses a false one
-		if request.Name != identity.ArchiveName {
-			return nil, status.Error(codes.InvalidArgument, "this invite is for the run's archive: keep it private, and make one with `swarmweave invite`")
-		}
-		certificate, err := c.authority.SignArchive(who.PublicKey)
-		return &pb.EnrolReply{Certificate: certificate}, err
-	}
-	if err := identity.CheckName(request.Name); err != nil {
+	ticket, _ := c.authority.Pin().ReadTicket(request.Ticket) // the ledger refuses a false one
+	if err := identity.CheckNameFor(ticket.ID, request.Name); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	err = c.ledger.Enrol(ctx, request.Ticket, &pb.Volunteer{Id: identity.IDOf(who.PublicKey), Name: request.Name, Person: request.Person, PublicKey: who.PublicKey})
@@ -104,13 +98,13 @@ func (c *Coordinator) Revoke(ctx context.Context, request *pb.RevokeRequest) (*p
 	return volunteer, err
 }
 
-// connected lists the volunteers as their certificates show them. Those behind a relay come last, as it passes no ticket on.
+// connected lists those who enrolled as their certificates show them. Those behind a relay come last, as it passes no ticket on.
 func (c *Coordinator) connected() []*pb.Volunteer {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var all []*pb.Volunteer
 	for s := range c.sessions {
-		if s.name != identity.ArchiveName {
+		if s.name != identity.ArchiveName || s.ticket != 0 {
 			all = append(all, &pb.Volunteer{Id: s.id, Name: s.name, Ticket: s.ticket, Serial: s.serial})
 		}
 	}

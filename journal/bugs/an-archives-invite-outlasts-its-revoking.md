@@ -1,13 +1,15 @@
 # An archive's invite cannot be withdrawn
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **How it showed.** `revoke ID --and-its-invite` of an archive failed, and advised the same for the next key. A new archive joined with that invite.
 
 **Found by** a model testing `publish` and `volunteer` from outside.
 
-**Cause.** All such invites have one ticket ID, and `Coordinator.Enrol` signs for it without asking the ledger.
+**Cause.** `Coordinator.Enrol` signed for such an invite without asking the ledger.
 
-**Fix.** Only the advice is corrected: the message and `revoke -h` say that the invite stays. Withdrawing needs an ID for each invite, and archives in the roster.
+**Fix.** That case is gone: an archive enrols as a volunteer does, so the roster and its certificate name its invite.
 
-**Test.** `TestRevokingAnArchiveSaysThatItsInviteStays`. `TestAnArchivesInviteCanBeWithdrawn` is marked as expected to fail.
+**Test.** `TestAnArchivesInviteCanBeWithdrawn`.
+
+**Cost.** An archive's first start needs a ledger that takes writes.

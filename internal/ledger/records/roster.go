@@ -23,7 +23,7 @@ var ErrRefused = errors.New("enrolment refused")
 // Enrolling the same key again succeeds and uses nothing up.
 func (b *Book) Enrol(ctx context.Context, signedTicket []byte, volunteer *pb.Volunteer) error {
 	ticket, err := b.pin.ReadTicket(signedTicket)
-	if err = errors.Join(err, identity.CheckName(volunteer.Name)); err != nil {
+	if err = errors.Join(err, identity.CheckNameFor(ticket.ID, volunteer.Name)); err != nil {
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	if volunteer.Id != identity.IDOf(volunteer.PublicKey) {

@@ -32,7 +32,7 @@ func (a *Authority) SignPeer(key ed25519.PublicKey, name string, ticket, serial 
 	if len(key) != ed25519.PublicKeySize {
 		return nil, errors.New("a peer's key must be ed25519")
 	}
-	if err := CheckName(name); err != nil {
+	if err := CheckNameFor(ticket, name); err != nil {
 		return nil, err
 	}
 	certificate := template(key, Peer, name)
@@ -40,7 +40,7 @@ func (a *Authority) SignPeer(key ed25519.PublicKey, name string, ticket, serial 
 	return x509.CreateCertificate(nil, certificate, &x509.Certificate{}, key, a.key)
 }
 
-// SignArchive returns the certificate that makes the holder of key an archive of the run.
+// SignArchive returns the certificate that makes the holder of key an archive of the run, with no invite.
 func (a *Authority) SignArchive(key ed25519.PublicKey) ([]byte, error) {
 	return certify(a.key, key, Peer, ArchiveName)
 }

@@ -30,6 +30,17 @@ const (
 // ArchiveTicket is the ID of the tickets that enrol archives, and nothing else.
 const ArchiveTicket = 1
 
+// CheckNameFor says whether the ticket with this ID may enrol a peer of this name.
+func CheckNameFor(ticket uint64, name string) error {
+	if ticket != ArchiveTicket {
+		return CheckName(name)
+	}
+	if name != ArchiveName {
+		return errors.New("this invite is for the run's archive: keep it private, and make one with `swarmweave invite`")
+	}
+	return nil
+}
+
 // SignTicket returns a new ticket with these limits, as an Invite carries it.
 func (a *Authority) SignTicket(expires time.Time, maxUses uint32) []byte {
 	var id [8]byte
