@@ -19,7 +19,7 @@ func TestManyConnectionsTakeNoMoreThanTheLimit(t *testing.T) {
 		defer client.Close()
 		server := testkit.Must(listener.AcceptTCP())
 		defer server.Close()
-		testkit.Check(t, server.SetWriteBuffer(1)) // so a write waits for those before it to cross
+		testkit.Check(t, server.SetWriteBuffer(1))                           // so a write waits for those before it to cross
 		testkit.Check(t, server.SetDeadline(time.Now().Add(10*time.Second))) // a write that is held back must end
 		for range 3 {
 			if _, err := server.Write(make([]byte, 10_000)); err != nil {
