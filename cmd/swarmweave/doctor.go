@@ -9,7 +9,6 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/observe/doctor"
-	"github.com/commonweal/swarmweave/internal/peer"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
 )
 
@@ -22,8 +21,8 @@ type doctorCommand struct {
 }
 
 func (c doctorCommand) Run(ctx context.Context) (err error) {
-	config := peer.Config{Dir: c.Dir, Port: c.Port, Announce: c.Announce, Log: slog.New(slog.DiscardHandler)}
-	if config.Name, err = c.name(); err != nil {
+	config, err := c.sharedConfig(slog.New(slog.DiscardHandler))
+	if err != nil {
 		return err
 	}
 	if c.Invite != "" {

@@ -33,6 +33,13 @@ type volunteerFlags struct {
 	Dir  string `default:"swarmweave-peer" type:"relativepath" help:"Where to keep the peer's key, its socket and recent results."`
 	Name string `help:"What others see this peer as. The default is the machine's name."`
 	Port int    `default:"7400" help:"The TCP port for other peers; 0 picks a free one. It need not be open."`
+	// Off by default, as most machines have one way out. Set it to keep the peer to one of several. Its gain was not measured
+	// (journal/68-the-organisers-controls.md).
+	Bind net.IP `safeguard:"" placeholder:"IP" help:"Listen only at this address of the machine, and make all connections from it. The default is: any."`
+	// The two limits are off by default, as they slow rounds down and the peer already shares its line. Set them to keep a
+	// fixed part of the line free. Their gain was not measured (journal/24-hostile-members.md).
+	UpLimitMbit   float32 `safeguard:"" help:"Never upload faster than this."`
+	DownLimitMbit float32 `safeguard:"" help:"Never download faster than this."`
 	announceFlag
 }
 
@@ -44,6 +51,21 @@ type announceFlag struct {
 
 // Validate is called as the flags are read.
 func (f announceFlag) Validate() error { return dialback.CheckAnnounced(f.Announce) }
+
+const bytesPerMbit = 1e6 / 8
+
+var errNegativeSpeed = errors.New("speeds cannot be negative")
+
+func (f volunteerFlags) sharedConfig(log *slog.Logger) (config peer.Config, err error) {
+	config = peer.Config{
+		Dir: f.Dir, Bind: f.Bind, Port: f.Port, Announce: f.Announce, Log: log, UpLimit: f.UpLimitMbit * bytesPerMbit, DownLimit: f.DownLimitMbit * bytesPerMbit,
+	}
+	if min(f.UpLimitMbit, f.DownLimitMbit) < 0 {
+		return config, errNegativeSpeed
+	}
+	config.Name, err = f.name()
+	return config, err
+}
 
 func (f volunteerFlags) name() (string, error) {
 	if f.Name == "" {
@@ -65,17 +87,10 @@ type peerCommand struct {
 
 type peerFlags struct {
 	volunteerFlags
-	// Off by default, as most machines have one way out. Set it to keep the peer to one of several. Its gain was not measured
-	// (journal/68-the-organisers-controls.md).
-	Bind      net.IP `safeguard:"" placeholder:"IP" help:"Listen only at this address of the machine, and make all connections from it. The default is: any."`
-	AskRouter bool   `default:"true" negatable:"" help:"Behind NAT, ask the router to forward a port (NAT-PMP or UPnP), so as to aggregate too."`
+	AskRouter bool `default:"true" negatable:"" help:"Behind NAT, ask the router to forward a port (NAT-PMP or UPnP), so as to aggregate too."`
 	// Off by default, as a measured link is truer than a declared one. Give a guess to start from one, or 0 to spare the line
 	// an owner's work. Its gain was not measured (journal/01-the-design.md).
 	DeclaredMbit *float32 `help:"A first guess at the link's speed. 0 means: send my data, but aggregate nothing."`
-	// The two limits are off by default, as they slow rounds down and the peer already shares its line. Set them to keep a
-	// fixed part of the line free. Their gain was not measured (journal/24-hostile-members.md).
-	UpLimitMbit   float32 `safeguard:"" help:"Never upload faster than this."`
-	DownLimitMbit float32 `safeguard:"" help:"Never download faster than this."`
 	// Off by default, as the peer may then miss deadlines. Against other traffic it takes 15% of the uplink in place of 55%;
 	// what a household gains was not measured. Turn it on when others in the house suffer (journal/59-steering-an-uplink.md).
 	GiveWay  bool  `safeguard:"" help:"When others in the house upload, leave them most of the line and not just half. The peer may then miss deadlines."`
@@ -128,23 +143,19 @@ func (c peerFlags) run(ctx context.Context, config peer.Config, line *terminal.L
 
 // config checks the flags, and turns their units into bytes.
 func (c peerFlags) config(invite string, log *slog.Logger) (config peer.Config, err error) {
-	const mbit = 1e6 / 8
-	config = peer.Config{
-		Dir: c.Dir, Bind: c.Bind, Port: c.Port, Announce: c.Announce, AskRouter: c.AskRouter, Log: log,
-		UpLimit: c.UpLimitMbit * mbit, DownLimit: c.DownLimitMbit * mbit, GiveWay: c.GiveWay,
-		MemoryBytes: c.memoryBytes(heldPart), DiskBytes: int64(c.DiskMB) * 1e6, StageMemoryBytes: c.StageMemoryMB * 1e6,
+	if config, err = c.sharedConfig(log); err != nil {
+		return config, err
 	}
+	config.AskRouter, config.GiveWay = c.AskRouter, c.GiveWay
+	config.MemoryBytes, config.DiskBytes, config.StageMemoryBytes = c.memoryBytes(heldPart), int64(c.DiskMB)*1e6, c.StageMemoryMB*1e6
 	if c.DeclaredMbit != nil {
-		config.Declared = new(*c.DeclaredMbit * mbit)
+		config.Declared = new(*c.DeclaredMbit * bytesPerMbit)
 	}
 	if config.Invite, err = identity.ParseInvite(invite); err != nil {
 		return config, err
 	}
-	if config.Name, err = c.name(); err != nil {
-		return config, err
-	}
-	if min(c.UpLimitMbit, c.DownLimitMbit) < 0 || (c.DeclaredMbit != nil && *c.DeclaredMbit < 0) {
-		return config, errors.New("speeds cannot be negative")
+	if c.DeclaredMbit != nil && *c.DeclaredMbit < 0 {
+		return config, errNegativeSpeed
 	}
 	if c.MemoryMB < leastMemoryMB || c.Cores < 1 {
 		return config, fmt.Errorf("a peer needs --memory-mb %d and --cores 1, at least", leastMemoryMB)

@@ -53,9 +53,9 @@ func (d *diagnostics) Upload(stream pb.Diagnostics_UploadServer) error {
 }
 
 // Download lets the caller time its downlink.
-func (d *diagnostics) Download(_ *pb.DownloadRequest, stream pb.Diagnostics_DownloadServer) error {
+func (d *diagnostics) Download(request *pb.DownloadRequest, stream pb.Diagnostics_DownloadServer) error {
 	return d.try(stream.Context(), func(ctx context.Context) error {
-		speed.Pour(ctx, stream.Send)
+		speed.Pour(ctx, request.MostRate, stream.Send)
 		return nil
 	})
 }

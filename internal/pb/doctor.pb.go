@@ -238,7 +238,9 @@ func (x *UploadReply) GetRate() float64 {
 }
 
 type DownloadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The volunteer's limit in bytes a second, or 0.
+	MostRate      float64 `protobuf:"fixed64,1,opt,name=most_rate,json=mostRate,proto3" json:"most_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *DownloadRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DownloadRequest.ProtoReflect.Descriptor instead.
 func (*DownloadRequest) Descriptor() ([]byte, []int) {
 	return file_swarmweave_v1_doctor_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DownloadRequest) GetMostRate() float64 {
+	if x != nil {
+		return x.MostRate
+	}
+	return 0
 }
 
 type NeedsReply_Peer struct {
@@ -347,8 +356,9 @@ const file_swarmweave_v1_doctor_proto_rawDesc = "" +
 	"\x06Filler\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\fR\x05bytes\"!\n" +
 	"\vUploadReply\x12\x12\n" +
-	"\x04rate\x18\x01 \x01(\x01R\x04rate\"\x11\n" +
-	"\x0fDownloadRequest2\xd2\x01\n" +
+	"\x04rate\x18\x01 \x01(\x01R\x04rate\".\n" +
+	"\x0fDownloadRequest\x12\x1b\n" +
+	"\tmost_rate\x18\x01 \x01(\x01R\bmostRate2\xd2\x01\n" +
 	"\vDiagnostics\x12?\n" +
 	"\x05Needs\x12\x1b.swarmweave.v1.NeedsRequest\x1a\x19.swarmweave.v1.NeedsReply\x12=\n" +
 	"\x06Upload\x12\x15.swarmweave.v1.Filler\x1a\x1a.swarmweave.v1.UploadReply(\x01\x12C\n" +

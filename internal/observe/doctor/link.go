@@ -13,21 +13,22 @@ import (
 
 const mbit = 1e6 / 8
 
-func timeLink(ctx context.Context, diagnostics pb.DiagnosticsClient) (up, down float64, err error) {
+// timeLink keeps to the limits, in bytes a second, that are not 0.
+func timeLink(ctx context.Context, diagnostics pb.DiagnosticsClient, upLimit, downLimit float64) (up, down float64, err error) {
 	trial, cancel := context.WithTimeout(ctx, speed.Longest)
 	defer cancel()
 	upload, err := diagnostics.Upload(trial)
 	if err != nil {
 		return 0, 0, err
 	}
-	speed.Pour(trial, upload.Send)
+	speed.Pour(trial, upLimit, upload.Send)
 	reply, err := upload.CloseAndRecv()
 	if err != nil {
 		return 0, 0, err
 	}
 	trial, cancel = context.WithTimeout(ctx, speed.Longest)
 	defer cancel()
-	download, err := diagnostics.Download(trial, &pb.DownloadRequest{})
+	download, err := diagnostics.Download(trial, &pb.DownloadRequest{MostRate: downLimit})
 	if err != nil {
 		return 0, 0, err
 	}

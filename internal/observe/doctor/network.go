@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -27,7 +28,7 @@ const patience = 8 * time.Second
 
 // examineNetwork returns what the run needs, or nil if it could not be asked.
 func examineNetwork(ctx context.Context, config peer.Config, monthlyBytes int64, report func(Finding)) *pb.NeedsReply {
-	nearest := examineCoordinators(ctx, config.Invite, report)
+	nearest := examineCoordinators(ctx, config.Bind, config.Invite, report)
 	if nearest.err != nil {
 		return nil
 	}
@@ -44,7 +45,7 @@ func examineNetwork(ctx context.Context, config peer.Config, monthlyBytes int64,
 	if err != nil {
 		return refused(err)
 	}
-	conn, err := control.Dial(nearest.address, credentials.DialCoordinator())
+	conn, err := control.DialFrom(config.Bind, nearest.address, credentials.DialCoordinator())
 	if err != nil {
 		return refused(err)
 	}
@@ -56,7 +57,7 @@ func examineNetwork(ctx context.Context, config peer.Config, monthlyBytes int64,
 	}
 	report(Finding{Check: "invite", Grade: Good, Found: fmt.Sprintf("enrolled as %s (%s)", credentials.Name, identity.FormatID(credentials.ID))})
 
-	report(examinePeers(ctx, config.Invite, credentials, needs.RelayRate))
+	report(examinePeers(ctx, config.Bind, config.Invite, credentials, needs.RelayRate))
 
 	// A peer that runs has the port, and knows its link better. Filler would only slow its round.
 	if running, err := (trainer.Client{Socket: filepath.Join(config.Dir, trainer.SocketName)}).Status(call); err == nil {
@@ -73,7 +74,7 @@ func examineNetwork(ctx context.Context, config peer.Config, monthlyBytes int64,
 		}
 		defer month.Close()
 	}
-	if up, down, err := timeLink(ctx, diagnostics); err != nil {
+	if up, down, err := timeLink(ctx, diagnostics, float64(config.UpLimit), float64(config.DownLimit)); err != nil {
 		report(Finding{"link", Skipped, status.Convert(err).Message(), "Try again in a minute."})
 	} else {
 		report(judgeLink(up, down, min(speed.TopRate, control.WindowBytes/nearest.roundTrip.Seconds()), needs))
@@ -89,11 +90,11 @@ type greeting struct {
 }
 
 // examineCoordinators returns the nearest that answers, or if none does, one that failed.
-func examineCoordinators(ctx context.Context, invite identity.Invite, report func(Finding)) greeting {
+func examineCoordinators(ctx context.Context, source net.IP, invite identity.Invite, report func(Finding)) greeting {
 	greetings := make([]greeting, len(invite.Coordinators))
 	var all sync.WaitGroup
 	for i, address := range invite.Coordinators {
-		all.Go(func() { greetings[i] = greet(ctx, address, invite.Pin) })
+		all.Go(func() { greetings[i] = greet(ctx, source, address, invite.Pin) })
 	}
 	all.Wait()
 	nearest := slices.MinFunc(greetings, func(a, b greeting) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
@@ -111,7 +112,7 @@ func examineCoordinators(ctx context.Context, invite identity.Invite, report fun
 	return nearest
 }
 
-func greet(ctx context.Context, address string, pin identity.Pin) greeting {
+func greet(ctx context.Context, source net.IP, address string, pin identity.Pin) greeting {
 	failed := func(err error) greeting { return greeting{address, time.Hour, err} }
 	stranger, err := identity.NewStranger(pin)
 	if err != nil {
@@ -120,7 +121,7 @@ func greet(ctx context.Context, address string, pin identity.Pin) greeting {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	began := time.Now()
-	conn, err := link.Dial(ctx, nil, address)
+	conn, err := link.Dial(ctx, source, address)
 	if err != nil {
 		return failed(err)
 	}

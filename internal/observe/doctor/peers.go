@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // examinePeers dials a few of the run's peers. Only the conducting coordinator is sure to know of some, so it asks all.
-func examinePeers(ctx context.Context, invite identity.Invite, credentials *identity.Credentials, relayRate uint64) Finding {
+func examinePeers(ctx context.Context, source net.IP, invite identity.Invite, credentials *identity.Credentials, relayRate uint64) Finding {
 	stranger, err := identity.NewStranger(invite.Pin) // whom no peer takes for a neighbour
 	if err != nil {
 		return Finding{"peers", Skipped, err.Error(), "Try again."}
@@ -25,9 +26,9 @@ func examinePeers(ctx context.Context, invite identity.Invite, credentials *iden
 	var failures []error
 	for _, address := range invite.Coordinators {
 		all.Go(func() {
-			for _, peer := range peersKnownTo(ctx, address, credentials) {
+			for _, peer := range peersKnownTo(ctx, source, address, credentials) {
 				all.Go(func() {
-					err := link.Knock(ctx, stranger.DialPeer(peer.Id), peer.Address)
+					err := link.Knock(ctx, source, stranger.DialPeer(peer.Id), peer.Address)
 					mu.Lock()
 					defer mu.Unlock()
 					if failures = append(failures, err); err == nil {
@@ -41,8 +42,8 @@ func examinePeers(ctx context.Context, invite identity.Invite, credentials *iden
 	return judgePeers(failures, relayRate)
 }
 
-func peersKnownTo(ctx context.Context, address string, credentials *identity.Credentials) []*pb.NeedsReply_Peer {
-	conn, err := control.Dial(address, credentials.DialCoordinator())
+func peersKnownTo(ctx context.Context, source net.IP, address string, credentials *identity.Credentials) []*pb.NeedsReply_Peer {
+	conn, err := control.DialFrom(source, address, credentials.DialCoordinator())
 	if err != nil {
 		return nil
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"strconv"
 	"strings"
 
 	"google.golang.org/grpc/status"
@@ -17,12 +16,12 @@ import (
 
 // examinePort stands in for the peer while a coordinator dials it.
 func examinePort(ctx context.Context, coordinator pb.CoordinatorClient, credentials *identity.Credentials, config peer.Config) Finding {
-	listener, err := net.Listen("tcp", ":"+strconv.Itoa(config.Port))
+	listener, err := net.Listen("tcp", (&net.TCPAddr{IP: config.Bind, Port: config.Port}).String())
 	if err != nil {
 		return Finding{"port", Failure, err.Error(), "Stop what uses it, or choose another with --port."}
 	}
 	port := listener.Addr().(*net.TCPAddr).Port
-	reply, err := dialback.StandIn(ctx, listener, credentials, coordinator, dialback.Offer(ctx, port, nil, config.Announce))
+	reply, err := dialback.StandIn(ctx, listener, credentials, coordinator, dialback.Offer(ctx, port, config.Bind, config.Announce))
 	if err != nil {
 		return Finding{"port", Skipped, status.Convert(err).Message(), "Try again in a minute."}
 	}

@@ -58,9 +58,9 @@ func dial(ctx context.Context, dialer *net.Dialer, address string, proxy *url.UR
 }
 
 // Knock shakes hands with the peer at an address, and hangs up.
-func Knock(ctx context.Context, config *tls.Config, address string) error {
+func Knock(ctx context.Context, source net.IP, config *tls.Config, address string) error {
 	_, _, err := race(ctx, waysOf(address, netip.Addr{}, isOnOwnNetwork), func(ctx context.Context, way string) (net.Conn, error) {
-		conn, err := Dial(ctx, nil, way)
+		conn, err := Dial(ctx, source, way)
 		if err == nil {
 			defer conn.Close()
 			err = tls.Client(backlog.Ration(conn), config).HandshakeContext(ctx)

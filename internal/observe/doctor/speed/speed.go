@@ -25,9 +25,12 @@ const (
 	burstBytes  = 1 << 20 // the largest message that a coordinator takes
 )
 
-// Pour sends filler until the other end has had enough.
-func Pour(ctx context.Context, send func(*pb.Filler) error) {
+// Pour sends filler until the other end has had enough, within a volunteer's limit unless that is 0.
+func Pour(ctx context.Context, mostRate float64, send func(*pb.Filler) error) {
 	filler, limit := &pb.Filler{Bytes: make([]byte, fillerBytes)}, rate.NewLimiter(TopRate, burstBytes)
+	if 0 < mostRate && mostRate < TopRate {
+		limit = rate.NewLimiter(rate.Limit(mostRate), 2*fillerBytes)
+	}
 	for limit.WaitN(ctx, fillerBytes) == nil && send(filler) == nil {
 		continue
 	}
