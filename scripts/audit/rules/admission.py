@@ -9,31 +9,33 @@ RESIGNED = {"left", "revoked", "suspended", "wrong_recipe", "resting"}
 
 
 def contributors(record, stage, step):
-    return {m["name"] for m in record.receipts.get((stage, step), {}).get("members") or [] if m["weight"]}
+    return {m["id"] for m in record.receipts.get((stage, step), {}).get("members") or [] if m["weight"]}
 
 
 def enough_weight(record):
-    """The members must be as many as those of the last step that are missing, and have not resigned."""
+    """The members with a weight must be as many as those of the last step that are missing, and have not resigned."""
     for r in record.commits:
-        missing = {d["name"] for d in r.get("dropped", []) if d["reason"] not in RESIGNED}
+        missing = {d["id"] for d in r.get("dropped", []) if d["reason"] not in RESIGNED}
         missing &= contributors(record, r["stage"], r["step"] - 1)
-        has_batch = 0 < r.get("microbatches", 0) >= 2 * r.get("lost_microbatches", 0)
-        if len(r["members"]) < len(missing) and not has_batch:
-            yield f"{key(r)} commits with {len(r['members'])} members, and without {sorted(missing)}"
+        present = contributors(record, r["stage"], r["step"])
+        has_batch = present and 0 < r.get("microbatches", 0) >= 2 * r.get("lost_microbatches", 0)
+        if len(present) < len(missing) and not has_batch:
+            yield f"{key(r)} commits with {len(present)} contributors, and without {sorted(record.names[peer] for peer in missing)}"
 
 
 def short_steps_wait(record):
     """Such a step aborts only at its deadline, and never for peers that were gone at an earlier abort.
     A restored ledger may have had the round open for a time. A receipt's word can only convict."""
     for r in record.receipts.values():
-        if "a step needs half" not in r.get("aborted", ""):
+        if "contributors made the deadline" not in r.get("aborted", ""):
             continue
         sent = [c["sent_at"] for c in record.calls if c["op"] == "average" and c["step"] == r["step"]]
         sent += [clock["started_at"] for clock in record.entries["inherited"] if clock["step"] == r["step"]]
         seen_s = record.known_at[key(r)] - min(sent) if key(r) in record.known_at else DEADLINE_S
         if min(seen_s, r["elapsed_s"] + ROUNDED_S) < DEADLINE_S:
             yield f"{key(r)} was aborted before its deadline"
-        last = set()
+        has_begun = any(c["stage"] == r["stage"] and c["step"] < r["step"] for c in record.commits)
+        last = set() if has_begun else {c["name"] for c in record.calls}  # until then, whoever has a trainer votes
         for step in range(r["step"] - VOTING_STEPS, r["step"]):
             earlier = record.receipts.get((r["stage"], step), {})
             last |= {name for name, at in list(record.hand_ins) if at == step and record.hand_ins[name, at]}

@@ -9,7 +9,9 @@ def nothing_lost(record):
         if lost := [step for step, at in record.known_at.items() if at < listing["asked_at"] and step not in listed]:
             yield f"{listing['name']} answered without the confirmed {lost[-1]}"
     for r in record.commits:
-        holders = sum(not m.get("unconfirmed") for m in r["members"])
+        began, ended = record.known_at.get((r["stage"], r["step"] - 1), 0), record.known_at.get(key(r), 0)
+        full = {name for span in record.entries["full"] if span["from"] < ended and began < span["to"] for name in span["names"]}
+        holders = sum(not m.get("unconfirmed") and m["name"] not in full for m in r["members"])
         if (kept := sum(m.get("on_disk", False) for m in r["members"])) < max(1, min(3, holders)):
             yield f"{key(r)} was confirmed with {len(r['members'])} members, but on {kept} disks"
 

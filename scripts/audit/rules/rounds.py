@@ -122,6 +122,14 @@ def clock_starts(calls):
     return [c["accepted_at"] for c in calls if not c.get("early")] or sorted(c["accepted_at"] for c in calls)[-1:]
 
 
+def opened_at(record, receipt, start):
+    """A stage that has fewer than three peers opens no round while its archive is away, and nor do the others of its pipeline."""
+    stages = range(record.settings.stages) if record.settings.microbatches else [receipt["stage"]]
+    if all(len(record.placed(receipt["plan"], stage)) >= 3 for stage in stages):
+        return start
+    return max([start, *(away["to"] for away in record.entries["archive_away"] if away["from"] < record.decided_at.get(key(receipt), 0))])
+
+
 def waits(record):
     """Yields each commit that no election or attrition disturbed, and its time from the first member's hand-in."""
     disturbances = record.entries["election"] + record.entries["attrition"]
@@ -129,7 +137,7 @@ def waits(record):
         accepted = clock_starts(c for m in r["members"] for c in record.sent(r, m))
         before = record.known_at.get((r["stage"], r["step"] - 1))
         if accepted and before and key(r) in record.known_at:
-            start, end = max(min(accepted), before), record.known_at[key(r)]
+            start, end = opened_at(record, r, max(min(accepted), before)), record.known_at[key(r)]
             if not any(e["from"] < end and start < e["to"] for e in disturbances):
                 yield r, end - start
 
@@ -146,7 +154,7 @@ def decision_times(record):
         calls += [c for m in r["members"] or [] for c in record.sent(r, m)]
         if accepted := clock_starts(calls):
             resumed = [halt["to"] for halt in record.entries["halt"] if halt["step"] == step]  # no clock runs in a pause
-            start = max(min(accepted), record.decided_at.get((stage, step - 1), 0), *resumed)
+            start = opened_at(record, r, max(min(accepted), record.decided_at.get((stage, step - 1), 0), *resumed))
             yield r, time_with_a_leader(record, start, max(start, record.decided_at.get((stage, step), start)))
 
 
@@ -242,9 +250,16 @@ def has_moved_on(record, receipt, name):
     )
 
 
+def took_work_along(record, step, suspects):
+    """Says whether one of them was dropped from a step after its trainer had done a task of it."""
+    dropped = {d["name"] for (_, at), r in record.receipts.items() if at == step for d in r.get("dropped", [])}
+    calls = {c["id"] for c in record.calls if c["step"] == step and c["name"] in dropped & set(suspects)}
+    return any(task["call"] in calls for task in record.entries["task"])
+
+
 def nobody_else_is_dropped(record):
     """Is fewest_dropped for several stages. A step may abort if only the suspects have any weight in some stage:
-    a pipeline may give them all its microbatches."""
+    a pipeline may give them all its microbatches. It must if a suspect has taken microbatches along."""
     for span in record.entries["only_costs"]:
         for r in record.within(span):
             stages = range(record.settings.stages) if record.settings.microbatches else [r["stage"]]
@@ -252,7 +267,7 @@ def nobody_else_is_dropped(record):
             weighed = all(any(c["weight"] for name in of for c in record.hand_ins[name, r["step"]]) for of in others.values())
             missing = others[r["stage"]] - {m["name"] for m in r["members"] or []}
             missing = {name for name in missing if not has_moved_on(record, r, name)}
-            if missing and (weighed or not r.get("aborted")):
+            if missing and not (r.get("aborted") and (not weighed or took_work_along(record, r["step"], span["suspects"]))):
                 yield f"{key(r)} went without {sorted(missing)}: {r.get('aborted') or r.get('dropped')}"
 
 

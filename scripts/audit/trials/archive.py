@@ -165,21 +165,33 @@ def await_states(s, step):
     time.sleep(1)  # for the saves that the last replies asked for
 
 
+def go_on_without_it(s, steps):
+    """Only a stage of fewer than three peers may wait for the archive, and status must say so."""
+    until = last_step(s) + steps
+
+    def waits_by_right():
+        plan = max(s.record["plan"], key=lambda plan: plan["version"])
+        return any(sum(map(len, groups)) < 3 for groups in plan["stages"]) and s.overview()["health"]["verdict"] == "stalled"
+
+    wait_for(f"step {until}", lambda: last_step(s) >= until or waits_by_right())
+
+
 def the_archive_loses_its_files(s):
-    """While it is down no step waits, and status warns. Its files are then damaged, or gone."""
+    """While it is down no stage of three waits, and status warns. Its files are then damaged, or gone."""
     for wipe in (False, True):
-        s.archive.kill()
-        with s.may_drop([], 0) if s.settings.stages == 1 else s.during("calm"):
-            s.await_steps(3)
-            wait_for("a warning", lambda: "warning" in summary(s))
-        for path in (path for path in s.archive.dir.glob("*/*") if path.is_file()):
-            with open(path, "r+b") as file:
-                file.write(b"bit rot")
-        with contextlib.suppress(RuntimeError):
-            export(s)  # it must fail, or else be right
-        if wipe:
-            s.archive.swap_disk()
-        s.archive.start()
+        with s.during("archive_away"):
+            s.archive.kill()
+            with s.may_drop([], 0) if s.settings.stages == 1 else s.during("calm"):
+                go_on_without_it(s, 3)
+                wait_for("a warning", lambda: "warning" in summary(s))
+            for path in (path for path in s.archive.dir.glob("*/*") if path.is_file()):
+                with open(path, "r+b") as file:
+                    file.write(b"bit rot")
+            with contextlib.suppress(RuntimeError):
+                export(s)  # it must fail, or else be right
+            if wipe:
+                s.archive.swap_disk()
+            s.archive.start()
         await_copy(s)
         wait_for("a model in the archive", lambda: "export_step" in summary(s))
         export(s)
@@ -198,8 +210,8 @@ def the_archive_sleeps_fills_up_and_forgets(s):
         s.archive.start()
 
     for fault in (s.archive.asleep, s.archive.full_disk, old_disk):
-        with fault():
-            s.await_steps(20)
+        with s.during("archive_away"), fault():
+            go_on_without_it(s, 20)
         with at_rest(s) as last:
             wait_for(f"the archive to have step {last}", lambda last=last: summary(s).get("export_step") == last)
             export(s)

@@ -51,6 +51,8 @@ def a_returning_archive_objects(s):
     """While it is off, the only member spoils one update, in every replay too, until that is settled. The run must pause, and go back."""
     (member,) = s.trainers
     run_the_script(s)
+    s.archive.process.terminate()  # a lone member waits for an archive that has not said goodbye
+    wait_for("the archive to leave", s.archive.crashed)
     s.archive.kill()
     member.believed, member.spoils_step = True, last_step(s) + 2 * INTERVAL
     s.note("faulty_alone", {"name": member.peer.name, "after": member.spoils_step, "unwatched": True})

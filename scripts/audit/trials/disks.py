@@ -56,7 +56,7 @@ def full_disks(s):
     """They may cost their own peers a step, but not the others their time: retries earn none here."""
     first = s.receipts(last=1)[0]["step"]
     for full in (s.trainers[3:5], s.trainers[2:]):
-        with contextlib.ExitStack() as disks:
+        with s.during("full", names=[t.peer.name for t in full]), contextlib.ExitStack() as disks:
             for trainer in full:
                 disks.enter_context(trainer.peer.full_disk())
             for _ in range(4):
