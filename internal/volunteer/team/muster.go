@@ -128,11 +128,22 @@ func (m *muster) reconcile(held []*call) []verdict {
 	switch catching := m.firstOfEach(isCatchUp); {
 	case len(catching) == len(held):
 		return m.join(catching)
+	case len(catching) > 0 && m.areLevel(held): // a refusal would have the others catch up, and these be refused in turn
+		return []verdict{{calls: m.take(isCatchUp), reply: &trainer.Reply{Current: true}}}
 	case slices.ContainsFunc(held, func(c *call) bool { return c.State != nil || c.Op != trainer.OpAverage }):
 		return []verdict{outOfStep(m.take(func(c *call) bool { return !isCatchUp(c) }))}
 	}
 	// Trainers that only average may have begun at different steps. The earlier one is over, and they will meet.
 	return m.join(m.like(slices.MinFunc(held, func(a, b *call) int { return cmp.Compare(a.Step, b.Step) })))
+}
+
+// areLevel reports whether the calls are all on one state, and none hands in microbatches that another's trainer has given up.
+func (m *muster) areLevel(calls []*call) bool {
+	first := calls[0].purpose()
+	return !m.doubted && !slices.ContainsFunc(calls, func(c *call) bool {
+		p := c.purpose()
+		return !p.hasState || p.stage != first.stage || p.after != first.after || p.history != first.history || p.op == trainer.OpAverage && m.sharers[p.step] > 0
+	})
 }
 
 // join makes one request of some waiting calls.

@@ -115,3 +115,19 @@ func TestMicrobatchesFollowTheTrainersSpeedsAndComeBackToTheirOwn(t *testing.T) 
 		t.Errorf("they have finished %d and %d, and forgotten %d", quick, slow, forgotten)
 	}
 }
+
+func TestOneTrainersNeedlessCatchUpCostsTheOthersNothing(t *testing.T) {
+	m := newMuster(2)
+	asks(t, m, 0, on(3, "catch_up", 0), "")
+	asks(t, m, 1, on(3, "average", 4), "0: current")
+	asks(t, m, 0, on(3, "catch_up", 0), "0: current")
+	asks(t, m, 0, on(3, "average", 4), "0: average 4, 1: average 4")
+
+	asks(t, m, 0, on(4, "pipeline", 5), "")
+	asks(t, m, 1, on(4, "pipeline", 5), "0: pipeline 5, 1: pipeline 5")
+	asks(t, m, 1, on(4, "average", 5), "")
+	asks(t, m, 0, on(4, "catch_up", 0), "1: stale") // its microbatches are lost
+	asks(t, m, 1, on(4, "catch_up", 0), "0: catch_up 0, 1: catch_up 0")
+	asks(t, m, 1, on(4, "catch_up", 0), "")
+	asks(t, m, 0, on(4, "pipeline", 5), "1: current")
+}
