@@ -6,12 +6,16 @@ import (
 	"encoding/json"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/observe/page"
 	"github.com/commonweal/swarmweave/internal/observe/view"
+	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/local"
 	"github.com/commonweal/swarmweave/trainer"
 )
@@ -87,21 +91,26 @@ func (c *Coordinator) status(context.Context) (Status, error) {
 	return status, nil
 }
 
-// receipts reads the last steps of each stage, or with 0 all that are kept.
+// receipts reads the last steps of each stage, or with 0 all that are kept. Each read may cross an ocean, so no stage waits for another.
 func (c *Coordinator) receipts(ctx context.Context, last uint64) ([]*trainer.Receipt, error) {
+	byStage := make([][]*pb.Receipt, c.ledger.Settings().Stages)
+	var reading errgroup.Group
+	for stage := range uint32(len(byStage)) {
+		reading.Go(func() (err error) {
+			var from uint64
+			if newest, err := c.ledger.LastReceipt(ctx, stage); err == nil && last > 0 {
+				from = newest.Step - min(newest.Step, last-1)
+			}
+			byStage[stage], err = c.ledger.Receipts(ctx, stage, from)
+			return err
+		})
+	}
+	if err := reading.Wait(); err != nil {
+		return nil, err
+	}
 	all := []*trainer.Receipt{}
-	for stage := range c.ledger.Settings().Stages {
-		var from uint64
-		if newest, err := c.ledger.LastReceipt(ctx, stage); err == nil && last > 0 {
-			from = newest.Step - min(newest.Step, last-1)
-		}
-		receipts, err := c.ledger.Receipts(ctx, stage, from)
-		if err != nil {
-			return nil, err
-		}
-		for _, receipt := range receipts {
-			all = append(all, view.Receipt(receipt))
-		}
+	for _, receipt := range slices.Concat(byStage...) {
+		all = append(all, view.Receipt(receipt))
 	}
 	return all, nil
 }

@@ -115,3 +115,16 @@ func TestABackupOfAKeptFolderIsNotThatOfWhoeverHasItsAddress(t *testing.T) {
 		wantSteps(t, steps, trial)
 	}
 }
+
+// A coordinator hangs up on a copy that nobody reads.
+func TestABackupIsCopiedWhileItsCallerIsBusy(t *testing.T) {
+	t.Parallel()
+	leader, _, _ := lead(newRun(t, 1))
+	path := filepath.Join(t.TempDir(), "backup")
+	testkit.Must(backup(t.Context(), leader.config.Dir, path, func(*folder) bool { return true }, func() {
+		eventually(t, "the backup written", func() bool {
+			_, err := os.Stat(path)
+			return err == nil
+		})
+	}))
+}
