@@ -51,7 +51,7 @@ LIES = {
     rounds.one_plan: lambda e, call, r: r.update(plan=r["plan"] + 1),
     rounds.barred_never_count: lambda e, call, r: e.update(barred=[ALWAYS | {"name": call["name"]}]),
     admission.enough_weight: lambda e, call, r: all_too_slow(r),
-    admission.short_steps_wait: lambda e, call, r: r.update(aborted="a step needs half", dropped=[]),
+    admission.short_steps_wait: lambda e, call, r: r.update(aborted="only 1 of 3 contributors made the deadline", dropped=[]),
     guests.only_own: lambda e, call, r: r.update(guests=r["members"][:1]),
     guests.owners_can_be_dialled: lambda e, call, r: e.update(behind_nat=[c["name"] for c in e["call"]]),
     guests.revoked_own_nothing: lambda e, call, r: e.update(barred=[ALWAYS | {"name": c["name"]} for c in e["call"]]),
