@@ -70,8 +70,8 @@ func backup(ctx context.Context, dir, path string, mayRun func(*folder) bool, ta
 			"start the other coordinators, or stop this one to back up what its disk holds", err)
 	}
 	defer response.Body.Close()
-	written := make(chan error, 1)
-	go func() { written <- f.writeBackup(path, bufio.NewReader(response.Body)) }() // the coordinator waits only seconds for a reader
+	written, copied := make(chan error, 1), bufio.NewReader(response.Body)
+	go func() { written <- f.writeBackup(path, copied) }() // the coordinator waits only seconds for a reader
 	taken()
 	return true, <-written
 }
