@@ -82,8 +82,5 @@ func (f controlFlags) change(ctx context.Context, change controls.Change, effect
 		return nil
 	}
 	fmt.Printf("%s step %d.\n", effect, fromStep)
-	if change.Edition != nil && change.Edition.Code != nil {
-		fmt.Println("It comes later if no checkpoint can be made of the step before.")
-	}
 	return nil
 }

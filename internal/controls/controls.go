@@ -32,8 +32,6 @@ type Change struct {
 	BackTo  *uint64  `json:"back_to,omitempty"`
 	// Begins is the leader's word that the edition which is coming has its checkpoint.
 	Begins *pb.Edition `json:"-"`
-	// Later is the leader's word on whether that edition must wait for another step.
-	Later *bool `json:"-"`
 	// Waivers let stages roll back. The next change withdraws any that has not been used.
 	Waivers []Waiver `json:"waivers,omitempty"`
 	// Withdraws takes back the waivers of a command that has failed, and no other's.
@@ -120,7 +118,7 @@ func (c Change) After(old *pb.Controls) *pb.Controls {
 		next.Objections = append(slices.DeleteFunc(slices.Clone(next.Objections), isReplaced), marked(c.Objection, true))
 		next.State = cmp.Or(next.State, pb.Controls_STATE_PAUSED)
 	}
-	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Begins != nil || c.Later != nil {
+	if next.BackedUp, next.BackingUp = c.pinned(old), c.reserved(old); c.isOfABackup() || c.Objection != nil || c.Begins != nil {
 		next.Waivers = old.GetWaivers() // these are not the organiser's doing, and withdraw nothing
 	} else if len(c.Withdraws) > 0 {
 		next.Waivers = slices.DeleteFunc(slices.Clone(old.GetWaivers()), c.withdraws)

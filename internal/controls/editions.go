@@ -8,8 +8,8 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 )
 
-// An edition begins on a checkpoint. So no replay needs two of them, and a rewind can give up just the steps of a bad one.
-// It is first only coming, which halts the run. The leader has it begin once the ledger has the last step's checkpoint.
+// An edition begins at its halt, on a settled checkpoint. So no replay needs two of them, and a rewind can give up just the
+// steps of a bad one. It is first only coming, which halts the run until the leader has it begin, or the organiser calls it off.
 
 // Every plan lists them all.
 const mostEditions = 1000
@@ -23,6 +23,8 @@ type Edition struct {
 	// RecipeFrom is a peer's ID or name. A coordinator looks the Author up by it.
 	RecipeFrom string `json:"recipe_from,omitempty"`
 	Author     uint64 `json:"-"`
+	// ID is drawn by a coordinator.
+	ID uint64 `json:"-"`
 }
 
 // EditionOf returns the one of a number, or nil if the controls have none such.
@@ -53,7 +55,7 @@ func (c Change) changeEdition(next *pb.Controls) {
 		if code == nil {
 			code = cmp.Or(next.Coming, next.Edition).GetCode()
 		}
-		next.Coming = &pb.Edition{Number: uint64(len(next.Editions)) + 1, Code: code, Author: c.Edition.Author}
+		next.Coming = &pb.Edition{Number: uint64(len(next.Editions)) + 1, Code: code, Author: c.Edition.Author, Id: c.Edition.ID}
 		next.Editions = append(slices.Clone(next.Editions), next.Coming)
 	case c.BackTo != nil && *c.BackTo == next.Edition.GetNumber():
 		next.Coming = nil
@@ -66,13 +68,10 @@ func (c Change) changeEdition(next *pb.Controls) {
 		all := slices.Compact(append(slices.Clone(next.Boundaries), c.Begins.FirstStep-1))
 		next.Boundaries = all[max(0, len(all)-mostBoundaries):]
 	}
-	next.ComingLater = next.Coming != nil && *cmp.Or(c.Later, &next.ComingLater)
 }
 
 // IsChanging reports whether the run halts for an edition. The controls may be nil.
-func IsChanging(controls *pb.Controls) bool {
-	return controls.GetComing() != nil && !controls.ComingLater
-}
+func IsChanging(controls *pb.Controls) bool { return controls.GetComing() != nil }
 
 // Beginning is the change by which the edition that is coming holds from a step.
 func Beginning(controls *pb.Controls, firstStep uint64) Change {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -46,6 +47,9 @@ func (c *Coordinator) changeControls(ctx context.Context, change controls.Change
 	}
 	if err := c.vet(ctx, change); err != nil {
 		return 0, err
+	}
+	if change.Edition != nil {
+		change.Edition.ID = rand.Uint64()
 	}
 	after := change.After
 	if before.Version == 0 {

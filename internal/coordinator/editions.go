@@ -12,6 +12,7 @@ import (
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/controls"
+	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/transport/identity"
@@ -25,7 +26,7 @@ func (c *Coordinator) checkEdition(ctx context.Context, who identity.Party, run,
 			return refusal, err
 		}
 	}
-	if !wasOfAnother(theirs) || len(theirs.Stages) == 0 {
+	if theirs.Since == nil || *theirs.Since == theirs.Edition || len(theirs.Stages) == 0 {
 		return nil, nil
 	}
 	earlier, stage := run, theirs.Stages[0].Stage
@@ -39,8 +40,10 @@ func (c *Coordinator) checkEdition(ctx context.Context, who identity.Party, run,
 	return nil, err
 }
 
-func wasOfAnother(theirs *pb.Recipe) bool {
-	return theirs.Since != nil && *theirs.Since != theirs.Edition
+// wasOfAnother takes the settings of the trainer's edition. While there are none it has accepted nobody, so
+// a trainer that names its number was of one that a restore has lost.
+func wasOfAnother(theirs, kept *pb.Recipe) bool {
+	return theirs.Since != nil && (*theirs.Since != theirs.Edition || len(kept.Stages) == 0)
 }
 
 // settleEdition returns the settings of a trainer's edition, once it has had its say on them.
@@ -56,8 +59,9 @@ func (c *Coordinator) settleEdition(ctx context.Context, who identity.Party, run
 			return nil, nil, err
 		}
 	}
-	isAuthor := who.ID == edition.Author && !wasOfAnother(theirs) // the script that was running at its peer is not the new one
+	var isAuthor bool
 	kept, err = c.changeSettings(ctx, edition, run, func(kept *pb.Recipe) (merged *pb.Recipe) {
+		isAuthor = who.ID == edition.Author && !wasOfAnother(theirs, kept) // the script that was running at its peer is not the new one
 		merged, refusal = recipe.MergeSettings(kept, theirs, who.Name, isAuthor)
 		return merged
 	})
@@ -65,7 +69,7 @@ func (c *Coordinator) settleEdition(ctx context.Context, who identity.Party, run
 		return nil, refusal, err
 	}
 	reply.Awaited = len(unsettled(kept, theirs)) > 0
-	if reply.Awaited && wasOfAnother(theirs) && edition.Author != 0 {
+	if reply.Awaited && wasOfAnother(theirs, kept) && edition.Author != 0 {
 		return nil, errors.New("the organiser has changed the recipe: start the run's new script"), nil
 	}
 	if isAuthor {
@@ -107,7 +111,7 @@ func (c *Coordinator) vote(ctx context.Context, who identity.Party, edition *pb.
 			return err
 		}
 		poll := recipe.Poll{
-			Now: time.Now(), ID: who.ID, Name: who.Name, RunsCode: bytes.Equal(theirs.Code, edition.Code),
+			Now: time.Now(), ID: who.ID, Name: who.Name, RunsCode: bytes.Equal(theirs.Code, edition.Code), IsFresh: !wasOfAnother(theirs, kept),
 			Members: members, Plan: plan, IsNew: !begun && members == nil, IsRevoked: c.isRevoked,
 		}
 		if _, err := c.changeSettings(ctx, edition, run, func(kept *pb.Recipe) *pb.Recipe { return poll.Vote(kept, stage) }); err != nil {
@@ -117,9 +121,9 @@ func (c *Coordinator) vote(ctx context.Context, who identity.Party, edition *pb.
 	return nil
 }
 
-// unsettledStages lists those that have no settings yet, for the present edition and the coming one. A run without recipes needs none.
-func (c *Coordinator) unsettledStages(ctx context.Context, latest *pb.Controls) (map[uint64][]uint32, error) {
-	stages := map[uint64][]uint32{}
+// openPolls has those of the present edition and the coming one, by number. A run without recipes needs no settings.
+func (c *Coordinator) openPolls(ctx context.Context, latest *pb.Controls) (map[uint64]conductor.Poll, error) {
+	polls := map[uint64]conductor.Poll{}
 	for _, number := range []uint64{latest.GetEdition().GetNumber(), latest.GetComing().GetNumber()} {
 		if number == 0 {
 			continue
@@ -128,24 +132,26 @@ func (c *Coordinator) unsettledStages(ctx context.Context, latest *pb.Controls) 
 		if err != nil {
 			return nil, err
 		}
+		poll := conductor.Poll{Votes: kept.GetVotes()}
 		for _, stage := range unsettled(kept, cmp.Or(c.ledger.LastRecipe(), &pb.Recipe{})) {
-			stages[number] = append(stages[number], stage.Stage)
+			poll.Stages = append(poll.Stages, stage.Stage)
 		}
+		polls[number] = poll
 	}
-	return stages, nil
+	return polls, nil
 }
 
-// beginEdition brings the one that is coming into force, or puts it off by a step, if that is due.
+// beginEdition brings the one that is coming into force, if that is due.
 func (c *Coordinator) beginEdition(t *term) {
 	c.mu.Lock()
-	change, isDue := t.conductor.EditionChange(time.Now())
+	change, isDue := t.conductor.Beginning()
 	c.mu.Unlock()
 	if !isDue {
 		return
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, ledgerTimeout)
 	defer cancel()
-	if _, err := c.ledger.ChangeControls(ctx, change.After); err == nil && change.Begins != nil { // or else the next try may do better
+	if _, err := c.ledger.ChangeControls(ctx, change.After); err == nil { // or else the next try may do better
 		c.log.Info("an edition begins", "number", change.Begins.Number, "first_step", change.Begins.FirstStep)
 	}
 }

@@ -285,10 +285,10 @@ func (c *Coordinator) plan(t *term) {
 		var survey *survey.Survey
 		latest := c.controls(t.ctx)
 		c.tendCheckpoints(t)
-		unsettled, unread := c.unsettledStages(t.ctx, latest)
+		polls, unread := c.openPolls(t.ctx, latest)
 		c.drive(t, func(now time.Time) {
 			if unread == nil {
-				t.conductor.AwaitSettings(unsettled)
+				t.conductor.AwaitSettings(polls)
 			}
 			t.conductor.Control(latest)
 			survey = t.conductor.Survey(now)

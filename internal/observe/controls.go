@@ -3,6 +3,9 @@ package observe
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -12,18 +15,34 @@ import (
 func (r *Record) deadlineS() float64 { return controls.Deadline(r.settings, r.lastPlan).Seconds() }
 
 // halt is the health of a run whose stages have all reached the step at which the organiser holds it, or nil.
-func (r *Record) halt(hindmostStep uint64) *Health {
+func (r *Record) halt(now time.Time, hindmostStep uint64) *Health {
 	switch {
 	case !controls.Halts(r.lastPlan) || hindmostStep < r.lastPlan.FirstStep:
 		return nil
 	case r.lastPlan.Controls.State == pb.Controls_STATE_RUNNING:
-		return &Health{Paused, []string{fmt.Sprintf("Edition %d begins with step %d, once the last step has a checkpoint. If the trainers cannot make one, "+
-			"`swarmweave rewind` to an earlier one, or call it off with `swarmweave set --edition %d`.",
-			r.lastPlan.Controls.Coming.Number, hindmostStep, r.lastPlan.Controls.Edition.GetNumber())}}
+		return r.haltForEdition(now, hindmostStep)
 	case r.lastPlan.Controls.State == pb.Controls_STATE_PAUSED:
 		return &Health{Paused, []string{fmt.Sprintf("Trainers wait before step %d until `swarmweave resume`.", hindmostStep)}}
 	}
 	return &Health{Stopped, []string{fmt.Sprintf("The organiser ended the run after step %d.", hindmostStep-1)}}
+}
+
+// haltForEdition is a stall once somebody is in the way of its checkpoint, or that has taken long.
+func (r *Record) haltForEdition(now time.Time, step uint64) *Health {
+	const patience = 2 * time.Minute
+	coming, present := r.lastPlan.Controls.Coming.Number, r.lastPlan.Controls.Edition.GetNumber()
+	health := &Health{Paused, []string{fmt.Sprintf("Edition %d begins with step %d, once the last step has a checkpoint. In each stage, that takes a member of that step, "+
+		"two other trainers or the archive's script. If none can be made, `swarmweave rewind` to an earlier one, or call it off with `swarmweave set --edition %d`, "+
+		"and ask again after a step with `swarmweave set --edition %[1]d`.", coming, step, present)}}
+	for index, g := range r.glance.GetArchive().GetStages() {
+		if names := slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.InDoubt, g.Disagreeing, g.Failing)))); len(names) > 0 {
+			health.Concerns = append(health.Concerns, fmt.Sprintf("In stage %d it waits for %s. If one is at fault, `swarmweave revoke` it.", index, Printable(strings.Join(names, " and "))))
+		}
+	}
+	if len(health.Concerns) > 1 || len(r.losses()) > 0 || now.Sub(r.haltedAt) > patience {
+		health.Verdict = Stalled
+	}
+	return health
 }
 
 // describeControls says how the organiser's controls differ between two plans.

@@ -49,7 +49,7 @@ func (r *Record) health(now time.Time, o Overview) Health {
 		return Health{Stalled, []string{"No conductor answers this coordinator. " +
 			"Rounds need a majority of the coordinators: check that they run, and reach each other."}}
 	}
-	if halt := r.halt(o.Step); halt != nil {
+	if halt := r.halt(now, o.Step); halt != nil {
 		halt.Concerns = slices.Concat(r.objections(), halt.Concerns, r.losses(), r.checkpointStrains(), r.archiveStrains())
 		return *halt
 	}

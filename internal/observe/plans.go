@@ -42,7 +42,9 @@ func (r *Record) Planned(now time.Time, stored *pb.Plan) {
 	if stored.Version <= before.GetVersion() || stored.Version > r.glance.GetNewestPlan() {
 		return
 	}
-	r.lastPlan = stored
+	if r.lastPlan = stored; before.GetControls().GetComing() == nil && stored.Controls.GetComing() != nil {
+		r.haltedAt = now
+	}
 	plan := Plan{Version: stored.Version, FirstStep: stored.FirstStep, Stages: make([][]int, len(stored.Stages))}
 	if stored.Version == r.glance.GetNewestPlan() {
 		plan.AtMs = now.UnixMilli()

@@ -28,6 +28,7 @@ type Record struct {
 	glance   *pb.Glance // the latest; nil until there is one
 	seenAt   time.Time
 	activeAt time.Time // when a round or a microbatch was last under way
+	haltedAt time.Time // when an edition was last called for
 
 	rounds    []*Round    // in the order in which their receipts came
 	latest    []*Round    // by stage; nil until it has one

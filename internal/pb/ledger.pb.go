@@ -530,6 +530,8 @@ type Edition struct {
 	FirstStep uint64 `protobuf:"varint,4,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"`
 	// Every step from this one on has had published code, if this edition has.
 	PublishedFrom uint64 `protobuf:"varint,620,opt,name=published_from,json=publishedFrom,proto3" json:"published_from,omitempty"`
+	// Random, as a restored ledger gives numbers out again. It is 0 in edition 0, and in those of older releases.
+	Id            uint64 `protobuf:"fixed64,760,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +601,13 @@ func (x *Edition) GetPublishedFrom() uint64 {
 	return 0
 }
 
+func (x *Edition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // Controls are what the organiser has changed since the run was created: see package controls.
 type Controls struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -626,10 +635,8 @@ type Controls struct {
 	// All that there have been, in order, and the one in force.
 	Editions []*Edition `protobuf:"bytes,590,rep,name=editions,proto3" json:"editions,omitempty"`
 	Edition  *Edition   `protobuf:"bytes,591,opt,name=edition,proto3" json:"edition,omitempty"`
-	// The run halts until its last step has a checkpoint. This one then comes into force.
+	// The run halts until its last step has a settled checkpoint. This one then comes into force.
 	Coming *Edition `protobuf:"bytes,592,opt,name=coming,proto3" json:"coming,omitempty"`
-	// No checkpoint can be had of the last step, so the run does not halt until it has committed another.
-	ComingLater bool `protobuf:"varint,621,opt,name=coming_later,json=comingLater,proto3" json:"coming_later,omitempty"`
 	// These replace the Settings', unless they are zero. Either of the last two replaces both.
 	Microbatches uint32  `protobuf:"varint,593,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
 	TargetMs     uint32  `protobuf:"varint,594,opt,name=target_ms,json=targetMs,proto3" json:"target_ms,omitempty"`
@@ -768,13 +775,6 @@ func (x *Controls) GetComing() *Edition {
 		return x.Coming
 	}
 	return nil
-}
-
-func (x *Controls) GetComingLater() bool {
-	if x != nil {
-		return x.ComingLater
-	}
-	return false
 }
 
 func (x *Controls) GetMicrobatches() uint32 {
@@ -2549,14 +2549,15 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x06ticket\x18\x04 \x01(\x06R\x06ticket\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x06R\x06serial\x12\x17\n" +
 	"\x06person\x18\xce\x04 \x01(\tR\x06person\x12\x1b\n" +
-	"\bmachines\x18\xcf\x04 \x01(\rR\bmachines\"\x94\x01\n" +
+	"\bmachines\x18\xcf\x04 \x01(\rR\bmachines\"\xa5\x01\n" +
 	"\aEdition\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\fR\x04code\x12\x16\n" +
 	"\x06author\x18\x03 \x01(\x06R\x06author\x12\x1d\n" +
 	"\n" +
 	"first_step\x18\x04 \x01(\x04R\tfirstStep\x12&\n" +
-	"\x0epublished_from\x18\xec\x04 \x01(\x04R\rpublishedFrom\"\xb7\a\n" +
+	"\x0epublished_from\x18\xec\x04 \x01(\x04R\rpublishedFrom\x12\x0f\n" +
+	"\x02id\x18\xf8\x05 \x01(\x06R\x02id\"\x9b\a\n" +
 	"\bControls\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\x05state\x12\x1f\n" +
@@ -2578,8 +2579,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"objections\x123\n" +
 	"\beditions\x18\xce\x04 \x03(\v2\x16.swarmweave.v1.EditionR\beditions\x121\n" +
 	"\aedition\x18\xcf\x04 \x01(\v2\x16.swarmweave.v1.EditionR\aedition\x12/\n" +
-	"\x06coming\x18\xd0\x04 \x01(\v2\x16.swarmweave.v1.EditionR\x06coming\x12\"\n" +
-	"\fcoming_later\x18\xed\x04 \x01(\bR\vcomingLater\x12#\n" +
+	"\x06coming\x18\xd0\x04 \x01(\v2\x16.swarmweave.v1.EditionR\x06coming\x12#\n" +
 	"\fmicrobatches\x18\xd1\x04 \x01(\rR\fmicrobatches\x12\x1c\n" +
 	"\ttarget_ms\x18\xd2\x04 \x01(\rR\btargetMs\x12\x15\n" +
 	"\x05noise\x18\xd3\x04 \x01(\x01R\x05noise\x12$\n" +
@@ -2590,7 +2590,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x00\x12\x10\n" +
 	"\fSTATE_PAUSED\x10\x01\x12\x11\n" +
-	"\rSTATE_STOPPED\x10\x02\"\xe5\x02\n" +
+	"\rSTATE_STOPPED\x10\x02J\x06\b\xed\x04\x10\xee\x04\"\xe5\x02\n" +
 	"\x04Plan\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +

@@ -21,7 +21,7 @@ func (p *Peer) heedControls(latest *pb.Controls) {
 	defer p.mu.Unlock()
 	// If a bad edition has had all trainers refused, no plan could take it back without their peers.
 	if !proto.Equal(latest.Coming, p.controls.GetComing()) {
-		p.state.refusal = ""
+		p.state.isRecalled = true
 	}
 	p.controls = latest
 	p.announce()

@@ -40,7 +40,9 @@ type holdings struct {
 	marked  atomic.Bool // the store says on disk that the run has a state
 
 	refusal string // why the last recipe that a trainer gave was refused
-	decoded []decodedResult
+	// isRecalled says that the organiser has called for another edition since.
+	isRecalled bool
+	decoded    []decodedResult
 
 	fromOrganiser bool               // the first weights are to be made from the organiser's file
 	forged        map[uint32]forgery // by stage

@@ -34,7 +34,7 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	defer c.mu.Unlock()
 	defer ring(c.reportBell)
 	if status.Code(err) == codes.FailedPrecondition {
-		c.held.refusal = status.Convert(err).Message()
+		c.held.refusal, c.held.isRecalled = status.Convert(err).Message(), false
 		c.log.Error("takes no trainer until one has the run's recipe", "why", c.held.refusal)
 		return trainer.Reply{}, failure(trainer.CodeWrongRecipe, "%s", c.held.refusal)
 	}
@@ -87,6 +87,14 @@ func whyAwaited(edition *pb.Edition) string {
 	}
 	return waits + "over half of its stage's members have started it with the same settings. After 30 minutes, the most trainers decide. " +
 		"If they are tied, or the rest have left, the organiser can end the wait with `swarmweave set --recipe-from PEER`"
+}
+
+// whyOut is the refusal for which the peer is out of the run, or empty. One that is recalled for a halt still serves no refused trainer.
+func (h *holdings) whyOut() string {
+	if h.isRecalled {
+		return ""
+	}
+	return h.refusal
 }
 
 // checkAccepted fails any call of a trainer whose recipe was refused.

@@ -110,7 +110,7 @@ func (p *Peer) newReport(now time.Time) *pb.Report {
 	p.number++
 	report := &pb.Report{Life: p.life, Number: p.number, Address: p.address, AddressSeal: p.proof, Seen: p.seen.Latest(), SeenPlan: p.seen.Plan(), Testimonies: p.dossier.show()}
 	report.Detour, report.RelayedNeighbours = p.detour, uint32(p.mesh.Relayed())
-	report.Leaving, report.Refusal = p.leaving || p.state.refusal != "", p.state.refusal
+	report.Leaving, report.Refusal = p.leaving || p.state.whyOut() != "", p.state.whyOut()
 	p.member.Report(now, report)
 	p.explainLackOfRoom(now, report)
 	if p.archivist != nil {
@@ -219,7 +219,7 @@ func (p *Peer) part() error {
 	return nil
 }
 
-func (p *Peer) isWilling() bool { return p.state.refusal == "" && !p.stranded }
+func (p *Peer) isWilling() bool { return p.state.whyOut() == "" && !p.stranded }
 
 // isForsaken says that no order is to be expected.
 func (p *Peer) isForsaken() bool {

@@ -151,6 +151,19 @@ func (p Plan) Except(isOut func(id uint64) bool) Plan {
 	return rest
 }
 
+// WithoutMoves returns the plan with all whom it moves, or sends to rest, in the stages that they had before.
+func (p Plan) WithoutMoves(before Plan) Plan {
+	stageOf := p.StageOf()
+	for was, groups := range before.Stages {
+		for _, id := range slices.Concat(groups...) {
+			if is, isPlaced := stageOf[id]; isPlaced && is != was || p.Idles(id) && !before.Idles(id) {
+				p = p.With(id, was)
+			}
+		}
+	}
+	return p
+}
+
 // With returns a copy of the plan in which a peer is in the first group of a stage, and nowhere else.
 func (p Plan) With(id uint64, stage int) Plan {
 	with := p.Without(id)

@@ -1,6 +1,6 @@
 # A member that is moved amid a change leaves its checkpoint unsettled
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** the simulator, in 1 of 400 seeds of an early sweep.
 
@@ -9,6 +9,8 @@ Joiners replay from an earlier one, which [needs published code](own-scripts-can
 
 **Cause.** Only a stage's present peers are drawn for its checkpoint, though the mover still has that state.
 
-**What is fixed.** If steps are short, the halt is lifted for another step before those 30 s are over. An archive that computes needs no second member.
+**Fix.** Nobody is moved or sent to rest while an edition is coming, and [an edition begins at its halt](../360-an-edition-begins-at-its-halt.md), on a settled checkpoint.
 
-**Test.** `TestAMemberThatIsMovedAmidAChangeStillChecksItsOldStage` is expected to fail.
+**Tests.** `TestMovesWaitUntilAnEditionHasBegun`, `TestAnEditionBeginsOnASettledCheckpointOrWaits`, and the simulator's `checkBoundary`.
+
+**Cost.** A stage that loses all its peers during the halt gets only newcomers, until the edition is called off.

@@ -1,6 +1,6 @@
 # A recipe that a restore has lost trains the model
 
-**Open.** WRONG
+**Fixed.** WRONG
 
 **Found by** a model testing the operator's tools from outside.
 
@@ -8,4 +8,10 @@
 
 **Cause.** The restored ledger gives the edition's number out again, and a replica compares only numbers.
 
-**A fix to try.** Note in the ledger's credence how many editions there were at the pardon, and have each report say how many its peer has seen. One that has seen more is told `lost_history`. It has no test yet.
+**Fix.** Each edition has a random ID, by which a replica compares it, and which goes into its steps' history. A script that names the number of an edition without settings was of a lost one, and so cannot give them.
+
+Numbers that leap after a restore were weighed: one backup can be restored twice, so no leap is safe. Counting editions in each report would miss a trainer that outlives its peer.
+
+**Tests.** `TestATrainerOfALostEditionIsNotOfTheNextWithItsNumber`, and `test_a_recipe_that_a_restore_has_lost_trains_nothing` on real processes.
+
+**Cost.** Ten bytes in each schedule and receipt.

@@ -1,11 +1,15 @@
 # A refused trainer is served once another edition is coming
 
-**Open.** PROMISE
+**Fixed.** PROMISE
 
 **Found by** a model reading [the project's records](../266-checking-the-poll.md) (K99).
 
 **How it shows.** The audit's `editions-archive` saw its save taken too.
 
-**Not tried yet.** Serve a trainer only while it is admitted to the step's edition.
+**Cause.** A peer whose trainer is refused leaves the run. It must return for the plan that takes a bad edition back, and did so by forgetting the refusal.
 
-**Test.** None.
+**Fix.** The peer returns, and the refusal stands until a recipe is accepted.
+
+**Test.** `test_a_refused_trainer_stays_refused_while_an_edition_comes`.
+
+**Cost.** None.

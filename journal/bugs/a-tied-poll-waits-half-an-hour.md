@@ -1,6 +1,6 @@
 # A stage whose vote on an edition's settings ties waits half an hour
 
-**Open.** HANG
+**Fixed.** HANG
 
 **Found by** a model reading the project's own records (K77), and by a run of the suite, in which a volunteer's month ran out just as code was published.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The settings need over half of the members of the stage's last commit.
 
-**Fixed in part.** A member that has lost its seat no longer counts. `TestAPollDoesNotWaitForAMemberThatHasLeft` was marked for that, and now passes.
+**Fix.** A member that has lost its seat no longer counts. After 30 s, `status` says `stalled`, which peers have given which settings or none, and the command that ends it.
 
-**Left.** A true tie waits for the poll's half hour, or for `set --recipe-from`. It has no marked test.
+A true tie still waits for the organiser or a newcomer, and that is the price of safety. Nothing shows which side runs the signed code, and whoever won by lot or by speed [could choose the model](../232-published-codes-settings.md).
+
+**Tests.** `TestAPollDoesNotWaitForAMemberThatHasLeft`, `TestAStageSaysForWhoseSettingsItWaits`.

@@ -1,6 +1,6 @@
 # An edition can begin later than was printed
 
-**Open.** MINOR
+**Fixed.** MINOR
 
 **Found by** the audit's `published-overlap`.
 
@@ -9,6 +9,8 @@ Their receipts say so, and every stage changes at the same step. The same can fo
 
 **Cause.** The command prints the step at which the run halts. A halt that waits in vain for its checkpoint is lifted for another step, or the run would stand still for good.
 
-**What a fix needs.** The command would have to wait until the edition has begun, which with a large state takes as long as a checkpoint.
+**Fix.** The halt is never lifted: [an edition begins at its halt](../360-an-edition-begins-at-its-halt.md). The simulator's new rule then found a second cause. A plan that was made while the last step was open could begin beyond the halt, and the halted step then ran under the old edition. It now has the new one.
 
-**Test.** `TestAnEditionBeginsAtTheStepOfItsHalt` is expected to fail.
+**Tests.** `TestAnEditionBeginsOnASettledCheckpointOrWaits`, `TestAHaltedStepIsOfTheNewEditionThoughThePlanThatResumesBeginsLater`, `TestAHaltThatIsHeldUpIsAStall`, and the simulator's `watchHalt`.
+
+**Cost.** Replicas that disagree hold the halt until the organiser acts. `status` names them.

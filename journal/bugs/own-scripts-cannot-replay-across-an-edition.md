@@ -7,6 +7,8 @@ If a rollback ends amid such steps and their checkpoint is lost, the stage waits
 
 **Cause.** Only an edition's own script may apply its results, and a peer can start only published code. A checkpoint that rests on one machine is loaded by no other.
 
-**What a fix needs.** The old settings are in the ledger, but a schedule's function and hooks are not. Publish the code from the first step on, or run the script in the archive, whose checkpoints anybody may load.
+**Fixed in part.** Now [an edition begins at its halt](../360-an-edition-begins-at-its-halt.md), on a settled checkpoint, which any joiner loads. `test_a_script_joins_a_lone_member_just_after_a_change` shows it.
+
+**Left.** A lone member that cannot replay has computed its checkpoint only once. That is never settled, or one slip would become the run's state. Joiners then wait until the archive's script has made one.
 
 **Test.** `TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled` is expected to fail.

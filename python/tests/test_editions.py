@@ -14,6 +14,7 @@ from test_overlap import MODEL, RUN, assert_same, batch, stage_of
 from torch.optim.lr_scheduler import ExponentialLR, LambdaLR, OneCycleLR
 
 import swarmweave
+from swarmweave import daemon
 from swarmweave.torch import Optimizer, Part
 from swarmweave.torch.method import Method
 
@@ -142,6 +143,7 @@ def test_a_pipeline_with_overlap_changes_its_recipe_and_its_microbatches(swarm_o
     found = together(work, peers)
     receipts = [receipt for receipt in swarm.receipts() if receipt.stage == 0 and receipt.step <= 12]
     assert {(r.edition, r.weight) for r in receipts if not r.aborted} == {(0, 6), (1, 4)}
+    assert not next(r for r in receipts if r.edition).aborted
     sums = {(r.step, sum(earlier.microbatches for earlier in receipts[: r.step - 1])) for r in receipts}
     assert {(r.step, r.microbatches_before) for r in receipts} == sums > {p for p in places if p[0] <= 12} > set()
 
@@ -177,6 +179,57 @@ def test_a_trainer_that_outlives_its_peer_is_not_taken_for_one_of_the_first_edit
 
     together(give_way, optimizers)
     assert [receipt.edition for receipt in swarm.receipts() if not receipt.aborted] == [0, 0, 1, 1]
+
+
+def test_a_recipe_that_a_restore_has_lost_trains_nothing(swarm_of, request):
+    swarm, ada = swarm_of(None, "ada")
+    train(first := wrap(ada, FIRST), 2)
+    swarm.control("set", recipe_from="ada")  # which makes a checkpoint
+    with pytest.raises(swarmweave.WrongRecipe):
+        train(first, 3)
+    second = wrap(ada, SECOND)
+    swarm.control("backup", backup := str(swarm.dir / "backup"), best_effort=True)
+    swarm.control("set", recipe_from="ada")
+    with pytest.raises(swarmweave.WrongRecipe):
+        train(second, 3)
+    lost = wrap(ada, CYCLE)
+
+    folder, address = swarm._folder(0), swarm._get(0, swarmweave.local_swarm.OVERVIEW)["coordinators"][0]["address"]
+    swarm.leader().kill()
+    folder.rename(swarm.dir / "lost")
+    daemon.run("restore", backup, dir=folder, address=address)
+    swarm.coordinators[0] = daemon.Daemon("coordinator", swarm.dir / "restored.log", {}, dir=folder)
+    request.addfinalizer(swarm.coordinators[0].kill)
+    swarm.control("set", recipe_from="ada")
+    while "an edition begins" not in swarm.coordinators[0].log.read_text():
+        time.sleep(0.1)
+    with pytest.raises(swarmweave.WrongRecipe):
+        train(lost, 4)
+    await_edition([ada], 2)
+    train(optimizer := wrap(ada, PLAIN), 4)
+    assert optimizer.part.digest() == one_process([FIRST] * 2 + [PLAIN] * 2)
+
+
+def test_a_script_joins_a_lone_member_just_after_a_change(swarm_of):
+    swarm, ada = swarm_of(None, "ada")
+    train(first := wrap(ada, FIRST), 2)
+    swarm.control("set", recipe_from="ada")
+    with pytest.raises(swarmweave.WrongRecipe):
+        train(first, 3)
+    train(wrap(ada, SECOND), 3)
+    assert [c["settled"] for c in swarm._get(0, "/checkpoints") if c["step"] == 2] == [True]
+    assert wrap(swarm.add_peer("ben"), SECOND).part.digest() == one_process([FIRST] * 2 + [SECOND])
+
+
+def test_a_refused_trainer_stays_refused_while_an_edition_comes(swarm_of):
+    swarm, ada = swarm_of(None, "ada")
+    train(wrap(ada, FIRST), 2)  # whose checkpoint the edition awaits
+    with pytest.raises(swarmweave.WrongRecipe):
+        wrap(ada, SECOND)
+    swarm.control("set", recipe_from="ada")
+    swarm.control("set", learning_rate_factor=0.5)  # by whose plan the peer has heard of the edition
+    with pytest.raises(swarmweave.WrongRecipe):
+        ada.client.call("catch_up")
 
 
 def test_settings_that_the_saved_state_does_not_fit_commit_nothing(swarm_of):

@@ -74,12 +74,14 @@ def gradient_of(route, inputs, labels):
 
 
 def one_process(receipts, works, last, microbatches=(MICROBATCHES,), settings=lambda _: {}):
-    """Each replica computes at its own look-ahead of the state two steps before, unless the one between has aborted."""
+    """Each replica computes at its own look-ahead of the state two steps before, if its edition has committed since."""
     optimizer, older, gradients = adamw(model := copy.deepcopy(MODEL)), None, []
     for step in range(1, last + 1):
         if (own := [receipt for receipt in receipts if receipt.step == step])[0].aborted:
             older = None
             continue
+        if any(receipt.step == step - 1 and receipt.edition != own[0].edition for receipt in receipts):
+            older = None
         routes = [[None, None] for _ in range(microbatches[own[0].edition])]
         assert [receipt.weight for receipt in own] == [len(routes)] * 2, step
         optimizer.param_groups[0].update(settings(own[0]))

@@ -108,7 +108,8 @@ class Record:
     def base_of(self, step):
         """Returns the step on whose state this one is computed."""
         before = self.receipts.get((0, step - 1))
-        return step - (2 if self.settings.overlap and before and not before.get("aborted") else 1)
+        goes_on = before and not before.get("aborted") and before.get("edition", 0) == self.in_force("edition", step)
+        return step - (2 if self.settings.overlap and goes_on else 1)
 
     def in_force(self, setting, step):
         """Returns what the organiser had last set from that step or an earlier one, or else what the run began with."""

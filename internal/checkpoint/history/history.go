@@ -37,6 +37,9 @@ func Extend(before uint64, receipt *pb.Receipt) uint64 {
 	if edition := receipt.Edition; edition.GetNumber() != 0 { // likewise. After a restore, other code may get its number.
 		hashed = append(binary.BigEndian.AppendUint64(hashed, edition.Number), edition.Code...)
 	}
+	if id := receipt.Edition.GetId(); id != 0 { // and so may another recipe
+		hashed = binary.BigEndian.AppendUint64(hashed, id)
+	}
 	sum := sha256.Sum256(hashed)
 	return binary.BigEndian.Uint64(sum[:])
 }

@@ -24,6 +24,8 @@ type Poll struct {
 	ID       uint64
 	Name     string
 	RunsCode bool
+	// IsFresh says that the trainer has been of no other edition.
+	IsFresh bool
 	// Members are those of the stage's last commit before the edition.
 	Members []uint64
 	// Plan is the newest. Only members that still have their seats vote, or all its seats if none has.
@@ -33,7 +35,7 @@ type Poll struct {
 	IsNew bool
 }
 
-// Vote puts a key's word in place of its last, and fixes those settings if they have won and it runs the code.
+// Vote puts a key's word in place of its last, and fixes those settings if they have won.
 // It returns kept itself if nothing changes.
 func (p Poll) Vote(kept *pb.Recipe, stage *pb.Recipe_Stage) *pb.Recipe {
 	if Of(kept, stage.Stage) != nil {
@@ -42,7 +44,7 @@ func (p Poll) Vote(kept *pb.Recipe, stage *pb.Recipe_Stage) *pb.Recipe {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q", stage.Settings)) // implied ones too, as they bind the others once they are stored
 	own := &pb.Recipe_Vote{Stage: stage.Stage, Id: p.ID, Digest: digest[:], RunsCode: p.RunsCode, UnixS: uint64(p.Now.Unix())}
 	counted := withVote(kept, own)
-	if !p.RunsCode || !p.hasWon(own, counted.Votes) {
+	if !p.hasWon(own, counted.Votes) {
 		return counted
 	}
 	fixed := withSettings(counted, stage, p.Name)
@@ -64,6 +66,7 @@ func withVote(kept *pb.Recipe, own *pb.Recipe_Vote) *pb.Recipe {
 }
 
 // hasWon lets a volunteer's own script second the code's settings. Others that it may still have are no rival.
+// Own scripts decide only while nobody runs the code, and by one that was started for this edition. At first all members must agree.
 func (p Poll) hasWon(own *pb.Recipe_Vote, all []*pb.Recipe_Vote) bool {
 	votes := slices.DeleteFunc(slices.Clone(all), func(v *pb.Recipe_Vote) bool { return v.Stage != own.Stage || p.IsRevoked(v.Id) })
 	members := p.electorate(own.Stage)
@@ -76,6 +79,10 @@ func (p Poll) hasWon(own *pb.Recipe_Vote, all []*pb.Recipe_Vote) bool {
 	isOld := func(v *pb.Recipe_Vote) bool { return p.Now.Sub(time.Unix(int64(v.UnixS), 0)) >= pollLasts }
 	isRival := func(v *pb.Recipe_Vote) bool {
 		return v.RunsCode && !bytes.Equal(v.Digest, own.Digest) && backers[string(v.Digest)] >= backers[string(own.Digest)]
+	}
+	if !p.RunsCode {
+		isBacked := ofMembers > len(members)/2 && (ofMembers == len(members) || slices.ContainsFunc(votes, isOld))
+		return p.IsFresh && isBacked && !slices.ContainsFunc(votes, (*pb.Recipe_Vote).GetRunsCode)
 	}
 	if p.IsNew || ofMembers > len(members)/2 {
 		return true

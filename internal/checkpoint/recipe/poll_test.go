@@ -1,12 +1,12 @@
 package recipe_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestMostOfAStagesMembersFixPublishedCodesSettings(t *testing.T) {
@@ -90,7 +90,7 @@ func TestMostOfTheSeatsDecideIfNoMemberIsLeft(t *testing.T) {
 // isFixedWithin has some of a stage's two members ask for the same settings once a minute. Only they still have seats.
 func isFixedWithin(t *testing.T, minutes int64, runsCode bool, seated ...uint64) bool {
 	plan := &pb.Plan{Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: seated}}}}}
-	poll := recipe.Poll{RunsCode: runsCode, Members: []uint64{1, 2}, Plan: plan, IsRevoked: func(uint64) bool { return false }}
+	poll := recipe.Poll{RunsCode: runsCode, IsFresh: true, Members: []uint64{1, 2}, Plan: plan, IsRevoked: func(uint64) bool { return false }}
 	kept := &pb.Recipe{}
 	for minute := range minutes {
 		poll.Now = time.Unix(1e9+60*minute, 0)
@@ -115,9 +115,36 @@ func TestAPollDoesNotWaitForAMemberThatHasLeft(t *testing.T) {
 }
 
 func TestAPollEndsThoughAllMembersRunTheirOwnScripts(t *testing.T) {
-	testkit.KnownBug(t, "own-scripts-wait-for-ever-after-a-publish", "they have waited for a day")
-	if !isFixedWithin(t, 24*60, false, 1, 2) {
-		t.Error("they have waited for a day")
+	if !isFixedWithin(t, 1, false, 1, 2) {
+		t.Error("they wait")
+	}
+}
+
+func TestOwnScriptsOverruleNeitherTheCodeNorAMemberThatMayYetStartIt(t *testing.T) {
+	const runsCode, wasRunning = 3, 4
+	for name, c := range map[string]struct {
+		members, voters []uint64
+		minutes         int64
+		isFixed         bool
+	}{
+		"a member is silent":     {[]uint64{1, 2, runsCode}, []uint64{1, 2}, 29, false},
+		"it stays silent":        {[]uint64{1, 2, runsCode}, []uint64{1, 2}, 31, true},
+		"a newcomer has code":    {[]uint64{1, 2}, []uint64{runsCode, 1, 2}, 29, false},
+		"the old script runs on": {[]uint64{wasRunning}, []uint64{wasRunning}, 31, false},
+	} {
+		kept := &pb.Recipe{}
+		for minute := range c.minutes {
+			for _, id := range c.voters {
+				poll := recipe.Poll{
+					Now: time.Unix(1e9+60*minute, 0), ID: id, RunsCode: id == runsCode, IsFresh: id != wasRunning, Members: c.members,
+					IsRevoked: func(uint64) bool { return false },
+				}
+				kept = poll.Vote(kept, &pb.Recipe_Stage{Settings: map[string]string{"new": fmt.Sprint(poll.RunsCode)}})
+			}
+		}
+		if isFixed := recipe.Of(kept, 0) != nil; isFixed != c.isFixed {
+			t.Errorf("if %s, the settings are fixed: %v", name, isFixed)
+		}
 	}
 }
 

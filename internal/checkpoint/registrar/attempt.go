@@ -139,7 +139,8 @@ func (l *line) tick(now time.Time) {
 		s.heedLateVerdict(now)
 	}
 	l.tendRewind(now)
-	if l.accept(); l.writing != nil || l.rewind.isConfirmed {
+	l.accept()
+	if l.settleBoundary(); l.writing != nil || l.rewind.isConfirmed {
 		return
 	}
 	if step := l.dueStep(now); step != l.step {

@@ -5,50 +5,49 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
-func TestAHaltWaitsOnlyForACheckpointThatCanBeHad(t *testing.T) {
+func TestAnEditionBeginsOnASettledCheckpointOrWaits(t *testing.T) {
+	nothing := func(*swarm) {}
 	for name, c := range map[string]struct {
+		members       []int
 		before, after func(*swarm)
-		needsStep     bool
+		records       []string
 	}{
-		"two agree":    {func(*swarm) {}, func(*swarm) {}, false},
-		"two disagree": {func(s *swarm) { s.peers[1].wrong = true }, func(*swarm) {}, true},
-		"a sketch rules one out": {
-			func(s *swarm) { s.peers[1].lie = func(save *pb.Save) { save.Sketch = sketchOf(2) } },
-			func(s *swarm) { s.decide(func(r *pb.Receipt) { r.Aborted, r.Members = "late", nil }) }, true,
-		},
-		"only a newcomer is left": {func(*swarm) {}, func(s *swarm) { s.peers[0].dead, s.peers[1].dead, _ = true, true, s.join(0) }, true},
-		"nobody is left":          {func(*swarm) {}, func(s *swarm) { s.peers[0].dead, s.peers[1].dead = true, true }, false},
+		"two agree":               {[]int{2}, nothing, nothing, []string{"3 TWO_KEYS"}},
+		"one is alone":            {[]int{1}, nothing, nothing, []string{"3 SINGLE?", "3 SINGLE"}},
+		"one has rested":          {[]int{1}, nothing, func(s *swarm) { s.pass(time.Minute); s.expect("3 SINGLE?") }, []string{"3 SINGLE?", "3 SINGLE"}},
+		"one stage of two is one": {[]int{2, 1}, nothing, nothing, []string{"3 SINGLE?", "3 SINGLE"}},
+		"one of two has died":     {[]int{2}, nothing, func(s *swarm) { s.peers[1].dead = true }, []string{"3 SINGLE?", "3 SINGLE"}},
+		"a second has come":       {[]int{1}, nothing, func(s *swarm) { s.pass(time.Minute); s.join(0) }, []string{"3 SINGLE?", "3 TWO_KEYS"}},
+		"one cannot replay":       {[]int{1}, func(s *swarm) { s.peers[0].CannotReplay = true }, nothing, []string{"3 ONCE?"}},
+		"two disagree":            {[]int{2}, func(s *swarm) { s.peers[1].wrong = true }, nothing, nil},
+		"only a newcomer is left": {[]int{2}, nothing, func(s *swarm) { s.peers[0].dead, s.peers[1].dead, _ = true, true, s.join(0) }, nil},
+		"nobody is left":          {[]int{2}, nothing, func(s *swarm) { s.peers[0].dead, s.peers[1].dead, s.config.Last[0].Stateful = true, true, true }, nil},
 	} {
-		s := newSwarm(t, 2)
-		c.before(s)
-		s.train(3)
-		c.after(s)
-		s.controls = &pb.Controls{Coming: &pb.Edition{Number: 1}}
-		if s.pass(2 * time.Minute); s.NeedsAnotherStep(s.now) != c.needsStep {
-			t.Errorf("if %s, another step is needed: %v", name, !c.needsStep)
-		}
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, c.members...)
+			c.before(s)
+			s.train(3)
+			c.after(s)
+			s.controls, s.view.AtBoundary = &pb.Controls{Coming: &pb.Edition{Number: 1}}, true
+			s.pass(2 * time.Minute)
+			if s.expect(c.records...); s.IsAtCheckpoint() != (c.records != nil) {
+				t.Errorf("the edition may begin: %v", s.IsAtCheckpoint())
+			}
+		})
 	}
 }
 
-func TestAMemberThatIsMovedAmidAChangeStillChecksItsOldStage(t *testing.T) {
-	testkit.KnownBug(t, "a-move-leaves-a-changes-checkpoint-unsettled", "3 SINGLE?")
-	s := newSwarm(t, 2, 2)
-	s.train(3)
-	s.controls, s.peers[1].Stage = &pb.Controls{Coming: &pb.Edition{Number: 1}}, 1
-	s.pass(2 * time.Minute)
-	s.expect("3 TWO_KEYS")
-}
-
-func TestAnEditionBeginsAtTheStepOfItsHalt(t *testing.T) {
-	testkit.KnownBug(t, "an-edition-begins-later-than-was-printed", "the old edition goes on")
+func TestAHaltEndsOnceOneOfTwoThatDisagreeIsRevoked(t *testing.T) {
 	s := newSwarm(t, 2)
 	s.peers[1].wrong = true
 	s.train(3)
-	s.controls = &pb.Controls{Coming: &pb.Edition{Number: 1}}
-	if s.pass(2 * time.Minute); s.NeedsAnotherStep(s.now) {
-		t.Error("the old edition goes on")
+	s.controls, s.view.AtBoundary = &pb.Controls{Coming: &pb.Edition{Number: 1}}, true
+	s.pass(2 * time.Minute)
+	s.peers[1].dead = true
+	s.Revoke(2)
+	if s.pass(2 * time.Minute); !s.IsAtCheckpoint() || s.newest().Step != 3 || !s.newest().Settled {
+		t.Errorf("the ledger has %v", s.written)
 	}
 }

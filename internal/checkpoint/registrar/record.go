@@ -58,7 +58,7 @@ func (l *line) recorded(step uint64) grade {
 	}
 }
 
-// IsAtCheckpoint reports whether the ledger names every stage's present state. A run without states always is.
+// IsAtCheckpoint reports whether an edition may begin on every stage's present state. In a run without states it always may.
 func (r *Registrar) IsAtCheckpoint() bool {
 	return !slices.ContainsFunc(r.stages, (*stage).mayHaveState) || !slices.ContainsFunc(r.stages, (*stage).awaitsCheckpoint)
 }
@@ -67,10 +67,10 @@ func (s *stage) mayHaveState() bool {
 	return s.first != nil || s.last.GetStateful() || s.view.Incomplete || slices.ContainsFunc(s.peers, s.hasState)
 }
 
-// awaitsCheckpoint is content with one computation only if no second is to be had.
+// awaitsCheckpoint is content with one computation, which is never settled, only if no second is to be had.
 func (s *stage) awaitsCheckpoint() bool {
 	if s.recorded(s.changedAt()) != once {
-		return s.recorded(s.changedAt()) == unrecorded
+		return s.recorded(s.changedAt()) != sound
 	}
 	file := s.fileIn(s.newest())
 	author := find(s.peers, authorAlone(file))
@@ -197,6 +197,16 @@ func (l *line) accept() {
 			record.Settled = true
 			l.store(record)
 		}
+	}
+}
+
+// settleBoundary takes the organiser's call for an edition as the word for what a lone member has computed twice.
+// Steps would settle that, and a halted run makes none. Its basis stays, so archives still audit it.
+func (l *line) settleBoundary() {
+	if l.view.AtBoundary && !l.view.Incomplete && l.writing == nil && l.recorded(l.changedAt()) == single && !l.wantsLast() {
+		record := proto.CloneOf(l.newest())
+		record.Settled = true
+		l.store(record)
 	}
 }
 

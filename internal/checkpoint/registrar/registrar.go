@@ -66,6 +66,8 @@ type View struct {
 	// Staying has, for each volunteer that could train, its stage in the newest plan, or -1.
 	Staying  []int
 	Controls *pb.Controls
+	// AtBoundary says that the run stands still for an edition that is coming.
+	AtBoundary bool
 	// ResultBytes is by stage.
 	ResultBytes []uint64
 	// Incomplete means that some who may hold states have yet to be heard, or to read their disks.

@@ -83,7 +83,7 @@ func (r *Replica) Admit(edition *pb.Edition, isLaunched bool) {
 // One that has outlived its peer may be of any that the run has had, until it gives its recipe again.
 func (r *Replica) IsOf(edition *pb.Edition) bool {
 	if own := r.editions.own; own != nil {
-		return own.Number == edition.GetNumber()
+		return own.Is(edition)
 	}
 	return isOriginal(edition) && isOriginal(r.editions.present) || r.goalOrigin().GetUnrecorded()
 }
@@ -216,11 +216,11 @@ func (r *Replica) crossesEdition(w way) bool {
 	if r.trainer.At == nil { // it may give its recipe only as it loads a state
 		own = r.editions.wanted
 	}
-	if own.GetNumber() != present.GetNumber() || w.step >= present.GetFirstStep() {
+	if !own.Is(present) || w.step >= present.GetFirstStep() {
 		return false
 	}
 	for next := r.shelf.Next(w.step); next != nil && next.Step < present.FirstStep; next = r.shelf.Next(next.Step) {
-		if next.Aborted == "" && next.Edition.GetNumber() != present.Number {
+		if next.Aborted == "" && !next.Edition.Is(present) {
 			return true
 		}
 	}

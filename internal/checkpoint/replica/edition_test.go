@@ -48,6 +48,15 @@ func TestPublishedCodeGivesNoWayToAScriptThatNobodyCanStart(t *testing.T) {
 	}
 }
 
+func TestAVolunteersOwnScriptJoinsByTheChangesCheckpoint(t *testing.T) {
+	r, _ := joinAfterOwnScripts(t, false)
+	r.name(4)
+	if _ = r.tryToCatchUp(); r.at.GetStep() != 4 {
+		t.Errorf("beside a checkpoint of step 4, the trainer stands at %v", r.at)
+	}
+}
+
+// Only a checkpoint that could be computed just once is still unsettled when its edition begins.
 func TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled(t *testing.T) {
 	testkit.KnownBug(t, "own-scripts-cannot-replay-across-an-edition", "cannot replay the steps of edition 0")
 	_, err := joinAfterOwnScripts(t, false)
@@ -55,7 +64,6 @@ func TestAVolunteersOwnScriptJoinsBeforeTheChangesCheckpointIsSettled(t *testing
 }
 
 func TestATrainerOfALostEditionIsNotOfTheNextWithItsNumber(t *testing.T) {
-	testkit.KnownBug(t, "a-recipe-that-a-restore-lost-trains-the-model", "the lost recipe may train on")
 	r, lost := newRig(t, false), &pb.Edition{Number: 1, Author: 7, FirstStep: 5}
 	r.NoteEdition(lost)
 	r.Admit(r.EditionFor(r.now, false), false)
@@ -63,8 +71,9 @@ func TestATrainerOfALostEditionIsNotOfTheNextWithItsNumber(t *testing.T) {
 		t.Fatal("it is not of just the edition to which it was admitted")
 	}
 	r.NoteEdition(nil) // the restored ledger's
-	next := &pb.Edition{Number: 1, Author: 8, FirstStep: 5}
-	if r.NoteEdition(next); r.IsOf(next) {
-		t.Error("the lost recipe may train on")
+	for _, next := range []*pb.Edition{{Number: 1, Author: 8, FirstStep: 5}, {Number: 1, Author: 7, FirstStep: 5, Id: 9}} {
+		if r.NoteEdition(next); r.IsOf(next) {
+			t.Errorf("the lost recipe may train on in %v", next)
+		}
 	}
 }

@@ -45,7 +45,7 @@ type commons struct {
 	suspensions map[uint64]string            // why, by ID
 	conducts    map[uint64]probation.Conduct // of those that it has forgotten, or has yet to meet
 	controls    *pb.Controls                 // the organiser's latest, which the next plan is to have
-	unsettled   map[uint64][]uint32          // see AwaitSettings
+	polls       map[uint64]Poll              // see AwaitSettings
 
 	begun        bool      // hasBegun, as the stages last saw it
 	bornAt       time.Time // put off by its pauses

@@ -85,7 +85,7 @@ func (c *Conductor) withStandings() (ids []uint64) {
 const unheardAfter = registrar.UnheardAfter
 
 func (c *Conductor) view(now time.Time) registrar.View {
-	view := registrar.View{Controls: c.controls, Incomplete: now.Sub(c.bornAt) < keepers.SilentAfter}
+	view := registrar.View{Controls: c.controls, AtBoundary: c.isAtBoundary(), Incomplete: now.Sub(c.bornAt) < keepers.SilentAfter}
 	for _, s := range c.stages {
 		view.ResultBytes = append(view.ResultBytes, s.resultBytes())
 	}

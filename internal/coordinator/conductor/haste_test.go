@@ -117,7 +117,7 @@ func TestOneQuickKeyWithAWeightShutsNobodyOut(t *testing.T) {
 
 func TestNoHandInCountsUntilTheEditionHasItsSettings(t *testing.T) {
 	s := newScript(t, fastLink, fastLink, fastLink)
-	s.AwaitSettings(map[uint64][]uint32{0: {0}})
+	s.AwaitSettings(map[uint64]Poll{0: {Stages: []uint32{0}}})
 	if s.play(3*scriptedDeadline, s.holding); s.outcome != nil {
 		t.Fatalf("the step is decided: %v", s.outcome)
 	}

@@ -3,6 +3,8 @@ package conductor
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/pipeline"
@@ -11,8 +13,8 @@ import (
 )
 
 // With overlap, a step is computed ahead: on the state of two steps before, so that its microbatches can run while the step
-// before is open. The first step is not, nor one that follows an abort. So the ledger alone says on which state a step is
-// computed, and an abort, for whatever cause, voids all that was done for the next.
+// before is open. An edition's first step is not, as its trainers have loaded only the last state, nor is one that follows an abort.
+// So the ledger alone says on which state a step is computed, and an abort, for whatever cause, voids all that was done for the next.
 
 // A passage is one step's microbatches under one key.
 type passage struct {
@@ -27,7 +29,8 @@ func (s *stage) turnPassages() {
 		return
 	}
 	overlaps := s.settings.Pipeline.Overlap
-	keys := []pipeline.Key{{Plan: s.plan.Version, Step: s.step, Ahead: overlaps && s.last != nil && s.last.Aborted == ""}}
+	goesOn := s.last != nil && s.last.Aborted == "" && proto.Equal(s.last.Edition, s.edition())
+	keys := []pipeline.Key{{Plan: s.plan.Version, Step: s.step, Ahead: overlaps && goesOn}}
 	if overlaps {
 		keys = append(keys, pipeline.Key{Plan: s.plans.For(s.index, s.step+1).Version, Step: s.step + 1, Ahead: true})
 	}

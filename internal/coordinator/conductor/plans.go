@@ -47,6 +47,9 @@ func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
 		c.place(c.volunteers[named.ID], named.Site)
 	}
 	c.matched, c.leadsS, c.spareIDs = found.Matched, found.LeadsS, found.Spares
+	if controls.IsChanging(c.controls) { // only a stage's present members compute its checkpoint
+		found.Placed = found.Placed.WithoutMoves(plans.Placement(c.plans.Newest()))
+	}
 	found.Log(c.log, c.hasBegun())
 	if !c.surveyor.Conclude(found, c.hasBegun()) && !controls.Lacks(c.plans.Newest(), c.controls) && !c.plans.IsOutnumbered() {
 		return nil

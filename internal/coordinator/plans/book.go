@@ -70,14 +70,16 @@ func (b *Book) For(stage int, step uint64) *pb.Plan {
 
 // lifted is a plan without its pause or stop, if the run has been resumed since. A rollback uses up a halted step
 // in its own stage alone, and the plan that resumes then begins beyond where the others stand.
+// An edition that has begun meanwhile holds from the halt, as its checkpoint is there.
 func (b *Book) lifted(plan *pb.Plan) *pb.Plan {
 	resumes := func(later *pb.Plan) bool { return controls.Lacks(plan, later.Controls) && !controls.Halts(later) }
-	if !controls.Halts(plan) || !slices.ContainsFunc(b.plans, resumes) {
+	resuming := slices.IndexFunc(b.plans, resumes)
+	if !controls.Halts(plan) || resuming < 0 {
 		return plan
 	}
 	plan = pb.ShallowCopy(plan)
 	plan.Controls = pb.ShallowCopy(plan.Controls)
-	plan.Controls.State, plan.Controls.Coming = pb.Controls_STATE_RUNNING, nil
+	plan.Controls.State, plan.Controls.Coming, plan.Controls.Edition = pb.Controls_STATE_RUNNING, nil, b.plans[resuming].Controls.Edition
 	return plan
 }
 

@@ -57,7 +57,7 @@ func (t *trainer) workAhead() {
 // checkBase holds that a counted gradient is of the state which the ledger calls for, as is every other of its step.
 func (j *judge) checkBase(name string, s *sitting, r *pb.Receipt) {
 	last := j.w.ledger.receipt(int(r.Stage), r.Step-1)
-	ahead, base := j.w.settings.Pipeline.GetOverlap() && last != nil && last.Aborted == "", r.Step-1
+	ahead, base := j.w.settings.Pipeline.GetOverlap() && last != nil && last.Aborted == "" && r.Step != r.Edition.GetFirstStep(), r.Step-1
 	if ahead {
 		j.w.tally.Ahead += len(s.finished)
 		base--

@@ -29,27 +29,39 @@ func (w *world) changeEdition() {
 	if count := len(w.controls.GetEditions()); count > 0 && w.chance(0.4) {
 		change = controls.Change{BackTo: new(uint64(w.IntN(count)))}
 	}
-	w.controls = change.After(w.controls)
+	w.controls, w.haltStep = change.After(w.controls), 0
 	w.say("world", "the organiser has this edition come: %v", w.controls.Coming)
+}
+
+// watchHalt notes what the organiser is told of a call for an edition, and what it vouches for.
+func (w *world) watchHalt() {
+	if w.controls.GetComing() == nil || len(w.ledger.plans) == 0 {
+		return
+	}
+	if plan := w.ledger.plans[len(w.ledger.plans)-1]; w.haltStep == 0 && !controls.Lacks(plan, w.controls) {
+		w.haltStep = plan.FirstStep
+	}
+	for stage := range w.settings.Stages {
+		last := w.ledger.receipt(int(stage), w.ledger.lastStep(stage))
+		if w.haltStep != 0 && last.GetStep() >= w.haltStep && last.Aborted == "" {
+			w.judge.violate(plansInOrder, "step %d of stage %d commits, though an edition was to begin with step %d", last.Step, stage, w.haltStep)
+		}
+		if step := newestStep(w.judge.present(stage)); w.judge.isCurrent(stage, step) && !slices.Contains(w.boundaries, step) {
+			w.boundaries = append(w.boundaries, step)
+		}
+	}
 }
 
 // beginEdition does what package coordinator does.
 func (w *world) beginEdition(t *term) {
-	change, isDue := t.conductor.EditionChange(t.clock())
+	w.watchHalt()
+	change, isDue := t.conductor.Beginning()
 	if !isDue {
-		return
-	}
-	if change.Later != nil {
-		w.say(t.name, "has the edition wait for another step: %v", *change.Later)
-		w.controls = change.After(w.controls)
 		return
 	}
 	w.say(t.name, "has edition %d begin with step %d", change.Begins.Number, change.Begins.FirstStep)
 	for stage := range w.settings.Stages {
-		last := w.ledger.receipt(int(stage), w.ledger.lastStep(stage))
-		if w.judge.rollbacks(stage).Results(newestStep(w.judge.present(stage)), last.GetStep()-last.Aborts()) > 0 {
-			w.judge.violate(lastStepKept, "edition %d begins, and step %d of stage %d has no checkpoint", change.Begins.Number, last.Step, stage)
-		}
+		w.judge.checkBoundary(change.Begins, stage)
 	}
 	change.Begins.PublishedFrom = 0 // here a trainer of edition 0 can be launched too
 	w.controls = change.After(w.controls)
@@ -80,6 +92,27 @@ func (t *trainer) launch() bool {
 		return false
 	}
 	return true
+}
+
+// isCurrent reports whether a stage's state is still that after a step.
+func (j *judge) isCurrent(stage uint32, step uint64) bool {
+	last := j.w.ledger.receipt(int(stage), j.w.ledger.lastStep(stage))
+	return j.rollbacks(stage).Results(step, last.GetStep()-last.Aborts()) == 0
+}
+
+// hasMovedBeforeHalt reports whether a run stands halted, and a key has made its last step in another stage.
+func (j *judge) hasMovedBeforeHalt(id uint64, stage uint32) bool {
+	return j.w.controls.GetComing() != nil && j.w.haltStep > 1 && j.w.ledger.stageOf(id, j.w.haltStep-1, int(stage)) != int(stage)
+}
+
+// checkBoundary holds that an edition begins on a checkpoint that anybody may load, unless that could be computed only once.
+func (j *judge) checkBoundary(edition *pb.Edition, stage uint32) {
+	hasOneComputation := func(stage uint32) bool {
+		return slices.ContainsFunc(j.present(stage), func(n *named) bool { return n.Basis == pb.Checkpoint_BASIS_ONCE && j.isCurrent(stage, n.step) })
+	}
+	if !j.isCurrent(stage, newestStep(j.settled(stage))) && !slices.ContainsFunc(j.w.lineOf(stage), hasOneComputation) {
+		j.violate(lastStepKept, "edition %d begins with step %d, and stage %d has no settled checkpoint of its state", edition.Number, edition.FirstStep, stage)
+	}
 }
 
 // checkEdition holds that only a trainer of a step's edition counts in it, or applies its result.

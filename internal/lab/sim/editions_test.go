@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/commonweal/swarmweave/internal/pb"
-	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
 func TestEditionSeeds(t *testing.T) {
@@ -47,7 +46,6 @@ func firstOfEdition(t *testing.T, settings *pb.Settings) *pb.Receipt {
 
 func TestWithOverlapAnEditionsFirstStepCommits(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "an-editions-first-step-aborts-with-overlap", "was aborted: every weight was 0")
 	pipeline := &pb.Pipeline{Microbatches: 8, ActivationBytes: 2560, Overlap: true}
 	if r := firstOfEdition(t, &pb.Settings{Stages: 2, DeadlineMs: 6000, Pipeline: pipeline}); r.Aborted != "" {
 		t.Errorf("step %d was aborted: %s", r.Step, r.Aborted)

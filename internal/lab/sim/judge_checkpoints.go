@@ -203,7 +203,9 @@ func (j *judge) checkAlone(id, step uint64, stage uint32) {
 		if r.Aborted != "" {
 			continue
 		}
-		isOther := func(m *pb.Receipt_Member) bool { return m.Id != id && j.isAtWork(m.Id) && j.w.byID[id] != j.w.archive }
+		isOther := func(m *pb.Receipt_Member) bool {
+			return m.Id != id && j.isAtWork(m.Id) && j.w.byID[id] != j.w.archive && !j.hasMovedBeforeHalt(m.Id, stage)
+		}
 		if other := slices.IndexFunc(r.Members, isOther); other >= 0 {
 			j.violate(singleWaits, "%s alone is believed for step %d, though %s has trained beside it", j.w.nameOf(id), step, j.w.nameOf(r.Members[other].Id))
 		}
@@ -298,7 +300,8 @@ func (j *judge) checkPreference(step uint64, f *pb.Checkpoint_File) {
 	}
 }
 
-// checkSettling holds that one machine's word permits deletions only after its line has had no better for long.
+// checkSettling holds that one machine's word permits deletions only after its line has had no better for long,
+// or the organiser has had an edition begin on it.
 func (j *judge) checkSettling(step uint64, f *pb.Checkpoint_File) {
 	if f.Basis == pb.Checkpoint_BASIS_ONCE {
 		j.violate(singleWaits, "step %d of stage %d is settled, and was computed once", step, f.Stage)
@@ -309,7 +312,7 @@ func (j *judge) checkSettling(step uint64, f *pb.Checkpoint_File) {
 			better = n.step
 		}
 	}
-	if step < better+j.w.settleAfter {
+	if step < better+j.w.settleAfter && !slices.Contains(j.w.boundaries, step) {
 		j.violate(singleWaits, "step %d of stage %d is settled on one machine's word, though step %d had two", step, f.Stage, better)
 	}
 }

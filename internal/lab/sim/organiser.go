@@ -18,6 +18,8 @@ type organiser struct {
 	objectedAt  time.Duration // or 0 if no objection has paused the run
 	rewindsAt   []time.Duration
 	hasEditions bool
+	haltStep    uint64   // that which the last call for an edition has printed, or 0
+	boundaries  []uint64 // the steps whose states such calls have vouched for
 }
 
 // A word lets some stages go back to a step, each once.

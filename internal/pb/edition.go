@@ -1,0 +1,9 @@
+package pb
+
+import "bytes"
+
+// Is reports whether two editions are one, whenever each came into force. Nil is edition 0.
+// The number alone does not say, as a restored ledger gives it out again, and older releases gave no IDs.
+func (e *Edition) Is(other *Edition) bool {
+	return e.GetNumber() == other.GetNumber() && e.GetId() == other.GetId() && e.GetAuthor() == other.GetAuthor() && bytes.Equal(e.GetCode(), other.GetCode())
+}
