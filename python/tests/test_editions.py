@@ -205,7 +205,8 @@ def test_a_recipe_that_a_restore_has_lost_trains_nothing(swarm_of, request):
         time.sleep(0.1)
     with pytest.raises(swarmweave.WrongRecipe):
         train(lost, 4)
-    await_edition([ada], 2)
+    while ada.check_recipe().edition != 2:
+        time.sleep(0.1)
     train(optimizer := wrap(ada, PLAIN), 4)
     assert optimizer.part.digest() == one_process([FIRST] * 2 + [PLAIN] * 2)
 
