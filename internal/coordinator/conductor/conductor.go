@@ -269,7 +269,6 @@ func (c *Conductor) Tick(now time.Time) {
 	c.invite(now, c.stages)
 	for _, s := range c.stages {
 		s.recover(now)
-		s.skipToPlan(now)
 	}
 	c.tendRests(now)
 	c.inStages(c.stages, func(s *stage) { s.tick(now) })

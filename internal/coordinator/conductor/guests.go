@@ -82,9 +82,6 @@ func (s *stage) enlist(now time.Time, v *volunteer) {
 
 func (s *stage) guests() []*seat { return s.peers[len(s.seats):] }
 
-// isSeated is false for a guest.
-func (s *stage) isSeated(id uint64) bool { return s.seatOf[id] != nil && !s.seatOf[id].guest }
-
 // callGuests finds which of them are gone. That costs the round their slices, and one that comes back may be given others.
 func (s *stage) callGuests(now time.Time) {
 	for _, guest := range s.guests() {

@@ -21,7 +21,8 @@ type sittingOut struct {
 	since   uint64 // the foremost stage's step
 	step    uint64 // its own stage's
 	stage   *stage
-	offWork bool
+	idles   bool
+	offWork bool // it idles, or has deserted
 }
 
 // watchTrainers finds the peers that are off work. A pipeline goes on while its step has begun. Stages that only average
@@ -45,7 +46,8 @@ func (c *Conductor) watchTrainers(now time.Time) {
 				out.lasted, out.since, out.step = 0, foremost, s.step
 			}
 			isLeftBehind := len(c.stages) > 1 && s.last != nil && placement.IsFarBehind(out.since, foremost) && !seat.mayHaveTheOnlyWeights()
-			offWork := out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || isLeftBehind) || seat.hasDeserted(now)
+			out.idles = out.lasted > max(s.deadline, offWorkAfter) && (c.isPipelined() || isLeftBehind)
+			offWork := out.idles || seat.hasDeserted(now)
 			if offWork != out.offWork {
 				c.surveyor.NoteWorkers()
 			}
@@ -61,6 +63,9 @@ func (c *Conductor) watchSilence(now time.Time, elapsed time.Duration) {
 		if !s.isSilent(now) {
 			s.silentFor = 0
 		} else if hearsOne {
+			if s.silentFor == 0 && slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.last.GetLeaving() }) {
+				c.surveyor.NoteWorkers() // it waits for an heir
+			}
 			s.silentFor += elapsed
 		}
 	}

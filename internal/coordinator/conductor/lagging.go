@@ -1,81 +1,87 @@
 package conductor
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/plans"
+	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/placement"
 )
 
-// Without microbatches, a stage can fall far behind. Package plans lets newcomers come to it sooner. These are the ways out for other peers.
+// A plan begins beyond the foremost stage, and no peer goes back to an earlier step. So a stage that lags does its steps with
+// the peers that it has, and with the newcomers that package plans seats sooner. This file is for a stage that has nobody left.
 
-// callLaggards has the peers that a plan moves here from far behind come between two rounds, and leave their steps there
-// to those who stay.
+// skipToPlan aborts a step that nobody is left to begin, if a coming plan has somebody who waits to take the stage over.
+// In a pipeline the other stages wait too.
+func (s *stage) skipToPlan(now time.Time) bool {
+	next := s.plans.Newest()
+	if s.plan == nil || s.step >= next.FirstStepIn(s.index) || !s.isAbandoned(now) {
+		return false
+	}
+	takesOver := func(id uint64) bool {
+		v := s.volunteers[id]
+		return v != nil && v.isPresent(now) && !v.sitsOut.offWork && !v.onlyAggregates()
+	}
+	if s.isPipelined() || slices.ContainsFunc(plans.PeersIn(next, s.index), takesOver) {
+		s.abort(now, "the stage had no peers that could train")
+	}
+	return s.isDecided()
+}
+
+func (s *stage) isAbandoned(now time.Time) bool {
+	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return s.mayBegin(now, seat) })
+}
+
+// mayBegin reports whether a seat may yet hand in for the open step. Where no other stage is held up, one that has said
+// no goodbye has a deadline to come back, and where many steps are at stake no less than it keeps its place in the plan.
+func (s *stage) mayBegin(now time.Time, seat *seat) bool {
+	switch {
+	case s.isPipelined(), seat.last.GetLeaving():
+		return s.mayTrain(now, seat)
+	case seat.absence(now) == nil:
+		return !seat.sitsOut.idles && !seat.onlyAggregates() && s.mayTrain(now, seat)
+	}
+	patience := s.deadline
+	if placement.IsFarBehind(s.step, s.plans.Newest().GetFirstStep()) {
+		patience = max(patience, survey.SeatKeptFor)
+	}
+	return seat.mayComeBack() && now.Sub(seat.lastThereAt()) < patience
+}
+
+// callLaggards has the peers that a plan moves to an empty stage from far behind come between two rounds, while its last
+// holders may still be there to give them its state. Other movers finish their steps first.
 func (s *stage) callLaggards() {
-	if !s.entangled || s.step < s.plans.Newest().GetFirstStep() {
+	if !s.entangled || s.step < s.plans.Newest().GetFirstStep() || slices.ContainsFunc(s.seats, (*seat).staysAtWork) {
 		return
 	}
 	for _, mover := range s.seats {
 		if !mover.isElsewhere() || mover.hasMovedOn() {
 			continue
 		}
-		old := mover.seat.stage
-		stays := func(seat *seat) bool {
-			trains := seat.isHome() && seat.last.GetHasTrainer() && seat.absence(s.tickedAt) == nil
-			return trains && s.plans.StageOf(seat.id) == old.index
-		}
-		if placement.IsFarBehind(old.step, s.step) && !old.started() && slices.ContainsFunc(old.seats, stays) {
+		switch old := mover.seat.stage; {
+		case !placement.IsFarBehind(old.step, s.step):
+		case old.dependsOn(mover.volunteer):
+			s.surveyor.NoteWorkers()
+		case !old.started() && slices.ContainsFunc(old.seats, (*seat).staysAtWork):
 			mover.seat = mover
 		}
 	}
 }
 
-// skipToPlan is the last resort of a stage that no newcomer comes to, and that has nobody at work with any weight, or its
-// state with one peer only. It aborts its steps up to the plan that moves others there, while they can still get that state.
-func (s *stage) skipToPlan(now time.Time) {
-	next := s.plans.Newest()
-	s.skipsTo = min(s.skipsTo, next.FirstStepIn(s.index))
-	if s.plan == nil || s.step >= next.FirstStepIn(s.index) || controls.Halts(next) {
-		return
-	}
-	if !s.isOpen() || s.started() {
-		return
-	}
-	if s.skipsTo <= s.step && s.needsSkip(now) {
-		s.skipsTo = next.FirstStepIn(s.index)
-	}
-	if s.step < s.skipsTo {
-		s.abort(now, fmt.Sprintf("the stage lags and has at most one peer at work, so it skips to step %d, from which it has more", s.skipsTo))
-	}
+func (s *seat) staysAtWork() bool {
+	trains := s.isHome() && s.last.GetHasTrainer() && !s.sitsOut.offWork && s.absence(s.stage.tickedAt) == nil
+	return trains && s.stage.plans.StageOf(s.id) == s.stage.index
 }
 
-func (s *stage) needsSkip(now time.Time) bool {
-	if s.isPipelined() || s.isSilent(now) {
-		return false
-	}
-	var coming []uint64
-	staying := 0
-	for _, id := range plans.PeersIn(s.plans.Newest(), s.index) {
-		if v := s.volunteers[id]; s.isSeated(id) {
-			staying++
-		} else if v != nil && v.silence(now) == nil {
-			coming = append(coming, id)
+// dependsOn reports whether the stage would have no owner without one of its peers. None that leaves its seat behind can be a guest.
+func (s *stage) dependsOn(owner *volunteer) bool {
+	for _, v := range s.volunteers {
+		seat := s.seatOf[v.id]
+		isAtHand := seat == nil || seat.follows()
+		if v != owner && isAtHand && v.aggregates() && v.isPresent(s.tickedAt) {
+			return false
 		}
 	}
-	present := those(s.seats, func(seat *seat) bool { return seat.absence(now) == nil })
-	switch {
-	case len(coming) == 0:
-		return false
-	case !slices.ContainsFunc(present, func(seat *seat) bool { return !seat.sitsOut.offWork }):
-		return true
-	case s.count(func(seat *seat) bool { return seat.last.GetStanding() != nil }) == 0, slices.ContainsFunc(present, (*seat).mayHaveTheOnlyWeights):
-		return false // trainers without a state have nothing to pass on, and would have to go through the skipped steps one by one
-	case slices.ContainsFunc(coming, func(id uint64) bool { return s.plans.SeatsSoon(s.front(), id) }):
-		return false
-	}
-	isExposed := staying == 0 || (staying == 1 && !s.archives.AreCountedOn())
-	return isExposed || !slices.ContainsFunc(present, func(seat *seat) bool { return !seat.sitsOut.offWork && !seat.weightless })
+	return owner.aggregates()
 }

@@ -1,12 +1,15 @@
 package conductor_test
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 func (p *parade) wantSeatsOfItsPlan(t *testing.T, stage int) {
@@ -65,7 +68,7 @@ func TestACrowdInALaggingStageIsDividedIntoGroups(t *testing.T) {
 	}
 }
 
-// Its steps abort for want of weight, so it loses nothing by skipping them.
+// Its next steps may have weight again.
 func TestAPeerDoesNotWaitForALaggingStageWhoseWeightsAreAllZero(t *testing.T) {
 	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6}, []uint64{7, 8})
 	p.giveStates(1, 7, 8)
@@ -75,7 +78,7 @@ func TestAPeerDoesNotWaitForALaggingStageWhoseWeightsAreAllZero(t *testing.T) {
 		p.pass(t, 100*time.Millisecond)
 	}
 	p.reports[7].HandIn, p.reports[8].HandIn = nil, nil
-	if p.pass(t, 80*time.Second); len(p.present(0))+len(p.present(1)) != 8 || len(p.present(1)) < 3 {
+	if p.pass(t, 80*time.Second); len(p.present(0))+len(p.present(1)) != 8 || p.steps[1] != 11 {
 		t.Errorf("after the steps %v, the stages have %v and %v", p.steps, p.present(0), p.present(1))
 	}
 }
@@ -94,23 +97,81 @@ func TestALaggingStageOfOneSkipsNoStepWhileItsArchiveRestarts(t *testing.T) {
 			t.Fatalf("with a new leader: %v, after the steps %v, the first stage has %v", leaderChanges, p.steps, p.present(0))
 		}
 		p.Revoke(99)
-		if p.pass(t, 4*time.Minute); len(p.present(1)) < 2 {
-			t.Errorf("with a new leader: %v, the archive is revoked, and the lagging stage still has %v", leaderChanges, p.present(1))
+		if p.pass(t, 4*time.Minute); p.steps[1] != 10 || len(p.present(0)) != 6 {
+			t.Errorf("with a new leader: %v, the archive is revoked, and after the steps %v the first stage has %v", leaderChanges, p.steps, p.present(0))
 		}
 	}
 }
 
-// The plan was made before the archive was started.
-func TestALaggingStageOfOneSkipsToNoPlanOnceItHasAnArchive(t *testing.T) {
-	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6}, []uint64{7})
+// movesAt has a new leader find a second plan.
+func (p *parade) movesAt(step uint64, deadline time.Duration, stages ...[]uint64) {
+	next := &pb.Plan{Version: 2, FirstStep: step}
+	for _, ids := range stages {
+		next.Stages = append(next.Stages, &pb.Plan_Stage{Groups: []*pb.Plan_Group{{Peers: ids}}})
+	}
+	p.Conductor = conductor.New(p.now, conductor.Config{
+		Settings:    &pb.Settings{Values: 1000, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: uint32(deadline.Milliseconds())},
+		ChunkValues: vector.ChunkValues, Epoch: 2, Log: slog.New(slog.DiscardHandler), Plans: []*pb.Plan{p.plan, next},
+		LastReceipts: []*pb.Receipt{{Step: p.steps[0], Plan: 1}, {Stage: 1, Step: p.steps[1], Plan: 1}},
+	})
+}
+
+func TestALaggingStageOfOneSkipsToNoPlanThatGivesItOthers(t *testing.T) {
+	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3}, []uint64{7})
 	p.giveStates(1, 7)
-	p.isSlow = true
-	p.pass(t, 35*time.Second)
-	p.reports[99], p.isSlow = &pb.Report{Life: 1, Archive: &pb.ArchiveReport{}}, false
-	p.pass(t, time.Second)
-	p.PlanStored(p.now)
-	if p.pass(t, 45*time.Second); p.steps[1] != 10 || len(p.present(0)) != 6 {
+	p.movesAt(76, 5*time.Second, []uint64{1, 2}, []uint64{3, 7})
+	if p.pass(t, 45*time.Second); p.steps[1] != 10 || len(p.present(0)) != 3 {
 		t.Errorf("after the steps %v, the first stage has %v", p.steps, p.present(0))
+	}
+}
+
+func TestALaggingStageWaitsADeadlineForItsSilentPeersAndIsThenTakenOver(t *testing.T) {
+	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4}, []uint64{7, 8})
+	p.giveStates(1, 7, 8)
+	p.movesAt(76, time.Minute, []uint64{1, 2, 3, 4}, []uint64{7, 8})
+	p.pass(t, time.Second)
+	for _, pause := range []time.Duration{20 * time.Second, 55 * time.Second} {
+		end := p.silence(7, 8)
+		p.pass(t, pause)
+		end()
+		if p.pass(t, 35*time.Second); p.steps[1] != 10 || len(p.present(0)) != 4 || len(p.present(1)) != 2 {
+			t.Fatalf("after a pause of %v and the steps %v, the stages have %v and %v", pause, p.steps, p.present(0), p.present(1))
+		}
+	}
+	p.silence(7, 8)
+	if p.pass(t, 70*time.Second); len(p.present(1)) == 0 {
+		t.Errorf("after the steps %v, nobody has taken it over", p.steps)
+	}
+}
+
+func TestAMoveOfTheOnlyOwnerFromFarBehindIsTakenBack(t *testing.T) {
+	const owner = 2
+	p := newParade([]uint64{10, 49}, []uint64{1, owner}, []uint64{3, 4})
+	for _, id := range []uint64{1, 3, 4} {
+		p.reports[id].Address = ""
+	}
+	p.movesAt(50, 5*time.Second, []uint64{1}, []uint64{owner, 3, 4})
+	p.pass(t, 5*time.Second)
+	for i, stage := range p.Glance(p.now).Stages {
+		if len(stage.Slices) == 0 {
+			t.Errorf("nobody owns in stage %d", i)
+		}
+	}
+}
+
+// The mover must come at once, for the empty stage's state.
+func TestAStageStillHasAnOwnerWhenItsLastDiesAfterAnotherWasCalledAhead(t *testing.T) {
+	p := newParade([]uint64{10, 49}, []uint64{1, 2, 3}, []uint64{4})
+	p.reports[1].Address, p.reports[4].Leaving = "", true
+	p.movesAt(50, 5*time.Second, []uint64{1, 3}, []uint64{2})
+	p.pass(t, time.Second)
+	if p.finishStep(t, 0); !slices.Equal(p.present(1), []uint64{2}) {
+		t.Fatalf("the empty stage has %v", p.present(1))
+	}
+	p.silence(3)
+	p.pass(t, 40*time.Second)
+	if !slices.ContainsFunc(p.Glance(p.now).Stages[0].Slices, func(s *pb.Slice) bool { return s.Owner == 2 }) {
+		t.Error("nobody owns in the old stage")
 	}
 }
 

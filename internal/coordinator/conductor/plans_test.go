@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/commonweal/swarmweave/internal/coordinator/conductor"
+	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
 	"github.com/commonweal/swarmweave/internal/vector"
@@ -267,9 +268,14 @@ func TestAPeerThatWouldWaitLongForItsNewStageIsPlacedAnew(t *testing.T) {
 	}
 }
 
-func TestTheLastPeerOfALaggingStageIsGivenOthersIfNoNewcomerComes(t *testing.T) {
+func TestTheLastPeerOfALaggingStageIsGivenHeirsWhenItLeaves(t *testing.T) {
 	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6}, []uint64{7})
 	p.giveStates(1, 7)
+	p.pass(t, 5*time.Second)
+	p.reports[7].Leaving = true
+	if p.pass(t, 2*time.Second); !slices.ContainsFunc(plans.PeersIn(p.plan, 1), func(id uint64) bool { return id != 7 }) {
+		t.Fatalf("nobody is sent for its state: %v", p.plan)
+	}
 	if p.pass(t, 45*time.Second); len(p.present(1)) < 2 {
 		t.Errorf("after the steps %v, the lagging stage has %v", p.steps, p.present(1))
 	}
@@ -341,7 +347,6 @@ func TestOneKeysStateMakesNoStageSkipWhoseOtherTrainersHaveNone(t *testing.T) {
 }
 
 func TestALaggingStageOfOneSkipsNoStep(t *testing.T) {
-	testkit.KnownBug(t, "lagging-stage-skips-steps", "it has skipped")
 	p := newParade([]uint64{75, 10}, []uint64{1, 2, 3, 4, 5, 6}, []uint64{7})
 	p.giveStates(1, 7)
 	if p.pass(t, 45*time.Second); p.steps[1] != 10 {
@@ -359,7 +364,6 @@ func TestALaggingStageOfOneSkipsNoStepIfAnArchiveKeepsItsState(t *testing.T) {
 }
 
 func TestAStageStillHasAnOwnerWhenTheOnlyOneIsMovedFarAhead(t *testing.T) {
-	testkit.KnownBug(t, "an-only-owner-moves-on-early", "nobody owns")
 	const stayer, mover = 1, 2
 	p := newParade([]uint64{10, 49}, []uint64{stayer, mover}, []uint64{3, 4})
 	for _, id := range []uint64{stayer, 3, 4} {
@@ -472,7 +476,6 @@ func TestTheSilentPeersOfAStageThatWasGivenOthersKeepTheirSeats(t *testing.T) {
 }
 
 func TestAShortPauseAbortsNoStepOfALaggingStage(t *testing.T) {
-	testkit.KnownBug(t, "a-pause-aborts-a-lagging-stages-steps", "the pause has cost it the steps")
 	p := newParade([]uint64{10, 49}, []uint64{1, 2}, []uint64{3, 4})
 	p.Conductor = conductor.New(p.now, conductor.Config{
 		Settings:    &pb.Settings{Values: 1000, Stages: 2, GroupMin: 16, GroupMax: 64, DeadlineMs: 30_000},

@@ -32,7 +32,6 @@ type stage struct {
 	lastSeatOf     map[uint64]*seat     // of that receipt's step, if this conductor decided it
 	recentStarts   map[uint64]time.Time // by step
 	recovering     bool
-	skipsTo        uint64              // it aborts its steps before this one
 	postponed      bool                // others are paced first
 	entangled      bool                // one of its volunteers has a seat in another stage too
 	heard          []*seat             // whose reports it has yet to take in
@@ -185,7 +184,7 @@ func (s *stage) tick(now time.Time) {
 	if !s.isOpen() || s.canWait(now) {
 		return
 	}
-	if s.catchUp(now) || s.rollBack(now) || len(s.seats) == 0 {
+	if s.skipToPlan(now) || s.rollBack(now) || len(s.seats) == 0 {
 		return
 	}
 	due := s.isDue(now)
@@ -412,15 +411,4 @@ func (s *stage) messages(list []allreduce.Slice) []*pb.Slice {
 // isSilent reports whether all the stage's peers count as gone.
 func (s *stage) isSilent(now time.Time) bool {
 	return !slices.ContainsFunc(s.seats, func(seat *seat) bool { return seat.absence(now) == nil })
-}
-
-// catchUp aborts the steps of a stage in which nobody can train while a newer plan waits, since that takes effect at
-// one step in all stages.
-func (s *stage) catchUp(now time.Time) bool {
-	mayTrain := func(seat *seat) bool { return s.mayTrain(now, seat) }
-	if s.plan == nil || s.step >= s.plans.Newest().FirstStep || slices.ContainsFunc(s.seats, mayTrain) {
-		return false
-	}
-	s.abort(now, "the stage had no peers that could train")
-	return s.isDecided()
 }

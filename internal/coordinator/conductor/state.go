@@ -120,11 +120,12 @@ func (s *stage) catchingUp(seat *seat) *pb.Drop {
 func (s *stage) mayTrain(now time.Time, seat *seat) bool {
 	standing := seat.last.GetStanding()
 	if seat.absence(now) != nil {
-		mayReturn := !seat.revoked && !seat.isElsewhere() && !seat.hasMovedOn()
-		return mayReturn && s.hasFile(seat) && now.Sub(seat.lastThereAt()) < s.deadline
+		return seat.mayComeBack() && s.hasFile(seat) && now.Sub(seat.lastThereAt()) < s.deadline
 	}
 	return !standing.GetStuck() || !s.lag(seat.volunteer, s.position()).Sourceless
 }
+
+func (s *seat) mayComeBack() bool { return !s.revoked && !s.isElsewhere() && !s.hasMovedOn() }
 
 // hasFile reports whether a seat has a state of the stage on its disk.
 func (s *stage) hasFile(seat *seat) bool {

@@ -69,7 +69,9 @@ func (b *Book) stageFirstSteps(plan *pb.Plan, fronts []Front, reached map[uint64
 			}
 			return !known.MaySit(front, id, step)
 		}
-		if slices.ContainsFunc(ids, isNew) && !slices.ContainsFunc(ids, cannotSit) {
+		// A seat that its peer has left behind keeps that from being the stage's guest.
+		hasMovedOn := func(id uint64) bool { return reached[id] > front.Unbegun && !slices.Contains(ids, id) }
+		if (slices.ContainsFunc(ids, isNew) || slices.ContainsFunc(seated, hasMovedOn)) && !slices.ContainsFunc(ids, cannotSit) {
 			steps[front.Stage], sooner = front.Unbegun, sooner+1
 		}
 	}

@@ -113,13 +113,18 @@ func (s *Survey) add(p Peer, placed placement.Peer, links *estimator.Estimator) 
 }
 
 // addLags tells the planner who could sit in which lagging stage. A peer that waits for one after all is placed anew.
+// The only owner stays in one, as it can be no guest of a stage that seats it.
 func (s *Survey) addLags(run Run, swarm Swarm) {
 	known := run.Plans.Whereabouts()
+	owners := slices.DeleteFunc(slices.Clone(swarm.Peers), func(p Peer) bool { return !p.Reachable || !p.Aggregates || p.Silent })
 	for i, p := range swarm.Peers {
 		peer, home := &s.swarm.Peers[i], run.Plans.StageOf(p.ID)
-		peer.Dispensable = !p.hasState() || swarm.CountsOnArchive
 		if home >= 0 {
-			if p.Stage >= 0 || run.Stages[home].Skipping || run.Plans.SeatsSoon(run.Stages[home].Front, p.ID) {
+			isOnlyOwner := len(owners) == 1 && owners[0].ID == p.ID
+			if isOnlyOwner && p.Stage >= 0 && placement.IsFarBehind(run.Stages[p.Stage].Step, run.Stages[home].Step) {
+				s.start = s.start.With(p.ID, p.Stage)
+			}
+			if p.Stage >= 0 || run.Stages[home].Abandoned || run.Plans.SeatsSoon(run.Stages[home].Front, p.ID) {
 				continue
 			}
 			s.start = s.start.Without(p.ID)

@@ -92,6 +92,8 @@ func (j *judge) checkAdmission(r *pb.Receipt) {
 	case fellShort(r):
 		j.w.tally.Shortfalls++
 		j.checkShortfall(r)
+	default:
+		j.checkBegun(r)
 	}
 }
 

@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
 )
 
 // Lagging is a training story without microbatches, in whose storm one stage falls far behind the others, and peers come and go.
@@ -52,3 +54,31 @@ var changeOfMind = fault{"the last to join leaves", func(w *world, _ *machine, u
 		}
 	}
 }}
+
+// checkBegun lets a step abort for which nobody has handed in only if each of its peers has had its time, or can never do it.
+// A pipeline's step is begun by any of its stages.
+func (j *judge) checkBegun(r *pb.Receipt) {
+	w := j.w
+	ids := w.ledger.placed(int(r.Stage), r.Step)
+	hasBegun := slices.ContainsFunc(ids, func(id uint64) bool { return len(j.offersOf(id, r)) > 0 })
+	if w.isPipelined() || r.Rollback() != nil || hasBegun || j.clocks[stepKey{r.Stage, r.Step}] != nil {
+		return
+	}
+	for _, id := range ids {
+		m := w.byID[id]
+		if m == nil || m.id != id || m.saidGoodbye || m.isForger() || slices.Contains(w.revoked, id) {
+			continue
+		}
+		var lastStep uint64
+		var last offer
+		for key, offers := range j.offers {
+			if key[0] == id && key[1] > lastStep {
+				lastStep, last = key[1], offers[len(offers)-1]
+			}
+		}
+		isSilent := r.DropOf(id).GetReason() == pb.Drop_REASON_SILENT
+		if idle := w.now - last.at; lastStep > 0 && lastStep < r.Step && last.stage == r.Stage && idle < w.deadline() && (isSilent || r.DropOf(id) == nil) {
+			j.violate(nobodyLeft, "step %d of stage %d is aborted before anybody began it, though %s trained there %v ago: %s", r.Step, r.Stage, m.name, idle, r.Aborted)
+		}
+	}
+}
