@@ -24,4 +24,4 @@ The checkpoint keeps a copy of the place, which is read only if the folder has n
 
 A gap is taken over a repeat, as with dealt samples. Those of a step that committed without this peer are skipped. A running trainer reads on through a rewind, while a restarted one goes back.
 Streams are told apart only by `dataset_name`. A fingerprint of the first batch would fail with any random collator.
-A machine that goes from one trainer to several, or back, begins its streams anew.
+[355](355-one-reader-of-streams.md) mends what this got wrong under Lightning, and with another count of trainers.

@@ -12,4 +12,6 @@
 
 **Test.** `test_a_proxy_that_cannot_be_used_is_named`.
 
-**Cost.** Shards still cannot be fetched through SOCKS.
+**Cost.** A trainer that is started by hand still cannot fetch shards through SOCKS.
+
+**Why its proof no longer ends.** It waits for an error, as its proxy is dead. Since a8e90e42, `volunteer` gives its script a proxy of its own, which follows the machine's settings by Go's rules. Those use no proxy for loopback, where the proof serves its shards, so the trainer just trains.

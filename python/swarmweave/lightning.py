@@ -1,7 +1,5 @@
 """Training with Lightning. docs/frameworks.md is the guide."""
 
-import functools
-import itertools
 import operator
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -12,8 +10,8 @@ from lightning.pytorch.utilities.model_helpers import is_overridden
 from torch.utils._pytree import tree_leaves
 
 from .errors import Error
+from .lightning_streams import Reader, streams_of
 from .peer import Peer
-from .torch.bookmark import Bookmark, Place
 from .torch.checkpoint import parameters_of
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
@@ -24,7 +22,7 @@ HOW_TO_COUNT = 'say how to count them, as in Callback(peer, samples=lambda batch
 
 
 class Callback(lightning.Callback):
-    """Makes a `lightning.Trainer`'s steps the swarm's. It serves for one `fit`.
+    """Makes a `lightning.Trainer`'s steps the swarm's.
 
     `global_batch` counts samples. With `local_steps`, the trainer's steps are the local ones, and `outer` makes the
     outer optimizer of some parameters. `samples` counts those of a batch, where the script has a hand in making it.
@@ -56,13 +54,19 @@ class Callback(lightning.Callback):
         self._batch_size, self._batches, self._count = 0, 0, samples
         self._restored_counts: dict[str, int] = {}
         self._dataset_name = dataset_name
-        self._bookmark: Bookmark | None = None
-        self._place = Place()  # after the last batch of an iterable dataset
+        self._restored_loop: dict[str, Any] = {}
+        self._reader: Reader | None = None
+        self._limit: float | None = None  # the trainer's `gradient_clip_val`, while the wrapper has it
+
+    def on_save_checkpoint(self, trainer: lightning.Trainer, module: Any, checkpoint: dict[str, Any]) -> None:
+        if self._reader:
+            self._reader.save(checkpoint["loops"]["fit_loop"]["state_dict"])
 
     def on_load_checkpoint(self, trainer: lightning.Trainer, module: Any, checkpoint: dict[str, Any]) -> None:
         """Lightning restores these after `on_fit_start`, and would end at once if they had reached `max_steps`."""
         progress = checkpoint["loops"]["fit_loop"]["epoch_loop.automatic_optimization.optim_progress"]
         self._restored_counts = progress["optimizer"]["step"]["total"]
+        self._restored_loop = checkpoint["loops"]["fit_loop"]["state_dict"] if trainer.state.fn == "fit" else {}
 
     def on_fit_start(self, trainer: lightning.Trainer, module: lightning.LightningModule) -> None:
         """Takes over all that a peer must repeat when it replays a step. No checkpoint's settings are loaded yet."""
@@ -79,6 +83,7 @@ class Callback(lightning.Callback):
             raise Error(f"lr_scheduler_step {NOT_REPLAYED}: put its rule into the scheduler, as with LambdaLR")
         settings = {}
         optimizer, limit, trainer.gradient_clip_val = trainer.optimizers[0], trainer.gradient_clip_val or None, None
+        self._limit = limit
         if limit and trainer.gradient_clip_algorithm == "value":
             weights, value, limit = list(module.parameters()), limit, None
             optimizer.register_step_pre_hook(lambda *_: torch.nn.utils.clip_grad_value_(weights, value))
@@ -94,27 +99,18 @@ class Callback(lightning.Callback):
 
     def on_train_start(self, trainer: lightning.Trainer, *_: Any) -> None:
         self._follow(trainer)
-        loader, *others = tree_leaves(trainer.train_dataloader)
-        is_stream = isinstance(getattr(loader, "dataset", None), torch.utils.data.IterableDataset)
-        if self._dataset_name is None or not is_stream or others or hasattr(loader, "state_dict"):
-            return
-        self._bookmark = Bookmark(self.peer, self._dataset_name, self.optimizer, Place())
-        self._place = Place(self._bookmark.place.epoch)
-        if self._bookmark.place.samples:
-            loop: Any = trainer.fit_loop
-            loop._combined_loader.flattened = [_Unread(loader, functools.partial(self._passes_over, trainer))]
-            iter(loop._data_fetcher)  # it has read ahead
+        restored, self._restored_loop, self._reader = self._restored_loop, {}, None
+        if self._dataset_name is not None and streams_of(trainer):
+            self._reader = Reader(trainer, self.peer, self._dataset_name, self.optimizer, self._size, restored)
 
-    def _passes_over(self, trainer: lightning.Trainer, batch: Any) -> bool:
-        """Whether an earlier trainer has had this batch."""
-        assert self._bookmark
-        if is_old := self._place < self._bookmark.place:
-            batch = trainer.strategy.batch_to_device(trainer.lightning_module._on_before_batch_transfer(batch))
-            self._place = Place(self._place.epoch, self._place.samples + self._size(batch))
-        return is_old
+    def on_fit_end(self, trainer: lightning.Trainer, *_: Any) -> None:
+        """Leaves the trainer as it was, for another `fit`."""
+        trainer.gradient_clip_val, self._limit = self._limit or trainer.gradient_clip_val, None
+        if self._reader:
+            self._reader.close()
 
-    def on_train_epoch_end(self, *_: Any) -> None:
-        self._place = Place(self._place.epoch + 1) if self._place.samples else self._place
+    def on_exception(self, trainer: lightning.Trainer, *_: Any) -> None:
+        self.on_fit_end(trainer)
 
     def on_train_epoch_start(self, trainer: lightning.Trainer, *_: Any) -> None:
         """Each epoch may have other loaders. No batch's shape tells what is a sample, so none is guessed from it."""
@@ -125,9 +121,8 @@ class Callback(lightning.Callback):
 
     def on_train_batch_start(self, trainer: lightning.Trainer, module: Any, batch: Any, index: int) -> None:
         self._batch_size = self._size(batch)
-        if self._bookmark:
-            self._place = Place(self._place.epoch, self._place.samples + self._batch_size)
-            self._bookmark.advance(self._place)
+        if self._reader:
+            self._reader.count(self._batch_size)
 
     def _size(self, batch: Any) -> int:
         count = self._count(batch) if self._count else next(_stacked_lengths(batch), None)
@@ -150,8 +145,8 @@ class Callback(lightning.Callback):
                 weight.grad = weight.grad * factor
         self.optimizer.weight, self.optimizer.loss = self._samples, self._loss * factor if self._samples else None
         self._samples, self._batches, self._loss = 0, 0, 0.0
-        if self._bookmark:
-            self._bookmark.note()
+        if self._reader:
+            self._reader.bookmark.note()
 
     def on_train_batch_end(self, trainer: lightning.Trainer, *_: Any) -> None:
         self._follow(trainer)
@@ -160,19 +155,6 @@ class Callback(lightning.Callback):
         """Sets `global_step`, and so what `max_steps` and checkpoints go by, to the swarm's steps."""
         counts = trainer.fit_loop.epoch_loop.automatic_optimization.optim_progress.optimizer.step.total
         counts.ready = counts.completed = self.optimizer.updates
-
-
-class _Unread:
-    """Stands in for a loader, less its first batches."""
-
-    def __init__(self, loader: Any, is_old: Callable[[Any], bool]) -> None:
-        self._loader, self._is_old = loader, is_old
-
-    def __iter__(self) -> Iterator[Any]:
-        return itertools.dropwhile(self._is_old, self._loader)
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(vars(self).get("_loader"), name)
 
 
 def _own_maker_of_batches(trainer: lightning.Trainer) -> str | None:

@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import os
 import re
 import sys
 from collections.abc import Iterator
@@ -16,12 +15,10 @@ from .client import log
 from .errors import Error
 from .peer import Peer
 from .torch import Sampler
-from .torch.bookmark import Bookmark, Place
+from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, trainer_index
 from .torch.method import Method, Outer, nesterov
 from .torch.wrapper import Wrapper
 
-# A checkpoint has a copy of the place in an iterable dataset, for a peer whose folder has none.
-PLACE = "swarmweave_stream"
 CHECKPOINT = re.compile(r"checkpoint-(\d+)")
 WRITTEN_LAST = "trainer_state.json"
 
@@ -64,7 +61,7 @@ class Trainer(transformers.Trainer):
             raise Error("a peer serves one process: start a peer and a trainer for each device")
         self._stream: Iterator[Any] | None = None
         self._bookmark: Bookmark | None = None
-        self._index = int(os.environ.get("SWARMWEAVE_TRAINER_INDEX", "0"))
+        self._index = trainer_index()
         self.peer, self._method = peer, Method(global_batch, overlap, local_steps, outer)
         self.dataset_name, self._follower = dataset_name, _Follower(self)
         self.add_callback(self._follower)
@@ -101,7 +98,7 @@ class Trainer(transformers.Trainer):
         # A step that is taken again is saved over its old checkpoint, which must not pass for whole meanwhile.
         Path(self._get_output_dir(trial), f"checkpoint-{self.state.global_step}", WRITTEN_LAST).unlink(missing_ok=True)
         place = self._bookmark.place if self._bookmark else self._first_place
-        self.state.stateful_callbacks[PLACE] = place._asdict() | {"of": [self.dataset_name, self._index]}
+        self.state.stateful_callbacks[IN_CHECKPOINTS] = place._asdict() | {"of": [self.dataset_name, self._index]}
         super()._save_checkpoint(model, trial)
 
     def create_optimizer(self, *arguments: Any, **settings: Any) -> Wrapper:
@@ -155,7 +152,8 @@ class Trainer(transformers.Trainer):
     def _load_callback_state(self) -> None:
         """A checkpoint that has no place is taken to have had one batch in each step, as the trainer takes it."""
         samples = self.state.global_step * self.args.gradient_accumulation_steps * self.args.train_batch_size
-        place, own = self.state.stateful_callbacks.pop(PLACE, {"samples": samples}), [self.dataset_name, self._index]
+        place = self.state.stateful_callbacks.pop(IN_CHECKPOINTS, {"samples": samples})
+        own = [self.dataset_name, self._index]
         if place.pop("of", own) == own:
             self._first_place = Place(**place)
         super()._load_callback_state()

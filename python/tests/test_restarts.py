@@ -1,6 +1,8 @@
 """A framework's data and its count of steps follow the run, whatever its own checkpoints say."""
 
+import itertools
 import shutil
+import threading
 from types import SimpleNamespace
 
 import lightning
@@ -10,6 +12,7 @@ import transformers
 
 from swarmweave import Error, WrongRecipe
 from swarmweave.lightning import Callback
+from swarmweave.peer import in_background
 from swarmweave.transformers import Trainer
 
 QUIET = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False, "accelerator": "cpu"}
@@ -78,7 +81,6 @@ def test_so_does_lightnings(swarm_of, tmp_path, resumes):
         trainer.save_checkpoint(file)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/several-loaders-repeat-their-streams.md")
 def test_so_do_several_loaders_of_lightnings(swarm_of):
     class Paired(Module):
         def training_step(self, batch):
@@ -88,7 +90,97 @@ def test_so_do_several_loaders_of_lightnings(swarm_of):
     for steps in (2, 4):
         loaders = [torch.utils.data.DataLoader(Stream()) for _ in range(2)]
         lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **QUIET).fit(module := Paired(), loaders)
-    assert module.weight.tolist() != [2, 2] + [0] * 10
+    assert module.weight.tolist() == first(4)
+
+
+class Sized(Stream):
+    def __len__(self):
+        return SIZE
+
+
+class Resumable(torch.utils.data.DataLoader):
+    read = 0
+
+    def __iter__(self):
+        for batch in itertools.islice(super().__iter__(), vars(self).pop("start", 0), None):
+            self.read = int(batch["x"].argmax()) + 1
+            yield batch
+        self.read = 0
+
+    def state_dict(self):
+        return {"read": self.read}
+
+    def load_state_dict(self, state):
+        self.start = state["read"]
+
+
+@pytest.mark.parametrize("saved", ["at the end", "every 4 steps"])
+@pytest.mark.parametrize("loader", [torch.utils.data.DataLoader, Resumable])
+@pytest.mark.parametrize("stream", [Stream, Sized])
+def test_a_resumed_fit_has_the_batches_and_epochs_of_an_unbroken_one(swarm_of, tmp_path, stream, loader, saved):
+    class Noting(Module):
+        def on_train_batch_end(self, _, batch, index):
+            seen.append((self.current_epoch, index, int(batch["x"].argmax())))
+            if self.global_step % 4 == 0:
+                self.trainer.save_checkpoint(file)
+
+    (_, ada), file, seen = swarm_of(None, "ada"), tmp_path / "last.ckpt", []
+    for steps in (4, 7, 10, 12, 15, 26, 28):
+        trainer = lightning.Trainer(max_steps=steps, callbacks=[Callback(ada)], **QUIET)
+        trainer.fit(Noting(), loader(stream()), ckpt_path=file if file.exists() else None)
+        assert trainer.model.weight.tolist() == first(steps)
+        if saved == "at the end":
+            trainer.save_checkpoint(file)
+    assert seen == [(step // SIZE, step % SIZE, step % SIZE) for step in range(28)]
+
+
+def test_a_resume_between_epochs_spends_none_of_them_on_skipping(swarm_of, tmp_path):
+    _, ada = swarm_of(None, "ada")
+    fit(ada, -1, max_epochs=1).save_checkpoint(file := tmp_path / "last.ckpt")
+    assert fit(ada, -1, resume=file, max_epochs=2).model.weight.tolist() == first(2 * SIZE)
+
+
+@pytest.mark.parametrize("limit", [None, 5])
+def test_a_second_fit_reads_on(swarm_of, limit):
+    trainer = fit(swarm_of(None, "ada")[1], 4, gradient_clip_val=limit)
+    trainer.fit_loop.epoch_loop.max_steps = 14
+    trainer.fit(trainer.model, torch.utils.data.DataLoader(Stream()))
+    assert trainer.model.weight.tolist() == first(14)
+
+
+@pytest.mark.parametrize("ends_at", ["on_fit_start", "on_train_start"])
+def test_the_samples_of_a_step_that_ends_as_its_trainer_restarts_are_not_trained_again(swarm_of, ends_at):
+    """The earlier trainer's step commits after the new one has caught up: before it reads its place, or after."""
+    (swarm, ada), options = swarm_of(None, "ada"), LOCAL | {"local_steps": 4}
+    call, has_come, may_go = ada.client.call, threading.Event(), threading.Event()
+
+    def held(op, **request):
+        if op == "average":
+            has_come.set()
+            assert may_go.wait(120)
+        reply = call(op, **request)
+        if op == "status" and has_come.is_set() and not may_go.is_set():
+            reply["status"]["handed_in"] = True
+        return reply
+
+    def end_step(_):
+        may_go.set()
+        earlier.result()
+
+    ada.client.call = held
+    earlier = in_background(lambda: fit(ada, 4, options=options))
+    assert has_come.wait(120)
+    restarted = type("Restarted", (Module,), {ends_at: end_step})()
+    assert fit(ada, 8, restarted, options=options).model.weight.tolist() == first(8)
+    assert [receipt.weight for receipt in swarm.receipts()] == [4, 4]
+
+
+def test_a_machines_first_trainer_reads_on_from_its_only_one(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    (own := ada.dir / "trainer-0").mkdir()
+    for steps, folder in [(2, ada.dir), (4, own), (6, ada.dir)]:
+        ada.dir = folder
+        assert fit(ada, steps).model.weight.tolist() == first(steps)
 
 
 @pytest.mark.parametrize("left", [None, '{"epoch": '], ids=["missing", "torn"])
@@ -123,8 +215,8 @@ def test_a_folder_with_no_place_takes_only_its_own_trainers(swarm_of, tmp_path, 
 def test_a_place_is_that_of_the_steps_in_the_model(tmp_path, committed, handed_in, begins_at, goes_on_at):
     from swarmweave.torch.bookmark import Bookmark, Place
 
-    peer = SimpleNamespace(dir=tmp_path, status=lambda: SimpleNamespace(id="ada", handed_in=handed_in))
-    optimizer = SimpleNamespace(steps=0, steps_under_way=0)
+    peer = SimpleNamespace(dir=tmp_path, status=lambda: SimpleNamespace(id="ada", step=1, handed_in=handed_in))
+    optimizer = SimpleNamespace(steps=0, steps_under_way=0, next_step=1)
     bookmark = Bookmark(peer, "", optimizer, Place())
     for optimizer.steps in range(3):
         bookmark.advance(Place(0, 10 * optimizer.steps + 10))

@@ -1,15 +1,29 @@
 """Keeps a trainer's place in an iterable dataset by the run's committed steps: journal/341-a-streams-place.md."""
 
 import contextlib
+import os
 import sqlite3
 from collections.abc import Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 from ..errors import Error
-from ..peer import Peer
+from ..peer import SOCKET, Peer
 from .wrapper import Wrapper
 
 FILE = "streams.sqlite"
+# Under this key a framework's checkpoint has a copy of the place, for a peer whose folder has none.
+IN_CHECKPOINTS = "swarmweave_stream"
+
+
+def trainer_index() -> int:
+    return int(os.environ.get("SWARMWEAVE_TRAINER_INDEX", "0"))
+
+
+def _folder(peer: Peer) -> Path:
+    """A machine's only trainer and its first of several have one number, so they read one stream."""
+    is_first = peer.dir.name == "trainer-0" and (peer.dir.parent / SOCKET).exists()
+    return peer.dir.parent if is_first else peer.dir
 
 
 class Place(NamedTuple):
@@ -25,14 +39,15 @@ class Bookmark:
 
     def __init__(self, peer: Peer, dataset: str, optimizer: Wrapper, first: Place) -> None:
         status = peer.status()
-        self._path, self._stream, self._optimizer = peer.dir / FILE, f"{status.id} {dataset}", optimizer
+        self._path, self._stream, self._optimizer = _folder(peer) / FILE, f"{status.id} {dataset}", optimizer
         with self._marks() as marks:
             marks.execute("CREATE TABLE IF NOT EXISTS marks (stream, step, epoch, samples, PRIMARY KEY (stream, step))")
             marks.execute("INSERT OR IGNORE INTO marks VALUES (?, 0, ?, ?)", (self._stream, *first))
         step = optimizer.steps
         self.place = self._after(step)
         # What an earlier trainer has handed in for the open step stands, whatever this one reads for that.
-        self._standing = step + 1, self._after(step + status.handed_in)
+        # That step may have ended since this one caught up.
+        self._standing = step + 1, self._after(step + (status.handed_in or status.step > optimizer.next_step))
 
     def note(self) -> None:
         """Call it before each step of the optimizer, so that no sample gets into the model unnoted."""
@@ -41,6 +56,11 @@ class Bookmark:
         with self._marks() as marks:
             marks.execute("DELETE FROM marks WHERE stream = ? AND step >= ?", (self._stream, step))  # as after a rewind
             marks.execute("INSERT INTO marks VALUES (?, ?, ?, ?)", (self._stream, step, *place))
+
+    def is_past(self, start: Place) -> bool:
+        """Whether a batch that starts there has been read before."""
+        self.advance(start)
+        return self.place > start
 
     def advance(self, place: Place) -> bool:
         """Moves to the end of a batch, and says whether that batch is a new one."""

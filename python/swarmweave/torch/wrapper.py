@@ -41,6 +41,11 @@ class Wrapper(torch.optim.Optimizer, abc.ABC):
 
     @property
     @abc.abstractmethod
+    def next_step(self) -> int:
+        """The step that the next gradient is for, as receipts number it."""
+
+    @property
+    @abc.abstractmethod
     def updates(self) -> int:
         """How far the run has come in the scheduler's steps, which are those that a framework counts."""
 

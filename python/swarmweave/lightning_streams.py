@@ -1,0 +1,126 @@
+"""Has Lightning read streams by their bookmark, which alone says what is new: journal/355-one-reader-of-streams.md."""
+
+import copy
+from collections.abc import Callable
+from typing import Any
+
+import lightning
+import torch
+from lightning.fabric.utilities.types import _Stateful
+from lightning.pytorch.loops.fetchers import _PrefetchDataFetcher
+
+from .errors import Error
+from .peer import Peer
+from .torch.bookmark import IN_CHECKPOINTS, Bookmark, Place, trainer_index
+from .torch.wrapper import Wrapper
+
+STATES = "combined_loader"  # Lightning's key for those of the loaders
+
+
+def streams_of(trainer: lightning.Trainer) -> list[Any]:
+    combined: Any = trainer.fit_loop._combined_loader
+    return [loader for loader in combined.flattened if _is_stream(loader)]
+
+
+def _is_stream(loader: Any) -> bool:
+    if hasattr(loader, "dataset"):
+        return isinstance(loader.dataset, torch.utils.data.IterableDataset)
+    return isinstance(loader, torch.utils.data.IterableDataset | _Stateful)
+
+
+class Reader:
+    """Stands between an epoch's loop and its fetcher for one `fit`, and sets the counts of epochs and batches."""
+
+    _fetcher: Any
+
+    def __init__(
+        self,
+        trainer: lightning.Trainer,
+        peer: Peer,
+        dataset: str,
+        optimizer: Wrapper,
+        size: Callable[[Any], int],
+        restored: dict[str, Any],
+    ) -> None:
+        """`restored` is the state of the fit's loop in any checkpoint."""
+        self._trainer, self._size, self._owner = trainer, size, [dataset, trainer_index()]
+        self._loop: Any = trainer.fit_loop
+        saved, progress = restored.get(IN_CHECKPOINTS), self._loop.epoch_loop.batch_progress
+        start = Place(trainer.current_epoch)
+        left_at = Place(*saved["place"]) if saved else start
+        self.bookmark = Bookmark(peer, dataset, optimizer, left_at if saved and saved["of"] == self._owner else start)
+        # Loaders that were given their states go on from the checkpoint. Others can only begin an epoch.
+        self._is_restored = STATES in restored and all(isinstance(each, _Stateful) for each in streams_of(trainer))
+        self._place = left_at if self._is_restored else Place(self.bookmark.place.epoch)
+        self._uncounted = progress.current.processed if self._is_restored and not progress.is_last_batch else 0
+        self._states = restored.get(STATES)  # the loaders' at `_place`, if they have read further
+        if self._place.epoch != trainer.current_epoch:
+            self._loop._last_train_dl_reload_epoch = self._place.epoch if self._is_restored else -float("inf")
+        _set(self._loop.epoch_progress.current, self._place.epoch)
+        self._run, self._loop.epoch_loop.run = self._loop.epoch_loop.run, self._run_epoch
+
+    def close(self) -> None:
+        self._loop.epoch_loop.run = self._run
+
+    def _run_epoch(self, fetcher: Any) -> None:
+        if not isinstance(fetcher, _PrefetchDataFetcher):
+            raise Error("no place can be kept in a stream that is read by dataloader_iter: give dataset_name=None")
+        self._fetcher, self._place = fetcher, max(self._place, Place(self._trainer.current_epoch))
+        if self._loop.is_resuming and not self._is_restored:  # it has read ahead, perhaps in another epoch
+            iter(fetcher)
+        self._loop.epoch_loop.restarting = False  # or it would count on from the checkpoint's batch
+        self._run(self)
+
+    def __iter__(self) -> "Reader":
+        iter(self._fetcher)
+        return self
+
+    def __next__(self) -> Any:
+        fetcher, counts = self._fetcher, self._loop.epoch_loop.batch_progress.current
+        fetcher.fetched += self._uncounted
+        _set(counts, counts.ready + self._uncounted)
+        self._uncounted = 0
+        while True:
+            batch, *indices = self._fetch()
+            if not self.bookmark.is_past(self._place):
+                return batch, *indices
+            _set(counts, counts.ready + 1)
+            if batch is not None:
+                batch = self._trainer.lightning_module._on_before_batch_transfer(batch)
+                self.count(self._size(self._trainer.strategy.batch_to_device(batch)))
+
+    fetched = 0  # the loop adds its count of batches to this, when that is 0
+
+    @property
+    def done(self) -> bool:
+        return bool(self._fetcher.done)
+
+    def _fetch(self) -> Any:
+        fetcher, may_be_spent = self._fetcher, self._is_restored and not self._place.samples
+        self._is_restored = False
+        self._states = copy.deepcopy(fetcher.combined_loader._state_dicts()) if fetcher.batches else None
+        try:
+            return next(fetcher)
+        except StopIteration:
+            if not may_be_spent:  # by the epoch before
+                raise
+        iter(fetcher)
+        return self._fetch()
+
+    def count(self, samples: int) -> None:
+        """Moves past the batch that was fetched last."""
+        epoch, before = self._place
+        self._place = Place(epoch + 1) if self.done else Place(epoch, before + samples)
+        self.bookmark.advance(self._place)
+
+    def save(self, state: dict[str, Any]) -> None:
+        """Completes the state of the fit's loop, in a checkpoint."""
+        state[IN_CHECKPOINTS] = {"of": self._owner, "place": list(self._place)}
+        if not all(isinstance(stream, _Stateful) for stream in streams_of(self._trainer)):
+            state.pop(STATES, None)  # all begin the epoch again together
+        elif self._states:
+            state[STATES] = self._states
+
+
+def _set(counts: Any, count: int) -> None:
+    counts.ready = counts.started = counts.processed = counts.completed = count
