@@ -11,7 +11,7 @@ import (
 
 const (
 	// One in so many of the plan's peers, come or gone, is worth a plan at once. In a small run that is each of them.
-	turnoverShare = 16
+	turnoverShare = 20
 	// The seats of those that have gone are given up after this long, if no plan has done so in passing.
 	tidyEvery = 10 * time.Minute
 	// A round whose parts are in within this time is about to end.

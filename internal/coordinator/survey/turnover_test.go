@@ -21,8 +21,8 @@ func TestInALargeRunDeathsGetNoPlanAndNewcomersComeInBatches(t *testing.T) {
 		after time.Duration
 		want  bool
 	}{
-		{turnover{0, 9}, 5 * time.Minute, false},
-		{turnover{0, 10}, 0, true},
+		{turnover{0, 7}, 5 * time.Minute, false},
+		{turnover{0, 8}, 0, true},
 		{turnover{0, 1}, tidyEvery, true},
 		{turnover{3, 3}, 19 * time.Second, false},
 		{turnover{1, 0}, 20 * time.Second, true},
