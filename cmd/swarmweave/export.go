@@ -94,14 +94,7 @@ func (c exportCommand) refusal(model archivestore.Model, verdict exporter.Verdic
 	if verdict.Unanswered != nil {
 		return fmt.Errorf("no coordinator answers, so the run may have gone further than step %d, or lost it (%w). Start one, or add --offline", model.Step, verdict.Unanswered)
 	}
-	for stage, at := range model.Snapshots() {
-		if last := observe.LastTrained(verdict.Last[stage]); last > at.Step && model.HasLater && !model.IsApart() {
-			return fmt.Errorf("stage %d has reached step %d, and not all have a checkpoint of one later step than %d. To export each one's newest, add --latest", stage, last, at.Step)
-		} else if last > at.Step {
-			return fmt.Errorf("the run has reached step %d, and nobody trains, but the archive's newest model is of step %d. %s", last, at.Step, observe.ToExportTheLastStep)
-		}
-	}
-	return nil
+	return exporter.Shortfall(model, verdict)
 }
 
 // flagsFor are those that ask for a model by its step.

@@ -85,6 +85,9 @@ func (e *Exporter) evaluate(ctx context.Context, due entry) error {
 	if e.Evaluate == nil || due.Loss != nil {
 		return nil
 	}
+	if err := e.check(due); err != nil {
+		return err
+	}
 	folder := filepath.Join(e.To, due.Folder)
 	if err := e.Evaluate(ctx, folder); err != nil {
 		return fmt.Errorf("cannot evaluate step %d: %w", due.Step, err)
@@ -102,6 +105,9 @@ func (e *Exporter) evaluate(ctx context.Context, due entry) error {
 func (e *Exporter) publish(ctx context.Context, due entry) error {
 	if e.Publish == nil || due.Published {
 		return nil
+	}
+	if err := e.check(due); err != nil {
+		return err
 	}
 	verdict, err := e.review(ctx, due)
 	if err = cmp.Or(err, verdict.Unanswered); err != nil {

@@ -164,7 +164,7 @@ func (e *Exporter) advance(ctx context.Context, now time.Time, newestStep uint64
 		return nil
 	}
 	// A model that was given up is not left as the last to be published, and a clock that was wrong is not waited for.
-	if e.seenStep = newestStep; last == nil || last.GivenUp || newestStep != e.doneStep && now.Sub(last.At).Abs() >= e.Every {
+	if e.seenStep = newestStep; !last.stands() || newestStep != e.doneStep && now.Sub(last.At).Abs() >= e.Every {
 		if err := e.export(ctx, now, last); err != nil {
 			return err
 		}
@@ -190,15 +190,18 @@ func (e *Exporter) export(ctx context.Context, now time.Time, last *entry) error
 	}
 	defer model.Close()
 	next := entryOf(model, now)
-	switch refusal, stands := Refusal(model, verdict), last != nil && !last.GivenUp; {
+	switch refusal := Refusal(model, verdict); {
 	case refusal != nil:
 		return refusal
-	case stands && last.Folder == next.Folder:
+	case last.stands() && last.Folder == next.Folder:
 		return nil
-	case stands && last.Step > next.Step:
+	case last != nil && !last.GivenUp && last.Step > next.Step:
 		return fmt.Errorf("the archive's newest sound model is of step %d, so the export of step %d stays the last", next.Step, last.Step)
 	}
-	if err := e.write(model, next.Folder); err != nil {
+	if err := Shortfall(model, verdict); err != nil && (last == nil || !last.GivenUp) { // any true model is better than one that was given up
+		return err
+	}
+	if err := e.write(model, next); err != nil {
 		return err
 	}
 	e.Log.Info("exported the model", "step", model.Step, "to", filepath.Join(e.To, next.Folder))
@@ -217,7 +220,7 @@ func entryOf(model archivestore.Model, now time.Time) *entry {
 }
 
 // write replaces any folder of that name, as nothing shows that it is still whole.
-func (e *Exporter) write(model archivestore.Model, name string) error {
+func (e *Exporter) write(model archivestore.Model, next *entry) (err error) {
 	scratch := filepath.Join(e.To, unfinished)
 	if err := os.RemoveAll(scratch); err != nil {
 		return err
@@ -225,10 +228,13 @@ func (e *Exporter) write(model archivestore.Model, name string) error {
 	if err := model.ExportWeights(scratch); err != nil {
 		return err
 	}
-	if err := e.discard(name); err != nil {
+	if next.Digests, err = digestsOf(os.DirFS(scratch)); err != nil {
 		return err
 	}
-	return atomicfile.Rename(scratch, filepath.Join(e.To, name))
+	if err := e.discard(next.Folder); err != nil {
+		return err
+	}
+	return atomicfile.Rename(scratch, filepath.Join(e.To, next.Folder))
 }
 
 // thin needs the lock.

@@ -30,6 +30,7 @@ type archive struct {
 	last       *pb.Receipt
 	lostStep   uint64
 	outage     error
+	hasEnded   bool
 	disputes   []*pb.Checkpoints_Dispute
 }
 
@@ -45,7 +46,7 @@ func newArchive(t *testing.T) *archive {
 func (a *archive) start(store archivestore.Store) {
 	a.Exporter = &exporter.Exporter{Store: store, To: filepath.Join(store.Dir, "out"), Every: time.Hour, Keep: 2, Log: slog.New(slog.DiscardHandler)}
 	a.Ledger = func(_ context.Context, model []*pb.Snapshot) (exporter.Verdict, error) {
-		verdict := exporter.Verdict{Last: []*pb.Receipt{a.last}, Traces: []error{nil}, Disputes: a.disputes}
+		verdict := exporter.Verdict{Last: []*pb.Receipt{a.last}, Traces: []error{nil}, Disputes: a.disputes, IsLive: !a.hasEnded}
 		if model[0].Step == a.lostStep {
 			verdict.Traces[0] = history.ErrLost
 		}
@@ -210,4 +211,36 @@ func TestAScriptThatDoesNotStartHoldsUpOnlyTheFirstExportAndIsToldOf(t *testing.
 	a.checkpoint(32)
 	a.AwaitScript(true)
 	a.after(60, 32, "kept [16 32] plotted [16 32] published [16 32]")
+}
+
+func TestTheScheduleDoesNotStopShortOfAnEndedRunsLastStep(t *testing.T) {
+	a := newArchive(t)
+	a.checkpoint(16)
+	a.after(0, 16, "kept [16] plotted [16] published [16]")
+	a.checkpoint(96)
+	a.hasEnded = true
+	a.after(60, 96, "kept [16] plotted [16] published [16] the run has reached ste")
+	a.checkpoint(100)
+	a.after(1, 100, "kept [16 100] plotted [16 100] published [16 100]")
+	a.last = &pb.Receipt{Step: 101, Rollbacks: []*pb.Rollback{{AtStep: 101, ToStep: 98}}}
+	a.after(1, 96, "kept [96 100] plotted [16 96] published [16 100 96]")
+}
+
+func TestAnExportThatIsDamagedWhileItWaitsIsWrittenAgain(t *testing.T) {
+	for _, name := range []string{archivestore.ModelFile, "templates/chat"} {
+		a := newArchive(t)
+		a.checkpoint(16)
+		a.refusal = errors.New("the hub is away")
+		a.after(0, 16, "kept [16] plotted [16] published [] cannot publish step 16:")
+		path := testkit.Must(filepath.Glob(filepath.Join(a.To, "step-*", name)))[0]
+		sound := string(testkit.Must(os.ReadFile(path)))
+		testkit.Check(t, os.WriteFile(path, []byte("rot"), 0o600))
+		a.refusal = nil
+		a.start(a.Store)
+		a.after(1, 16, "kept [16] plotted [] published [] the export of step 16 i")
+		a.after(1, 16, "kept [16] plotted [16] published [16]")
+		if got := string(testkit.Must(os.ReadFile(path))); got != sound {
+			t.Errorf("%s is published as %q", name, got)
+		}
+	}
 }

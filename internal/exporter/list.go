@@ -45,12 +45,18 @@ type entry struct {
 	GivenUp bool `json:"given_up,omitempty"`
 	// Marks are by stage. An older release wrote none.
 	Marks []mark `json:"marks,omitempty"`
+	// Digests are those of its files, for as long as it is the last. Damaged says that they no longer fit.
+	Digests map[string]string `json:"digests,omitempty"`
+	Damaged bool              `json:"damaged,omitempty"`
 }
 
 type mark struct {
 	Step    uint64 `json:"step"`
 	History uint64 `json:"history,string"`
 }
+
+// stands is false of an export that is to be replaced at once, and of nil.
+func (e *entry) stands() bool { return e != nil && !e.GivenUp && !e.Damaged }
 
 // snapshots are what the ledger is asked about.
 func (e entry) snapshots(stages int) (all []*pb.Snapshot) {
@@ -129,16 +135,16 @@ func (l *list) noteGivenUp(judged entry, verdict Verdict) error {
 // add takes the place of any entry of that step or a later one, which there is only after the run has gone back.
 func (l *list) add(newest *entry) error {
 	for _, e := range l.entries {
-		e.GivenUp = e.GivenUp || e.Step >= newest.Step
+		e.GivenUp, e.Digests = e.GivenUp || e.Step >= newest.Step, nil
 	}
 	l.entries = append(l.entries, newest)
 	return l.save()
 }
 
-// isSpare reports whether a folder is an export, but none of the last few.
+// isSpare reports whether a folder is an export, but none of the last few, or damaged and replaced.
 func (l *list) isSpare(folder string, few int) bool {
 	cut, isIt := max(0, len(l.entries)-few), func(e *entry) bool { return e.Folder == folder }
-	return slices.ContainsFunc(l.entries[:cut], isIt) && !slices.ContainsFunc(l.entries[cut:], isIt)
+	return slices.ContainsFunc(l.entries, isIt) && !slices.ContainsFunc(l.entries[cut:], func(e *entry) bool { return isIt(e) && (!e.Damaged || e == l.last()) })
 }
 
 func (l *list) report(trouble error) *pb.Exports {

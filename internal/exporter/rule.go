@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
+	"github.com/commonweal/swarmweave/internal/observe"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 )
@@ -111,4 +112,19 @@ func Refusal(model archivestore.Model, verdict Verdict) error {
 		return errors.New(model.Doubted.Offer())
 	}
 	return verdict.Objection(model.Snapshots())
+}
+
+// Shortfall is like Refusal, for a model that stops short of the last step of a run which the ledger says has ended.
+func Shortfall(model archivestore.Model, verdict Verdict) error {
+	if verdict.IsLive || verdict.Unanswered != nil {
+		return nil
+	}
+	for stage, at := range model.Snapshots() {
+		if last := observe.LastTrained(verdict.Last[stage]); last > at.Step && model.HasLater && !model.IsApart() {
+			return fmt.Errorf("stage %d has reached step %d, and not all have a checkpoint of one later step than %d. To export each one's newest, add --latest to `export`", stage, last, at.Step)
+		} else if last > at.Step {
+			return fmt.Errorf("the run has reached step %d, and nobody trains, but the archive's newest model is of step %d. %s", last, at.Step, observe.ToExportTheLastStep)
+		}
+	}
+	return nil
 }
