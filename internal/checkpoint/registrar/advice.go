@@ -132,7 +132,7 @@ func (r *Registrar) AdviseArchive(id uint64, standing *pb.Standing, stage int) *
 			advice.Peers = append(advice.Peers, p.Holder)
 		}
 	}
-	for _, l := range s.listed {
+	for _, l := range slices.Concat(s.boundaries, s.listed) {
 		if l.record != nil && s == s.members[0] {
 			advice.Records = append(advice.Records, l.record)
 		}

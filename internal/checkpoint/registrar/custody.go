@@ -22,7 +22,7 @@ type custody struct {
 	partedAt    map[uint64]uint64         // by leaver: the last step that it answers for
 	audits      map[uint64]audit          // by computing archive
 	lackedBytes uint64                    // see shortfall
-	boundaries  []listing                 // older than those listed
+	boundaries  []listing                 // beside those listed
 	archived    map[uint64][]*pb.Snapshot // by archive: what it last said that it has
 	heldBack    *pb.Span                  // or nil
 }

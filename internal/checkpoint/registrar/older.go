@@ -26,6 +26,16 @@ func (s *stage) isArchived(step uint64) bool {
 	return false
 }
 
+// isArchivedWhole reports whether one archive has all the files of a step's checkpoint. It pins no part of a model.
+func (l *line) isArchivedWhole(step uint64) bool {
+	for id := range l.members[0].archived {
+		if !slices.ContainsFunc(l.members, func(s *stage) bool { return !Holds(&pb.Standing{Saved: s.archived[id]}, s.fileAt(step)) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // boundarySteps are those of the checkpoints on which the last editions began, in order.
 func (l *line) boundarySteps() (steps []uint64) {
 	for _, boundary := range l.view.Controls.GetBoundaries() {
@@ -42,7 +52,8 @@ func (s *stage) listBoundaries() {
 	steps := s.boundarySteps()
 	s.boundaries = nil
 	for _, step := range steps[max(len(steps), kept)-kept:] {
-		if record := s.at(step); record.Settled && step < s.floor && !s.isArchived(step) {
+		isListed := slices.ContainsFunc(s.listed, func(l listing) bool { return l.record.GetStep() == step })
+		if record := s.at(step); record.Settled && !isListed && !s.isArchivedWhole(step) {
 			s.boundaries = append(s.boundaries, s.listingOf(record))
 		}
 	}
