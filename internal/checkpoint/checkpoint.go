@@ -43,3 +43,13 @@ func LacksAudit(footing *pb.Footing, step, borneOutStep uint64) bool {
 	missed := footing.GetMissedStep()
 	return footing.GetPromised() && (step > borneOutStep || 0 < missed && missed <= step)
 }
+
+// FileOf is nil unless the record names a state.
+func FileOf(record *pb.Checkpoint, at *pb.Snapshot) *pb.Checkpoint_File {
+	for _, file := range record.Files {
+		if record.Step == at.Step && file.Stage == at.Stage && bytes.Equal(file.Digest, at.Digest) {
+			return file
+		}
+	}
+	return nil
+}

@@ -58,3 +58,20 @@ func TestAnOlderReleasesBackupKeepsThatReleasesFilesBesideACheckpointOfItsStep(t
 	r.wantStates(2, 4, 8, 10)
 	r.wantResults(3, 4, 9, 10)
 }
+
+func TestAnOlderReleasesFilesStayForABackupThatItNeverPinned(t *testing.T) {
+	r := newRig(t, 1)
+	r.budget, r.advice[0].InheritedStep = 0, 5
+	r.Inherit(filled(0, 1, 1))
+	r.Inherit(filled(0, 3, 3))
+	r.nameEach(6, 12, 2)
+	r.wantStates(1, 3, 10, 12)
+	r.wantResults(2, 3, 4, 5, 11, 12)
+	r.advice[0].BackedUp = &pb.Span{FromStep: 12, ToStep: 12}
+	r.tick()
+	r.wantStates(1, 3, 10, 12)
+	r.advice[0].BackedUpBefore, r.advice[0].BackedUp = r.advice[0].BackedUp, &pb.Span{FromStep: 14, ToStep: 14}
+	r.name(14, true)
+	r.wantStates(12, 14)
+	r.wantResults(13, 14)
+}

@@ -1,7 +1,6 @@
 package archiver
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"math"
@@ -32,27 +31,17 @@ func (a *Archive) record(records []*pb.Checkpoint) (ok bool) {
 // Recover keeps those of the ledger's records that name some states, and reports whether it could.
 func (a *Archive) Recover(records []*pb.Checkpoint, states []*pb.Snapshot) bool {
 	return a.record(slices.DeleteFunc(records, func(record *pb.Checkpoint) bool {
-		return !slices.ContainsFunc(states, func(at *pb.Snapshot) bool { return fileOf(record, at) != nil })
+		return !slices.ContainsFunc(states, func(at *pb.Snapshot) bool { return checkpoint.FileOf(record, at) != nil })
 	}))
 }
 
 // Settles reports whether a settled record names a state.
 func (a *Archive) Settles(at *pb.Snapshot) bool { return a.named(at).GetSettled() }
 
-// fileOf is nil unless the record names a state.
-func fileOf(record *pb.Checkpoint, at *pb.Snapshot) *pb.Checkpoint_File {
-	for _, file := range record.Files {
-		if record.Step == at.Step && file.Stage == at.Stage && bytes.Equal(file.Digest, at.Digest) {
-			return file
-		}
-	}
-	return nil
-}
-
 // named is what the records say of a state, or nil.
 func (a *Archive) named(at *pb.Snapshot) (named *pb.Named) {
 	for _, record := range a.records {
-		if file := fileOf(record, at); file != nil && !named.GetSettled() {
+		if file := checkpoint.FileOf(record, at); file != nil && !named.GetSettled() {
 			named = &pb.Named{
 				Source: &pb.Source{Snapshot: at}, Sketch: file.Sketch, Settled: record.Settled, Basis: file.Basis,
 				Own: file.Basis == pb.Checkpoint_BASIS_ARCHIVE, UnauditedStep: file.UnauditedStep,
@@ -81,7 +70,7 @@ func (a *Archive) forget() {
 	a.records = slices.DeleteFunc(a.records, func(record *pb.Checkpoint) bool {
 		isUsed := slices.ContainsFunc(a.stages, func(s *Stage) bool {
 			return slices.ContainsFunc(s.advice.GetRecords(), func(shown *pb.Checkpoint) bool { return shown.Step == record.Step }) ||
-				slices.ContainsFunc(s.Shelf.States(), func(item *shelf.Item) bool { return fileOf(record, item.Snapshot) != nil })
+				slices.ContainsFunc(s.Shelf.States(), func(item *shelf.Item) bool { return checkpoint.FileOf(record, item.Snapshot) != nil })
 		})
 		if !isUsed {
 			a.host.Forget(record)
@@ -136,10 +125,20 @@ func (s *Stage) backups(disk Disk) []*pb.Span {
 	return slices.DeleteFunc(append(slices.Clone(reserved), s.advice.BackedUpBefore, s.advice.BackedUp), func(backup *pb.Span) bool { return backup == nil })
 }
 
+// unpinned are the backups that an older release may have made without telling the ledger. Two that are pinned replace them.
+func (a *Archive) unpinned(s *Stage) (backups []*pb.Span) {
+	for _, item := range s.states() {
+		if a.inherited[item] && item.Step <= s.advice.InheritedStep && s.advice.BackedUpBefore == nil {
+			backups = append(backups, &pb.Span{FromStep: item.Step, ToStep: s.advice.InheritedStep})
+		}
+	}
+	return backups
+}
+
 // ways lead to the backups' steps from the models that their ledgers would go on from. That of an older release names no
 // checkpoint, so it needs that release's own files, even where a checkpoint has since been made of their step.
 func (a *Archive) ways(line []*Stage, s *Stage, models []*model, disk Disk) (ways []*pb.Span, inherited []*shelf.Item) {
-	for _, backup := range s.backups(disk) {
+	for _, backup := range append(s.backups(disk), a.unpinned(s)...) {
 		isOlder := backup.ToStep <= s.advice.InheritedStep
 		ways = append(ways, &pb.Span{FromStep: lastWhole(models, backup.FromStep, true), ToStep: backup.ToStep})
 		if files := a.lastInherited(line, cmp.Or(backup.FromStep, backup.ToStep)); isOlder && files != nil {

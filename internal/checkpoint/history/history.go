@@ -18,7 +18,7 @@ import (
 var (
 	// ErrLost means that the ledger has not decided a step, or has decided it or an earlier one otherwise.
 	ErrLost = errors.New("it is not of the ledger's history")
-	// ErrTooOld means that the receipts which could tell are gone. Without them, no state leads to the present.
+	// ErrTooOld means that the receipts which could tell are gone.
 	ErrTooOld = errors.New("it is older than the receipts that are kept")
 )
 
