@@ -67,7 +67,7 @@ The aim was 50,000 fresh seeds, and **it was missed**: 2,000 were told, each in 
 
 ## What it does not do
 
-- An heir's copy is checked as it arrives, and synced, but not read back before a leaver goes.
+- What an heir fetches [is read back](bugs/an-heirs-copy-is-not-read-back.md), but not the results of its own steps.
 - A leaver exits after a minute in which nobody has asked, with an error, and after 10 s without a coordinator, with a warning. Its folder stays.
 - A run without states has no checkpoint to prove anything, so its results go by age as before (K83, K103).
 - A volunteer sets aside states that are older than the ledger's receipts, though they may be the last.

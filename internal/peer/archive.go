@@ -109,9 +109,9 @@ func (a *archivist) instruct(h *holdings) {
 func (a *archivist) newFile(k kind, s *pb.Snapshot) (member.File, error) {
 	file, err := a.storeOf(a.store, k).Create(s)
 	if err != nil {
-		return nil, a.noteWrite(err)
+		return nil, a.noteWriteOf(k, s, err)
 	}
-	return archivedFile{file, a}, nil
+	return archivedFile{file, a, k}, nil
 }
 
 func (a *archivist) NewState(s *pb.Snapshot) (member.File, error) {
@@ -205,6 +205,7 @@ func (a *archivist) keep(ctx context.Context) {
 	a.restoreFolder(ctx)
 	a.noteReading(false)
 	a.running.Go(func() { a.scrub(ctx) })
+	a.running.Go(func() { a.retryDisk(ctx) })
 	if a.config.Script != nil { // A new run has no conductor until some script has given it a recipe.
 		a.running.Go(func() { a.keepScript(ctx, 0) })
 	}
@@ -279,7 +280,7 @@ func (a *archivist) copyStage(ctx context.Context, stage uint32) {
 }
 
 func (a *archivist) sealDeposit(d *archiver.Deposit) {
-	err := d.File.(archivedFile).Seal()
+	err := d.File.(archivedFile).Keep()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.copies.Deposited(d, err == nil)

@@ -27,6 +27,8 @@ const (
 type diskRecord struct {
 	writeError error
 	failedAt   time.Time
+	// refusedBytes is the size of a deposit that could not be written, until as much has been, or 0.
+	refusedBytes uint64
 	// The files that are set aside as damaged.
 	states, results, others []*pb.Snapshot
 	doubtedAt               time.Time
@@ -34,7 +36,9 @@ type diskRecord struct {
 	exportedUpTo            uint64
 }
 
-func (d diskRecord) isFailing() bool { return time.Since(d.failedAt) < writeErrorLasts }
+func (d diskRecord) isFailing() bool {
+	return d.refusedBytes > 0 || time.Since(d.failedAt) < writeErrorLasts
+}
 
 func (d diskRecord) trouble() *pb.DiskTrouble {
 	trouble := &pb.DiskTrouble{DamagedFiles: uint32(len(d.states) + len(d.results) + len(d.others))}
@@ -51,22 +55,23 @@ func (d diskRecord) trouble() *pb.DiskTrouble {
 type archivedFile struct {
 	*checkpointstore.File
 	archivist *archivist
+	kind      kind
 }
 
 func (f archivedFile) WriteAt(chunk []byte, offset int64) (int, error) {
 	n, err := f.File.WriteAt(chunk, offset)
-	return n, f.archivist.noteWrite(err)
+	return n, f.archivist.noteWriteOf(f.kind, f.Snapshot, err)
 }
 
-// Seal is called without the lock.
-func (f archivedFile) Seal() error {
-	err := f.File.Seal()
-	if errors.Is(err, os.ErrClosed) { // it has just been let go, which is no fault of the disk
+// Keep is called without the lock.
+func (f archivedFile) Keep() error {
+	err := f.File.Keep()
+	if errors.Is(err, os.ErrClosed) || errors.Is(err, os.ErrNotExist) { // it has just been let go, which is no fault of the disk
 		return err
 	}
 	f.archivist.mu.Lock()
 	defer f.archivist.mu.Unlock()
-	return f.archivist.noteWrite(err)
+	return f.archivist.noteWriteOf(f.kind, f.Snapshot, err)
 }
 
 // storedFile is for any of an archive's files. Those that its scripts save are not wrapped.
@@ -86,6 +91,33 @@ func (a *archivist) noteWrite(err error) error {
 		a.disk.writeError, a.disk.failedAt = err, time.Now()
 	}
 	return err
+}
+
+func (a *archivist) noteWriteOf(k kind, file *pb.Snapshot, err error) error {
+	if a.noteWrite(err) != nil && k == ofDeposits {
+		a.disk.refusedBytes = max(a.disk.refusedBytes, file.SizeBytes)
+	}
+	return err
+}
+
+// retryDisk finds out when a deposit would fit again. No other comes to show that, as a small stage waits meanwhile.
+func (a *archivist) retryDisk(ctx context.Context) {
+	for sleep(ctx, watchEvery) {
+		a.mu.Lock()
+		refusedBytes := a.disk.refusedBytes
+		a.mu.Unlock()
+		if refusedBytes == 0 {
+			continue
+		}
+		began := time.Now()
+		if err := a.store.TryWrite(refusedBytes); err != nil {
+			sleep(ctx, min(time.Minute, scrubRest*time.Since(began)))
+			continue
+		}
+		a.mu.Lock()
+		a.disk.refusedBytes = 0
+		a.mu.Unlock()
+	}
 }
 
 // scrub reads the archive's files again and again, so that damage is found while the peers can still mend it.

@@ -60,7 +60,7 @@ func (a *archivist) restoreRecords(ctx context.Context) {
 	})
 	a.mu.Unlock()
 	for ; len(unnamed) > 0 && ctx.Err() == nil; sleep(ctx, linePoll) {
-		if all := a.askCheckpoints(ctx); all != nil {
+		if all := a.askCheckpoints(ctx, 0); all != nil {
 			a.mu.Lock()
 			defer a.mu.Unlock()
 			a.lacksRecords = !a.copies.Recover(all.Checkpoints, unnamed) || a.lacksRecords
@@ -70,14 +70,14 @@ func (a *archivist) restoreRecords(ctx context.Context) {
 }
 
 // askCheckpoints returns nil if the ledger does not answer.
-func (a *archivist) askCheckpoints(ctx context.Context) *pb.Checkpoints {
-	client := a.lines.Client()
+func (p *Peer) askCheckpoints(ctx context.Context, fromStep uint64) *pb.Checkpoints {
+	client := p.lines.Client()
 	if client == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordsTake)
 	defer cancel()
-	all, _ := client.ReadCheckpoints(ctx, &pb.CheckpointsRequest{})
+	all, _ := client.ReadCheckpoints(ctx, &pb.CheckpointsRequest{FromStep: fromStep})
 	return all
 }
 
@@ -139,7 +139,7 @@ func (a *archivist) restoreFile(ctx context.Context, k kind, file *checkpointsto
 
 // shelve needs the lock. A state that may be the run's, though no record says so, is left to the organiser.
 func (a *archivist) shelve(k kind, file *checkpointstore.File, c checkpointstore.Contents) {
-	at, kept := file.Snapshot, archivedFile{file, a}
+	at, kept := file.Snapshot, archivedFile{file, a, k}
 	switch s := a.copies.Stage(at.Stage).Shelf; {
 	case k == ofDeposits:
 		a.copies.Deposited(a.copies.HoldDeposit(at, kept, c.Fingerprint, c.Chunks), true)

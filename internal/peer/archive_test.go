@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
+	"github.com/commonweal/swarmweave/internal/vector"
 )
 
 func TestAFileThatIsLetGoWhileItIsSealedIsNoFaultOfTheArchivesDisk(t *testing.T) {
@@ -18,7 +20,7 @@ func TestAFileThatIsLetGoWhileItIsSealedIsNoFaultOfTheArchivesDisk(t *testing.T)
 	a.store.Dir = t.TempDir()
 	file := testkit.Must(a.NewState(&pb.Snapshot{Step: 1, SizeBytes: 4, Digest: make([]byte, 32)})).(archivedFile)
 	testkit.Check(t, file.Close())
-	if err := file.Seal(); err == nil || a.disk.isFailing() {
+	if err := file.Keep(); err == nil || a.disk.isFailing() {
 		t.Errorf("sealing gives %v, and the disk has %v", err, a.disk.trouble())
 	}
 }
@@ -43,4 +45,33 @@ func TestAnArchiveSpendsNoRoundTripOnEachOfItsFiles(t *testing.T) {
 			t.Errorf("it takes %v for %d files", took, judged.Load())
 		}
 	})
+}
+
+// A leaver goes on its heirs' word, and so does a small stage's commit.
+func TestAFetchedFileCountsOnlyIfItsDiskGivesItBack(t *testing.T) {
+	data := []byte("four")
+	fingerprint := testkit.Must(vector.Scan(bytes.NewReader(data), vector.LayoutOfBytes(4, vector.ChunkValues, 0), func(int, []byte) error { return nil }))
+	digest, all := fingerprint.Digest(), vector.Set{}
+	all.Add(0)
+	for _, k := range []kind{ofResults, ofDeposits} {
+		for _, stored := range []string{"four", "foul"} {
+			p := isolatedPeer(t)
+			p.working = t.Context()
+			a, at := p.newArchivist(), &pb.Snapshot{Step: 1, SizeBytes: 4, Digest: digest[:]}
+			s, file := a.copies.Stage(0).Shelf, testkit.Must(a.newFile(k, at))
+			testkit.Must(file.WriteAt([]byte(stored), 0))
+			var counts bool
+			if k == ofResults {
+				item := s.AddResult(at, file, fingerprint, all)
+				a.stages[0].seal(item)
+				counts = item.Result().OnDisk
+			} else {
+				a.sealDeposit(a.copies.HoldDeposit(at, file, fingerprint, all))
+				counts = len(p.member.Copies()) > 0
+			}
+			if counts != (stored == "four") {
+				t.Errorf("a file of kind %d that holds %q counts: %v", k, stored, counts)
+			}
+		}
+	}
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/checkpoint/history"
 	"github.com/commonweal/swarmweave/internal/pb"
 	"github.com/commonweal/swarmweave/internal/storage/checkpointstore"
@@ -83,6 +85,9 @@ func (c *call) checkTrainer() error {
 // traceFile reports whether a snapshot of an earlier life is of the ledger's history. If not, it sets the file aside.
 func (p *Peer) traceFile(ctx context.Context, file *checkpointstore.File) bool {
 	err := p.trace(ctx, file.Snapshot)
+	if errors.Is(err, history.ErrTooOld) {
+		err = p.traceByRecord(ctx, file.Snapshot)
+	}
 	if isOffHistory(err) {
 		p.setAside(file, err)
 	}
@@ -99,6 +104,19 @@ func (p *Peer) trace(ctx context.Context, snapshot *pb.Snapshot) error {
 		if err := history.Trace(history.MarkOf(snapshot), c.readHistory); err == nil || isOffHistory(err) || errors.Is(err, errStranded) {
 			return err
 		}
+	}
+	return ctx.Err()
+}
+
+// traceByRecord is trace for a state whose receipts are gone. A checkpoint outlasts those, and the run may go back to it.
+func (p *Peer) traceByRecord(ctx context.Context, at *pb.Snapshot) error {
+	for ; ctx.Err() == nil; sleep(ctx, retryAfter) {
+		if all := p.askCheckpoints(ctx, at.Step); all == nil {
+			continue
+		} else if !slices.ContainsFunc(all.Checkpoints, func(record *pb.Checkpoint) bool { return checkpoint.FileOf(record, at) != nil }) {
+			return history.ErrTooOld
+		}
+		return nil
 	}
 	return ctx.Err()
 }

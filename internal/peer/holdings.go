@@ -51,7 +51,6 @@ type holdings struct {
 // A stateFile is the file of a shelf's state: a checkpointstore.File, or something that embeds one.
 type stateFile interface {
 	Name() string
-	Seal() error
 	IsDeleted() bool
 	IsReplaced() bool
 	Inspect() checkpointstore.Contents
@@ -171,16 +170,18 @@ func (h *holdings) read(read *shelf.Read) {
 	h.conclude(func(now time.Time) { h.shelf.Learn(now, read, isTooOld(errs[0]), found...) })
 }
 
-// seal syncs what has been fetched. Tracing a state puts its step among those that the peer has seen.
+// seal syncs what has been fetched, and reads it back. Tracing a state puts its step among those that the peer has seen.
 func (h *holdings) seal(item *shelf.Item) {
 	p := h.peer
 	var err error
-	if file, ok := item.File.(*resultstore.File); ok {
-		err = file.Keep()
-	} else if item.IsResult() {
-		err = item.File.(stateFile).Seal()
-	} else if err = p.trace(p.working, item.Snapshot); err == nil || errors.Is(err, history.ErrTooOld) {
-		err = item.File.(stateFile).Seal()
+	if !item.IsResult() {
+		err = p.trace(p.working, item.Snapshot)
+	}
+	if err == nil || errors.Is(err, history.ErrTooOld) {
+		err = item.File.(interface{ Keep() error }).Keep()
+	}
+	if _, isUnread := item.File.(*resultstore.File); err == nil && isUnread && h.isDamaged(item) {
+		err = checkpointstore.ErrMisread
 	}
 	h.conclude(func(now time.Time) {
 		switch {
@@ -195,17 +196,27 @@ func (h *holdings) seal(item *shelf.Item) {
 	})
 }
 
-func (h *holdings) readBack(back *shelf.ReadBack) {
+func (h *holdings) isDamaged(item *shelf.Item) bool {
+	h.peer.mu.Lock()
+	result := item.Result()
+	h.peer.mu.Unlock()
+	return result != nil && h.failsAudit(result)
+}
+
+// failsAudit has what is damaged fetched again.
+func (h *holdings) failsAudit(r *member.Result) bool {
 	c := &call{Peer: h.peer}
-	failed := slices.ContainsFunc(back.Files, func(r *member.Result) bool {
-		c.mu.Lock()
-		reading := r.Reading()
-		c.mu.Unlock()
-		if file, ok := r.File.(interface{ ReadsBack() bool }); ok { // by its name, and past the cache
-			return !file.ReadsBack() && !c.passes(r, []int{0})
-		}
-		return !c.passes(r, reading.Audit())
-	})
+	c.mu.Lock()
+	reading := r.Reading()
+	c.mu.Unlock()
+	if file, ok := r.File.(interface{ ReadsBack() bool }); ok { // by its name, and past the cache
+		return !file.ReadsBack() && !c.passes(r, []int{0})
+	}
+	return !c.passes(r, reading.Audit())
+}
+
+func (h *holdings) readBack(back *shelf.ReadBack) {
+	failed := slices.ContainsFunc(back.Files, h.failsAudit)
 	h.conclude(func(time.Time) { h.shelf.EndReadBack(back, !failed) })
 }
 

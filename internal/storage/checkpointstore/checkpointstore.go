@@ -35,6 +35,9 @@ const (
 	mostBytes = 1 << 40
 )
 
+// ErrMisread is of a file that has just been written.
+var ErrMisread = errors.New("the disk gives back other bytes than it was given")
+
 // A Store is the folder that holds the snapshots. It is made when the first arrives.
 type Store struct {
 	Dir   string
@@ -221,7 +224,7 @@ func (f *File) sealAndInspect() (Contents, error) {
 	}
 	contents := f.Inspect()
 	if !contents.Sound {
-		return Contents{}, cmp.Or(contents.Err, errors.New("the disk gives back other bytes than it was given"))
+		return Contents{}, cmp.Or(contents.Err, ErrMisread)
 	}
 	return contents, nil
 }
@@ -251,6 +254,17 @@ func (f *File) WriteAt(chunk []byte, offset int64) (int, error) {
 // Seal makes a whole file the snapshot and no more, and returns once it would survive a loss of power.
 func (f *File) Seal() error {
 	return errors.Join(f.Truncate(f.size()), f.Sync(), syncNewDir(filepath.Dir(f.Name())))
+}
+
+// Keep seals a file that has been fetched, and reads it back, as its last holder may go on the strength of it.
+func (f *File) Keep() error {
+	if err := f.Seal(); err != nil || f.ReadsBack() {
+		return err
+	}
+	if f.IsDeleted() {
+		return os.ErrNotExist
+	}
+	return ErrMisread
 }
 
 // syncNewDir syncs a folder, and the one above, in which it may just have been made.

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/storage/archivestore"
 	"github.com/commonweal/swarmweave/internal/test/testkit"
@@ -113,6 +114,30 @@ func TestAnArchiveWhoseDiskIsFullSaysSoKeepsItsOlderCheckpointsAndGoesOn(t *test
 	s.archiveSteps(1, ada, ben)
 	s.wantExport(s.step)
 	s.wantExport(2, "--step=2")
+}
+
+func TestASmallStageWaitsForAsLongAsItsArchiveStaysFull(t *testing.T) {
+	disk := smalldisk.New(t, 16<<20)
+	s := newSwarm(t, testkit.CoordinatorAddress(t), "--deadline=3s")
+	testkit.Check(t, os.Symlink(disk, filepath.Join(s.dir, "archive")))
+	ada, _ := s.archiveFirstStep()
+	free := smalldisk.Fill(t, disk)
+	for !s.statusHas("The archive cannot write") {
+		s.train(1, ada)
+	}
+	s.follow(ada)
+	await, answered := s.handIn(ada.volunteer), make(chan error, 1)
+	go func() {
+		_, err := await()
+		answered <- err
+	}()
+	select {
+	case err := <-answered:
+		t.Fatalf("a second step is decided: %v", err)
+	case <-time.After(30 * time.Second): // a failed write is forgotten sooner, and a deadline passes
+	}
+	free()
+	testkit.Check(t, <-answered)
 }
 
 func TestACoordinatorThatStartsOnAFullDiskGoesOnOnceThereIsRoom(t *testing.T) {
