@@ -51,6 +51,7 @@ type initCommand struct {
 	// volunteer. Its gain over a run that only averages was not measured (journal/13-the-pipeline.md).
 	Microbatches    uint32 `group:"Pipeline" help:"How many go through all stages in each step. With 0 the run only averages."`
 	ActivationBytes uint32 `group:"Pipeline" help:"The most that one microbatch sends from one stage to the next, and gets back."`
+	UncodedBytes    uint32 `group:"Pipeline" help:"The same without a codec, so that later code may choose a finer one."`
 	// Off by default, as trainers must be written for it, and one that gives a recipe turns it on itself. It about halves
 	// the real job's step. Set it in a run with --values (journal/159-overlap.md).
 	Overlap bool `group:"Pipeline" help:"Run each step's microbatches while the step before is averaged. A recipe can ask for this too."`
@@ -72,7 +73,7 @@ func (c *initCommand) Run() error {
 		DeadlineMs: inMilliseconds(*deadline), TargetMs: inMilliseconds(c.Target), Noise: c.Noise, EqualSlices: c.Slices == "equal",
 		Bounds: &pb.Bounds{Weight: c.MaxWeight, Norm: c.MaxNorm},
 		Pipeline: &pb.Pipeline{
-			Microbatches: c.Microbatches, Overlap: c.Overlap, ActivationBytes: c.ActivationBytes,
+			Microbatches: c.Microbatches, Overlap: c.Overlap, ActivationBytes: c.ActivationBytes, UncodedBytes: c.UncodedBytes,
 			EqualMicrobatches: c.Sharing == "equal", RandomPlacement: c.Placement == "random",
 		},
 	}

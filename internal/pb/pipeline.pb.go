@@ -30,6 +30,8 @@ type Pipeline struct {
 	Microbatches uint32 `protobuf:"varint,1,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
 	// The most that one microbatch sends across a boundary, each way.
 	ActivationBytes uint32 `protobuf:"varint,2,opt,name=activation_bytes,json=activationBytes,proto3" json:"activation_bytes,omitempty"`
+	// The same without a codec, if a later edition may do without. It only sets limits.
+	UncodedBytes uint32 `protobuf:"varint,760,opt,name=uncoded_bytes,json=uncodedBytes,proto3" json:"uncoded_bytes,omitempty"`
 	// For comparison: as many microbatches for every peer of a stage, and peers placed by chance.
 	EqualMicrobatches bool `protobuf:"varint,3,opt,name=equal_microbatches,json=equalMicrobatches,proto3" json:"equal_microbatches,omitempty"`
 	RandomPlacement   bool `protobuf:"varint,4,opt,name=random_placement,json=randomPlacement,proto3" json:"random_placement,omitempty"`
@@ -83,6 +85,13 @@ func (x *Pipeline) GetMicrobatches() uint32 {
 func (x *Pipeline) GetActivationBytes() uint32 {
 	if x != nil {
 		return x.ActivationBytes
+	}
+	return 0
+}
+
+func (x *Pipeline) GetUncodedBytes() uint32 {
+	if x != nil {
+		return x.UncodedBytes
 	}
 	return 0
 }
@@ -1327,10 +1336,11 @@ var File_swarmweave_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_pipeline_proto_rawDesc = "" +
 	"\n" +
-	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/sketch.proto\"\xfd\x01\n" +
+	"\x1cswarmweave/v1/pipeline.proto\x12\rswarmweave.v1\x1a\x19swarmweave/v1/guard.proto\x1a\x1aswarmweave/v1/sketch.proto\"\xa3\x02\n" +
 	"\bPipeline\x12\"\n" +
 	"\fmicrobatches\x18\x01 \x01(\rR\fmicrobatches\x12)\n" +
-	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12-\n" +
+	"\x10activation_bytes\x18\x02 \x01(\rR\x0factivationBytes\x12$\n" +
+	"\runcoded_bytes\x18\xf8\x05 \x01(\rR\funcodedBytes\x12-\n" +
 	"\x12equal_microbatches\x18\x03 \x01(\bR\x11equalMicrobatches\x12)\n" +
 	"\x10random_placement\x18\x04 \x01(\bR\x0frandomPlacement\x12\x12\n" +
 	"\x04ring\x18\x05 \x01(\bR\x04ring\x12\x19\n" +

@@ -73,7 +73,7 @@ func (w *workbench) nextTask() (task *station.Task, mostBytes int, err error) {
 		case w.shift.IsVoid() && w.unanswered == 0:
 			return false, w.void()
 		}
-		if task, mostBytes = w.shift.Task(now), int(w.station.Course().GetPipeline().GetActivationBytes()); task != nil {
+		if task, mostBytes = w.shift.Task(now), w.station.Course().GetPipeline().RoomBytes(); task != nil {
 			w.unanswered++
 		}
 		return task != nil || (w.unanswered == 0 && w.isPiped()), nil

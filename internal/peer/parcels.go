@@ -53,7 +53,7 @@ func (w *workbench) readAnswer(lines *bufio.Reader) (coded func() answer, err er
 		return nil, err
 	}
 	w.mu.Lock()
-	usualBytes := int(w.station.Course().GetPipeline().GetActivationBytes())
+	usualBytes := w.station.Course().GetPipeline().RoomBytes()
 	w.mu.Unlock()
 	var head trainer.Answer
 	err = json.Unmarshal(line, &head)

@@ -1,6 +1,6 @@
 # Another codec stops the ready trainer's pipeline
 
-**Open.** CRASH
+**Fixed.** CRASH
 
 **How it showed.** After `codec = "int8"` was changed to `"none"`, the first stage failed at each start: its activation was too large.
 
@@ -9,6 +9,9 @@
 **Cause.** `init` sized `--activation-bytes` by the first codec, and a trainer sends nothing larger.
 
 **Tried.** With the uncoded size for every run, the pipeline went on. But placement then takes an `int8` activation for four times its size, and a `compact` one for seven, in runs that never change. That was taken back.
-The size would have to travel with each plan. `swarmweave set --edition N` takes the edition back, and no step is wrong.
 
-**Test.** `test_a_pipeline_trains_on_with_another_codec_or_overlap`, which is expected to fail.
+**Fix.** `init` also gives the run `--uncoded-bytes`. The peers' limits go by that, and placement by the first codec's size, as before.
+
+**Test.** `test_a_pipeline_trains_on_with_another_codec_or_overlap`.
+
+**Cost.** Beyond its first 17, a station lets fewer coded activations wait, as it counts each as uncoded. That was not timed. After a change, placement still reckons with the first codec. A run that an older release created keeps its limit.

@@ -281,8 +281,7 @@ def after_two_steps(tmp_path, swarm_of, together, monkeypatch):
 
     def begin(**more):
         jobs = [job_of(tmp_path, model, steps=2, **PIPELINE, **more) for model in (small("llama"), None)]
-        size = organiser._pipeline_flags(jobs[0])[-1].removeprefix("--activation-bytes=")
-        swarm, *_ = swarm_of(None, stages=2, microbatches=1, activation_bytes=size)
+        swarm, *_ = swarm_of(None, **organiser._pipeline_flags(jobs[0]))
         together(loops.train, jobs, peers := [swarm.add_peer(name, timeout_s=120) for name in ("ada", "ben")])
         swarm.control("set", recipe_from="ada")
         together(give_way, stages)
@@ -303,10 +302,6 @@ def test_a_pipelines_first_pass_over_new_data_is_whole(tmp_path, after_two_steps
     assert sorted(read[:40]) == list(range(40))
 
 
-class SizeIsFixed(Exception):
-    pass
-
-
 class OverlapIsFixed(Exception):
     pass
 
@@ -314,7 +309,7 @@ class OverlapIsFixed(Exception):
 @pytest.mark.parametrize(
     "change",
     [
-        pytest.param({"codec": "none"}, marks=pytest.mark.xfail(strict=True, raises=SizeIsFixed)),
+        {"codec": "none"},
         pytest.param({"overlap": True}, marks=pytest.mark.xfail(strict=True, raises=OverlapIsFixed)),
     ],
 )
@@ -324,8 +319,6 @@ def test_a_pipeline_trains_on_with_another_codec_or_overlap(tmp_path, after_two_
         together(loops.train, [job_of(tmp_path, steps=4, **PIPELINE, **change) for _ in peers], peers)
     except swarmweave.WrongRecipe as refusal:
         raise OverlapIsFixed if "overlap is true, not false" in str(refusal) else refusal from None
-    except swarmweave.Error as error:
-        raise SizeIsFixed if "the run's --activation-bytes allows" in str(error) else error from None
     assert min(peer.status().step for peer in peers) >= 4
 
 

@@ -64,3 +64,12 @@ func TestAHaltedStepIsOfTheNewEditionThoughThePlanThatResumesBeginsLater(t *test
 		t.Errorf("step 2 has %v", controls)
 	}
 }
+
+func TestAStageSaysWhyNewCodeIsRefused(t *testing.T) {
+	c, now := afterAMinute(&pb.Controls{Version: 1, Edition: &pb.Edition{Number: 1}})
+	c.AwaitSettings(map[uint64]conductor.Poll{1: {Stages: []uint32{0}}})
+	c.Hear(now, conductor.Arrival{ID: 2, Name: "p2", Report: &pb.Report{Life: 1, Number: 999, Leaving: true, Refusal: "overlap is true, not false"}})
+	if why := c.Glance(now).Stages[0].Awaits; !strings.Contains(why, "p2 (overlap is true, not false)") || !strings.Contains(why, "swarmweave set --edition") {
+		t.Errorf("it waits, as %q", why)
+	}
+}

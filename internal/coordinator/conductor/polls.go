@@ -34,7 +34,14 @@ func (s *stage) awaitsSettings() bool {
 // whyNoSettings says for whom the stage has long waited, and what ends that, or is empty.
 func (s *stage) whyNoSettings(now time.Time) string {
 	edition := s.edition()
-	if !s.awaitsSettings() || len(s.seats) == 0 || now.Sub(s.openedAt) < scriptsStartWithin {
+	if !s.awaitsSettings() {
+		return ""
+	}
+	if v := s.firstRefused(); v != nil && edition.GetAuthor() == 0 && len(s.polls[edition.GetNumber()].Votes) == 0 {
+		return fmt.Sprintf("edition %d has accepted no trainer, and has refused that of %s (%.400s): mend the script, or go back to an earlier edition with `swarmweave set --edition NUMBER`",
+			edition.GetNumber(), v.name, v.last.Refusal)
+	}
+	if len(s.seats) == 0 || now.Sub(s.openedAt) < scriptsStartWithin {
 		return ""
 	}
 	if edition.GetAuthor() != 0 {
@@ -66,6 +73,15 @@ func (s *stage) describeVotes() string {
 		all = append(all, word+" from "+strings.Join(names, ", "))
 	}
 	return strings.Join(all, "; ")
+}
+
+func (c *commons) firstRefused() *volunteer {
+	for _, id := range slices.Sorted(maps.Keys(c.volunteers)) {
+		if v := c.volunteers[id]; v.last.GetRefusal() != "" {
+			return v
+		}
+	}
+	return nil
 }
 
 func (c *commons) nameOrID(id uint64) string {

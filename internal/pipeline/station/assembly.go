@@ -35,7 +35,7 @@ func (s *Shift) assemble(now time.Time, n *neighbour, f wire.Frame) {
 	ticket, size, chunk := f.Attempt, int(f.Group), int(f.Chunk)
 	awaiting := slices.IndexFunc(s.held, func(m *microbatch) bool { return m.to == n && m.toTicket == ticket })
 	wanted := awaiting >= 0 || (s.takesFrom(n) && n.fates[ticket] == 0 && !n.isVoid(ticket))
-	fits := size <= activation.MostBytes(int(s.course.Pipeline.ActivationBytes)) && chunk < chunks(size) && len(f.Payload) == min(chunkBytes, size-chunk*chunkBytes)
+	fits := size <= activation.MostBytes(s.course.Pipeline.RoomBytes()) && chunk < chunks(size) && len(f.Payload) == min(chunkBytes, size-chunk*chunkBytes)
 	if !wanted || !fits {
 		return
 	}
@@ -95,7 +95,7 @@ func (s *Shift) isSwampedBy(n *neighbour) bool {
 			waiting++
 		}
 	}
-	most := max(fewest, mostWaitingBytes/max(chunkBytes, int(s.course.Pipeline.ActivationBytes)))
+	most := max(fewest, mostWaitingBytes/max(chunkBytes, s.course.Pipeline.RoomBytes()))
 	return max(waiting, untaken) >= most || !s.hasRoomBeside(max(waiting, untaken)) || len(n.fates) >= fewest+dealers*int(s.course.Pipeline.Microbatches)
 }
 
@@ -114,12 +114,12 @@ func (s *Shift) countWaiting() (count int) {
 			}
 		}
 	}
-	s.waiting.Set(int64(max(0, count-freeActivations)) * int64(s.course.GetPipeline().GetActivationBytes()))
+	s.waiting.Set(int64(max(0, count-freeActivations)) * int64(s.course.GetPipeline().RoomBytes()))
 	return count
 }
 
 // hasRoomBeside reports whether a neighbour that has some activations waiting may send one more. It must leave as many to the others.
 func (s *Shift) hasRoomBeside(waiting int) bool {
-	free, size := max(0, freeActivations-s.countWaiting()), int64(s.course.Pipeline.ActivationBytes)
+	free, size := max(0, freeActivations-s.countWaiting()), int64(s.course.Pipeline.RoomBytes())
 	return s.waiting.Admits(int64(waiting-free)*size, size)
 }

@@ -19,6 +19,7 @@ from .job import Job, best_device
 from .model import commit_of
 
 EVALUATION = "evaluation.json"  # the archive reads it
+MOST_ACTIVATION_BYTES = 10**9  # that a run takes
 
 
 def create(job: Job, file: Path, flags: Sequence[str]) -> int:
@@ -36,7 +37,8 @@ def create(job: Job, file: Path, flags: Sequence[str]) -> int:
         trial.write_first(job, Path(folder), with_weights=bool(own))
         if weights:
             trial.check_given(job, Path(weights).expanduser())
-        own += _pipeline_flags(job) if job.settings.stages > 1 else []
+        if job.settings.stages > 1:
+            own += [f"--{name}={value}" for name, value in _pipeline_flags(job).items()]
         if pins := _pins(job):
             settings.pin(file, pins)
         return subprocess.run([daemon.binary(), "init", *own, *flags]).returncode
@@ -58,11 +60,15 @@ def _pins(job: Job) -> dict[str, str]:
     return pins
 
 
-def _pipeline_flags(job: Job) -> list[str]:
+def _pipeline_flags(job: Job) -> dict[str, int]:
     with torch.no_grad():
-        size = activation_bytes(job.build(0, torch.device("cpu")).module({"input_ids": job.microbatch(0)}), job.codec)
-    flags = {"stages": job.settings.stages, "microbatches": job.settings.microbatches, "activation-bytes": size}
-    return [f"--{name}={value}" for name, value in flags.items()]
+        activation = job.build(0, torch.device("cpu")).module({"input_ids": job.microbatch(0)})
+    return {
+        "stages": job.settings.stages,
+        "microbatches": job.settings.microbatches,
+        "activation-bytes": activation_bytes(activation, job.codec),
+        "uncoded-bytes": min(activation_bytes(activation), MOST_ACTIVATION_BYTES),
+    }
 
 
 def evaluate(job: Job, export: Path | None) -> float:
