@@ -285,6 +285,8 @@ type Run struct {
 	Overlap bool `json:"overlap,omitempty"`
 	// Edition is the number of the one whose recipe it is.
 	Edition uint64 `json:"edition,omitempty"`
+	// EditionName tells it from any other, though a restore gives numbers out again.
+	EditionName string `json:"edition_name,omitempty"`
 	// Changed names the settings that were otherwise in the request's Since.
 	Changed []string `json:"changed,omitempty"`
 	// Earlier has what each of those was then, or "" if it was not set.

@@ -336,7 +336,10 @@ func (x *Checkpoint_Computer) GetName() string {
 
 type Checkpoint_File struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Stage uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	// The number and the ID of the edition that its step's receipt names.
+	Edition   uint64 `protobuf:"varint,760,opt,name=edition,proto3" json:"edition,omitempty"`
+	EditionId uint64 `protobuf:"fixed64,761,opt,name=edition_id,json=editionId,proto3" json:"edition_id,omitempty"`
+	Stage     uint32 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	// That of the step's receipt.
 	History   uint64 `protobuf:"fixed64,2,opt,name=history,proto3" json:"history,omitempty"`
 	Digest    []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -380,6 +383,20 @@ func (x *Checkpoint_File) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Checkpoint_File.ProtoReflect.Descriptor instead.
 func (*Checkpoint_File) Descriptor() ([]byte, []int) {
 	return file_swarmweave_v1_checkpoint_proto_rawDescGZIP(), []int{0, 1}
+}
+
+func (x *Checkpoint_File) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Checkpoint_File) GetEditionId() uint64 {
+	if x != nil {
+		return x.EditionId
+	}
+	return 0
 }
 
 func (x *Checkpoint_File) GetStage() uint32 {
@@ -503,7 +520,7 @@ var File_swarmweave_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1eswarmweave/v1/checkpoint.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xb2\x05\n" +
+	"\x1eswarmweave/v1/checkpoint.proto\x12\rswarmweave.v1\x1a\x1aswarmweave/v1/sketch.proto\"\xed\x05\n" +
 	"\n" +
 	"Checkpoint\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x04R\x04step\x124\n" +
@@ -513,8 +530,11 @@ const file_swarmweave_v1_checkpoint_proto_rawDesc = "" +
 	"\x04seal\x18\x05 \x01(\fR\x04seal\x1a.\n" +
 	"\bComputer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x1a\xc0\x02\n" +
-	"\x04File\x12\x14\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x1a\xfb\x02\n" +
+	"\x04File\x12\x19\n" +
+	"\aedition\x18\xf8\x05 \x01(\x04R\aedition\x12\x1e\n" +
+	"\n" +
+	"edition_id\x18\xf9\x05 \x01(\x06R\teditionId\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x18\n" +
 	"\ahistory\x18\x02 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1d\n" +

@@ -51,7 +51,7 @@ func (c *call) checkRecipe() (trainer.Reply, error) {
 	return trainer.Reply{Run: &trainer.Run{
 		Stages: reply.Stages, Missing: reply.Missing, Values: reply.Values, StageValues: reply.StageValues,
 		ExtraValues: reply.ExtraValues, NamesDigests: reply.NamesDigests, Overlap: reply.Overlap, Edition: edition.Number,
-		Changed: reply.Changed, Earlier: reply.Earlier,
+		Changed: reply.Changed, Earlier: reply.Earlier, EditionName: edition.Name(),
 	}}, nil
 }
 

@@ -12,4 +12,4 @@
 
 **Test.** `test_an_export_has_the_config_of_its_own_step`, `TestNoEditionGetsTheFilesOfAnother`.
 
-**Cost.** The archive's script must have started in an edition before its steps can be exported. What an older release left in `model-files` names no edition, so it still goes with the editions that had ended before the upgrade.
+**Cost.** The archive's script must have started in an edition before its steps can be exported. For what an older release left in `model-files`, see [a later find](an-export-gets-another-editions-files.md).

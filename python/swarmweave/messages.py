@@ -52,6 +52,7 @@ class Run(Message):
     extra_values: Sequence[int] = ()  # by stage, those of its recipe
     names_digests: Sequence[str] = ()  # likewise, of its tensors' names
     edition: int = 0
+    edition_name: str = ""
     changed: Sequence[str] = ()
     earlier: Sequence[str] = ()  # what each of those settings was
 

@@ -66,7 +66,8 @@ class Peer:
         self._values = 0
         self._stages = 1  # the run's
         self.edition: int | None = None  # the one that has accepted its last recipe
-        self.when_accepted: list[Callable[[int], None]] = []  # are told of each edition that accepts its first stage
+        self.edition_name = ""
+        self.when_accepted: list[Callable[[str], None]] = []  # get the name of each that accepts its first stage
         self._stage: int | None = None  # that of the script's tensors: the first that a status names, or after `Stale`
         self._has_moved = False  # until the script asks where to
         self._next_step = 0  # 0 until the first average
@@ -208,8 +209,9 @@ class Peer:
         code, edition, self.edition = os.environ.get("SWARMWEAVE_CODE"), self.edition, None
         run = Run.parse(self.client.insist("recipe", recipe=stages, code=code, since=since)["run"])
         self._stages, self.edition = run.stages, run.edition if stages else edition
+        self.edition_name = run.edition_name if stages else self.edition_name
         for tell in self.when_accepted if any(not stage.get("stage") for stage in stages) else []:
-            tell(run.edition)
+            tell(run.edition_name)
         if len(stages) == 1 and run.stage_values:  # that is the stage which it hands in for, until it checks another
             self._values, self._spare_inputs = run.stage_values[stages[0]["stage"]], []
         if stages and run.values and self._awaited_peers:

@@ -373,3 +373,6 @@ def test_an_export_has_the_config_of_its_own_step(tmp_path, swarm_of):
     until(lambda: is_kept("relu"))
     train("relu", 2)
     assert [exported("older", 1), exported("newer", 2)] == ["silu", "relu"]
+    (config := swarm.dir / "archive/edition-files/0/config.json").write_text(config.read_text().replace("silu", "selu"))
+    with pytest.raises(swarmweave.Error, match="not as the script left it"):
+        exported("rotten", 1)

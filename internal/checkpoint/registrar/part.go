@@ -204,6 +204,8 @@ func (s *stage) isAgreed(now time.Time, author, checker *Peer) bool {
 	}
 	at := theirs.Snapshot
 	s.file = &pb.Checkpoint_File{Stage: s.index, History: at.History, Digest: at.Digest, SizeBytes: at.SizeBytes, Basis: basis}
+	edition := s.receipts[s.step].GetEdition()
+	s.file.Edition, s.file.EditionId = edition.GetNumber(), edition.GetId()
 	if author.Archive {
 		s.file.UnauditedStep = author.UnauditedStep
 	}

@@ -1,6 +1,9 @@
 package archivestore
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,33 +12,103 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/storage/atomicfile"
 )
 
 // Companions is a folder of which every export gets a copy, such as a configuration and a tokenizer. A person fills it.
 func (s Store) Companions() string { return filepath.Join(s.Dir, "model-files") }
 
-// companionsOf lists the folders that go with an edition's weights. Of two files with one name, the first counts.
+// digestsFile has the SHA-256 of each file that a script has left. A folder without one is a person's.
+const digestsFile = ".digests.json"
+
+// editionFiles go with one edition's weights, ahead of the Companions.
+type editionFiles struct {
+	checked map[string][]byte
+	byHand  string // a folder, or empty
+}
+
+// companionsOf takes the edition that a state names, and its record, which may be nil.
 //
 // A script leaves its files once an edition has accepted it. Those of another edition may make another model of the
-// same weights, so they never stand in.
-func (s Store) companionsOf(edition uint64) ([]string, error) {
+// same weights, so they never stand in. Nor do the Companions then, which an older release's script has overwritten.
+func (s Store) companionsOf(edition uint64, named *pb.Checkpoint_File) (editionFiles, error) {
 	all := filepath.Join(s.Dir, "edition-files")
 	entries, err := os.ReadDir(all)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("cannot read the model's files (check the archive's disk, and the folder's permissions): %w", err)
+		return editionFiles{}, fmt.Errorf("cannot read the model's files (check the archive's disk, and the folder's permissions): %w", err)
 	}
-	var hasOwn, hasEarlier bool
-	for _, entry := range entries {
-		if number, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
-			hasOwn, hasEarlier = hasOwn || number == edition, hasEarlier || number < edition
-		}
+	if len(entries) == 0 {
+		return editionFiles{}, nil
 	}
-	own := filepath.Join(all, strconv.FormatUint(edition, 10))
-	if hasEarlier && !hasOwn {
-		return nil, fmt.Errorf("that step is of edition %d, whose configuration and tokenizer the archive lacks: "+
+	own := filepath.Join(all, s.identify(edition, named).Name())
+	if _, err := os.Stat(own); err != nil {
+		return editionFiles{}, fmt.Errorf("that step is of edition %d, whose configuration and tokenizer the archive lacks: "+
 			"have it run that edition's script, or create %s with the files that are to go with the weights", edition, own)
 	}
-	return []string{own, s.Companions()}, nil
+	files, err := readEditionFiles(own)
+	if err != nil {
+		return files, fmt.Errorf("the files of edition %d are damaged (%w): check the archive's disk, and start it again with that edition's script. "+
+			"Or put the right ones in %s, and delete its %s", edition, err, own, digestsFile)
+	}
+	return files, nil
+}
+
+// identify finds the ID that goes with a number, as a restore gives numbers out again. A rollback's record may be of a
+// later edition than its state. The other records then tell, if they agree.
+func (s Store) identify(number uint64, named *pb.Checkpoint_File) *pb.Edition {
+	if named.GetEdition() == number {
+		return &pb.Edition{Number: number, Id: named.GetEditionId()}
+	}
+	edition := &pb.Edition{Number: number}
+	records, _ := s.Checkpoints().All() // one that is damaged only tells nothing
+	for _, record := range records {
+		for _, file := range record.Files {
+			if file.Edition != number {
+				continue
+			}
+			if edition.Id = cmp.Or(edition.Id, file.EditionId); edition.Id != file.EditionId {
+				return &pb.Edition{Number: number}
+			}
+		}
+	}
+	return edition
+}
+
+func readEditionFiles(dir string) (editionFiles, error) {
+	listing, err := os.ReadFile(filepath.Join(dir, digestsFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return editionFiles{byHand: dir}, nil
+	}
+	var digests map[string]string
+	if err = cmp.Or(err, json.Unmarshal(listing, &digests)); err != nil {
+		return editionFiles{}, err
+	}
+	checked := map[string][]byte{}
+	for name, digest := range digests {
+		if checked[name], err = fs.ReadFile(os.DirFS(dir), name); err != nil {
+			return editionFiles{}, err
+		}
+		if fmt.Sprintf("%x", sha256.Sum256(checked[name])) != digest {
+			return editionFiles{}, fmt.Errorf("%s is not as the script left it", name)
+		}
+	}
+	return editionFiles{checked: checked}, nil
+}
+
+// copyTo replaces no file.
+func (f editionFiles) copyTo(dir string) (err error) {
+	if f.byHand != "" {
+		return copyMissing(f.byHand, dir)
+	}
+	for name, content := range f.checked {
+		target := filepath.Join(dir, name)
+		if _, absent := os.Lstat(target); absent != nil {
+			err = cmp.Or(err, os.MkdirAll(filepath.Dir(target), 0o700), atomicfile.Write(target, bytes.NewReader(content)))
+		}
+	}
+	return err
 }
 
 // editionOf reads from a state's metadata in which edition it was last updated. One that names none is of the first.

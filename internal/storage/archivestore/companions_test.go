@@ -1,26 +1,67 @@
 package archivestore
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/test/testkit"
 )
 
+// leave does as a script would. Its one file has the name of its folder as its text.
+func leave(t *testing.T, store Store, name string) (dir string) {
+	dir = filepath.Join(store.Dir, "edition-files", name)
+	testkit.Check(t, os.MkdirAll(dir, 0o700))
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, "config"), []byte(name), 0o600))
+	testkit.Check(t, os.WriteFile(filepath.Join(dir, digestsFile), fmt.Appendf(nil, `{"config": "%x"}`, sha256.Sum256([]byte(name))), 0o600))
+	return dir
+}
+
 func TestNoEditionGetsTheFilesOfAnother(t *testing.T) {
+	const second = "2-000000000000000a"
 	store := Store{Dir: t.TempDir()}
-	if err := os.MkdirAll(filepath.Join(store.Dir, "edition-files", "1"), 0o700); err != nil {
-		t.Fatal(err)
+	if _, err := store.companionsOf(2, nil); err != nil {
+		t.Errorf("with no script's files: %v", err)
 	}
-	for metadata, want := range map[string]string{
-		`{"arithmetic": null, "groups": [{"edition": 7}]}`:                  "0",
-		`{"arithmetic": null, "edition": 1, "groups": [{"eps": Infinity}]}`: "1",
+	leave(t, store, "1")
+	leave(t, store, second)
+	testkit.Check(t, store.Checkpoints().Put(&pb.Checkpoint{Step: 4, Files: []*pb.Checkpoint_File{{Edition: 2, EditionId: 0xa}}}))
+	for name, c := range map[string]struct {
+		metadata string
+		named    *pb.Checkpoint_File
+		want     string
+	}{
+		"an older release's":       {`{"arithmetic": null, "edition": 1, "groups": [{"eps": Infinity}]}`, nil, "1"},
+		"this release's":           {`{"edition": 2}`, &pb.Checkpoint_File{Edition: 2, EditionId: 0xa}, second},
+		"one that was rolled back": {`{"edition": 2}`, &pb.Checkpoint_File{Edition: 3, EditionId: 0xc}, second},
+		"one before the upgrade":   {`{"arithmetic": null, "groups": [{"edition": 1}]}`, nil, ""},
+		"one after a restore":      {`{"edition": 2}`, &pb.Checkpoint_File{Edition: 2, EditionId: 0xb}, ""},
+		"one with no script yet":   {`{"edition": 3}`, &pb.Checkpoint_File{Edition: 3, EditionId: 0xc}, ""},
 	} {
-		if folders, err := store.companionsOf(editionOf(metadata)); err != nil || filepath.Base(folders[0]) != want {
-			t.Errorf("%s gets %v (%v), want those of edition %s", metadata, folders, err, want)
+		files, err := store.companionsOf(editionOf(c.metadata), c.named)
+		if isRefused := strings.Contains(fmt.Sprint(err), "the archive lacks"); string(files.checked["config"]) != c.want || isRefused != (c.want == "") {
+			t.Errorf("%s gets %q (%v), want %q", name, files.checked, err, c.want)
 		}
 	}
-	if folders, err := store.companionsOf(2); err == nil || !strings.Contains(err.Error(), "edition 2") {
-		t.Errorf("an edition whose script has not run gets %v (%v)", folders, err)
+}
+
+func TestNoFlippedBitOfAnEditionsFilesIsExported(t *testing.T) {
+	store := Store{Dir: t.TempDir()}
+	for _, name := range []string{"config", digestsFile} {
+		path := filepath.Join(leave(t, store, "0"), name)
+		content, err := os.ReadFile(path)
+		testkit.Check(t, err)
+		for bit := range 8 * len(content) {
+			content[bit/8] ^= 1 << (bit % 8)
+			testkit.Check(t, os.WriteFile(path, content, 0o600))
+			if files, err := store.companionsOf(0, nil); !strings.Contains(fmt.Sprint(err), "are damaged") {
+				t.Fatalf("with bit %d of %s flipped, it gets %q (%v)", bit, name, files.checked, err)
+			}
+			content[bit/8] ^= 1 << (bit % 8)
+		}
 	}
 }

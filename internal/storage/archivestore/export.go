@@ -46,13 +46,11 @@ func (m Model) export(dir string, names ...string) error {
 		}
 	}
 	files := map[string]safetensors.File{ModelFile: weights, OptimizerFile: training}
-	companions, err := m.store.companionsOf(editionOf(training.Metadata[ofStage(0, "optimizer")]))
+	companions, err := m.store.companionsOf(editionOf(training.Metadata[ofStage(0, "optimizer")]), m.Stages[0].named)
 	if err != nil {
 		return err
 	}
-	for _, folder := range companions {
-		err = cmp.Or(err, copyMissing(folder, dir))
-	}
+	err = cmp.Or(companions.copyTo(dir), copyMissing(m.store.Companions(), dir))
 	for i := 0; err == nil && i < len(names); i++ {
 		err = atomicfile.Write(filepath.Join(dir, names[i]), files[names[i]].Encode())
 	}

@@ -46,6 +46,7 @@ type State struct {
 	Doubt string
 
 	settled  bool
+	named    *pb.Checkpoint_File       // or nil
 	contents *checkpointstore.Contents // once it has been read
 }
 
@@ -176,6 +177,7 @@ func stateOf(file *checkpointstore.File, records []*pb.Checkpoint, objections []
 		for _, named := range record.Files {
 			if record.Step == at.Step && named.Stage == at.Stage && named.History == at.History && bytes.Equal(named.Digest, at.Digest) && !state.settled {
 				state.Basis, state.UnauditedStep, state.settled = named.Basis, named.UnauditedStep, record.Settled
+				state.named = named
 			}
 		}
 	}
