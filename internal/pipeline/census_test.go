@@ -45,3 +45,14 @@ func TestAMicrobatchThatSlipsBetweenTheAnswersToACensusIsNotDealtAgain(t *testin
 		s.run()
 	}
 }
+
+func TestAPeerThatDiedBeforeAStepDoesNotHoldItOpen(t *testing.T) {
+	t.Parallel()
+	quick := func() *peer { return &peer{up: 1e6, down: 4e6, computeS: 0.01} }
+	s := newSwarm(t, &pb.Pipeline{Microbatches: 8, ActivationBytes: 1000}, [][]*peer{{quick(), quick()}, {quick(), quick()}})
+	s.repeats = true
+	s.stages[0][1].dead, s.stages[0][1].seenAt = true, s.now.Add(-2*goneAfter)
+	if tookS := s.run(); tookS > goneAfter.Seconds() {
+		t.Errorf("the step took %.1f s of made-up time", tookS)
+	}
+}

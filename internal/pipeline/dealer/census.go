@@ -133,7 +133,8 @@ func (d *Dealer) isGone(p Peer) bool {
 
 // mayBeGone also takes those that have yet to be silent for long enough.
 func (d *Dealer) mayBeGone(p Peer) bool {
-	isUnheard := p.Quiet || (d.Inherited && !p.Follows)
+	_, mayHaveWorked := d.census.lives[p.ID]
+	isUnheard := (p.Quiet && mayHaveWorked) || (d.Inherited && !p.Follows)
 	return d.isGone(p) || (isUnheard && !p.Idled && !p.HasHandedIn)
 }
 
