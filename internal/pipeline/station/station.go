@@ -141,14 +141,20 @@ func (s *Station) Steer(now time.Time, order *pb.Order, m Member) {
 	if schedule == nil {
 		return
 	}
+	s.closeOutdated(m) // first, as following a course has every open shift write to its neighbours
 	for i, course := range s.offered {
 		if course != nil && fits(course, schedule) {
 			s.Follow(now, course)
 			s.offered[i] = nil
+			s.closeOutdated(m)
 		}
 	}
+}
+
+// closeOutdated ends the shifts of older plans and of decided steps.
+func (s *Station) closeOutdated(m Member) {
 	for _, shift := range s.shifts {
-		if shift.course.Plan < schedule.Plan || m.IsPast(shift.course.Step) {
+		if shift.course.Plan < m.Schedule().Plan || m.IsPast(shift.course.Step) {
 			shift.close()
 		}
 	}
