@@ -45,7 +45,7 @@ type Result struct {
 	Whole              bool
 	Digest             vector.Digest
 	OnDisk, DiskFailed bool
-	// Conflict says that data of two memberships or two hand-ins met.
+	// Conflict says that data of two memberships or two hand-ins met, or that the peer has given two digests for one result.
 	Conflict bool
 }
 
@@ -55,6 +55,9 @@ func (r *Round) Report(i int, report Report) {
 		report.Result = Result{}
 	}
 	p := &r.peers[i]
+	if was, is := p.report.Result, &report.Result; was.Whole && is.Whole && was.Tag == is.Tag {
+		is.Conflict = is.Conflict || was.Conflict || was.Digest != is.Digest // nobody else may hold the result
+	}
 	p.report, p.reported, p.owing = report, true, report.LacksParts.CountWithout() > 0
 	p.holds, p.unheard = report.Result.Whole, false
 }

@@ -237,3 +237,16 @@ func TestAGuestThatNoLongerOwnsMayStillHaveReducedTheResult(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOnlyHolderOfAResultIsNotBelievedOnceItsDigestHasChanged(t *testing.T) {
+	replay(t, 2, `
+		hand-in AB
+		safe AB
+		tick 1s => closes
+		stored A
+		tick 2s
+		differs A
+		differs A
+		lagging B
+		tick 3s => attempt 2`)
+}

@@ -1,0 +1,16 @@
+# A digest that changes while its only holder waits is committed
+
+**Fixed.** WRONG
+
+**Found by** the simulator, in `guests` 610008607.
+
+**How it showed.** One member of two had a full disk, so the other waited alone with the result until the deadline. Its memory went bad meanwhile, and the receipt got a digest that no file has.
+
+**Cause.** The round compared a peer's digest with the others', but never with its own earlier reports.
+
+**Fix.** A second digest for the same result is a conflict, and the members reduce again.
+An error that is in the only holder's first report is still [an assumption](lone-member-wrong-digest.md), and a new schedule or leader forgets the earlier reports.
+
+**Tests.** `TestTheOnlyHolderOfAResultIsNotBelievedOnceItsDigestHasChanged` and `TestADigestThatChangesWhileItsOnlyHolderWaitsIsNotCommitted`.
+
+**Cost.** None.
