@@ -33,6 +33,7 @@ func (s *stage) evidence(now time.Time, commitment *pb.Receipt) warrant.Stage {
 	}
 	if evidence.WantsArchive() {
 		evidence.Archive = s.deposit(now, commitment)
+		evidence.HasOldDeposit = commitment.Deposited && !s.archives.Have(now, commitment)
 	}
 	return evidence
 }

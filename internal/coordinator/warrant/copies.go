@@ -45,6 +45,8 @@ func isOnEnoughDisks(s Stage) *Objection {
 		return &Objection{Why: fmt.Sprintf("the result was on %d disks, and needed %d: check the peers' links and free space, or set a longer deadline", synced, needed)}
 	}
 	switch gone := s.count(func(p Peer) bool { return p.IsMember && p.IsGone }); {
+	case able < commit.Copies && s.HasOldDeposit:
+		return &Objection{Why: "fewer than three peers could keep the result, and the archive no longer says that it has it"}
 	case able >= commit.Copies || s.Receipt.Deposited:
 	case s.Archive != "":
 		return &Objection{Why: "fewer than three peers could keep the result, and " + s.Archive}

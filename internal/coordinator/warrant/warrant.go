@@ -28,8 +28,10 @@ type Stage struct {
 	// Shortfall says why the members are too few of the stage, or is nil.
 	Shortfall error
 	// Archive says why no archive has the result on disk, if one counts for the stage. Otherwise it is empty.
-	Archive     string
-	BoundsNorms bool
+	Archive string
+	// HasOldDeposit says that the receipt counts on an archive that has not lately said that it has the result.
+	HasOldDeposit bool
+	BoundsNorms   bool
 }
 
 // A Peer is what one machine has shown of the result.
