@@ -62,8 +62,12 @@ func (c *Copy) Fill(from *Result) {
 	}
 }
 
-// IsRefused reports whether the copy's file did not take the last chunk that arrived.
-func (c *Copy) IsRefused() bool { return c.result.isRefused }
+// TakeRefusal reports, once, whether the copy's file did not take the last chunk that arrived. No other may ever come.
+func (c *Copy) TakeRefusal() bool {
+	wasRefused := c.result.isRefused
+	c.result.isRefused = false
+	return wasRefused
+}
 
 // EndSync is that of its Result, which may no longer be whole.
 func (c *Copy) EndSync(ok bool) { c.result.EndSync(ok) }

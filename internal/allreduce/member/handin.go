@@ -148,6 +148,11 @@ func (m *Member) Refuse(now time.Time, step uint64, why error) {
 	}
 }
 
+// HasRefused reports whether the trainer's input for a step was refused, so that another may still be taken.
+func (m *Member) HasRefused(step uint64) bool {
+	return m.handIns[step] != nil && !m.handIns[step].Known()
+}
+
 // HandedIn returns the hand-in that stands for an undecided step, or 0.
 func (m *Member) HandedIn(step uint64) uint64 {
 	if h := m.handIns[step]; h != nil {

@@ -33,12 +33,14 @@ func (r *Replica) fits(stage uint32, s *pb.Schedule) bool {
 func (r *Replica) Bind(now time.Time, t Trainer) bool {
 	r.NoteTrainer(now, t)
 	r.journey.from, r.watch.idleFor = t.At.Step, 0
-	if _, isBound := r.madeIn[t.At.Step+1]; !isBound && r.goal() != nil && r.member.Schedule().Step == t.At.Step+1 {
+	step := t.At.Step + 1
+	if _, isBound := r.madeIn[step]; (!isBound || r.member.HasRefused(step)) && r.goal() != nil && r.member.Schedule().Step == step {
 		if r.review(); r.isInDoubt() {
+			delete(r.madeIn, step)
 			return false
 		}
 	}
-	return r.BindStage(t.At.Step+1, t.At.Stage)
+	return r.BindStage(step, t.At.Stage)
 }
 
 // BindStage is Bind for a trainer that has no state.

@@ -108,3 +108,12 @@ func TestASaveThatWasPutOffIsNotKeptOnceItsStateIsGivenUp(t *testing.T) {
 	r.AddSaved(r.disk.Hold(filled(21, 666, stateBytes)), nil)
 	r.wantStates(16)
 }
+
+func TestASecondTryAfterARefusedInputIsStaleIfItsStateHasComeIntoDoubt(t *testing.T) {
+	r := afterACheckpoint(t)
+	r.Bind(r.now, r.trainer())
+	r.disk.member.Refuse(r.now, 21, errors.New("it has a NaN"))
+	if r.advice.DisagreedIn = 5; r.Bind(r.now, r.trainer()) || !r.IsStale(r.at) {
+		t.Error("it may hand in")
+	}
+}

@@ -40,7 +40,7 @@ func (r *Replica) review() {
 	if d.stage != advice.Goal.Stage {
 		r.forgetSecond()
 		r.endHandover()
-		r.journey.stuckSince = time.Time{}
+		r.journey.stuckSince, l.wasMovedInDoubt = time.Time{}, l.wasMovedInDoubt || r.isInDoubt()
 		*d = duty{stage: advice.Goal.Stage, disagreedIn: d.disagreedIn, comparing: d.comparing}
 	}
 	if !r.cannotReplay() { // an attempt has its old name if its step is appointed again
@@ -58,6 +58,10 @@ func (r *Replica) review() {
 	step, isLive := r.live()
 	if !isLive {
 		return
+	}
+	if l.wasMovedInDoubt {
+		l.wasMovedInDoubt = false
+		r.owe(wrong, 0, math.MaxUint64)
 	}
 	if l.isUnshown { // or one that replays for longer than a tied step lasts would never arrive
 		l.excusedUpTo, l.isUnshown = max(l.excusedUpTo, advice.Goal.Step), step < advice.Goal.Step

@@ -43,6 +43,19 @@ func TestAReplicaThatIsFoundWrongReplaysOnceFromACheckpoint(t *testing.T) {
 	}
 }
 
+func TestAReplicaInDoubtStillReplaysIfItIsMovedAwayAndBack(t *testing.T) {
+	r := afterACheckpoint(t)
+	r.slip = 1e9
+	r.train(21)
+	r.advice.DisagreedIn = 5
+	for _, stage := range []uint32{0, 1, 0} {
+		r.advice.Goal.Stage = stage
+		r.advise()
+	}
+	r.want("load 16")
+	r.wantTrueWeights()
+}
+
 func TestAForcedReplayDoesNotBeginWithTheReplicasOwnUnsettledCheckpoint(t *testing.T) {
 	r := afterACheckpoint(t)
 	r.advice.Checkpoints = append(r.advice.Checkpoints, &pb.Named{Source: r.offer(20, 666), Own: true, Basis: pb.Checkpoint_BASIS_ONCE})

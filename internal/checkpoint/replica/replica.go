@@ -67,6 +67,8 @@ type lineage struct {
 	isExact bool
 	// isUnshown says that it has replaced a doubted state, and has yet to come to a step in which it could be judged.
 	isUnshown bool
+	// wasMovedInDoubt says that a move has spared it a replay. That is owed again if the peer returns with it.
+	wasMovedInDoubt bool
 	// dissents says that it was last unlike the state of the stage's only member.
 	dissents bool
 }

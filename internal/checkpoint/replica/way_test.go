@@ -169,6 +169,18 @@ func TestADiskThatTakesAFileButNotItsChunksIsReportedFull(t *testing.T) {
 	}
 }
 
+func TestADiskThatHasRoomAgainIsNotFullThoughTheRefusedChunkNeverComesAgain(t *testing.T) {
+	r := newRig(t, false)
+	r.commit(16)
+	r.name(16)
+	r.advice.Custodian, r.disk.takesNoChunks = true, true
+	r.wait(time.Second)
+	r.disk.takesNoChunks, r.loses = false, func(uint64, wire.Frame) bool { return true }
+	if r.wait(15 * time.Second); r.standing().Full {
+		t.Errorf("it reports %v", r.standing())
+	}
+}
+
 func TestAFetchOutlastsNewerCheckpointsWhileItIsTheCheapestWay(t *testing.T) {
 	r := newRig(t, false)
 	r.commit(4)

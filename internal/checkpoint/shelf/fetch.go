@@ -114,9 +114,7 @@ func (s *Shelf) fetch(now time.Time, it obstacle, item *Item, holders []uint64) 
 	} else if stalled > member.StuckAfter && !s.reading {
 		s.failedAt[it] = now
 	}
-	if item.wantedAt, item.stalled = now, stalled; item.copy.IsRefused() {
-		s.NoteFull(now) // a file takes its room only as it is written
-	}
+	item.wantedAt, item.stalled = now, stalled
 	return s.failure(it)
 }
 

@@ -43,6 +43,9 @@ func (s *Shelf) Tick(now time.Time) Chores {
 		s.sweep(now)
 	}
 	for _, item := range slices.Concat(s.states, s.Results()) {
+		if item.copy.TakeRefusal() {
+			s.NoteFull(now) // a file takes its room only as it is written
+		}
 		switch r := item.Result(); {
 		case r != nil && r.BeginSync():
 			s.chores.Seal = append(s.chores.Seal, item)

@@ -58,7 +58,7 @@ func (s *Shelf) rewrite(now time.Time, r *pb.Receipt, result *member.Result) {
 		s.shelveResult(item)
 		return
 	}
-	if item.copy.IsRefused() {
+	if item.copy.TakeRefusal() {
 		s.NoteFull(now)
 	}
 	s.Drop(item)
