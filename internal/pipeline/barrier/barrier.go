@@ -67,6 +67,8 @@ func (b *Barrier) abort(step []*pb.Receipt, why string) {
 	for stage, r := range step {
 		if r.Aborted == "" {
 			r.Aborted, r.Scale = why, b.last[stage].GetScale()
+			// As in any abort, the silent lose their votes, and the members get one.
+			r.Voters = slices.DeleteFunc(slices.Clone(r.Voters), func(v *pb.Receipt_Voter) bool { return r.DropOf(v.Id).GetReason() == pb.Drop_REASON_SILENT })
 			for _, member := range r.Members {
 				if member.Weight > 0 {
 					r.Voters = append(r.Voters, &pb.Receipt_Voter{Id: member.Id, Step: r.Step})

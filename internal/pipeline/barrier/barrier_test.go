@@ -29,6 +29,17 @@ func TestEveryStageAppliesAStepOrNone(t *testing.T) {
 	}
 }
 
+func TestAnAbortForAnotherStagesSakeStrikesOffTheSilentVoters(t *testing.T) {
+	b := barrier.New(&pb.Settings{Stages: 2, Pipeline: &pb.Pipeline{Microbatches: 1}}, make([]*pb.Receipt, 2))
+	commit := verdict(0, 1)
+	commit.Voters = []*pb.Receipt_Voter{{Id: 2}, {Id: 3}}
+	commit.Dropped = []*pb.Drop{{Id: 2, Reason: pb.Drop_REASON_SILENT}, {Id: 3, Reason: pb.Drop_REASON_NO_HAND_IN}}
+	b.Pass(commit)
+	if r := b.Pass(&pb.Receipt{Stage: 1, Aborted: "too slow"})[0]; len(r.Voters) != 1 || r.Voters[0].Id != 3 {
+		t.Errorf("the voters are %v", r.Voters)
+	}
+}
+
 func TestStagesThatOnlyAverageDoNotWait(t *testing.T) {
 	if got := barrier.New(&pb.Settings{Stages: 2}, make([]*pb.Receipt, 2)).Pass(verdict(1, 0)); len(got) != 1 {
 		t.Errorf("got %v", got)
