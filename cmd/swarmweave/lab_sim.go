@@ -32,6 +32,9 @@ type labSimCommand struct {
 	// Off by default, as it would change what each seed tells. Turn it on after a change to editions or replays. There is no gain
 	// to measure (journal/215-editions.md).
 	Editions bool `help:"Have the organiser of each training story change its code, take that back, and rewind across it."`
+	// Off by default, as it would change what each seed tells. Turn it on after a change to the guard. There is no gain to measure
+	// (journal/370-stricter-judges.md).
+	Guard bool `help:"Give each training story vectors like gradients, and turn the guard on."`
 	// Off by default, as seeds then run one at a time. Turn it on to read a seed that fails. There is no gain to measure
 	// (journal/07-the-simulator.md).
 	Verbose bool `short:"v" help:"Print what happens, one seed after another."`
@@ -60,6 +63,9 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		if c.Editions {
 			c.Story[i] = c.Story[i].WithEditions()
 		}
+		if c.Guard {
+			c.Story[i] = c.Story[i].WithGuard()
+		}
 	}
 	var s sim.Summary
 	if c.Verbose {
@@ -87,7 +93,7 @@ func (c labSimCommand) Run(ctx context.Context) error {
 		fmt.Printf("%d microbatches computed ahead, %d passes repeated for another stage's sake\n", s.Ahead, s.Repeats)
 	}
 	if s.RogueTally != (sim.RogueTally{}) {
-		fmt.Printf("%d wild hand-ins left out, %d suspensions, %d false means that too few members could see\n", s.LeftOut, s.Suspended, s.Fooled)
+		fmt.Printf("%d wild hand-ins left out, %d suspensions\n", s.LeftOut, s.Suspended)
 	}
 	if s.StormSteps > 0 {
 		fmt.Printf("%d steps of averaging in seeds with storms: %d of %d drops and %d of %d aborts were avoidable (not judged)\n",

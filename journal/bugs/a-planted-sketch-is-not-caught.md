@@ -1,11 +1,13 @@
 # A planted break of the sketches' check is not caught
 
-**Open.** FLAKY
+**Fixed.** FLAKY
 
-**Found by** running the simulator's tests with `-plant`, which the suite omits (K114).
+**Found by** running the simulator's tests with `-plant` (K114).
 
-**How it shows.** "A forger's sketch goes into the record" fails. With that break, the first seed to fail was 722, and against invariant 6, not 3: a replica handed in on a doubted state. That seed passed without the break, and was not traced.
+**How it showed.** With "a forger's sketch goes into the record", some seed failed for another reason before any showed the break.
 
-**Left to try.** Script a forger that authors a true file under a false sketch, as the dice seem not to draw one.
+**Cause.** It takes a forger that authors a true file under a false sketch. Nearly all tell another lie too, which gives them away first.
 
-**Test.** That subtest of `TestPlantedCheckpointBugs`. It is not marked.
+**Fix.** `TestForgersThatLieOnlyOfTheirSketches` tells only the seeds that draw such a forger.
+
+**Test.** `TestPlantedSketchBug`, which the suite runs. The break is caught against invariant 3.

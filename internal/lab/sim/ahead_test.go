@@ -17,7 +17,7 @@ func TestAStageOfHungTrainersIsMendedInTimeWithOverlap(t *testing.T) {
 
 var plantedAheadBugs = []plantedBug{
 	{"work that was done ahead outlives the abort of the step before", []edit{
-		{"../coordinator/conductor/passage.go", ` && s.last.Aborted == ""}`, "}"},
+		{"../coordinator/conductor/passage.go", ` && s.last.Aborted == "" &&`, " &&"},
 	}},
 	{"a gradient of void work may be handed in", []edit{
 		{"../pipeline/station/station.go", "(shift.course.Pipeline.Overlap && !shift.course.Ahead", "(false && !shift.course.Ahead"},

@@ -140,7 +140,7 @@ func (j *judge) checkFirstCopies(p *peer, first *pb.Snapshot) {
 	s, data := p.member.Schedule(), model{weights: j.w.offered[string(first.Digest)]}.dump(j.w.stateBytes)
 	members := s.CountMembers()
 	copies := len(slices.DeleteFunc(slices.Clone(j.synced), func(c copyOnDisk) bool { return !j.rotted[c.file] && !bytes.Equal(c.synced, data) }))
-	if j.w.forger != nil { // it may pass for one
+	if j.w.forger.claims(everyFile) { // it may pass for one
 		copies++
 	}
 	if copies < min(copiesOnDisk, members) {

@@ -37,8 +37,7 @@ func (w *world) end() {
 		w.killAllVolunteers(trained)
 	}
 	// A trainer need not say that it has finished. Then nobody can replay, so no disagreement could be settled.
-	isWrong := func(m *machine) bool { return m.peer != nil && m.peer.trainer.model.flaw != 0 }
-	saysSo := w.chance(0.7) || w.forger != nil || slices.ContainsFunc(w.machines, isWrong)
+	saysSo := w.chance(0.7)
 	for _, m := range w.volunteers() {
 		if p := m.peer; p != nil && !m.isForger() && m.habits.hungUntil == never {
 			p.leave()

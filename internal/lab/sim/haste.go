@@ -68,7 +68,7 @@ func (t *trainer) isHeld(c *call) bool {
 type heldKey struct{ epoch, plan, step, id uint64 }
 
 // checkHold goes by the ledger. Each abort for which a key handed in, and gave no weight, may double its hold once.
-// So may one for too few voters. Its weight may be held only after such a one, or one that dropped it.
+// So may one for too few voters, if it handed in. Its weight may be held only after such a one, or one that dropped it.
 func (j *judge) checkHold(t *term, p *peer, key stepKey) {
 	s := j.schedules[[2]uint64{t.epoch, uint64(key.stage)}]
 	i := slices.IndexFunc(s.GetSeats(), func(seat *pb.Seat) bool { return seat.Id == p.id && seat.Hold != nil && !seat.Hold.Lifted })
@@ -77,7 +77,7 @@ func (j *judge) checkHold(t *term, p *peer, key stepKey) {
 	}
 	aborts, wasDropped := 0, false
 	for _, r := range j.w.ledger.receipts[key.stage] {
-		isDropped := fellShort(r) || slices.ContainsFunc(r.Dropped, func(d *pb.Drop) bool { return d.Id == p.id })
+		isDropped := len(j.offersOf(p.id, r)) > 0 && (fellShort(r) || r.DropOf(p.id) != nil)
 		isEmpty := slices.ContainsFunc(j.offersOf(p.id, r), func(o offer) bool { return o.Weight == 0 })
 		if r.Aborted != "" && (isDropped || isEmpty) {
 			aborts, wasDropped = aborts+1, wasDropped || isDropped

@@ -54,6 +54,9 @@ type judge struct {
 	askedAt   time.Duration
 	stepClock *stepClock
 	extraWork []work
+	// With goesOn, the first violation that costs only time is kept in lostTime, for the story's end.
+	goesOn   bool
+	lostTime *Violation
 
 	w            *world
 	handIns      map[handInKey]handIn
@@ -70,6 +73,7 @@ type judge struct {
 	firstTasks   map[*peer]firstTask
 	summoned     map[summons]bool
 	woken        map[stepKey][]uint64
+	silences     map[[2]uint64]silence // by peer and step
 
 	archiveOf  [mostStages]uint64 // the archive that last said that it has a copy of the stage, or 0
 	archivedBy map[stepKey]uint64 // the same, when a round ended
@@ -114,7 +118,7 @@ func newJudge(w *world) judge {
 		admissions: admissions{heldAt: map[heldKey]time.Duration{}, offers: map[[2]uint64][]offer{}, schedules: map[[2]uint64]*pb.Schedule{}},
 		origins:    map[handInKey]*call{}, finished: map[pass]bool{}, firstTasks: map[*peer]firstTask{},
 		unreached: map[uint32][]span{}, verdicts: map[stepKey][]verdict{},
-		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{},
+		summoned: map[summons]bool{}, woken: map[stepKey][]uint64{}, silences: map[[2]uint64]silence{},
 		results: map[stepKey][]byte{}, finestResult: map[stepKey]uint32{},
 		archivedBy: map[stepKey]uint64{}, stalls: map[stepKey]span{},
 		waitedUntil: map[uint64]time.Duration{},
@@ -122,11 +126,17 @@ func newJudge(w *world) judge {
 	}
 }
 
-// violate ends the run.
+// violate ends the run, unless only time was lost. Then the story goes on, as something worse may follow.
 func (j *judge) violate(promise Promise, format string, args ...any) {
+	costsOnlyTime := slices.Contains([]Promise{deadlines, hardEnds, commits, nobodyLeft, nothingTwice}, promise)
+	if costsOnlyTime && j.lostTime != nil {
+		return
+	}
 	v := &Violation{promise, j.w.now, fmt.Sprintf(format, args...)}
-	j.w.say("BROKEN", "%s: %s", promise, v.Detail)
-	panic(v)
+	if j.w.say("BROKEN", "%s: %s", promise, v.Detail); !costsOnlyTime || !j.goesOn {
+		panic(v)
+	}
+	j.lostTime = v
 }
 
 // announced checks a conductor's new schedule.
@@ -298,6 +308,7 @@ func (j *judge) decided(r *pb.Receipt) {
 	j.checkDrops(verdict)
 	j.countAvoidable(r)
 	j.checkAdmission(verdict)
+	j.checkSmallBatch(verdict)
 	j.checkGuard(r)
 	j.checkRollback(r)
 	j.checkRollbacksAreKept(r)
@@ -323,9 +334,7 @@ func (j *judge) decided(r *pb.Receipt) {
 		}
 	}
 	j.checkSlices(r.Stage, r.Slices, j.checkMembers(r), guests)
-	if j.checkAverage(r); w.tally.Fooled > 0 {
-		return
-	}
+	j.checkAverage(r)
 	j.checkOrigins(r)
 	j.checkCopies(r)
 	j.noteGigabytes(r)

@@ -97,8 +97,6 @@ func (j *judge) checkAdmission(r *pb.Receipt) {
 	}
 }
 
-func fellShort(r *pb.Receipt) bool { return strings.Contains(r.Aborted, "a step needs half") }
-
 // checkNothingAbsurd lets an absurd hand-in count only where such hand-ins outnumber the honest members.
 func (j *judge) checkNothingAbsurd(r *pb.Receipt) {
 	honest, absurd, counted := 0, 0, ""
@@ -124,65 +122,4 @@ func (j *judge) checkNothingAbsurd(r *pb.Receipt) {
 		j.violate(nothingAbsurd, "step %d counts the absurd hand-in of %s beside %d honest ones", r.Step, counted, honest)
 	}
 	j.swamped[r.Stage] = j.swamped[r.Stage] || counted != ""
-}
-
-// A member has a vote for so many steps.
-const votingSteps = 8
-
-func (j *judge) hadWeight(id uint64, stage uint32, step uint64) bool {
-	return slices.ContainsFunc(j.w.ledger.receipt(int(stage), step).GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id && m.Weight > 0 })
-}
-
-// surelyVotes reports whether a peer has lately had a weight in the stage's average, and nothing can have struck it off since.
-func (j *judge) surelyVotes(id uint64, r *pb.Receipt) bool {
-	w := j.w
-	if p := w.running(id); w.isEnding || slices.Contains(w.revoked, id) || w.byID[id].gone || (p != nil && p.isForger()) {
-		return false
-	}
-	for step := r.Step; step > 1 && step+votingSteps > r.Step && slices.Contains(w.awake(r.Stage, step), id); step-- {
-		if j.hadWeight(id, r.Stage, step-1) {
-			return true
-		}
-		if w.story != Haste && w.ledger.receipt(int(r.Stage), step-1).GetAborted() != "" {
-			break // it may have been silent then
-		}
-	}
-	return false
-}
-
-// checkQuorum holds the members against the voters that a step goes without. Half of a pipeline's batch will do too.
-func (j *judge) checkQuorum(r *pb.Receipt) {
-	missing := 0
-	for _, d := range r.Dropped {
-		hasResigned := slices.Contains([]pb.Drop_Reason{pb.Drop_REASON_LEFT, pb.Drop_REASON_SUSPENDED, pb.Drop_REASON_WRONG_RECIPE, pb.Drop_REASON_RESTING}, d.Reason)
-		if !hasResigned && j.surelyVotes(d.Id, r) {
-			missing++
-		}
-	}
-	if hasBatch := j.w.isPipelined() && 2*r.LostMicrobatches <= r.Microbatches; len(r.Members) < missing && !hasBatch {
-		j.violate(enoughWeight, "step %d commits with %d members, and without %d voters", r.Step, len(r.Members), missing)
-	}
-}
-
-// checkShortfall sees that such an abort waited for its deadline, and that most of the voters may have been missing.
-// Those that were dead at the last abort are no excuse, so the dead cannot stop a run.
-func (j *judge) checkShortfall(r *pb.Receipt) {
-	last := j.w.ledger.receipt(int(r.Stage), r.Step-1)
-	members, missing, firstAt := 0, 0, j.w.now
-	for _, id := range j.w.awake(r.Stage, r.Step) {
-		wasDead := last.GetAborted() != "" && last.DropOf(id).GetReason() == pb.Drop_REASON_SILENT && j.w.running(id) == nil && len(j.offersOf(id, r)) == 0
-		if isOut := r.DropOf(id) != nil; isOut && !wasDead {
-			missing++
-		} else if !isOut && j.surelyVotes(id, r) {
-			members++
-		}
-	}
-	for id := range j.w.byID { // a plan may since have moved the peer that began the round
-		if offers := j.offersOf(id, r); len(offers) > 0 && (offers[0].stage == r.Stage || slices.Contains(j.w.awake(r.Stage, r.Step), id)) {
-			firstAt = min(firstAt, offers[0].at)
-		}
-	}
-	if members >= missing || j.w.now-firstAt < j.w.deadline() {
-		j.violate(enoughWeight, "step %d is aborted after %v, with %d voters and %d missing: %s", r.Step, j.w.now-firstAt, members, missing, r.Aborted)
-	}
 }

@@ -75,6 +75,16 @@ func (j *judge) checkDeposit(r *pb.Receipt) {
 	}
 }
 
+// checkDepositIsThere holds that a commit counts on no copy that the archive lost before its conductor can last have heard of it.
+func (j *judge) checkDepositIsThere(t *term, r *pb.Receipt) {
+	if !slices.ContainsFunc(j.synced, func(c copyOnDisk) bool {
+		return c.machine == j.w.archive && c.snapshot == nil && c.step == r.Step && c.archived.Stage == r.Stage &&
+			(c.isThere() || j.w.now-max(c.missedAt, t.deafUntil) < silentAfter+time.Second)
+	}) {
+		j.violate(durable, "step %d of stage %d is written to too few disks, and the archive's copy is long gone", r.Step, r.Stage)
+	}
+}
+
 // noteArchive takes its report to the conductor in office.
 func (j *judge) noteArchive(from *peer, report *pb.ArchiveReport) {
 	for stage, standing := range report.GetStages() {
@@ -90,6 +100,12 @@ func (j *judge) noteStall(stage uint32, lasts time.Duration) {
 	w, key := j.w, stepKey{stage, j.w.ledger.openStep(int(stage))}
 	if w.archive == nil {
 		j.violate(deadlines, "stage %d waits for an archive, and the run has none", stage)
+	}
+	if clock := j.clocks[key]; clock != nil && clock.epoch == w.ledger.epoch && w.now-clock.startedAt > 2*lasts && j.isQuiet(w.now-clock.startedAt) {
+		j.violate(deadlines, "stage %d begins to wait for the archive %v into its round", stage, w.now-clock.startedAt)
+	}
+	if len(w.crew(stage)) >= copiesOnDisk && j.isQuiet(w.hardEnd()) && w.now > warmUp && len(w.ledger.receipt(int(stage), key.step-1).GetMembers()) >= copiesOnDisk {
+		j.violate(deadlines, "stage %d waits for the archive, though it has three sound disks", stage)
 	}
 	j.stalls[key] = span{cmp.Or(j.stalls[key].from, w.now-lasts), w.now + lasts}
 	delete(j.clocks, key)

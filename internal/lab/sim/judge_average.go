@@ -98,7 +98,7 @@ func (j *judge) checkAverage(r *pb.Receipt) {
 		hash := blake3.Sum256(chunk)
 		hashes = append(hashes, hash[:]...)
 	}
-	if digest := blake3.Sum256(hashes); !bytes.Equal(digest[:], r.Digest) && !j.isFooled(r) {
+	if digest := blake3.Sum256(hashes); !bytes.Equal(digest[:], r.Digest) {
 		j.violate(rightAverage, "step %d is committed with a digest that is not its members' average's", r.Step)
 	}
 }

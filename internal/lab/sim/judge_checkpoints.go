@@ -352,7 +352,8 @@ func (j *judge) objected(objection *pb.Verdict) {
 	// It cannot replay to a checkpoint that has nothing before it any more, and then it must go by its one computation.
 	mayStandByItsSlip := w.archive.habits.slips > 1 || (w.archive.habits.slips == 1 && at.Step <= j.floor(at.Stage))
 	hasCause := slices.ContainsFunc(j.named[at.Stage], isWrong) || slices.ContainsFunc(j.votes[stepKey{at.Stage, next.Step}], isUnsound) || mayStandByItsSlip
-	if !w.hasScript || (!hasCause && w.round < roundingSteps) {
+	mayBeRounding := at.Step >= roundingSteps && slices.ContainsFunc(w.machines, func(m *machine) bool { return m.habits.roundsDifferently })
+	if !w.hasScript || (!hasCause && !mayBeRounding) {
 		j.violate(onlyAnAlarm, "the run is paused for an objection to step %d, though no volunteer has erred", at.Step)
 	}
 }

@@ -13,8 +13,11 @@ const noticeTakes = 10 * time.Second
 
 // countsFor reports whether a copy is on the disk of a peer that runs, or was until shortly before another peer was last advised.
 func (c copyOnDisk) countsFor(p *peer) bool {
-	isThere := c.machine.peer != nil && !c.removed && slices.Contains(c.machine.files, c.file)
-	return isThere || c.missedAt+noticeTakes > p.adviceSentAt
+	return c.isThere() || c.missedAt+noticeTakes > p.adviceSentAt
+}
+
+func (c copyOnDisk) isThere() bool {
+	return c.machine.peer != nil && !c.removed && slices.Contains(c.machine.files, c.file)
 }
 
 func (j *judge) syncedFiles(counts func(copyOnDisk) bool) (files []*file) {

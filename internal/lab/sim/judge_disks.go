@@ -69,7 +69,7 @@ func (j *judge) checkWarrant(t *term, r *pb.Receipt) {
 	if t.epoch != j.w.ledger.epoch {
 		return
 	}
-	fresh, stale, able := 0, "", 0
+	fresh, stale, able, spare := 0, "", 0, ""
 	for _, m := range r.Members {
 		if slices.Contains(j.w.revoked, m.Id) {
 			j.violate(durable, "step %d is written with %s, who is revoked", r.Step, j.w.nameOf(m.Id))
@@ -82,10 +82,38 @@ func (j *judge) checkWarrant(t *term, r *pb.Receipt) {
 		case isHeard && !m.Unconfirmed && !j.w.byID[m.Id].struck:
 			able++
 		}
+		if !m.OnDisk && !m.Unconfirmed && j.w.now-t.heardAt[m.Id] < reportIdle && j.w.byID[m.Id].couldSyncSince(j.handInOf(r, m).at-j.w.hardEnd()) {
+			spare = j.w.nameOf(m.Id)
+		}
+	}
+	if named := len(keepersIn(r)); named < copiesOnDisk && spare != "" {
+		j.violate(durable, "step %d is written with %d copies, though %s holds the result and has a sound disk", r.Step, named, spare)
+	} else if named < copiesOnDisk && r.Deposited {
+		j.checkDepositIsThere(t, r)
 	}
 	if stale != "" && able > 0 && fresh < copiesOnDisk {
 		j.violate(durable, "step %d is written on the old word of %s, though another could keep it", r.Step, stale)
 	}
+}
+
+// keepersIn lists the peers whose disks a receipt names.
+func keepersIn(r *pb.Receipt) (ids []uint64) {
+	for _, m := range r.Members {
+		if m.OnDisk {
+			ids = append(ids, m.Id)
+		}
+	}
+	for _, d := range r.Dropped {
+		if d.OnDisk {
+			ids = append(ids, d.Id)
+		}
+	}
+	return ids
+}
+
+// couldSyncSince reports whether one life of a peer that stays has had a sound disk since some time, whatever befell it earlier.
+func (m *machine) couldSyncSince(since time.Duration) bool {
+	return m.peer != nil && !m.peer.leaving && max(m.peer.startedAt, m.fullUntil, m.unsyncedUntil, m.unreadableUntil) <= max(since, bootWithin)
 }
 
 // removed checks that a peer does not throw away a copy on which a receipt or a stage's state counts.

@@ -25,6 +25,7 @@ func (j *judge) roundEnded(t *term, r *pb.Receipt) {
 		return // it can store nothing
 	}
 	key := stepKey{r.Stage, r.Step}
+	j.noteSilences(t, r)
 	j.archivedBy[key] = j.archiveOf[r.Stage]
 	j.verdicts[key] = append(j.verdicts[key], verdict{Receipt: r, wait: span{j.w.now, stillWaits}})
 	if !j.w.isPipelined() {

@@ -24,15 +24,20 @@ type lie struct {
 	tell func(f *forger, s *pb.Standing)
 }
 
+const (
+	otherSketch = "its saves have another sketch"
+	everyFile   = "it holds every file that it has heard of"
+)
+
 var lies = []lie{
 	{"it has saved the others' very bytes", (*forger).echoSaves},
 	{"its saves are larger", ofEachSave(func(s *pb.Save) { s.Snapshot.SizeBytes += 4 })},
-	{"its saves have another sketch", ofEachSave(func(s *pb.Save) { s.Sketch = falseSketch })},
+	{otherSketch, ofEachSave(func(s *pb.Save) { s.Sketch = falseSketch })},
 	{"its saves have no sketch", ofEachSave(func(s *pb.Save) { s.Sketch = nil })},
 	{"its saves are of another history", ofEachSave(func(s *pb.Save) { s.Snapshot.History++ })},
 	{"an older release has borne its saves out", ofEachSave(func(s *pb.Save) { s.Inherited = true })},
 	{"it has each save twice", func(_ *forger, s *pb.Standing) { s.Saves = slices.Concat(s.Saves, s.Saves) }},
-	{"it holds every file that it has heard of", (*forger).claimFiles},
+	{everyFile, (*forger).claimFiles},
 	{"whatever it is to compare agrees", verdictOf(true)},
 	{"nothing that it is to compare agrees", verdictOf(false)},
 	{"it has no verdict yet", func(_ *forger, s *pb.Standing) { s.Verdict, s.FetchedBytes = nil, s.AgeMs }},
@@ -83,21 +88,36 @@ type forger struct {
 	forgedFor                       [mostStages]uint64
 }
 
+// drawForger returns a seed's, without a machine, and the dice for what it does.
+func drawForger(seed uint64) (*forger, dice) {
+	own := dice{rand.New(rand.NewPCG(seed, 29))}
+	f := &forger{trains: seed%2 == 0, falsifies: own.chance(0.8), garbles: own.chance(0.2), missketches: own.chance(0.15)}
+	share := pick(own, 0.1, 0.2, 0.4)
+	for _, l := range lies {
+		if own.chance(share) {
+			f.lies = append(f.lies, l)
+		}
+	}
+	return f, own
+}
+
+// claims is false of a nil forger.
+func (f *forger) claims(name string) bool {
+	return f != nil && slices.ContainsFunc(f.lies, func(l lie) bool { return l.name == name })
+}
+
 // brewLies adds the forger, on the best link of all. The organiser may revoke it, and does if it has one honest replica beside it.
 func (w *world) brewLies(seed uint64) {
-	own, m := dice{rand.New(rand.NewPCG(seed, 29))}, w.newMachine()
-	f := &forger{machine: m, trains: seed%2 == 0, falsifies: own.chance(0.8), garbles: own.chance(0.2), missketches: own.chance(0.15)}
+	f, own := drawForger(seed)
+	m := w.newMachine()
+	f.machine = m
 	w.forger, m.name, m.open, m.declared, m.struck = f, "forger", true, nil, true
 	for _, other := range w.machines {
 		m.up.rate, m.down.rate = max(m.up.rate, other.up.rate), max(m.down.rate, other.down.rate)
 	}
 	w.say("FAULT", "the forger trains: %v, falsifies: %v, garbles: %v, missketches: %v", f.trains, f.falsifies, f.garbles, f.missketches)
-	share := pick(own, 0.1, 0.2, 0.4)
-	for _, l := range lies {
-		if own.chance(share) {
-			w.say("FAULT", "the forger will claim that %s", l.name)
-			f.lies = append(f.lies, l)
-		}
+	for _, l := range f.lies {
+		w.say("FAULT", "the forger will claim that %s", l.name)
 	}
 	if w.liar == nil {
 		w.liar = f

@@ -63,6 +63,7 @@ type peer struct {
 	said           string     // of its standing, in the transcript
 	advice         *pb.Advice // the last that a volunteer has heeded
 	disagreedAfter uint64     // the last step when it last heard of a disagreement of its own
+	disagreedIn    uint64     // that one's attempt, of which it hears again if it returns to the stage
 	claimed        model      // the last that its trainer has named
 	advisedSince   time.Duration
 	hearsay        // of its last advice
@@ -201,7 +202,8 @@ func (p *peer) obey(from *term, order *pb.Order, basis hearsay) {
 	}
 	if p.trainer.replica.Heed(order) {
 		p.noteAdvice(p.advice, order.Advice)
-		if order.Advice.DisagreedIn != p.advice.GetDisagreedIn() && order.Advice.DisagreedIn != 0 {
+		if order.Advice.DisagreedIn != p.disagreedIn && order.Advice.DisagreedIn != 0 {
+			p.disagreedIn = order.Advice.DisagreedIn
 			p.disagreedAfter, p.trainer.doubted = order.Advice.Goal.Step, p.trainer.model.number
 		}
 		p.advice = order.Advice

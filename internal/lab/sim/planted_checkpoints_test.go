@@ -34,10 +34,6 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 		{"a checkpoint waits for no disk", []edit{
 			{inRegistrar + "part.go", "return s.copies() >= Copies ||", "return s.copies() >= 1 ||"},
 		}},
-		{"a forger's sketch goes into the record", []edit{
-			{inRegistrar + "part.go", "if differ(theirs.GetSketch(), own.GetSketch()) {", "if false {"},
-			{inRegistrar + "team.go", "return !differ(save.Sketch, s.sharedSketch(step))", "return true"},
-		}},
 	},
 	appointed: {
 		{"the checker is not waited for", []edit{
@@ -123,7 +119,18 @@ var plantedCheckpointBugs = map[Promise][]plantedBug{
 	},
 }
 
+func TestPlantedSketchBug(t *testing.T) {
+	t.Parallel()
+	plantAll(t, []plantedBug{
+		{"a forger's sketch goes into the record", []edit{
+			{inRegistrar + "part.go", "if differ(theirs.GetSketch(), own.GetSketch()) {", "if false {"},
+			{inRegistrar + "team.go", "return !differ(save.Sketch, s.sharedSketch(step))", "return true"},
+		}},
+	}, Lies, "^TestForgersThatLieOnlyOfTheirSketches$", twoAgree)
+}
+
 func TestPlantedCheckpointBugs(t *testing.T) {
+	t.Parallel()
 	for _, promise := range slices.Sorted(maps.Keys(plantedCheckpointBugs)) {
 		plantAll(t, plantedCheckpointBugs[promise], States, "^TestStateSeeds$", promise)
 	}

@@ -18,6 +18,22 @@ import (
 // to the judge. There is no other gain to measure (journal/07-the-simulator.md).
 var plant = flag.Bool("plant", false, "build the simulator once with each planted bug, which takes ten minutes or more: give -timeout too")
 
+// The suite plants these without the flag. Each breaks another promise, and shows within the first seeds.
+var alwaysPlanted = []string{
+	"linked groups count alike, whatever their weights",
+	"a moved slice leaves a gap",
+	"a peer of zero throughput owns slices",
+	"a peer goes back to an older schedule",
+	"a commit does not wait for the disks",
+	"a step commits with whoever is left",
+	"a stage commits a step that another has aborted",
+	"the stages' microbatches are not compared",
+	"a hand-in on other weights is counted",
+	"the checker is not waited for",
+	"only the last checkpoint is kept",
+	"a forger's sketch goes into the record",
+}
+
 // An edit replaces a piece of a file, whose path starts from internal/allreduce. It is made in a copy, which the compiler is given instead.
 type edit struct{ file, sound, buggy string }
 
@@ -105,7 +121,7 @@ var plantedBugs = []plantedBug{
 		{"admission/absurd.go", "weightFactor = 1e5", "weightFactor = 1e3"},
 	}},
 	{"a step commits with whoever is left", []edit{
-		{"admission/quorum.go", "if standIns+2*members >= len(voters) ||", "if true ||"},
+		{"admission/quorum.go", "if standIns+2*members >= len(voters) ||", "if standIns+2*members >= 0 ||"},
 	}},
 	{"a few voters have a veto", []edit{
 		{"admission/quorum.go", "2*members >= len(voters)", "members >= len(voters)"},
@@ -191,6 +207,7 @@ var plantedLongBugs = []plantedBug{
 }
 
 func TestPlantedLongBugs(t *testing.T) {
+	t.Parallel()
 	plantAll(t, plantedLongBugs, Long, "^TestLongSeeds$")
 }
 
@@ -230,14 +247,17 @@ var plantedBeginningBugs = []plantedBug{
 
 // TestPlantedBugs always sees that each bug can still be planted. With -plant it sees that each is caught.
 func TestPlantedBugs(t *testing.T) {
+	t.Parallel()
 	plantAll(t, plantedBugs, Averaging, "^TestSeeds$")
 }
 
 func TestPlantedTrainingBugs(t *testing.T) {
+	t.Parallel()
 	plantAll(t, plantedTrainingBugs, Training, "^TestTrainingSeeds$")
 }
 
 func TestPlantedArchiveBugs(t *testing.T) {
+	t.Parallel()
 	plantAll(t, plantedArchiveBugs, Archiving, "^TestArchiveSeeds$")
 }
 
@@ -254,6 +274,7 @@ var plantedGuestBugs = []plantedBug{
 }
 
 func TestPlantedGuestBugs(t *testing.T) {
+	t.Parallel()
 	plantAll(t, plantedGuestBugs, Guests, "^TestGuestSeeds$")
 }
 
@@ -285,6 +306,7 @@ var plantedTargetBugs = []plantedBug{
 }
 
 func TestPlantedTargetBugs(t *testing.T) {
+	t.Parallel()
 	plantAll(t, plantedTargetBugs, Averaging.WithTarget(), "^TestTargetSeeds$")
 }
 
@@ -296,6 +318,7 @@ var plantedOverlapBugs = []plantedBug{
 }
 
 func TestPlantedOverlapBugs(t *testing.T) {
+	t.Parallel()
 	plantAll(t, plantedOverlapBugs, Overlap, "^TestOverlapSeeds$")
 }
 
@@ -309,10 +332,12 @@ var plantedHangBugs = []plantedBug{
 }
 
 func TestPlantedHangBugs(t *testing.T) {
+	t.Parallel()
 	plantAll(t, plantedHangBugs, Hangs, "^TestHangSeeds$")
 }
 
 func TestPlantedBeginningBugs(t *testing.T) {
+	t.Parallel()
 	plantAll(t, plantedBeginningBugs, Beginning, "^TestBeginningSeeds$")
 }
 
@@ -323,11 +348,14 @@ func plantAll(t *testing.T, bugs []plantedBug, story Story, test string, against
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			overlay := writeOverlay(t, bug.edits)
-			if !*plant {
+			count := *seeds
+			if *plant {
+				count *= 100
+			} else if !slices.Contains(alwaysPlanted, bug.name) {
 				return
 			}
 			t.Parallel()
-			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", test, ".", "-seeds", strconv.Itoa(100**seeds))
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", test, ".", "-seeds", strconv.Itoa(count))
 			output, err := run.CombinedOutput()
 			if !caught.Match(output) {
 				t.Fatalf("the simulator does not catch it (%v):\n%s", err, output)

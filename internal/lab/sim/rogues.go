@@ -20,6 +20,11 @@ import (
 // faults. When they are over it mends its ways, and the organiser reinstates it.
 const Rogues Story = "rogues"
 
+const withGuard = "+guard"
+
+// WithGuard is the same training story, with vectors like gradients and the guard on. Everybody is honest, so it must wrong nobody.
+func (s Story) WithGuard() Story { return s + withGuard }
+
 const (
 	noneWronged Promise = "a gradient counts whole, and no honest peer is left out or suspended"
 	rogueKept   Promise = "a bad volunteer is kept out"
@@ -29,6 +34,7 @@ const (
 type vice string
 
 const (
+	honest    vice = "is honest"
 	scales    vice = "multiplies its gradient by -10"
 	swamps    vice = "multiplies its gradient by 100"
 	flips     vice = "multiplies its gradient by -1" // as honest data of the other label can
@@ -39,13 +45,13 @@ const (
 
 // A RogueTally counts what only that story has.
 type RogueTally struct {
-	// LeftOut counts hand-ins. Fooled counts the stories that ended because no member could see a false mean.
-	LeftOut, Suspended, Reinstated, Fooled int
+	// LeftOut counts hand-ins.
+	LeftOut, Suspended, Reinstated int
 }
 
 func (t *RogueTally) add(other RogueTally) {
 	t.LeftOut, t.Suspended = t.LeftOut+other.LeftOut, t.Suspended+other.Suspended
-	t.Reinstated, t.Fooled = t.Reinstated+other.Reinstated, t.Fooled+other.Fooled
+	t.Reinstated += other.Reinstated
 }
 
 type rogue struct {
@@ -60,13 +66,25 @@ type rogue struct {
 	wildPasses  map[pass]bool
 }
 
+// newRogue is nobody's machine until brewRogue gives it one.
+func newRogue(v vice, fromStep uint64) *rogue {
+	return &rogue{
+		machine: &machine{}, vice: v, fromStep: fromStep,
+		suspensions: map[uint64]*pb.Suspension{}, wasOut: map[uint64]bool{}, badSteps: map[uint64]bool{}, wildPasses: map[pass]bool{},
+	}
+}
+
+// chooseGuarded makes the vector long enough for the guard to measure.
+func (w *world) chooseGuarded() {
+	w.chunkValues = 256
+	w.layout = w.chunked()
+	w.layout.Values = 1024 + w.IntN(2048)
+}
+
 // chooseRogues overrules what was chosen for a training story, and returns the number of peers.
 func (w *world) chooseRogues(seed uint64) int {
 	vices := []vice{scales, boasts, negates, overflows, swamps, negates, flips}
-	w.rogue = &rogue{
-		vice: vices[seed%uint64(len(vices))], fromStep: 8 + w.Uint64N(4),
-		suspensions: map[uint64]*pb.Suspension{}, wasOut: map[uint64]bool{}, badSteps: map[uint64]bool{}, wildPasses: map[pass]bool{},
-	}
+	w.rogue = newRogue(vices[seed%uint64(len(vices))], 8+w.Uint64N(4))
 	w.chunkValues = 512
 	w.layout = w.chunked()
 	w.layout.Values = (12 + w.IntN(6)) * w.layout.ChunkValues
@@ -125,6 +143,8 @@ func (m *machine) plausible(data []byte, stage uint32, step uint64, weight float
 		factor = 100
 	case m.indulges(flips, step):
 		factor = -1
+	case m.w.rogue.vice == honest: // some batches are harder than others
+		factor = math.Exp(0.4 * m.w.NormFloat64())
 	}
 	for i := 0; i < len(data); i += vector.ValueBytes {
 		value := factor * (0.15*common.NormFloat64() + m.w.NormFloat64()/math.Sqrt(weight))
@@ -170,33 +190,6 @@ func (r *rogue) isExcused(drop *pb.Drop) bool { return r != nil && r.wasOut[drop
 
 func (r *rogue) hasBoasted(m *pb.Receipt_Member, in *pb.Receipt) bool {
 	return r != nil && r.vice == boasts && r.badSteps[in.Step] && r.machine.name == m.Name
-}
-
-// isFooled ends a story in which a false mean is committed. That is a violation if a member could have told.
-func (j *judge) isFooled(r *pb.Receipt) bool {
-	w := j.w
-	if w.rogue == nil || w.rogue.vice != negates || !w.rogue.badSteps[r.Step] {
-		return false
-	}
-	if j.canExpose(r) {
-		j.violate(rogueKept, "step %d is committed with the false means of %s", r.Step, w.rogue.machine.name)
-	}
-	w.say("world", "no member could see the false means")
-	w.tally.Fooled++
-	j.satisfied = true
-	return true
-}
-
-// canExpose is true if all members with weight have the result, or if an honest one has whose part went to the liar.
-func (j *judge) canExpose(r *pb.Receipt) bool {
-	liar, all, some := j.w.rogue.machine.id, true, false
-	for _, m := range r.Members {
-		wentToLiar := slices.ContainsFunc(slices.Concat(r.Slices, r.FirstSlices), func(s *pb.Slice) bool { return s.Owner == liar && s.Group == m.Group })
-		if m.Weight > 0 {
-			all, some = all && !m.Unconfirmed, some || (!m.Unconfirmed && m.Id != liar && wentToLiar)
-		}
-	}
-	return all || some || !slices.ContainsFunc(r.Slices, func(s *pb.Slice) bool { return s.Owner == liar })
 }
 
 // checkGuard holds a stored receipt against the suspensions so far, and those against the rogue's deeds.

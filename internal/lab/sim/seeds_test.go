@@ -40,6 +40,8 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 		"a custodian is replaced as it takes a file":            {Ties.AsHeavy(), 540003358},
 		"a tie costs a checker the save that it has reported":   {Training.AsHeavy(), 530017371},
 		"ties put every checkpoint off":                         {Ties.LookingAhead(), 5046},
+		"a chunk was refused long before its fetch goes on":     {States.WithTarget(), 610001565},
+		"a moved replica hears of an old disagreement":          {Ties.LookingAhead(), 610009324},
 		"slow steps take long to a checkpoint":                  {Ties.LookingAhead(), 5033},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -53,6 +55,21 @@ func TestSeedsThatHaveFoundFaultsOfCheckpointsPass(t *testing.T) {
 
 func TestARoundThatWaitsForAnotherStageIsOfferedToAnArchiveThatHasComeMeanwhile(t *testing.T) {
 	if v := Run(1470260, nil, States.AsHeavy()).Violation; v != nil {
+		t.Error(v)
+	}
+}
+
+func TestAPipelinesStepIsNotWrittenOnTheOldWordOfADeadArchive(t *testing.T) {
+	t.Parallel()
+	for seed, story := range map[uint64]Story{610003856: States.LookingAhead(), 610006001: States.AsHeavy(), 610007206: Disks.WithTarget()} {
+		if v := Run(seed, nil, story).Violation; v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}
+
+func TestADigestThatChangesWhileItsOnlyHolderWaitsIsNotCommitted(t *testing.T) {
+	if v := Run(610008607, nil, Guests).Violation; v != nil {
 		t.Error(v)
 	}
 }

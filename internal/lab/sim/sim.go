@@ -38,7 +38,7 @@ type Result struct {
 	Seed uint64
 	// Story is the last that was told.
 	Story Story
-	// Violation is the first broken promise, or nil.
+	// Violation is the first broken promise, or nil. One that has cost only time gives way to any other.
 	Violation *Violation
 	Tally
 }
@@ -145,7 +145,8 @@ type liar interface {
 }
 
 func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result Result) {
-	plain, hasEditions := strings.CutSuffix(string(name), withEditions)
+	plain, hasGuard := strings.CutSuffix(string(name), withGuard)
+	plain, hasEditions := strings.CutSuffix(plain, withEditions)
 	plain, looksAhead := strings.CutSuffix(plain, lookingAhead)
 	plain, isHeavy := strings.CutSuffix(plain, asHeavy)
 	plain, isLarge := strings.CutSuffix(plain, asLarge)
@@ -180,6 +181,7 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 	defer func() {
 		switch failure := recover().(type) {
 		case nil:
+			result.Violation = w.judge.lostTime
 		case *Violation:
 			result.Violation = failure
 		default:
@@ -196,7 +198,11 @@ func tellWith(liar liar, seed uint64, name Story, transcript io.Writer) (result 
 		w.lag = &lag{}
 	}
 	w.isCustody = Story(plain) == Custody
+	if hasGuard {
+		w.rogue = newRogue(honest, 0)
+	}
 	w.populate(seed)
+	w.judge.goesOn = true
 	w.brew()
 	if isLagging {
 		w.brewLag()
@@ -317,6 +323,9 @@ func (w *world) chooseRun(seed uint64) int {
 	}
 	w.layout = w.chunked()
 	w.layout.Values = 1 + w.IntN(pick(w.dice, 3, 12, 24)*w.layout.ChunkValues)
+	if w.rogue != nil {
+		w.chooseGuarded()
+	}
 	groupMax := pick[uint32](w.dice, 2, 3, 4, 64, 64)
 	w.settings = &pb.Settings{
 		Values: uint64(w.layout.Values), Stages: uint32(stages), GroupMin: max(1, groupMax/4), GroupMax: groupMax,

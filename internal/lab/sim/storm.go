@@ -120,7 +120,7 @@ func (w *world) chooseLength() time.Duration {
 	if w.lag != nil {
 		length = laggingLasts
 	}
-	if w.rogue != nil {
+	if w.story == Rogues {
 		length = w.roguesLast()
 	}
 	if w.isLong {

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/commonweal/swarmweave/internal/pb"
+)
+
+// That a step commits only with half of its stage's voters, and falls short only without them.
+// The judge cannot see all that a conductor has heard, so it brackets the voters: those that surely vote, and those that may.
+
+const (
+	// A member has a vote for so many steps.
+	votingSteps = 8
+	// A peer that has been unheard for this long is silent.
+	silentAfter = 3 * time.Second
+)
+
+func fellShort(r *pb.Receipt) bool {
+	return strings.Contains(r.Aborted, "contributors made the deadline, and a step needs half")
+}
+
+func (j *judge) hadWeight(id uint64, stage uint32, step uint64) bool {
+	return slices.ContainsFunc(j.w.ledger.receipt(int(stage), step).GetMembers(), func(m *pb.Receipt_Member) bool { return m.Id == id && m.Weight > 0 })
+}
+
+// surelyVotes reports whether a peer has lately had a weight in the stage's average, and nothing can have struck it off since.
+func (j *judge) surelyVotes(id uint64, r *pb.Receipt) bool {
+	w := j.w
+	if p := w.running(id); w.isEnding || slices.Contains(w.revoked, id) || w.byID[id].gone || (p != nil && p.isForger()) {
+		return false
+	}
+	for step := r.Step; step > 1 && step+votingSteps > r.Step && slices.Contains(w.awake(r.Stage, step), id); step-- {
+		if j.hadWeight(id, r.Stage, step-1) {
+			return true
+		}
+		if last := w.ledger.receipt(int(r.Stage), step-1); last.GetAborted() != "" && j.silences[[2]uint64{id, step - 1}].isPossible {
+			break
+		}
+	}
+	return false
+}
+
+// mayVote is false of a newcomer: one that came after the stage's first commit, and has handed in no weight for an earlier step since.
+func (j *judge) mayVote(id uint64, r *pb.Receipt) bool {
+	l, step := &j.w.ledger, r.Step
+	for ; step > 1 && slices.Contains(l.placed(int(r.Stage), step-1), id); step-- {
+		if slices.ContainsFunc(j.offers[[2]uint64{id, step - 1}], func(o offer) bool { return o.Weight > 0 }) {
+			return true
+		}
+	}
+	return !slices.ContainsFunc(l.receipts[r.Stage], func(earlier *pb.Receipt) bool { return earlier.Step < step && earlier.Aborted == "" })
+}
+
+// A silence is how a peer stood with the conductor that ended a step's round. A new one cannot be sure of it at once.
+type silence struct{ isPossible, isSure bool }
+
+func (j *judge) noteSilences(t *term, r *pb.Receipt) {
+	for _, id := range j.w.awake(r.Stage, r.Step) {
+		at, isHeard := t.heardAt[id]
+		j.silences[[2]uint64{id, r.Step}] = silence{
+			isPossible: !isHeard || j.w.now-at >= silentAfter || r.DropOf(id).GetReason() == pb.Drop_REASON_SILENT,
+			isSure:     j.w.now-max(at, t.reached[r.Stage], t.deafUntil) > silentAfter+time.Second,
+		}
+	}
+}
+
+func hasResigned(d *pb.Drop) bool {
+	return slices.Contains([]pb.Drop_Reason{pb.Drop_REASON_LEFT, pb.Drop_REASON_SUSPENDED, pb.Drop_REASON_WRONG_RECIPE, pb.Drop_REASON_RESTING}, d.GetReason())
+}
+
+// A turnout is a step's voters. A punctual newcomer stands in only for a silent one, which an abort would merely strike off.
+type turnout struct{ present, missing, silent, newcomers int }
+
+func (t turnout) isEnough() bool { return t.present+min(t.newcomers, t.silent) >= t.missing }
+
+// checkQuorum holds a commit to the best turnout that it can have had. Half of a pipeline's batch will do too, and checkBatch sees to that.
+func (j *judge) checkQuorum(r *pb.Receipt) {
+	var best turnout
+	for _, m := range r.Members {
+		if j.mayVote(m.Id, r) {
+			best.present++
+		} else if m.Weight > 0 {
+			best.newcomers++
+		}
+	}
+	for _, d := range r.Dropped {
+		if hasResigned(d) || !j.surelyVotes(d.Id, r) {
+			continue
+		}
+		if best.missing++; j.silences[[2]uint64{d.Id, r.Step}].isPossible {
+			best.silent++
+		}
+	}
+	if !best.isEnough() && !j.w.isPipelined() {
+		j.violate(enoughWeight, "step %d commits with the turnout %+v", r.Step, best)
+	}
+}
+
+// checkShortfall sees that such an abort waited for its deadline, and that the worst turnout that it can have had is too little.
+// Those that were dead at the last abort are no excuse, so the dead cannot stop a run.
+func (j *judge) checkShortfall(r *pb.Receipt) {
+	w, last, firstAt := j.w, j.w.ledger.receipt(int(r.Stage), r.Step-1), j.w.now
+	awake := w.awake(r.Stage, r.Step)
+	hasVoters := slices.ContainsFunc(awake, func(id uint64) bool { return j.surelyVotes(id, r) && !hasResigned(r.DropOf(id)) })
+	var worst turnout
+	for _, id := range awake {
+		offers := j.offersOf(id, r)
+		isDeadIn := func(in *pb.Receipt) bool { return j.silences[[2]uint64{id, in.Step}].isSure }
+		wasDead := last.GetAborted() != "" && isDeadIn(last) && len(offers) == 0
+		switch isOut := r.DropOf(id) != nil; {
+		case isOut && !wasDead && (j.mayVote(id, r) || !hasVoters): // where nobody has a vote, all who hand in get one
+			if worst.missing++; isDeadIn(r) {
+				worst.silent++
+			}
+		case !isOut && j.surelyVotes(id, r):
+			worst.present++
+		case !isOut && len(offers) > 0 && !slices.ContainsFunc(offers, func(o offer) bool { return o.Weight == 0 }):
+			worst.newcomers++
+		}
+	}
+	for id := range w.byID { // a plan may since have moved the peer that began the round
+		if offers := j.offersOf(id, r); len(offers) > 0 && (offers[0].stage == r.Stage || slices.Contains(awake, id)) {
+			firstAt = min(firstAt, offers[0].at)
+		}
+	}
+	if worst.isEnough() || w.now-firstAt < w.deadline() {
+		j.violate(enoughWeight, "step %d is aborted after %v, with the turnout %+v: %s", r.Step, w.now-firstAt, worst, r.Aborted)
+	}
+}
+
+// checkSmallBatch holds an abort for too few microbatches against what the stage's members have handed in.
+func (j *judge) checkSmallBatch(r *pb.Receipt) {
+	if !strings.Contains(r.Aborted, "microbatches were done, and a step needs half") {
+		return
+	}
+	done := 0.0
+	for _, id := range j.w.awake(r.Stage, r.Step) {
+		if offers := j.offersOf(id, r); len(offers) > 0 && r.DropOf(id) == nil {
+			done += slices.MinFunc(offers, func(a, b offer) int { return cmp.Compare(a.Weight, b.Weight) }).Weight
+		}
+	}
+	if 2*done >= float64(j.w.settings.Pipeline.GetMicrobatches()) {
+		j.violate(sameBatch, "step %d is aborted, though stage %d has counted %g microbatches: %s", r.Step, r.Stage, done, r.Aborted)
+	}
+}
