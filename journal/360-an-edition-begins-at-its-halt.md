@@ -28,6 +28,7 @@ The losers were weighed on paper.
 
 - The first draft settled as soon as an edition was coming. Seed 266 of `training --ahead --editions` settled step 7 while step 8 was open. The conductor now says when all stand still.
 - Seed 71 had [a second cause of late editions](bugs/an-edition-begins-later-than-was-printed.md).
+- Seed 1238 of `states --ahead --editions` held a halt for good. One stage's file had been computed once, and to better the record every stage had to compute anew, though another had only newcomers, who had loaded theirs. At a halt, a sound file now stands (`TestAHaltAsksNoStageForAFileOnWhichTwoHaveAgreed`).
 
 ## Cost
 

@@ -151,6 +151,9 @@ func (l *line) tick(now time.Time) {
 	}
 	l.resumes = false
 	for _, s := range l.members {
+		if file := s.soundFile(l.step); s.file == nil && file != nil {
+			s.part = part{file: file, since: now}
+		}
 		switch s.advance(now) {
 		case disagreed:
 			l.disagreements++
@@ -191,7 +194,20 @@ func (l *line) isSaved(step uint64) bool {
 
 // wantsLast reports whether the present state can be given a checkpoint, or a better one.
 func (l *line) wantsLast() bool {
-	return !slices.ContainsFunc(l.members, func(s *stage) bool { return len(s.teams(l.changedAt())) == 0 })
+	return !slices.ContainsFunc(l.members, func(s *stage) bool { return len(s.teams(l.changedAt())) == 0 && s.soundFile(l.changedAt()) == nil })
+}
+
+// soundFile is the stage's in a record that a halt needs bettered for another stage's sake, or nil.
+// Those who have loaded it could not compute it again, and no later step will come to stand in.
+func (s *stage) soundFile(step uint64) *pb.Checkpoint_File {
+	record := s.at(step)
+	if !s.view.AtBoundary || record == nil || record.Settled {
+		return nil
+	}
+	if file := s.fileIn(record); gradeOf(file.Basis) == sound && len(s.source(snapshotOf(step, file)).Holders) > 0 {
+		return file
+	}
+	return nil
 }
 
 // isMigrating reports whether the run comes from a release without checkpoints, and has had none since.

@@ -51,3 +51,14 @@ func TestAHaltEndsOnceOneOfTwoThatDisagreeIsRevoked(t *testing.T) {
 		t.Errorf("the ledger has %v", s.written)
 	}
 }
+
+func TestAHaltAsksNoStageForAFileOnWhichTwoHaveAgreed(t *testing.T) {
+	s := newSwarm(t, 2, 1)
+	s.peers[2].CannotReplay = true
+	s.train(3)
+	s.pass(time.Minute)
+	s.peers[0].Computes, s.peers[1].Computes, s.peers[0].Saves, s.peers[1].Saves, s.peers[2].CannotReplay = false, false, nil, nil, false
+	s.controls, s.view.AtBoundary = &pb.Controls{Coming: &pb.Edition{Number: 1}}, true
+	s.pass(2 * time.Minute)
+	s.expect("3 ONCE?", "3 SINGLE?", "3 SINGLE")
+}
