@@ -1,0 +1,64 @@
+"""A few fixed draws of scripts/differential, and errors planted in the product, which it must find."""
+
+from dataclasses import replace
+
+import pytest
+
+from differential.draws import Draw
+
+ODD = ("nan", "unlabelled", "rare", "single")
+DRAWS = [
+    Draw(1, "Optimizer", autocast="float16", scaler=True, hook="before", overlap=True, global_batch=120, odd=ODD),
+    Draw(2, "DiLoCo", accumulation=2, clip=0.3, hook="after", overlap=True, local_steps=3, odd=ODD, fault="restart"),
+    Draw(3, "Stage", peers=3, stages=2, clip=0.3, autocast="bfloat16", codec="int8", most_graphs=1, odd=ODD),
+    Draw(4, "Trainer", accumulation=2, clip=0.3, autocast="bfloat16", stream=True, odd=ODD[1:], fault="restart"),
+    Draw(5, "Lightning", optimizer="SGD", accumulation=3, global_batch=40, odd=ODD, fault="join"),
+]
+
+
+def play(draw, prepare=None):
+    from differential import swarm  # it imports the frameworks
+
+    return swarm.play(draw, prepare=prepare)
+
+
+@pytest.mark.parametrize("draw", DRAWS, ids=lambda draw: draw.way)
+def test_a_swarm_computes_what_one_process_does(draw):
+    assert play(draw) == "passed"
+
+
+def test_options_that_exclude_each_other_are_declined_by_name():
+    assert play(replace(DRAWS[4], local_steps=2)) == "declined"
+
+
+def clip_a_hundredth_too_little():
+    from swarmweave.torch import Part
+
+    norm = Part.norm
+    Part.norm = lambda part: 0.99 * norm(part)
+
+
+def begin_each_stream_anew():
+    from swarmweave.torch.bookmark import Bookmark, Place
+
+    Bookmark._after = lambda *_: Place()
+
+
+def code_too_coarsely():
+    from swarmweave.torch.activations import PRECISIONS
+
+    PRECISIONS["int8"] = PRECISIONS["compact"]
+
+
+@pytest.mark.parametrize(
+    ("plant", "draw", "complaint"),
+    [
+        (clip_a_hundredth_too_little, Draw(6, "Optimizer", peers=1, optimizer="SGD", clip=0.3), "the weights of"),
+        (begin_each_stream_anew, Draw(7, "Trainer", peers=1, steps=40, stream=True, fault="restart"), "on twice"),
+        (code_too_coarsely, Draw(8, "Stage", stages=2, codec="int8"), "the gradient of stage 0"),
+    ],
+    ids=["weights", "samples", "codec"],
+)
+def test_a_planted_error_is_caught(plant, draw, complaint):
+    with pytest.raises(AssertionError, match=complaint):
+        play(draw, plant)

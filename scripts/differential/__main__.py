@@ -1,0 +1,42 @@
+"""Tries fresh draws, and prints a line for each."""
+
+import argparse
+import collections
+import secrets
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import torch
+
+from .draws import draw
+from .swarm import play
+
+
+def attempt(seed: int, keep: Path | None) -> str:
+    began, why = time.monotonic(), ""
+    try:
+        outcome = play(draw(seed), keep and keep / str(seed))
+    except Exception as error:
+        outcome, why = "FAILED", f"\n    {type(error).__name__}: {error}"
+    print(f"{outcome} in {time.monotonic() - began:.0f} s: {draw(seed)}{why}\n", end="", flush=True)
+    return outcome
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m differential", description=__doc__)
+    parser.add_argument("seeds", nargs="*", type=int, help="to try again (default: fresh ones)")
+    parser.add_argument("--draws", type=int, default=100, help="how many fresh ones")
+    parser.add_argument("--jobs", type=int, default=4, help="swarms at a time")
+    parser.add_argument("--keep", type=Path, help="a folder for the logs and records of those that fail")
+    flags, first = parser.parse_args(), secrets.randbelow(10**9)
+    torch.set_num_threads(1)
+    with ThreadPoolExecutor(flags.jobs) as pool:
+        seeds = flags.seeds or range(first, first + flags.draws)
+        outcomes = collections.Counter(pool.map(lambda seed: attempt(seed, flags.keep), seeds))
+    print(", ".join(f"{count} {outcome}" for outcome, count in outcomes.items()))
+    raise SystemExit("FAILED" in outcomes)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,136 @@
+"""Redoes a pipeline's run in one plain process.
+
+A codec's noise cannot be drawn again. So what a stage received is compared with what its neighbour computes here, as
+loosely as the codec needs, and that stage is then computed from what it received, and compared as closely as ever.
+"""
+
+from dataclasses import dataclass
+
+import torch
+from torch import Tensor
+
+from . import reference, task
+from .draws import Draw
+from .reference import Gradient, Json, Life, State, mean, rate, require, require_weights
+
+# The most that a tensor may change on its way, over its norm.
+NOISE = {None: 1e-6, "bfloat16": 2**-8, "int8": 0.02, "compact": 0.25}
+
+
+@dataclass
+class Pass:
+    life: Life
+    note: Json
+    tokens: int
+    output: Tensor
+    gradient: Gradient  # of the mean loss
+    answer: Tensor | None  # the input's gradient, if it has gone back
+
+
+def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
+    states = [State(layer, task.new_optimizer(draw, layer)) for layer in task.new_model(draw)]
+    guesses: dict[tuple[Life, int], list[Tensor]] = {}
+    for step in sorted({receipt["step"] for receipt in receipts}):
+        own = sorted((receipt for receipt in receipts if receipt["step"] == step), key=lambda r: r["stage"])
+        require(len({bool(receipt["aborted"]) for receipt in own}) == 1, f"only some stages have step {step}")
+        batches = [task.microbatch(draw, step, number) for number in range(task.MICROBATCHES)]
+        finite = [number for number, batch in enumerate(batches) if batch["hidden"].isfinite().all()]
+        sound = [number for number in finite if task.tokens(batches[number]["labels"])]
+        if why := own[0]["aborted"]:
+            require(draw.fault or 2 * len(finite) < len(batches), f"with no fault, step {step} has aborted: {why}")
+            guesses = {}
+            continue
+        passes = [list[Pass]() for _ in states]
+        for life in lives:
+            for note in (note for note in life.find("pass", step=step) if note["number"] in sound):
+                passes[note["stage"]].append(_redo(draw, states[note["stage"]], life, note, batches[note["number"]]))
+        counted = [_counted(receipt, passes[receipt["stage"]]) for receipt in own]
+        numbers = [sorted(one.note["number"] for one in stage) for stage in counted]
+        wanted = sorted(set(numbers[0])) if draw.fault else sound
+        require(numbers == [wanted] * draw.stages, f"the samples of step {step} are {numbers}, not {wanted}")
+        require(2 * (len(sound) - len(wanted)) <= len(batches), f"step {step} has only the samples {wanted}")
+        for stage, state in enumerate(states):
+            for one in counted[stage]:
+                allowed = [task.flat(state.model), *guesses.get((one.life, stage), [])]
+                require_weights(one.note, allowed, f"{one.life.name} in step {step}")
+                _check_neighbours(draw, one.note, passes)
+        guesses = {
+            (life, stage): _guesses(
+                draw,
+                state,
+                [one for one in counted[stage] if one.life is life],
+                is_first=life.find("pass", stage=stage)[0]["step"] >= step,
+            )
+            for stage, state in enumerate(states)
+            for life in lives
+            if draw.overlap and life.find("pass", stage=stage, step=step + 1)
+        }
+        states = _stepped(draw, states, [*map(_mean, states, counted)])
+    reference.check_ends(draw, lives, states)
+
+
+def _redo(draw: Draw, state: State, life: Life, note: Json, batch: dict[str, Tensor]) -> Pass:
+    layer, tokens, given = reference.at(state.model, note), task.tokens(batch["labels"]), batch["hidden"]
+    if note["stage"]:
+        given = torch.tensor(note["input"], dtype=getattr(torch, draw.autocast or "float32"), requires_grad=True)
+    with task.autocast(draw):
+        output = layer(batch | {"hidden": given})
+    if "gradient" in note and note["stage"] == draw.stages - 1:
+        task.summed_loss(output, batch["labels"]).backward()
+    elif "gradient" in note:
+        output["hidden"].backward(torch.tensor(note["gradient"]))
+    gradient = [None if weight.grad is None else weight.grad / tokens for weight in layer.parameters()]
+    return Pass(life, note, tokens, output["hidden"].detach(), gradient, given.grad)
+
+
+def _counted(receipt: Json, passes: list[Pass]) -> list[Pass]:
+    """A member may also have repeated microbatches for another stage. One that lived to tell has said which count."""
+    counted = list[Pass]()
+    for member in filter(lambda member: member["weight"], receipt["listed"]):
+        own = {}
+        for one in passes:
+            if one.life.name == member["name"] and "gradient" in one.note:
+                works = one.life.find("work", stage=receipt["stage"], step=receipt["step"])
+                if not works or one.note["number"] in works[0]["numbers"]:
+                    own[one.note["number"]] = one
+        weight, tokens = member["weight"], sum(one.tokens for one in own.values())
+        require(tokens == weight, f"{member['name']} weighs {weight} in step {receipt['step']}, its samples {tokens}")
+        counted += own.values()
+    return counted
+
+
+def _check_neighbours(draw: Draw, note: Json, passes: list[list[Pass]]) -> None:
+    for name, stage in (("input", note["stage"] - 1), ("gradient", note["stage"] + 1)):
+        if 0 <= stage < draw.stages:
+            others = [one for one in passes[stage] if one.note["number"] == note["number"]]
+            sent = [x.float() for one in others if (x := one.output if name == "input" else one.answer) is not None]
+            least = min((float((torch.tensor(note[name]) - x).norm() / x.norm()) for x in sent), default=1)
+            where = f"stage {note['stage']} in step {note['step']}"
+            require(least <= NOISE[draw.codec], f"the {name} of {where} is {least:.1e} from one process's")
+
+
+def _mean(state: State, passes: list[Pass]) -> Gradient:
+    return mean(state.model, [(one.gradient, one.tokens) for one in passes])
+
+
+def _stepped(draw: Draw, states: list[State], gradients: list[Gradient]) -> list[State]:
+    parts = [part for gradient in gradients for part in gradient if part is not None]
+    share = min(1, draw.clip / float(torch.nn.utils.get_total_norm(parts) + 1e-6)) if draw.clip else 1
+    for part in parts:
+        part.mul_(share)
+    return [state.stepped(own, rate(draw, state.updates)) for state, own in zip(states, gradients, strict=True)]
+
+
+def _guesses(draw: Draw, state: State, passes: list[Pass], *, is_first: bool) -> list[Tensor]:
+    """A replica goes twice as far as an update with its own microbatches, of which any number may be done by then."""
+    weights, guesses = list(state.model.parameters()), []
+    for done in range(len(passes) + 1):
+        own = _mean(state, passes[:done])
+        gradient = [
+            torch.zeros_like(weight) if part is None and state.optimizer.state.get(weight) else part
+            for weight, part in zip(weights, own, strict=True)
+        ]
+        guesses += [
+            2 * once - task.flat(state.model) for once in reference.guesses(draw, state, gradient, is_first=is_first)
+        ]
+    return guesses
