@@ -1,7 +1,7 @@
 """Redoes a data-parallel run in one plain process."""
 
 import collections
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from torch import Tensor, nn
 
@@ -43,6 +43,7 @@ class Worker:
         self.draw, self.life, self.states = draw, life, states
         self.guesses: dict[int, list[Tensor]] = {}  # with overlap, by the step that may be computed on each
         self.counted: set[int] = set()
+        self.is_new = True  # it has just loaded the run's state
 
     def hand_in(self, step: int) -> HandIn | None:
         """All its batches for the step count, but those that are not finite and those on a false guess."""
@@ -53,7 +54,8 @@ class Worker:
                 parts.append(part)
         gradient = mean(state.model, [(part.gradient, part.weight) for part in parts])
         if draw.overlap and (parts or (calls and draw.global_batch)):  # a NaN that is handed in moves nothing
-            self.guesses[step + 1] = reference.guesses(draw, state, gradient, is_first=not self.guesses)
+            self.guesses[step + 1] = reference.guesses(draw, state, gradient, is_first=self.is_new)
+            self.is_new = False
         weight = sum(part.weight for part in parts)
         return HandIn(gradient, weight, [index for part in parts for index in part.samples]) if weight else None
 
@@ -67,7 +69,7 @@ class Worker:
 
 
 class LocalWorker(Worker):
-    """Its inner optimizer also keeps what it has learnt in steps that did not count."""
+    """Its inner optimizer also keeps what it has learnt in steps that did not count, but for a rewind."""
 
     def __init__(self, draw: Draw, life: Life, states: list[State]) -> None:
         super().__init__(draw, life, states)
@@ -78,6 +80,9 @@ class LocalWorker(Worker):
         while calls:
             require(not result, f"{self.life.name} has thrown away local steps of step {step}")
             is_guess = self.is_on_guess(calls[0])
+            if self.is_new and not is_guess:
+                self.inner.optimizer.state.clear()
+                self.is_new = False
             updates = self.states[step - 2].updates + 1 if is_guess else self.states[step - 1].updates
             result = self._take_local_steps(calls, step, updates)
             if (is_guess and step - 1 not in self.counted) or not result.weight:
@@ -103,7 +108,7 @@ class LocalWorker(Worker):
         pairs = enumerate(zip(start.parameters(), self.inner.model.parameters(), strict=True))
         result.gradient = [(a - b).detach() if place in used or not a.equal(b) else None for place, (a, b) in pairs]
         change = task.flat(start) - task.flat(self.inner.model)
-        self.guesses[step + 1] = [task.flat(self.states[step - 1].model) - change]
+        self.guesses[step + 1] = [task.flat(self.states[step - 1].model) - self.states[step - 1].factor * change]
         return result
 
 
@@ -111,16 +116,21 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
     model = task.new_model(draw)
     states = [State(model, task.new_outer(model.parameters()) if draw.local_steps else task.new_optimizer(draw, model))]
     workers = [(LocalWorker if draw.local_steps else Worker)(draw, life, states) for life in lives]
-    used = collections.Counter[int]()
+    samples: list[list[int]] = []  # by step
     for receipt in receipts:
         counted, state = _counted(draw, receipt, workers), states[-1]
         if counted:
             gradient = mean(state.model, [(hand_in.gradient, hand_in.weight) for hand_in in counted])
-            settings = () if draw.local_steps else (rate(draw, state.updates), draw.clip)
-            state = state.stepped(gradient, *settings)
+            settings = (task.OUTER_RATE, None) if draw.local_steps else (rate(draw, state.updates), draw.clip)
+            state = replace(state, factor=receipt["learning_rate_factor"]).stepped(gradient, *settings)
+        if (back := receipt["rolled_back_to"]) is not None:
+            state, samples = states[back], samples[:back]
+            for worker in workers:
+                worker.is_new = True
         states.append(state)
-        used.update(index for hand_in in counted for index in hand_in.samples)
+        samples.append([index for hand_in in counted for index in hand_in.samples])
     reference.check_ends(draw, lives, states[-1:])
+    used = collections.Counter(index for step in samples for index in step)
     require(max(used.values()) == 1, f"samples were trained on twice: {sorted(i for i in used if used[i] > 1)[:9]}")
     if draw.stream:
         read = {i for life in lives for call in life.find("call") for batch in call["batches"] for i in batch}

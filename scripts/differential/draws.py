@@ -5,7 +5,9 @@ from dataclasses import dataclass, fields, replace
 
 WAYS = ("Optimizer", "DiLoCo", "Stage", "Trainer", "Lightning")
 # Of one volunteer: its script is killed, its peer too, both for good, its script is frozen, or it comes late.
-FAULTS = ("restart", "reboot", "death", "freeze", "join")
+FAULTS = ["restart", "reboot", "death", "freeze", "join"]
+# Of the run: its coordinator is killed and started again, or the organiser halves the rate or rewinds.
+FAULTS += ["outage", "factor", "rewind"]
 ODDITIES = ("nan", "unlabelled", "rare", "single")
 
 
@@ -55,7 +57,7 @@ def draw(seed: int) -> Draw:
         hook=chance.choice([None, "before", "after"]),
         overlap=chance.random() < 0.4,
         odd=tuple(oddity for oddity in ODDITIES if chance.random() < 0.4),
-        fault=chance.choice([None, *FAULTS]),
+        fault=chance.choice([None, None, *FAULTS]),
         fault_step=chance.randint(3, 6),
     )
     is_senseless = chance.random() < 0.03

@@ -4,7 +4,7 @@ A codec's noise cannot be drawn again. So what a stage received is compared with
 loosely as the codec needs, and that stage is then computed from what it received, and compared as closely as ever.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import torch
 from torch import Tensor
@@ -30,7 +30,9 @@ class Pass:
 def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
     states = [State(layer, task.new_optimizer(draw, layer)) for layer in task.new_model(draw)]
     guesses: dict[tuple[Life, int], list[Tensor]] = {}
+    earlier = []  # the states, by step
     for step in sorted({receipt["step"] for receipt in receipts}):
+        earlier.append(states)
         own = sorted((receipt for receipt in receipts if receipt["step"] == step), key=lambda r: r["stage"])
         require(len({bool(receipt["aborted"]) for receipt in own}) == 1, f"only some stages have step {step}")
         batches = [task.microbatch(draw, step, number) for number in range(task.MICROBATCHES)]
@@ -38,7 +40,7 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
         sound = [number for number in finite if task.tokens(batches[number]["labels"])]
         if why := own[0]["aborted"]:
             require(draw.fault or 2 * len(finite) < len(batches), f"with no fault, step {step} has aborted: {why}")
-            guesses = {}
+            guesses, states = {}, states if (back := own[0]["rolled_back_to"]) is None else earlier[back]
             continue
         passes = [list[Pass]() for _ in states]
         for life in lives:
@@ -54,17 +56,19 @@ def check(draw: Draw, receipts: list[Json], lives: list[Life]) -> None:
                 allowed = [task.flat(state.model), *guesses.get((one.life, stage), [])]
                 require_weights(one.note, allowed, f"{one.life.name} in step {step}")
                 _check_neighbours(draw, one.note, passes)
+        is_rewound = any(r["step"] == step - 1 and r["rolled_back_to"] is not None for r in receipts)
         guesses = {
             (life, stage): _guesses(
                 draw,
                 state,
                 [one for one in counted[stage] if one.life is life],
-                is_first=life.find("pass", stage=stage)[0]["step"] >= step,
+                is_first=is_rewound or life.find("pass", stage=stage)[0]["step"] >= step,
             )
             for stage, state in enumerate(states)
             for life in lives
             if draw.overlap and life.find("pass", stage=stage, step=step + 1)
         }
+        states = [replace(state, factor=own[0]["learning_rate_factor"]) for state in states]
         states = _stepped(draw, states, [*map(_mean, states, counted)])
     reference.check_ends(draw, lives, states)
 

@@ -47,8 +47,9 @@ class State:
     model: nn.Module
     optimizer: torch.optim.Optimizer
     updates: int = 0
+    factor: float = 1  # the organiser's, of the rate
 
-    def stepped(self, gradient: Gradient, rate: float | None = None, clip: float | None = None) -> Self:
+    def stepped(self, gradient: Gradient, rate: float, clip: float | None = None) -> Self:
         after = copy.deepcopy(self)
         for hooks in ("_optimizer_step_pre_hooks", "_optimizer_step_post_hooks"):  # a copy has none
             setattr(after.optimizer, hooks, getattr(self.optimizer, hooks))
@@ -56,8 +57,7 @@ class State:
             weight.grad = None if part is None else part.clone()
         if clip:
             nn.utils.clip_grad_norm_(after.model.parameters(), clip)
-        if rate:
-            after.optimizer.param_groups[0]["lr"] = rate
+        after.optimizer.param_groups[0]["lr"] = rate * self.factor
         after.optimizer.step()
         after.updates += 1
         return after
@@ -68,7 +68,7 @@ def rate(draw: Draw, update: int) -> float:
 
 
 def guesses(draw: Draw, state: State, own: Gradient, *, is_first: bool) -> list[Tensor]:
-    """A script's first guess may go without a hook after the step, as no update has shown it to do more than watch."""
+    """The first guess after a load may go without a hook after the step: no update has shown that it acts."""
     starts = [state, copy.deepcopy(state)] if draw.hook == "after" and is_first else [state]
     return [task.flat(start.stepped(own, rate(draw, state.updates), draw.clip).model) for start in starts]
 

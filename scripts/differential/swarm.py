@@ -1,4 +1,4 @@
-"""Runs a draw on real processes, strikes one volunteer, and has the record judged."""
+"""Runs a draw on real processes, strikes its fault, and has the record judged."""
 
 import dataclasses
 import json
@@ -42,7 +42,10 @@ class Volunteers:
             self._start(number, together)
         if draw.fault and not draw.declined():
             self._await(lambda: self.peers[0].status().step >= draw.fault_step, "the fault's step")
-            self._strike()
+            if draw.fault in ("outage", "factor", "rewind"):
+                self._strike_the_run()
+            else:
+                self._strike_a_volunteer()
             slow.unlink()
         self._await(lambda: all(process.exitcode == 0 for process, _ in self.running.values()), "the end")
 
@@ -54,7 +57,17 @@ class Volunteers:
         for number in list(self.peers):
             self._kill(number, peer_too=True)
 
-    def _strike(self) -> None:
+    def _strike_the_run(self) -> None:
+        self._unstruck.unlink()
+        if self.draw.fault == "outage":
+            self.swarm.coordinators.pop().kill()
+            self.swarm._add_coordinator(0)
+        elif self.draw.fault == "factor":
+            self.swarm.control("set", learning_rate_factor=0.5)
+        else:
+            self.swarm.control("rewind", "--yes", to=self.draw.fault_step - 2)
+
+    def _strike_a_volunteer(self) -> None:
         fault, chance = self.draw.fault, random.Random(self.draw.seed)
         # A stage whose only peer is gone for good rightly waits for the organiser.
         spare = [number for number, peer in self.peers.items() if fault != "death" or peer.status().stage_peers > 1]

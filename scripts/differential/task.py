@@ -12,6 +12,7 @@ from .draws import Draw
 WIDTH, TOKENS, IGNORED = 16, 4, -100
 SHARD = 100_000  # so many samples that no run ends an epoch
 MICROBATCHES, ROWS = 6, 3
+OUTER_RATE = 0.7
 
 
 class Layer(nn.Module):
@@ -92,7 +93,7 @@ def new_optimizer(draw: Draw, model: nn.Module) -> torch.optim.Optimizer:
 
 
 def new_outer(weights: Iterable[Tensor]) -> torch.optim.Optimizer:
-    return torch.optim.SGD(weights, lr=0.7, momentum=0.5, nesterov=True)
+    return torch.optim.SGD(weights, lr=OUTER_RATE, momentum=0.5, nesterov=True)
 
 
 def flat(model: nn.Module) -> Tensor:
