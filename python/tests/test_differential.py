@@ -3,8 +3,10 @@
 from dataclasses import replace
 
 import pytest
+import torch
 
 from differential.draws import Draw
+from swarmweave.torch import Optimizer
 
 ODD = ("nan", "unlabelled", "rare", "single")
 DRAWS = [
@@ -62,3 +64,29 @@ def code_too_coarsely():
 def test_a_planted_error_is_caught(plant, draw, complaint):
     with pytest.raises(AssertionError, match=complaint):
         play(draw, plant)
+
+
+class Aborts(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=Aborts, reason="journal/bugs/most-trainers-nans-abort-a-step.md")
+def test_most_trainers_nans_cost_the_others_no_step(swarm_of, together):
+    swarm, *peers = swarm_of(None, "ada", "ben", "cai", deadline="15s")
+
+    def wrap(peer):
+        torch.nn.init.zeros_((model := torch.nn.Linear(4, 1, bias=False)).weight)
+        return Optimizer(peer, model, torch.optim.SGD(model.parameters(), lr=1))
+
+    def step(optimizer, gradient):
+        (weight := optimizer.part.module.weight).grad = torch.full((1, 4), gradient)
+        optimizer.step()
+        return weight.unique().tolist()
+
+    optimizers = together(wrap, peers)
+    assert together(step, optimizers, [1.5, 3.0, 4.5]) == [[-3]] * 3
+    ends, why = together(step, optimizers, [2.0, torch.nan, torch.nan]), swarm.receipts()[1].aborted
+    assert ends == [[-3 if why else -5]] * 3
+    if "only 1 of 3" in why:
+        raise Aborts(why)
+    assert not why

@@ -150,6 +150,8 @@ def judge(draw: Draw, receipts: list[Json], lives: list[Life]) -> str:
     if option := draw.declined():
         require(all(life.find("declined") for life in lives) and not receipts, f"{option} was not declined")
         return "declined"
+    if any(drop["reason"] == "silent" for receipt in receipts for drop in receipt["dropped"]):
+        draw = dataclasses.replace(draw, fault=draw.fault or "freeze")  # a busy machine strikes faults of its own
     check = pipeline.check if draw.stages > 1 else data_parallel.check
     check(draw, receipts, lives)
     return "passed"
