@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint/recipe"
+	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/coordinator/claims"
 	"github.com/commonweal/swarmweave/internal/ledger/records"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -38,6 +40,11 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, packed *pb.Recipe) (*pb.R
 			kept, refusal, err = c.mergeRecipe(ctx, who, theirs, c.isRevoked)
 		}
 	}
+	for _, stage := range theirs.Stages {
+		if refusal == nil && err == nil {
+			refusal, err = c.checkModel(ctx, stage, recipe.Of(kept, stage.Stage), theirs.Edition)
+		}
+	}
 	reply := describeRun(c.ledger.Settings(), kept)
 	if refusal == nil && err == nil {
 		refusal, err = c.checkEdition(ctx, who, kept, theirs, reply)
@@ -50,6 +57,27 @@ func (c *Coordinator) CheckRecipe(ctx context.Context, packed *pb.Recipe) (*pb.R
 		return nil, status.Error(codes.FailedPrecondition, refusal.Error())
 	}
 	return reply, nil
+}
+
+// checkModel comes before a trainer has a say in an edition's settings.
+func (c *Coordinator) checkModel(ctx context.Context, theirs, first *pb.Recipe_Stage, edition uint64) (refusal, err error) {
+	if edition == 0 || !recipe.IsUnpinned(theirs, first) {
+		return nil, nil
+	}
+	if controls.EditionOf(c.controls(ctx), edition) == nil {
+		return nil, fmt.Errorf("this coordinator has yet to hear of edition %d", edition)
+	}
+	for number := edition; number > 0; number-- {
+		kept, err := c.ledger.ChangeEditionRecipe(ctx, number, func(kept *pb.Recipe) *pb.Recipe { return kept })
+		settled := recipe.Of(kept, theirs.Stage)
+		if err != nil || (settled != nil && number == edition) {
+			return nil, err
+		}
+		if settled != nil {
+			return recipe.KeepsModel(theirs, settled), nil
+		}
+	}
+	return recipe.KeepsModel(theirs, first), nil
 }
 
 func describeRun(run *pb.Settings, kept *pb.Recipe) *pb.RecipeReply {
