@@ -29,7 +29,8 @@ func (f trainersFlag) onEachGPU(ctx context.Context, dir string, train training,
 	}
 	return func(ctx context.Context) error {
 		return team.Run(ctx, dir, trainers, func(ctx context.Context, index int, dir string) error {
-			return train(ctx, dir, append(gpus.Env(found, index, trainers), fmt.Sprint("SWARMWEAVE_TRAINER_INDEX=", index))...)
+			own := []string{fmt.Sprint("SWARMWEAVE_TRAINER_INDEX=", index), fmt.Sprint("SWARMWEAVE_TRAINER_COUNT=", trainers)}
+			return train(ctx, dir, append(gpus.Env(found, index, trainers), own...)...)
 		})
 	}, nil
 }

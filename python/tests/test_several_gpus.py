@@ -54,6 +54,14 @@ def train_with_nans(peer, index):
     return (build(0).module.bias - part.module.bias).mean().item()
 
 
+def gather(peer, _):
+    part = build(0)
+    optimizer = Optimizer(peer, part.module, part.optimizer, global_batch=16)
+    while not optimizer.steps:
+        part.module(torch.rand(64)).sum().backward()
+        optimizer.step()
+
+
 def train_stage(peer, overlap):
     stage, done = Stage(peer, build, batch, torch.nn.functional.mse_loss, overlap=overlap), []
     while stage.steps < STEPS:
@@ -105,6 +113,12 @@ def test_one_gpus_nan_leaves_the_others_gradient_in(tmp_path):
     assert moved == pytest.approx([5 + 3.5 + 5.75] * 2)  # the averages 5, 1 and 4, with momentum
 
 
+def test_two_gpus_share_their_machines_part_of_the_first_global_batch(tmp_path):
+    with swarmweave.LocalSwarm() as swarm:
+        volunteer(swarm, tmp_path, "gather", "ada")
+        assert [receipt.weight for receipt in swarm.receipts()] == [16]
+
+
 @pytest.mark.parametrize("mode", ["stage", "overlap"])
 def test_two_gpus_share_a_stages_microbatches(tmp_path, mode):
     size = activation_bytes(torch.empty(4, 64))
@@ -130,6 +144,6 @@ def test_two_gpus_share_a_stages_microbatches(tmp_path, mode):
 if __name__ == "__main__":
     torch.set_num_threads(1)
     mode, own, index = sys.argv[1], swarmweave.Peer.start(), int(os.environ["SWARMWEAVE_TRAINER_INDEX"])
-    whole = {"whole": train_whole, "nans": train_with_nans}.get(mode)
+    whole = {"whole": train_whole, "nans": train_with_nans, "gather": gather}.get(mode)
     outcome = whole(own, index) if whole else train_stage(own, mode == "overlap")
     Path(f"{sys.argv[2]}.{os.environ['CUDA_VISIBLE_DEVICES']}").write_text(json.dumps(outcome))

@@ -232,6 +232,14 @@ def test_a_peer_that_has_paused_alone_hands_in_with_the_others(monkeypatch, paus
     assert is_late or swarm.now == pytest.approx(due_at, abs=0.5)
 
 
+@pytest.mark.parametrize("updates_s", [[3], [0, 0, 30]], ids=["every update", "a replay"])
+def test_the_time_of_an_update_takes_nothing_from_the_global_batch(monkeypatch, updates_s):
+    swarm, times_s = Alike(monkeypatch), itertools.cycle(updates_s)
+    swarm.catch_up = lambda: setattr(swarm, "now", swarm.now + next(times_s))
+    swarm.train(until=9)
+    assert swarm.totals == pytest.approx([800] * 9, rel=0.02)
+
+
 def test_a_wrong_figure_stretches_only_the_next_step(monkeypatch):
     (swarm := Alike(monkeypatch)).train(until=3)
     swarm.lie = [1, 1e9]

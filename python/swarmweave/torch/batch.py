@@ -3,6 +3,7 @@
 import collections
 import logging
 import math
+import os
 import time
 import warnings
 from collections.abc import Callable
@@ -59,9 +60,9 @@ class Pace:
         """Follows a step that did not count this peer. Any average that it has applied still tells the span."""
         self.due_at, self._span_s = None, figures[1] if figures[0] > 0 else self._span_s
 
-    def has_share(self, weight: float, compute_s: float, peers: int) -> bool:
+    def has_share(self, weight: float, compute_s: float, sharers: int) -> bool:
         """Whether the swarm has the global batch, if all have computed for as long as this peer."""
-        return (compute_s * self._speed if self._speed > 0 else weight * peers) >= self.target
+        return (compute_s * self._speed if self._speed > 0 else weight * sharers) >= self.target
 
 
 class Gatherer:
@@ -75,6 +76,8 @@ class Gatherer:
         self._resumed_at = time.monotonic()
         # Of the last hand-in: when it was, how long its upload should take, and how long an answer took.
         self._given_at = self._upload_s = self._answer_s = 0.0
+        self._updating_s = 0.0  # from the last result until this peer could compute again
+        self._trainers = int(os.environ.get("SWARMWEAVE_TRAINER_COUNT", "1"))  # that share this peer
         self._recent_s: collections.deque[float] = collections.deque(maxlen=RECENT)
         self._purpose: tuple[int, ...] | None = None  # of the sums. It is None while they are being changed.
         self._clear()
@@ -116,7 +119,8 @@ class Gatherer:
 
     def _has_share(self, status: Status) -> bool:
         compute_s = self._without_pauses_s(self._batches_s)
-        return not self._pace or self._is_full() or self._pace.has_share(self._seen, compute_s, status.stage_peers)
+        sharers = status.stage_peers * self._trainers
+        return not self._pace or self._is_full() or self._pace.has_share(self._seen, compute_s, sharers)
 
     def _without_pauses_s(self, batches_s: list[float]) -> float:
         usual_s = sorted(self._recent_s)[(len(self._recent_s) - 1) * 3 // 4]
@@ -142,7 +146,8 @@ class Gatherer:
             return True
         late_s = time.monotonic() + batch_s + _upload_s(status) - self._pace.due_at
         # If nobody has begun, the others have paused too, and all make up for it.
-        return late_s > 0 and (status.begun or late_s > sum(self._batches_s) - self._without_pauses_s(self._batches_s))
+        paused_s = self._updating_s + sum(self._batches_s) - self._without_pauses_s(self._batches_s)
+        return late_s > 0 and (status.begun or late_s > paused_s)
 
     def _conclude(self, decide: Callable[[], Receipt | None]) -> Receipt | None:
         step = self._replica.current().step + 1
@@ -152,6 +157,7 @@ class Gatherer:
         if self._pace and receipt and self._replica.current().step == step:
             self._pace.follow(self._replica.part.figures, receipt.weight, self._replica.answered_at)
             self._answer_s = self._replica.answered_at - self._given_at
+            self._updating_s = time.monotonic() - self._replica.answered_at
         elif self._pace:
             self._pace.lose_track(self._replica.part.figures)
         return receipt
