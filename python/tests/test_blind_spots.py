@@ -1,7 +1,6 @@
-"""What the PyTorch wrappers cannot see yet. Each test accepts only the wrong result of its own open bug."""
+"""What the PyTorch wrappers find hard to see. Each marked test accepts only the wrong result of its own open bug."""
 
 import pytest
-import safetensors.torch
 import torch
 from torch import nn
 
@@ -18,7 +17,6 @@ def known_bug(name):
     return pytest.mark.xfail(strict=True, raises=Symptom, reason=f"journal/bugs/{name}.md")
 
 
-@known_bug("a-hidden-rate-misses-the-factor")
 def test_the_factor_reaches_an_optimizer_that_stops_reading_its_rate():
     class Settling(torch.optim.Optimizer):
         def __init__(self, parameters):
@@ -39,13 +37,10 @@ def test_the_factor_reaches_an_optimizer_that_stops_reading_its_rate():
     for factor in (0.25, 1, 1, 1, 1, 0.25):
         model.weight.grad = torch.ones(4, 4)
         part.update(factor)
-    if model.weight.eq(1 - 5.25 * 0.5).all():
-        raise Symptom
     assert model.weight.eq(1 - 4.5 * 0.5).all()
 
 
-@known_bug("hidden-master-weights-undo-the-outer-step")
-def test_master_weights_outside_the_state_follow_the_runs(swarm_of, tmp_path):
+def test_master_weights_outside_the_state_are_declined(swarm_of):
     class Hiding(torch.optim.SGD):
         @torch.no_grad()
         def step(self):
@@ -53,17 +48,11 @@ def test_master_weights_outside_the_state_follow_the_runs(swarm_of, tmp_path):
             for weight in self.param_groups[0]["params"]:
                 weight.copy_(masters.setdefault(weight, weight.clone()).sub_(weight.grad, alpha=0.01))
 
-    safetensors.torch.save_model(given := nn.Linear(4, 4), tmp_path / "model.safetensors")
-    _, ada = swarm_of(None, "ada", weights=tmp_path)
+    _, ada = swarm_of(None, "ada")
     outer = torch.optim.SGD((model := nn.Linear(4, 4)).parameters(), lr=0.5)
-    optimizer = DiLoCo(ada, model, Hiding(model.parameters(), lr=0.01), outer, local_steps=2)
-    while optimizer.steps < 3:
-        for weight in model.parameters():
-            weight.grad = torch.ones_like(weight)
-        optimizer.step()
-    if torch.allclose(model.weight, given.weight - 0.0425, atol=1e-5):  # halfway to the masters, three times
-        raise Symptom
-    torch.testing.assert_close(model.weight, given.weight - 0.03)
+    with pytest.raises(swarmweave.Error, match="Hiding overwrites the weights"):
+        DiLoCo(ada, model, Hiding(model.parameters(), lr=0.01), outer, local_steps=2)
+    assert ada.check_recipe().missing
 
 
 @known_bug("an-undone-change-taints-a-pipeline")

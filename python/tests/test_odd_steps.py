@@ -1,6 +1,7 @@
 """A global batch, overlap and local steps, with the batches, hooks and orders that a plain loop takes in its stride."""
 
 import copy
+import threading
 import time
 
 import pytest
@@ -133,3 +134,40 @@ def test_a_table_that_every_forward_pass_changes_is_declined(swarm_of):
         for sample in range(60):
             model.table[37] += 1
             step(model, optimizer, sample)
+
+
+def test_a_loop_that_skips_overflows_gets_away_from_a_false_guess(swarm_of):
+    _, ada = swarm_of(None, "ada")
+    optimizer = Optimizer(ada, model := new_model(), sgd(model, 0.1), overlap_until=9)
+    call, has_overflowed = ada.client.call, threading.Event()
+
+    def refusing(op, **request):
+        if op != "average":
+            return call(op, **request)
+        ada.client.call = call
+        assert has_overflowed.wait(60)
+        raise swarmweave.Dropped("its gradient is wild")
+
+    ada.client.call = refusing
+    step(model, optimizer, 0, scale=1e30)
+    assert not loss_of(model, 1).isfinite()
+    has_overflowed.set()
+    give_up_at = time.monotonic() + 60
+    while not loss_of(model, 1).isfinite():
+        assert time.monotonic() < give_up_at
+        time.sleep(0.01)
+    while not optimizer.steps:
+        step(model, optimizer, 1)
+    step(alone := new_model(), sgd(alone, 0.1), 1)
+    with optimizer.run_weights():
+        assert_same([model], alone)
+
+
+@pytest.mark.parametrize("shape", [(2,), (2, 2)])
+def test_a_buffer_that_grows_is_declined_by_name(swarm_of, shape):
+    _, ada = swarm_of(None, "ada")
+    (model := new_model()).register_buffer("cache", torch.zeros(shape))
+    step(model, optimizer := Optimizer(ada, model, sgd(model, 0.1)), 0)
+    model.cache = torch.ones(4, *shape[1:])
+    with pytest.raises(swarmweave.Error, match=r'"cache" has changed its shape.*persistent=False'):
+        step(model, optimizer, 1)

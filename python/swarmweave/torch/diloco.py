@@ -15,7 +15,7 @@ from torch.utils._pytree import tree_leaves
 from ..errors import Error
 from ..messages import Receipt
 from ..peer import Peer
-from . import arithmetic, checkpoint, factor, lookahead, recipe, seal
+from . import arithmetic, checkpoint, factor, lookahead, recipe, rehearsal, seal
 from .optimizer import Optimizer
 from .part import Part
 from .wrapper import Wrapper
@@ -92,6 +92,11 @@ class DiLoCo(Wrapper):
             raise Error(
                 f'the "{min(self._masters)}" of {type(inner).__name__} may be a constant or a copy of the weights: '
                 "have it make that in its first step"
+            )
+        if rehearsal.undoes_changes(self._local):
+            raise Error(
+                f"{type(inner).__name__} overwrites the weights from values of its own, which would undo each outer "
+                "step: have it keep its master weights in `state`, or choose another inner optimizer"
             )
         self._outer = Optimizer(peer, model, outer, overlap_until=overlap_until, settings=settings)
         self._weights = list(self._outer.part.parameters().values())

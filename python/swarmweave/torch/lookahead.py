@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import functools
+import threading
 from collections.abc import Callable
 
 import torch
@@ -104,15 +105,29 @@ class Lookahead:
             for weight, old in zip(self._weights, self._others, strict=True):
                 weight.copy_(old)
         self._guess = fingerprint(self._weights)
+        self._is_in_place, self._lock = True, threading.RLock()
 
     def swap(self) -> None:
         """Puts the run's weights in the guess's place, or the other way round."""
-        swap(self._weights, self._others)
+        with self._lock:
+            swap(self._weights, self._others)
+            self._is_in_place = not self._is_in_place
+
+    def withdraw(self) -> None:
+        """Makes the run's weights the guess. Any thread may call it, if all that is computed meanwhile is dropped."""
+        with self._lock:
+            guess, true = (self._weights, self._others) if self._is_in_place else (self._others, self._weights)
+            if fingerprint(guess) == self._guess:
+                for weight, old in zip(guess, true, strict=True):
+                    weight.data.copy_(old.data)  # unseen by autograd, or a pass under way would fail
+                self._guess = fingerprint(guess)
 
     def end(self) -> None:
         """Puts the run's weights back. A change that the training loop has made is left for the seal to find."""
-        if fingerprint(self._weights) == self._guess:
-            self.swap()
+        with self._lock:
+            if fingerprint(self._weights) == self._guess:
+                self.swap()
+            self._weights = self._others = []
 
 
 def _weights_after(step: Callable[[], None], part: Part, weights: list[torch.Tensor]) -> list[torch.Tensor]:

@@ -134,6 +134,9 @@ class Part:
         optimized = {id(p) for group in self.optimizer.param_groups for p in group["params"] if p.requires_grad}
         return [w for w in self.weights().values() if id(w) not in optimized and not _is_small_buffer(w)]
 
+    def buffers(self) -> dict[str, torch.Tensor]:
+        return {name: t for name, t in _tensors(self.module) if not isinstance(t, torch.nn.Parameter)}
+
     def statistics(self) -> list[torch.Tensor]:
         """The buffers that each peer moves with its own samples, which are those of torch's norm layers."""
         normed = {id(getattr(norm, name)) for norm in norms.layers(self.module) for name in norms.STATISTICS}
@@ -193,7 +196,7 @@ class Part:
         """Clips the gradients, and steps with them."""
         self.clip(norm)
         weights = checkpoint.parameters_of(self.optimizer)
-        unread = rehearsal.unread_rates(self) if learning_rate_factor != 1 else ()
+        unread = rehearsal.now_unread_rates(self) if learning_rate_factor != 1 else ()
         with (
             factor.applied(self.optimizer, learning_rate_factor, unread),
             arithmetic.common_betas(self.optimizer),

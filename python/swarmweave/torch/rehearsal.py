@@ -8,6 +8,7 @@ import copy
 import os
 import warnings
 import weakref
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -16,6 +17,8 @@ from torch.utils._pytree import tree_leaves
 
 from ..errors import Error
 from . import arithmetic, checkpoint
+from .factor import masters
+from .undo import note_draws
 
 if TYPE_CHECKING:
     from .part import Part
@@ -25,6 +28,7 @@ STEPS = 2
 LARGE = 4096
 # A group's rate counts as unread if a quarter of it alters an update by less than this share.
 RATE, LEAST_SHARE = 2.0**-6, 0.05
+SHIFT = 2.0**-4
 
 _unread: weakref.WeakKeyDictionary[torch.optim.Optimizer, set[int]] = weakref.WeakKeyDictionary()
 
@@ -96,13 +100,54 @@ def unread_rates(part: Part) -> set[int]:
     return _unread[part.optimizer]
 
 
-def _changes(part: Part, factor: float) -> list[list[torch.Tensor]]:
-    """How each group moves in a step at `factor` times its rate, after some at the whole rate."""
+def now_unread_rates(part: Part) -> set[int]:
+    """Adds the groups whose rate makes no difference at all to the next step."""
+    found = set(unread_rates(part))
+    if not type(part.optimizer).__module__.startswith("torch."):
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"), _drawing_nothing(part):
+            for index, (whole, less) in enumerate(zip(_changes(part, 1, 0), _changes(part, 0.25, 0), strict=True)):
+                if arithmetic.norm(whole) and all(map(torch.equal, whole, less)):
+                    found.add(index)
+    return found
+
+
+def undoes_changes(part: Part) -> bool:
+    """Whether a step takes back what was done to the weights, and to their copies in its state, since the last one."""
+    if not type(part.optimizer).__module__.startswith("torch."):
+        with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"), _drawing_nothing(part):
+            pairs = zip(_after_shift(part, SHIFT), _after_shift(part, 0), strict=True)
+            return any((shifted - plain).abs().mean() < LEAST_SHARE * SHIFT for shifted, plain in pairs)
+    return False
+
+
+def _after_shift(part: Part, shift: float) -> list[torch.Tensor]:
+    weights, optimizer, _ = _small_copy(part)
+    for step in range(STEPS + 1):
+        for weight in weights.values():
+            weight.grad = torch.empty_like(weight).copy_(_pattern(weight, step + 1))
+            for tensor in [weight, *masters(optimizer, weight).values()] if step == STEPS else ():
+                tensor.detach().add_(_pattern(weight, 0).to(tensor), alpha=shift)
+        optimizer.step()
+    return [weight.detach() for weight in weights.values()]
+
+
+@contextlib.contextmanager
+def _drawing_nothing(part: Part) -> Iterator[None]:
+    """An optimizer may round at random, and the script's own draws must not depend on a rehearsal."""
+    undo = note_draws({weight.device for weight in checkpoint.parameters_of(part.optimizer)})
+    try:
+        yield
+    finally:
+        undo()
+
+
+def _changes(part: Part, factor: float, steps: int = STEPS) -> list[list[torch.Tensor]]:
+    """How each group moves in a step at `factor` times its rate, after some `steps` at the whole rate."""
     weights, optimizer, _ = _small_copy(part)
     groups = optimizer.param_groups
     for weight in weights.values():
         weight.detach().copy_(_pattern(weight, 0) / 16)
-    for step, share in enumerate([*[1] * STEPS, factor], 1):
+    for step, share in enumerate([*[1] * steps, factor], 1):
         before = [[weight.detach().clone() for weight in group["params"]] for group in groups]
         for group in (group for group in groups if group.get("lr") is not None):
             group["lr"] = group["lr"] * 0 + RATE * share  # it may be a tensor

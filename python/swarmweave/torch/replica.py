@@ -252,6 +252,8 @@ class Replica:
         if self.state:
             self.under_way = in_background(self._pack(weight, loss))
             self.lookahead = Lookahead(self.part)
+            if not self.part.guesser:  # local steps go on from their own weights, as in one process
+                self.under_way.add_done_callback(functools.partial(_withdraw_if_false, self.lookahead))
         else:
             self.catch_up()
 
@@ -452,3 +454,9 @@ class Replica:
     def _save_now(self, **request: Any) -> None:
         file = self.part.to_save()
         self.call("save", bytes=file.size_bytes, body=file.pieces(), **request)
+
+
+def _withdraw_if_false(lookahead: Lookahead, average: futures.Future[Json]) -> None:
+    """Every batch may overflow on a false guess, and a loop that skips those would never call `step` again."""
+    if average.exception():
+        lookahead.withdraw()

@@ -26,6 +26,7 @@ class Seal:
     def __init__(self, part: Part) -> None:
         self._part, frozen = part, part.frozen()
         self._frozen = fingerprint(frozen)
+        self._shapes = {name: buffer.shape for name, buffer in part.buffers().items()}
         self._stripes = itertools.cycle([(rows, fingerprint(frozen, rows)) for rows in STRIPES])
         self._renew()
 
@@ -60,6 +61,7 @@ class Seal:
 
     def check_step(self, *, is_wary: bool = False) -> str | None:
         """Says what has changed, before a gradient counts. Unless wary, it may take 16 calls to find frozen values."""
+        self._decline_reshaped_buffers()
         rows, expected = next(self._stripes)
         frozen = self._part.frozen()
         if fingerprint(frozen, rows) != expected or (is_wary and fingerprint(frozen) != self._frozen):
@@ -73,12 +75,22 @@ class Seal:
 
     def check_output(self) -> str | None:
         """Reads all that a pass computes with, before another stage is given what it has computed."""
+        self._decline_reshaped_buffers()
         if fingerprint(self._part.frozen()) != self._frozen:
             return FROZEN
         if hashed(map(sums, self._list_state()[WEIGHTS])) != self.buckets[WEIGHTS]:
             return TRAINED
         self._decline_moved_buffers()
         return None
+
+    def _decline_reshaped_buffers(self) -> None:
+        for name, buffer in self._part.buffers().items():
+            if buffer.shape != (shape := self._shapes.get(name, buffer.shape)):
+                raise Error(
+                    f'the buffer "{name}" has changed its shape from {list(shape)} to {list(buffer.shape)}, which no '
+                    "other peer can follow. Keep the inputs within its size. Or, in a new run, give it its largest "
+                    "size from the start, or persistent=False"
+                )
 
     def _decline_moved_buffers(self) -> None:
         """Follows a check of the weights, since a load of old ones changes buffers too, and can be mended."""
@@ -98,6 +110,7 @@ class Seal:
 
     def check_save(self) -> str | None:
         """Reads what `check_step` does not, before others can be given it."""
+        self._decline_reshaped_buffers()
         if fingerprint(self._part.frozen()) != self._frozen:
             return FROZEN
         if self._part.has_spoilt_statistics():
