@@ -42,6 +42,8 @@ type Receipt struct {
 	Norm float64 `json:"norm,omitempty"`
 	// LearningRateFactor is the organiser's. Multiply the learning rate by it for this one update.
 	LearningRateFactor float64 `json:"learning_rate_factor"`
+	// FactorAnnounced says that the Status has named it. If local steps have taken it from there, their outer step has none.
+	FactorAnnounced bool `json:"factor_announced,omitempty"`
 	// Edition is the number of the code and recipe that were in force.
 	Edition uint64 `json:"edition,omitempty"`
 	// Inherited says that a release without checkpoints has decided the step, and so may have saved its state.

@@ -697,8 +697,9 @@ type Schedule struct {
 	// The step begins with microbatches.
 	Pipelined bool `protobuf:"varint,30,opt,name=pipelined,proto3" json:"pipelined,omitempty"`
 	// That of the plan's controls.
-	RunState Controls_State `protobuf:"varint,100,opt,name=run_state,json=runState,proto3,enum=swarmweave.v1.Controls_State" json:"run_state,omitempty"`
-	Edition  *Edition       `protobuf:"bytes,590,opt,name=edition,proto3" json:"edition,omitempty"`
+	RunState           Controls_State `protobuf:"varint,100,opt,name=run_state,json=runState,proto3,enum=swarmweave.v1.Controls_State" json:"run_state,omitempty"`
+	LearningRateFactor float64        `protobuf:"fixed64,855,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
+	Edition            *Edition       `protobuf:"bytes,590,opt,name=edition,proto3" json:"edition,omitempty"`
 	// Another edition is coming, so trainers have nothing to do but the last step's checkpoint.
 	Changing bool `protobuf:"varint,591,opt,name=changing,proto3" json:"changing,omitempty"`
 	// Shows a later conductor, to which a peer passes the schedule on, that a coordinator made it.
@@ -835,6 +836,13 @@ func (x *Schedule) GetRunState() Controls_State {
 		return x.RunState
 	}
 	return Controls_STATE_RUNNING
+}
+
+func (x *Schedule) GetLearningRateFactor() float64 {
+	if x != nil {
+		return x.LearningRateFactor
+	}
+	return 0
 }
 
 func (x *Schedule) GetEdition() *Edition {
@@ -3327,7 +3335,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	"any_weight\x18\x01 \x01(\bR\tanyWeight\x12\x16\n" +
 	"\x06lifted\x18\x02 \x01(\bR\x06lifted\x12\x1f\n" +
 	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\"\xad\b\n" +
+	"patienceMs\"\xe0\b\n" +
 	"\bSchedule\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -3344,6 +3352,7 @@ const file_swarmweave_v1_control_proto_rawDesc = "" +
 	" \x03(\v2\x14.swarmweave.v1.SliceR\amirrors\x12\x1c\n" +
 	"\tpipelined\x18\x1e \x01(\bR\tpipelined\x12:\n" +
 	"\trun_state\x18d \x01(\x0e2\x1d.swarmweave.v1.Controls.StateR\brunState\x121\n" +
+	"\x14learning_rate_factor\x18\xd7\x06 \x01(\x01R\x12learningRateFactor\x121\n" +
 	"\aedition\x18\xce\x04 \x01(\v2\x16.swarmweave.v1.EditionR\aedition\x12\x1b\n" +
 	"\bchanging\x18\xcf\x04 \x01(\bR\bchanging\x12\x12\n" +
 	"\x04seal\x18( \x01(\fR\x04seal\x12-\n" +

@@ -1153,8 +1153,10 @@ type Receipt struct {
 	// Names the membership under which the result was made.
 	Tag uint64 `protobuf:"fixed64,12,opt,name=tag,proto3" json:"tag,omitempty"`
 	// That of the plan's controls.
-	LearningRateFactor float64  `protobuf:"fixed64,100,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
-	Edition            *Edition `protobuf:"bytes,590,opt,name=edition,proto3" json:"edition,omitempty"`
+	LearningRateFactor float64 `protobuf:"fixed64,100,opt,name=learning_rate_factor,json=learningRateFactor,proto3" json:"learning_rate_factor,omitempty"`
+	// The schedule has named that factor, so local steps have had it. Under an older release, the outer step had.
+	FactorAnnounced bool     `protobuf:"varint,855,opt,name=factor_announced,json=factorAnnounced,proto3" json:"factor_announced,omitempty"`
+	Edition         *Edition `protobuf:"bytes,590,opt,name=edition,proto3" json:"edition,omitempty"`
 	// In a pipeline: those of this step, and of all before it.
 	Microbatches       uint32 `protobuf:"varint,591,opt,name=microbatches,proto3" json:"microbatches,omitempty"`
 	MicrobatchesBefore uint64 `protobuf:"varint,592,opt,name=microbatches_before,json=microbatchesBefore,proto3" json:"microbatches_before,omitempty"`
@@ -1343,6 +1345,13 @@ func (x *Receipt) GetLearningRateFactor() float64 {
 		return x.LearningRateFactor
 	}
 	return 0
+}
+
+func (x *Receipt) GetFactorAnnounced() bool {
+	if x != nil {
+		return x.FactorAnnounced
+	}
+	return false
 }
 
 func (x *Receipt) GetEdition() *Edition {
@@ -2635,7 +2644,7 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x0eREASON_RESTING\x10\xd6\x03\"9\n" +
 	"\x05Scale\x12\x16\n" +
 	"\x06weight\x18\x01 \x01(\x01R\x06weight\x12\x12\n" +
-	"\x04norm\x18\x02 \x01(\x01R\x04normJ\x04\b\x03\x10\x04\"\xd1\x10\n" +
+	"\x04norm\x18\x02 \x01(\x01R\x04normJ\x04\b\x03\x10\x04\"\xfd\x10\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x12\n" +
@@ -2654,7 +2663,8 @@ const file_swarmweave_v1_ledger_proto_rawDesc = "" +
 	"\x05whole\x18+ \x01(\v2\x1d.swarmweave.v1.Receipt.TotalsR\x05whole\x12\x16\n" +
 	"\x06digest\x18\v \x01(\fR\x06digest\x12\x10\n" +
 	"\x03tag\x18\f \x01(\x06R\x03tag\x120\n" +
-	"\x14learning_rate_factor\x18d \x01(\x01R\x12learningRateFactor\x121\n" +
+	"\x14learning_rate_factor\x18d \x01(\x01R\x12learningRateFactor\x12*\n" +
+	"\x10factor_announced\x18\xd7\x06 \x01(\bR\x0ffactorAnnounced\x121\n" +
 	"\aedition\x18\xce\x04 \x01(\v2\x16.swarmweave.v1.EditionR\aedition\x12#\n" +
 	"\fmicrobatches\x18\xcf\x04 \x01(\rR\fmicrobatches\x120\n" +
 	"\x13microbatches_before\x18\xd0\x04 \x01(\x04R\x12microbatchesBefore\x12\x1d\n" +

@@ -38,6 +38,7 @@ class Status(Message):
     paused: bool
     stopped: bool
     bits: float = 32  # a value, in this peer's upload. Only a run with a target has fewer.
+    learning_rate_factor: float = 1.0  # the organiser's, for the local steps of `step`
     archive: bool = False  # the script runs under `swarmweave archive`, where it only follows the run
 
 
@@ -116,6 +117,7 @@ class Receipt(Message):
     rolled_back_to: int | None = None
     excerpt: bool = False
     suspended: Sequence[Drop] = ()  # the peers that this step has put out of the later ones
+    factor_announced: bool = False  # any local steps have had the factor, as they had not under an older release
     inherited: bool = False  # a release without checkpoints has decided it
 
     @property

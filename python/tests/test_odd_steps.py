@@ -61,25 +61,43 @@ def test_local_steps_leave_an_unused_parameter_alone(swarm_of):
     assert model.spare.tolist() == trained != [1, 1]
 
 
-class OnlyTheOuterStepHasIt(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=OnlyTheOuterStepHasIt, reason="the-factor-misses-dilocos-scheduler")
 def test_the_organisers_factor_is_on_the_rate_of_the_local_steps(swarm_of):
+    """It is lowered, kept through a restart, and raised again."""
     swarm, ada = swarm_of(None, "ada")
+    outer = sgd(alone := new_model(), 0.7, momentum=0.5)
+    for factor, is_new in [(1, True), (0.25, False), (0.25, True), (1, False)]:
+        if is_new:
+            optimizer = DiLoCo(ada, model := new_model(), sgd(model, 0.3), sgd(model, 0.7, momentum=0.5), local_steps=3)
+        else:
+            assert swarm.control("set", learning_rate_factor=factor) == f"That holds from step {optimizer.next_step}."
+            ada._await(lambda status, factor=factor: status.learning_rate_factor == factor, "the factor")
+        local = copy.deepcopy(alone)
+        for sample in range(3):
+            step(model, optimizer, sample)
+            step(local, sgd(local, 0.3 * factor), sample)
+        for weight, moved in zip(alone.parameters(), local.parameters(), strict=True):
+            weight.grad = (weight - moved).detach()
+        outer.step()
+        assert_same([model], alone)
+
+
+def test_an_older_releases_receipt_has_its_factor_on_the_outer_step(swarm_of):
+    def as_older(op, **request):
+        (reply := call(op, **request)).get("receipt", {}).pop("factor_announced", None)
+        reply.get("status", {}).pop("learning_rate_factor", None)
+        return reply
+
+    swarm, ada = swarm_of(None, "ada")
+    call, ada.client.call = ada.client.call, as_older
     optimizer = DiLoCo(ada, model := new_model(), sgd(model, 0.3), sgd(model, 1), local_steps=3)
     swarm.control("set", learning_rate_factor=0.25)
     while [step(model, optimizer, sample) for sample in range(3)][-1].learning_rate_factor == 1:
         pass
-    start, alone, unscaled = (copy.deepcopy(model) for _ in range(3))
+    start, unscaled = copy.deepcopy(model), copy.deepcopy(model)
     for sample in range(3):
         step(model, optimizer, sample)
-        step(alone, sgd(alone, 0.3 * 0.25), sample)
         step(unscaled, sgd(unscaled, 0.3), sample)
-    if model[0].weight.allclose(start[0].weight.lerp(unscaled[0].weight, 0.25), atol=1e-5):
-        raise OnlyTheOuterStepHasIt
-    assert_same([model], alone)
+    torch.testing.assert_close(model[0].weight, start[0].weight.lerp(unscaled[0].weight, 0.25))
 
 
 @pytest.mark.parametrize("overlap_until", [0, 9])
@@ -146,7 +164,7 @@ def test_a_loop_that_skips_overflows_gets_away_from_a_false_guess(swarm_of):
             return call(op, **request)
         ada.client.call = call
         assert has_overflowed.wait(60)
-        raise swarmweave.Dropped("its gradient is wild")
+        raise swarmweave.errors.Dropped("its gradient is wild")
 
     ada.client.call = refusing
     step(model, optimizer, 0, scale=1e30)

@@ -23,7 +23,7 @@ func Receipt(r *pb.Receipt) *trainer.Receipt {
 		ResultBits: WholeBits(r.ResultBits), ResultRate: rateOf(r.ResultBits), Slices: slicesOf(r, r.Slices), FirstSlices: slicesOf(r, r.FirstSlices),
 		Digest: hex.EncodeToString(r.Digest), Aborted: r.Aborted, ElapsedS: float64(r.ElapsedMs) / 1000, ForecastS: float64(r.ForecastMs) / 1000,
 		Norm: r.Norm, History: history.Format(r.History), LearningRateFactor: cmp.Or(r.LearningRateFactor, 1), Edition: r.Edition.GetNumber(),
-		Microbatches: int(r.Microbatches), MicrobatchesBefore: r.MicrobatchesBefore, Inherited: r.InheritedStep == nil,
+		Microbatches: int(r.Microbatches), MicrobatchesBefore: r.MicrobatchesBefore, Inherited: r.InheritedStep == nil, FactorAnnounced: r.FactorAnnounced,
 		Count: int(totals.Members), Weight: totals.Weight, Loss: totals.Loss, Excerpt: r.Whole != nil, LostMicrobatches: int(r.LostMicrobatches),
 	}
 	for _, g := range r.Guests {

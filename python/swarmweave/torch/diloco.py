@@ -30,6 +30,10 @@ _beginnings: weakref.WeakKeyDictionary[object, tuple[Any, list[dict[str, Any]]]]
 _scheduled_settings: weakref.WeakKeyDictionary[object, set[str]] = weakref.WeakKeyDictionary()
 
 
+class _Outer(Optimizer):
+    _is_outer = True
+
+
 class DiLoCo(Wrapper):
     """Takes `local_steps` with `inner`, and then lets `outer` step with the swarm's average of what they changed.
 
@@ -48,6 +52,7 @@ class DiLoCo(Wrapper):
     _is_out: bool  # whether the model has `_start` and the local steps since, and is not the outer optimizer's
     _was_interrupted = False
     _last_update = 0
+    _factor = 1.0  # the organiser's, as the peer last knew it
     _overflows = 0  # batches in a row
     _masters: set[str]  # the keys under which it keeps copies of the weights
 
@@ -98,7 +103,7 @@ class DiLoCo(Wrapper):
                 f"{type(inner).__name__} overwrites the weights from values of its own, which would undo each outer "
                 "step: have it keep its master weights in `state`, or choose another inner optimizer"
             )
-        self._outer = Optimizer(peer, model, outer, overlap_until=overlap_until, settings=settings)
+        self._outer = _Outer(peer, model, outer, overlap_until=overlap_until, settings=settings)
         self._weights = list(self._outer.part.parameters().values())
         # With overlap a peer goes on from its own change, which learns better than an outer step on that.
         self._outer.part.guesser = torch.optim.SGD(self._weights, lr=1)
@@ -181,9 +186,11 @@ class DiLoCo(Wrapper):
             self._outer.load_state_dict({})
             self._set_out()
             return None
+        if (status := self._peer.status()).joined:
+            self._factor = status.learning_rate_factor
         self._take_local_step(weight)
         # A peer that the swarm has left behind starts anew with the others, or it would be late in every step.
-        if self._taken < self._local_steps and self._peer.status().step <= self.next_step:
+        if self._taken < self._local_steps and status.step <= self.next_step:
             return None
         self._go_back()
         receipt = self._outer.step(weight=self._gathered, loss=loss)
@@ -203,7 +210,7 @@ class DiLoCo(Wrapper):
             self._local.place_state()
         if math.isfinite(norm := self._local.norm()):
             self._used.update(parameter for parameter in self._weights if parameter.grad is not None)
-            self._local.step_optimizer(norm=norm)
+            self._local.step_optimizer(self._factor, norm)
             if scheduler := self._local.scheduler:
                 with self._noting_changes():
                     scheduler.step()

@@ -30,6 +30,8 @@ class Optimizer(Wrapper):
     it does not wait for the average of any step before that one. Meanwhile the model holds a guess at the next weights.
     """
 
+    _is_outer = False
+
     def __init__(
         self,
         peer: Peer,
@@ -55,7 +57,7 @@ class Optimizer(Wrapper):
         if (run := peer.check_recipe()).stages > 1:
             raise Error("this run is a pipeline: use swarmweave.torch.Stage")
         self.part = Part(model, optimizer, scheduler)
-        self.part.max_grad_norm = max_grad_norm
+        self.part.max_grad_norm, self.part.is_outer = max_grad_norm, self._is_outer
         # A hook may clip by value. That none does is said too, as only an older run may lack the setting.
         self.part.settings = {"max_grad_value": "None", **(settings or {}), "global_batch": global_batch}
         self.part.figures = [0.0] * Pace.FIGURES if global_batch else []

@@ -80,6 +80,7 @@ class Part:
         self.needs_hooks_or_draws = False  # whether an update comes out the same again only with those
         self.overlaps = False  # whether it is a stage of a pipeline with overlap
         self.learning_rate_factor = 1.0  # the last update's. Such a stage saves it, as its look-ahead depends on it.
+        self.is_outer = False  # whether its gradients are the changes of local steps
         self.is_idle = False  # whether its last hand-in was of no samples, or it has made none since its load
         self.estimates = norms.of(self.module)
         self.spare_blocks = 0  # at the end of the vector, in a run that an older release began

@@ -5,6 +5,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import copy
+import math
 import os
 import warnings
 import weakref
@@ -101,12 +102,13 @@ def unread_rates(part: Part) -> set[int]:
 
 
 def now_unread_rates(part: Part) -> set[int]:
-    """Adds the groups whose rate makes no difference at all to the next step."""
+    """Adds the groups whose rate makes no difference at all to the next step. A NaN is lost in no rounding."""
     found = set(unread_rates(part))
     if not type(part.optimizer).__module__.startswith("torch."):
         with contextlib.suppress(Exception), warnings.catch_warnings(action="ignore"), _drawing_nothing(part):
-            for index, (whole, less) in enumerate(zip(_changes(part, 1, 0), _changes(part, 0.25, 0), strict=True)):
-                if arithmetic.norm(whole) and all(map(torch.equal, whole, less)):
+            changes = (_changes(part, factor, 0) for factor in (1, 0.25, math.nan))
+            for index, (whole, less, spoilt) in enumerate(zip(*changes, strict=True)):
+                if arithmetic.norm(whole) and all(map(torch.equal, whole * 2, less + spoilt)):
                     found.add(index)
     return found
 

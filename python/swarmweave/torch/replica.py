@@ -252,7 +252,7 @@ class Replica:
         if self.state:
             self.under_way = in_background(self._pack(weight, loss))
             self.lookahead = Lookahead(self.part)
-            if not self.part.guesser:  # local steps go on from their own weights, as in one process
+            if not self.part.is_outer:  # local steps go on from their own weights, as in one process
                 self.under_way.add_done_callback(functools.partial(_withdraw_if_false, self.lookahead))
         else:
             self.catch_up()
@@ -396,10 +396,11 @@ class Replica:
             with usage.reading_average(self.peer, reply, self.part):
                 twice = Twice(self.part, self._seal.buckets)
             self._saver.before_update()
-            self.state, self.part.learning_rate_factor = None, receipt.learning_rate_factor
+            factor = 1.0 if self.part.is_outer and receipt.factor_announced else receipt.learning_rate_factor
+            self.state, self.part.learning_rate_factor = None, factor
             self.part.edition, self.part.inherited = receipt.edition, {}
             with self._seal.updating():
-                self.part.update(receipt.learning_rate_factor, receipt.norm, to_save=reply.get("save", False), by=twice)
+                self.part.update(factor, receipt.norm, to_save=reply.get("save", False), by=twice)
             if not self._bears_out(receipt.step, twice.agrees_with(self._seal.buckets)):
                 return receipt
         if receipt.inherited:  # as if it had loaded the older release's file of this step, which has no count
