@@ -21,7 +21,8 @@ func (c *Conductor) orderArchive(id uint64) {
 		advice.Deposit, advice.MakesFirst = s.offer(), advice.MakesFirst || s.makesFirst()
 		order.ArchiveAdvice = append(order.ArchiveAdvice, advice)
 	}
-	order.ArchiveAdvice[0].Settings = c.settings
+	settings := pb.ShallowCopy(c.settings)
+	settings.Weights, order.ArchiveAdvice[0].Settings = nil, settings // their description may have megabytes
 	c.share(func(all *shared) { all.out.Orders = append(all.out.Orders, Dispatch{id, order}) })
 }
 

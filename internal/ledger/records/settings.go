@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/commonweal/swarmweave/internal/allreduce"
 	"github.com/commonweal/swarmweave/internal/controls"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -60,13 +62,13 @@ type Database interface {
 	Put(key, value string)
 }
 
-// Found writes what a new run begins with.
+// Found writes what a new run begins with. Settings never pass through the log, so no record's bound is theirs.
 func Found(database Database, settings *pb.Settings) error {
-	encoded, err := encode(settings)
+	encoded, err := proto.Marshal(settings)
 	if err != nil {
 		return err
 	}
-	database.Put(settingsKey, encoded)
+	database.Put(settingsKey, string(encoded))
 	database.Put(epochKey, number(0))
 	database.Put(firstStepKey(1), number(never))
 	for stage := range settings.Stages {
@@ -111,7 +113,7 @@ func Refound(database Database, coordinators uint32, clockMs uint64) (generation
 		return 0, 0, err
 	}
 	settings.Coordinators = cmp.Or(coordinators, settings.Coordinators, 1)
-	encoded, err := encode(settings)
-	database.Put(settingsKey, encoded)
+	encoded, err := proto.Marshal(settings)
+	database.Put(settingsKey, string(encoded))
 	return epoch >> 10, max(1, numberIn(stored)>>10), err
 }
