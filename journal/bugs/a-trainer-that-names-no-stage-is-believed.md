@@ -6,6 +6,6 @@
 
 **How it shows.** If its peer is moved while it computes, its values count in the new stage. One that skips `result_sum` applies a damaged result.
 
-**Not tried yet.** Refuse the first hand-in without a stage after a move.
+**Why it stays.** The peer could refuse the first such hand-in after a move. But values that suit any stage are handed in just so, as the lab's are, and those programs would fail at every move. The local API tells all others to name the stage, as the Python client does. That was judged by reading, and not built. No peer can make a trainer check a sum.
 
-**Test.** None.
+**Test.** `test_values_that_name_no_stage_do_not_count_in_another_unawares` is expected to fail.

@@ -6,4 +6,8 @@
 
 **How it shows.** That fix does not cover pipelines.
 
-**Test.** None.
+A NaN in an activation or a loss costs only its microbatch. One that arises in a backward pass has the machine's hand-in refused.
+
+**Why it stays.** By then the later stages have added that microbatch to their sums, and cannot take it out. Leaving it, or its GPU, out of this stage alone makes the stages' sets differ, which aborts the step just the same. The stage would have to be dealt that microbatch again. That was not built.
+
+**Test.** `test_a_nan_in_a_backward_pass_spoils_no_other_microbatch` is expected to fail.

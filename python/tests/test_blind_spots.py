@@ -1,10 +1,13 @@
 """What the PyTorch wrappers find hard to see. Each marked test accepts only the wrong result of its own open bug."""
 
 import pytest
+import safetensors.torch
 import torch
+from test_odd_microbatches import Layer, drawn, job_of, pass_through
 from torch import nn
 
 import swarmweave
+from swarmweave import errors
 from swarmweave.torch import DiLoCo, Optimizer, Part, Stage
 from swarmweave.torch.seal import Seal
 
@@ -95,3 +98,54 @@ def test_a_model_that_computes_something_else_is_refused(swarm_of):
     with pytest.raises(swarmweave.Error, match="recipe"):
         wrap(ben, torch.tanh)
         raise Symptom
+
+
+@known_bug("a-trainer-that-names-no-stage-is-believed")
+def test_values_that_name_no_stage_do_not_count_in_another_unawares(swarm_of, together):
+    def hand_in(peer):
+        with peer.packed({"values": torch.ones(4)}, 1, None) as values:
+            try:
+                return peer.client.call("average", step=peer.status().step, **values)["receipt"]["stage"]
+            except (errors.Aborted, errors.Dropped):
+                return None
+
+    [swarm] = swarm_of(4, stages=2, deadline="3s")
+    peers = [swarm.add_peer(name, up_limit_mbit=20, down_limit_mbit=20) for name in ("ada", "ben", "cy")]
+    stages = [peer.wait_for(peers=1).stage for peer in peers]
+    emptied = min(stages, key=stages.count)
+    peers.pop(stages.index(emptied)).close()
+    with pytest.raises(errors.Stale):
+        for _ in range(1000):
+            if emptied in together(hand_in, peers):
+                raise Symptom
+
+
+@known_bug("one-gpus-nan-spoils-a-pipelines-machine")
+def test_a_nan_in_a_backward_pass_spoils_no_other_microbatch():
+    first, last = Layer(), Layer()
+    factors = iter([1, torch.nan, 1])
+    first.weight.register_hook(lambda gradient: gradient * next(factors))
+    early, late = pass_through([first, last], job_of(drawn()))
+    assert early.work.microbatches == late.work.microbatches
+    if first.weight.grad.isnan().any():
+        raise Symptom
+
+
+@known_bug("an-exports-statistics-are-one-machines")
+def test_an_export_has_the_statistics_of_all_machines(swarm_of, together, tmp_path):
+    def train(optimizer, mean):
+        optimizer.part.module(torch.tensor([[-1.0], [1.0]]) + mean)[0].sum().backward()
+        optimizer.step()
+
+    swarm, *peers = swarm_of(None, "ada", "ben")
+    swarm.add_archive()
+    models = [nn.BatchNorm1d(1, momentum=1.0) for _ in peers]
+    optimizers = together(
+        lambda peer, model: Optimizer(peer, model, torch.optim.SGD(model.parameters())), peers, models
+    )
+    together(train, optimizers, [2, 4])
+    together(swarmweave.Peer.close, peers)
+    mean = safetensors.torch.load_file(swarm.export(tmp_path / "export") / "model.safetensors")["running_mean"].item()
+    if mean in (2, 4):
+        raise Symptom
+    assert mean == 3
