@@ -64,7 +64,7 @@ func (r *Registrar) IsAtCheckpoint() bool {
 }
 
 func (s *stage) mayHaveState() bool {
-	return s.first != nil || s.last.GetStateful() || s.view.Incomplete || slices.ContainsFunc(s.peers, s.hasState)
+	return s.first != nil || s.last.GetStateful() || s.last.GetSketched() || s.view.Incomplete || slices.ContainsFunc(s.peers, s.hasState)
 }
 
 // awaitsCheckpoint is content with one computation, which is never settled, only if no second is to be had.

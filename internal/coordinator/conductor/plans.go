@@ -9,6 +9,7 @@ import (
 	"github.com/commonweal/swarmweave/internal/coordinator/plans"
 	"github.com/commonweal/swarmweave/internal/coordinator/survey"
 	"github.com/commonweal/swarmweave/internal/pb"
+	"github.com/commonweal/swarmweave/internal/placement"
 )
 
 // waitingFor is where the stage stands in which a coming plan seats a volunteer, or nil.
@@ -47,14 +48,22 @@ func (c *Conductor) Propose(found *survey.Survey) *pb.Plan {
 		c.place(c.volunteers[named.ID], named.Site)
 	}
 	c.matched, c.leadsS, c.spareIDs = found.Matched, found.LeadsS, found.Spares
-	if controls.IsChanging(c.controls) { // only a stage's present members compute its checkpoint
-		found.Placed = found.Placed.WithoutMoves(plans.Placement(c.plans.Newest()))
+	if controls.IsChanging(c.controls) {
+		found.Placed = c.withoutMoves(found.Placed)
 	}
 	found.Log(c.log, c.hasBegun())
 	if !c.surveyor.Conclude(found, c.hasBegun()) && !controls.Lacks(c.plans.Newest(), c.controls) && !c.plans.IsOutnumbered() {
 		return nil
 	}
 	return c.plans.Propose(found.Placed, c.settings, c.controls, each(c.stages, (*stage).front), reached)
+}
+
+// withoutMoves keeps peers where they make the last step before a halt, as only a stage's present members compute its checkpoint.
+// That takes back a move which was planned for the halt's own step.
+func (c *Conductor) withoutMoves(placed placement.Plan) placement.Plan {
+	newest := c.plans.Newest()
+	halt := max(newest.GetFirstStep(), slices.Max(each(c.stages, (*stage).firstUnbegun)))
+	return placed.WithoutMoves(plans.Placement(newest)).WithoutMoves(plans.Placement(c.plans.For(0, halt-1)))
 }
 
 func (s *stage) front() plans.Front {
@@ -68,10 +77,14 @@ func (s *stage) firstUnbegun() uint64 {
 	if controls.Halts(s.plan) && !s.isDecided() {
 		return s.step // nothing has begun, though trainers have asked
 	}
-	if s.started() || s.isDecided() {
-		return max(s.step+1, s.firstUnpiped())
+	unpiped := s.firstUnpiped()
+	if controls.Halts(s.plans.For(s.index, s.step+1)) { // nor has that, or no later plan could reach it
+		unpiped = min(unpiped, s.step+1)
 	}
-	return max(s.step, s.firstUnpiped())
+	if s.started() || s.isDecided() {
+		return max(s.step+1, unpiped)
+	}
+	return max(s.step, unpiped)
 }
 
 // PlanStored says that the ledger holds the proposed plan. Only now is it announced.

@@ -51,3 +51,14 @@ func TestWithOverlapAnEditionsFirstStepCommits(t *testing.T) {
 		t.Errorf("step %d was aborted: %s", r.Step, r.Aborted)
 	}
 }
+
+func TestSeedsThatHaveFoundFaultsOfHaltsPass(t *testing.T) {
+	t.Parallel()
+	for seed, story := range map[uint64]Story{
+		71: Training, 266: Training, 1238: States, 610010063: States.AsHeavy(), 610012785: Ties.AsHeavy(), 610012850: Disks.AsHeavy(),
+	} {
+		if v := Run(seed, nil, story.LookingAhead().WithEditions()).Violation; v != nil {
+			t.Error(seed, v)
+		}
+	}
+}
