@@ -77,14 +77,13 @@ func (s *stage) firstUnbegun() uint64 {
 	if controls.Halts(s.plan) && !s.isDecided() {
 		return s.step // nothing has begun, though trainers have asked
 	}
-	unpiped := s.firstUnpiped()
-	if controls.Halts(s.plans.For(s.index, s.step+1)) { // nor has that, or no later plan could reach it
-		unpiped = min(unpiped, s.step+1)
+	if s.firstUnpiped() > s.step && controls.Halts(s.plans.For(s.index, s.step+1)) {
+		return s.step + 1 // nor has that, or no later plan could reach it
 	}
 	if s.started() || s.isDecided() {
-		return max(s.step+1, unpiped)
+		return max(s.step+1, s.firstUnpiped())
 	}
-	return max(s.step, unpiped)
+	return max(s.step, s.firstUnpiped())
 }
 
 // PlanStored says that the ledger holds the proposed plan. Only now is it announced.
