@@ -30,7 +30,7 @@ The losers were weighed on paper.
 - Seed 71 had [a second cause of late editions](bugs/an-edition-begins-later-than-was-printed.md).
 - Seed 1238 of `states --ahead --editions` held a halt for good. One stage's file had been computed once, and to better the record every stage had to compute anew, though another had only newcomers, who had loaded theirs. At a halt, a sound file now stands (`TestAHaltAsksNoStageForAFileOnWhichTwoHaveAgreed`).
 - With `--heavy --ahead --editions`, three more showed (`TestSeedsThatHaveFoundFaultsOfHaltsPass`). A move that was planned before the call took a stage's only member away at the halt, and is now taken back (`ties` 610012785). A paused step counted as begun ahead, so no later plan reached it (`states` 610010063). And a run whose peers were all wiped in step 1 passed for one without states (`disks` 610012850).
-- `disks` 610012844 still fails its check of progress. A stage has only a newcomer left, and the simulator's organiser never calls an edition off.
+- [Some seeds still fail](bugs/seeds-with-editions-that-still-fail.md).
 
 ## Cost
 
