@@ -66,7 +66,7 @@ func withVote(kept *pb.Recipe, own *pb.Recipe_Vote) *pb.Recipe {
 }
 
 // hasWon lets a volunteer's own script second the code's settings. Others that it may still have are no rival.
-// Own scripts decide only while nobody runs the code, and by one that was started for this edition. At first all members must agree.
+// If own scripts are to decide, at first all members must agree.
 func (p Poll) hasWon(own *pb.Recipe_Vote, all []*pb.Recipe_Vote) bool {
 	votes := slices.DeleteFunc(slices.Clone(all), func(v *pb.Recipe_Vote) bool { return v.Stage != own.Stage || p.IsRevoked(v.Id) })
 	members := p.electorate(own.Stage)
@@ -82,12 +82,26 @@ func (p Poll) hasWon(own *pb.Recipe_Vote, all []*pb.Recipe_Vote) bool {
 	}
 	if !p.RunsCode {
 		isBacked := ofMembers > len(members)/2 && (ofMembers == len(members) || slices.ContainsFunc(votes, isOld))
-		return p.IsFresh && isBacked && !slices.ContainsFunc(votes, (*pb.Recipe_Vote).GetRunsCode)
+		return isBacked && p.standsForCode(own, votes)
 	}
 	if p.IsNew || ofMembers > len(members)/2 {
 		return true
 	}
 	return slices.ContainsFunc(votes, isOld) && !slices.ContainsFunc(votes, isRival)
+}
+
+// standsForCode reports whether an own script's settings may pass for the published code's. It must have been started for this edition,
+// and no runner of the code may differ. Most of the last commit's members must agree, seated or not, as the absent ones may run the code.
+func (p Poll) standsForCode(own *pb.Recipe_Vote, votes []*pb.Recipe_Vote) bool {
+	trained, agreeing := slices.DeleteFunc(slices.Clone(p.Members), p.IsRevoked), 0
+	for _, v := range votes {
+		if agrees := bytes.Equal(v.Digest, own.Digest); v.RunsCode && !agrees {
+			return false
+		} else if agrees && slices.Contains(trained, v.Id) {
+			agreeing++
+		}
+	}
+	return p.IsFresh && (p.IsNew || agreeing > len(trained)/2)
 }
 
 func (p Poll) electorate(stage uint32) []uint64 {

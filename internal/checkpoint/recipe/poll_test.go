@@ -160,3 +160,29 @@ func TestAMemberThatHasLostItsSeatIsNotWaitedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnScriptsNeedMostOfThoseWhoTrainedWhoeverIsSeated(t *testing.T) {
+	const runsCode, stranger = 3, 9
+	for name, c := range map[string]struct {
+		seated, voters []uint64
+		isFixed        bool
+	}{
+		"only a stranger is there":     {[]uint64{stranger}, []uint64{stranger}, false},
+		"one member of three is there": {[]uint64{1}, []uint64{1}, false},
+		"a leaver has run the same":    {[]uint64{1, 2}, []uint64{runsCode, 1, 2}, true},
+	} {
+		kept, plan := &pb.Recipe{}, &pb.Plan{Stages: []*pb.Plan_Stage{{Groups: []*pb.Plan_Group{{Peers: c.seated}}}}}
+		for hour, voters := range [][]uint64{c.voters, c.seated} {
+			for _, id := range voters {
+				poll := recipe.Poll{
+					Now: time.Unix(1e9+3600*int64(hour), 0), ID: id, RunsCode: id == runsCode, IsFresh: true, Members: []uint64{1, 2, runsCode}, Plan: plan,
+					IsRevoked: func(uint64) bool { return false },
+				}
+				kept = poll.Vote(kept, &pb.Recipe_Stage{Settings: map[string]string{"rate": "a"}})
+			}
+		}
+		if isFixed := recipe.Of(kept, 0) != nil; isFixed != c.isFixed {
+			t.Errorf("if %s, the settings are fixed: %v", name, isFixed)
+		}
+	}
+}
