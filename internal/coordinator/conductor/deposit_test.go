@@ -21,8 +21,15 @@ type archivedScript struct {
 
 // newArchivedScript has heard the archive before any hand-in.
 func newArchivedScript(t *testing.T, members int) *archivedScript {
-	s := &archivedScript{script: newScript(t, slices.Repeat([]float32{fastLink}, members)...)}
-	s.config.LastReceipts = []*pb.Receipt{{Step: 20, Stateful: true}}
+	return withArchive(newScript(t, slices.Repeat([]float32{fastLink}, members)...))
+}
+
+func withArchive(plain *script) *archivedScript {
+	s := &archivedScript{script: plain}
+	s.config.LastReceipts = nil
+	for stage := range s.settings.Stages {
+		s.config.LastReceipts = append(s.config.LastReceipts, &pb.Receipt{Stage: stage, Step: 20, Stateful: true})
+	}
 	s.takeOver()
 	s.compute(2 * time.Second)
 	return s
@@ -126,6 +133,21 @@ func TestASafeMemberOfThreeThatDiesStaysAndTheArchiveIsTheThirdDisk(t *testing.T
 	s.peers[2].dead = true
 	if s.play(scriptedDeadline, s.holding); len(s.outcome.GetMembers()) != 3 || !s.outcome.Members[2].Unconfirmed || !s.outcome.Deposited {
 		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestAVerdictThatWaitsIsWithdrawnWhenTheArchiveOfItsDepositIsGone(t *testing.T) {
+	s := withArchive(newPipelineScript(t, 1))
+	if s.play(scriptedDeadline, s.holding); !s.outcome.GetDeposited() {
+		t.Fatalf("the verdict is %v", s.outcome)
+	}
+	s.outcome = nil
+	if s.play(2*scriptedHardEnd, s.holding); s.outcome != nil {
+		t.Fatalf("beside a sound archive, there is a second verdict: %v", s.outcome)
+	}
+	s.spoil = silent
+	if s.play(2*scriptedHardEnd, s.holding); !strings.Contains(s.outcome.GetAborted(), "the archive does not answer") {
+		t.Errorf("once the archive is gone, the new verdict is %v", s.outcome)
 	}
 }
 

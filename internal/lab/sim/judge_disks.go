@@ -66,7 +66,7 @@ func (j *judge) checkCopies(r *pb.Receipt) {
 // checkWarrant holds a commit against what its conductor knows as it sends that to the ledger.
 func (j *judge) checkWarrant(t *term, r *pb.Receipt) {
 	const lately = 2250 * time.Millisecond // a second of silence, after one in which the conductor heard nobody
-	if t.epoch != j.w.ledger.epoch {
+	if t.epoch != j.w.ledger.epoch || r.Aborted != "" {
 		return
 	}
 	fresh, stale, able, spare := 0, "", 0, ""

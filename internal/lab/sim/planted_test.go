@@ -23,6 +23,7 @@ var alwaysPlanted = []string{
 	"linked groups count alike, whatever their weights",
 	"a moved slice leaves a gap",
 	"a peer of zero throughput owns slices",
+	"a straggler is waited for",
 	"a peer goes back to an older schedule",
 	"a commit does not wait for the disks",
 	"a step commits with whoever is left",
@@ -104,6 +105,7 @@ var plantedBugs = []plantedBug{
 	}},
 	{"a straggler is waited for", []edit{
 		{"commit/clock.go", "r.startedAt.Add(r.deadline + r.peers[i].granted())", "r.startedAt.Add(2*r.deadline + r.peers[i].granted())"},
+		{"../coordinator/conductor/deadline.go", "s.elapsed(now) > s.deadline+seat.allowance", "s.elapsed(now) > 2*s.deadline+seat.allowance"},
 	}},
 	{"an absurd norm is averaged", []edit{
 		{"admission/absurd.go", "case seat.Norm > normFactor*norm:", "case false:"},

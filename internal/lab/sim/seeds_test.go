@@ -59,15 +59,6 @@ func TestARoundThatWaitsForAnotherStageIsOfferedToAnArchiveThatHasComeMeanwhile(
 	}
 }
 
-func TestAPipelinesStepIsNotWrittenOnTheOldWordOfADeadArchive(t *testing.T) {
-	t.Parallel()
-	for seed, story := range map[uint64]Story{610003856: States.LookingAhead(), 610006001: States.AsHeavy(), 610007206: Disks.WithTarget()} {
-		if v := Run(seed, nil, story).Violation; v != nil {
-			t.Errorf("seed %d: %v", seed, v)
-		}
-	}
-}
-
 func TestADigestThatChangesWhileItsOnlyHolderWaitsIsNotCommitted(t *testing.T) {
 	if v := Run(610008607, nil, Guests).Violation; v != nil {
 		t.Error(v)
