@@ -2,14 +2,15 @@
 
 **Fixed.** LOSS
 
-**Found by** the simulator, in 9 of some 3,700 seeds, once [its judge asked whether the archive's copy is still there](../370-stricter-judges.md).
+**Found by** a model reading the conductor, after [a stricter judge](../370-stricter-judges.md) raised false alarms there. No seed has shown it.
 
-**How it showed.** A stage of one had deposited its result, and waited for the other stages. The archive died. Six seconds later the step was written as deposited, with one disk that answered.
+**How it showed.** On the scripted conductor, a stage of one had deposited its result, and waited for the other stages. The archive died, and the verdict stood, with one disk that answered.
+The step commits if the other stages need no archive.
 
-**Cause.** Before the write, the members' disks were asked about again, but the archive's was not.
+**Cause.** While a verdict waited, the members' disks were asked about again, but the archive's was not.
 
 **Fix.** The verdict is withdrawn unless an archive has said within 3 s that it has the result.
 
-**Test.** `TestAPipelinesStepIsNotWrittenOnTheOldWordOfADeadArchive`.
+**Test.** `TestAVerdictThatWaitsIsWithdrawnWhenTheArchiveOfItsDepositIsGone`.
 
 **Cost.** Such a step waits for the archive, and aborts if it stays away.

@@ -10,4 +10,5 @@
 
 **Left to try.** Have a leaving volunteer start its trainer again for the replay. To take either file would let a wrong one win.
 
-**Test.** `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` is expected to fail. The simulator draws the case again, though not for trainers that are really wrong.
+**Test.** `TestTwoThatEndUnannouncedAndDifferLeaveTheirLastStep` and `TestARunThatEndsUnannouncedBesideAWrongTrainerLeavesItsLastStep` are expected to fail.
+The simulator draws the case beside wrong trainers and forgers too, and it is [the commonest cause of a failing seed](../370-stricter-judges.md).

@@ -1,8 +1,10 @@
 package registrar
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/commonweal/swarmweave/internal/checkpoint"
 	"github.com/commonweal/swarmweave/internal/pb"
@@ -18,6 +20,18 @@ func (s *stage) noteLeavers() {
 		parting[p.id()] = p.Parting
 	}
 	maps.DeleteFunc(s.partedAt, func(id, _ uint64) bool { return !parting[id] })
+	heldUpAt := map[uint64]time.Time{}
+	for _, p := range those(s.custodians, (*Peer).isHeldUp) {
+		heldUpAt[p.id()] = cmp.Or(s.heldUpAt[p.id()], s.viewedAt)
+	}
+	s.heldUpAt = heldUpAt
+}
+
+// hasAskedAround reports whether an heir is still held up after all whom it was told of have had the time to answer.
+// It hears of other stages' peers only once it is held up, and may at first be so by a lost state.
+func (s *stage) hasAskedAround(p *Peer) bool {
+	at, isCustodian := s.heldUpAt[p.Holder.GetId()]
+	return p.isHeldUp() && (!isCustodian || s.viewedAt.Sub(at) >= leastPatience)
 }
 
 // noteKeepers takes a step that may have counted on a leaver's disk.
@@ -72,13 +86,13 @@ func (s *stage) isOwed(leaver *Peer) bool {
 	if has := leaver.HeldBack.GetToStep(); s.heldBack != nil && has > s.heldBack.FromStep && isOwed(roomy, min(has, s.heldBack.ToStep), s.heldBackOf) {
 		return true
 	}
-	// It may have results that no span of its own shows, but an heir that is held up has asked it for those in vain.
+	// It may have results that no span of its own shows, but an heir that stays held up has asked it for those in vain.
 	own, _ := Reach(&pb.Standing{Spans: s.spansOf(leaver)}, s.index)
 	claim := s.wayOf
 	if s.settled() == nil && !slices.ContainsFunc(leaver.Spans, s.isLoadable) { // there is no start that anybody may load
 		claim = func(p *Peer) checkpoint.Proof { return s.furthestOf(p, func(*pb.Span) bool { return true }) }
 	}
-	heirs = those(heirs, func(p *Peer) bool { return p.Full || !p.isHeldUp() || own > 0 && !claim(p).Replaces(own) })
+	heirs = those(heirs, func(p *Peer) bool { return p.Full || !s.hasAskedAround(p) || own > 0 && !claim(p).Replaces(own) })
 	hasFiles := leaver.HasResults || len(leaver.Saved)+len(leaver.Saves)+len(leaver.Spans) > 0
 	return hasFiles && s.partedAt[leaver.id()] > 0 && isOwed(heirs, s.partedAt[leaver.id()], claim)
 }

@@ -40,6 +40,16 @@ func TestALeaverStaysUntilAJoinerHasSyncedItsSteps(t *testing.T) {
 	s.wantNeeded(false, "it has all")
 }
 
+func TestALeaverWithOnlyResultsStaysUntilAnHeirThatIsHeldUpCanHaveAskedIt(t *testing.T) {
+	s, leaver := loneLeaver(t, 1)
+	leaver.Saved, leaver.Saves, leaver.Spans, leaver.HasResults = nil, nil, nil, true
+	heir := s.join(0)
+	heir.lazy, heir.CannotReplay, heir.Trainer.Step, heir.Lacking = true, true, 0, true
+	s.wantNeeded(true, "the heir is only now told to ask other stages' peers")
+	s.pass(10 * time.Second)
+	s.wantNeeded(false, "it has asked in vain")
+}
+
 func TestALeaverStaysForAnHeirThatCannotSpeakForItself(t *testing.T) {
 	s, leaver := loneLeaver(t, 1)
 	s.view.Incomplete = true
